@@ -1,0 +1,203 @@
+//! Checking what peers send: a commitment checks proofs, and a proof checks chunks.
+//!
+//! A [`Proof`] or a [`Chunk`] can be made only by checking it or by encoding a block, so code that
+//! forwards, stores or decodes these types cannot be handed unchecked bytes. Each remembers the root
+//! that it was checked against, so it cannot be mistaken for part of another block either.
+
+use std::{fmt, sync::Arc};
+
+use bytes::Bytes;
+
+use crate::{
+    Layout, Root, TooLarge,
+    hash::{self, Hash},
+    tree::{self, Tree},
+};
+
+/// Why a proof or a chunk was refused. Nothing that an honest peer sends is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejected {
+    /// The block has no such group, or the group has no such chunk.
+    #[error("its index is out of range")]
+    Index,
+    /// It is longer or shorter than the layout says.
+    #[error("it has the wrong length")]
+    Length,
+    /// It is not what the root commits to.
+    #[error("it does not match the root")]
+    Hash,
+}
+
+/// What a root stands for: a block's length and the top of the Merkle tree over its chunks.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Commitment {
+    root: Root,
+    layout: Layout,
+    tree: Hash,
+}
+
+impl Commitment {
+    /// The commitment to a block of `len` bytes whose tree has the top `tree`.
+    pub fn new(len: u64, tree: [u8; 32]) -> Result<Self, TooLarge> {
+        Ok(Self::with_layout(Layout::of(len)?, tree))
+    }
+
+    pub(crate) fn with_layout(layout: Layout, tree: Hash) -> Self {
+        Self { root: hash::root(layout, &tree), layout, tree }
+    }
+
+    /// The block's name, which binds the length, the layout and the tree.
+    pub fn root(&self) -> Root {
+        self.root
+    }
+
+    /// The shape of the block's encoding.
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// The top of the Merkle tree.
+    pub fn tree(&self) -> [u8; 32] {
+        self.tree
+    }
+
+    /// Checks that `bytes` are the leaf hashes of `group` followed by its path to the top.
+    pub fn check_proof(&self, group: u32, bytes: Bytes) -> Result<Proof, Rejected> {
+        if group >= self.layout.groups() {
+            return Err(Rejected::Index);
+        }
+        if bytes.len() != self.layout.proof_bytes_of(group) {
+            return Err(Rejected::Length);
+        }
+        let (leaves, path) = bytes.as_chunks().0.split_at(self.layout.chunks_of(group).len());
+        if tree::climb(group, leaves, path) != self.tree {
+            return Err(Rejected::Hash);
+        }
+        Ok(self.trust(group, bytes))
+    }
+
+    /// The commitment to a tree that this node built, and all its proofs.
+    pub(crate) fn with_proofs(layout: Layout, tree: &Tree) -> (Self, Vec<Proof>) {
+        let this = Self::with_layout(layout, tree.top());
+        (this, (0..).zip(tree.proofs()).map(|(group, bytes)| this.trust(group, bytes)).collect())
+    }
+
+    fn trust(&self, group: u32, bytes: Bytes) -> Proof {
+        Proof(Arc::new(CheckedProof { root: self.root, layout: self.layout, group, bytes }))
+    }
+}
+
+impl fmt::Debug for Commitment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Commitment({:.12}, {} bytes)", self.root, self.layout.block_bytes())
+    }
+}
+
+/// One group's leaf hashes and path, known to lead to a root. Cloning it copies a pointer.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Proof(Arc<CheckedProof>);
+
+#[derive(PartialEq, Eq)]
+struct CheckedProof {
+    root: Root,
+    layout: Layout,
+    group: u32,
+    bytes: Bytes,
+}
+
+impl Proof {
+    /// The root that this proof leads to.
+    pub fn root(&self) -> Root {
+        self.0.root
+    }
+
+    /// The group whose chunks this proof checks.
+    pub fn group(&self) -> u32 {
+        self.0.group
+    }
+
+    /// The proof as it is sent and stored.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+
+    /// Checks, with one hash, that `bytes` are chunk `index` of the block.
+    pub fn check_chunk(&self, index: u32, bytes: Bytes) -> Result<Chunk, Rejected> {
+        if !self.0.layout.chunks_of(self.0.group).contains(&index) {
+            return Err(Rejected::Index);
+        }
+        if bytes.len() != self.0.layout.chunk_bytes() {
+            return Err(Rejected::Length);
+        }
+        if hash::leaf(&bytes) != *self.leaf(index) {
+            return Err(Rejected::Hash);
+        }
+        Ok(self.trust(index, bytes))
+    }
+
+    /// Wraps a chunk that this node has already hashed into this proof.
+    pub(crate) fn trust(&self, index: u32, bytes: Bytes) -> Chunk {
+        Chunk { index, bytes, proof: self.clone() }
+    }
+
+    fn leaf(&self, index: u32) -> &Hash {
+        &self.0.bytes.as_chunks().0[(index % self.0.layout.group_size()) as usize]
+    }
+}
+
+impl fmt::Debug for Proof {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Proof({:.12}, group {})", self.root(), self.group())
+    }
+}
+
+/// One chunk, known to belong to a root. Cloning it shares the bytes.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Chunk {
+    index: u32,
+    bytes: Bytes,
+    proof: Proof,
+}
+
+impl Chunk {
+    /// The chunk's place in the encoding, below `n`.
+    pub fn index(&self) -> u32 {
+        self.index
+    }
+
+    /// The chunk as it is sent and stored.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The proof that checked this chunk.
+    pub fn proof(&self) -> &Proof {
+        &self.proof
+    }
+}
+
+impl fmt::Debug for Chunk {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Chunk({:.12}, index {})", self.proof.root(), self.index)
+    }
+}
+
+/// Part of a block: checked chunks, with the proofs of their groups.
+#[derive(Clone, Default, Debug, PartialEq, Eq)]
+pub struct Pieces {
+    /// The proofs, in any order.
+    pub proofs: Vec<Proof>,
+    /// The chunks, in any order.
+    pub chunks: Vec<Chunk>,
+}
+
+/// Collects chunks in order of index, each once, with the proofs that checked them.
+impl FromIterator<Chunk> for Pieces {
+    fn from_iter<I: IntoIterator<Item = Chunk>>(chunks: I) -> Self {
+        let mut chunks = Vec::from_iter(chunks);
+        chunks.sort_by_key(|chunk| (chunk.proof.root(), chunk.index));
+        chunks.dedup_by_key(|chunk| (chunk.proof.root(), chunk.index));
+        let groups = chunks.chunk_by(|a, b| a.proof == b.proof);
+        Self { proofs: groups.map(|group| group[0].proof.clone()).collect(), chunks }
+    }
+}

@@ -1,0 +1,33 @@
+//! The four hashes of the commitment, each in its own domain.
+
+use crate::{Layout, Root};
+
+pub(crate) const HASH_BYTES: usize = 32;
+
+pub(crate) type Hash = [u8; HASH_BYTES];
+
+const LEAF: &Hash = b"swell commitment v1: chunk leaf.";
+const GROUP: &Hash = b"swell commitment v1: leaf group.";
+const INNER: &Hash = b"swell commitment v1: inner node.";
+const ROOT: &Hash = b"swell commitment v1: block root.";
+
+pub(crate) fn leaf(chunk: &[u8]) -> Hash {
+    blake3::keyed_hash(LEAF, chunk).into()
+}
+
+pub(crate) fn group(leaves: &[Hash]) -> Hash {
+    blake3::keyed_hash(GROUP, leaves.as_flattened()).into()
+}
+
+pub(crate) fn inner(left: &Hash, right: &Hash) -> Hash {
+    blake3::keyed_hash(INNER, [*left, *right].as_flattened()).into()
+}
+
+pub(crate) fn root(layout: Layout, tree: &Hash) -> Root {
+    let mut hasher = blake3::Hasher::new_keyed(ROOT);
+    hasher.update(&layout.block_bytes().to_le_bytes());
+    for field in [layout.k(), layout.n(), layout.chunk_bytes() as u32, layout.group_size()] {
+        hasher.update(&field.to_le_bytes());
+    }
+    Root::from_bytes(hasher.update(tree).finalize().into())
+}
