@@ -1,1 +1,9 @@
-//! Swell's lab.
+//! Swell's lab: describe a network, run Swell on it, and check what happened.
+//!
+//! A [`scenario`] is what a person writes. With a seed it resolves to a [`plan`], which leaves
+//! nothing to choose. A runner executes the plan and records a [`history`], and everything that is
+//! said about the run afterwards is computed from that history alone.
+
+pub mod history;
+pub mod plan;
+pub mod scenario;

@@ -1,0 +1,188 @@
+//! What happened in a run: the clients' calls and answers, and what the harness itself knows.
+//!
+//! Runners only record; they judge nothing. Who was live, which disks were damaged and which
+//! roots are consistent all follow from the plan and the [`Event::Applied`] records. Blocks appear
+//! as digests. Times are seconds on the harness's clock since the start of the plan's slot 0,
+//! with any stretch divided out, and bytes are wire bytes.
+
+mod run_dir;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::plan::{Action, Plan};
+pub use run_dir::{Error, Recorder};
+
+/// How long after the start of a publish its traffic is counted.
+pub const TRAFFIC_WINDOW_S: f64 = 6.0;
+
+/// A whole run.
+#[derive(Clone, Debug, PartialEq)]
+pub struct History {
+    /// What was run, and how.
+    pub run: Run,
+    /// What happened, in order of time.
+    pub records: Vec<Record>,
+}
+
+impl History {
+    /// Puts records in order of time. Those of the same instant keep their order.
+    pub fn new(run: Run, mut records: Vec<Record>) -> Self {
+        records.sort_by(|a, b| a.t_s.total_cmp(&b.t_s));
+        Self { run, records }
+    }
+}
+
+/// What was run, and how. It is the same on every machine that shares the run.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Run {
+    /// What ran it.
+    pub runner: Runner,
+    /// How many times slower than real time it ran; 1 if it was not stretched.
+    pub stretch: f64,
+    /// How many machines each wrote a part of the history.
+    pub parts: usize,
+    /// What was run.
+    pub plan: Plan,
+}
+
+/// What ran a plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Runner {
+    /// Real processes on emulated links.
+    Testnet,
+    /// Real processes on the kernel's links.
+    KernelTestnet,
+    /// The simulator, with real bytes.
+    Simulator,
+    /// The simulator, with stand-ins for payloads. Roots and digests are then only names, and the
+    /// checker cannot recompute them.
+    SimulatorWithStandIns,
+}
+
+/// A root, or the digest of a block's bytes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Deserialize, Serialize)]
+pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
+
+impl Digest {
+    /// The digest by which a history names these bytes.
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(blake3::hash(bytes).into())
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(&self.0[..4]))
+    }
+}
+
+/// One line of a history.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Record {
+    /// When.
+    pub t_s: f64,
+    /// The validator that it is about; for [`Event::Host`] and [`Event::End`], the part's number.
+    pub node: usize,
+    /// What.
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+/// Something that happened. `block` is always an index into [`Plan::blocks`].
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant's comment explains its fields")]
+pub enum Event {
+    /// The proposer's client began its publish call. Latency counts from here.
+    PubStart { block: usize },
+    /// The proposer signed `root` for that variant of the block, whose bytes have `digest`.
+    PubRoot { block: usize, variant: u32, root: Digest, n: u32, k: u32, digest: Digest },
+    /// The publish call said that the block is dispersed, or failed with `error`.
+    PubDone { block: usize, error: Option<String> },
+    /// A client asked for a root.
+    GetStart { root: Digest, timeout_s: f64 },
+    /// A client had its answer, and any bytes, in hand. A call that broke off has no such record.
+    GetEnd { root: Digest, answer: Answer },
+    /// A node gave a verdict other than in answer to a `get`, as in its stream of events.
+    Report { root: Digest, answer: Answer },
+    /// A node acknowledged custody of these chunks. Acknowledgements add up, and may repeat.
+    CustodyAck { root: Digest, indexes: Vec<Range<u32>> },
+    /// An audit that began at `started_s` read a chunk from the node alone.
+    ChunkRead { root: Digest, index: u32, started_s: f64, found: Found },
+    /// The harness did this to the node. Faults are recorded just before they are applied, and
+    /// a restart once the node answers.
+    Applied { action: Action },
+    /// The node's process ended, or its code panicked, and the harness had not asked for it.
+    Crashed { detail: String },
+    /// What the node's shaper passed, in the [`TRAFFIC_WINDOW_S`] from the start of a publish.
+    Traffic { block: usize, egress_bytes: u64, ingress_bytes: u64 },
+    /// The proposer's own count of its egress in that window, split into what it spent on the
+    /// block's root and on everything else.
+    ProposerBytes { block: usize, root_bytes: u64, other_bytes: u64 },
+    /// Since its last such record, probes at the node's peers verified `checked` chunks that it
+    /// sent, of which `bad` failed their proofs.
+    Probe { checked: u64, bad: u64 },
+    /// When the node had its first chunk of a root, its k-th, and the verdict, where known.
+    Timing {
+        root: Digest,
+        first_chunk_s: Option<f64>,
+        k_chunks_s: Option<f64>,
+        rebuilt_s: Option<f64>,
+    },
+    /// What the node has sent since its last such record, by purpose.
+    Purposes { bytes: BTreeMap<String, u64> },
+    /// The CPU time that the node has used since its last such record (the first covers nothing
+    /// before the first publish), and the most memory that it has held.
+    Usage { cpu_ms: f64, rss_bytes: u64 },
+    /// A sample of one machine: the share of its CPU in use, whether that distorts the timings,
+    /// and a bound on its clock's error.
+    Host { cpu_busy: f64, saturated: bool, clock_error_s: Option<f64> },
+    /// One machine reached the end of the run. A part without this was cut short.
+    End,
+}
+
+/// What a node said about a root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    /// It returned bytes.
+    Available {
+        /// [`Digest::of`] those bytes.
+        digest: Digest,
+        /// Their length.
+        size_bytes: usize,
+    },
+    /// The root commits to no block.
+    Invalid,
+    /// It cannot say yet.
+    Missing,
+}
+
+/// What an audit got for a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Found {
+    /// A chunk that the harness verified against the root, at that index.
+    Valid,
+    /// A chunk that did not verify.
+    Bad,
+    /// No chunk, even after retries.
+    Nothing,
+}
+
+/// Chunk indexes as the ranges of an [`Event::CustodyAck`].
+pub fn ranges(indexes: impl IntoIterator<Item = u32>) -> Vec<Range<u32>> {
+    let mut ranges: Vec<Range<u32>> = Vec::new();
+    for index in indexes {
+        match ranges.last_mut() {
+            Some(last) if last.end == index => last.end += 1,
+            _ => ranges.push(index..index + 1),
+        }
+    }
+    ranges
+}

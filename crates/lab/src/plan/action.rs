@@ -1,0 +1,155 @@
+//! What the harness does to one validator, and the state that this leaves it in.
+//!
+//! Runners and the checker both fold actions into a [`Condition`], so they cannot disagree about
+//! who is live or which packets pass.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Direction, DiskState, Link};
+
+/// One action, on one validator, at one time.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Step {
+    /// When.
+    pub at: Duration,
+    /// On whom.
+    pub validator: usize,
+    /// What.
+    pub action: Action,
+}
+
+/// Something that the harness does. One that cannot apply, such as killing a node that is down or
+/// restarting one that is up, does nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Stop the node cleanly.
+    Stop,
+    /// Kill the node without warning. What it had written survives.
+    Kill,
+    /// Kill the node, and lose what it had not synced.
+    PowerLoss,
+    /// Copy the disk, for a later restart with [`DiskState::RolledBack`].
+    SnapshotDisk,
+    /// Start the node again. Its link, clock and disk faults stay as they were.
+    Restart(DiskState),
+    /// Freeze the node.
+    Pause,
+    /// Wake the node.
+    Resume,
+    /// Lose every packet to or from the node.
+    BlackHole,
+    /// Cut the node off from all that are not on the same side.
+    Partition {
+        /// Tells one cut-off group from another.
+        side: u32,
+        /// Which of its traffic is lost.
+        direction: Direction,
+    },
+    /// End a black hole or a partition.
+    Heal,
+    /// Change the true rates.
+    SetLink(Link),
+    /// Set the node's clock ahead of the true time, or behind it.
+    SetClockSkew {
+        /// By how much.
+        ahead_ms: i64,
+    },
+    /// Make the disk misbehave, or with `None` behave again.
+    SetDiskFault(Option<DiskFault>),
+    /// Have the client ask for an earlier block, until it has an answer other than "missing".
+    Fetch {
+        /// An index into [`Plan::blocks`](super::Plan::blocks).
+        block: usize,
+    },
+    /// Read back chunks that the node has ever acknowledged, from it alone, and verify them.
+    Audit {
+        /// How many of each root's to read.
+        chunks_per_root: usize,
+    },
+}
+
+/// A way for a disk to misbehave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskFault {
+    /// Every sync takes this much longer.
+    Slow(Duration),
+    /// Every write fails for lack of space.
+    Full,
+    /// Every sync fails.
+    FailedSync,
+}
+
+/// The state that the actions so far have left a validator in.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Condition {
+    /// Its process exists.
+    pub running: bool,
+    /// Its process is frozen.
+    pub paused: bool,
+    /// All of its packets are lost.
+    pub black_holed: bool,
+    /// The side of a partition that it is cut off on.
+    pub partition: Option<(u32, Direction)>,
+    /// Its true rates.
+    pub link: Link,
+    /// How far ahead its clock is.
+    pub clock_ahead_ms: i64,
+    /// What is wrong with its disk.
+    pub disk_fault: Option<DiskFault>,
+}
+
+impl Condition {
+    /// A healthy validator on this link.
+    pub fn new(link: Link) -> Self {
+        Self {
+            running: true,
+            paused: false,
+            black_holed: false,
+            partition: None,
+            link,
+            clock_ahead_ms: 0,
+            disk_fault: None,
+        }
+    }
+
+    /// Takes an action into account.
+    pub fn apply(&mut self, action: Action) {
+        match action {
+            Action::Stop | Action::Kill | Action::PowerLoss => {
+                (self.running, self.paused) = (false, false);
+            }
+            Action::Restart(_) => self.running = true,
+            Action::Pause => self.paused = self.running,
+            Action::Resume => self.paused = false,
+            Action::BlackHole => self.black_holed = true,
+            Action::Partition { side, direction } => self.partition = Some((side, direction)),
+            Action::Heal => (self.black_holed, self.partition) = (false, None),
+            Action::SetLink(link) => self.link = link,
+            Action::SetClockSkew { ahead_ms } => self.clock_ahead_ms = ahead_ms,
+            Action::SetDiskFault(fault) => self.disk_fault = fault,
+            Action::SnapshotDisk | Action::Fetch { .. } | Action::Audit { .. } => {}
+        }
+    }
+
+    /// Whether it can answer its client.
+    pub fn is_up(&self) -> bool {
+        self.running && !self.paused
+    }
+
+    /// Whether it is up, and connected to the main body of the network.
+    pub fn is_live(&self) -> bool {
+        self.is_up() && !self.black_holed && self.partition.is_none()
+    }
+
+    /// Whether the network carries a packet from this validator to that one.
+    pub fn reaches(&self, to: &Self) -> bool {
+        let side = |condition: &Self| condition.partition.map(|(side, _)| side);
+        let sends = self.partition.is_none_or(|(_, lost)| lost == Direction::Inbound);
+        let hears = to.partition.is_none_or(|(_, lost)| lost == Direction::Outbound);
+        !self.black_holed && !to.black_holed && (side(self) == side(to) || (sends && hears))
+    }
+}

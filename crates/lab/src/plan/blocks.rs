@@ -1,0 +1,146 @@
+//! Lays out the blocks in time, and chooses a live, honest proposer for each.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::{Action, Block, Condition, Conduct, DiskState, Plan, Step, stream, zipf};
+use crate::scenario::{self, Error, Scenario};
+
+const DEFAULT_COUNT: usize = 20;
+/// A proposer is chosen from those live for this long on either side of the publish.
+const STEADY: Duration = Duration::from_secs(6);
+
+/// Adds the blocks, with everything but their proposers.
+pub(super) fn lay_out(scenario: &Scenario, count: Option<usize>, plan: &mut Plan) {
+    let blocks = &scenario.blocks;
+    let mut rng = stream(plan.seed, "blocks");
+    let only_listed = blocks.count.is_none() && !blocks.list.is_empty();
+    let listed_count = blocks.list.iter().filter(|block| !block.skip).count();
+    let count = count.or(blocks.count);
+    let count = count.unwrap_or(if only_listed { listed_count } else { DEFAULT_COUNT });
+    let last_listed = blocks.list.iter().map(|block| block.slot).max().unwrap_or(0);
+
+    for slot in 0.. {
+        if plan.blocks.len() == count {
+            break;
+        }
+        let (skipped, late) = (rng.random_bool(blocks.skip), rng.random_bool(blocks.late));
+        let (size_draw, seed) = (rng.random::<f64>(), rng.random());
+        let listed = blocks.list.iter().find(|block| block.slot == slot);
+        if listed.map_or(skipped || (only_listed && slot < last_listed), |block| block.skip) {
+            continue;
+        }
+        let drawn_mb = blocks.heavy_tail.map_or(blocks.size_mb, |tail| {
+            (blocks.size_mb * (1.0 - size_draw).powf(-1.0 / tail.shape)).min(tail.max_mb)
+        });
+        let late_by_s = blocks.late_by_s.unwrap_or(plan.node.slot_s * 5.0 / 6.0);
+        let offset_s = listed.and_then(|block| block.offset_s).or(late.then_some(late_by_s));
+        let size_mb = listed.and_then(|block| block.size_mb).unwrap_or(drawn_mb);
+        let slot = plan.first_slot + slot;
+        plan.blocks.push(Block {
+            slot,
+            at: plan.slot_start(slot) + Duration::from_secs_f64(offset_s.unwrap_or(0.0)),
+            proposer: 0,
+            size_bytes: (size_mb * 1e6).round() as usize,
+            conduct: listed.map_or(Conduct::Honest, |block| block.conduct),
+            seed,
+        });
+    }
+}
+
+/// Chooses each block's proposer, and adds the steps of those that die.
+pub(super) fn choose_proposers(scenario: &Scenario, plan: &mut Plan) -> Result<(), Error> {
+    let mut rng = stream(plan.seed, "proposers");
+    let mut weights: Vec<_> = plan.validators.iter().map(|v| v.stake as f64).collect();
+    if let Some(exponent) = scenario.blocks.proposer_skew {
+        weights = (0..weights.len()).map(|rank| zipf(rank, exponent)).collect();
+        weights.shuffle(&mut rng);
+    }
+    let mut honest: Vec<_> = plan.validators.iter().map(|v| v.adversary.is_none()).collect();
+    let mut has_proposed = vec![false; honest.len()];
+    // Kills that runners apply by themselves, which later choices must still avoid.
+    let mut deaths = Vec::new();
+    let mut on_slowest = 0;
+
+    for index in 0..plan.blocks.len() {
+        let Block { slot, at, conduct, .. } = plan.blocks[index];
+        let listed = scenario.blocks.list.iter().find(|block| block.slot + plan.first_slot == slot);
+        let mut pool = live_around(plan, &deaths, at, STEADY, &honest);
+        if pool.is_empty() {
+            pool = live_around(plan, &deaths, at, Duration::ZERO, &honest);
+        }
+        // A lying proposer is dishonest for the whole run, which would excuse its other blocks.
+        if !conduct.is_honest() && pool.iter().any(|&v| !has_proposed[v]) {
+            pool.retain(|&v| !has_proposed[v]);
+        }
+        let uplink = |validator: usize| plan.validators[validator].link.up_bps;
+        let slowest = pool.iter().map(|&v| uplink(v)).min();
+        if (on_slowest as f64) < scenario.blocks.slowest_proposers * (index + 1) as f64 {
+            pool.retain(|&v| Some(uplink(v)) == slowest);
+        }
+        let drawn = pool.choose_weighted(&mut rng, |&v| weights[v]).ok().copied();
+        let Some(proposer) = listed.and_then(|block| block.proposer).or(drawn) else {
+            let slot = slot - plan.first_slot;
+            let problem = format!("leave no live, honest validator to propose in slot {slot}");
+            return Err(Error::value("events", problem));
+        };
+        on_slowest += usize::from(Some(uplink(proposer)) == slowest);
+        plan.blocks[index].proposer = proposer;
+        has_proposed[proposer] = true;
+        honest[proposer] &= conduct.is_honest();
+        if let Some(listed) = listed {
+            add_death(listed, at, proposer, &mut plan.steps, &mut deaths);
+        }
+    }
+    Ok(())
+}
+
+fn add_death(
+    block: &scenario::Block,
+    start: Duration,
+    validator: usize,
+    steps: &mut Vec<Step>,
+    deaths: &mut Vec<Step>,
+) {
+    let step =
+        |after_s, action| Step { at: start + Duration::from_secs_f64(after_s), validator, action };
+    match block.conduct {
+        Conduct::DiesAfterS(seconds) => steps.push(step(seconds, Action::Kill)),
+        Conduct::DiesWhenDispersed => deaths.push(step(0.0, Action::Kill)),
+        _ => return,
+    }
+    steps.extend(block.back_after_s.map(|seconds| step(seconds, Action::Restart(DiskState::Kept))));
+}
+
+/// The honest validators that are live throughout `margin` on either side of a time.
+fn live_around(
+    plan: &Plan,
+    deaths: &[Step],
+    at: Duration,
+    margin: Duration,
+    honest: &[bool],
+) -> Vec<usize> {
+    let mut steps: Vec<_> = deaths.iter().chain(&plan.steps).collect();
+    steps.sort_by_key(|step| step.at);
+    let mut conditions: Vec<_> = plan.validators.iter().map(|v| Condition::new(v.link)).collect();
+    let mut eligible = honest.to_vec();
+    for step in steps.into_iter().take_while(|step| step.at <= at + margin) {
+        let condition = &mut conditions[step.validator];
+        eligible[step.validator] &= step.at + margin <= at || condition.is_live();
+        condition.apply(step.action);
+    }
+    (0..eligible.len()).filter(|&v| eligible[v] && conditions[v].is_live()).collect()
+}
+
+/// Gives the slots without a block a proposer too, as a chain would.
+pub(super) fn fill_schedule(plan: &mut Plan) {
+    let mut rng = stream(plan.seed, "schedule");
+    // Nodes look a few slots ahead, to connect to their entries in time.
+    let slots = plan.end.div_duration_f64(plan.slot_length()) as usize + 8;
+    plan.schedule = (0..slots).map(|_| rng.random_range(0..plan.validators.len())).collect();
+    for block in &plan.blocks {
+        plan.schedule[block.slot as usize] = block.proposer;
+    }
+}

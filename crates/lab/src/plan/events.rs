@@ -1,0 +1,233 @@
+//! Turns groups into validators, and events into steps.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::{
+    Action, Adversary, Conduct, Direction, DiskFault, DiskState, Link, Plan, Step, millis, stream,
+    zipf,
+};
+use crate::scenario::{Effect, Error, Event, Group, Pick, Scenario};
+
+/// The time over which a block's traffic is counted, and so the least that a run goes on for.
+const BLOCK_WINDOW: Duration = Duration::from_secs(6);
+/// Repair is promised within 12 s; a run that tests it must last a little longer than that.
+const REPAIR_WINDOW: Duration = Duration::from_secs(14);
+/// A few chunks of every root: a lost or damaged record takes many chunks with it.
+const AUDIT: Action = Action::Audit { chunks_per_root: 4 };
+/// Every run ends with an audit of this many validators, so that custody is always tested.
+const FINAL_AUDITS: usize = 32;
+const FINAL_AUDIT_TIME: Duration = Duration::from_secs(1);
+/// How many slots of writes a rolled-back disk has lost.
+const ROLLBACK_SLOTS: u32 = 2;
+
+pub(super) struct Resolver<'a> {
+    scenario: &'a Scenario,
+    rng: ChaCha8Rng,
+    groups: BTreeMap<&'a str, Vec<usize>>,
+    partitions: u32,
+}
+
+impl<'a> Resolver<'a> {
+    pub(super) fn new(scenario: &'a Scenario, plan: &Plan) -> Self {
+        let rng = stream(plan.seed, "events");
+        let mut resolver = Self { scenario, rng, groups: BTreeMap::new(), partitions: 0 };
+        for (name, group) in &scenario.groups {
+            let members = resolver.members(group, plan, |_| true);
+            resolver.groups.insert(name, members);
+        }
+        resolver
+    }
+
+    /// The members of a group, in order. A share counts all that pass the group's filters, but
+    /// takes only those that are `free`.
+    fn members(&mut self, group: &Group, plan: &Plan, free: impl Fn(usize) -> bool) -> Vec<usize> {
+        let named = |name: &String, v| self.groups[name.as_str()].binary_search(&v).is_ok();
+        let passes = |&v: &usize| {
+            let validator = &plan.validators[v];
+            let region = &plan.network.regions[validator.region];
+            group.group.as_ref().is_none_or(|name| named(name, v))
+                && group.except.as_ref().is_none_or(|name| !named(name, v))
+                && group.class.as_ref().is_none_or(|class| *class == validator.class)
+                && group.region.as_ref().is_none_or(|name| name == region)
+                && group.list.as_ref().is_none_or(|list| list.contains(&v))
+        };
+        let mut members: Vec<_> = (0..plan.validators.len()).filter(passes).collect();
+        let by_share = group.share.map(|share| (share * members.len() as f64).round() as usize);
+        members.retain(|&v| free(v));
+        members.shuffle(&mut self.rng);
+        let blocks = &self.scenario.blocks.list;
+        match group.pick {
+            Pick::Random => members.sort_by_key(|&v| blocks.iter().any(|b| b.proposer == Some(v))),
+            Pick::Fastest => members.sort_by_key(|&v| Reverse(plan.validators[v].link.up_bps)),
+            Pick::Slowest => members.sort_by_key(|&v| plan.validators[v].link.up_bps),
+            Pick::Richest => members.sort_by_key(|&v| Reverse(plan.validators[v].stake)),
+        }
+        members.truncate(group.count.or(by_share).unwrap_or(usize::MAX));
+        members.sort_unstable();
+        members
+    }
+
+    /// Gives the liars their behaviours.
+    pub(super) fn corrupt(&mut self, plan: &mut Plan) -> Result<(), Error> {
+        for (index, adversary) in self.scenario.adversaries.iter().enumerate() {
+            let liars =
+                self.members(&adversary.who, plan, |v| plan.validators[v].adversary.is_none());
+            if liars.is_empty() {
+                return Err(nobody(format!("adversaries[{index}].who")));
+            }
+            let others = |v| liars.binary_search(&v).is_err();
+            let targets = adversary.against.as_ref().map(|group| self.members(group, plan, others));
+            for (&liar, &behaviour) in liars.iter().zip(adversary.behaviours.iter().cycle()) {
+                let targets = targets.clone();
+                plan.validators[liar].adversary = Some(Adversary { behaviour, targets });
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the events that happen once.
+    pub(super) fn add_timed(&mut self, plan: &mut Plan) -> Result<(), Error> {
+        let start = plan.slot_start(plan.first_slot);
+        let events = self.scenario.events.iter().enumerate();
+        for (index, event) in events.filter(|(_, event)| !event.every_block) {
+            self.add(index, event, start, None, plan)?;
+        }
+        Ok(())
+    }
+
+    /// Adds the events that happen with every block.
+    pub(super) fn add_repeated(&mut self, plan: &mut Plan) -> Result<(), Error> {
+        for block in plan.blocks.clone() {
+            let events = self.scenario.events.iter().enumerate();
+            for (index, event) in events.filter(|(_, event)| event.every_block) {
+                self.add(index, event, block.at, Some(block.proposer), plan)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add(
+        &mut self,
+        index: usize,
+        event: &Event,
+        origin: Duration,
+        spared: Option<usize>,
+        plan: &mut Plan,
+    ) -> Result<(), Error> {
+        let members = self.members(&event.who, plan, |v| Some(v) != spared);
+        if members.is_empty() && spared.is_none() {
+            return Err(nobody(format!("events[{index}].who")));
+        }
+        self.partitions += 1;
+        for (turn, validator) in members.into_iter().enumerate() {
+            let at_s = origin.as_secs_f64() + event.at_s + turn as f64 * event.stagger_s;
+            let at = Duration::from_secs_f64(at_s.max(0.0));
+            let link = plan.validators[validator].link;
+            let actions = self.actions(event, link, at, plan);
+            plan.steps.extend(actions.into_iter().map(|action| Step { at, validator, action }));
+            if let Some((for_s, action)) = event.for_s.zip(undo(event, link)) {
+                let at = at + Duration::from_secs_f64(for_s);
+                plan.steps.push(Step { at, validator, action });
+            }
+        }
+        Ok(())
+    }
+
+    fn actions(&mut self, event: &Event, link: Link, at: Duration, plan: &Plan) -> Vec<Action> {
+        let side = self.partitions;
+        let action = match event.effect {
+            Effect::Stop => Action::Stop,
+            Effect::Kill => Action::Kill,
+            Effect::PowerLoss => Action::PowerLoss,
+            Effect::Restart => Action::Restart(event.disk),
+            Effect::Pause => Action::Pause,
+            Effect::Resume => Action::Resume,
+            Effect::BlackHole => Action::BlackHole,
+            Effect::Partition => Action::Partition { side, direction: Direction::Both },
+            Effect::OneWayPartition(direction) => Action::Partition { side, direction },
+            Effect::Heal => Action::Heal,
+            Effect::LinkSpeed(factor) => Action::SetLink(link.scaled(factor)),
+            Effect::ClockSkewS(ahead) => Action::SetClockSkew { ahead_ms: (ahead * 1e3) as i64 },
+            Effect::SlowDiskMs(ms) => Action::SetDiskFault(Some(DiskFault::Slow(millis(ms)))),
+            Effect::FullDisk => Action::SetDiskFault(Some(DiskFault::Full)),
+            Effect::FailedSync => Action::SetDiskFault(Some(DiskFault::FailedSync)),
+            Effect::MendDisk => Action::SetDiskFault(None),
+            Effect::Audit => AUDIT,
+            Effect::Fetch { blocks, skew } => return self.fetches(blocks, skew, at, plan),
+        };
+        vec![action]
+    }
+
+    /// Draws from the blocks that are at least a slot old, and will be in custody for a while yet.
+    fn fetches(&mut self, count: usize, skew: f64, at: Duration, plan: &Plan) -> Vec<Action> {
+        let old = plan.blocks.iter().enumerate().filter(|(_, block)| {
+            let expiry = plan.slot_start(block.slot + plan.node.custody_slots);
+            block.at + plan.slot_length() <= at && at + REPAIR_WINDOW < expiry
+        });
+        let ranked: Vec<_> = old.map(|(index, _)| index).enumerate().collect();
+        let drawn = ranked.choose_multiple_weighted(&mut self.rng, count, |old| zipf(old.0, skew));
+        drawn.into_iter().flatten().map(|&(_, block)| Action::Fetch { block }).collect()
+    }
+
+    /// Sets the end of the run, adds the final audit and the snapshots, and orders the steps.
+    pub(super) fn conclude(&mut self, plan: &mut Plan) {
+        let last_block = plan.blocks.last().map_or(plan.slot_start(plan.first_slot), |b| b.at);
+        let troubled = plan.blocks.iter().filter(|block| block.conduct != Conduct::Honest);
+        let repairs = plan.steps.iter().filter(|step| {
+            use Action::*;
+            matches!(step.action, Restart(_) | Resume | Heal | Fetch { .. })
+        });
+        let starts = troubled.map(|block| block.at).chain(repairs.map(|step| step.at));
+        let ends = starts.map(|at| at + REPAIR_WINDOW).chain(plan.steps.iter().map(|s| s.at));
+        let settled = match self.scenario.tail_s {
+            Some(tail_s) => last_block + Duration::from_secs_f64(tail_s),
+            None => ends.fold(last_block + BLOCK_WINDOW, Duration::max),
+        };
+        plan.end = settled + FINAL_AUDIT_TIME;
+        plan.steps.retain(|step| step.at <= settled);
+        plan.steps.sort_by_key(|step| step.at);
+
+        let mut went_down = vec![Duration::ZERO; plan.validators.len()];
+        let mut added = Vec::new();
+        for &Step { at, validator, action } in &plan.steps {
+            match action {
+                Action::Stop | Action::Kill | Action::PowerLoss => went_down[validator] = at,
+                Action::Restart(DiskState::RolledBack) => {
+                    let at =
+                        went_down[validator].saturating_sub(plan.slot_length() * ROLLBACK_SLOTS);
+                    added.push(Step { at, validator, action: Action::SnapshotDisk });
+                }
+                _ => {}
+            }
+        }
+        let honest = plan.honest();
+        let sample = Group { count: Some(FINAL_AUDITS), ..Group::default() };
+        for validator in self.members(&sample, plan, |v| honest[v]) {
+            added.push(Step { at: settled, validator, action: AUDIT });
+        }
+        plan.steps.extend(added);
+        plan.steps.sort_by_key(|step| step.at);
+    }
+}
+
+fn undo(event: &Event, link: Link) -> Option<Action> {
+    use Effect::*;
+    match event.effect {
+        Stop | Kill | PowerLoss => Some(Action::Restart(event.disk)),
+        Pause => Some(Action::Resume),
+        BlackHole | Partition | OneWayPartition(_) => Some(Action::Heal),
+        LinkSpeed(_) => Some(Action::SetLink(link)),
+        ClockSkewS(_) => Some(Action::SetClockSkew { ahead_ms: 0 }),
+        SlowDiskMs(_) | FullDisk | FailedSync => Some(Action::SetDiskFault(None)),
+        Restart | Resume | Heal | MendDisk | Fetch { .. } | Audit => None,
+    }
+}
+
+fn nobody(field: String) -> Error {
+    Error::value(field, "chooses no validator; widen it, or add validators")
+}

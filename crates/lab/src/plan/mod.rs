@@ -1,0 +1,289 @@
+//! A scenario with every choice made: data that a runner only has to execute.
+//!
+//! The same scenario and seed give the same plan on every machine, so runners can be compared
+//! and machines can share a run without talking to each other. Times count from the start of slot
+//! 0, which is when the warm-up begins, and are never stretched. A validator is its index here.
+//!
+//! A runner does four things:
+//!
+//! 1. Starts every validator at time 0, with [`Plan::schedule`] as the chain's schedule.
+//! 2. Publishes each [`Block`] at its time.
+//! 3. Plays the client of every honest validator. As soon as a root is known the client asks for
+//!    it ([`Block::variant_for`] says which, if there are several), and asks again until it is told
+//!    "available" or "invalid". The client of a node that was down carries on when it is back.
+//! 4. Applies each [`Step`] at its time, and stops at [`Plan::end`].
+
+mod action;
+mod blocks;
+mod events;
+mod validators;
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+pub use crate::scenario::{
+    Behaviour, Conduct, Direction, DiskState, Expect, Flaw, Loss, LossPlace, NodeSettings,
+};
+use crate::scenario::{Error, Scenario};
+pub use action::{Action, Condition, DiskFault, Step};
+
+/// Everything that a run will do.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Plan {
+    /// The scenario's name.
+    pub name: String,
+    /// The scenario's description.
+    pub description: String,
+    /// The seed that settled every draw. Runners seed their own randomness from it too.
+    pub seed: u64,
+    /// The validators.
+    pub validators: Vec<Validator>,
+    /// What lies between them.
+    pub network: Network,
+    /// Settings of every node and its client.
+    pub node: NodeSettings,
+    /// What the checker holds the run to.
+    pub expect: Expect,
+    /// The first slot after the warm-up, which the scenario calls slot 0.
+    pub first_slot: u64,
+    /// The proposer of every slot, from 0 until after the end.
+    pub schedule: Vec<usize>,
+    /// The blocks, in order of time.
+    pub blocks: Vec<Block>,
+    /// Everything else that happens, in order of time.
+    pub steps: Vec<Step>,
+    /// When the run stops.
+    pub end: Duration,
+}
+
+/// One validator.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Validator {
+    /// The secret from which its key is made.
+    #[serde(with = "hex")]
+    pub key_seed: [u8; 32],
+    /// Its stake.
+    pub stake: u64,
+    /// The name of its class.
+    pub class: String,
+    /// What its link carries at the start.
+    pub link: Link,
+    /// What the roster says that its link carries.
+    pub declared: Link,
+    /// An index into [`Network::regions`].
+    pub region: usize,
+    /// One-way delay between it and its region.
+    pub access: Duration,
+    /// How it lies as a relay, if it does.
+    pub adversary: Option<Adversary>,
+}
+
+/// Wire rates, in bits a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub struct Link {
+    /// The uplink.
+    pub up_bps: u64,
+    /// The downlink.
+    pub down_bps: u64,
+}
+
+impl Link {
+    pub(crate) fn from_mbps(up: f64, down: f64) -> Self {
+        Self { up_bps: (up * 1e6).round() as u64, down_bps: (down * 1e6).round() as u64 }
+    }
+
+    pub(crate) fn scaled(self, factor: f64) -> Self {
+        let scale = |bps| (bps as f64 * factor).round() as u64;
+        Self { up_bps: scale(self.up_bps), down_bps: scale(self.down_bps) }
+    }
+}
+
+/// How one validator lies.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Adversary {
+    /// What it does.
+    pub behaviour: Behaviour,
+    /// Whom it does it to, in order; `None` is everyone.
+    pub targets: Option<Vec<usize>>,
+}
+
+impl Adversary {
+    /// Whether it lies to this validator.
+    pub fn attacks(&self, validator: usize) -> bool {
+        self.targets.as_ref().is_none_or(|targets| targets.binary_search(&validator).is_ok())
+    }
+}
+
+/// What lies between the validators.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Network {
+    /// The regions' names.
+    pub regions: Vec<String>,
+    /// The delay from each region to each other.
+    pub one_way: Vec<Vec<Duration>>,
+    /// Each packet is delayed by a further amount, drawn uniformly up to this.
+    pub jitter: Duration,
+    /// Each cap has a drop-tail queue that holds this much of its rate.
+    pub queue: Duration,
+    /// Loss on top of what full queues drop.
+    pub loss: Loss,
+}
+
+/// One publish.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Block {
+    /// Its slot.
+    pub slot: u64,
+    /// When the publish call starts: the start of the slot, unless the proposer is late.
+    pub at: Duration,
+    /// Who publishes it.
+    pub proposer: usize,
+    /// Its length.
+    pub size_bytes: usize,
+    /// What the proposer does. [`Conduct::DiesAfterS`] is also among the steps, as a kill; for
+    /// [`Conduct::DiesWhenDispersed`] the runner applies and records [`Action::Kill`] itself.
+    pub conduct: Conduct,
+    /// Settles its bytes.
+    pub seed: u64,
+}
+
+impl Block {
+    /// How many roots the proposer signs: 1, unless it equivocates.
+    pub fn variants(&self) -> u32 {
+        match self.conduct {
+            Conduct::Equivocate(roots) => roots,
+            _ => 1,
+        }
+    }
+
+    /// The variant that this validator's client asks for.
+    pub fn variant_for(&self, validator: usize) -> u32 {
+        validator as u32 % self.variants()
+    }
+
+    /// The fresh random bytes of one variant. An honest block has only variant 0.
+    pub fn bytes(&self, variant: u32) -> Vec<u8> {
+        let mut hasher = blake3::Hasher::new_derive_key("swell lab block bytes");
+        hasher.update(&self.seed.to_le_bytes()).update(&variant.to_le_bytes());
+        let mut bytes = vec![0; self.size_bytes];
+        hasher.finalize_xof().fill(&mut bytes);
+        bytes
+    }
+}
+
+/// What the command line may change about a scenario.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    /// Replaces the scenario's seed.
+    pub seed: Option<u64>,
+    /// Replaces its number of blocks.
+    pub blocks: Option<usize>,
+}
+
+impl Plan {
+    /// Settles everything that a scenario leaves open.
+    pub fn resolve(scenario: &Scenario, overrides: Overrides) -> Result<Self, Error> {
+        scenario.validate()?;
+        let seed = overrides.seed.unwrap_or(scenario.seed);
+        let regions = scenario.network.regions.table();
+        let one_way = |rtt_ms: &Vec<f64>| rtt_ms.iter().map(|ms| millis(ms / 2.0)).collect();
+        let mut plan = Self {
+            name: scenario.name.clone(),
+            description: scenario.description.clone(),
+            seed,
+            validators: validators::draw(scenario, &regions, seed),
+            network: Network {
+                regions: regions.iter().map(|region| region.name.clone()).collect(),
+                one_way: regions.iter().map(|region| one_way(&region.rtt_ms)).collect(),
+                jitter: millis(scenario.network.jitter_ms),
+                queue: millis(scenario.network.queue_ms),
+                loss: scenario.network.loss,
+            },
+            node: scenario.node.clone(),
+            expect: scenario.expect.clone(),
+            first_slot: (warm_up_s(scenario) / scenario.node.slot_s).ceil() as u64,
+            schedule: Vec::new(),
+            blocks: Vec::new(),
+            steps: Vec::new(),
+            end: Duration::ZERO,
+        };
+        // Proposers must be live, so they are chosen after the timed events; and events that
+        // repeat with every block spare its proposer, so those come last.
+        let mut events = events::Resolver::new(scenario, &plan);
+        events.corrupt(&mut plan)?;
+        blocks::lay_out(scenario, overrides.blocks, &mut plan);
+        events.add_timed(&mut plan)?;
+        blocks::choose_proposers(scenario, &mut plan)?;
+        events.add_repeated(&mut plan)?;
+        events.conclude(&mut plan);
+        blocks::fill_schedule(&mut plan);
+        Ok(plan)
+    }
+
+    /// The length of a slot.
+    pub fn slot_length(&self) -> Duration {
+        Duration::from_secs_f64(self.node.slot_s)
+    }
+
+    /// When a slot starts.
+    pub fn slot_start(&self, slot: u64) -> Duration {
+        self.slot_length() * slot as u32
+    }
+
+    /// The timeout of each `get`.
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_secs_f64(self.node.get_timeout_s)
+    }
+
+    /// The one-way delay between two validators, without queues or jitter.
+    pub fn delay(&self, from: usize, to: usize) -> Duration {
+        let (from, to) = (&self.validators[from], &self.validators[to]);
+        from.access + self.network.one_way[from.region][to.region] + to.access
+    }
+
+    /// The size of the largest block.
+    pub fn max_block_bytes(&self) -> usize {
+        self.blocks.iter().map(|block| block.size_bytes).max().unwrap_or(0)
+    }
+
+    /// For each validator, whether it follows the protocol throughout, as relay and as proposer.
+    pub fn honest(&self) -> Vec<bool> {
+        let mut honest: Vec<_> = self.validators.iter().map(|v| v.adversary.is_none()).collect();
+        for block in &self.blocks {
+            honest[block.proposer] &= block.conduct.is_honest();
+        }
+        honest
+    }
+}
+
+/// Long enough for that many processes to start and connect on one machine, before the earliest
+/// event.
+fn warm_up_s(scenario: &Scenario) -> f64 {
+    let connect_s = match scenario.validators.total() {
+        0..=128 => 6.0,
+        129..=400 => 12.0,
+        _ => 24.0,
+    };
+    let lead_s = scenario.events.iter().map(|event| -event.at_s).fold(0.0, f64::max);
+    scenario.warm_up_s.unwrap_or(connect_s + lead_s).max(lead_s)
+}
+
+fn millis(ms: f64) -> Duration {
+    Duration::from_secs_f64(ms / 1e3)
+}
+
+/// Each purpose draws from a stream of its own, so that adding an event or a block to a scenario
+/// leaves its validators as they were.
+fn stream(seed: u64, purpose: &str) -> ChaCha8Rng {
+    let mut hasher = blake3::Hasher::new_derive_key("swell lab plan");
+    hasher.update(&seed.to_le_bytes()).update(purpose.as_bytes());
+    ChaCha8Rng::from_seed(hasher.finalize().into())
+}
+
+/// The weight of a rank, counted from 0, under a Zipf law.
+fn zipf(rank: usize, exponent: f64) -> f64 {
+    (rank as f64 + 1.0).powf(-exponent)
+}

@@ -1,0 +1,88 @@
+//! Draws the validator set.
+//!
+//! Classes and regions are dealt by quota and then shuffled, not drawn one by one, so that "a
+//! quarter at 100 Mbps" is a quarter under every seed.
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::{Link, Validator, millis, stream, zipf};
+use crate::scenario::{Rate, Region, Scenario, Stake};
+
+/// The stake of an ordinary validator: large enough for skewed shares to stay whole numbers.
+const UNIT_STAKE: f64 = 1e6;
+
+pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Validator> {
+    let set = &scenario.validators;
+    let mut rng = stream(seed, "validators");
+    let mut keys = stream(seed, "keys");
+    let shares: Vec<_> = regions.iter().map(|region| region.share).collect();
+    let places = deal(&shares, set.total(), &mut rng);
+    let region = |name: &Option<String>, index: usize| {
+        let named = regions.iter().position(|region| Some(&region.name) == name.as_ref());
+        named.unwrap_or(places[index])
+    };
+
+    if !set.list.is_empty() {
+        let listed = set.list.iter().enumerate().map(|(index, listed)| Validator {
+            key_seed: keys.random(),
+            stake: listed.stake.unwrap_or(1),
+            class: listed.class.clone(),
+            link: Link::from_mbps(listed.up_mbps, listed.down_mbps),
+            declared: Link::from_mbps(
+                listed.declared_up_mbps.unwrap_or(listed.up_mbps),
+                listed.declared_down_mbps.unwrap_or(listed.down_mbps),
+            ),
+            region: region(&listed.region, index),
+            access: millis(listed.access_ms),
+            adversary: None,
+        });
+        return listed.collect();
+    }
+
+    let given: f64 = set.classes.iter().filter_map(|class| class.share).sum();
+    let open = set.classes.iter().filter(|class| class.share.is_none()).count();
+    let rest = (1.0 - given).max(0.0) / open.max(1) as f64;
+    let shares: Vec<_> = set.classes.iter().map(|class| class.share.unwrap_or(rest)).collect();
+    let classes = deal(&shares, set.count, &mut rng);
+    let mut ranks: Vec<_> = (0..set.count).collect();
+    ranks.shuffle(&mut rng);
+    let drawn = (0..set.count).map(|index| {
+        let class = &set.classes[classes[index]];
+        // One draw serves both directions, so a fast uplink comes with a fast downlink.
+        let position: f64 = rng.random();
+        let mbps = |rate: Option<Rate>| {
+            let [low, high] = rate.or(class.mbps).expect("validation found a rate").bounds();
+            low + position * (high - low)
+        };
+        let link = Link::from_mbps(mbps(class.up_mbps), mbps(class.down_mbps));
+        let weight = match set.stake {
+            Stake::Equal => 1.0,
+            Stake::Zipf(exponent) => zipf(ranks[index], exponent),
+        };
+        Validator {
+            key_seed: keys.random(),
+            stake: (UNIT_STAKE * weight * class.stake.unwrap_or(1.0)).ceil() as u64,
+            class: class.name.clone(),
+            link,
+            declared: link.scaled(class.declared.unwrap_or(1.0)),
+            region: region(&class.region, index),
+            access: millis(class.access_ms),
+            adversary: None,
+        }
+    });
+    drawn.collect()
+}
+
+/// `count` indexes into `shares`, each appearing in proportion to its share, in random order.
+fn deal(shares: &[f64], count: usize, rng: &mut impl Rng) -> Vec<usize> {
+    let total: f64 = shares.iter().sum();
+    let mut dealt = Vec::with_capacity(count);
+    let mut so_far = 0.0;
+    for (index, share) in shares.iter().enumerate() {
+        so_far += share;
+        dealt.resize((so_far / total * count as f64).round() as usize, index);
+    }
+    dealt.shuffle(rng);
+    dealt
+}

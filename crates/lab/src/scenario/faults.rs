@@ -1,0 +1,233 @@
+//! The part of the scenario language that makes things go wrong: timed events, and liars.
+
+use serde::{Deserialize, Serialize};
+
+/// Some validators. The filters narrow the set, then `share` or `count` picks from what is left.
+/// An empty group means everyone.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Group {
+    /// Only members of this entry of `[groups]`.
+    pub group: Option<String>,
+    /// Only validators outside this entry of `[groups]`.
+    pub except: Option<String>,
+    /// Only this class.
+    pub class: Option<String>,
+    /// Only this region.
+    pub region: Option<String>,
+    /// Only these indexes.
+    pub list: Option<Vec<usize>>,
+    /// This share of those that pass the filters.
+    pub share: Option<f64>,
+    /// This many of those that pass the filters.
+    pub count: Option<usize>,
+    /// Which ones `share` or `count` takes.
+    pub pick: Pick,
+}
+
+/// Which validators a share of a group takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Pick {
+    /// Any, but proposers named in `blocks.list` last.
+    #[default]
+    Random,
+    /// Those with the fastest true uplinks.
+    Fastest,
+    /// Those with the slowest true uplinks.
+    Slowest,
+    /// Those with the most stake.
+    Richest,
+}
+
+/// Something that happens to a group at a given time.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Event {
+    /// What happens.
+    #[serde(rename = "do")]
+    pub effect: Effect,
+    /// To whom.
+    #[serde(default)]
+    pub who: Group,
+    /// When, from the start of slot 0. It may be negative.
+    #[serde(default)]
+    pub at_s: f64,
+    /// Repeats it `at_s` after the start of every publish, on a fresh draw without the proposer.
+    #[serde(default)]
+    pub every_block: bool,
+    /// Undoes it after this long.
+    pub for_s: Option<f64>,
+    /// The disk that a node comes back with, on `restart` or when `for_s` ends its outage.
+    #[serde(default)]
+    pub disk: DiskState,
+    /// Takes the group's members one at a time, this far apart, as in a rolling restart.
+    #[serde(default)]
+    pub stagger_s: f64,
+}
+
+/// What an event does to each validator of its group.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Effect {
+    /// Stops the node cleanly.
+    Stop,
+    /// Kills the node without warning. What it had written survives.
+    Kill,
+    /// Kills the node, and loses what it had not synced.
+    PowerLoss,
+    /// Starts a node that is down.
+    Restart,
+    /// Freezes the node.
+    Pause,
+    /// Wakes a frozen node.
+    Resume,
+    /// Loses every packet to or from the node, which goes on running.
+    BlackHole,
+    /// Cuts the group off from everyone else. Its members still reach each other.
+    Partition,
+    /// Cuts the group off in one direction only.
+    OneWayPartition(Direction),
+    /// Ends a black hole or a partition.
+    Heal,
+    /// Sets both true rates to this multiple of what they were at the start.
+    LinkSpeed(f64),
+    /// Sets the node's clock this many seconds ahead, or behind if negative.
+    ClockSkewS(f64),
+    /// Makes every sync take this many milliseconds longer.
+    SlowDiskMs(f64),
+    /// Fails every write for lack of space.
+    FullDisk,
+    /// Fails every sync.
+    FailedSync,
+    /// Ends every disk fault.
+    MendDisk,
+    /// Has the client fetch blocks published earlier.
+    Fetch {
+        /// How many, all at once.
+        blocks: usize,
+        /// The Zipf exponent of their popularity, the oldest being hottest. At 0 all are alike.
+        #[serde(default)]
+        skew: f64,
+    },
+    /// Reads back chunks that the node has acknowledged.
+    Audit,
+}
+
+/// The traffic that a partition loses, as seen from the side that is cut off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Direction {
+    /// All of it.
+    Both,
+    /// What the others send to it.
+    Inbound,
+    /// What it sends to the others.
+    Outbound,
+}
+
+/// The disk that a node comes back with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DiskState {
+    /// As it left it.
+    #[default]
+    Kept,
+    /// With nothing on it.
+    Emptied,
+    /// As it was two slots before the node went down.
+    RolledBack,
+    /// With some bits of its files flipped.
+    BitFlipped,
+}
+
+/// Validators that lie as relays.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Adversary {
+    /// Who lies. A share is of all that pass the filters, and is taken from those still honest.
+    pub who: Group,
+    /// How. Several behaviours are dealt out in turn, one to each liar.
+    #[serde(rename = "do")]
+    pub behaviours: Vec<Behaviour>,
+    /// Whom they lie to. The default is everyone.
+    pub against: Option<Group>,
+}
+
+/// A way to lie. In everything else a liar follows the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Behaviour {
+    /// Answers all control traffic, and sends no data.
+    Withhold,
+    /// Sends data this many milliseconds late.
+    DelayMs(f64),
+    /// Sends only this share of its data, so as to look alive.
+    Drip(f64),
+    /// Sends chunks with wrong bytes.
+    CorruptChunk,
+    /// Sends wrong proofs.
+    CorruptProof,
+    /// Sends headers that the proposer did not sign.
+    CorruptHeader,
+    /// Claims to hold chunks that it does not.
+    FalseHoldings,
+    /// Claims room for any number of subscribers.
+    FalseLoad,
+    /// Signs receipts for chunks that it has not stored.
+    FalseReceipts,
+    /// Sends again what it has seen, within and across slots.
+    Replay,
+    /// Sends traffic for slots long past.
+    StaleSlots,
+    /// Sends traffic for slots far ahead.
+    FutureSlots,
+    /// Sends requests as fast as its link allows.
+    RequestFlood,
+    /// Keeps asking for chunks that it has, from the proposer above all.
+    Leech,
+    /// Sends random datagrams to its targets' ports.
+    JunkUdp,
+    /// Opens connections with keys that are not in the roster.
+    StrangerHandshakes,
+}
+
+/// What the proposer of one block does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Conduct {
+    /// Publishes it.
+    #[default]
+    Honest,
+    /// Commits to chunks that encode no block, and sends them out as it would an honest block's.
+    Inconsistent(Flaw),
+    /// Signs and sends out this many different blocks.
+    Equivocate(u32),
+    /// Is killed this many seconds into publishing.
+    DiesAfterS(f64),
+    /// Is killed the instant that its publish call says the block is dispersed.
+    DiesWhenDispersed,
+}
+
+impl Conduct {
+    /// Whether the proposer follows the protocol for as long as it lives.
+    pub fn is_honest(self) -> bool {
+        !matches!(self, Self::Inconsistent(_) | Self::Equivocate(_))
+    }
+}
+
+/// What is wrong with an inconsistent encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Flaw {
+    /// One data chunk was changed after encoding.
+    OneBadChunk,
+    /// The data chunks are right and the parity is not.
+    BadParity,
+    /// Half of the chunks come from another block.
+    Spliced,
+    /// The root binds a length that is not the block's.
+    FalseLength,
+    /// A valid codeword whose padding is not zero.
+    DirtyPadding,
+}

@@ -1,0 +1,241 @@
+//! The scenario language: one TOML file that describes a network, its blocks and its faults.
+//!
+//! These types are the file, field for field; `docs/scenarios.md` is the guide. A scenario may
+//! leave things to chance ("30% of validators"), and [`Plan`](crate::plan::Plan) settles them.
+//! Slots and times here count from the first slot that carries a block, so that a longer warm-up
+//! changes nothing else. Unknown fields are errors: a misspelt fault must not pass as a calm run.
+
+mod faults;
+mod network;
+mod validate;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+pub use faults::{
+    Adversary, Behaviour, Conduct, Direction, DiskState, Effect, Event, Flaw, Group, Pick,
+};
+pub use network::{Class, Loss, LossPlace, Network, Rate, Region, Regions, Stake, Validator};
+
+/// Why a scenario cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The file could not be read.
+    #[error("cannot read the scenario {}: {reason}", path.display())]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        reason: std::io::Error,
+    },
+    /// The text is not TOML, or has a field that the language does not.
+    #[error("{0}docs/scenarios.md lists every field")]
+    Syntax(toml::de::Error),
+    /// A field has a value that makes no sense.
+    #[error("in the scenario, `{field}` {problem}")]
+    Value {
+        /// The path of the field, such as `events[2].who`.
+        field: String,
+        /// What is wrong and what to write instead.
+        problem: String,
+    },
+}
+
+impl Error {
+    pub(crate) fn value(field: impl Into<String>, problem: impl Into<String>) -> Self {
+        Self::Value { field: field.into(), problem: problem.into() }
+    }
+}
+
+/// A whole scenario file.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// Names the run. The default is the file's name.
+    pub name: String,
+    /// A sentence for the top of the report.
+    pub description: String,
+    /// Settles every draw, unless the command line gives another.
+    pub seed: u64,
+    /// Time for nodes to connect before the first block. The default grows with their number.
+    pub warm_up_s: Option<f64>,
+    /// How long the run goes on after the last block. The default is long enough to test repair.
+    pub tail_s: Option<f64>,
+    /// Who takes part.
+    pub validators: Validators,
+    /// What lies between them.
+    pub network: Network,
+    /// What they publish.
+    pub blocks: Blocks,
+    /// Settings of every node and its client.
+    pub node: NodeSettings,
+    /// What the checker holds the run to.
+    pub expect: Expect,
+    /// Groups drawn once, so that several events can mean the same validators.
+    pub groups: BTreeMap<String, Group>,
+    /// Faults, recoveries and extra client work.
+    pub events: Vec<Event>,
+    /// Validators that lie.
+    pub adversaries: Vec<Adversary>,
+}
+
+impl Scenario {
+    /// Reads and validates a scenario file.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|reason| Error::Read { path: path.to_owned(), reason })?;
+        let mut scenario = Self::parse(&text)?;
+        if scenario.name.is_empty() {
+            scenario.name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        }
+        Ok(scenario)
+    }
+
+    /// Parses and validates a scenario's text.
+    pub fn parse(text: &str) -> Result<Self, Error> {
+        let scenario: Self = toml::from_str(text).map_err(Error::Syntax)?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// A short run that a machine with this many cores carries with room to spare.
+    pub fn demonstration(cores: usize) -> Self {
+        let mut scenario =
+            Self::parse(include_str!("demo.toml")).expect("a test parses the demonstration");
+        scenario.validators.count = (4 * cores).clamp(12, 64);
+        scenario
+    }
+}
+
+/// The validator set: `count` validators drawn from `classes`, or an explicit `list`.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Validators {
+    /// How many to draw.
+    pub count: usize,
+    /// The kinds of link to draw from.
+    pub classes: Vec<Class>,
+    /// How stake is spread over them.
+    pub stake: Stake,
+    /// Every validator spelt out, instead of the three fields above.
+    pub list: Vec<Validator>,
+}
+
+impl Validators {
+    /// The size of the set, whichever way it is given.
+    pub fn total(&self) -> usize {
+        self.count.max(self.list.len())
+    }
+}
+
+/// The blocks: `count` drawn ones, and a `list` that overrides or adds single slots.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Blocks {
+    /// How many blocks to publish. The default is 20, or just those of `list` if there is one.
+    pub count: Option<usize>,
+    /// Their size in MB (10^6 bytes); with `heavy_tail`, the least size.
+    pub size_mb: f64,
+    /// Draws sizes from a Pareto distribution.
+    pub heavy_tail: Option<HeavyTail>,
+    /// The least share of blocks whose proposer has the slowest uplink.
+    pub slowest_proposers: f64,
+    /// Draws proposers by a Zipf law with this exponent, not by stake: a few are far busier.
+    pub proposer_skew: Option<f64>,
+    /// The chance that a slot is skipped. Skipped slots do not count towards `count`.
+    pub skip: f64,
+    /// The chance that a proposer starts late.
+    pub late: f64,
+    /// How late. The default, five sixths of a slot, makes the block overlap the next.
+    pub late_by_s: Option<f64>,
+    /// Single slots, spelt out.
+    pub list: Vec<Block>,
+}
+
+impl Default for Blocks {
+    fn default() -> Self {
+        Self {
+            count: None,
+            size_mb: 2.0,
+            heavy_tail: None,
+            slowest_proposers: 0.25,
+            proposer_skew: None,
+            skip: 0.0,
+            late: 0.0,
+            late_by_s: None,
+            list: Vec::new(),
+        }
+    }
+}
+
+/// A Pareto distribution of block sizes, cut off at a maximum.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct HeavyTail {
+    /// The exponent. The lower it is, the more blocks are large.
+    pub shape: f64,
+    /// The largest size.
+    pub max_mb: f64,
+}
+
+/// One slot, spelt out. What it leaves unsaid is drawn as for any other.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Block {
+    /// The slot, counting from 0.
+    pub slot: u64,
+    /// Publishes nothing in this slot.
+    #[serde(default)]
+    pub skip: bool,
+    /// The proposer's index.
+    pub proposer: Option<usize>,
+    /// The size in MB, exact to the byte.
+    pub size_mb: Option<f64>,
+    /// How long after the start of the slot publishing begins.
+    pub offset_s: Option<f64>,
+    /// What the proposer does.
+    #[serde(default)]
+    pub conduct: Conduct,
+    /// Restarts a proposer that dies, this long after it began to publish.
+    pub back_after_s: Option<f64>,
+}
+
+/// Settings of every node and its client.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeSettings {
+    /// The length of a slot.
+    pub slot_s: f64,
+    /// How many slots acknowledged chunks are served for.
+    pub custody_slots: u64,
+    /// Room for whole recent blocks, in MB. The default is the node's own.
+    pub archive_mb: Option<u64>,
+    /// The timeout of each `get`. A client that is told "missing" asks again.
+    pub get_timeout_s: f64,
+}
+
+impl Default for NodeSettings {
+    fn default() -> Self {
+        Self { slot_s: 6.0, custody_slots: 100, archive_mb: None, get_timeout_s: 4.0 }
+    }
+}
+
+/// The limits that a run is held to.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expect {
+    /// 99% of pairs must be delivered within this, where their links allow it.
+    pub deadline_s: f64,
+    /// A p99 to compare with in the summary. Missing it breaks no promise.
+    pub target_p99_s: Option<f64>,
+    /// A block is excused its deadline if the harness has removed a greater share of validators.
+    pub max_offline: f64,
+}
+
+impl Default for Expect {
+    fn default() -> Self {
+        Self { deadline_s: 2.0, target_p99_s: None, max_offline: 0.35 }
+    }
+}

@@ -1,0 +1,194 @@
+//! The part of the scenario language that describes validators' links and what lies between them.
+
+use serde::{Deserialize, Serialize};
+
+/// A kind of validator.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Class {
+    /// Lets events choose this class.
+    pub name: String,
+    /// Its share of validators. Classes without one split the rest evenly.
+    pub share: Option<f64>,
+    /// The true wire rate, the same both ways.
+    pub mbps: Option<Rate>,
+    /// The true uplink, if it differs from `mbps`.
+    pub up_mbps: Option<Rate>,
+    /// The true downlink, if it differs from `mbps`.
+    pub down_mbps: Option<Rate>,
+    /// The roster's rates as a multiple of the true ones: 4 overstates them fourfold.
+    pub declared: Option<f64>,
+    /// One-way delay between the validator and its region.
+    pub access_ms: f64,
+    /// Puts the whole class in one region.
+    pub region: Option<String>,
+    /// Multiplies the stake of its members.
+    pub stake: Option<f64>,
+}
+
+/// A rate in Mbps.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(untagged, expecting = "a rate in Mbps, such as 100, or a range, such as [100, 500]")]
+pub enum Rate {
+    /// The same for every member.
+    Fixed(f64),
+    /// Drawn uniformly between two bounds.
+    Between([f64; 2]),
+}
+
+impl Rate {
+    /// The least and the greatest rate.
+    pub fn bounds(self) -> [f64; 2] {
+        match self {
+            Self::Fixed(mbps) => [mbps, mbps],
+            Self::Between(bounds) => bounds,
+        }
+    }
+}
+
+/// How stake is spread.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stake {
+    /// The same for everyone.
+    #[default]
+    Equal,
+    /// The validator of rank r has stake in proportion to r to the minus this power.
+    Zipf(f64),
+}
+
+/// One validator, spelt out.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Validator {
+    /// The true uplink.
+    pub up_mbps: f64,
+    /// The true downlink.
+    pub down_mbps: f64,
+    /// The uplink in the roster, if it is not the true one.
+    pub declared_up_mbps: Option<f64>,
+    /// The downlink in the roster, if it is not the true one.
+    pub declared_down_mbps: Option<f64>,
+    /// Its stake. The default is 1.
+    pub stake: Option<u64>,
+    /// Its region. The default is drawn.
+    pub region: Option<String>,
+    /// One-way delay between the validator and its region.
+    #[serde(default)]
+    pub access_ms: f64,
+    /// Lets events choose it by class.
+    #[serde(default)]
+    pub class: String,
+}
+
+/// What lies between the validators.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    /// Where validators are, and the delays between those places.
+    pub regions: Regions,
+    /// Each packet is delayed by a further amount, drawn uniformly up to this.
+    pub jitter_ms: f64,
+    /// Each cap has a drop-tail queue that holds this much of its rate.
+    pub queue_ms: f64,
+    /// Loss on top of what full queues drop.
+    pub loss: Loss,
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self { regions: Regions::None, jitter_ms: 0.0, queue_ms: 100.0, loss: Loss::default() }
+    }
+}
+
+/// A map of the world.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Regions {
+    /// One place, with no delay.
+    None,
+    /// Eight cloud regions, with measured round trips and a real chain's spread of validators.
+    World,
+    /// The scenario's own.
+    #[serde(untagged)]
+    List(Vec<Region>),
+}
+
+/// One place, and one row of the delay matrix.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Region {
+    /// Lets classes and events choose it.
+    pub name: String,
+    /// Its weight when validators are placed.
+    pub share: f64,
+    /// The round trip to each region, itself included, in the order of the list.
+    pub rtt_ms: Vec<f64>,
+}
+
+impl Regions {
+    /// The regions as a table.
+    pub fn table(&self) -> Vec<Region> {
+        match self {
+            Self::None => vec![Region { name: "local".into(), share: 1.0, rtt_ms: vec![0.0] }],
+            Self::World => {
+                let rows = include_str!("regions.csv").lines().filter(|row| !row.starts_with('#'));
+                rows.skip(1).map(|row| region(row).expect("a test reads the table")).collect()
+            }
+            Self::List(list) => list.clone(),
+        }
+    }
+}
+
+fn region(row: &str) -> Option<Region> {
+    let mut cells = row.split(',');
+    let name = cells.next()?.to_owned();
+    let share = cells.next()?.parse().ok()?;
+    Some(Region {
+        name,
+        share,
+        rtt_ms: cells.map(|cell| cell.parse().ok()).collect::<Option<_>>()?,
+    })
+}
+
+/// Random loss of packets of every kind.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Loss {
+    /// The share of packets lost, in the long run.
+    pub rate: f64,
+    /// The mean number of packets lost in a row on one validator's link. At 1, each loss is
+    /// independent of the last.
+    pub burst: f64,
+    /// Where packets are lost. It is always after the sender's cap.
+    pub place: LossPlace,
+}
+
+impl Default for Loss {
+    fn default() -> Self {
+        Self { rate: 0.0, burst: 1.0, place: LossPlace::BeforeReceiverCap }
+    }
+}
+
+impl Loss {
+    /// The chance that a link loses its next packet, given the fate of its last (Gilbert's model).
+    pub fn chance(&self, last_was_lost: bool) -> f64 {
+        if self.burst <= 1.0 {
+            self.rate
+        } else if last_was_lost {
+            1.0 - 1.0 / self.burst
+        } else {
+            self.rate / (self.burst * (1.0 - self.rate))
+        }
+    }
+}
+
+/// Whether a lost packet has used up the receiver's downlink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LossPlace {
+    /// It has not: it was lost on the way.
+    BeforeReceiverCap,
+    /// It has: it was lost on the last hop.
+    AfterReceiverCap,
+}

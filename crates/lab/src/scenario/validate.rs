@@ -1,0 +1,232 @@
+//! Checks a scenario's values, so that resolving it cannot panic and mistakes name their field.
+
+use std::ops::RangeInclusive;
+
+use super::{Behaviour, Conduct, DiskState, Effect, Error, Event, Group, Region, Scenario, Stake};
+
+type Range = RangeInclusive<f64>;
+
+const SHARE: Range = 0.0..=1.0;
+const MBPS: Range = 0.01..=1e6;
+const MILLISECONDS: Range = 0.0..=60_000.0;
+/// A week: longer than any run, and far from overflowing a `Duration`.
+const SECONDS: Range = 0.0..=604_800.0;
+const SIGNED_SECONDS: Range = -604_800.0..=604_800.0;
+const SIZE_MB: Range = 0.0..=1_000.0;
+const EXPONENT: Range = 0.0..=10.0;
+const FACTOR: Range = 0.001..=1_000.0;
+const SLOTS: Range = 0.0..=100_000.0;
+
+fn within(field: &str, value: impl Into<Option<f64>>, range: Range) -> Result<(), Error> {
+    match value.into() {
+        Some(value) if !range.contains(&value) => Err(Error::value(
+            field,
+            format!("is {value}; it must be between {} and {}", range.start(), range.end()),
+        )),
+        _ => Ok(()),
+    }
+}
+
+fn require(field: &str, holds: bool, problem: &str) -> Result<(), Error> {
+    if holds { Ok(()) } else { Err(Error::value(field, problem)) }
+}
+
+fn one_of<'a>(
+    field: &str,
+    name: &Option<String>,
+    known: impl Iterator<Item = &'a String>,
+) -> Result<(), Error> {
+    let Some(name) = name else { return Ok(()) };
+    let mut known: Vec<_> = known.filter(|name| !name.is_empty()).collect();
+    known.sort();
+    known.dedup();
+    require(field, known.contains(&name), &format!("is {name:?}; it must be one of {known:?}"))
+}
+
+impl Scenario {
+    /// Finds the first value that makes no sense.
+    pub fn validate(&self) -> Result<(), Error> {
+        let regions = self.network.regions.table();
+        self.validate_network(&regions)?;
+        self.validate_validators(&regions)?;
+        self.validate_blocks()?;
+        within("warm_up_s", self.warm_up_s, SECONDS)?;
+        within("tail_s", self.tail_s, SECONDS)?;
+        within("node.slot_s", self.node.slot_s, 0.1..=3_600.0)?;
+        within("node.custody_slots", self.node.custody_slots as f64, 1.0..=100_000.0)?;
+        within("node.get_timeout_s", self.node.get_timeout_s, 0.1..=60.0)?;
+        within("expect.deadline_s", self.expect.deadline_s, SECONDS)?;
+        within("expect.target_p99_s", self.expect.target_p99_s, SECONDS)?;
+        within("expect.max_offline", self.expect.max_offline, SHARE)?;
+        for (name, group) in &self.groups {
+            let field = format!("groups.{name}");
+            self.validate_group(&field, group, &regions)?;
+            let earlier = [&group.group, &group.except].into_iter().flatten().all(|to| to < name);
+            require(&field, earlier, "may refer only to groups before it in the alphabet")?;
+        }
+        for (index, event) in self.events.iter().enumerate() {
+            let field = format!("events[{index}]");
+            self.validate_group(&format!("{field}.who"), &event.who, &regions)?;
+            validate_event(&field, event)?;
+        }
+        for (index, adversary) in self.adversaries.iter().enumerate() {
+            let field = |name| format!("adversaries[{index}].{name}");
+            self.validate_group(&field("who"), &adversary.who, &regions)?;
+            if let Some(against) = &adversary.against {
+                self.validate_group(&field("against"), against, &regions)?;
+            }
+            require(&field("do"), !adversary.behaviours.is_empty(), "needs a behaviour")?;
+            for behaviour in &adversary.behaviours {
+                match *behaviour {
+                    Behaviour::DelayMs(ms) => within(&field("do.delay-ms"), ms, MILLISECONDS)?,
+                    Behaviour::Drip(share) => within(&field("do.drip"), share, SHARE)?,
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_network(&self, regions: &[Region]) -> Result<(), Error> {
+        let network = &self.network;
+        within("network.jitter_ms", network.jitter_ms, MILLISECONDS)?;
+        within("network.queue_ms", network.queue_ms, 1.0..=60_000.0)?;
+        within("network.loss.rate", network.loss.rate, 0.0..=0.5)?;
+        within("network.loss.burst", network.loss.burst, 1.0..=10_000.0)?;
+        for (index, region) in regions.iter().enumerate() {
+            let field = |name| format!("network.regions[{index}].{name}");
+            within(&field("share"), region.share, 0.0..=1e6)?;
+            let square = region.rtt_ms.len() == regions.len();
+            require(&field("rtt_ms"), square, "needs one round trip for each region")?;
+            region.rtt_ms.iter().try_for_each(|&ms| within(&field("rtt_ms"), ms, MILLISECONDS))?;
+        }
+        let inhabited = regions.iter().any(|region| region.share > 0.0);
+        require("network.regions", inhabited, "needs a region with a share above 0")
+    }
+
+    fn validate_validators(&self, regions: &[Region]) -> Result<(), Error> {
+        let validators = &self.validators;
+        let region_names = || regions.iter().map(|region| &region.name);
+        let one_form = match validators.list.is_empty() {
+            true => validators.count > 0 && !validators.classes.is_empty(),
+            false => validators.count == 0 && validators.classes.is_empty(),
+        };
+        require("validators", one_form, "needs either `count` and `classes`, or a `list`")?;
+        within("validators.count", validators.total() as f64, 1.0..=65_535.0)?;
+        if let Stake::Zipf(exponent) = validators.stake {
+            within("validators.stake.zipf", exponent, EXPONENT)?;
+        }
+        for (index, class) in validators.classes.iter().enumerate() {
+            let field = |name| format!("validators.classes[{index}].{name}");
+            for (name, rate) in [("up_mbps", class.up_mbps), ("down_mbps", class.down_mbps)] {
+                let Some(either) = rate.or(class.mbps) else {
+                    return Err(Error::value(field(name), "is missing; give it, or `mbps`"));
+                };
+                let field = field(if rate.is_some() { name } else { "mbps" });
+                let [low, high] = either.bounds();
+                within(&field, low, MBPS)?;
+                within(&field, high, low..=*MBPS.end())?;
+            }
+            within(&field("share"), class.share, SHARE)?;
+            within(&field("declared"), class.declared, FACTOR)?;
+            within(&field("stake"), class.stake, FACTOR)?;
+            within(&field("access_ms"), class.access_ms, MILLISECONDS)?;
+            one_of(&field("region"), &class.region, region_names())?;
+        }
+        let shares: f64 = validators.classes.iter().filter_map(|class| class.share).sum();
+        let open = validators.classes.iter().any(|class| class.share.is_none());
+        let whole = shares < 1.001 && (open || shares > 0.999 || validators.classes.is_empty());
+        let problem = format!("has shares that add up to {shares:.3}; make them add up to 1");
+        require("validators.classes", whole, &problem)?;
+        for (index, validator) in validators.list.iter().enumerate() {
+            let field = |name| format!("validators.list[{index}].{name}");
+            within(&field("up_mbps"), validator.up_mbps, MBPS)?;
+            within(&field("down_mbps"), validator.down_mbps, MBPS)?;
+            within(&field("declared_up_mbps"), validator.declared_up_mbps, MBPS)?;
+            within(&field("declared_down_mbps"), validator.declared_down_mbps, MBPS)?;
+            within(&field("stake"), validator.stake.map(|stake| stake as f64), 1.0..=1e14)?;
+            within(&field("access_ms"), validator.access_ms, MILLISECONDS)?;
+            one_of(&field("region"), &validator.region, region_names())?;
+        }
+        Ok(())
+    }
+
+    fn validate_blocks(&self) -> Result<(), Error> {
+        let blocks = &self.blocks;
+        within("blocks.count", blocks.count.map(|count| count as f64), SLOTS)?;
+        within("blocks.size_mb", blocks.size_mb, SIZE_MB)?;
+        within("blocks.slowest_proposers", blocks.slowest_proposers, SHARE)?;
+        within("blocks.proposer_skew", blocks.proposer_skew, EXPONENT)?;
+        within("blocks.skip", blocks.skip, 0.0..=0.9)?;
+        within("blocks.late", blocks.late, SHARE)?;
+        within("blocks.late_by_s", blocks.late_by_s, 0.0..=self.node.slot_s)?;
+        if let Some(tail) = blocks.heavy_tail {
+            within("blocks.heavy_tail.shape", tail.shape, 0.1..=10.0)?;
+            within("blocks.heavy_tail.max_mb", tail.max_mb, blocks.size_mb..=*SIZE_MB.end())?;
+        }
+        for (index, block) in blocks.list.iter().enumerate() {
+            let field = |name| format!("blocks.list[{index}].{name}");
+            within(&field("slot"), block.slot as f64, SLOTS)?;
+            let repeated = blocks.list[..index].iter().any(|other| other.slot == block.slot);
+            require(&field("slot"), !repeated, "is listed twice; a slot has one block")?;
+            within(&field("proposer"), block.proposer.map(|p| p as f64), self.indexes())?;
+            within(&field("size_mb"), block.size_mb, SIZE_MB)?;
+            within(&field("offset_s"), block.offset_s, 0.0..=self.node.slot_s)?;
+            within(&field("back_after_s"), block.back_after_s, SECONDS)?;
+            match block.conduct {
+                Conduct::Equivocate(roots) => {
+                    within(&field("conduct.equivocate"), f64::from(roots), 2.0..=1_000.0)?;
+                }
+                Conduct::DiesAfterS(seconds) => {
+                    let back = block.back_after_s.unwrap_or(*SECONDS.end());
+                    within(&field("conduct.dies-after-s"), seconds, 0.0..=back)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_group(&self, field: &str, group: &Group, regions: &[Region]) -> Result<(), Error> {
+        let validators = &self.validators;
+        let classes = validators.classes.iter().map(|class| &class.name);
+        let classes = classes.chain(validators.list.iter().map(|validator| &validator.class));
+        one_of(&format!("{field}.class"), &group.class, classes)?;
+        one_of(&format!("{field}.region"), &group.region, regions.iter().map(|r| &r.name))?;
+        one_of(&format!("{field}.group"), &group.group, self.groups.keys())?;
+        one_of(&format!("{field}.except"), &group.except, self.groups.keys())?;
+        within(&format!("{field}.share"), group.share, SHARE)?;
+        let one_size = group.share.is_none() || group.count.is_none();
+        require(field, one_size, "has both `share` and `count`; keep one")?;
+        let mut listed = group.list.iter().flatten();
+        listed.try_for_each(|&index| within(&format!("{field}.list"), index as f64, self.indexes()))
+    }
+
+    fn indexes(&self) -> Range {
+        0.0..=(self.validators.total() as f64 - 1.0)
+    }
+}
+
+fn validate_event(path: &str, event: &Event) -> Result<(), Error> {
+    use Effect::*;
+    let field = |name| format!("{path}.{name}");
+    within(&field("at_s"), event.at_s, SIGNED_SECONDS)?;
+    within(&field("for_s"), event.for_s, SECONDS)?;
+    within(&field("stagger_s"), event.stagger_s, SECONDS)?;
+    let restarts = event.effect == Restart
+        || (matches!(event.effect, Stop | Kill | PowerLoss) && event.for_s.is_some());
+    require(
+        &field("disk"),
+        restarts || event.disk == DiskState::Kept,
+        "needs a node to come back: use it with `restart`, or with an outage that has `for_s`",
+    )?;
+    let lasts = !matches!(event.effect, Restart | Resume | Heal | MendDisk | Fetch { .. } | Audit);
+    require(&field("for_s"), lasts || event.for_s.is_none(), "has nothing to undo; remove it")?;
+    match event.effect {
+        LinkSpeed(factor) => within(&field("do.link-speed"), factor, FACTOR),
+        ClockSkewS(seconds) => within(&field("do.clock-skew-s"), seconds, SIGNED_SECONDS),
+        SlowDiskMs(ms) => within(&field("do.slow-disk-ms"), ms, MILLISECONDS),
+        Fetch { skew, .. } => within(&field("do.fetch.skew"), skew, EXPONENT),
+        _ => Ok(()),
+    }
+}
