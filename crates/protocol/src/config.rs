@@ -1,0 +1,40 @@
+//! What a driver must decide before it starts a [`Swarm`](crate::Swarm).
+
+use std::time::Duration;
+
+use crate::{ChainId, SecretKey};
+
+/// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended.
+pub const RETAINED_SLOTS: u64 = 100;
+
+/// One node's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The chain that headers and receipts are bound to.
+    pub chain: ChainId,
+    /// This validator's key.
+    pub key: SecretKey,
+    /// Longer blocks are neither published nor relayed. All validators must agree on it.
+    pub max_block_bytes: u64,
+    /// How long a slot usually lasts. A chain that drives slots itself gives an estimate.
+    pub slot_duration: Duration,
+    /// How many signers of a [`Certificate`](crate::Certificate) may fail with the block still
+    /// safe. `None` means an eighth of the other validators, and 16 at most.
+    pub dispersal_margin: Option<u32>,
+    /// Seeds every random choice. Peers should not be able to guess it.
+    pub seed: [u8; 32],
+}
+
+impl Config {
+    /// The settings of Tidewater: 6 s slots, and room for twice its 16 MB blocks.
+    pub fn new(chain: ChainId, key: SecretKey, seed: [u8; 32]) -> Self {
+        Self {
+            chain,
+            key,
+            max_block_bytes: 32_000_000,
+            slot_duration: Duration::from_secs(6),
+            dispersal_margin: None,
+            seed,
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! The contract between the protocol and whatever drives it.
+//!
+//! A driver loops: hand over what has happened, take packets until there are none, take outputs
+//! until there are none, sleep until the deadline or the next input. Packets are pulled, so a
+//! driver that is behind sends late but never drops. Slow work (coding, disks, handshakes) is asked
+//! for by an [`Output`] and reported by an [`Input`], so it never holds up relaying.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use swell_codec::{Commitment, Encoded, Evidence, Pieces, Root, Verdict};
+
+use crate::wire::Packet;
+use crate::{
+    BlockId, Certificate, Epoch, Header, IndexSet, Offence, PeerId, PublicKey, Receipt, Slot,
+    Swarm, Time,
+};
+
+/// A [`Swarm`], or something wrapped around one.
+pub trait Engine: Send {
+    /// Tells it what has happened. `now` never goes backwards, across all methods.
+    fn handle(&mut self, now: Time, input: Input);
+
+    /// Runs the timers that are due, and gives the next packet to send now.
+    ///
+    /// Call it until it gives `None`: after every batch of inputs (of 128 packets at most, or
+    /// acknowledgements fall behind), and at the [`deadline`](Self::deadline). Consecutive packets
+    /// tend to be for one peer and of one size, so that they can leave in one system call.
+    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)>;
+
+    /// The next thing to do or report. Drain it after [`poll_transmit`](Self::poll_transmit).
+    fn poll_output(&mut self) -> Option<Output>;
+
+    /// When to poll again if nothing happens. A few milliseconds late costs no throughput.
+    fn deadline(&self) -> Time;
+
+    /// For questions that change nothing.
+    fn swarm(&self) -> &Swarm;
+}
+
+/// Something that happened.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// An authenticated connection is up, whoever dialled. It replaces any earlier one, whose
+    /// packets must not be delivered after this.
+    Connected {
+        /// Who is at the other end.
+        peer: PeerId,
+        /// The longest packet that the path carries whole. Longer ones may still be sent.
+        packet_bytes: usize,
+    },
+    /// A connection ended, or a dial failed. Every [`Output::Dial`] ends in this or in `Connected`
+    /// within a few seconds. It need not follow an [`Output::Close`].
+    Disconnected(PeerId),
+    /// A packet arrived.
+    Packet(PeerId, Packet),
+    /// An authenticated peer sent bytes that are not a packet.
+    Malformed(PeerId),
+    /// The transport sent this many wire bytes beyond the [`Packet::wire_bytes`] of our packets.
+    Overhead(usize),
+    /// A slot has begun. Slots may be skipped; going back is ignored.
+    Slot(Slot),
+    /// The validator set will change. It must come from [`Epoch::next`] of the newest epoch, and
+    /// should be given a few slots ahead, so that its links are up in time.
+    Epoch(Arc<Epoch>),
+    /// Send this block out. The driver has had [`Swarm::may_publish`] agree, and has made sure on
+    /// disk that it will never give another block for this slot. Repeating it is harmless, and
+    /// repeats [`Event::Dispersed`] if that has happened.
+    Publish(Slot, Arc<Encoded>),
+    /// A client waits for this root until then. [`Output::Answer`] comes if there is a verdict;
+    /// the driver keeps the timeout itself.
+    Fetch(Root, Time),
+    /// The answer to [`Output::Rebuild`].
+    Rebuilt(BlockId, Verdict),
+    /// The answer to [`Output::Save`]: whether all of it is now synced to disk.
+    Saved(BlockId, bool),
+    /// The answer to [`Output::Load`]. What is absent or damaged is left out.
+    Loaded(BlockId, Stored),
+    /// At start-up, before any connection: a block of which the disk holds something.
+    Restored {
+        /// The block.
+        header: Box<Header>,
+        /// The chunks that are in custody.
+        chunks: IndexSet,
+        /// Whether the archive has it.
+        archived: bool,
+    },
+}
+
+/// What the disk holds of one block.
+#[derive(Clone, Debug, Default)]
+pub struct Stored {
+    /// The chunks in custody, checked again as they were read.
+    pub custody: Pieces,
+    /// The archived verdict, reached afresh by encoding or rebuilding; only if it was asked for.
+    pub verdict: Option<Verdict>,
+}
+
+/// Something for the driver to do.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Connect to this peer, at its address in the newest epoch that has it.
+    Dial(PeerId),
+    /// Close the connection to this peer.
+    Close(PeerId),
+    /// Run [`swell_codec::rebuild`] on these k chunks, and answer with [`Input::Rebuilt`].
+    Rebuild(BlockId, Commitment, Pieces),
+    /// Add these to custody, sync, and answer with [`Input::Saved`]. There is at most one at a time
+    /// for each block.
+    Save(Box<Header>, Pieces),
+    /// Keep the whole block, or the evidence against it, if there is room. It needs no sync and no
+    /// answer.
+    Archive(Box<Header>, Verdict),
+    /// Read a block back, and answer with [`Input::Loaded`].
+    Load {
+        /// Which.
+        block: BlockId,
+        /// Whether to read the archive as well as custody.
+        archive: bool,
+    },
+    /// Delete everything of the slots before this one.
+    Prune(Slot),
+    /// The verdict on a root, for whichever clients are waiting. It also comes unasked.
+    Answer(Root, Answer),
+    /// Something to tell the chain.
+    Event(Event),
+}
+
+/// A verdict, as a client wants it.
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// These bytes re-encode to the root.
+    Available(Bytes),
+    /// No bytes do. The evidence is absent if it has left memory and the archive.
+    Invalid(Option<Arc<Evidence>>),
+}
+
+/// News for the chain.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A header, signed by its slot's proposer, was seen for the first time.
+    Announced(Box<Header>, PublicKey),
+    /// The block was rebuilt and checked, or published here.
+    Available(BlockId, Timing),
+    /// The block's encoding is inconsistent.
+    Invalid(BlockId),
+    /// Too few chunks have come in a slot's time. It may still become available.
+    Missing(BlockId),
+    /// Chunks are on disk. The receipt covers all that this node keeps of the block.
+    Custody(BlockId, Box<Receipt>),
+    /// This node's own block no longer needs it.
+    Dispersed(Arc<Certificate>),
+    /// A proposer signed both of these for one slot.
+    Equivocation(Box<[Header; 2]>),
+    /// A peer is dropped for a time.
+    Banned(PeerId, Offence),
+}
+
+/// Where a block's time went at this node, counted from the first sight of its header.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Timing {
+    /// Until the first checked chunk.
+    pub first_chunk: Duration,
+    /// Until the k-th.
+    pub last_chunk: Duration,
+    /// Until the verdict.
+    pub verdict: Duration,
+}
+
+/// Why this node will not publish a block.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PublishError {
+    /// Somebody else's turn.
+    #[error("slot {0} is not this validator's; publish at its proposer, or in a slot of our own")]
+    OutOfTurn(Slot),
+    /// Peers would not treat it as live.
+    #[error("slot {slot} is too far from the current slot, {current}; publish during the slot")]
+    WrongTime {
+        /// The slot asked for.
+        slot: Slot,
+        /// The node's current slot.
+        current: Slot,
+    },
+    /// Peers would not relay it.
+    #[error("the block has {bytes} bytes, above the network's maximum of {max}; make it smaller")]
+    TooLarge {
+        /// The block's length.
+        bytes: u64,
+        /// The configured maximum.
+        max: u64,
+    },
+    /// Signing it would be equivocation.
+    #[error("slot {0} already has the block {1}; use a later slot for other bytes")]
+    AlreadySigned(Slot, Root),
+    /// It may have signed for this slot before it lost its disk, and has not yet heard from peers.
+    #[error("this node has only just started and is still catching up; try again in a moment")]
+    CatchingUp,
+}

@@ -1,0 +1,97 @@
+//! The proposer's signed statement that a root is its block for a slot.
+
+use serde::{Deserialize, Serialize};
+use swell_codec::{Commitment, Root};
+
+use crate::wire::VERSION;
+use crate::{PublicKey, SecretKey, Signature};
+
+/// A slot's number.
+pub type Slot = u64;
+
+/// The hash of a chain's name. Nothing signed for one chain is valid on another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChainId(pub [u8; 32]);
+
+impl ChainId {
+    /// The chain with this name.
+    pub fn named(name: &str) -> Self {
+        Self(blake3::derive_key("swell 1 chain", name.as_bytes()))
+    }
+
+    /// The start of every signed statement: its kind, the version, the chain and the block.
+    pub(crate) fn statement(&self, kind: &[u8], block: BlockId) -> Vec<u8> {
+        [kind, &[0, VERSION], &self.0, &block.slot.to_be_bytes(), block.root.as_bytes()].concat()
+    }
+}
+
+/// One publication. The same bytes in two slots share a root, but are two blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId {
+    /// When it was published.
+    pub slot: Slot,
+    /// What was published.
+    pub root: Root,
+}
+
+/// A block's commitment, with a signature that has yet to be checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Written", into = "Written")]
+pub struct Header {
+    /// The slot that it claims.
+    pub slot: Slot,
+    /// The length and the Merkle root, from which the root follows.
+    pub commitment: Commitment,
+    /// By the slot's proposer, over the version, the chain, the slot and the root.
+    pub signature: Signature,
+}
+
+const KIND: &[u8] = b"swell header";
+
+impl Header {
+    /// Signs a header. Signing two for one slot is equivocation.
+    pub fn sign(chain: &ChainId, key: &SecretKey, slot: Slot, commitment: Commitment) -> Self {
+        let block = BlockId { slot, root: commitment.root() };
+        Self { slot, commitment, signature: key.sign(&chain.statement(KIND, block)) }
+    }
+
+    /// Whether `proposer` signed this header for `chain`.
+    pub fn is_signed_by(&self, chain: &ChainId, proposer: &PublicKey) -> bool {
+        proposer.signed(&chain.statement(KIND, self.id()), &self.signature)
+    }
+
+    /// The block that it announces.
+    pub fn id(&self) -> BlockId {
+        BlockId { slot: self.slot, root: self.commitment.root() }
+    }
+}
+
+/// A header in JSON.
+#[derive(Serialize, Deserialize)]
+struct Written {
+    slot: Slot,
+    root: Root,
+    block_bytes: u64,
+    #[serde(with = "hex")]
+    tree: [u8; 32],
+    signature: Signature,
+}
+
+impl From<Header> for Written {
+    fn from(Header { slot, commitment, signature }: Header) -> Self {
+        let block_bytes = commitment.layout().block_bytes();
+        Self { slot, root: commitment.root(), block_bytes, tree: commitment.tree(), signature }
+    }
+}
+
+impl TryFrom<Written> for Header {
+    type Error = &'static str;
+
+    fn try_from(written: Written) -> Result<Self, Self::Error> {
+        Commitment::new(written.block_bytes, written.tree)
+            .ok()
+            .filter(|commitment| commitment.root() == written.root)
+            .map(|commitment| Self { slot: written.slot, commitment, signature: written.signature })
+            .ok_or("the header's root does not follow from its length and tree")
+    }
+}

@@ -1,0 +1,107 @@
+//! One validator set, from the slot at which it takes over.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::{Lanes, PublicKey, Roster, Schedule, Validator};
+use crate::Slot;
+
+/// A node's own short name for a validator. It never goes on the wire.
+///
+/// In the first epoch it is the position in the roster. A validator keeps it from one epoch to the
+/// next, and newcomers get the next free numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerId(pub u32);
+
+impl PeerId {
+    /// For indexing tables.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// A roster with its schedule and lanes. It lasts until the next epoch's first slot.
+#[derive(Debug)]
+pub struct Epoch {
+    first_slot: Slot,
+    roster: Roster,
+    schedule: Arc<dyn Schedule>,
+    lanes: Lanes,
+    /// Every key of this and of earlier epochs.
+    ids: BTreeMap<PublicKey, PeerId>,
+    /// Positions in the roster, by [`PeerId`].
+    positions: Vec<Option<usize>>,
+}
+
+impl Epoch {
+    /// The first epoch that a node knows of. `seed` deals the lanes.
+    pub fn first(
+        first_slot: Slot,
+        roster: Roster,
+        seed: [u8; 32],
+        schedule: Arc<dyn Schedule>,
+    ) -> Self {
+        Self::new(BTreeMap::new(), first_slot, roster, seed, schedule)
+    }
+
+    /// The epoch that follows this one.
+    pub fn next(
+        &self,
+        first_slot: Slot,
+        roster: Roster,
+        seed: [u8; 32],
+        schedule: Arc<dyn Schedule>,
+    ) -> Self {
+        Self::new(self.ids.clone(), first_slot, roster, seed, schedule)
+    }
+
+    fn new(
+        mut ids: BTreeMap<PublicKey, PeerId>,
+        first_slot: Slot,
+        roster: Roster,
+        seed: [u8; 32],
+        schedule: Arc<dyn Schedule>,
+    ) -> Self {
+        let mut named = Vec::new();
+        for validator in roster.validators() {
+            let next = PeerId(ids.len() as u32);
+            named.push((*ids.entry(validator.key).or_insert(next), validator));
+        }
+        let mut positions = vec![None; ids.len()];
+        for (position, (peer, _)) in named.iter().enumerate() {
+            positions[peer.index()] = Some(position);
+        }
+        let lanes = Lanes::deal(&named, &seed);
+        Self { first_slot, roster, schedule, lanes, ids, positions }
+    }
+
+    /// The slot at which this epoch takes over. It also names the epoch on the wire.
+    pub fn first_slot(&self) -> Slot {
+        self.first_slot
+    }
+
+    /// The validators.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// The deal.
+    pub fn lanes(&self) -> &Lanes {
+        &self.lanes
+    }
+
+    /// The validator with this key, if it is in this epoch's roster.
+    pub fn find(&self, key: &PublicKey) -> Option<PeerId> {
+        self.ids.get(key).copied().filter(|&peer| self.validator(peer).is_some())
+    }
+
+    /// A peer's line of this epoch's roster.
+    pub fn validator(&self, peer: PeerId) -> Option<&Validator> {
+        Some(&self.roster.validators()[(*self.positions.get(peer.index())?)?])
+    }
+
+    /// Who may publish in `slot`.
+    pub fn proposer(&self, slot: Slot) -> Option<PeerId> {
+        self.find(&self.roster.validators().get(self.schedule.proposer(slot)?)?.key)
+    }
+}

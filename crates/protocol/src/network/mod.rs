@@ -1,0 +1,13 @@
+//! Who may speak, and where each validator stands in the swarm.
+
+mod epoch;
+mod keys;
+mod lanes;
+mod roster;
+mod schedule;
+
+pub use epoch::{Epoch, PeerId};
+pub use keys::{PublicKey, SecretKey, Signature};
+pub use lanes::Lanes;
+pub use roster::{Roster, RosterError, Validator};
+pub use schedule::{Listed, Schedule, StakeWeighted};

@@ -1,0 +1,85 @@
+//! The list of validators, as the chain gives it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::PublicKey;
+
+/// Rates outside this range, in Mbit/s, are taken for mistakes.
+const PLAUSIBLE_MBPS: std::ops::RangeInclusive<f64> = 0.1..=1e6;
+
+/// One line of the roster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Validator {
+    /// The key that it authenticates and signs with.
+    pub key: PublicKey,
+    /// `host:port` of its UDP socket. A validator that can only dial out has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+    /// Its weight in the default schedule.
+    pub stake: u64,
+    /// The wire rate at which it may send.
+    pub up_mbps: f64,
+    /// The wire rate at which it can receive.
+    pub down_mbps: f64,
+    /// Any label. Validators with the same label are assumed to be close to each other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
+}
+
+/// A checked list of validators. Every node must hold the same list, in the same order.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Roster(Vec<Validator>);
+
+/// Why a list of validators is not a roster.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RosterError {
+    /// Nobody could ever propose.
+    #[error("the roster has no stake; list at least one validator with a stake above 0")]
+    NoStake,
+    /// Two lines share a key.
+    #[error("validator {0} repeats an earlier key; give each validator a key of its own")]
+    RepeatedKey(usize),
+    /// A link rate is missing its unit, or is not a number.
+    #[error("validator {0} has an impossible rate; give up_mbps and down_mbps in 0.1..1000000")]
+    BadRate(usize),
+    /// An address has no port.
+    #[error("validator {0} has a malformed address; write it as host:port or [v6]:port")]
+    BadAddress(usize),
+}
+
+impl Roster {
+    /// Checks the list.
+    pub fn new(validators: Vec<Validator>) -> Result<Self, RosterError> {
+        let mut keys = BTreeSet::new();
+        for (index, validator) in validators.iter().enumerate() {
+            if !keys.insert(validator.key) {
+                return Err(RosterError::RepeatedKey(index));
+            }
+            if ![validator.up_mbps, validator.down_mbps].iter().all(|r| PLAUSIBLE_MBPS.contains(r))
+            {
+                return Err(RosterError::BadRate(index));
+            }
+            if !validator.address.as_deref().is_none_or(has_host_and_port) {
+                return Err(RosterError::BadAddress(index));
+            }
+        }
+        if validators.iter().all(|validator| validator.stake == 0) {
+            return Err(RosterError::NoStake);
+        }
+        Ok(Self(validators))
+    }
+
+    /// The validators, of which there is at least one.
+    pub fn validators(&self) -> &[Validator] {
+        &self.0
+    }
+}
+
+fn has_host_and_port(address: &str) -> bool {
+    address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok_and(|p| p > 0))
+}

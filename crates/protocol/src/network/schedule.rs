@@ -1,0 +1,52 @@
+//! Whose turn it is.
+
+use std::fmt::Debug;
+
+use super::Roster;
+use crate::Slot;
+
+/// Names each slot's proposer. Every node must get the same answers.
+///
+/// Nodes ask up to two slots ahead, so that a proposer can meet its entries before its turn.
+pub trait Schedule: Debug + Send + Sync {
+    /// The proposer's position in the roster, or `None` if the slot has none, or none yet.
+    fn proposer(&self, slot: Slot) -> Option<usize>;
+}
+
+/// The default schedule: an independent draw for each slot, in proportion to stake.
+#[derive(Clone, Debug)]
+pub struct StakeWeighted {
+    seed: [u8; 32],
+    running_stake: Vec<u128>,
+}
+
+impl StakeWeighted {
+    /// The schedule that `seed` gives for `roster`.
+    pub fn new(roster: &Roster, seed: [u8; 32]) -> Self {
+        let running_stake = roster.validators().iter().scan(0, |sum, validator| {
+            *sum += u128::from(validator.stake);
+            Some(*sum)
+        });
+        Self { seed, running_stake: running_stake.collect() }
+    }
+}
+
+impl Schedule for StakeWeighted {
+    fn proposer(&self, slot: Slot) -> Option<usize> {
+        let mut hasher = blake3::Hasher::new_derive_key("swell 1 schedule");
+        let hash = hasher.update(&self.seed).update(&slot.to_be_bytes()).finalize();
+        let draw = u128::from_be_bytes(*hash.as_bytes().first_chunk()?);
+        let ticket = draw % self.running_stake.last()?;
+        Some(self.running_stake.partition_point(|&sum| sum <= ticket))
+    }
+}
+
+/// A written-out schedule: slot `s` belongs to entry `s` of the list, which repeats for ever.
+#[derive(Clone, Debug)]
+pub struct Listed(pub Vec<usize>);
+
+impl Schedule for Listed {
+    fn proposer(&self, slot: Slot) -> Option<usize> {
+        Some(self.0[slot.checked_rem(self.0.len() as u64)? as usize])
+    }
+}

@@ -1,0 +1,171 @@
+//! A set of chunk indexes, of group numbers or of slots in a window.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// A bitmap of numbers below [`IndexSet::LIMIT`]. In JSON it is a list of `[start, end)` ranges.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(try_from = "Vec<(u32, u32)>", into = "Vec<(u32, u32)>")]
+pub struct IndexSet(Vec<u64>);
+
+impl IndexSet {
+    /// No block has more chunks than this.
+    pub const LIMIT: u32 = 1 << 16;
+
+    /// Whether `index` is a member.
+    pub fn contains(&self, index: u32) -> bool {
+        self.word(index as usize / 64) >> (index % 64) & 1 == 1
+    }
+
+    /// Adds `index`, and says whether it is new.
+    pub fn insert(&mut self, index: u32) -> bool {
+        let new = !self.contains(index);
+        self.grow(index as usize / 64 + 1);
+        self.0[index as usize / 64] |= 1 << (index % 64);
+        new
+    }
+
+    /// Takes `index` out, and says whether it was there.
+    pub fn remove(&mut self, index: u32) -> bool {
+        let present = self.contains(index);
+        if present {
+            self.0[index as usize / 64] &= !(1 << (index % 64));
+        }
+        present
+    }
+
+    /// How many members there are.
+    pub fn len(&self) -> u32 {
+        self.0.iter().map(|word| word.count_ones()).sum()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|&word| word == 0)
+    }
+
+    /// One more than the largest member, or zero.
+    pub fn end(&self) -> u32 {
+        let last = self.0.iter().rposition(|&word| word != 0);
+        last.map_or(0, |at| 64 * (at as u32 + 1) - self.0[at].leading_zeros())
+    }
+
+    /// Adds every member of `other`.
+    pub fn add_all(&mut self, other: &Self) {
+        self.grow(other.0.len());
+        self.0.iter_mut().zip(&other.0).for_each(|(mine, theirs)| *mine |= theirs);
+    }
+
+    /// The members that `other` lacks.
+    pub fn without(&self, other: &Self) -> Self {
+        Self(self.0.iter().enumerate().map(|(at, word)| word & !other.word(at)).collect())
+    }
+
+    /// The members that `other` shares.
+    pub fn shared_with(&self, other: &Self) -> Self {
+        Self(self.0.iter().zip(&other.0).map(|(mine, theirs)| mine & theirs).collect())
+    }
+
+    /// The smallest member that `other` shares.
+    pub fn first_shared_with(&self, other: &Self) -> Option<u32> {
+        let mut shared = self.0.iter().zip(&other.0).map(|(mine, theirs)| mine & theirs).zip(0..);
+        shared.find(|&(word, _)| word != 0).map(|(word, at)| 64 * at + word.trailing_zeros())
+    }
+
+    /// The members, in order.
+    pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
+        self.0.iter().zip(0..).flat_map(|(&word, at)| {
+            std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)))
+                .take_while(|&rest| rest != 0)
+                .map(move |rest| 64 * at + rest.trailing_zeros())
+        })
+    }
+
+    /// The members, as runs of consecutive numbers.
+    pub fn runs(&self) -> Vec<Range<u32>> {
+        let mut runs: Vec<Range<u32>> = Vec::new();
+        for index in self.iter() {
+            match runs.last_mut() {
+                Some(run) if run.end == index => run.end += 1,
+                _ => runs.push(index..index + 1),
+            }
+        }
+        runs
+    }
+
+    /// Adds a run of consecutive numbers.
+    pub fn insert_run(&mut self, run: Range<u32>) {
+        self.grow(run.end.div_ceil(64) as usize);
+        let mut index = run.start;
+        while index < run.end {
+            let count = (run.end - index).min(64 - index % 64);
+            self.0[index as usize / 64] |= (u64::MAX >> (64 - count)) << (index % 64);
+            index += count;
+        }
+    }
+
+    fn word(&self, at: usize) -> u64 {
+        self.0.get(at).copied().unwrap_or(0)
+    }
+
+    fn grow(&mut self, words: usize) {
+        if self.0.len() < words {
+            self.0.resize(words, 0);
+        }
+    }
+}
+
+impl PartialEq for IndexSet {
+    fn eq(&self, other: &Self) -> bool {
+        (0..self.0.len().max(other.0.len())).all(|at| self.word(at) == other.word(at))
+    }
+}
+
+impl Eq for IndexSet {}
+
+impl fmt::Debug for IndexSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.runs()).finish()
+    }
+}
+
+impl FromIterator<u32> for IndexSet {
+    fn from_iter<I: IntoIterator<Item = u32>>(indexes: I) -> Self {
+        let mut set = Self::default();
+        for index in indexes {
+            set.insert(index);
+        }
+        set
+    }
+}
+
+impl From<Range<u32>> for IndexSet {
+    fn from(run: Range<u32>) -> Self {
+        let mut set = Self::default();
+        set.insert_run(run);
+        set
+    }
+}
+
+impl From<IndexSet> for Vec<(u32, u32)> {
+    fn from(set: IndexSet) -> Self {
+        set.runs().into_iter().map(|run| (run.start, run.end)).collect()
+    }
+}
+
+impl TryFrom<Vec<(u32, u32)>> for IndexSet {
+    type Error = &'static str;
+
+    fn try_from(runs: Vec<(u32, u32)>) -> Result<Self, Self::Error> {
+        let mut set = Self::default();
+        for (start, end) in runs {
+            if end > Self::LIMIT {
+                return Err("a chunk index is above 65535");
+            }
+            set.insert_run(start..end);
+        }
+        Ok(set)
+    }
+}

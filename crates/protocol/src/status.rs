@@ -1,0 +1,92 @@
+//! A snapshot of a node, for its operator.
+
+use serde::{Deserialize, Serialize};
+use swell_codec::Root;
+
+use crate::{PublicKey, Slot};
+
+/// What a node knows and is doing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// This validator.
+    pub key: PublicKey,
+    /// The current slot.
+    pub slot: Slot,
+    /// The first slot of the current epoch.
+    pub epoch: Slot,
+    /// The size of the current roster.
+    pub validators: usize,
+    /// This validator's lane, if it is in the current roster.
+    pub lane: Option<usize>,
+    /// Whether it has caught up with its peers, and has providers for at least half of the lanes.
+    pub ready: bool,
+    /// How many peers take its lane from it.
+    pub subscribers: usize,
+    /// The rate at which it sends at most, which congestion lowers.
+    pub up_mbps: f64,
+    /// The rate that it believes its downlink to carry.
+    pub down_mbps: f64,
+    /// Where it gets each lane.
+    pub lanes: Vec<LaneStatus>,
+    /// Its links.
+    pub peers: Vec<PeerStatus>,
+    /// The blocks of the retained slots, oldest first.
+    pub blocks: Vec<BlockStatus>,
+}
+
+/// One lane, as this node sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LaneStatus {
+    /// How many members the roster gives it.
+    pub members: usize,
+    /// How many of them this node has a working link to.
+    pub linked: usize,
+    /// The member that it subscribes to. It has none in its own lane.
+    pub provider: Option<PublicKey>,
+}
+
+/// One link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The peer.
+    pub key: PublicKey,
+    /// Its lane in the current epoch.
+    pub lane: Option<usize>,
+    /// The smallest round trip seen lately.
+    pub rtt_ms: f64,
+    /// Whether it has stopped answering.
+    pub silent: bool,
+}
+
+/// How far a block has come at this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BlockState {
+    /// Its header is known.
+    Announced,
+    /// Its chunks are being gathered or rebuilt.
+    Receiving,
+    /// It re-encoded to its root.
+    Available,
+    /// It did not.
+    Invalid,
+}
+
+/// One block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BlockStatus {
+    /// Its slot.
+    pub slot: Slot,
+    /// Its root.
+    pub root: Root,
+    /// Its length.
+    pub block_bytes: u64,
+    /// How far it has come.
+    pub state: BlockState,
+    /// From the first sight of its header to the verdict.
+    pub verdict_ms: Option<f64>,
+    /// How many of its chunks this node has acknowledged.
+    pub custody_chunks: u32,
+    /// Wire bytes of its chunks and proofs that this node has sent.
+    pub sent_bytes: u64,
+}

@@ -1,0 +1,181 @@
+//! The order of a packet's fields.
+
+use bytes::{BufMut, Bytes};
+
+use super::primitives::{Count, Field, Into, Sink, get, take};
+use super::{Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp};
+
+// The first byte says what follows. Bits 4 and 5 give a piece's hop, or are zero if there is none.
+const STAMPED: u8 = 1;
+const URGENT: u8 = 1 << 1;
+const ACK: u8 = 1 << 2;
+const MESSAGES: u8 = 1 << 3;
+const HOP_SHIFT: u8 = 4;
+const PROOF: u8 = 1 << 6;
+const RESERVED: u8 = 1 << 7;
+
+impl Packet {
+    /// No packet carries more messages, which bounds the work that one can cause.
+    pub const MAX_MESSAGES: usize = 16;
+
+    /// Appends the packet's bytes to `buffer`.
+    pub fn encode(&self, buffer: &mut impl BufMut) {
+        self.write(&mut Into(buffer));
+    }
+
+    /// How many bytes [`encode`](Self::encode) appends.
+    pub fn encoded_len(&self) -> usize {
+        let mut count = Count(0);
+        self.write(&mut count);
+        count.0
+    }
+
+    fn write(&self, sink: &mut impl Sink) {
+        let flag = |present: bool, bit: u8| if present { bit } else { 0 };
+        let piece = self.piece.as_ref();
+        let flags = flag(self.stamp.is_some(), STAMPED)
+            | flag(self.stamp.is_some_and(|stamp| stamp.urgent), URGENT)
+            | flag(self.ack.is_some(), ACK)
+            | flag(!self.messages.is_empty(), MESSAGES)
+            | piece.map_or(0, |piece| (piece.hop as u8 + 1) << HOP_SHIFT)
+            | flag(piece.is_some_and(|piece| matches!(piece.id, PieceId::Proof(_))), PROOF);
+        sink.put(&flags);
+        if let Some(stamp) = &self.stamp {
+            sink.put(&stamp.number).put(&stamp.ticks);
+        }
+        if let Some(ack) = &self.ack {
+            sink.put(ack);
+        }
+        if !self.messages.is_empty() {
+            sink.put(&(self.messages.len() as u8));
+            for (number, message) in &self.messages {
+                sink.put(number).put(message);
+            }
+        }
+        if let Some(Piece { alias, id: PieceId::Proof(at) | PieceId::Chunk(at), bytes, .. }) = piece
+        {
+            sink.put(alias).put(at).raw(bytes);
+        }
+    }
+
+    /// Parses a whole datagram. A piece's bytes are a slice of it, not a copy.
+    pub fn decode(mut datagram: Bytes) -> Result<Self, Malformed> {
+        let input = &mut datagram;
+        let too_long = input.len() > MAX_PACKET_BYTES;
+        let flags: u8 = get(input)?;
+        let has = |bit: u8| flags & bit != 0;
+        let hop = [None, Some(Hop::Seed), Some(Hop::Copy), Some(Hop::Relay)]
+            [usize::from(flags >> HOP_SHIFT & 3)];
+        let needs_stamp = has(URGENT) || has(MESSAGES) || hop.is_some();
+        if too_long || has(RESERVED) || (needs_stamp && !has(STAMPED)) {
+            return Err(Malformed);
+        }
+
+        let mut packet = Self::default();
+        if has(STAMPED) {
+            packet.stamp =
+                Some(Stamp { number: get(input)?, ticks: get(input)?, urgent: has(URGENT) });
+        }
+        if has(ACK) {
+            packet.ack = Some(get(input)?);
+        }
+        if has(MESSAGES) {
+            let count = usize::from(get::<u8>(input)?);
+            if !(1..=Self::MAX_MESSAGES).contains(&count) {
+                return Err(Malformed);
+            }
+            for _ in 0..count {
+                packet.messages.push((get(input)?, get(input)?));
+            }
+        }
+        if let Some(hop) = hop {
+            let (alias, at) = (get(input)?, get(input)?);
+            let id = if has(PROOF) { PieceId::Proof(at) } else { PieceId::Chunk(at) };
+            packet.piece = Some(Piece { alias, id, hop, bytes: datagram });
+        } else if has(PROOF) || !input.is_empty() {
+            return Err(Malformed);
+        }
+        Ok(packet)
+    }
+}
+
+impl Ack {
+    /// The most bytes that [`earlier`](Self::earlier) may have.
+    pub const MAX_EARLIER_BYTES: usize = 32;
+}
+
+impl Field for Ack {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.newest).put(&self.held_ticks).put(&self.queue_ms).put(&self.grant_kb_per_s);
+        sink.put(&(self.earlier.len() as u8)).raw(&self.earlier);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let (newest, held_ticks, queue_ms) = (get(input)?, get(input)?, get(input)?);
+        let grant_kb_per_s = get(input)?;
+        let len = usize::from(get::<u8>(input)?);
+        if len > Self::MAX_EARLIER_BYTES {
+            return Err(Malformed);
+        }
+        Ok(Self { newest, held_ticks, queue_ms, grant_kb_per_s, earlier: take(input, len)?.into() })
+    }
+}
+
+impl Message {
+    /// The bytes that it adds to a packet, with its number.
+    pub fn encoded_len(&self) -> usize {
+        Count(2).put(self).0
+    }
+}
+
+impl Field for Message {
+    fn write(&self, sink: &mut impl Sink) {
+        match self {
+            Self::Keep(keep) => sink.put(&0u8).put(keep),
+            Self::Load(Load { epoch, subscribers, uplink_kb_per_s, lane_kb_per_s }) => {
+                sink.put(&1u8).put(epoch).put(subscribers).put(uplink_kb_per_s).put(lane_kb_per_s)
+            }
+            Self::Subscribe { epoch, limit } => sink.put(&2u8).put(epoch).put(limit),
+            Self::Subscribed { epoch, accepted } => sink.put(&3u8).put(epoch).put(accepted),
+            Self::Unsubscribe(epoch) => sink.put(&4u8).put(epoch),
+            Self::Announce(alias, header) => sink.put(&5u8).put(alias).put(header),
+            Self::Stop(block) => sink.put(&6u8).put(block),
+            Self::Want { block, proofs, chunks } => {
+                sink.put(&7u8).put(block).put(proofs).put(chunks)
+            }
+            Self::NeedProof(block, group) => sink.put(&8u8).put(block).put(group),
+            Self::Query(root) => sink.put(&9u8).put(root),
+            Self::Holding(block, chunks) => sink.put(&10u8).put(block).put(chunks),
+            Self::Sync { first, known } => sink.put(&11u8).put(first).put(known),
+            Self::Synced => sink.put(&12u8),
+            Self::Receipt(block, chunks, signature) => {
+                sink.put(&13u8).put(block).put(chunks).put(signature)
+            }
+        };
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        Ok(match get::<u8>(input)? {
+            0 => Self::Keep(get(input)?),
+            1 => Self::Load(Load {
+                epoch: get(input)?,
+                subscribers: get(input)?,
+                uplink_kb_per_s: get(input)?,
+                lane_kb_per_s: get(input)?,
+            }),
+            2 => Self::Subscribe { epoch: get(input)?, limit: get(input)? },
+            3 => Self::Subscribed { epoch: get(input)?, accepted: get(input)? },
+            4 => Self::Unsubscribe(get(input)?),
+            5 => Self::Announce(get(input)?, get(input)?),
+            6 => Self::Stop(get(input)?),
+            7 => Self::Want { block: get(input)?, proofs: get(input)?, chunks: get(input)? },
+            8 => Self::NeedProof(get(input)?, get(input)?),
+            9 => Self::Query(get(input)?),
+            10 => Self::Holding(get(input)?, get(input)?),
+            11 => Self::Sync { first: get(input)?, known: get(input)? },
+            12 => Self::Synced,
+            13 => Self::Receipt(get(input)?, get(input)?, get(input)?),
+            _ => return Err(Malformed),
+        })
+    }
+}

@@ -1,0 +1,173 @@
+//! Packets, as values and as bytes. `docs/protocol.md` is the specification.
+//!
+//! A packet is one unreliable, authenticated datagram. It carries any of: a stamp that asks for an
+//! acknowledgement, an acknowledgement, control messages, and one piece of a block. A chunk costs
+//! nine bytes of framing, so that 1,408 bytes of it fit one packet even over IPv6.
+
+mod format;
+mod primitives;
+
+use bytes::Bytes;
+use swell_codec::Root;
+
+use crate::{BlockId, Header, IndexSet, Signature, Slot};
+
+pub use primitives::Malformed;
+
+/// The protocol's version, which the transport's handshake and every signature bind.
+pub const VERSION: u8 = 1;
+
+/// No packet is longer. The longest chunk and the longest control message both fit.
+pub const MAX_PACKET_BYTES: usize = 16 * 1024;
+
+/// What Ethernet (14), IPv4 (20), UDP (8) and QUIC (25 or so) add to a packet.
+pub const FRAMING_BYTES: usize = 67;
+
+/// One datagram. The top bit of its first byte is always clear, and free for the transport's use.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Packet {
+    /// Present on every packet that must be acknowledged, so on all with messages or a piece.
+    pub stamp: Option<Stamp>,
+    /// News of the packets that came the other way.
+    pub ack: Option<Box<Ack>>,
+    /// Control messages, each with its place in the link's order.
+    pub messages: Vec<(u16, Message)>,
+    /// A chunk or a proof.
+    pub piece: Option<Piece>,
+}
+
+/// A packet's number and time of sending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// Counts up from zero on each connection, and wraps.
+    pub number: u16,
+    /// The sender's clock, in ticks of 2^18 ns; it wraps.
+    pub ticks: u16,
+    /// The sender is waiting for the acknowledgement, which should not be held back.
+    pub urgent: bool,
+}
+
+/// Which packets arrived, and how fast more may come.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ack {
+    /// The newest packet that this reports on. It arrived.
+    pub newest: u16,
+    /// The ticks for which the receiver held this acknowledgement after `newest` arrived.
+    pub held_ticks: u16,
+    /// How much longer than their best the sender's packets have lately taken.
+    pub queue_ms: u8,
+    /// The rate at which the sender may send pieces, in kilobytes of wire a second.
+    pub grant_kb_per_s: u32,
+    /// Bit `i % 8` of byte `i / 8` is set if packet `newest - 1 - i` arrived. Older packets that
+    /// were never reported count as lost. There are 32 bytes at most.
+    pub earlier: Vec<u8>,
+}
+
+/// A chunk or a proof, not yet checked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece {
+    /// The sender's name for the block on this link, from its [`Message::Announce`].
+    pub alias: u16,
+    /// Which piece.
+    pub id: PieceId,
+    /// Why it is sent.
+    pub hop: Hop,
+    /// Its content.
+    pub bytes: Bytes,
+}
+
+/// Names a piece within its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PieceId {
+    /// The proof of this group.
+    Proof(u16),
+    /// The chunk with this index.
+    Chunk(u16),
+}
+
+/// Which of a chunk's three hops a piece is making.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hop {
+    /// From the proposer to an entry, which must copy it to its lane-mates.
+    Seed,
+    /// From an entry to a lane-mate.
+    Copy,
+    /// From a provider to a subscriber, or to anyone who asked for it.
+    Relay,
+}
+
+/// A control message. Each is delivered once, in order, while the connection lasts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// Whether the sender has a use for this link. It closes when neither end has.
+    Keep(bool),
+    /// How busy the sender is as a provider.
+    Load(Load),
+    /// Send me your lane of every block of this epoch.
+    Subscribe {
+        /// The epoch's first slot.
+        epoch: Slot,
+        /// Refuse if you have more subscribers than this already.
+        limit: u16,
+    },
+    /// The answer to `Subscribe`.
+    Subscribed {
+        /// The epoch's first slot.
+        epoch: Slot,
+        /// Whether the subscription stands.
+        accepted: bool,
+    },
+    /// Ends the subscription for the epoch with this first slot.
+    Unsubscribe(Slot),
+    /// A block exists, and the sender's pieces of it will carry this alias.
+    Announce(u16, Box<Header>),
+    /// Send me no more of this block, until I say `Want`.
+    Stop(BlockId),
+    /// Send me these pieces too, as you come to hold them, and no others of this block.
+    Want {
+        /// The block.
+        block: BlockId,
+        /// The groups whose proofs are wanted.
+        proofs: IndexSet,
+        /// The chunks that are wanted.
+        chunks: IndexSet,
+    },
+    /// I hold chunks of this group from you, but not its proof.
+    NeedProof(BlockId, u16),
+    /// What can you serve of this root?
+    Query(Root),
+    /// I can serve these chunks. It answers `Query`, and tells a proposer how its lanes are doing.
+    Holding(BlockId, IndexSet),
+    /// Announce the blocks of the slots that I lack.
+    Sync {
+        /// The oldest slot of interest.
+        first: Slot,
+        /// The slots for which I have a header, counted from `first`.
+        known: IndexSet,
+    },
+    /// I have announced all that your `Sync` asked for.
+    Synced,
+    /// To a proposer: the sender's [`Receipt`](crate::Receipt).
+    Receipt(BlockId, IndexSet, Box<Signature>),
+}
+
+/// What a subscriber needs to know to choose among a lane's members, and a proposer among entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// The epoch's first slot.
+    pub epoch: Slot,
+    /// How many live subscribers the sender has.
+    pub subscribers: u16,
+    /// The uplink that it has to offer, in kilobytes a second: less than declared if it has met
+    /// congestion, and zero when it is about to propose.
+    pub uplink_kb_per_s: u32,
+    /// The same, summed over the live members of its lane.
+    pub lane_kb_per_s: u32,
+}
+
+impl Packet {
+    /// The bytes that it takes on a link, if it is not split.
+    pub fn wire_bytes(&self) -> usize {
+        self.encoded_len() + FRAMING_BYTES
+    }
+}
