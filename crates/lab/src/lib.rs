@@ -5,5 +5,6 @@
 //! said about the run afterwards is computed from that history alone.
 
 pub mod history;
+pub mod links;
 pub mod plan;
 pub mod scenario;
