@@ -1,0 +1,102 @@
+//! The node's two clocks: a monotonic one for the protocol, and the wall clock for slots.
+//!
+//! Both can be made to run slow, and the wall clock can be set wrong, so that a network can be
+//! rehearsed on a machine too small for it, or with validators that disagree about the time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use swell_protocol::{Slot, Time};
+
+/// Where a node gets the time. Clones share their skew.
+#[derive(Clone, Debug)]
+pub struct Clock {
+    origin: Instant,
+    stretch: f64,
+    skew_ms: Arc<AtomicI64>,
+}
+
+impl Default for Clock {
+    fn default() -> Self {
+        Self::stretched(1.0)
+    }
+}
+
+impl Clock {
+    /// A clock on which timers and slots take `stretch` times as long. Genesis stays where it is on
+    /// the wall clock, and clients' timeouts stay real.
+    pub fn stretched(stretch: f64) -> Self {
+        Self { origin: Instant::now(), stretch, skew_ms: Arc::default() }
+    }
+
+    /// Puts the wall clock this far ahead, or behind. A running node notices within a second.
+    pub fn set_skew_ms(&self, skew_ms: i64) {
+        self.skew_ms.store(skew_ms, Ordering::Relaxed);
+    }
+
+    /// The protocol's time at a real instant.
+    pub(crate) fn time_at(&self, instant: Instant) -> Time {
+        let real = instant.saturating_duration_since(self.origin);
+        Time::from_nanos((real.as_nanos() as f64 / self.stretch) as u64)
+    }
+
+    /// How long a span of the protocol's time really lasts.
+    pub(crate) fn real(&self, span: Duration) -> Duration {
+        span.mul_f64(self.stretch)
+    }
+
+    fn unix_ms(&self) -> u64 {
+        unix_ms().saturating_add_signed(self.skew_ms.load(Ordering::Relaxed))
+    }
+}
+
+/// The system's wall clock.
+pub fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
+
+/// Slots of equal length, counted from genesis. Slot 0 also covers the time before genesis.
+#[derive(Clone, Debug)]
+pub(crate) struct Timetable {
+    clock: Clock,
+    genesis_unix_ms: u64,
+    slot_ms: u64,
+}
+
+impl Timetable {
+    pub fn new(clock: Clock, genesis_unix_ms: u64, slot_duration: Duration) -> Self {
+        let slot_ms = (clock.real(slot_duration).as_millis() as u64).max(1);
+        Self { clock, genesis_unix_ms, slot_ms }
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.clock.unix_ms().saturating_sub(self.genesis_unix_ms) / self.slot_ms
+    }
+
+    /// The real time until `slot` begins, or zero if it has.
+    pub fn until(&self, slot: Slot) -> Duration {
+        let start_ms = self.genesis_unix_ms.saturating_add(slot.saturating_mul(self.slot_ms));
+        Duration::from_millis(start_ms.saturating_sub(self.clock.unix_ms()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+    const HOUR_MS: u64 = 3_600_000;
+
+    #[test]
+    fn stretch_and_skew_move_slots() {
+        let genesis = unix_ms() - 9 * HOUR_MS - HOUR_MS / 2;
+        assert_eq!(Timetable::new(Clock::default(), genesis, HOUR).slot(), 9);
+        let clock = Clock::stretched(2.0);
+        let timetable = Timetable::new(clock.clone(), genesis, HOUR);
+        assert_eq!(timetable.slot(), 4);
+        clock.set_skew_ms(-2 * HOUR_MS as i64);
+        assert_eq!(timetable.slot(), 3);
+        assert_eq!(clock.time_at(clock.origin + 2 * HOUR), Time::ZERO + HOUR);
+    }
+}

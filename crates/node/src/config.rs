@@ -1,0 +1,296 @@
+//! The files that describe a node: its config, the network's roster, its key and its API token.
+//!
+//! The roster holds everything that validators must agree on, and is the same file everywhere. The
+//! config holds what is one operator's own business.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use swell_codec::MAX_BLOCK_BYTES;
+use swell_protocol::{
+    Epoch, Listed, Roster, RosterError, Schedule, SecretKey, Slot, StakeWeighted, Validator,
+};
+
+/// A shorter token could be guessed.
+const MIN_TOKEN_CHARS: usize = 16;
+
+/// A file that cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct FileError {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong with it, and what to do.
+    pub problem: String,
+}
+
+impl FileError {
+    fn new(path: &Path, problem: impl ToString) -> Self {
+        Self { path: path.into(), problem: problem.to_string() }
+    }
+}
+
+/// One node's config. Relative paths start at the folder of the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConfigFile {
+    /// The network's [`RosterFile`].
+    pub roster: PathBuf,
+    /// This validator's secret key, in hex.
+    pub key_file: PathBuf,
+    /// Where custody is kept. No two nodes may share it.
+    pub data_dir: PathBuf,
+    /// The UDP address on which peers are met. `[::]` takes IPv4 as well.
+    pub listen: SocketAddr,
+    /// The loopback address of the HTTP API.
+    pub api: SocketAddr,
+    /// The API's bearer token.
+    pub token_file: PathBuf,
+    /// See [`Builder::coding_threads`](crate::Builder::coding_threads).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub coding_threads: Option<usize>,
+    /// See [`Builder::tick`](crate::Builder::tick).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tick_us: Option<u64>,
+    /// See [`Builder::dispersal_margin`](crate::Builder::dispersal_margin).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dispersal_margin: Option<u32>,
+    /// See [`Builder::archive_bytes`](crate::Builder::archive_bytes).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive_bytes: Option<u64>,
+}
+
+impl ConfigFile {
+    /// A config with the usual file names, and no tuning.
+    pub fn new(roster: impl Into<PathBuf>, listen: SocketAddr, api: SocketAddr) -> Self {
+        Self {
+            roster: roster.into(),
+            key_file: "key".into(),
+            data_dir: "data".into(),
+            listen,
+            api,
+            token_file: "token".into(),
+            coding_threads: None,
+            tick_us: None,
+            dispersal_margin: None,
+            archive_bytes: None,
+        }
+    }
+
+    /// Reads a config, and makes its paths independent of the file.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = read_toml(path)?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let Self { roster, key_file, data_dir, token_file, .. } = &mut config;
+        for relative in [roster, key_file, data_dir, token_file] {
+            *relative = folder.join(&*relative);
+        }
+        Ok(config)
+    }
+
+    /// Writes the config.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        write_toml(path, self)
+    }
+}
+
+/// What all validators of a network agree on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RosterFile {
+    /// The chain's name. Nodes of different chains refuse each other.
+    pub chain: String,
+    /// When slot 0 begins. Without it, the chain advances the slots itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub genesis_unix_ms: Option<u64>,
+    /// How long a slot lasts, or usually lasts.
+    pub slot_ms: u64,
+    /// The longest block that is published or relayed.
+    pub max_block_bytes: u64,
+    /// The validator sets, oldest first. More can be given to a running node.
+    #[serde(rename = "epoch")]
+    pub epochs: Vec<EpochFile>,
+}
+
+impl RosterFile {
+    /// Reads and checks a roster.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let roster: Self = read_toml(path)?;
+        roster.check().map_err(|problem| FileError::new(path, problem))?;
+        Ok(roster)
+    }
+
+    /// Writes the roster.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        write_toml(path, self)
+    }
+
+    /// The epoch to which `slot` belongs, for checking what was signed in it.
+    pub fn epoch_at(&self, slot: Slot) -> Option<Epoch> {
+        let epoch = self.epochs.iter().rfind(|epoch| epoch.first_slot <= slot)?;
+        Some(ValidatorSet::try_from(epoch.clone()).ok()?.into_epoch(None))
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if self.slot_ms == 0 {
+            return Err("slot_ms is 0; give the length of a slot, such as 6000".into());
+        }
+        if self.max_block_bytes > MAX_BLOCK_BYTES {
+            return Err(format!("max_block_bytes is too large; give {MAX_BLOCK_BYTES} at most"));
+        }
+        if self.epochs.is_empty() || !self.epochs.is_sorted_by(|a, b| a.first_slot < b.first_slot) {
+            return Err("list at least one [[epoch]], each with a later first_slot".into());
+        }
+        for epoch in &self.epochs {
+            ValidatorSet::try_from(epoch.clone()).map_err(|error| error.to_string())?;
+        }
+        Ok(())
+    }
+}
+
+/// A [`ValidatorSet`] as it is written, in the roster file or in a request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EpochFile {
+    /// The slot at which the set takes over.
+    pub first_slot: u64,
+    /// Deals the lanes, and draws the default schedule. 32 bytes, in hex.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub seed: [u8; 32],
+    /// Proposers, as positions in the list of validators: slot `s` takes entry `s`, and the list
+    /// repeats. Without it, proposers are drawn by stake.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<Vec<usize>>,
+    /// Each with `key`, `address`, `stake`, `up_mbps`, `down_mbps` and perhaps `region`.
+    #[schema(value_type = Vec<Object>)]
+    pub validators: Vec<Validator>,
+}
+
+/// Who validates from some slot on, and in what order they propose.
+#[derive(Clone, Debug)]
+pub struct ValidatorSet {
+    /// The slot at which the set takes over.
+    pub first_slot: Slot,
+    /// The validators.
+    pub roster: Roster,
+    /// Deals the lanes. Nobody should be able to choose it.
+    pub seed: [u8; 32],
+    /// Whose turn each slot is.
+    pub schedule: Arc<dyn Schedule>,
+}
+
+impl ValidatorSet {
+    /// A set whose proposers are drawn by stake. A chain may replace [`schedule`](Self::schedule).
+    pub fn new(first_slot: Slot, roster: Roster, seed: [u8; 32]) -> Self {
+        let schedule = Arc::new(StakeWeighted::new(&roster, seed));
+        Self { first_slot, roster, seed, schedule }
+    }
+
+    pub(crate) fn into_epoch(self, previous: Option<&Epoch>) -> Epoch {
+        let Self { first_slot, roster, seed, schedule } = self;
+        match previous {
+            Some(previous) => previous.next(first_slot, roster, seed, schedule),
+            None => Epoch::first(first_slot, roster, seed, schedule),
+        }
+    }
+}
+
+/// Why an [`EpochFile`] is not a [`ValidatorSet`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadEpoch {
+    /// The list of validators is wrong.
+    #[error(transparent)]
+    Roster(#[from] RosterError),
+    /// The schedule names nobody, or somebody who is not listed.
+    #[error("the schedule is empty or names no validator; list positions from 0 to {0}")]
+    Schedule(usize),
+}
+
+impl TryFrom<EpochFile> for ValidatorSet {
+    type Error = BadEpoch;
+
+    fn try_from(file: EpochFile) -> Result<Self, BadEpoch> {
+        let mut set = Self::new(file.first_slot, Roster::new(file.validators)?, file.seed);
+        if let Some(turns) = file.schedule {
+            let last = set.roster.validators().len() - 1;
+            if turns.iter().max().is_none_or(|&position| position > last) {
+                return Err(BadEpoch::Schedule(last));
+            }
+            set.schedule = Arc::new(Listed(turns));
+        }
+        Ok(set)
+    }
+}
+
+/// Thirty-two bytes from the operating system, for a key, a token or a seed.
+///
+/// # Panics
+/// If the system has no randomness to give, without which nothing here is safe.
+pub fn random_bytes() -> [u8; 32] {
+    let random = ring::rand::generate(&ring::rand::SystemRandom::new());
+    random.expect("the system gives randomness").expose()
+}
+
+/// Writes a key or a token, in hex, to a new file that only its owner can read.
+pub fn write_secret(path: &Path, secret: [u8; 32]) -> Result<(), FileError> {
+    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+    file.and_then(|mut file| writeln!(file, "{}", hex::encode(secret))).map_err(|error| match error
+        .kind()
+    {
+        io::ErrorKind::AlreadyExists => {
+            FileError::new(path, "it already exists, and a secret is never overwritten; move it")
+        }
+        _ => cannot_write(path, &error),
+    })
+}
+
+/// Reads a validator's key.
+pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
+    hex::FromHex::from_hex(read_secret(path)?)
+        .map(SecretKey::from_bytes)
+        .map_err(|_| FileError::new(path, "this is not a key; it must be 64 hexadecimal digits"))
+}
+
+/// Reads the API's token.
+pub fn read_token(path: &Path) -> Result<String, FileError> {
+    let token = read_secret(path)?;
+    if token.len() < MIN_TOKEN_CHARS || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+        let problem = format!("write a token of {MIN_TOKEN_CHARS} or more letters and digits here");
+        return Err(FileError::new(path, problem));
+    }
+    Ok(token)
+}
+
+fn read_secret(path: &Path) -> Result<String, FileError> {
+    let text = read(path)?;
+    if fs::metadata(path).is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
+        return Err(FileError::new(path, "other users can read this secret; run chmod 600 on it"));
+    }
+    Ok(text.trim().into())
+}
+
+fn read(path: &Path) -> Result<String, FileError> {
+    fs::read_to_string(path).map_err(|error| {
+        FileError::new(path, format!("cannot read it ({error}); check the path, or run swell init"))
+    })
+}
+
+fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    toml::from_str(&read(path)?).map_err(|error| FileError::new(path, error.to_string().trim_end()))
+}
+
+fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+    let text = toml::to_string(value).map_err(|error| FileError::new(path, error))?;
+    fs::write(path, text).map_err(|error| cannot_write(path, &error))
+}
+
+fn cannot_write(path: &Path, error: &io::Error) -> FileError {
+    FileError::new(path, format!("cannot write it ({error}); check the folder and its permissions"))
+}

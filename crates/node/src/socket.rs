@@ -1,0 +1,154 @@
+//! The seam under QUIC: something that moves UDP datagrams.
+//!
+//! The network thread works in turns. It receives what has come, sends what is ready, flushes, and
+//! sleeps until the descriptor is readable or something is due. No method may block.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Instant;
+
+use bytes::BytesMut;
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, Type};
+
+/// What the node asks of the kernel for each direction: a tenth of a second at 500 Mbps, with the
+/// kernel's bookkeeping. The kernel may give less; see [`UdpSocket::receive_buffer_bytes`].
+pub const SOCKET_BUFFER_BYTES: usize = 8 << 20;
+
+/// The most that the kernel hands over in one piece, when it merges a peer's datagrams.
+const MERGED_BYTES: usize = 1 << 16;
+
+/// The two ends of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route {
+    /// The peer. An IPv4 address is never given in its IPv6 form.
+    pub remote: SocketAddr,
+    /// Which of this host's addresses the peer uses, if that is known.
+    pub local_ip: Option<IpAddr>,
+}
+
+/// Datagrams for one peer, laid end to end.
+#[derive(Clone, Copy, Debug)]
+pub struct Burst<'a> {
+    /// Where they go.
+    pub route: Route,
+    /// Their bytes.
+    pub bytes: &'a [u8],
+    /// The length of each. The last may be shorter.
+    pub segment_bytes: usize,
+}
+
+/// A UDP socket, or something wrapped around one. Instants are real, whatever the node's clock.
+pub trait Socket: Send {
+    /// Readable when [`receive`](Self::receive) has work.
+    fn fd(&self) -> BorrowedFd<'_>;
+
+    /// Where it is bound.
+    fn local_addr(&self) -> SocketAddr;
+
+    /// The most datagrams that one burst may have.
+    fn max_segments(&self) -> usize;
+
+    /// Sends a burst. After an error it counts as dropped.
+    fn send(&mut self, now: Instant, burst: Burst<'_>) -> io::Result<()>;
+
+    /// Hands over a batch of datagrams, one at a time, and says whether more may be waiting. It is
+    /// called in every turn, readable or not.
+    fn receive(&mut self, now: Instant, deliver: &mut dyn FnMut(Route, BytesMut)) -> bool;
+
+    /// Called at the end of every turn.
+    fn flush(&mut self, _now: Instant) {}
+
+    /// When a turn is needed even if nothing arrives, for a socket that holds datagrams back.
+    fn next_due(&self) -> Option<Instant> {
+        None
+    }
+}
+
+/// The kernel's socket, with batched receiving and segmentation offload where it has them.
+pub struct UdpSocket {
+    socket: socket2::Socket,
+    state: UdpSocketState,
+    local_addr: SocketAddr,
+    /// Mostly never touched, so mostly never resident.
+    buffers: Vec<u8>,
+}
+
+impl UdpSocket {
+    /// Binds to `address`. `[::]` takes IPv4 as well.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        // Linux grants what it can, and other systems refuse. Neither is a reason to stop.
+        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES).ok();
+        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES).ok();
+        socket.bind(&address.into())?;
+        let local_addr = socket.local_addr()?.as_socket().unwrap_or(address);
+        let state = UdpSocketState::new((&socket).into())?;
+        Ok(Self { socket, state, local_addr, buffers: vec![0; BATCH_SIZE * MERGED_BYTES] })
+    }
+
+    /// The receive buffer that the kernel granted.
+    pub fn receive_buffer_bytes(&self) -> io::Result<usize> {
+        self.socket.recv_buffer_size()
+    }
+
+    /// Like [`Socket::receive`], but lends each burst as the kernel merged it, without a copy.
+    pub fn receive_bursts(&mut self, mut deliver: impl FnMut(Burst<'_>)) -> bool {
+        let mut buffers = self.buffers.chunks_mut(MERGED_BYTES);
+        let mut slices: [_; BATCH_SIZE] =
+            std::array::from_fn(|_| IoSliceMut::new(buffers.next().unwrap_or_default()));
+        let mut metas = [RecvMeta::default(); BATCH_SIZE];
+        // An unconnected socket's only lasting error is that it has nothing more.
+        let count = self.state.recv((&self.socket).into(), &mut slices, &mut metas).unwrap_or(0);
+        for (meta, slice) in metas.iter().zip(&slices).take(count).filter(|(meta, _)| meta.len > 0)
+        {
+            let mut remote = meta.addr;
+            remote.set_ip(remote.ip().to_canonical());
+            let route = Route { remote, local_ip: meta.dst_ip };
+            deliver(Burst { route, bytes: &slice[..meta.len], segment_bytes: meta.stride });
+        }
+        count == BATCH_SIZE
+    }
+}
+
+impl Socket for UdpSocket {
+    fn fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.local_addr
+    }
+
+    fn max_segments(&self) -> usize {
+        self.state.max_gso_segments()
+    }
+
+    fn send(&mut self, _now: Instant, burst: Burst<'_>) -> io::Result<()> {
+        let mut destination = burst.route.remote;
+        if let (IpAddr::V4(ip), true) = (destination.ip(), self.local_addr.is_ipv6()) {
+            destination.set_ip(ip.to_ipv6_mapped().into());
+        }
+        let transmit = Transmit {
+            destination,
+            ecn: None,
+            contents: burst.bytes,
+            segment_size: Some(burst.segment_bytes).filter(|&bytes| bytes < burst.bytes.len()),
+            src_ip: burst.route.local_ip.filter(|_| self.local_addr.ip().is_unspecified()),
+        };
+        self.state.try_send((&self.socket).into(), &transmit)
+    }
+
+    fn receive(&mut self, _now: Instant, deliver: &mut dyn FnMut(Route, BytesMut)) -> bool {
+        // Each datagram gets its own allocation, so that a chunk that is kept pins nothing else.
+        self.receive_bursts(|burst| {
+            for datagram in burst.bytes.chunks(burst.segment_bytes) {
+                deliver(burst.route, datagram.into());
+            }
+        })
+    }
+}
