@@ -1,1 +1,273 @@
-//! Swell's store.
+//! What a validator keeps on disk: custody, an archive, and the signing guard.
+//!
+//! | part | holds | promise |
+//! |---|---|---|
+//! | `custody` | the chunks that this node signs receipts for | synced before [`Store::save`] returns |
+//! | `archive` | whole blocks, and evidence against invalid ones | none: it is a cache |
+//! | `guard` | the slots that this node has signed for | never two roots for one slot |
+//!
+//! Every method blocks, and any may be called from any thread. The three parts share no lock, and
+//! reads never wait for a write, so a driver that gives them threads of their own is never held up
+//! by a slow sync. The disk is as little trusted as a peer: chunks come back only through the
+//! codec's checks. All access goes through [`Disk`]. `docs/storage.md` gives the format.
+
+mod archive;
+mod batch;
+mod custody;
+mod disk;
+mod frame;
+mod guard;
+mod identity;
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use swell_codec::{Chunk, Pieces, Root, Verdict};
+use swell_protocol::{BlockId, ChainId, Header, IndexSet, Input, SecretKey, Slot, Stored};
+
+use archive::Archive;
+use custody::Custody;
+pub use disk::{Directory, Disk, File, Lock};
+use frame::Seal;
+pub use guard::{Guard, GuardError};
+pub use identity::FORMAT_VERSION;
+
+/// How much of the disk the archive may take. Custody takes what it needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// The budget for whole blocks. Zero keeps none.
+    pub archive_bytes: u64,
+    /// The budget for evidence against invalid blocks.
+    pub evidence_bytes: u64,
+    /// The archive always leaves this much of the disk free, for custody.
+    pub reserve_bytes: u64,
+}
+
+impl Default for Options {
+    /// Room for a hundred slots of 16 MB blocks, and for the evidence against eight.
+    fn default() -> Self {
+        Self {
+            archive_bytes: 2_000_000_000,
+            evidence_bytes: 150_000_000,
+            reserve_bytes: 1_000_000_000,
+        }
+    }
+}
+
+/// Why a data directory cannot be used. Damage is never a reason.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// It is locked.
+    #[error("another node is using this data directory; stop it, or give each node its own")]
+    InUse,
+    /// Another release wrote it.
+    #[error(
+        "the data directory has format {found}, and this release reads format {FORMAT_VERSION}; \
+         run the release that wrote it, or use an empty directory"
+    )]
+    Version {
+        /// The directory's format.
+        found: u32,
+    },
+    /// It was made for another chain.
+    #[error("the data directory is another chain's; check the chain's name, or use an empty one")]
+    OtherChain,
+    /// It was made for another key.
+    #[error("the data directory belongs to validator {0}; use that key, or an empty directory")]
+    OtherKey(swell_protocol::PublicKey),
+    /// The file system refused.
+    #[error("cannot use the data directory ({0}); check its permissions and free space")]
+    Io(#[from] io::Error),
+}
+
+/// Why the last save failed. Nothing of that save may be acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// There is no space, even with the archive emptied.
+    #[error("the disk is full, so this node takes no custody; free some space")]
+    Full,
+    /// A write or a sync failed.
+    #[error("the disk failed ({0}), so this node takes no custody; check or replace it")]
+    Failed(String),
+}
+
+/// What the disk holds of one block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Held {
+    /// The block.
+    pub header: Header,
+    /// The chunks in custody. Damage among them is found when they are read.
+    pub chunks: IndexSet,
+    /// Whether the archive has it.
+    pub archived: bool,
+}
+
+impl From<Held> for Input {
+    fn from(Held { header, chunks, archived }: Held) -> Self {
+        Self::Restored { header: Box::new(header), chunks, archived }
+    }
+}
+
+/// Sizes and counts, for metrics.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// Blocks of which something is in custody.
+    pub custody_blocks: u64,
+    /// The length of custody's files.
+    pub custody_bytes: u64,
+    /// Verdicts in the archive.
+    pub archive_blocks: u64,
+    /// The length of the archive's files.
+    pub archive_bytes: u64,
+    /// Chunks in custody that have failed their check since the start.
+    pub damaged_chunks: u64,
+    /// Saves that have failed since the start.
+    pub failed_saves: u64,
+    /// Verdicts that the archive has had no room for since the start.
+    pub unarchived: u64,
+}
+
+/// One validator's data directory.
+pub struct Store {
+    custody: Custody,
+    archive: Archive,
+    guard: Guard,
+    health: Mutex<Health>,
+    _lock: Lock,
+}
+
+#[derive(Default)]
+struct Health {
+    fault: Option<Fault>,
+    failed_saves: u64,
+    unarchived: u64,
+}
+
+impl Store {
+    /// Locks the directory and lists what it holds, reading little more than a page for each save.
+    /// `key` names the owner, and seals the store's own records.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        chain: &ChainId,
+        key: &SecretKey,
+        options: Options,
+    ) -> Result<Self, OpenError> {
+        let lock = disk.lock().map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => OpenError::InUse,
+            _ => error.into(),
+        })?;
+        let names = disk.list()?;
+        let used = names.iter().any(|name| name == identity::NAME);
+        let marked = used && identity::check(&*disk, chain, &key.public())?;
+        let seal = Seal::new(chain, key);
+        // The guard comes first, so that a marked directory has always had one.
+        let guard = Guard::open(&*disk, seal.clone(), used)?;
+        if used {
+            // The last process may have died with names unsynced. A failing disk does not stop us.
+            let mended =
+                if marked { Ok(()) } else { identity::write(&*disk, chain, &key.public()) };
+            if let Err(error) = mended.and_then(|()| disk.sync_names()) {
+                tracing::warn!(%error, "cannot sync the data directory; check the disk");
+            }
+        } else {
+            identity::write(&*disk, chain, &key.public())?;
+        }
+        let custody = Custody::open(disk.clone(), seal.clone(), &names)?;
+        let archive = Archive::open(disk, seal, options, &names);
+        Ok(Self { custody, archive, guard, health: Mutex::default(), _lock: lock })
+    }
+
+    /// Every block of which something is held, oldest first. Slots that were pruned may come back
+    /// with a restart, until they are pruned again.
+    pub fn inventory(&self) -> Vec<Held> {
+        let mut blocks = self.custody.inventory();
+        for header in self.archive.headers() {
+            let empty = Held { header, chunks: IndexSet::default(), archived: true };
+            blocks.entry(header.id()).or_insert(empty).archived = true;
+        }
+        blocks.into_values().collect()
+    }
+
+    /// Adds the chunks of `header`'s block to custody, with their proofs. If it succeeds they are
+    /// synced, and may be acknowledged.
+    ///
+    /// A failure ends the use of that file. Each later save tries a new one, which owes nothing to
+    /// the failed sync, so custody resumes by itself when the disk does.
+    pub fn save(&self, header: &Header, pieces: &Pieces) -> Result<(), Fault> {
+        let ours = pieces.chunks.iter().filter(|c| c.proof().root() == header.commitment.root());
+        let pieces: Pieces = ours.cloned().collect();
+        let outcome = loop {
+            let Err(error) = self.custody.save(header, &pieces) else { break Ok(()) };
+            match error.kind() {
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                    if !self.archive.shed() {
+                        break Err(Fault::Full);
+                    }
+                }
+                _ => break Err(Fault::Failed(error.to_string())),
+            }
+        };
+        let mut health = locked(&self.health);
+        health.failed_saves += u64::from(outcome.is_err());
+        let before = std::mem::replace(&mut health.fault, outcome.clone().err());
+        drop(health);
+        match (before, &outcome) {
+            (None, Err(fault)) => tracing::error!("{fault}"),
+            (Some(_), Ok(())) => tracing::info!("the disk works again, and custody has resumed"),
+            _ => {}
+        }
+        outcome
+    }
+
+    /// Keeps a whole block, or the evidence against it, if there is room; and says whether it did.
+    pub fn archive(&self, header: &Header, verdict: &Verdict) -> bool {
+        let kept = self.archive.keep(header, verdict);
+        locked(&self.health).unarchived += u64::from(!kept);
+        kept
+    }
+
+    /// Reads a block's custody back, and its verdict too if `archive` is set. Reaching a verdict
+    /// again costs as much as coding the block.
+    pub fn load(&self, block: BlockId, archive: bool) -> Stored {
+        let verdict = if archive { self.archive.verdict(block) } else { None };
+        Stored { custody: self.custody.load(block), verdict }
+    }
+
+    /// The chunks of `root` that are in custody, for any slot. It does not touch the disk.
+    pub fn indexes(&self, root: Root) -> IndexSet {
+        self.custody.indexes(root)
+    }
+
+    /// One chunk of `root` from custody, with its proof.
+    pub fn chunk(&self, root: Root, index: u32) -> Option<Chunk> {
+        self.custody.chunk(root, index)
+    }
+
+    /// Drops everything of the slots before this one. It waits for a save that is under way.
+    pub fn prune(&self, before: Slot) {
+        self.archive.prune(before);
+        self.custody.prune(before);
+    }
+
+    /// What to ask before signing a header.
+    pub fn guard(&self) -> &Guard {
+        &self.guard
+    }
+
+    /// The outcome of the last save. It does not touch the disk.
+    pub fn health(&self) -> Result<(), Fault> {
+        locked(&self.health).fault.clone().map_or(Ok(()), Err)
+    }
+
+    /// Sizes and counts. It does not touch the disk.
+    pub fn usage(&self) -> Usage {
+        let (archive_blocks, archive_bytes) = self.archive.usage();
+        let Health { failed_saves, unarchived, .. } = *locked(&self.health);
+        Usage { archive_blocks, archive_bytes, failed_saves, unarchived, ..self.custody.usage() }
+    }
+}
+
+/// State changes only after the disk has, so a panic under a lock leaves it true.
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,160 @@
+//! All that the store asks of a file system: one flat directory, and files read and written by
+//! offset. The contract is the weakest that POSIX gives, so a store that is correct against it is
+//! correct on a real disk.
+
+use std::fmt::Debug;
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+/// The unit in which a disk writes, tears and goes bad.
+pub(crate) const PAGE_BYTES: usize = 4096;
+
+/// Holds a [`Disk::lock`] until it is dropped, or its process dies.
+pub type Lock = Box<dyn Debug + Send + Sync>;
+
+/// One directory.
+pub trait Disk: Debug + Send + Sync {
+    /// Claims the directory. It fails with [`io::ErrorKind::WouldBlock`] if another has it.
+    fn lock(&self) -> io::Result<Lock>;
+
+    /// The names of its files.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Opens a file that exists, for reading and writing.
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+
+    /// Opens a file, making it if need be. Until [`sync_names`](Self::sync_names), a power cut may
+    /// lose a new file whole.
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
+
+    /// Deletes a file. Until [`sync_names`](Self::sync_names), a power cut may bring it back.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes the list of files durable.
+    fn sync_names(&self) -> io::Result<()>;
+
+    /// How much more can be written.
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+/// One open file.
+pub trait File: Debug + Send + Sync {
+    /// Its length.
+    fn bytes(&self) -> io::Result<u64>;
+
+    /// Fills `buffer` from `offset`, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes`. Until [`sync`](Self::sync), a power cut may lose any part of them.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Cuts the file down to this length.
+    fn truncate(&self, bytes: u64) -> io::Result<()>;
+
+    /// Makes earlier writes durable. If it fails, those writes may still be read back and yet never
+    /// reach the disk, whatever later syncs say.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// A directory of the real file system.
+#[derive(Debug)]
+pub struct Directory(PathBuf);
+
+impl Directory {
+    /// The directory at `path`, which is made if it is missing.
+    pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
+        let path = std::path::absolute(path.into())?;
+        let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(&path)?;
+        // A synced file is only as durable as every name on the way to it.
+        for parent in path.ancestors().skip(1).take(missing) {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        Ok(Self(path))
+    }
+
+    fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
+        let mut options = OpenOptions::new();
+        Ok(Box::new(options.read(true).write(true).create(create).open(self.0.join(name))?))
+    }
+}
+
+impl Disk for Directory {
+    fn lock(&self) -> io::Result<Lock> {
+        // Locking the directory itself needs no space, and leaves no file for anyone to delete.
+        let directory = fs::File::open(&self.0)?;
+        directory.try_lock()?;
+        Ok(Box::new(directory))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+        fs::read_dir(&self.0)?.map(|entry| entry.map(name)).collect()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.file(name, false)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.file(name, true)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.0.join(name))
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        fs::File::open(&self.0)?.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let stats = rustix::fs::statvfs(&self.0)?;
+        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+}
+
+impl File for fs::File {
+    fn bytes(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, bytes: u64) -> io::Result<()> {
+        self.set_len(bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
+
+/// Reads what can be read, with zeros for bad pages and for whatever lies beyond the end. Callers
+/// check everything that they read, so a bad page costs them what it held and no more.
+pub(crate) fn salvage(file: &dyn File, offset: u64, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    if file.read_at(offset, &mut bytes).is_ok() {
+        return bytes;
+    }
+    let present = file.bytes().unwrap_or(0).saturating_sub(offset).min(len as u64) as usize;
+    bytes.fill(0);
+    let mut done = 0;
+    while done < present {
+        let at = offset + done as u64;
+        let end = present.min(done + PAGE_BYTES - (at % PAGE_BYTES as u64) as usize);
+        if file.read_at(at, &mut bytes[done..end]).is_err() {
+            bytes[done..end].fill(0);
+        }
+        done = end;
+    }
+    bytes
+}

@@ -1,0 +1,61 @@
+//! The envelope of everything on disk that the commitment does not cover.
+//!
+//! A frame is a magic number, a length, a payload and a keyed hash. The key is secret because
+//! recovery searches damaged files for frames, and those files are mostly chunks that a hostile
+//! proposer chose. The hash also covers the frame's place, so a misdirected write counts as damage.
+
+use swell_protocol::{ChainId, SecretKey};
+
+use crate::disk::{File, salvage};
+
+const MAGIC: &[u8; 4] = b"swl1";
+const PREFIX_BYTES: usize = MAGIC.len() + size_of::<u32>();
+
+/// The longest payload is the manifest of a batch with every other chunk: a little over 128 KiB.
+const MAX_PAYLOAD_BYTES: usize = 256 << 10;
+
+/// Makes and checks frames.
+#[derive(Clone)]
+pub(crate) struct Seal([u8; 32]);
+
+impl Seal {
+    /// A seal with a key of its own, from which nothing can be learnt of `secret`.
+    pub fn new(chain: &ChainId, secret: &SecretKey) -> Self {
+        Self(blake3::derive_key("swell 1 store", &[chain.0, secret.to_bytes()].concat()))
+    }
+
+    /// The seal of a format that anyone may read.
+    pub fn public() -> Self {
+        Self([0; 32])
+    }
+
+    /// The length of a frame around so many bytes.
+    pub const fn framed_bytes(payload_bytes: usize) -> usize {
+        PREFIX_BYTES + payload_bytes + blake3::OUT_LEN
+    }
+
+    /// The frame that holds `payload` at this offset of the file with this name.
+    pub fn frame(&self, name: &str, offset: u64, payload: &[u8]) -> Vec<u8> {
+        let len = (payload.len() as u32).to_le_bytes();
+        [MAGIC, &len, payload, self.tag(name, offset, payload).as_bytes()].concat()
+    }
+
+    /// The payload of the frame at `offset`, if an intact one is there.
+    pub fn read(&self, file: &dyn File, name: &str, offset: u64) -> Option<Vec<u8>> {
+        let mut prefix = [0; PREFIX_BYTES];
+        file.read_at(offset, &mut prefix).ok()?;
+        let len = u32::from_le_bytes(*prefix.strip_prefix(MAGIC)?.first_chunk()?) as usize;
+        if len > MAX_PAYLOAD_BYTES {
+            return None;
+        }
+        let mut payload = salvage(file, offset + PREFIX_BYTES as u64, len + blake3::OUT_LEN);
+        let tag = payload.split_off(len);
+        (self.tag(name, offset, &payload) == tag[..]).then_some(payload)
+    }
+
+    fn tag(&self, name: &str, offset: u64, payload: &[u8]) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        hasher.update(name.as_bytes()).update(&[0]).update(&offset.to_le_bytes());
+        hasher.update(payload).finalize()
+    }
+}

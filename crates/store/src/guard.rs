@@ -1,0 +1,168 @@
+//! The signing guard: this node never signs two roots for one slot, whatever happens to its power.
+//!
+//! The root is known only after encoding, and a sync then would delay every block. So the synced
+//! fact is just that a slot is *reserved*, which can be written while the block is being encoded.
+//! The root is recorded afterwards, with no sync. Losing it loses only the right to publish the
+//! same block again: a slot that an earlier process reserved, with no root on record, is refused.
+//!
+//! The file has three pages, overwritten in place so that a full disk does not matter: two copies
+//! of the reservations, and the roots.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Mutex;
+
+use swell_codec::Root;
+use swell_protocol::Slot;
+
+use crate::disk::{Disk, File, PAGE_BYTES};
+use crate::frame::Seal;
+use crate::locked;
+
+const NAME: &str = "guard";
+const RESERVATIONS: [u64; 2] = [0, PAGE_BYTES as u64];
+const ROOTS: u64 = 2 * PAGE_BYTES as u64;
+
+/// The latest reservations, which with their frame fit one 512-byte sector. Older slots are refused.
+const REMEMBERED: usize = 48;
+
+/// If both copies are lost, the next slot asked for and so many after it are refused. A node
+/// publishes only within a few slots of its clock, so it cannot have signed for a later one.
+const DOUBTED_SLOTS: u64 = 8;
+
+/// Why this node must not sign.
+#[derive(Debug, thiserror::Error)]
+pub enum GuardError {
+    /// Signing would be equivocation.
+    #[error("slot {0} already has the block {1}; use a later slot for other bytes")]
+    AlreadySigned(Slot, Root),
+    /// Signing might be equivocation.
+    #[error(
+        "this node may have signed for slot {0} already, and has no record of what; use a later slot"
+    )]
+    MayHaveSigned(Slot),
+    /// [`Guard::record`] came before [`Guard::reserve`] had succeeded.
+    #[error("slot {0} is not reserved; reserve it before recording its root")]
+    NotReserved(Slot),
+    /// The reservation is not on disk.
+    #[error("cannot write the signing guard ({0}); check the disk, and publish again")]
+    Io(#[from] io::Error),
+}
+
+/// Says whether a header may be signed. It shares no lock and no file with custody.
+pub struct Guard {
+    file: Box<dyn File>,
+    seal: Seal,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Earlier slots are refused. `None` means that the file was lost, and any slot is in doubt.
+    floor: Option<Slot>,
+    slots: BTreeMap<Slot, Claim>,
+}
+
+#[derive(Clone, Copy)]
+enum Claim {
+    /// This process reserved it, and has signed nothing.
+    Reserved,
+    /// An earlier process reserved it, and we do not know what it signed.
+    Unknown,
+    Signed(Root),
+}
+
+impl Guard {
+    /// `used` says that a node has run here, so that a missing guard is a lost one.
+    pub(crate) fn open(disk: &dyn Disk, seal: Seal, used: bool) -> io::Result<Self> {
+        let guard = Self { file: disk.create(NAME)?, seal, state: Mutex::default() };
+        let mut state = guard.read();
+        if state.floor.is_none() && !used {
+            state.floor = Some(0);
+            guard.file.write_at(0, &[0; 3 * PAGE_BYTES])?;
+            guard.write_reservations(0, &BTreeSet::new())?;
+            disk.sync_names()?;
+        } else if state.floor.is_none() {
+            tracing::warn!("the signing guard is damaged; this node will skip its next turn");
+        }
+        *locked(&guard.state) = state;
+        Ok(guard)
+    }
+
+    /// Makes it durable that this node may sign for `slot`. It syncs, so run it beside the encoding.
+    /// Repeating it is harmless.
+    pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
+        let mut state = locked(&self.state);
+        let Some(mut floor) = state.floor else {
+            state.floor = Some(slot.saturating_add(DOUBTED_SLOTS + 1));
+            return Err(GuardError::MayHaveSigned(slot));
+        };
+        match state.slots.get(&slot) {
+            Some(Claim::Reserved | Claim::Signed(_)) => return Ok(()),
+            None if slot >= floor => {}
+            _ => return Err(GuardError::MayHaveSigned(slot)),
+        }
+        let mut slots: BTreeSet<Slot> = state.slots.keys().copied().collect();
+        while slots.len() >= REMEMBERED {
+            floor = slots.pop_first().map_or(floor, |oldest| floor.max(oldest + 1));
+        }
+        slots.insert(slot);
+        self.write_reservations(floor, &slots)?;
+        state.floor = Some(floor);
+        state.slots.retain(|slot, _| slots.contains(slot));
+        state.slots.insert(slot, Claim::Reserved);
+        Ok(())
+    }
+
+    /// Binds a reserved slot to `root`, which may then be signed. It does not sync.
+    pub fn record(&self, slot: Slot, root: Root) -> Result<(), GuardError> {
+        let mut state = locked(&self.state);
+        match state.slots.get(&slot) {
+            Some(Claim::Reserved) => state.slots.insert(slot, Claim::Signed(root)),
+            Some(&Claim::Signed(signed)) if signed == root => return Ok(()),
+            Some(&Claim::Signed(signed)) => return Err(GuardError::AlreadySigned(slot, signed)),
+            Some(Claim::Unknown) => return Err(GuardError::MayHaveSigned(slot)),
+            None => return Err(GuardError::NotReserved(slot)),
+        };
+        let mut payload = Vec::new();
+        for (slot, claim) in &state.slots {
+            if let Claim::Signed(root) = claim {
+                payload.extend(slot.to_le_bytes().iter().chain(root.as_bytes()));
+            }
+        }
+        if let Err(error) = self.file.write_at(ROOTS, &self.seal.frame(NAME, ROOTS, &payload)) {
+            tracing::warn!(slot, %error, "cannot record a signed root; check the disk");
+        }
+        Ok(())
+    }
+
+    /// Every attempt writes both copies whole, so a sync that failed earlier taints nothing.
+    fn write_reservations(&self, floor: Slot, slots: &BTreeSet<Slot>) -> io::Result<()> {
+        let payload: Vec<u8> =
+            [&floor].into_iter().chain(slots).flat_map(|n| n.to_le_bytes()).collect();
+        for at in RESERVATIONS {
+            self.file.write_at(at, &self.seal.frame(NAME, at, &payload))?;
+        }
+        self.file.sync()
+    }
+
+    /// The copies differ if a reservation was cut short. Whatever either refuses is refused.
+    fn read(&self) -> State {
+        let read = |at| self.seal.read(&*self.file, NAME, at);
+        let mut state = State::default();
+        for payload in RESERVATIONS.into_iter().filter_map(read) {
+            let mut numbers = payload.as_chunks().0.iter().copied().map(Slot::from_le_bytes);
+            state.floor = state.floor.max(numbers.next());
+            state.slots.extend(numbers.map(|slot| (slot, Claim::Unknown)));
+        }
+        let mut roots = &read(ROOTS).unwrap_or_default()[..];
+        while let Some((slot, rest)) = roots.split_first_chunk()
+            && let Some((root, rest)) = rest.split_first_chunk()
+        {
+            let signed = Claim::Signed(Root::from_bytes(*root));
+            state.slots.entry(Slot::from_le_bytes(*slot)).and_modify(|claim| *claim = signed);
+            roots = rest;
+        }
+        state
+    }
+}
