@@ -4,7 +4,11 @@
 //! nothing to choose. A runner executes the plan and records a [`history`], and everything that is
 //! said about the run afterwards is computed from that history alone.
 
+pub mod check;
+mod facts;
+pub mod finish;
 pub mod history;
 pub mod links;
 pub mod plan;
 pub mod scenario;
+pub mod summary;

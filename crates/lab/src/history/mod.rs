@@ -75,6 +75,12 @@ impl Digest {
     }
 }
 
+impl From<swell_codec::Root> for Digest {
+    fn from(root: swell_codec::Root) -> Self {
+        Self(*root.as_bytes())
+    }
+}
+
 impl fmt::Debug for Digest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&hex::encode(&self.0[..4]))

@@ -16,6 +16,8 @@
 mod action;
 mod blocks;
 mod events;
+#[cfg(test)]
+mod tests;
 mod validators;
 
 use std::time::Duration;

@@ -1,6 +1,7 @@
 //! The part of the scenario language that describes validators' links and what lies between them.
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// A kind of validator.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
@@ -102,7 +103,7 @@ impl Default for Network {
 }
 
 /// A map of the world.
-#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Regions {
     /// One place, with no delay.
@@ -112,6 +113,18 @@ pub enum Regions {
     /// The scenario's own.
     #[serde(untagged)]
     List(Vec<Region>),
+}
+
+// By hand, because an untagged enum would hide which field of which region is wrong.
+impl<'de> Deserialize<'de> for Regions {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match toml::Value::deserialize(deserializer)? {
+            toml::Value::String(name) if name == "none" => Ok(Self::None),
+            toml::Value::String(name) if name == "world" => Ok(Self::World),
+            list @ toml::Value::Array(_) => list.try_into().map(Self::List).map_err(Error::custom),
+            _ => Err(Error::custom(r#"expected "none", "world" or a list of regions"#)),
+        }
+    }
 }
 
 /// One place, and one row of the delay matrix.

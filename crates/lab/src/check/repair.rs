@@ -1,0 +1,237 @@
+//! The predicates of the form "a client that keeps asking has its answer within 12 s" (P2c, P2d,
+//! P3c and P3d).
+//!
+//! They differ only in when the answer is owed. Each works out those spans of time, and a client
+//! is starved if it waited at a live node for the whole limit inside one of them.
+
+use std::cell::LazyCell;
+use std::ops::Range;
+
+use super::Verdict;
+use super::timing::GRACE_S;
+use crate::facts::{
+    Dialogue, Facts, LIVE_AFTER_S, LIVE_BEFORE_S, Origin, RootFacts, floor_deadline_s,
+};
+use crate::history::{Answer, Digest};
+use crate::plan::Condition;
+
+const LIMIT_S: f64 = 12.0;
+/// A client that asks again within this long of an answer has kept asking.
+const PAUSE_S: f64 = 1.0;
+/// A proposer that goes within this long of `pub_done(ok)` died "at that instant".
+const INSTANT_S: f64 = 1.0;
+
+type Span = Range<f64>;
+
+/// A time in which a client kept asking for one root.
+struct Wait {
+    span: Span,
+    /// Whether it ended in an answer other than "missing".
+    answered: bool,
+}
+
+pub(super) struct Repair<'a> {
+    facts: &'a Facts<'a>,
+    /// By validator: each wait of its client, with the size of the block.
+    backlogs: Vec<Vec<(Span, usize)>>,
+}
+
+impl<'a> Repair<'a> {
+    pub(super) fn new(facts: &'a Facts<'a>) -> Self {
+        let mut backlogs = vec![Vec::new(); facts.lives.len()];
+        for (_, origin, said) in facts.published() {
+            let size_bytes = facts.plan.blocks[origin.block].size_bytes;
+            for (&node, dialogue) in &said.dialogues {
+                let waits = waits(dialogue, facts.end_s).into_iter();
+                backlogs[node].extend(waits.map(|wait| (wait.span, size_bytes)));
+            }
+        }
+        Self { facts, backlogs }
+    }
+
+    pub(super) fn missing_is_not_final(&self) -> Verdict {
+        let mut verdict = Verdict::new("P2c", "while k chunks survive, asking gets the block");
+        for (root, origin, said) in self.facts.published().filter(|(_, o, _)| o.consistent) {
+            self.judge(&mut verdict, root, |_, _| true, || self.recoverable(origin, said));
+        }
+        verdict
+    }
+
+    pub(super) fn proposer_may_die(&self) -> Verdict {
+        let facts = self.facts;
+        let mut verdict = Verdict::new("P2d", "once dispersed, a block needs no proposer");
+        for (block, publish) in facts.publishes.iter().enumerate() {
+            let (Some(root), Some(done_s)) = (publish.root, publish.dispersed_s) else { continue };
+            let proposer = facts.plan.blocks[block].proposer;
+            if !facts.is_honest_block(block)
+                || facts.lives[proposer].live(done_s, done_s + INSTANT_S)
+            {
+                continue;
+            }
+            // Once others have failed too, what is owed depends on who holds what, which is P2c.
+            let others = facts.lives.iter().enumerate().filter(|&(node, _)| node != proposer);
+            let ends = others.flat_map(|(_, life)| life.spans(Condition::is_live)).map(|s| s.end);
+            let until_s = ends.filter(|&t_s| t_s > publish.start_s).fold(f64::INFINITY, f64::min);
+            let owed = done_s..until_s.min(facts.expiry_s(block));
+            self.judge(&mut verdict, root, |node, _| node != proposer, || vec![owed]);
+        }
+        verdict
+    }
+
+    pub(super) fn everyone_finds_invalid(&self) -> Verdict {
+        let facts = self.facts;
+        let mut verdict = Verdict::new("P3c", "every node finds an inconsistent block invalid");
+        for (root, origin, _) in facts.published().filter(|(_, origin, _)| !origin.consistent) {
+            if facts.deliveries[origin.block].excuse.is_none() {
+                let start_s = facts.publishes[origin.block].start_s;
+                let present = |node: usize, wait: &Span| {
+                    let until_s = wait.start.max(start_s + LIVE_AFTER_S);
+                    facts.lives[node].live(start_s - LIVE_BEFORE_S, until_s)
+                };
+                let owed = start_s..facts.expiry_s(origin.block);
+                self.judge(&mut verdict, root, present, || vec![owed]);
+            }
+        }
+        verdict
+    }
+
+    pub(super) fn invalid_spreads(&self) -> Verdict {
+        let mut verdict = Verdict::new("P3d", "once one node says invalid, all that ask do");
+        for (root, origin, said) in self.facts.published().filter(|(_, o, _)| !o.consistent) {
+            let witnesses = self.verdict_holders(said, |answer| answer == Answer::Invalid);
+            if !witnesses.is_empty() {
+                let holdings = witnesses.into_iter().map(|span| (span, 0..1)).collect();
+                let owed = || covered(holdings, 1, self.facts.expiry_s(origin.block));
+                self.judge(&mut verdict, root, |_, _| true, owed);
+            }
+        }
+        verdict
+    }
+
+    /// Counts a case for each of the chosen waits for a root that was answered or starved.
+    /// `owed` is costly, and is called only if some client waited too long.
+    fn judge(
+        &self,
+        verdict: &mut Verdict,
+        root: Digest,
+        chosen: impl Fn(usize, &Span) -> bool,
+        owed: impl FnOnce() -> Vec<Span>,
+    ) {
+        let facts = self.facts;
+        let owed = LazyCell::new(owed);
+        for (&node, dialogue) in &facts.roots[&root].dialogues {
+            let waits = waits(dialogue, facts.end_s);
+            for wait in waits.iter().filter(|wait| chosen(node, &wait.span)) {
+                let long = wait.span.end - wait.span.start > LIMIT_S;
+                match long.then(|| self.starved(node, &wait.span, &owed)).flatten() {
+                    Some(Span { start, end }) => verdict.case(false, || {
+                        let name = facts.name(root);
+                        format!("validator {node} asked for {name} from {start:.1} s to {end:.1} s")
+                    }),
+                    None => verdict.cases += u64::from(wait.answered),
+                }
+            }
+        }
+    }
+
+    /// A part of a wait, longer than the limit, in which the node was live and owed an answer.
+    fn starved(&self, node: usize, wait: &Span, owed: &[Span]) -> Option<Span> {
+        let life = &self.facts.lives[node];
+        let live = life.spans(Condition::is_live);
+        let parts = live.iter().filter_map(|live| overlap(live, wait));
+        let mut parts = parts.flat_map(|part| owed.iter().filter_map(move |o| overlap(o, &part)));
+        parts.find(|part| {
+            // The backlog is what it wanted at the start, so a long wait cannot excuse itself.
+            let start = part.start..part.start + PAUSE_S;
+            let wanted = self.backlogs[node].iter().filter(|(s, _)| overlap(s, &start).is_some());
+            let bits = 8.0 * wanted.map(|&(_, bytes)| bytes).sum::<usize>() as f64;
+            let floor_s = bits / life.link(part.start, part.end).down_bps as f64;
+            part.end - part.start > LIMIT_S.max(2.0 * floor_deadline_s(floor_s))
+        })
+    }
+
+    /// When live honest nodes held k distinct chunks between them.
+    fn recoverable(&self, origin: Origin, said: &RootFacts) -> Vec<Span> {
+        let rebuilt = self.verdict_holders(said, |a| matches!(a, Answer::Available { .. }));
+        let rebuilt = rebuilt.into_iter().map(|span| (span, 0..1)).collect();
+        let expiry_s = self.facts.expiry_s(origin.block);
+        let whole = covered(rebuilt, 1, expiry_s).into_iter();
+        let mut holdings: Vec<_> = whole.map(|span| (span, 0..origin.k)).collect();
+        // The chunks of a slot's third root may be dropped, acknowledged or not.
+        let kept = self.facts.plan.blocks[origin.block].variants() <= 2;
+        for (&node, dialogue) in said.dialogues.iter().filter(|_| kept) {
+            let life = &self.facts.lives[node];
+            let live = life.spans(Condition::is_live);
+            for &(t_s, indexes) in &dialogue.acks {
+                let on_disk = t_s..life.next_damage_s(t_s);
+                for span in live.iter().filter_map(|live| overlap(live, &on_disk)) {
+                    let chunks = indexes.iter().map(|range| range.start..range.end.min(origin.n));
+                    holdings.extend(chunks.map(|chunks| (span.clone(), chunks)));
+                }
+            }
+        }
+        covered(holdings, origin.k, expiry_s)
+    }
+
+    /// When a node that had given such an answer was live, and had stayed up since.
+    fn verdict_holders(&self, said: &RootFacts, such: impl Fn(Answer) -> bool) -> Vec<Span> {
+        let mut spans = Vec::new();
+        for (&node, dialogue) in &said.dialogues {
+            let life = &self.facts.lives[node];
+            for report in dialogue.reports.iter().filter(|report| such(report.answer)) {
+                let up = report.t_s..life.next_exit_s(report.t_s);
+                let live = life.spans(Condition::is_live);
+                spans.extend(live.iter().filter_map(|live| overlap(live, &up)));
+            }
+        }
+        spans
+    }
+}
+
+/// Joins a client's calls for one root into the times in which it kept asking.
+fn waits(dialogue: &Dialogue, end_s: f64) -> Vec<Wait> {
+    let mut waits: Vec<Wait> = Vec::new();
+    for get in &dialogue.gets {
+        let given_up_s = get.start_s + get.timeout_s + GRACE_S;
+        let (until_s, answer) = get.end.unwrap_or((given_up_s, Answer::Missing));
+        let (until_s, answered) = (until_s.min(end_s), answer != Answer::Missing);
+        match waits.last_mut() {
+            Some(wait) if !wait.answered && get.start_s <= wait.span.end + PAUSE_S => {
+                *wait = Wait { span: wait.span.start..until_s, answered };
+            }
+            _ => waits.push(Wait { span: get.start_s..until_s, answered }),
+        }
+    }
+    waits
+}
+
+fn overlap(a: &Span, b: &Span) -> Option<Span> {
+    let both = a.start.max(b.start)..a.end.min(b.end);
+    (!both.is_empty()).then_some(both)
+}
+
+/// The spans before `until_s` in which the holdings add up to at least `k` distinct indexes.
+fn covered(holdings: Vec<(Span, Range<u32>)>, k: u32, until_s: f64) -> Vec<Span> {
+    let size = holdings.iter().map(|(_, indexes)| indexes.end).max().unwrap_or(0);
+    let mut edges: Vec<_> = holdings
+        .into_iter()
+        .flat_map(|(span, indexes)| [(span.start, 1, indexes.clone()), (span.end, -1, indexes)])
+        .collect();
+    edges.sort_by(|a, b| a.0.total_cmp(&b.0).then(b.1.cmp(&a.1)));
+    let mut holders = vec![0_i32; size as usize];
+    let (mut distinct, mut since, mut spans) = (0, None, Vec::new());
+    for (t_s, change, indexes) in edges {
+        for index in indexes {
+            let count = &mut holders[index as usize];
+            distinct -= u32::from(*count > 0);
+            *count += change;
+            distinct += u32::from(*count > 0);
+        }
+        if distinct >= k {
+            since.get_or_insert(t_s);
+        } else if let Some(start_s) = since.take() {
+            spans.push(start_s..t_s.min(until_s));
+        }
+    }
+    spans
+}

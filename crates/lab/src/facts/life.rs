@@ -1,0 +1,99 @@
+//! One validator's condition over time, from the actions that the harness applied to it.
+//!
+//! Only the harness can take a node out of the live set. A node that crashes by itself stays
+//! "live", and answers for everything that it then fails to do.
+
+use std::ops::Range;
+
+use crate::plan::{Action, Condition, DiskState, Link};
+
+pub(crate) struct Life {
+    /// Each condition with the time that it began. The first began before the run.
+    changes: Vec<(f64, Condition)>,
+    /// When the process was started again.
+    starts: Vec<f64>,
+    /// When its disk was emptied, rolled back or damaged.
+    pub damage: Vec<f64>,
+    /// When it was killed or lost power.
+    pub crashes: Vec<f64>,
+}
+
+impl Life {
+    pub fn new(link: Link) -> Self {
+        let changes = vec![(f64::NEG_INFINITY, Condition::new(link))];
+        Self { changes, starts: Vec::new(), damage: Vec::new(), crashes: Vec::new() }
+    }
+
+    pub fn apply(&mut self, t_s: f64, action: Action) {
+        let &(since_s, before) = self.changes.last().expect("there is a first condition");
+        match action {
+            Action::Kill | Action::PowerLoss if before.running => self.crashes.push(t_s),
+            Action::Restart(disk) if !before.running => {
+                self.starts.push(t_s);
+                self.damage.extend((disk != DiskState::Kept).then_some(t_s));
+            }
+            _ => {}
+        }
+        let mut after = before;
+        after.apply(action);
+        if after != before {
+            self.changes.push((t_s.max(since_s), after));
+        }
+    }
+
+    /// Every condition that it was in at some instant of `from_s..=to_s`.
+    pub fn during(&self, from_s: f64, to_s: f64) -> impl Iterator<Item = &Condition> {
+        let first = self.changes.partition_point(|&(t_s, _)| t_s <= from_s) - 1;
+        let rest = self.changes[first + 1..].iter().take_while(move |&&(t_s, _)| t_s <= to_s);
+        std::iter::once(&self.changes[first]).chain(rest).map(|(_, condition)| condition)
+    }
+
+    /// Whether it was up and connected throughout.
+    pub fn live(&self, from_s: f64, to_s: f64) -> bool {
+        self.during(from_s, to_s).all(Condition::is_live)
+    }
+
+    /// The least of each of its true rates over that time.
+    pub fn link(&self, from_s: f64, to_s: f64) -> Link {
+        let fastest = Link { up_bps: u64::MAX, down_bps: u64::MAX };
+        self.during(from_s, to_s).fold(fastest, |least, condition| Link {
+            up_bps: least.up_bps.min(condition.link.up_bps),
+            down_bps: least.down_bps.min(condition.link.down_bps),
+        })
+    }
+
+    /// The longest stretches of time in which `holds` was true of it.
+    pub fn spans(&self, holds: impl Fn(&Condition) -> bool) -> Vec<Range<f64>> {
+        let mut spans = Vec::new();
+        let mut since = None;
+        for (t_s, condition) in &self.changes {
+            match (since, holds(condition)) {
+                (None, true) => since = Some(*t_s),
+                (Some(start_s), false) => {
+                    spans.push(start_s..*t_s);
+                    since = None;
+                }
+                _ => {}
+            }
+        }
+        spans.extend(since.map(|start_s| start_s..f64::INFINITY));
+        spans
+    }
+
+    /// When the process that was the latest at `t_s` began.
+    pub fn last_start_s(&self, t_s: f64) -> f64 {
+        let earlier = self.starts.iter().rev().find(|&&start_s| start_s <= t_s);
+        earlier.copied().unwrap_or(f64::NEG_INFINITY)
+    }
+
+    /// When the process that was running at `t_s` ended.
+    pub fn next_exit_s(&self, t_s: f64) -> f64 {
+        let spans = self.spans(|condition| condition.running);
+        spans.iter().find(|span| span.contains(&t_s)).map_or(t_s, |span| span.end)
+    }
+
+    /// When a chunk acknowledged at `t_s` was voided by damage to the disk.
+    pub fn next_damage_s(&self, t_s: f64) -> f64 {
+        self.damage.iter().copied().find(|&damage_s| damage_s > t_s).unwrap_or(f64::INFINITY)
+    }
+}

@@ -1,0 +1,205 @@
+//! A history, indexed: who was live when, and what each node said about each root.
+//!
+//! The checker, the summary and the report all read a run through this module, so they share one
+//! meaning of "live", "pair" and "floor". It looks only at honest nodes' words, because every
+//! promise is about honest nodes.
+
+mod life;
+mod pairs;
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+
+use crate::history::{Answer, Digest, Event, History, Record};
+use crate::plan::{Conduct, Plan};
+pub(crate) use life::Life;
+pub(crate) use pairs::{Delivery, LIVE_AFTER_S, LIVE_BEFORE_S, Pair, floor_deadline_s};
+
+pub(crate) struct Facts<'a> {
+    pub history: &'a History,
+    pub plan: &'a Plan,
+    pub honest: Vec<bool>,
+    /// Whether every machine reached the end.
+    pub complete: bool,
+    /// Nothing is demanded of the time after this.
+    pub end_s: f64,
+    /// By validator.
+    pub lives: Vec<Life>,
+    /// By block.
+    pub publishes: Vec<Publish>,
+    /// By block.
+    pub deliveries: Vec<Delivery>,
+    pub roots: BTreeMap<Digest, RootFacts<'a>>,
+}
+
+/// What the harness saw of one block's publishing.
+#[derive(Default)]
+pub(crate) struct Publish {
+    /// When it began; if it never did, when it should have.
+    pub start_s: f64,
+    pub dispersed_s: Option<f64>,
+    pub error: Option<String>,
+    /// The root of its first variant.
+    pub root: Option<Digest>,
+    /// Egress and ingress in its window, by validator.
+    pub traffic: HashMap<usize, (u64, u64)>,
+    /// The proposer's own counts: for this root, and for everything else.
+    pub counters: Option<(u64, u64)>,
+}
+
+/// Where a root came from.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    /// The latest block with this root: the same bytes may be published twice.
+    pub block: usize,
+    pub variant: u32,
+    pub n: u32,
+    pub k: u32,
+    pub digest: Digest,
+    pub consistent: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct RootFacts<'a> {
+    /// `None` if nobody published it.
+    pub origin: Option<Origin>,
+    /// By honest validator.
+    pub dialogues: BTreeMap<usize, Dialogue<'a>>,
+}
+
+/// What passed between one node and its client about one root, in order of time.
+#[derive(Default)]
+pub(crate) struct Dialogue<'a> {
+    pub gets: Vec<Get>,
+    pub reports: Vec<Report>,
+    pub acks: Vec<(f64, &'a [Range<u32>])>,
+}
+
+pub(crate) struct Get {
+    pub start_s: f64,
+    pub timeout_s: f64,
+    pub end: Option<(f64, Answer)>,
+}
+
+pub(crate) struct Report {
+    /// The earliest that the node can have decided on this answer.
+    pub asked_s: f64,
+    pub t_s: f64,
+    pub answer: Answer,
+}
+
+impl Dialogue<'_> {
+    pub fn first_available_s(&self) -> Option<f64> {
+        let mut reports = self.reports.iter();
+        reports.find(|report| matches!(report.answer, Answer::Available { .. })).map(|r| r.t_s)
+    }
+}
+
+impl<'a> Facts<'a> {
+    pub fn of(history: &'a History) -> Self {
+        let plan = &history.run.plan;
+        let mut lives: Vec<_> = plan.validators.iter().map(|v| Life::new(v.link)).collect();
+        let mut ends = BTreeMap::new();
+        for record in &history.records {
+            match record.event {
+                Event::Applied { action } => lives[record.node].apply(record.t_s, action),
+                Event::End => drop(ends.insert(record.node, record.t_s)),
+                _ => {}
+            }
+        }
+        let last_s = history.records.last().map_or(0.0, |record| record.t_s);
+        let planned = |at: f64| Publish { start_s: at, ..Publish::default() };
+        let mut facts = Self {
+            history,
+            plan,
+            honest: plan.honest(),
+            complete: ends.len() >= history.run.parts,
+            end_s: ends.into_values().fold(last_s, f64::min),
+            lives,
+            publishes: plan.blocks.iter().map(|block| planned(block.at.as_secs_f64())).collect(),
+            deliveries: Vec::new(),
+            roots: BTreeMap::new(),
+        };
+        history.records.iter().for_each(|record| facts.add(record));
+        facts.deliveries = (0..plan.blocks.len()).map(|block| facts.delivery(block)).collect();
+        facts
+    }
+
+    fn add(&mut self, record: &'a Record) {
+        let &Record { t_s, node, .. } = record;
+        match record.event {
+            Event::PubStart { block } => self.publishes[block].start_s = t_s,
+            Event::PubRoot { block, variant, root, n, k, digest } => {
+                self.publishes[block].root.get_or_insert(root);
+                let consistent =
+                    !matches!(self.plan.blocks[block].conduct, Conduct::Inconsistent(_));
+                self.roots.entry(root).or_default().origin =
+                    Some(Origin { block, variant, n, k, digest, consistent });
+            }
+            Event::PubDone { block, error: None } => self.publishes[block].dispersed_s = Some(t_s),
+            Event::PubDone { block, ref error } => self.publishes[block].error.clone_from(error),
+            Event::Traffic { block, egress_bytes, ingress_bytes } => {
+                self.publishes[block].traffic.insert(node, (egress_bytes, ingress_bytes));
+            }
+            Event::ProposerBytes { block, root_bytes, other_bytes } => {
+                self.publishes[block].counters = Some((root_bytes, other_bytes));
+            }
+            Event::GetStart { root, timeout_s } if self.honest[node] => {
+                self.dialogue(root, node).gets.push(Get { start_s: t_s, timeout_s, end: None });
+            }
+            Event::GetEnd { root, answer } if self.honest[node] => {
+                // An answer belongs to the oldest open call, but calls do not outlive a process.
+                let born_s = self.lives[node].last_start_s(t_s);
+                let dialogue = self.dialogue(root, node);
+                let mut gets = dialogue.gets.iter_mut();
+                let open = gets.find(|get| get.end.is_none() && get.start_s >= born_s);
+                let asked_s = open.map_or(t_s, |get| {
+                    get.end = Some((t_s, answer));
+                    get.start_s
+                });
+                dialogue.reports.push(Report { asked_s, t_s, answer });
+            }
+            Event::Report { root, answer } if self.honest[node] => {
+                self.dialogue(root, node).reports.push(Report { asked_s: t_s, t_s, answer });
+            }
+            Event::CustodyAck { root, ref indexes } if self.honest[node] => {
+                self.dialogue(root, node).acks.push((t_s, indexes));
+            }
+            _ => {}
+        }
+    }
+
+    fn dialogue(&mut self, root: Digest, node: usize) -> &mut Dialogue<'a> {
+        self.roots.entry(root).or_default().dialogues.entry(node).or_default()
+    }
+
+    /// Every root that was published, with where it came from.
+    pub fn published(&self) -> impl Iterator<Item = (Digest, Origin, &RootFacts<'a>)> {
+        self.roots.iter().filter_map(|(&root, facts)| Some((root, facts.origin?, facts)))
+    }
+
+    /// What is known of a block's first root.
+    pub fn root_of(&self, block: usize) -> Option<&RootFacts<'a>> {
+        self.roots.get(&self.publishes[block].root?)
+    }
+
+    /// Whether the block's proposer followed the protocol in publishing it.
+    pub fn is_honest_block(&self, block: usize) -> bool {
+        let block = &self.plan.blocks[block];
+        block.conduct.is_honest() && self.plan.validators[block.proposer].adversary.is_none()
+    }
+
+    /// When nodes may forget a block.
+    pub fn expiry_s(&self, block: usize) -> f64 {
+        let slot = self.plan.blocks[block].slot + self.plan.node.custody_slots;
+        self.plan.slot_start(slot).as_secs_f64()
+    }
+
+    /// How a counter-example names a root.
+    pub fn name(&self, root: Digest) -> String {
+        match self.roots.get(&root).and_then(|facts| facts.origin) {
+            Some(origin) => format!("block {} (root {root:?})", origin.block),
+            None => format!("the unpublished root {root:?}"),
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The (validator, block) pairs that the 2 s promise is about, with their floors and deadlines.
+
+use super::Facts;
+use crate::plan::Link;
+
+/// A validator counts for a block if it is live from this long before the publish...
+pub(crate) const LIVE_BEFORE_S: f64 = 6.0;
+/// ...until this long after.
+pub(crate) const LIVE_AFTER_S: f64 = 4.0;
+/// Links "can do" a deadline that leaves this much over their floor, for headers, proofs and hops.
+/// It is low enough to hold 2 MB at 10 Mbps, whose floor is 1.6 s, to 2 s.
+const HEADROOM: f64 = 1.2;
+
+/// The deadline of links too slow for the usual one.
+pub(crate) fn floor_deadline_s(floor_s: f64) -> f64 {
+    1.25 * floor_s + 0.3
+}
+
+/// How one block reached the validators.
+#[derive(Default)]
+pub(crate) struct Delivery {
+    /// Why the harness's own doing releases the block from its deadline, if it does.
+    pub excuse: Option<&'static str>,
+    /// Empty if the block is dishonest or excused.
+    pub pairs: Vec<Pair>,
+}
+
+pub(crate) struct Pair {
+    pub validator: usize,
+    /// Infinite if the block never came.
+    pub latency_s: f64,
+    /// The block's bits over the least of the proposer's uplink, this validator's downlink and the
+    /// mean live uplink.
+    pub floor_s: f64,
+    pub deadline_s: f64,
+    /// The validator's true rates at the time.
+    pub link: Link,
+}
+
+impl Pair {
+    pub fn is_late(&self) -> bool {
+        self.latency_s > self.deadline_s
+    }
+}
+
+impl Delivery {
+    /// The floor of the slowest receiver.
+    pub fn floor_s(&self) -> f64 {
+        self.pairs.iter().map(|pair| pair.floor_s).fold(0.0, f64::max)
+    }
+}
+
+impl Facts<'_> {
+    pub(super) fn delivery(&self, index: usize) -> Delivery {
+        let excuse = self.excuse(index);
+        if excuse.is_some() || !self.is_honest_block(index) {
+            return Delivery { excuse, pairs: Vec::new() };
+        }
+        let block = &self.plan.blocks[index];
+        let start_s = self.publishes[index].start_s;
+        let until_s = start_s + LIVE_AFTER_S;
+        let link = |validator: usize| self.lives[validator].link(start_s, until_s);
+        let everyone = 0..self.lives.len();
+        let live: Vec<_> = everyone.filter(|&v| self.lives[v].live(start_s, until_s)).collect();
+        let uplinks_bps: u64 = live.iter().map(|&v| link(v).up_bps).sum();
+        let mean_up_bps = uplinks_bps / live.len().max(1) as u64;
+        let supply_bps = link(block.proposer).up_bps.min(mean_up_bps);
+
+        let dialogues = self.root_of(index).map(|root| &root.dialogues);
+        let usual_s = self.plan.expect.deadline_s;
+        let counts = |&v: &usize| {
+            let steady = self.lives[v].live(start_s - LIVE_BEFORE_S, until_s);
+            v != block.proposer && self.honest[v] && steady
+        };
+        let pair = |validator| {
+            let link = link(validator);
+            let floor_s = block.size_bytes as f64 * 8.0 / supply_bps.min(link.down_bps) as f64;
+            let dialogue = dialogues.and_then(|dialogues| dialogues.get(&validator));
+            let held_s = dialogue.and_then(|dialogue| dialogue.first_available_s());
+            let in_reach = floor_s * HEADROOM <= usual_s;
+            Pair {
+                validator,
+                latency_s: held_s.map_or(f64::INFINITY, |t_s| (t_s - start_s).max(0.0)),
+                floor_s,
+                deadline_s: if in_reach { usual_s } else { floor_deadline_s(floor_s) },
+                link,
+            }
+        };
+        Delivery { excuse, pairs: live.into_iter().filter(counts).map(pair).collect() }
+    }
+
+    fn excuse(&self, block: usize) -> Option<&'static str> {
+        let publish = &self.publishes[block];
+        let (start_s, until_s) = (publish.start_s, publish.start_s + LIVE_AFTER_S);
+        // A proposer killed at the very instant of `pub_done(ok)` had finished.
+        let needed_s = publish.dispersed_s.map_or(until_s, |t_s| t_s.next_down().min(until_s));
+        let removed = self.lives.iter().filter(|life| !life.live(start_s, until_s)).count();
+        if until_s > self.end_s {
+            Some("the run ended")
+        } else if !self.lives[self.plan.blocks[block].proposer].live(start_s, needed_s) {
+            Some("its proposer was stopped")
+        } else if removed as f64 > self.plan.expect.max_offline * self.lives.len() as f64 {
+            Some("too many validators were removed")
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The summary, for people.
+
+use std::fmt;
+
+use super::{Band, Summary};
+use crate::history::Runner;
+
+pub(crate) fn seconds(value: Option<f64>) -> String {
+    match value {
+        None => "-".into(),
+        Some(f64::INFINITY) => "never".into(),
+        Some(seconds) => format!("{seconds:.3} s"),
+    }
+}
+
+pub(crate) fn times(value: Option<f64>) -> String {
+    value.map_or("-".into(), |multiple| format!("{multiple:.2}x"))
+}
+
+pub(crate) fn size(bytes: usize) -> String {
+    let rounded = |unit: f64| (bytes as f64 / unit * 10.0).round() / 10.0;
+    match bytes {
+        0..1_000 => format!("{bytes} B"),
+        1_000..1_000_000 => format!("{} KB", rounded(1e3)),
+        _ => format!("{} MB", rounded(1e6)),
+    }
+}
+
+impl Band {
+    /// Its rates, in words.
+    pub fn label(&self) -> String {
+        let [from, to] = [self.from_mbps, self.to_mbps].map(|mbps| (mbps * 10.0).round() / 10.0);
+        if from == to { format!("{from} Mbps") } else { format!("{from}-{to} Mbps") }
+    }
+}
+
+impl Summary {
+    /// What was run, and whether its figures are real, stretched or simulated.
+    pub fn headline(&self) -> String {
+        let mut how = String::from(match self.runner {
+            Runner::Testnet => "real processes on emulated links",
+            Runner::KernelTestnet => "real processes on kernel links",
+            Runner::Simulator => "simulated",
+            Runner::SimulatorWithStandIns => "simulated, with stand-ins for payloads",
+        });
+        if self.stretch != 1.0 {
+            how += &format!(", stretched {}x", self.stretch);
+        }
+        let Self { nodes, blocks, seed, .. } = self;
+        let equal = self.per_block.iter().all(|block| block.size_bytes == self.block_bytes);
+        let size = format!("{}{}", if equal { "" } else { "up to " }, size(self.block_bytes));
+        let plural = if *blocks == 1 { "" } else { "s" };
+        format!("{nodes} validators, {blocks} block{plural} of {size}, seed {seed}; {how}")
+    }
+
+    /// What a reader must know before trusting the figures.
+    pub fn warnings(&self) -> Vec<&'static str> {
+        let cut_short = "The run was cut short, so these figures cover only a part of it.";
+        let saturated = "The host's CPU was saturated, so these times measure the host. \
+                         Use fewer validators, or --stretch.";
+        let warnings = [(!self.complete, cut_short), (self.host_saturated, saturated)];
+        warnings.into_iter().filter(|&(applies, _)| applies).map(|(_, text)| text).collect()
+    }
+
+    /// The figures, each with its label.
+    pub(crate) fn rows(&self) -> Vec<(&'static str, String)> {
+        let [p50, p99, max, floor, stake, worst_stake] = [
+            self.p50_s,
+            self.p99_s,
+            self.max_s,
+            self.floor_s,
+            self.two_thirds_stake_s,
+            self.two_thirds_stake_max_s,
+        ]
+        .map(seconds);
+        let [proposer, upload, download, busiest] = [
+            self.proposer_upload_max,
+            self.upload_mean,
+            self.download_mean,
+            self.busiest_uplink_to_median,
+        ]
+        .map(times);
+        let Self { pairs, late, undelivered, .. } = self;
+        let mut rows =
+            vec![("delivery", format!("p50 {p50}, p99 {p99}, max {max}; floor {floor}"))];
+        if let Some((target_s, p99_s)) = self.target_p99_s.zip(self.p99_s) {
+            let result = if p99_s <= target_s { "met" } else { "MISSED" };
+            rows.push(("target", format!("p99 within {target_s} s: {result}")));
+        }
+        rows.push(("pairs", format!("{pairs}, with {late} late and {undelivered} undelivered")));
+        let untimed = self.per_block.iter().filter(|block| block.p99_s.is_none()).count();
+        if untimed > 0 {
+            rows.push(("untimed blocks", format!("{untimed}: excused, or from a lying proposer")));
+        }
+        rows.push((
+            "2/3 of stake",
+            format!("{stake} for the median block, {worst_stake} at worst"),
+        ));
+        let split = [
+            ("p99 by proposer", &self.by_proposer_link),
+            ("p99 by receiver", &self.by_receiver_link),
+        ];
+        for (label, bands) in split.into_iter().filter(|(_, bands)| bands.len() > 1) {
+            let bands =
+                bands.iter().map(|band| format!("{} at {}", seconds(band.p99_s), band.label()));
+            rows.push((label, bands.collect::<Vec<_>>().join(", ")));
+        }
+        if let Some(validator) = self.worst_validator {
+            let percent = 100.0 * self.worst_validator_late_share;
+            rows.push((
+                "worst validator",
+                format!("{validator}, late for {percent:.0}% of blocks"),
+            ));
+        }
+        rows.push(("proposer upload", format!("at most {proposer} the block")));
+        rows.push((
+            "each validator",
+            format!("{download} the block down, {upload} up, on average"),
+        ));
+        rows.push(("busiest uplink", format!("{busiest} as loaded as the median")));
+        rows.extend(
+            self.cpu_ms_per_node_block.map(|ms| ("CPU", format!("{ms:.0} ms a node a block"))),
+        );
+        rows.extend(self.rss_mb_max.map(|mb| ("memory", format!("at most {mb:.0} MB a node"))));
+        let host = |busy: f64| ("host CPU", format!("at most {:.0}% busy", 100.0 * busy));
+        rows.extend(self.host_cpu_max.map(host));
+        let clocks = |error_s: f64| ("clock error", format!("at most {:.1} ms", 1e3 * error_s));
+        rows.extend(self.clock_error_s.map(clocks));
+        rows
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}: {}\n", self.scenario, self.headline())?;
+        for (label, figures) in self.rows() {
+            writeln!(f, "  {label:<17}{figures}")?;
+        }
+        self.warnings().iter().try_for_each(|warning| writeln!(f, "\n  {warning}"))
+    }
+}
