@@ -5,6 +5,7 @@
 //! said about the run afterwards is computed from that history alone.
 
 pub mod check;
+pub mod disk;
 mod facts;
 pub mod finish;
 pub mod history;
