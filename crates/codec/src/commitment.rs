@@ -174,6 +174,11 @@ impl Chunk {
     pub fn proof(&self) -> &Proof {
         &self.proof
     }
+
+    /// The chunk's hash, which checking it has already paid for.
+    pub(crate) fn leaf(&self) -> &Hash {
+        self.proof.leaf(self.index)
+    }
 }
 
 impl fmt::Debug for Chunk {

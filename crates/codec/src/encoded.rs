@@ -1,45 +1,73 @@
-//! A whole encoded block.
+//! A whole encoded block: the proposer's after encoding, and everyone else's after rebuilding.
+//!
+//! It holds the block once, the parity once and every proof, a little over twice the block in all.
+//! Chunks and proofs are handed out as views of those buffers, so serving copies nothing.
 
 use std::fmt;
 
 use bytes::Bytes;
 use rayon::prelude::*;
 
-use crate::{Chunk, Commitment, Layout, Proof, TooLarge, hash, tree::Tree};
+use crate::{
+    Chunk, Commitment, Layout, MIN_TASK_BYTES, Proof, TooLarge,
+    buffer::Buffer,
+    code::{self, Row},
+    hash::{self, Hash},
+    tree::Tree,
+};
+
+/// Chunks are hashed this many at a time: a multiple of any processor's SIMD lanes.
+const BATCH_CHUNKS: usize = 64;
 
 /// A block with all its chunks and proofs.
 pub struct Encoded {
     commitment: Commitment,
     block: Bytes,
-    chunks: Vec<Bytes>,
+    chunks: Chunks,
     proofs: Vec<Proof>,
 }
 
-/// Encodes a block and commits to it.
+/// All `n` chunks, end to end, in two buffers so that the first can be the block itself.
+pub(crate) struct Chunks {
+    pub(crate) head: Bytes,
+    pub(crate) tail: Bytes,
+}
+
+/// Encodes a block and commits to it, on the current rayon pool. The block is not copied.
 pub fn encode(block: Bytes) -> Result<Encoded, TooLarge> {
     let layout = Layout::of(block.len() as u64)?;
-    let k = layout.k() as usize;
-    let mut padded = block.to_vec();
-    padded.resize(k * layout.chunk_bytes(), 0);
-    let originals = padded.chunks(layout.chunk_bytes());
-    let parity = reed_solomon_simd::encode(k, k, originals.clone()).expect("layouts are valid");
-    let chunks = originals.map(Bytes::copy_from_slice).chain(parity.into_iter().map(Bytes::from));
-    Encoded::commit_unchecked(layout.block_bytes(), chunks.collect())
+    let chunk_bytes = layout.chunk_bytes();
+    let head = block.slice(..block.len() / chunk_bytes * chunk_bytes);
+
+    let mut tail = Buffer::zeroed(layout.n() as usize * chunk_bytes - head.len());
+    let (padded, parity) = tail.split_at_mut(layout.k() as usize * chunk_bytes - head.len());
+    padded[..block.len() - head.len()].copy_from_slice(&block[head.len()..]);
+    let originals = head.chunks(chunk_bytes).chain(padded.chunks(chunk_bytes)).map(Row::Known);
+    code::complete(originals.chain(parity.chunks_mut(chunk_bytes).map(Row::Missing)).collect());
+
+    Ok(Encoded::commit(layout, block, Chunks { head, tail: tail.freeze() }, &[]))
 }
 
 impl Encoded {
     /// Commits to any `n` chunks, whether or not they encode a block, as a lying proposer would.
+    /// [`block`](Self::block) is then just the first `len` bytes of the chunks.
     ///
     /// # Panics
     /// If the number or length of the chunks is not that of `Layout::of(len)`.
     pub fn commit_unchecked(len: u64, chunks: Vec<Bytes>) -> Result<Self, TooLarge> {
         let layout = Layout::of(len)?;
-        assert_eq!(chunks.len(), layout.n() as usize);
-        assert!(chunks.iter().all(|chunk| chunk.len() == layout.chunk_bytes()));
-        let tree = Tree::new(layout, chunks.par_iter().map(|chunk| hash::leaf(chunk)).collect());
+        assert_eq!(chunks.len(), layout.n() as usize, "the number of chunks");
+        assert!(chunks.iter().all(|chunk| chunk.len() == layout.chunk_bytes()), "a chunk's length");
+        let head = Bytes::from(chunks.concat());
+        let block = head.slice(..len as usize);
+        Ok(Self::commit(layout, block, Chunks { head, tail: Bytes::new() }, &[]))
+    }
+
+    /// Builds the tree over `chunks`. Those in `checked` (in order of index) are not hashed again.
+    pub(crate) fn commit(layout: Layout, block: Bytes, chunks: Chunks, checked: &[Chunk]) -> Self {
+        let tree = Tree::new(layout, chunks.leaves(layout, checked));
         let (commitment, proofs) = Commitment::with_proofs(layout, &tree);
-        let block = Bytes::from(chunks[..layout.k() as usize].concat()).slice(..len as usize);
-        Ok(Self { commitment, block, chunks, proofs })
+        Self { commitment, block, chunks, proofs }
     }
 
     /// The commitment to this block.
@@ -54,8 +82,8 @@ impl Encoded {
 
     /// Chunk `index`, which must be below `n`.
     pub fn chunk(&self, index: u32) -> Chunk {
-        let group = self.commitment.layout().group_of(index);
-        self.proofs[group as usize].trust(index, self.chunks[index as usize].clone())
+        let layout = self.commitment.layout();
+        self.proofs[layout.group_of(index) as usize].trust(index, self.chunks.get(layout, index))
     }
 
     /// The proof of `group`, which must be below `groups`.
@@ -67,5 +95,37 @@ impl Encoded {
 impl fmt::Debug for Encoded {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Encoded").field(&self.commitment).finish()
+    }
+}
+
+impl Chunks {
+    fn get(&self, layout: Layout, index: u32) -> Bytes {
+        let start = index as usize * layout.chunk_bytes();
+        let (buffer, start) = match start.checked_sub(self.head.len()) {
+            None => (&self.head, start),
+            Some(start) => (&self.tail, start),
+        };
+        buffer.slice(start..start + layout.chunk_bytes())
+    }
+
+    fn leaves(&self, layout: Layout, checked: &[Chunk]) -> Vec<Hash> {
+        let mut leaves = vec![Hash::default(); layout.n() as usize];
+        let mut checked = checked.iter().peekable();
+        let mut unhashed = Vec::with_capacity(leaves.len() - checked.len());
+        let chunks = [&self.head, &self.tail].map(|buffer| buffer.chunks(layout.chunk_bytes()));
+        for ((index, bytes), leaf) in (0..).zip(chunks.into_iter().flatten()).zip(&mut leaves) {
+            match checked.next_if(|chunk| chunk.index() == index) {
+                Some(chunk) => *leaf = *chunk.leaf(),
+                None => unhashed.push((bytes, leaf)),
+            }
+        }
+        let min_batches = MIN_TASK_BYTES / layout.chunk_bytes() / BATCH_CHUNKS;
+        unhashed.par_chunks_mut(BATCH_CHUNKS).with_min_len(min_batches).for_each(|batch| {
+            let hashes = hash::leaves(&Vec::from_iter(batch.iter().map(|(bytes, _)| *bytes)));
+            for ((_, leaf), hash) in batch.iter_mut().zip(hashes) {
+                **leaf = hash;
+            }
+        });
+        leaves
     }
 }

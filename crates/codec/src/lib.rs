@@ -1,5 +1,41 @@
 //! Bytes to chunks and back, the commitment that binds them, and the verdict on a block.
+//!
+//! A block becomes `n = 2k` Reed-Solomon chunks under one Merkle tree. Its [`Root`] depends on its
+//! bytes and nothing else. Whoever knows the root can check each chunk as it arrives, and any `k`
+//! chunks give the same [`Verdict`]: the block, or [`Evidence`] that the root is that of no block.
+//! `docs/commitment.md` specifies every byte.
+//!
+//! The crate is pure: no clock, no I/O and no randomness. [`encode`] and [`rebuild`] take about a
+//! millisecond a megabyte, spread over the rayon pool that they are called in. Everything else takes
+//! microseconds, and can be done on the network thread.
+//!
+//! ```
+//! use swell_codec::{Commitment, Pieces, Verdict, encode, rebuild};
+//!
+//! // The proposer encodes, and announces the length and the top of the tree.
+//! let sent = encode("a block".into())?;
+//! let commitment = Commitment::new(7, sent.commitment().tree())?;
+//! let layout = commitment.layout();
+//!
+//! // A receiver checks what arrives. Here that is the parity, and none of the block itself.
+//! let mut pieces = Pieces::default();
+//! for group in layout.groups() / 2..layout.groups() {
+//!     let proof = commitment.check_proof(group, sent.proof(group).bytes().clone())?;
+//!     for index in layout.chunks_of(group) {
+//!         pieces.chunks.push(proof.check_chunk(index, sent.chunk(index).bytes().clone())?);
+//!     }
+//!     pieces.proofs.push(proof);
+//! }
+//!
+//! match rebuild(&commitment, pieces)? {
+//!     Verdict::Available(rebuilt) => assert_eq!(rebuilt.block(), "a block"),
+//!     Verdict::Invalid(evidence) => panic!("the proposer lied: {evidence:?}"),
+//! }
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
+mod buffer;
+mod code;
 mod commitment;
 mod encoded;
 mod evidence;
@@ -15,3 +51,7 @@ pub use evidence::{BadEvidence, Evidence};
 pub use layout::{Layout, MAX_BLOCK_BYTES, PACKET_CHUNK_BYTES, TooLarge};
 pub use rebuild::{TooFew, Verdict, rebuild};
 pub use root::{BadRoot, Root};
+
+/// The least data worth handing to another thread. Splitting a 2 MB block any finer saved a
+/// millisecond of waiting and cost a third more processor time.
+const MIN_TASK_BYTES: usize = 2 << 20;

@@ -1,8 +1,20 @@
 //! The verdict on a block.
+//!
+//! Any `k` chunks lie on exactly one codeword, so decoding never fails, and never notices a lie. The
+//! lie shows afterwards. If the root commits to a codeword, every choice of `k` chunks decodes to
+//! that codeword, and its tree matches. If it does not, no codeword's tree can match, whichever
+//! chunks were chosen. So every node reaches the same verdict alone.
 
 use std::sync::Arc;
 
-use crate::{Chunk, Commitment, Encoded, Evidence, Pieces, encode};
+use rayon::prelude::*;
+
+use crate::{
+    Chunk, Commitment, Encoded, Evidence, Layout, MIN_TASK_BYTES, Pieces,
+    buffer::Buffer,
+    code::{self, Row},
+    encoded::Chunks,
+};
 
 /// What any `k` chunks of a root show. Every choice of `k` chunks shows the same.
 #[derive(Clone, Debug)]
@@ -23,29 +35,57 @@ pub struct TooFew {
     pub need: u32,
 }
 
-/// Rebuilds a block from `k` of its chunks. Duplicates and other blocks' chunks are ignored.
+/// Reaches the verdict on a block from `k` or more of its chunks, on the current rayon pool.
+///
+/// Duplicates, and chunks that were checked against another root, are ignored. Each chunk knows the
+/// proof that checked it, so `pieces.proofs` may be left empty.
 pub fn rebuild(commitment: &Commitment, pieces: Pieces) -> Result<Verdict, TooFew> {
     let layout = commitment.layout();
-    let k = layout.k() as usize;
-    let mut chunks = pieces.chunks;
-    chunks.retain(|chunk| chunk.proof().root() == commitment.root());
-    chunks.sort_unstable_by_key(Chunk::index);
-    chunks.dedup_by_key(|chunk| chunk.index());
-    if chunks.len() < k {
-        return Err(TooFew { have: chunks.len() as u32, need: layout.k() });
+    let checked = choose(commitment, pieces.chunks)?;
+    let chunks = decode(layout, &checked);
+
+    let block = chunks.head.slice(..layout.block_bytes() as usize);
+    if chunks.head[block.len()..].iter().all(|&padding| padding == 0) {
+        let encoded = Encoded::commit(layout, block, chunks, &checked);
+        if encoded.commitment() == *commitment {
+            return Ok(Verdict::Available(Arc::new(encoded)));
+        }
     }
-    chunks.truncate(k);
-    let all = || chunks.iter().map(|chunk| (chunk.index() as usize, chunk.bytes()));
-    let parity = all().filter(|(i, _)| *i >= k).map(|(i, bytes)| (i - k, bytes));
-    let mut originals = reed_solomon_simd::decode(k, k, all().filter(|(i, _)| *i < k), parity)
-        .expect("k distinct chunks decode");
-    originals.extend(all().filter(|(i, _)| *i < k).map(|(i, bytes)| (i, bytes.to_vec())));
-    let mut block = (0..k).map(|i| &originals[&i][..]).collect::<Vec<_>>().concat();
-    block.truncate(layout.block_bytes() as usize);
-    let encoded = encode(block.into()).expect("the length has a layout");
-    Ok(if encoded.commitment() == *commitment {
-        Verdict::Available(Arc::new(encoded))
-    } else {
-        Verdict::Invalid(Arc::new(Evidence::new(*commitment, chunks.into_iter().collect())))
-    })
+    Ok(Verdict::Invalid(Arc::new(Evidence::new(*commitment, checked.into_iter().collect()))))
+}
+
+/// Exactly `k` distinct chunks of this root, in order. Originals are preferred: with all of them,
+/// there is nothing to decode.
+fn choose(commitment: &Commitment, mut chunks: Vec<Chunk>) -> Result<Vec<Chunk>, TooFew> {
+    let need = commitment.layout().k();
+    chunks.retain(|chunk| chunk.proof().root() == commitment.root());
+    chunks.sort_by_cached_key(Chunk::index);
+    chunks.dedup_by_key(|chunk| chunk.index());
+    if chunks.len() < need as usize {
+        return Err(TooFew { have: chunks.len() as u32, need });
+    }
+    chunks.truncate(need as usize);
+    Ok(chunks)
+}
+
+/// The codeword through the chosen chunks: the originals in `head`, and the parity in `tail`.
+///
+/// The chosen chunks are copied too, so that the result does not pin the packets they came in.
+fn decode(layout: Layout, checked: &[Chunk]) -> Chunks {
+    let chunk_bytes = layout.chunk_bytes();
+    let mut given = vec![None; layout.n() as usize];
+    for chunk in checked {
+        given[chunk.index() as usize] = Some(&chunk.bytes()[..]);
+    }
+
+    let [mut head, mut tail] = [(); 2].map(|()| Buffer::zeroed(layout.k() as usize * chunk_bytes));
+    let places = head.par_chunks_mut(chunk_bytes).chain(tail.par_chunks_mut(chunk_bytes));
+    let rows =
+        places.zip(given).with_min_len(MIN_TASK_BYTES / chunk_bytes).map(|(place, given)| {
+            let Some(bytes) = given else { return Row::Missing(place) };
+            place.copy_from_slice(bytes);
+            Row::Known(place)
+        });
+    code::complete(rows.collect());
+    Chunks { head: head.freeze(), tail: tail.freeze() }
 }

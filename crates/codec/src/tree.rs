@@ -25,10 +25,8 @@ impl Tree {
     pub(crate) fn new(layout: Layout, leaves: Vec<Hash>) -> Self {
         let width = 1 << layout.path_len();
         let mut nodes = vec![[0; HASH_BYTES]; 2 * width];
-        let groups = leaves.chunks(layout.group_size() as usize);
-        for (node, leaves) in nodes[width..].iter_mut().zip(groups) {
-            *node = hash::group(leaves);
-        }
+        let groups = hash::groups(&leaves, layout.group_size() as usize);
+        nodes[width..][..groups.len()].copy_from_slice(&groups);
         for i in (1..width).rev() {
             nodes[i] = hash::inner(&nodes[2 * i], &nodes[2 * i + 1]);
         }

@@ -1,4 +1,9 @@
 //! The four hashes of the commitment, each in its own domain.
+//!
+//! All are BLAKE3 in keyed mode, and the key names the domain. So a chunk, a group of leaves, an
+//! inner node and a root can never be passed off as one another, even where their lengths agree.
+
+mod batch;
 
 use crate::{Layout, Root};
 
@@ -13,6 +18,16 @@ const ROOT: &Hash = b"swell commitment v1: block root.";
 
 pub(crate) fn leaf(chunk: &[u8]) -> Hash {
     blake3::keyed_hash(LEAF, chunk).into()
+}
+
+/// The [`leaf`] of each chunk, several times faster than one by one.
+pub(crate) fn leaves(chunks: &[&[u8]]) -> Vec<Hash> {
+    batch::keyed_hashes(LEAF, chunks)
+}
+
+/// The [`group`] of each run of `group_size` leaves.
+pub(crate) fn groups(leaves: &[Hash], group_size: usize) -> Vec<Hash> {
+    batch::keyed_hashes(GROUP, &Vec::from_iter(leaves.chunks(group_size).map(<[_]>::as_flattened)))
 }
 
 pub(crate) fn group(leaves: &[Hash]) -> Hash {

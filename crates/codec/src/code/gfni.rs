@@ -1,0 +1,183 @@
+//! The kernel for processors with AVX-512 and GFNI (Intel since Ice Lake, AMD since Zen 4).
+//!
+//! Multiplying by a constant is linear over GF(2): a 16 x 16 matrix of bits, or four 8 x 8 ones
+//! between the low and high bytes of the symbols. One GFNI instruction applies 8 x 8 matrices to 64
+//! bytes, so two multiply a whole column. The matrix is linear in the constant too, so two tables of
+//! 8 KB give all 65,536 of them, where the portable kernel needs 8 MB.
+//!
+//! The only unsafe acts here are calls to functions compiled for those instructions, and holding a
+//! [`Gfni`] proves that the processor has them. All memory is reached through checked slices.
+
+use std::{
+    arch::x86_64::{
+        __m512i, _MM_HINT_T1, _mm_prefetch, _mm256_xor_si256, _mm512_castsi256_si512,
+        _mm512_gf2p8affine_epi64_epi8, _mm512_permutexvar_epi64, _mm512_shuffle_i64x2,
+        _mm512_xor_si512,
+    },
+    sync::LazyLock,
+};
+
+use bytemuck::cast;
+
+use super::{
+    field::{self, Element},
+    kernel::{self, Column, Kernel},
+};
+
+/// Four 8 x 8 matrices: low byte to low, high to high, high to low, and low to high.
+type Matrix = [u64; 4];
+
+/// The matrices for each value of a constant's low byte, and of its high byte.
+static MATRICES: LazyLock<[[Matrix; 256]; 2]> =
+    LazyLock::new(|| [0, 8].map(|shift| std::array::from_fn(|i| matrix((i as Element) << shift))));
+
+pub(super) struct Gfni {
+    matrices: &'static [[Matrix; 256]; 2],
+}
+
+impl Gfni {
+    pub(super) fn detect() -> Option<Self> {
+        let found = is_x86_feature_detected!("avx512f")
+            && is_x86_feature_detected!("avx512bw")
+            && is_x86_feature_detected!("gfni");
+        found.then(|| Self { matrices: &MATRICES })
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn multiplier(&self, factor: Element) -> Multiplier {
+        let low = self.matrices[0][usize::from(factor & 0xFF)];
+        let high = self.matrices[1][usize::from(factor >> 8)];
+        let matrix = _mm512_castsi256_si512(_mm256_xor_si256(cast(low), cast(high)));
+        Multiplier {
+            straight: _mm512_permutexvar_epi64(cast([0u64, 0, 0, 0, 1, 1, 1, 1]), matrix),
+            crossed: _mm512_permutexvar_epi64(cast([2u64, 2, 2, 2, 3, 3, 3, 3]), matrix),
+        }
+    }
+
+    /// A whole transform of `PARTS` rows, with each column held in registers throughout.
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn butterflies<const PARTS: usize, const INVERSE: bool>(
+        &self,
+        work: &mut [Column],
+        coset: usize,
+    ) {
+        // The butterflies form a binary tree, numbered as a heap. Each has the multiplier that is
+        // the first point under it, shifted down by its height.
+        let mut multipliers = [self.multiplier(0); PARTS];
+        for (node, multiplier) in multipliers.iter_mut().enumerate().skip(1) {
+            let depth = node.ilog2();
+            *multiplier =
+                self.multiplier((2 * ((coset << depth) + node - (1 << depth))) as Element);
+        }
+        let len = work.len() / PARTS;
+        for column in 0..len {
+            let mut rows: [__m512i; PARTS] = [cast([0u64; 8]); PARTS];
+            for (part, row) in rows.iter_mut().enumerate() {
+                *row = cast(work[part * len + column]);
+            }
+            for step in 0..PARTS.ilog2() {
+                let height = if INVERSE { step } else { PARTS.ilog2() - 1 - step };
+                for pair in 0..PARTS / 2 {
+                    let x = pair + (pair >> height << height);
+                    let y = x + (1 << height);
+                    let multiplier = multipliers[(PARTS + x) >> (height + 1)];
+                    if INVERSE {
+                        rows[y] = _mm512_xor_si512(rows[y], rows[x]);
+                    }
+                    rows[x] = _mm512_xor_si512(rows[x], multiplier.times(rows[y]));
+                    if !INVERSE {
+                        rows[y] = _mm512_xor_si512(rows[y], rows[x]);
+                    }
+                }
+            }
+            for (part, row) in rows.iter().enumerate() {
+                work[part * len + column] = cast(*row);
+            }
+        }
+    }
+
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn transform<const INVERSE: bool>(&self, work: &mut [Column], parts: usize, coset: usize) {
+        match parts {
+            2 => self.butterflies::<2, INVERSE>(work, coset),
+            4 => self.butterflies::<4, INVERSE>(work, coset),
+            _ => self.butterflies::<8, INVERSE>(work, coset),
+        }
+    }
+
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn scale(&self, to: &mut [Column], from: &[Column], factor: Element) {
+        let multiplier = self.multiplier(factor);
+        for (to, from) in to.iter_mut().zip(from) {
+            *to = cast(multiplier.times(cast(*from)));
+        }
+    }
+
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn derive(work: &mut [Column], width: usize) {
+        kernel::differentiate(work, width);
+    }
+}
+
+#[expect(unsafe_code, reason = "instructions that are detected at run time")]
+impl Kernel for Gfni {
+    fn fft(&self, work: &mut [Column], parts: usize, coset: usize) {
+        // SAFETY: only `detect` makes a `Gfni`, and it found the instructions.
+        unsafe { self.transform::<false>(work, parts, coset) }
+    }
+
+    fn ifft(&self, work: &mut [Column], parts: usize, coset: usize) {
+        // SAFETY: as in `fft`.
+        unsafe { self.transform::<true>(work, parts, coset) }
+    }
+
+    fn multiply(&self, to: &mut [Column], from: &[Column], factor: Element) {
+        // SAFETY: as in `fft`.
+        unsafe { self.scale(to, from, factor) }
+    }
+
+    fn differentiate(&self, work: &mut [Column], width: usize) {
+        // SAFETY: as in `fft`.
+        unsafe { Self::derive(work, width) }
+    }
+
+    fn prefetch(&self, columns: &[Column]) {
+        // A block that we did not allocate may be unaligned, and then reaches into one more line.
+        let last = columns.as_flattened().last();
+        for byte in columns.iter().map(|column| &column[0]).chain(last) {
+            // SAFETY: as in `fft`, and a prefetch neither reads nor writes.
+            unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(byte).cast()) }
+        }
+    }
+}
+
+/// A constant's matrices, laid over the two halves of a column.
+#[derive(Clone, Copy)]
+struct Multiplier {
+    straight: __m512i,
+    /// For the column with its halves swapped.
+    crossed: __m512i,
+}
+
+impl Multiplier {
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn times(self, column: __m512i) -> __m512i {
+        let swapped = _mm512_shuffle_i64x2::<0b01_00_11_10>(column, column);
+        _mm512_xor_si512(
+            _mm512_gf2p8affine_epi64_epi8::<0>(column, self.straight),
+            _mm512_gf2p8affine_epi64_epi8::<0>(swapped, self.crossed),
+        )
+    }
+}
+
+/// In GFNI's order, byte `7 - i` of a matrix selects the input bits that add up to output bit `i`.
+fn matrix(factor: Element) -> Matrix {
+    let images: [Element; 16] = std::array::from_fn(|bit| field::multiply(1 << bit, factor));
+    [(0, 0), (8, 8), (8, 0), (0, 8)].map(|(from, to)| {
+        u64::from_be_bytes(std::array::from_fn(|output| {
+            (0..8).map(|input| ((images[from + input] >> (to + output) & 1) as u8) << input).sum()
+        }))
+    })
+}

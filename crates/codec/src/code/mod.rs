@@ -1,0 +1,180 @@
+//! The Reed-Solomon code: given any `k` of the `2k` chunks, compute all the others.
+//!
+//! With `m` the power of two at or above `k`, each two-byte symbol position of the chunks holds the
+//! values of one polynomial of degree below `m` over GF(2^16), at these points:
+//!
+//! ```text
+//! 0            k         m               m + k      2m
+//! |   parity   | unused  |   originals   |   zero   |
+//! ```
+//!
+//! This is the code of the `reed-solomon-simd` crate, byte for byte, and tests hold us to that. The
+//! method is that of Lin, Chung and Han (2014): an additive FFT, and a formal derivative to decode.
+//! We drive it ourselves because a block has thousands of short chunks, where the crate's decoder
+//! spends its time on memory and not on arithmetic:
+//!
+//! - Symbol positions are independent, so the chunks are coded in slices narrow enough to stay in
+//!   cache. Threads take different slices.
+//! - One decoding yields the missing parity as well as the missing originals, so checking a block
+//!   needs no second encoding.
+//! - Which chunks are missing is the same for every slice, so the [`field`] work is done once.
+
+mod field;
+#[cfg(target_arch = "x86_64")]
+mod gfni;
+mod kernel;
+mod transform;
+
+use rayon::prelude::*;
+
+use self::{
+    kernel::{Column, Kernel},
+    transform::{Evaluation, Interpolation, Known, Missing, Term},
+};
+use crate::{MIN_TASK_BYTES, buffer::Buffer, layout::COLUMN_BYTES};
+
+/// A slice's work area should stay in the second-level cache, beside the chunks passing through.
+const WORK_AREA_BYTES: usize = 512 << 10;
+
+/// In a large block even one column overflows the cache. Two at a time is then cheaper, because
+/// memory is fetched in pairs of lines and each multiplier is used twice.
+const MIN_SLICE_COLUMNS: usize = 2;
+
+/// One chunk of a codeword.
+pub(crate) enum Row<'a> {
+    Known(&'a [u8]),
+    Missing(&'a mut [u8]),
+}
+
+/// Fills in the missing rows. There must be `2k` rows in order of index, exactly `k` of them known,
+/// all of one length that is a multiple of 64.
+pub(crate) fn complete(rows: Vec<Row<'_>>) {
+    let (job, missing) = Job::new(rows);
+    let tasks = 2 * missing.len() * job.columns() * COLUMN_BYTES / MIN_TASK_BYTES;
+    job.run(missing, tasks.min(rayon::current_num_threads()), kernel::fastest);
+}
+
+/// What all the slices of one codeword share.
+struct Job<'a> {
+    known: Vec<Known<'a>>,
+    m: usize,
+    method: Method,
+}
+
+#[derive(Clone, Copy)]
+enum Method {
+    /// The upper half of the points is known: interpolate over it, and evaluate on the lower half.
+    Encode,
+    /// Interpolate the codeword times its locator over all the points, differentiate, and evaluate.
+    Decode,
+}
+
+impl<'a> Job<'a> {
+    fn new(mut rows: Vec<Row<'a>>) -> (Self, Vec<Missing<'a>>) {
+        let k = rows.len() / 2;
+        let m = k.next_power_of_two();
+        let (mut known, mut missing) = (Vec::with_capacity(k), Vec::with_capacity(k));
+        rows.rotate_left(k);
+        for (point, row) in (0..k).chain(m..m + k).zip(rows) {
+            match row {
+                Row::Known(row) => {
+                    known.push(Term { point, factor: 1, columns: row.as_chunks().0 })
+                }
+                Row::Missing(row) => {
+                    missing.push(Term { point, factor: 1, columns: row.as_chunks_mut().0 });
+                }
+            }
+        }
+        assert_eq!(known.len(), k, "exactly half of the rows are known");
+        if known[0].point == m {
+            return (Self { known, m, method: Method::Encode }, missing);
+        }
+
+        let locator = field::Locator::new(2 * m, missing.iter().map(|term| term.point).chain(k..m));
+        known.iter_mut().for_each(|term| term.factor = locator.at(term.point));
+        missing.iter_mut().for_each(|term| term.factor = locator.inverse_at(term.point));
+        (Self { known, m, method: Method::Decode }, missing)
+    }
+
+    fn columns(&self) -> usize {
+        self.known[0].columns.len()
+    }
+
+    /// Gives each task a stripe of neighbouring columns.
+    fn run(&self, mut missing: Vec<Missing<'_>>, tasks: usize, kernel: fn() -> Box<dyn Kernel>) {
+        let tasks = tasks.clamp(1, self.columns());
+        let mut stripes = Vec::with_capacity(tasks);
+        for task in (1..tasks).rev() {
+            let first = task * self.columns() / tasks;
+            stripes.push((first, missing.iter_mut().map(|term| term.split_off(first)).collect()));
+        }
+        stripes.push((0, missing));
+        stripes
+            .into_par_iter()
+            .for_each(|(first, missing)| self.stripe(&*kernel(), first, missing));
+    }
+
+    /// Computes `missing`, which begins at column `first` of the chunks, a slice at a time.
+    fn stripe(&self, kernel: &dyn Kernel, first: usize, mut missing: Vec<Missing<'_>>) {
+        let m = self.m;
+        let (from, to) = match self.method {
+            Method::Encode => (m..2 * m, 0..m),
+            Method::Decode => (0..2 * m, 0..2 * m),
+        };
+        let columns = missing[0].columns.len();
+        let width = (WORK_AREA_BYTES / COLUMN_BYTES / to.len()).max(MIN_SLICE_COLUMNS).min(columns);
+        let mut area = Buffer::zeroed(to.len() * width * COLUMN_BYTES);
+
+        for start in (0..columns).step_by(width) {
+            let end = columns.min(start + width);
+            let work: &mut [Column] = &mut area.as_chunks_mut().0[..to.len() * (end - start)];
+            Interpolation { kernel, known: &self.known, columns: first + start..first + end }
+                .run(work, from.clone());
+            if let Method::Decode = self.method {
+                kernel.differentiate(work, end - start);
+            }
+            Evaluation { kernel, missing: &mut missing, columns: start..end }.run(work, to.clone());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngCore, SeedableRng, seq::SliceRandom};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// Both kernels, where the processor has two, against the crate's own encoder.
+    #[test]
+    fn any_half_completes_to_the_reference_codeword() {
+        let mut rng = ChaCha8Rng::seed_from_u64(7);
+        // Every depth of recursion, with k at, just above and just below a power of two.
+        let sizes = (5..=15).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (1 << (bits - 1)) + 1]);
+        for (k, columns) in sizes.zip([5, 1, 3, 2].into_iter().cycle()) {
+            let mut codeword = vec![vec![0; columns * COLUMN_BYTES]; k];
+            codeword.iter_mut().for_each(|chunk| rng.fill_bytes(chunk));
+            codeword.extend(reed_solomon_simd::encode(k, k, &codeword).unwrap());
+
+            let mut scattered = Vec::from_iter((0..2 * k).map(|index| index < k));
+            scattered.shuffle(&mut rng);
+            let window =
+                |start| Vec::from_iter((0..2 * k).map(|i| (start..start + k).contains(&i)));
+            for (tasks, is_known) in (1..).zip([scattered, window(0), window(1), window(k)]) {
+                for kernel in [kernel::fastest, kernel::portable] {
+                    let mut chunks = codeword.clone();
+                    let rows = chunks.iter_mut().zip(&is_known).map(|(chunk, &is_known)| {
+                        if is_known {
+                            return Row::Known(chunk);
+                        }
+                        chunk.fill(0xAA);
+                        Row::Missing(chunk)
+                    });
+                    let (job, missing) = Job::new(rows.collect());
+                    job.run(missing, tasks, kernel);
+                    assert!(chunks == codeword, "k = {k}, {columns} columns, {tasks} tasks");
+                }
+            }
+        }
+    }
+}
