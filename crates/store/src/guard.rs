@@ -6,7 +6,8 @@
 //! same block again: a slot that an earlier process reserved, with no root on record, is refused.
 //!
 //! The file has three pages, overwritten in place so that a full disk does not matter: two copies
-//! of the reservations, and the roots.
+//! of the reservations, and the roots. The copies are synced one after the other, so that a power
+//! cut tears one at most, and a flipped bit cannot take a reservation back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -23,7 +24,8 @@ const NAME: &str = "guard";
 const RESERVATIONS: [u64; 2] = [0, PAGE_BYTES as u64];
 const ROOTS: u64 = 2 * PAGE_BYTES as u64;
 
-/// The latest reservations, which with their frame fit one 512-byte sector. Older slots are refused.
+/// How many of the latest reservations are listed, so that their roots fit one page. Older slots
+/// are refused.
 const REMEMBERED: usize = 48;
 
 /// If both copies are lost, the next slot asked for and so many after it are refused. A node
@@ -61,6 +63,8 @@ struct State {
     /// Earlier slots are refused. `None` means that the file was lost, and any slot is in doubt.
     floor: Option<Slot>,
     slots: BTreeMap<Slot, Claim>,
+    /// The copy that may be damaged. It is overwritten first, while the other stands.
+    weaker_copy: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -80,10 +84,13 @@ impl Guard {
         if state.floor.is_none() && !used {
             state.floor = Some(0);
             guard.file.write_at(0, &[0; 3 * PAGE_BYTES])?;
-            guard.write_reservations(0, &BTreeSet::new())?;
+            guard.write_reservations(&mut state, 0, &BTreeSet::new())?;
             disk.sync_names()?;
         } else if state.floor.is_none() {
             tracing::warn!("the signing guard is damaged; this node will skip its next turn");
+        } else if let Err(error) = guard.file.sync() {
+            // The last process may have died with one copy written and not yet synced.
+            tracing::warn!(%error, "cannot sync the signing guard; check the disk");
         }
         *locked(&guard.state) = state;
         Ok(guard)
@@ -107,7 +114,7 @@ impl Guard {
             floor = slots.pop_first().map_or(floor, |oldest| floor.max(oldest + 1));
         }
         slots.insert(slot);
-        self.write_reservations(floor, &slots)?;
+        self.write_reservations(&mut state, floor, &slots)?;
         state.floor = Some(floor);
         state.slots.retain(|slot, _| slots.contains(slot));
         state.slots.insert(slot, Claim::Reserved);
@@ -137,20 +144,29 @@ impl Guard {
     }
 
     /// Every attempt writes both copies whole, so a sync that failed earlier taints nothing.
-    fn write_reservations(&self, floor: Slot, slots: &BTreeSet<Slot>) -> io::Result<()> {
+    fn write_reservations(
+        &self,
+        state: &mut State,
+        floor: Slot,
+        slots: &BTreeSet<Slot>,
+    ) -> io::Result<()> {
         let payload: Vec<u8> =
             [&floor].into_iter().chain(slots).flat_map(|n| n.to_le_bytes()).collect();
-        for at in RESERVATIONS {
+        for _ in RESERVATIONS {
+            let at = RESERVATIONS[state.weaker_copy];
             self.file.write_at(at, &self.seal.frame(NAME, at, &payload))?;
+            self.file.sync()?;
+            state.weaker_copy ^= 1;
         }
-        self.file.sync()
+        Ok(())
     }
 
     /// The copies differ if a reservation was cut short. Whatever either refuses is refused.
     fn read(&self) -> State {
         let read = |at| self.seal.read(&*self.file, NAME, at);
-        let mut state = State::default();
-        for payload in RESERVATIONS.into_iter().filter_map(read) {
+        let copies = RESERVATIONS.map(read);
+        let mut state = State { weaker_copy: copies[1].is_none().into(), ..State::default() };
+        for payload in copies.into_iter().flatten() {
             let mut numbers = payload.as_chunks().0.iter().copied().map(Slot::from_le_bytes);
             state.floor = state.floor.max(numbers.next());
             state.slots.extend(numbers.map(|slot| (slot, Claim::Unknown)));

@@ -1,0 +1,87 @@
+//! One root for each slot, and no more refusals than that needs.
+
+use std::sync::Arc;
+
+use swell_codec::Root;
+use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
+use swell_lab::plan::DiskFault;
+use swell_protocol::Slot;
+use swell_store::GuardError::{self, AlreadySigned, Io, MayHaveSigned, NotReserved};
+use swell_store::{Disk, Store};
+
+use crate::open;
+
+const A: Root = Root::from_bytes([1; 32]);
+const B: Root = Root::from_bytes([2; 32]);
+
+fn sign(store: &Store, slot: Slot, root: Root) -> Result<(), GuardError> {
+    store.guard().reserve(slot)?;
+    store.guard().record(slot, root)
+}
+
+#[test]
+fn a_restart_allows_only_the_recorded_root() {
+    let disk = MemoryDisk::default();
+    let store = open(&disk);
+    assert!(matches!(store.guard().record(5, A), Err(NotReserved(5))));
+    sign(&store, 5, A).unwrap();
+    sign(&store, 5, A).unwrap();
+    assert!(matches!(sign(&store, 5, B), Err(AlreadySigned(5, A))));
+    store.guard().reserve(6).unwrap();
+    drop(store);
+
+    let store = open(&disk);
+    assert!(matches!(sign(&store, 5, B), Err(AlreadySigned(5, A))));
+    sign(&store, 5, A).unwrap();
+    assert!(matches!(sign(&store, 6, A), Err(MayHaveSigned(6))));
+    assert!(matches!(store.guard().record(6, A), Err(MayHaveSigned(6))));
+    sign(&store, 7, B).unwrap();
+    sign(&store, 4, B).expect("a late block may follow a punctual one");
+}
+
+#[test]
+fn slots_too_old_to_remember_are_refused() {
+    let disk = MemoryDisk::default();
+    let store = open(&disk);
+    // Out of order, so that some reservations are the oldest as they are made.
+    let slots = (0..300).map(|n| 2 * n).chain([505, 507, 600]);
+    let signed: Vec<Slot> = slots.filter(|&slot| sign(&store, slot, A).is_ok()).collect();
+    assert!(signed.len() > 300);
+    assert!(signed.iter().all(|&slot| sign(&store, slot, B).is_err()));
+    drop(store);
+    let store = open(&disk);
+    assert!(signed.iter().all(|&slot| sign(&store, slot, B).is_err()));
+    sign(&store, 601, B).unwrap();
+}
+
+#[test]
+fn it_works_on_a_full_disk_and_refuses_when_it_cannot_sync() {
+    let below = MemoryDisk::default();
+    let disk = FaultyDisk::new(Arc::new(below.clone()), Unsynced::Lost);
+    let store = open(&disk);
+    disk.set_fault(Some(DiskFault::Full));
+    (0..100).for_each(|slot| sign(&store, slot, A).unwrap());
+    disk.set_fault(Some(DiskFault::FailedSync));
+    assert!(matches!(sign(&store, 100, A), Err(Io(_))));
+    assert!(matches!(store.guard().record(100, A), Err(NotReserved(100))));
+    disk.set_fault(None);
+    sign(&store, 100, A).unwrap();
+    drop(store);
+    assert!(sign(&open(&below), 100, B).is_err());
+}
+
+#[test]
+fn a_lost_guard_costs_a_turn_and_then_heals() {
+    let disk = MemoryDisk::default();
+    sign(&open(&disk), 22, A).unwrap();
+    disk.remove("guard").unwrap();
+    drop(open(&disk));
+
+    let store = open(&disk);
+    assert!((20..=28).all(|slot| matches!(sign(&store, slot, B), Err(MayHaveSigned(_)))));
+    sign(&store, 29, B).unwrap();
+    drop(store);
+    let store = open(&disk);
+    assert!(sign(&store, 22, B).is_err());
+    sign(&store, 30, B).unwrap();
+}
