@@ -13,3 +13,6 @@ pub mod links;
 pub mod plan;
 pub mod scenario;
 pub mod summary;
+pub mod adversary;
+pub mod chain;
+pub mod sim;

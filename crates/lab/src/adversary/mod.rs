@@ -1,0 +1,45 @@
+//! Liars, and the probe that watches for poison: [`Engine`]s wrapped around an honest swarm.
+//!
+//! A liar is as hard to tell from an honest validator as we can make it. The swarm inside keeps
+//! its links, subscriptions and receipts in order, while the wrapper edits what leaves and adds
+//! packets of its own. The simulator and the testnet use the same ones.
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `liar` | the wrapper, and what each behaviour does to the swarm's own packets |
+//! | `pester` | the traffic that some behaviours add |
+//! | `crooked` | proposers: inconsistent encodings, and several roots for one slot |
+//! | `tap` | renumbers one link, so that added packets and messages look like any others |
+//! | `probe` | no liar: it checks what its peers send |
+//!
+//! Junk datagrams and strangers' handshakes attack the transport, so each runner makes those.
+
+mod crooked;
+mod liar;
+mod pester;
+mod probe;
+mod tap;
+
+use swell_protocol::Engine;
+
+use crate::chain::Chain;
+use crate::plan::Plan;
+pub use crooked::encoding;
+pub use probe::{Checked, Probe};
+
+/// Makes a validator's engine lie as the plan says, as relay and as proposer. An honest
+/// validator's is returned as it is.
+///
+/// A crooked proposer is given a block to publish like any other, and sends out the
+/// [`encoding`]s of that slot's block in its place.
+pub fn wrap(
+    engine: Box<dyn Engine>,
+    plan: &Plan,
+    validator: usize,
+    chain: &Chain,
+) -> Box<dyn Engine> {
+    match liar::Role::of(plan, validator, chain) {
+        Some(role) => Box::new(liar::Liar::new(engine, role)),
+        None => engine,
+    }
+}

@@ -1,0 +1,136 @@
+//! A peer-side check that nobody sends poison, made apart from the node's own checks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use rustc_hash::FxHashMap;
+use swell_codec::{Commitment, Proof, Root};
+use swell_protocol::wire::{Message, Packet, Piece, PieceId};
+use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};
+
+/// The roots whose proofs are remembered, and the aliases that are for each peer.
+const RECENT: usize = 8;
+
+/// What a probe found in one sender's pieces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Checked {
+    /// How many it checked.
+    pub checked: u64,
+    /// How many of those failed.
+    pub bad: u64,
+}
+
+/// The findings at one validator. Clones share them.
+#[derive(Clone, Debug)]
+pub struct Probe {
+    one_in: u32,
+    findings: Arc<Mutex<BTreeMap<usize, Checked>>>,
+}
+
+impl Probe {
+    /// A probe that checks every proof, and one chunk in `one_in`.
+    pub fn new(one_in: u32) -> Self {
+        Self { one_in, findings: Arc::default() }
+    }
+
+    /// Watches what arrives at this engine, and changes nothing.
+    pub fn wrap(&self, inner: Box<dyn Engine>) -> Box<dyn Engine> {
+        let (aliases, proofs) = Default::default();
+        Box::new(Probed { inner, probe: self.clone(), chunks_seen: 0, aliases, proofs })
+    }
+
+    /// What has been found since the last call, by sender.
+    pub fn take(&self) -> BTreeMap<usize, Checked> {
+        std::mem::take(&mut self.findings())
+    }
+
+    fn findings(&self) -> MutexGuard<'_, BTreeMap<usize, Checked>> {
+        self.findings.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+struct Probed {
+    inner: Box<dyn Engine>,
+    probe: Probe,
+    chunks_seen: u32,
+    aliases: FxHashMap<PeerId, VecDeque<(u16, Commitment)>>,
+    proofs: VecDeque<(Root, FxHashMap<u32, Proof>)>,
+}
+
+impl Probed {
+    fn inspect(&mut self, peer: PeerId, packet: &Packet) {
+        for (_, message) in &packet.messages {
+            if let Message::Announce(alias, header) = message {
+                let aliases = self.aliases.entry(peer).or_default();
+                aliases.truncate(RECENT - 1);
+                aliases.push_front((*alias, header.commitment));
+            }
+        }
+        if let Some(is_good) = packet.piece.as_ref().and_then(|piece| self.check(peer, piece)) {
+            let mut findings = self.probe.findings();
+            let found = findings.entry(peer.index()).or_default();
+            found.checked += 1;
+            found.bad += u64::from(!is_good);
+        }
+    }
+
+    /// `None` if the piece is passed over, or if its header or proof has not been seen.
+    fn check(&mut self, peer: PeerId, piece: &Piece) -> Option<bool> {
+        if let PieceId::Chunk(_) = piece.id {
+            self.chunks_seen = self.chunks_seen.wrapping_add(1);
+            if !self.chunks_seen.is_multiple_of(self.probe.one_in) {
+                return None;
+            }
+        }
+        let aliases = self.aliases.get(&peer)?;
+        let &(_, commitment) = aliases.iter().find(|(alias, _)| *alias == piece.alias)?;
+        let known = self.proofs.iter().position(|(root, _)| *root == commitment.root());
+        match piece.id {
+            PieceId::Chunk(index) => {
+                let group = commitment.layout().group_of(index.into());
+                let proof = self.proofs[known?].1.get(&group)?;
+                Some(proof.check_chunk(index.into(), piece.bytes.clone()).is_ok())
+            }
+            PieceId::Proof(group) => {
+                let Ok(proof) = commitment.check_proof(group.into(), piece.bytes.clone()) else {
+                    return Some(false);
+                };
+                if known.is_none() {
+                    self.proofs.truncate(RECENT - 1);
+                    self.proofs.push_front((commitment.root(), FxHashMap::default()));
+                }
+                self.proofs[known.unwrap_or(0)].1.insert(group.into(), proof);
+                Some(true)
+            }
+        }
+    }
+}
+
+impl Engine for Probed {
+    fn handle(&mut self, now: Time, input: Input) {
+        match &input {
+            Input::Packet(peer, packet) => self.inspect(*peer, packet),
+            Input::Connected { peer, .. } | Input::Disconnected(peer) => {
+                self.aliases.remove(peer);
+            }
+            _ => {}
+        }
+        self.inner.handle(now, input);
+    }
+
+    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        self.inner.poll_transmit(now)
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.inner.poll_output()
+    }
+
+    fn deadline(&self) -> Time {
+        self.inner.deadline()
+    }
+
+    fn swarm(&self) -> &Swarm {
+        self.inner.swarm()
+    }
+}

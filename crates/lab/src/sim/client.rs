@@ -1,0 +1,107 @@
+//! A validator's client: it asks for roots until it has a verdict, and keeps the record.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swell_codec::Root;
+use swell_protocol::{BlockId, IndexSet};
+
+use crate::history::{self, Answer, Digest, Event, Record};
+
+/// How a history names a root.
+pub(super) fn named(root: Root) -> Digest {
+    Digest(*root.as_bytes())
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Call {
+    /// None is open.
+    Idle,
+    Waiting { until: Duration },
+    /// The node has answered, and the bytes are on their way.
+    Receiving,
+}
+
+struct Wish {
+    call: Call,
+    /// When the block leaves custody, after which asking is pointless.
+    expires: Duration,
+}
+
+pub(super) struct Client {
+    me: usize,
+    wishes: BTreeMap<Root, Wish>,
+    /// Everything that the node has ever acknowledged, for audits.
+    pub acknowledged: BTreeMap<BlockId, IndexSet>,
+    pub records: Vec<Record>,
+}
+
+impl Client {
+    pub fn new(me: usize) -> Self {
+        Self { me, wishes: BTreeMap::new(), acknowledged: BTreeMap::new(), records: Vec::new() }
+    }
+
+    pub fn record(&mut self, now: Duration, event: Event) {
+        self.records.push(Record { t_s: now.as_secs_f64(), node: self.me, event });
+    }
+
+    pub fn wish(&mut self, root: Root, expires: Duration) {
+        self.wishes.entry(root).or_insert(Wish { call: Call::Idle, expires }).expires = expires;
+    }
+
+    /// Ends the calls that have timed out, and gives the roots that are asked for afresh.
+    pub fn ask(&mut self, now: Duration, timeout: Duration) -> Vec<Root> {
+        if self.deadline().is_none_or(|deadline| deadline > now) {
+            return Vec::new();
+        }
+        let mut asked = Vec::new();
+        for (root, mut wish) in std::mem::take(&mut self.wishes) {
+            if matches!(wish.call, Call::Waiting { until } if until <= now) {
+                self.record(now, Event::GetEnd { root: named(root), answer: Answer::Missing });
+                wish.call = Call::Idle;
+            }
+            if wish.call == Call::Idle {
+                if now >= wish.expires {
+                    continue;
+                }
+                let timeout_s = timeout.as_secs_f64();
+                self.record(now, Event::GetStart { root: named(root), timeout_s });
+                wish.call = Call::Waiting { until: now + timeout };
+                asked.push(root);
+            }
+            self.wishes.insert(root, wish);
+        }
+        asked
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        let due = |wish: &Wish| match wish.call {
+            Call::Idle => Some(Duration::ZERO),
+            Call::Waiting { until } => Some(until),
+            Call::Receiving => None,
+        };
+        self.wishes.values().filter_map(due).min()
+    }
+
+    /// The node has a verdict. Says whether a call was waiting for it.
+    pub fn begin_receiving(&mut self, root: Root) -> bool {
+        let waiting = |wish: &&mut Wish| matches!(wish.call, Call::Waiting { .. });
+        self.wishes.get_mut(&root).filter(waiting).map(|wish| wish.call = Call::Receiving).is_some()
+    }
+
+    pub fn received(&mut self, now: Duration, root: Root, answer: Answer) {
+        self.wishes.remove(&root);
+        self.record(now, Event::GetEnd { root: named(root), answer });
+    }
+
+    pub fn acknowledge(&mut self, now: Duration, block: BlockId, chunks: &IndexSet) {
+        self.acknowledged.entry(block).or_default().add_all(chunks);
+        let indexes = history::ranges(chunks.iter());
+        self.record(now, Event::CustodyAck { root: named(block.root), indexes });
+    }
+
+    /// The node has died, and every open call with it.
+    pub fn break_off(&mut self) {
+        self.wishes.values_mut().for_each(|wish| wish.call = Call::Idle);
+    }
+}

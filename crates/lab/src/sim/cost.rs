@@ -1,0 +1,32 @@
+//! What slow work costs in virtual time.
+//!
+//! These are constants, not timings of the run itself, so that a seed gives the same history on
+//! every machine. `docs/simulator.md` says how each was measured.
+
+use std::time::Duration;
+
+/// A fixed part, and a part for each byte.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Cost {
+    fixed_us: u64,
+    us_per_mb: u64,
+}
+
+impl Cost {
+    pub(super) fn of(self, bytes: usize) -> Duration {
+        Duration::from_nanos(self.fixed_us * 1000 + self.us_per_mb * bytes as u64 / 1000)
+    }
+}
+
+/// Encoding a block and committing to it, on four threads.
+pub(super) const ENCODE: Cost = Cost { fixed_us: 300, us_per_mb: 1700 };
+/// Decoding k chunks, encoding again and comparing roots, on four threads.
+pub(super) const REBUILD: Cost = Cost { fixed_us: 500, us_per_mb: 2600 };
+/// Hashing a piece as it arrives, on the network thread.
+pub(super) const CHECK: Cost = Cost { fixed_us: 0, us_per_mb: 1000 };
+/// Moving a block between a node and its client, over HTTP on loopback.
+pub(super) const HAND_OVER: Cost = Cost { fixed_us: 300, us_per_mb: 700 };
+/// Appending to a file and syncing it.
+pub(super) const SAVE: Cost = Cost { fixed_us: 2000, us_per_mb: 2000 };
+/// Reading chunks back and checking them.
+pub(super) const LOAD: Cost = Cost { fixed_us: 300, us_per_mb: 2000 };

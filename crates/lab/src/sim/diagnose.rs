@@ -1,0 +1,170 @@
+//! What is printed as each block's window closes: one line, or an account of where its time and
+//! bytes went. The checker has the last word; this is for someone who is tuning.
+
+use std::time::Duration;
+
+use super::client::named;
+use super::machine::Totals;
+use super::world::Window;
+use crate::history::{Answer, Event, Record};
+
+/// How many of the slowest receivers are listed.
+const SLOWEST: usize = 8;
+/// A validator counts if it has been live since this long before the publish.
+const STEADY: Duration = Duration::from_secs(6);
+
+/// One receiver's times, in seconds from the start of the publish.
+struct Pair {
+    validator: usize,
+    first_chunk_s: f64,
+    k_chunks_s: f64,
+    delivered_s: f64,
+}
+
+pub(super) fn print(window: &Window, in_detail: bool) {
+    let block = &window.stage.plan.blocks[window.block];
+    let mut pairs = pairs(window);
+    pairs.sort_by(|a, b| a.delivered_s.total_cmp(&b.delivered_s));
+    let delivered = quantiles(pairs.iter().map(|pair| pair.delivered_s));
+    let (egress, _) = traffic(window, block.proposer);
+    eprintln!(
+        "block {:>2}  from {}  {delivered}  late {}/{}  upload {egress:.2} B",
+        window.block,
+        describe(window, block.proposer),
+        pairs.iter().filter(|pair| pair.delivered_s > window.stage.plan.expect.deadline_s).count(),
+        pairs.len(),
+    );
+    if in_detail {
+        print_times(window, &pairs);
+        print_counters(window, &pairs);
+    }
+}
+
+fn print_times(window: &Window, pairs: &[Pair]) {
+    let block = &window.stage.plan.blocks[window.block];
+    eprintln!("  first chunk  {}", quantiles(pairs.iter().map(|pair| pair.first_chunk_s)));
+    eprintln!("  k-th chunk   {}", quantiles(pairs.iter().map(|pair| pair.k_chunks_s)));
+    for record in &window.machines[block.proposer].client.records {
+        if let Event::PubDone { block: index, error } = &record.event
+            && *index == window.block
+        {
+            let after_s = record.t_s - block.at.as_secs_f64();
+            eprintln!("  {} after {after_s:.3} s", error.as_deref().unwrap_or("dispersed"));
+        }
+    }
+    for &Pair { validator, first_chunk_s, k_chunks_s, delivered_s } in
+        pairs.iter().rev().take(SLOWEST)
+    {
+        let (egress, ingress) = traffic(window, validator);
+        let lane = window.stage.chain.epoch.lanes().lane_of(swell_protocol::PeerId(validator as u32));
+        let incidents = listed(&counted(window, [validator]), "incidents", |n| n.to_string());
+        eprintln!(
+            "  slow {} lane {:>2}  first {first_chunk_s:.3}  k-th {k_chunks_s:.3}  held \
+             {delivered_s:.3}  in {ingress:.2} B  out {egress:.2} B  {incidents}",
+            describe(window, validator),
+            lane.unwrap_or_default(),
+        );
+    }
+}
+
+fn print_counters(window: &Window, pairs: &[Pair]) {
+    let plan = &window.stage.plan;
+    let block = &plan.blocks[window.block];
+    let receivers = || pairs.iter().map(|pair| pair.validator);
+    let share = |count: usize| {
+        move |bytes| format!("{:.3}", bytes as f64 / (count * block.size_bytes).max(1) as f64)
+    };
+    let (all, own) = (counted(window, receivers()), counted(window, [block.proposer]));
+    eprintln!("  proposer sent (B)  {}", listed(&own, "sent", share(1)));
+    eprintln!("  proposer saw       {}", listed(&own, "incidents", |n| n.to_string()));
+    eprintln!("  mean sent (B)      {}", listed(&all, "sent", share(pairs.len())));
+    eprintln!("  mean received (B)  {}", listed(&all, "received", share(pairs.len())));
+    for family in ["dropped", "offences", "incidents"] {
+        eprintln!("  {family:<18} {}", listed(&all, family, |n| n.to_string()));
+    }
+    let busy_s = |v: usize| {
+        traffic(window, v).0 * block.size_bytes as f64 * 8.0 / plan.validators[v].link.up_bps as f64
+    };
+    eprintln!("  uplink busy (s)    {}", quantiles(receivers().map(busy_s)));
+    let processes = receivers().filter_map(|v| window.machines[v].process.as_ref());
+    let connections = processes.map(|process| process.transport.connections() as f64);
+    eprintln!("  connections        {}", quantiles(connections));
+    let (mut datagrams, mut up, mut down) = (0, 0, 0);
+    for (machine, before) in window.machines.iter().zip(window.before) {
+        datagrams += machine.wire.traffic.datagrams - before.traffic.datagrams;
+        up += machine.wire.traffic.uplink_overflows - before.traffic.uplink_overflows;
+        down += machine.wire.traffic.downlink_overflows - before.traffic.downlink_overflows;
+    }
+    eprintln!("  datagrams          {datagrams}; full queues dropped {up} up and {down} down\n");
+}
+
+fn pairs(window: &Window) -> Vec<Pair> {
+    let plan = &window.stage.plan;
+    let (block, honest) = (&plan.blocks[window.block], plan.honest());
+    let start_s = block.at.as_secs_f64();
+    let is_steady = |since| since <= block.at.saturating_sub(STEADY);
+    let counts =
+        |&v: &usize| v != block.proposer && honest[v] && window.live_since[v].is_some_and(is_steady);
+    let pair = |validator: usize| {
+        let wanted = window.roots.get(block.variant_for(validator) as usize).copied().map(named);
+        let never = f64::INFINITY;
+        let mut pair = Pair { validator, first_chunk_s: never, k_chunks_s: never, delivered_s: never };
+        let since = |t_s: Option<f64>| t_s.map_or(never, |t_s| t_s - start_s);
+        for Record { t_s, event, .. } in window.machines[validator].client.records.iter().rev() {
+            match *event {
+                Event::GetEnd { root, answer } if Some(root) == wanted => {
+                    pair.delivered_s = since((answer != Answer::Missing).then_some(*t_s)).min(pair.delivered_s);
+                }
+                Event::Timing { root, first_chunk_s, k_chunks_s, .. } if Some(root) == wanted => {
+                    (pair.first_chunk_s, pair.k_chunks_s) = (since(first_chunk_s), since(k_chunks_s));
+                }
+                _ => {}
+            }
+        }
+        pair
+    };
+    (0..plan.validators.len()).filter(counts).map(pair).collect()
+}
+
+/// A validator's egress and ingress in the window, as multiples of the block.
+fn traffic(window: &Window, validator: usize) -> (f64, f64) {
+    let size = window.stage.plan.blocks[window.block].size_bytes.max(1) as f64;
+    let (now, before) = (window.machines[validator].wire.traffic, window.before[validator].traffic);
+    let egress = (now.egress_bytes - before.egress_bytes) as f64;
+    (egress / size, (now.ingress_bytes - before.ingress_bytes) as f64 / size)
+}
+
+/// What these validators counted in the window.
+fn counted(window: &Window, validators: impl IntoIterator<Item = usize>) -> Totals {
+    let mut sum = Totals::new();
+    for validator in validators {
+        for (key, count) in window.machines[validator].totals() {
+            let before = window.before[validator].totals.get(&key).unwrap_or(&0);
+            *sum.entry(key).or_default() += count - before;
+        }
+    }
+    sum
+}
+
+fn listed(totals: &Totals, family: &str, show: impl Fn(u64) -> String) -> String {
+    let counts = totals.iter().filter(|&(key, &count)| key.0 == family && count > 0);
+    counts.map(|(key, &count)| format!("{} {}", key.1, show(count))).collect::<Vec<_>>().join(", ")
+}
+
+fn describe(window: &Window, index: usize) -> String {
+    let validator = &window.stage.plan.validators[index];
+    let link = window.stage.conditions[index].link;
+    let (up, down) = (link.up_bps as f64 / 1e6, link.down_bps as f64 / 1e6);
+    let region = &window.stage.plan.network.regions[validator.region];
+    format!("{index:>4} {up:>5.1}/{down:>5.1} Mbps {region:<10}")
+}
+
+fn quantiles(values: impl Iterator<Item = f64>) -> String {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    let rank = |share: f64| {
+        let rank = (share * values.len() as f64).ceil() as usize;
+        values.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
+    };
+    format!("p50 {:.3}  p99 {:.3}  max {:.3}", rank(0.5), rank(0.99), rank(1.0))
+}

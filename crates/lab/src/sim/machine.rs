@@ -1,0 +1,198 @@
+//! One validator's machine: links, a disk and a client that last, and a process that may not.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use swell_codec::{Encoded, Root};
+use swell_protocol::{Counters, Engine, Swarm, Time};
+
+use super::Stage;
+use super::client::{Client, named};
+use super::disk::Disk;
+use super::process::{Host, Process};
+use super::transport::Transport;
+use super::wire::{Wire, tick_at, time_of};
+use crate::adversary::{self, Probe};
+use crate::history::{Event, Found};
+use crate::plan::{Action, DiskState};
+
+/// The node's own room for whole blocks, where the plan gives none.
+const DEFAULT_ARCHIVE_MB: u64 = 2000;
+
+/// In a large run, probes check one chunk in this many. The nodes themselves check every one.
+const PROBE_ONE_IN: u32 = 16;
+
+/// The protocol's counters, by family and name.
+pub(super) type Totals = BTreeMap<(&'static str, &'static str), u64>;
+
+pub(super) struct Machine {
+    me: usize,
+    rng: ChaCha8Rng,
+    pub wire: Wire,
+    disk: Disk,
+    pub client: Client,
+    pub process: Option<Process>,
+    pub probe: Probe,
+    /// What its dead processes had counted.
+    retired: Totals,
+    /// The next tick at which its process has something to do.
+    pub wakes: u64,
+}
+
+impl Machine {
+    pub fn new(stage: &Stage, me: usize) -> Self {
+        let plan = &stage.plan;
+        let mut rng = ChaCha8Rng::seed_from_u64(plan.seed);
+        rng.set_stream(me as u64);
+        Self {
+            me,
+            wire: Wire::new(plan, me, ChaCha8Rng::from_rng(&mut rng)),
+            rng,
+            disk: Disk::new(plan.node.archive_mb.unwrap_or(DEFAULT_ARCHIVE_MB) * 1_000_000),
+            client: Client::new(me),
+            process: None,
+            probe: Probe::new(if stage.is_exact { 1 } else { PROBE_ONE_IN }),
+            retired: Totals::new(),
+            wakes: u64::MAX,
+        }
+    }
+
+    pub fn index(&self) -> usize {
+        self.me
+    }
+
+    /// Does whatever is due at this tick.
+    pub fn step(&mut self, stage: &Stage, tick: u64) {
+        self.wire.admit(stage, tick);
+        let (now, is_woken) = (time_of(tick), self.wakes <= tick);
+        self.wakes = u64::MAX;
+        let is_up = stage.conditions[self.me].is_up();
+        let Some((process, mut host)) = self.parts(stage).filter(|_| is_up) else { return };
+        let mut deadline = if is_woken { now } else { process.deadline(&host) };
+        if deadline <= now {
+            process.turn(now, &mut host);
+            deadline = process.deadline(&host);
+        }
+        self.wakes = tick_at(deadline).max(tick + 1);
+    }
+
+    fn parts<'a>(&'a mut self, stage: &'a Stage) -> Option<(&'a mut Process, Host<'a>)> {
+        let Self { process, wire, disk, client, .. } = self;
+        Some((process.as_mut()?, Host { stage, wire, disk, client }))
+    }
+
+    pub fn start(&mut self, stage: &Stage, now: Duration, disk: DiskState) {
+        let restored = self.disk.restore(disk);
+        // No two clocks agree, on the time or on when a tick begins.
+        let origin = Time::from_nanos(self.rng.random_range(0..1 << 40));
+        let slot = stage.slot_at(self.me, now);
+        let config = stage.chain.config(&stage.plan, self.me, self.rng.random());
+        let mut engine: Box<dyn Engine> =
+            Box::new(Swarm::new(config, stage.chain.epoch.clone(), slot, origin + now));
+        if let Some(wrapper) = &stage.wrapper {
+            engine = wrapper(self.me, engine);
+        }
+        engine = adversary::wrap(engine, &stage.plan, self.me, &stage.chain);
+        engine = self.probe.wrap(engine);
+        let transport = Transport::new(self.me, stage.is_exact, now);
+        let mut process = Process::new(self.me, engine, transport, origin, slot);
+        restored.into_iter().for_each(|input| process.tell(now, input));
+        process.make_noise(now, 0, stage);
+        self.process = Some(process);
+        self.wakes = tick_at(now);
+    }
+
+    /// Carries out a step of the plan. The stage's conditions already show it.
+    pub fn apply(&mut self, stage: &Stage, now: Duration, action: Action) {
+        self.client.record(now, Event::Applied { action });
+        self.wakes = tick_at(now);
+        match action {
+            Action::Stop => {
+                if let Some((process, mut host)) = self.parts(stage) {
+                    process.transport.close_all();
+                    process.transmit(now, &mut host);
+                }
+                self.die();
+            }
+            Action::Kill | Action::PowerLoss => self.die(),
+            Action::Restart(disk) if self.process.is_none() => self.start(stage, now, disk),
+            Action::SnapshotDisk => self.disk.snapshot(),
+            Action::SetLink(link) => self.wire.set_link(link),
+            Action::SetDiskFault(fault) => self.disk.fault = fault,
+            Action::Audit { chunks_per_root } if stage.conditions[self.me].is_up() => {
+                self.audit(now, chunks_per_root);
+            }
+            _ => {}
+        }
+    }
+
+    fn die(&mut self) {
+        self.retired = self.totals();
+        self.process = None;
+        self.wire.close_socket();
+        self.client.break_off();
+    }
+
+    /// Has the client ask for a root until it has a verdict.
+    pub fn wish(&mut self, now: Duration, root: Root, expires: Duration) {
+        self.client.wish(root, expires);
+        self.wakes = tick_at(now);
+    }
+
+    pub fn publish(
+        &mut self,
+        stage: &Stage,
+        now: Duration,
+        block: usize,
+        encoded: Arc<Encoded>,
+    ) -> Result<(), String> {
+        let process = self.process.as_mut().filter(|_| stage.conditions[self.me].is_up());
+        let process = process.ok_or("the proposer is down")?;
+        self.wakes = tick_at(now);
+        process.publish(now, (block, stage.plan.blocks[block].slot), encoded)
+    }
+
+    fn audit(&mut self, now: Duration, chunks_per_root: usize) {
+        for (block, acknowledged) in self.client.acknowledged.clone() {
+            let chunks = self.disk.load(block, false).custody.chunks;
+            for index in acknowledged.iter().choose_multiple(&mut self.rng, chunks_per_root) {
+                let found = chunks.iter().find(|chunk| chunk.index() == index);
+                let found = found.map_or(Found::Nothing, |chunk| {
+                    let proof = chunk.proof();
+                    let verifies = proof.check_chunk(index, chunk.bytes().clone()).is_ok();
+                    if verifies && proof.root() == block.root { Found::Valid } else { Found::Bad }
+                });
+                let (root, started_s) = (named(block.root), now.as_secs_f64());
+                self.client.record(now, Event::ChunkRead { root, index, started_s, found });
+            }
+        }
+    }
+
+    /// What all its processes have counted.
+    pub fn totals(&self) -> Totals {
+        let mut totals = self.retired.clone();
+        if let Some(process) = &self.process {
+            let Counters { sent_bytes, received_bytes, dropped, offences, incidents } =
+                process.engine.swarm().counters();
+            let mut add = |family, counts: &mut dyn Iterator<Item = (&'static str, u64)>| {
+                counts.for_each(|(name, n)| *totals.entry((family, name)).or_default() += n);
+            };
+            add("sent", &mut sent_bytes.iter());
+            add("received", &mut received_bytes.iter());
+            add("dropped", &mut dropped.iter());
+            add("offences", &mut offences.iter());
+            add("incidents", &mut incidents.iter());
+        }
+        totals
+    }
+
+    /// The wire bytes that its process says it has spent on one root.
+    pub fn sent_for(&self, root: Root) -> Option<u64> {
+        let blocks = self.process.as_ref()?.engine.swarm().status().blocks;
+        Some(blocks.iter().filter(|block| block.root == root).map(|block| block.sent_bytes).sum())
+    }
+}

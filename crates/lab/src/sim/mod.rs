@@ -1,0 +1,151 @@
+//! The simulator: the production protocol, run packet by packet in virtual time.
+//!
+//! A plan and its seed give the same history on any machine and with any number of threads.
+//! `docs/simulator.md` says exactly what is real and what is stood in for.
+//!
+//! | module | what it plays |
+//! |---|---|
+//! | `world` | the harness: the plan's steps and blocks, and the ticks between them |
+//! | `machine` | one validator: `wire`, `disk` and `client`, and a `process` while it is up |
+//! | `process` | the node around the engine, with `transport` for QUIC and `cost` for CPU time |
+//! | `library` | the rebuilds that a large run shares |
+
+mod client;
+mod cost;
+mod diagnose;
+mod disk;
+mod library;
+mod machine;
+mod process;
+mod transport;
+mod wire;
+mod world;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use swell_protocol::{Engine, Slot};
+
+use crate::chain::Chain;
+use crate::history::{History, Run, Runner};
+use crate::plan::{Condition, Overrides, Plan};
+use crate::scenario::Scenario;
+use library::Library;
+use wire::Mailbox;
+use world::World;
+
+/// A run is exact if its validators, between them, receive no more than this of any one block.
+const EXACT_BYTES: usize = 64_000_000;
+
+/// Runs a scenario in virtual time, and checks the promises
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The scenario file
+    scenario: PathBuf,
+    /// How many blocks to publish, instead of the scenario's number
+    #[arg(long)]
+    blocks: Option<usize>,
+    /// Settles every draw, instead of the scenario's seed
+    #[arg(long)]
+    seed: Option<u64>,
+    /// End with the summary as one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// For each block, show the slowest receivers and where the bytes went
+    #[arg(long)]
+    diagnose: bool,
+    /// Share no work between validators however large the run, at a great cost in time and memory
+    #[arg(long)]
+    exact: bool,
+}
+
+/// The `swell sim` command.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let overrides = Overrides { seed: args.seed, blocks: args.blocks };
+    let plan = Plan::resolve(&Scenario::load(&args.scenario)?, overrides)?;
+    let mut simulation = Simulation::new(plan);
+    simulation.is_exact |= args.exact;
+    let started = Instant::now();
+    let history = simulation.watch(&mut |window| diagnose::print(&window, args.diagnose));
+    let (virtual_s, wall_s) = (history.run.plan.end.as_secs_f64(), started.elapsed().as_secs_f64());
+    eprintln!("simulated {virtual_s:.0} s in {wall_s:.1} s");
+    Ok(ExitCode::SUCCESS)
+}
+
+type Wrapper = Box<dyn Fn(usize, Box<dyn Engine>) -> Box<dyn Engine> + Send + Sync>;
+
+/// A run that is about to start.
+pub struct Simulation {
+    plan: Plan,
+    is_exact: bool,
+    wrapper: Option<Wrapper>,
+}
+
+impl Simulation {
+    /// A run of this plan, which is exact if it is small enough.
+    pub fn new(plan: Plan) -> Self {
+        let is_exact = plan.validators.len() * plan.max_block_bytes() <= EXACT_BYTES;
+        Self { plan, is_exact, wrapper: None }
+    }
+
+    /// Has every process's swarm wrapped as it starts, so that a test can watch it or plant a bug.
+    /// The wrapper is told the validator's index.
+    pub fn wrapping(
+        self,
+        wrapper: impl Fn(usize, Box<dyn Engine>) -> Box<dyn Engine> + Send + Sync + 'static,
+    ) -> Self {
+        Self { wrapper: Some(Box::new(wrapper)), ..self }
+    }
+
+    /// Runs it to its end.
+    pub fn run(self) -> History {
+        self.watch(&mut |_| {})
+    }
+
+    fn watch(self, watch: &mut dyn FnMut(world::Window)) -> History {
+        let Self { plan, is_exact, wrapper } = self;
+        let mut world = World::new(Stage {
+            chain: Chain::of(&plan),
+            conditions: plan.validators.iter().map(|v| Condition::new(v.link)).collect(),
+            mailboxes: plan.validators.iter().map(|_| Mailbox::new()).collect(),
+            library: Library::new(!is_exact),
+            plan: Arc::new(plan.clone()),
+            is_exact,
+            wrapper,
+        });
+        world.run(watch);
+        let run = Run { runner: Runner::Simulator, stretch: 1.0, parts: 1, plan };
+        History::new(run, world.records())
+    }
+}
+
+/// What all machines share. Only its mailboxes change during a tick.
+struct Stage {
+    plan: Arc<Plan>,
+    chain: Chain,
+    conditions: Vec<Condition>,
+    mailboxes: Vec<Mailbox>,
+    library: Library,
+    /// Whether every node parses, rebuilds and stores for itself.
+    is_exact: bool,
+    wrapper: Option<Wrapper>,
+}
+
+impl Stage {
+    /// The slot that a validator's clock shows.
+    fn slot_at(&self, validator: usize, now: Duration) -> Slot {
+        let ahead_ns = i128::from(self.conditions[validator].clock_ahead_ms) * 1_000_000;
+        let shown_ns = (now.as_nanos() as i128 + ahead_ns).max(0) as u128;
+        (shown_ns / self.plan.slot_length().as_nanos()) as Slot
+    }
+
+    /// When a validator's clock will show this slot.
+    fn slot_start(&self, validator: usize, slot: Slot) -> Duration {
+        let ahead_ms = self.conditions[validator].clock_ahead_ms;
+        let (start, skew) =
+            (self.plan.slot_start(slot), Duration::from_millis(ahead_ms.unsigned_abs()));
+        if ahead_ms > 0 { start.saturating_sub(skew) } else { start + skew }
+    }
+}

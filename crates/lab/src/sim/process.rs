@@ -1,0 +1,350 @@
+//! One run of a node, from its start until it dies: what `swell-node` does around the engine.
+//!
+//! Each wake-up is one turn of the node's network loop. Coding, the disk and the HTTP API are
+//! threads of their own there; here they are jobs that finish after a [`cost`](super::cost), one
+//! after another on each thread. A job takes effect when it finishes, so it dies with its process.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use swell_codec::{Commitment, Encoded, Pieces, Root, Verdict};
+use swell_protocol::wire::Hop;
+use swell_protocol::{Answer, BlockId, Engine, Event, Header, Input, Output, Slot, Time};
+
+use super::client::{Client, named};
+use super::disk::Disk;
+use super::transport::{NOISE_BYTES, Transport};
+use super::wire::{TICK, Wire};
+use super::{Stage, cost};
+use crate::history;
+use crate::plan::{Behaviour, Conduct, DiskFault};
+
+/// The engine is polled after this many packets at most, as its contract asks.
+const BATCH_PACKETS: usize = 128;
+/// How long a publish call waits for its block to be dispersed.
+const DISPERSAL_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// Everything of a machine that its process can touch.
+pub(super) struct Host<'a> {
+    pub stage: &'a Stage,
+    pub wire: &'a mut Wire,
+    pub disk: &'a mut Disk,
+    pub client: &'a mut Client,
+}
+
+enum Job {
+    Rebuild(BlockId, Commitment, Pieces),
+    Save(Box<Header>, Pieces),
+    Archive(Box<Header>, Verdict),
+    Load { block: BlockId, archive: bool },
+    Prune(Slot),
+    /// An answer that the disk has read, and that takes time to turn into a verdict.
+    Tell(Input),
+    HandOver(Root, history::Answer),
+    GiveUpPublishing(Slot),
+    /// A liar's next datagram of noise, and how many it has sent.
+    MakeNoise(usize),
+}
+
+pub(super) struct Process {
+    me: usize,
+    pub engine: Box<dyn Engine>,
+    pub transport: Transport,
+    /// What the process's monotonic clock reads at the start of the run.
+    clock_origin: Time,
+    slot: Slot,
+    jobs: BTreeMap<(Duration, u64), Job>,
+    jobs_begun: u64,
+    network_free: Duration,
+    coder_free: Duration,
+    disk_free: Duration,
+    /// The plan's blocks whose publish calls are open.
+    publishing: BTreeMap<Slot, usize>,
+    /// When each block's header was first seen, since its timing counts from then.
+    announced: BTreeMap<BlockId, Duration>,
+    /// The plan says that it dies now that its block is dispersed.
+    pub is_doomed: bool,
+}
+
+impl Process {
+    pub fn new(
+        me: usize,
+        engine: Box<dyn Engine>,
+        transport: Transport,
+        clock_origin: Time,
+        slot: Slot,
+    ) -> Self {
+        Self {
+            me,
+            engine,
+            transport,
+            clock_origin,
+            slot,
+            jobs: BTreeMap::new(),
+            jobs_begun: 0,
+            network_free: Duration::ZERO,
+            coder_free: Duration::ZERO,
+            disk_free: Duration::ZERO,
+            publishing: BTreeMap::new(),
+            announced: BTreeMap::new(),
+            is_doomed: false,
+        }
+    }
+
+    pub fn tell(&mut self, now: Duration, input: Input) {
+        self.engine.handle(self.clock_origin + now, input);
+    }
+
+    /// Hands an encoded block to the engine, if it agrees to publish it.
+    pub fn publish(
+        &mut self,
+        now: Duration,
+        (block, slot): (usize, Slot),
+        encoded: Arc<Encoded>,
+    ) -> Result<(), String> {
+        let commitment = encoded.commitment();
+        let (bytes, root) = (commitment.layout().block_bytes(), commitment.root());
+        self.engine.swarm().may_publish(slot, bytes, Some(root)).map_err(|why| why.to_string())?;
+        self.publishing.insert(slot, block);
+        self.begin(now + DISPERSAL_TIMEOUT, Job::GiveUpPublishing(slot));
+        self.tell(now, Input::Publish(slot, encoded));
+        Ok(())
+    }
+
+    /// When it next has something to do.
+    pub fn deadline(&self, host: &Host) -> Duration {
+        let others = [
+            Some(self.transport.deadline()),
+            Some(host.stage.slot_start(self.me, self.slot + 1)),
+            self.jobs.keys().next().map(|&(finishes, _)| finishes),
+            host.wire.next_arrival(),
+            host.client.deadline(),
+        ];
+        let engine = self.engine.deadline() - self.clock_origin;
+        others.into_iter().flatten().fold(engine, Duration::min).max(self.network_free)
+    }
+
+    /// One turn of the network loop.
+    pub fn turn(&mut self, now: Duration, host: &mut Host) {
+        let slot = host.stage.slot_at(self.me, now);
+        if slot > self.slot {
+            self.slot = slot;
+            self.tell(now, Input::Slot(slot));
+        }
+        while let Some(job) = self.jobs.first_entry().filter(|job| job.key().0 <= now) {
+            let job = job.remove();
+            self.finish(now, job, host);
+        }
+        let timeout = host.stage.plan.get_timeout();
+        for root in host.client.ask(now, timeout) {
+            self.tell(now, Input::Fetch(root, self.clock_origin + (now + timeout)));
+        }
+        self.transport.run_timers(now);
+
+        let (mut packets, mut checked_bytes) = (0, 0);
+        loop {
+            while let Some(mut input) = self.transport.inputs.pop_front() {
+                checked_bytes += unshare(&mut input);
+                self.tell(now, input);
+            }
+            let Some(flight) = host.wire.receive(now) else { break };
+            self.transport.receive(now, flight.from, flight.frame);
+            packets += 1;
+            if packets % BATCH_PACKETS == 0 {
+                self.poll(now, host);
+            }
+        }
+        self.poll(now, host);
+        self.network_free = now + cost::CHECK.of(checked_bytes);
+    }
+
+    fn poll(&mut self, now: Duration, host: &mut Host) {
+        while !self.is_doomed
+            && let Some((peer, packet)) = self.engine.poll_transmit(self.clock_origin + now)
+        {
+            self.transport.send(peer, packet);
+        }
+        while let Some(output) = self.engine.poll_output() {
+            self.obey(now, output, host);
+        }
+        self.transmit(now, host);
+    }
+
+    /// Puts what the transport has ready on the wire.
+    pub fn transmit(&mut self, now: Duration, host: &mut Host) {
+        for (peer, bytes, frame) in self.transport.outgoing.drain(..) {
+            host.wire.send(host.stage, now, peer, bytes, frame);
+        }
+        host.wire.flush(host.stage);
+        let overhead_bytes = std::mem::take(&mut self.transport.overhead_bytes);
+        if overhead_bytes > 0 {
+            self.tell(now, Input::Overhead(overhead_bytes));
+        }
+    }
+
+    fn obey(&mut self, now: Duration, output: Output, host: &mut Host) {
+        match output {
+            Output::Dial(peer) => self.transport.dial(now, peer),
+            Output::Close(peer) => self.transport.close(peer),
+            Output::Rebuild(block, commitment, pieces) => {
+                let takes = cost::REBUILD.of(commitment.layout().block_bytes() as usize);
+                self.code(now, takes, Job::Rebuild(block, commitment, pieces));
+            }
+            Output::Save(header, pieces) => {
+                let mut takes = cost::SAVE.of(bytes_of(&pieces));
+                if let Some(DiskFault::Slow(delay)) = host.stage.conditions[self.me].disk_fault {
+                    takes += delay;
+                }
+                self.use_disk(now, takes, Job::Save(header, pieces));
+            }
+            Output::Archive(header, verdict) => {
+                self.use_disk(now, Duration::ZERO, Job::Archive(header, verdict));
+            }
+            Output::Load { block, archive } => {
+                self.use_disk(now, Duration::ZERO, Job::Load { block, archive });
+            }
+            Output::Prune(before) => self.use_disk(now, Duration::ZERO, Job::Prune(before)),
+            Output::Answer(root, answer) => self.answer(now, root, answer, host),
+            Output::Event(event) => self.note(now, event, host),
+        }
+    }
+
+    fn answer(&mut self, now: Duration, root: Root, answer: Answer, host: &mut Host) {
+        let (answer, size_bytes) = match answer {
+            Answer::Available(bytes) => {
+                let (digest, size_bytes) = (host.stage.library.digest(root, &bytes), bytes.len());
+                (history::Answer::Available { digest, size_bytes }, size_bytes)
+            }
+            Answer::Invalid(_) => (history::Answer::Invalid, 0),
+        };
+        if host.client.begin_receiving(root) {
+            self.begin(now + cost::HAND_OVER.of(size_bytes), Job::HandOver(root, answer));
+        } else {
+            let at = now + cost::HAND_OVER.of(size_bytes);
+            host.client.record(at, history::Event::Report { root: named(root), answer });
+        }
+    }
+
+    fn note(&mut self, now: Duration, event: Event, host: &mut Host) {
+        match event {
+            Event::Announced(header, _) => _ = self.announced.insert(header.id(), now),
+            Event::Available(block, timing) => {
+                let since = self.announced.remove(&block);
+                let at = |offset| since.map(|since: Duration| (since + offset).as_secs_f64());
+                let timing = history::Event::Timing {
+                    root: named(block.root),
+                    first_chunk_s: at(timing.first_chunk),
+                    k_chunks_s: at(timing.last_chunk),
+                    rebuilt_s: at(timing.verdict),
+                };
+                host.client.record(now, timing);
+            }
+            Event::Custody(block, receipt) => host.client.acknowledge(now, block, &receipt.chunks),
+            Event::Dispersed(certificate) => {
+                let Some(block) = self.publishing.remove(&certificate.header.slot) else { return };
+                let chain = &host.stage.chain;
+                let error = certificate.verify(&chain.id, &chain.epoch).err();
+                let error = error.map(|error| error.to_string());
+                host.client.record(now, history::Event::PubDone { block, error });
+                self.is_doomed |=
+                    host.stage.plan.blocks[block].conduct == Conduct::DiesWhenDispersed;
+            }
+            Event::Invalid(_) | Event::Missing(_) | Event::Equivocation(_) | Event::Banned(..) => {}
+        }
+    }
+
+    fn finish(&mut self, now: Duration, job: Job, host: &mut Host) {
+        match job {
+            Job::Rebuild(block, commitment, pieces) => {
+                let verdict = host.stage.library.rebuild(&commitment, pieces);
+                self.tell(now, Input::Rebuilt(block, verdict));
+            }
+            Job::Save(header, pieces) => {
+                let is_synced = host.disk.save(*header, pieces);
+                self.tell(now, Input::Saved(header.id(), is_synced));
+            }
+            Job::Archive(header, verdict) => host.disk.archive(*header, verdict),
+            Job::Load { block, archive } => {
+                let stored = host.disk.load(block, archive);
+                let coded = stored.verdict.as_ref().map_or(0, |verdict| match verdict {
+                    Verdict::Available(encoded) => encoded.commitment().layout().block_bytes(),
+                    Verdict::Invalid(evidence) => evidence.commitment().layout().block_bytes(),
+                }) as usize;
+                let read = now + cost::LOAD.of(bytes_of(&stored.custody) + coded);
+                let job = Job::Tell(Input::Loaded(block, stored));
+                match coded {
+                    0 => self.begin(read, job),
+                    _ => self.code(read, cost::ENCODE.of(coded), job),
+                }
+            }
+            Job::Prune(before) => host.disk.prune(before),
+            Job::MakeNoise(sent) => self.make_noise(now, sent, host.stage),
+            Job::Tell(input) => self.tell(now, input),
+            Job::HandOver(root, answer) => host.client.received(now, root, answer),
+            Job::GiveUpPublishing(slot) => {
+                if let Some(block) = self.publishing.remove(&slot) {
+                    let error = Some("too few receipts came in time".into());
+                    host.client.record(now, history::Event::PubDone { block, error });
+                }
+            }
+        }
+    }
+
+    /// Attacks the transport, if that is how this validator lies, with a quarter of its uplink.
+    pub fn make_noise(&mut self, now: Duration, sent: usize, stage: &Stage) {
+        let validator = &stage.plan.validators[self.me];
+        let Some(adversary) = &validator.adversary else { return };
+        let is_handshake = match adversary.behaviour {
+            Behaviour::StrangerHandshakes => true,
+            Behaviour::JunkUdp => false,
+            _ => return,
+        };
+        let gap_s = NOISE_BYTES as f64 * 8.0 * 4.0 / validator.link.up_bps as f64;
+        let burst = (TICK.as_secs_f64() / gap_s).ceil() as usize;
+        for turn in sent..sent + burst {
+            let target = match &adversary.targets {
+                Some(targets) => targets.get(turn % targets.len().max(1)).copied(),
+                None => Some(turn % stage.plan.validators.len()),
+            };
+            if let Some(target) = target.filter(|&target| target != self.me) {
+                self.transport.make_noise(target, is_handshake);
+            }
+        }
+        let pause = Duration::from_secs_f64(gap_s * burst as f64);
+        self.begin(now + pause, Job::MakeNoise(sent + burst));
+    }
+
+    fn code(&mut self, now: Duration, takes: Duration, job: Job) {
+        self.coder_free = self.coder_free.max(now) + takes;
+        self.begin(self.coder_free, job);
+    }
+
+    fn use_disk(&mut self, now: Duration, takes: Duration, job: Job) {
+        self.disk_free = self.disk_free.max(now) + takes;
+        self.begin(self.disk_free, job);
+    }
+
+    fn begin(&mut self, finishes: Duration, job: Job) {
+        self.jobs_begun += 1;
+        self.jobs.insert((finishes, self.jobs_begun), job);
+    }
+}
+
+fn bytes_of(pieces: &Pieces) -> usize {
+    pieces.chunks.iter().map(|chunk| chunk.bytes().len()).sum()
+}
+
+/// Gives a piece from the proposer an allocation of its own, and says how long any piece is.
+///
+/// The proposer's pieces are slices of one buffer. Left so, every thread would count references to
+/// that buffer for every packet, and they would queue for its cache line.
+fn unshare(input: &mut Input) -> usize {
+    let Input::Packet(_, packet) = input else { return 0 };
+    let Some(piece) = &mut packet.piece else { return 0 };
+    if piece.hop == Hop::Seed {
+        piece.bytes = Bytes::copy_from_slice(&piece.bytes);
+    }
+    piece.bytes.len()
+}

@@ -1,0 +1,345 @@
+//! A stand-in for QUIC: what it costs and how it fails, without its cryptography.
+//!
+//! A handshake is three flights of real size, each of which can be lost and is then repeated. A
+//! connection carries unreliable packets, split if they are too long for the path. It ends when
+//! either side closes it, when a newer one replaces it, or after a long silence. A process that
+//! dies tells nobody.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use swell_protocol::wire::{FRAMING_BYTES, Packet};
+use swell_protocol::{Input, PeerId};
+
+/// The longest packet that one datagram carries at an MTU of 1,500.
+pub(super) const PACKET_BYTES: usize = 1438;
+/// What each fragment of a longer packet adds.
+const FRAGMENT_HEADER_BYTES: usize = 4;
+/// How many packets one connection may have half joined.
+const MAX_PARTIAL: usize = 8;
+
+/// The wire bytes of the handshake's flights, and of the frames that carry no packet.
+const HELLO_BYTES: usize = 1242;
+const WELCOME_BYTES: usize = 1484;
+const FINISH_BYTES: usize = 1484;
+const BARE_BYTES: usize = 76;
+/// The wire bytes of each datagram of an attacker's noise.
+pub(super) const NOISE_BYTES: usize = HELLO_BYTES;
+
+/// The wait before a handshake's flight is repeated. It doubles each time.
+const FIRST_RETRY: Duration = Duration::from_millis(300);
+/// A handshake that has taken this long has failed.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A connection that has heard nothing for this long is over.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often silent connections are looked for.
+const SWEEP: Duration = Duration::from_secs(1);
+/// QUIC acknowledges a connection's datagrams at most this often. The protocol makes no use of it.
+const ACK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Names a connection by when it was dialled, and by which end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct ConnectionId {
+    dialled_ms: u32,
+    dialler: u32,
+}
+
+impl ConnectionId {
+    /// Both ends must choose alike. Of two dials that crossed, the lower validator's stays.
+    fn replaces(self, old: Self) -> bool {
+        let apart = Duration::from_millis(self.dialled_ms.abs_diff(old.dialled_ms).into());
+        if self.dialler != old.dialler && apart < DIAL_TIMEOUT {
+            self.dialler < old.dialler
+        } else {
+            self.dialled_ms > old.dialled_ms
+        }
+    }
+}
+
+/// The content of one datagram.
+pub(super) struct Frame {
+    connection: ConnectionId,
+    kind: Kind,
+}
+
+enum Kind {
+    /// The handshake: from the dialler, back, from the dialler, and back.
+    Hello,
+    Welcome,
+    Finish,
+    Done,
+    /// A whole packet; `None` if its bytes do not parse.
+    Whole(Option<Packet>),
+    /// One of `count` parts. The packet rides with the first.
+    Fragment { number: u32, count: u8, packet: Option<Box<Packet>> },
+    Ack,
+    Close,
+    /// A `Hello` from a key that is not in the roster, which shows only after the `Welcome`.
+    Stranger,
+    Junk,
+}
+
+struct Handshake {
+    id: ConnectionId,
+    next_retry: Duration,
+    wait: Duration,
+    gives_up: Duration,
+}
+
+impl Handshake {
+    fn new(id: ConnectionId, now: Duration) -> Self {
+        Self { id, next_retry: now + FIRST_RETRY, wait: FIRST_RETRY, gives_up: now + DIAL_TIMEOUT }
+    }
+}
+
+struct Connection {
+    id: ConnectionId,
+    heard: Duration,
+    acknowledged: Duration,
+    partial: VecDeque<Partial>,
+}
+
+struct Partial {
+    number: u32,
+    missing: u8,
+    packet: Option<Box<Packet>>,
+}
+
+/// Which flight of a handshake an end is repeating.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    Hello,
+    Welcome,
+    Finish,
+}
+
+/// One process's connections.
+pub(super) struct Transport {
+    me: u32,
+    /// Whether every packet is turned into bytes and parsed again.
+    through_bytes: bool,
+    connections: FxHashMap<u32, Connection>,
+    handshakes: BTreeMap<(u32, Phase), Handshake>,
+    packets_split: u32,
+    next_sweep: Duration,
+    /// Datagrams to send: to whom, and their wire bytes.
+    pub outgoing: Vec<(usize, usize, Frame)>,
+    /// What the engine must be told, in order.
+    pub inputs: VecDeque<Input>,
+    /// Wire bytes that the engine has not been told of.
+    pub overhead_bytes: usize,
+}
+
+impl Transport {
+    pub fn new(me: usize, through_bytes: bool, now: Duration) -> Self {
+        Self {
+            me: me as u32,
+            through_bytes,
+            connections: FxHashMap::default(),
+            handshakes: BTreeMap::new(),
+            packets_split: 0,
+            next_sweep: now + SWEEP,
+            outgoing: Vec::new(),
+            inputs: VecDeque::new(),
+            overhead_bytes: 0,
+        }
+    }
+
+    pub fn connections(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub fn dial(&mut self, now: Duration, PeerId(peer): PeerId) {
+        if !self.handshakes.contains_key(&(peer, Phase::Hello)) {
+            let id = ConnectionId { dialled_ms: now.as_millis() as u32, dialler: self.me };
+            self.begin(now, peer, Phase::Hello, id);
+        }
+    }
+
+    pub fn close(&mut self, PeerId(peer): PeerId) {
+        if let Some(connection) = self.connections.remove(&peer) {
+            self.signal(peer, connection.id, Kind::Close);
+        }
+    }
+
+    /// A clean stop.
+    pub fn close_all(&mut self) {
+        let peers: Vec<_> = self.connections.keys().copied().collect();
+        peers.into_iter().for_each(|peer| self.close(PeerId(peer)));
+    }
+
+    pub fn send(&mut self, PeerId(peer): PeerId, packet: Packet) {
+        let Some(connection) = self.connections.get(&peer).map(|c| c.id) else { return };
+        let length = packet.encoded_len();
+        let mut packet = if self.through_bytes { reparsed(&packet) } else { Some(packet) };
+        if length <= PACKET_BYTES {
+            let frame = Frame { connection, kind: Kind::Whole(packet) };
+            return self.outgoing.push((peer as usize, length + FRAMING_BYTES, frame));
+        }
+        let room = PACKET_BYTES - FRAGMENT_HEADER_BYTES;
+        let count = length.div_ceil(room);
+        self.packets_split += 1;
+        self.overhead_bytes += count * (FRAMING_BYTES + FRAGMENT_HEADER_BYTES) - FRAMING_BYTES;
+        for start in (0..length).step_by(room) {
+            let bytes = room.min(length - start) + FRAGMENT_HEADER_BYTES + FRAMING_BYTES;
+            let (number, packet) = (self.packets_split, packet.take().map(Box::new));
+            let kind = Kind::Fragment { number, count: count as u8, packet };
+            self.outgoing.push((peer as usize, bytes, Frame { connection, kind }));
+        }
+    }
+
+    pub fn receive(&mut self, now: Duration, peer: u32, Frame { connection: id, kind }: Frame) {
+        let Some(connection) = self.connections.get_mut(&peer).filter(|known| known.id == id) else {
+            return self.receive_unconnected(now, peer, id, kind);
+        };
+        connection.heard = now;
+        match kind {
+            Kind::Whole(_) | Kind::Fragment { .. } => {
+                self.inputs.extend(connection.join(kind).map(|packet| match packet {
+                    Some(packet) => Input::Packet(PeerId(peer), packet),
+                    None => Input::Malformed(PeerId(peer)),
+                }));
+                if now >= connection.acknowledged + ACK_INTERVAL {
+                    connection.acknowledged = now;
+                    self.signal(peer, id, Kind::Ack);
+                }
+            }
+            Kind::Finish => self.signal(peer, id, Kind::Done),
+            Kind::Done => _ = self.conclude(peer, Phase::Finish, id),
+            Kind::Close => self.lose(peer),
+            _ => {}
+        }
+    }
+
+    fn receive_unconnected(&mut self, now: Duration, peer: u32, id: ConnectionId, kind: Kind) {
+        let is_welcomed = self.is_shaking(peer, Phase::Welcome, id);
+        match kind {
+            Kind::Hello if !is_welcomed => self.begin(now, peer, Phase::Welcome, id),
+            Kind::Welcome if self.conclude(peer, Phase::Hello, id) => {
+                self.begin(now, peer, Phase::Finish, id);
+                self.establish(now, peer, id);
+            }
+            Kind::Finish if self.conclude(peer, Phase::Welcome, id) => {
+                self.signal(peer, id, Kind::Done);
+                self.establish(now, peer, id);
+            }
+            Kind::Done => _ = self.conclude(peer, Phase::Finish, id),
+            // A stateless reset: this end has closed the connection, or has restarted.
+            Kind::Whole(_) if !is_welcomed => self.signal(peer, id, Kind::Close),
+            Kind::Stranger => self.signal(peer, id, Kind::Welcome),
+            _ => {}
+        }
+    }
+
+    /// Sends a datagram that belongs to no connection: a stranger's first flight, or plain junk.
+    pub fn make_noise(&mut self, peer: usize, is_handshake: bool) {
+        let connection = ConnectionId { dialled_ms: u32::MAX, dialler: self.me };
+        let kind = if is_handshake { Kind::Stranger } else { Kind::Junk };
+        self.outgoing.push((peer, NOISE_BYTES, Frame { connection, kind }));
+    }
+
+    pub fn deadline(&self) -> Duration {
+        let timers = self.handshakes.values().map(|shake| shake.next_retry.min(shake.gives_up));
+        timers.fold(self.next_sweep, Duration::min)
+    }
+
+    pub fn run_timers(&mut self, now: Duration) {
+        let is_due = |_: &_, shake: &mut Handshake| shake.next_retry.min(shake.gives_up) <= now;
+        let due: Vec<_> = self.handshakes.extract_if(.., is_due).collect();
+        for ((peer, phase), mut shake) in due {
+            if now < shake.gives_up {
+                shake.wait *= 2;
+                shake.next_retry = now + shake.wait;
+                self.signal(peer, shake.id, phase.kind());
+                self.handshakes.insert((peer, phase), shake);
+            } else if phase == Phase::Hello && !self.connections.contains_key(&peer) {
+                self.inputs.push_back(Input::Disconnected(PeerId(peer)));
+            }
+        }
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP;
+            let idle = self.connections.extract_if(|_, link| now >= link.heard + IDLE_TIMEOUT);
+            self.inputs.extend(idle.map(|(peer, _)| Input::Disconnected(PeerId(peer))));
+        }
+    }
+
+    fn begin(&mut self, now: Duration, peer: u32, phase: Phase, id: ConnectionId) {
+        self.handshakes.insert((peer, phase), Handshake::new(id, now));
+        self.signal(peer, id, phase.kind());
+    }
+
+    fn is_shaking(&self, peer: u32, phase: Phase, id: ConnectionId) -> bool {
+        self.handshakes.get(&(peer, phase)).is_some_and(|shake| shake.id == id)
+    }
+
+    fn conclude(&mut self, peer: u32, phase: Phase, id: ConnectionId) -> bool {
+        self.is_shaking(peer, phase, id) && self.handshakes.remove(&(peer, phase)).is_some()
+    }
+
+    fn establish(&mut self, now: Duration, peer: u32, id: ConnectionId) {
+        if self.connections.get(&peer).is_some_and(|old| !id.replaces(old.id)) {
+            return;
+        }
+        let connection = Connection { id, heard: now, acknowledged: now, partial: VecDeque::new() };
+        self.connections.insert(peer, connection);
+        self.inputs.push_back(Input::Connected { peer: PeerId(peer), packet_bytes: PACKET_BYTES });
+    }
+
+    fn lose(&mut self, peer: u32) {
+        self.connections.remove(&peer);
+        self.inputs.push_back(Input::Disconnected(PeerId(peer)));
+    }
+
+    fn signal(&mut self, peer: u32, connection: ConnectionId, kind: Kind) {
+        let bytes = match kind {
+            Kind::Hello => HELLO_BYTES,
+            Kind::Welcome => WELCOME_BYTES,
+            Kind::Finish => FINISH_BYTES,
+            _ => BARE_BYTES,
+        };
+        self.overhead_bytes += bytes;
+        self.outgoing.push((peer as usize, bytes, Frame { connection, kind }));
+    }
+}
+
+impl Phase {
+    fn kind(self) -> Kind {
+        match self {
+            Self::Hello => Kind::Hello,
+            Self::Welcome => Kind::Welcome,
+            Self::Finish => Kind::Finish,
+        }
+    }
+}
+
+impl Connection {
+    /// What a datagram completes, if anything: a packet, or bytes that are not one.
+    fn join(&mut self, kind: Kind) -> Option<Option<Packet>> {
+        let (number, count, packet) = match kind {
+            Kind::Whole(packet) => return Some(packet),
+            Kind::Fragment { number, count, packet } => (number, count, packet),
+            _ => return None,
+        };
+        let known = self.partial.iter().position(|partial| partial.number == number);
+        let mut partial = known
+            .and_then(|place| self.partial.remove(place))
+            .unwrap_or(Partial { number, missing: count, packet: None });
+        partial.missing -= 1;
+        partial.packet = partial.packet.or(packet);
+        if partial.missing == 0 {
+            return Some(partial.packet.map(|packet| *packet));
+        }
+        self.partial.truncate(MAX_PARTIAL - 1);
+        self.partial.push_front(partial);
+        None
+    }
+}
+
+fn reparsed(packet: &Packet) -> Option<Packet> {
+    let mut bytes = Vec::with_capacity(packet.encoded_len());
+    packet.encode(&mut bytes);
+    assert_eq!(bytes.len(), packet.encoded_len(), "a packet is charged for other than its length");
+    Packet::decode(Bytes::from(bytes)).ok()
+}

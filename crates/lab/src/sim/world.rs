@@ -1,0 +1,238 @@
+//! The harness: it plays the plan, and runs the machines tick by tick in between.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use swell_codec::{Encoded, Root};
+
+use super::client::named;
+use super::machine::{Machine, Totals};
+use super::wire::{Traffic, tick_at, time_of};
+use super::{Stage, cost};
+use crate::adversary::{self, Checked};
+use crate::history::{Digest, Event, Record, TRAFFIC_WINDOW_S};
+use crate::plan::{Action, Conduct, DiskState, Step};
+
+/// Fewer due machines than this are run on the calling thread: waking others would cost more.
+const PARALLEL_MACHINES: usize = 48;
+/// How many machines a thread takes at a time.
+const MACHINES_PER_TASK: usize = 4;
+
+enum Task {
+    Apply(Step),
+    /// A client begins its publish call.
+    Begin(usize),
+    /// The node has the bytes, and has encoded them.
+    Publish(usize, Vec<(Arc<Encoded>, Digest)>),
+    /// A block's traffic window ends.
+    Close(usize, Vec<Reading>),
+}
+
+/// One machine's meters.
+pub(super) struct Reading {
+    pub traffic: Traffic,
+    pub totals: Totals,
+}
+
+/// A block whose traffic window has just ended.
+pub(super) struct Window<'a> {
+    pub stage: &'a Stage,
+    pub machines: &'a [Machine],
+    pub block: usize,
+    pub roots: &'a [Root],
+    /// The meters as the publish began.
+    pub before: &'a [Reading],
+    /// Since when each validator has been live, if it is.
+    pub live_since: &'a [Option<Duration>],
+}
+
+pub(super) struct World {
+    stage: Stage,
+    pub machines: Vec<Machine>,
+    honest: Vec<bool>,
+    live_since: Vec<Option<Duration>>,
+    /// The roots of each block's variants, once they are signed.
+    roots: Vec<Vec<Root>>,
+    agenda: BTreeMap<(u64, usize), Task>,
+    tasks_added: usize,
+}
+
+impl World {
+    pub fn new(stage: Stage) -> Self {
+        let plan = stage.plan.clone();
+        let count = plan.validators.len();
+        let start = |me| {
+            let mut machine = Machine::new(&stage, me);
+            machine.start(&stage, Duration::ZERO, DiskState::Kept);
+            machine
+        };
+        let mut world = Self {
+            machines: (0..count).map(start).collect(),
+            honest: plan.honest(),
+            live_since: vec![Some(Duration::ZERO); count],
+            roots: vec![Vec::new(); plan.blocks.len()],
+            agenda: BTreeMap::new(),
+            tasks_added: 0,
+            stage,
+        };
+        for &step in &plan.steps {
+            world.schedule(step.at, Task::Apply(step));
+        }
+        for (index, block) in plan.blocks.iter().enumerate() {
+            world.schedule(block.at, Task::Begin(index));
+        }
+        world
+    }
+
+    /// Runs the plan to its end, and shows `watch` each block as its window closes.
+    pub fn run(&mut self, watch: &mut dyn FnMut(Window)) {
+        let end = tick_at(self.stage.plan.end);
+        let mut tick = 0;
+        while tick <= end {
+            while let Some(task) = self.agenda.first_entry().filter(|task| task.key().0 <= tick) {
+                let task = task.remove();
+                self.perform(time_of(tick), task, watch);
+            }
+            self.step(tick);
+            let machines = self.machines.iter().zip(&self.stage.mailboxes);
+            let wakes = machines.map(|(machine, mailbox)| machine.wakes.min(mailbox.first_tick()));
+            tick = wakes.chain(self.agenda.keys().next().map(|key| key.0)).fold(u64::MAX, u64::min);
+        }
+    }
+
+    /// Everything that was recorded.
+    pub fn records(&mut self) -> Vec<Record> {
+        let end = self.stage.plan.end;
+        let mut probed = vec![Checked::default(); self.machines.len()];
+        for machine in &self.machines {
+            for (sender, Checked { checked, bad }) in machine.probe.take() {
+                probed[sender].checked += checked;
+                probed[sender].bad += bad;
+            }
+        }
+        for (machine, Checked { checked, bad }) in self.machines.iter_mut().zip(probed) {
+            machine.client.record(end, Event::Probe { checked, bad });
+            let sent = machine.totals().into_iter().filter(|((family, _), _)| *family == "sent");
+            let bytes = sent.map(|((_, name), bytes)| (name.to_owned(), bytes)).collect();
+            machine.client.record(end, Event::Purposes { bytes });
+        }
+        let records = self.machines.iter_mut().flat_map(|machine| machine.client.records.drain(..));
+        let mut records: Vec<_> = records.collect();
+        let t_s = records.iter().map(|record| record.t_s).fold(end.as_secs_f64(), f64::max);
+        records.push(Record { t_s, node: 0, event: Event::End });
+        records
+    }
+
+    fn step(&mut self, tick: u64) {
+        let stage = &self.stage;
+        let machines = self.machines.iter_mut().zip(&stage.mailboxes);
+        let due = machines.filter(|(machine, box_)| machine.wakes.min(box_.first_tick()) <= tick);
+        let mut due: Vec<_> = due.map(|(machine, _)| machine).collect();
+        if due.len() < PARALLEL_MACHINES {
+            due.iter_mut().for_each(|machine| machine.step(stage, tick));
+        } else {
+            let tasks = due.par_iter_mut().with_min_len(MACHINES_PER_TASK);
+            tasks.for_each(|machine| machine.step(stage, tick));
+        }
+        let doomed = due.iter().filter(|m| m.process.as_ref().is_some_and(|p| p.is_doomed));
+        for validator in doomed.map(|machine| machine.index()).collect::<Vec<_>>() {
+            self.apply(time_of(tick), validator, Action::Kill);
+        }
+    }
+
+    fn schedule(&mut self, at: Duration, task: Task) {
+        self.tasks_added += 1;
+        self.agenda.insert((tick_at(at), self.tasks_added), task);
+    }
+
+    fn perform(&mut self, now: Duration, task: Task, watch: &mut dyn FnMut(Window)) {
+        match task {
+            Task::Apply(Step { validator, action, .. }) => self.apply(now, validator, action),
+            Task::Begin(block) => self.begin(now, block),
+            Task::Publish(block, variants) => self.publish(now, block, &variants),
+            Task::Close(block, before) => {
+                self.close(now, block, &before);
+                let Self { stage, machines, live_since, .. } = &*self;
+                let (roots, before) = (&self.roots[block], &before);
+                watch(Window { stage, machines, block, roots, before, live_since });
+            }
+        }
+    }
+
+    fn apply(&mut self, now: Duration, validator: usize, action: Action) {
+        let condition = &mut self.stage.conditions[validator];
+        condition.apply(action);
+        let since = &mut self.live_since[validator];
+        *since = since.or(Some(now)).filter(|_| condition.is_live());
+        self.machines[validator].apply(&self.stage, now, action);
+        if let Action::Fetch { block } = action {
+            self.ask(now, validator, block);
+        }
+    }
+
+    fn begin(&mut self, now: Duration, index: usize) {
+        let block = self.stage.plan.blocks[index].clone();
+        self.machines[block.proposer].client.record(now, Event::PubStart { block: index });
+        let read = |machine: &Machine| Reading {
+            traffic: machine.wire.traffic,
+            totals: machine.totals(),
+        };
+        let before = self.machines.iter().map(read).collect();
+        self.schedule(now + Duration::from_secs_f64(TRAFFIC_WINDOW_S), Task::Close(index, before));
+
+        let make = |variant| {
+            let encoded = Arc::new(adversary::encoding(&block, variant));
+            let is_consistent = !matches!(block.conduct, Conduct::Inconsistent(_));
+            let digest = self.stage.library.add(&encoded, is_consistent);
+            (encoded, digest)
+        };
+        let variants = (0..block.variants()).map(make).collect();
+        let takes = cost::HAND_OVER.of(block.size_bytes) + cost::ENCODE.of(block.size_bytes);
+        self.schedule(now + takes, Task::Publish(index, variants));
+    }
+
+    fn publish(&mut self, now: Duration, block: usize, variants: &[(Arc<Encoded>, Digest)]) {
+        let proposer = &mut self.machines[self.stage.plan.blocks[block].proposer];
+        if let Err(error) = proposer.publish(&self.stage, now, block, variants[0].0.clone()) {
+            return proposer.client.record(now, Event::PubDone { block, error: Some(error) });
+        }
+        for (variant, (encoded, digest)) in (0..).zip(variants) {
+            let (root, layout) = (encoded.commitment().root(), encoded.commitment().layout());
+            self.roots[block].push(root);
+            let (root, n, k, digest) = (named(root), layout.n(), layout.k(), *digest);
+            proposer.client.record(now, Event::PubRoot { block, variant, root, n, k, digest });
+        }
+        (0..self.machines.len()).for_each(|validator| self.ask(now, validator, block));
+    }
+
+    fn ask(&mut self, now: Duration, validator: usize, index: usize) {
+        let plan = &self.stage.plan;
+        let block = &plan.blocks[index];
+        let root = self.roots[index].get(block.variant_for(validator) as usize);
+        if let Some(&root) = root.filter(|_| self.honest[validator]) {
+            let expires = plan.slot_start(block.slot + plan.node.custody_slots);
+            self.machines[validator].wish(now, root, expires);
+        }
+    }
+
+    fn close(&mut self, now: Duration, block: usize, before: &[Reading]) {
+        for (machine, before) in self.machines.iter_mut().zip(before) {
+            let egress_bytes = machine.wire.traffic.egress_bytes - before.traffic.egress_bytes;
+            let ingress_bytes = machine.wire.traffic.ingress_bytes - before.traffic.ingress_bytes;
+            machine.client.record(now, Event::Traffic { block, egress_bytes, ingress_bytes });
+        }
+        let proposer = self.stage.plan.blocks[block].proposer;
+        let machine = &mut self.machines[proposer];
+        let sent = |totals: &Totals| -> u64 {
+            totals.iter().filter(|((family, _), _)| *family == "sent").map(|(_, n)| n).sum()
+        };
+        let all_bytes = sent(&machine.totals()) - sent(&before[proposer].totals);
+        if let Some(root_bytes) = self.roots[block].first().and_then(|&root| machine.sent_for(root))
+        {
+            let other_bytes = all_bytes.saturating_sub(root_bytes);
+            machine.client.record(now, Event::ProposerBytes { block, root_bytes, other_bytes });
+        }
+    }
+}
