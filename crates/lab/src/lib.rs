@@ -4,6 +4,8 @@
 //! nothing to choose. A runner executes the plan and records a [`history`], and everything that is
 //! said about the run afterwards is computed from that history alone.
 
+pub mod adversary;
+pub mod chain;
 pub mod check;
 pub mod disk;
 mod facts;
@@ -12,7 +14,6 @@ pub mod history;
 pub mod links;
 pub mod plan;
 pub mod scenario;
-pub mod summary;
-pub mod adversary;
-pub mod chain;
+pub mod search;
 pub mod sim;
+pub mod summary;

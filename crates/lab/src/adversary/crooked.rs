@@ -40,7 +40,8 @@ pub fn encoding(block: &Block, variant: u32) -> Encoded {
             let mut padded = honest.block().to_vec();
             padded.resize(room, 0);
             let fits = |length| Layout::of(length).is_ok_and(|other| same_shape(other, layout));
-            if (flaw == Flaw::FalseLength && length > 0 && fits(length - 1)) || length == room as u64
+            if (flaw == Flaw::FalseLength && length > 0 && fits(length - 1))
+                || length == room as u64
             {
                 length -= 1;
             }
@@ -105,14 +106,16 @@ impl Equivocation {
     pub fn seed(&mut self, role: &Role, taps: &mut BTreeMap<PeerId, Tap>) {
         let lanes = role.chain.epoch.lanes();
         while let Some(place) = self.seeded.checked_rem(self.variants.len()) {
-            let (group, encoded) = ((self.seeded / self.variants.len()) as u32, &self.variants[place].1);
+            let (group, encoded) =
+                ((self.seeded / self.variants.len()) as u32, &self.variants[place].1);
             let layout = encoded.commitment().layout();
             if group >= layout.groups() {
                 return;
             }
             let members = lanes.members(lanes.lane_of_group(group)).iter();
             let linked: Vec<_> = members.filter(|peer| taps.contains_key(peer)).collect();
-            if let Some(tap) = linked.get(place % linked.len().max(1)).and_then(|p| taps.get_mut(p)) {
+            if let Some(tap) = linked.get(place % linked.len().max(1)).and_then(|p| taps.get_mut(p))
+            {
                 if !tap.is_drained() && self.seeded.is_multiple_of(lanes.count()) {
                     return;
                 }
@@ -180,8 +183,14 @@ mod tests {
         for flaw in [OneBadChunk, BadParity, Spliced, FalseLength, DirtyPadding] {
             for size_bytes in [0, 1, 2048, 2049, 45_056, 45_057, 100_000, 140_800] {
                 let conduct = Conduct::Inconsistent(flaw);
-                let block =
-                    Block { slot: 1, at: Duration::ZERO, proposer: 0, size_bytes, conduct, seed: 5 };
+                let block = Block {
+                    slot: 1,
+                    at: Duration::ZERO,
+                    proposer: 0,
+                    size_bytes,
+                    conduct,
+                    seed: 5,
+                };
                 let crooked = encoding(&block, 0);
                 let k = crooked.commitment().layout().k();
                 for indexes in [0..k, k..2 * k] {

@@ -120,7 +120,9 @@ impl Liar {
 
     fn edit_message(&mut self, behaviour: Behaviour, message: &mut Message) {
         match (behaviour, message) {
-            (Behaviour::CorruptHeader, Message::Announce(_, header)) => forge(header, &mut self.rng),
+            (Behaviour::CorruptHeader, Message::Announce(_, header)) => {
+                forge(header, &mut self.rng)
+            }
             (Behaviour::FalseHoldings, Message::Holding(block, chunks)) => {
                 if let Some(header) = self.inner.swarm().header(block.root) {
                     chunks.insert_run(0..header.commitment.layout().n());
@@ -138,7 +140,12 @@ impl Liar {
         }
     }
 
-    fn edit_piece(&mut self, behaviour: Behaviour, peer: PeerId, mut piece: Piece) -> Option<Piece> {
+    fn edit_piece(
+        &mut self,
+        behaviour: Behaviour,
+        peer: PeerId,
+        mut piece: Piece,
+    ) -> Option<Piece> {
         match (behaviour, piece.id) {
             (Behaviour::Withhold, _) => return None,
             (Behaviour::Drip(share), PieceId::Chunk(_)) if self.rng.random::<f64>() >= share => {
@@ -203,7 +210,8 @@ impl Liar {
 pub(super) fn forge(header: &mut Header, rng: &mut impl Rng) {
     if rng.random() {
         header.signature.0[0] ^= 1;
-    } else if let Ok(other) = Commitment::new(header.commitment.layout().block_bytes(), rng.random())
+    } else if let Ok(other) =
+        Commitment::new(header.commitment.layout().block_bytes(), rng.random())
     {
         header.commitment = other;
     }
@@ -261,7 +269,9 @@ impl Engine for Liar {
         loop {
             let output = self.outputs.pop_front().or_else(|| self.inner.poll_output())?;
             match &output {
-                Output::Save(header, _) if self.role.behaviour() == Some(Behaviour::FalseReceipts) => {
+                Output::Save(header, _)
+                    if self.role.behaviour() == Some(Behaviour::FalseReceipts) =>
+                {
                     self.inner.handle(self.now, Input::Saved(header.id(), true));
                     continue;
                 }

@@ -9,13 +9,13 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use swell_codec::{Commitment, Root};
-use swell_protocol::wire::{Message, Packet, Piece};
+use swell_protocol::wire::{Message, Packet};
 use swell_protocol::{
     BlockId, Header, IndexSet, PeerId, RETAINED_SLOTS, Receipt, Slot, Swarm, Time,
 };
 
 use super::liar::{FIRST_OWN_ALIAS, Role, forge};
-use super::tap::Tap;
+use super::tap::{Content, Tap};
 use crate::plan::Behaviour;
 
 /// How often each peer is pestered, other than by a flood, which never pauses.
@@ -29,7 +29,7 @@ const REPLAYS: usize = 8;
 pub(super) struct Pest {
     /// The latest headers, newest first.
     headers: VecDeque<Header>,
-    said: BTreeMap<PeerId, Vec<(Vec<Message>, Option<Piece>)>>,
+    said: BTreeMap<PeerId, Vec<Content>>,
     next_period: Time,
 }
 
@@ -117,7 +117,15 @@ impl Pest {
                 Some(Behaviour::StaleSlots) => {
                     let age = rng.random_range(2..2 * RETAINED_SLOTS);
                     tap.say(wrong_slot(slot.saturating_sub(age), slot, role, rng));
-                    tap.say(self.headers.iter().skip(2).choose(rng).map(|&old| announce(old)).into_iter().collect());
+                    tap.say(
+                        self.headers
+                            .iter()
+                            .skip(2)
+                            .choose(rng)
+                            .map(|&old| announce(old))
+                            .into_iter()
+                            .collect(),
+                    );
                 }
                 Some(Behaviour::FutureSlots) => {
                     let ahead = [3, 1000, 1 << 40, Slot::MAX].into_iter().choose(rng);

@@ -15,8 +15,13 @@ const REMEMBERED: usize = 4096;
 /// How many added packets may be unacknowledged, and how many more may wait their turn.
 const WINDOW: usize = 64;
 const BACKLOG: usize = 4096;
+/// How many added messages may be unacknowledged. A peer refuses those that are too far ahead.
+const MESSAGE_WINDOW: usize = 24;
 /// Longer than any round trip.
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
+
+/// What a packet carries, without its numbers.
+pub(super) type Content = (Vec<Message>, Option<Piece>);
 
 /// A packet of the liar's own that awaits its acknowledgement.
 struct Added {
@@ -33,7 +38,7 @@ pub(super) struct Tap {
     packets: VecDeque<Option<u16>>,
     /// The swarm's number and ours for each of its latest messages, newest first.
     messages: VecDeque<(u16, u16)>,
-    waiting: VecDeque<(Vec<Message>, Option<Piece>)>,
+    waiting: VecDeque<Content>,
     unacknowledged: VecDeque<Added>,
 }
 
@@ -78,9 +83,15 @@ impl Tap {
         let mut packet = match overdue {
             Some(added) => added.packet,
             None if self.unacknowledged.len() < WINDOW => {
-                let (messages, piece) = self.waiting.pop_front()?;
+                let unheard = self.unacknowledged.iter().map(|added| added.packet.messages.len());
+                let room = MESSAGE_WINDOW.saturating_sub(unheard.sum());
+                let (messages, piece) = self.waiting.pop_front_if(|next| next.0.len() <= room)?;
                 let numbered = |message| (next(&mut self.next_message), message);
-                Packet { messages: messages.into_iter().map(numbered).collect(), piece, ..Packet::default() }
+                Packet {
+                    messages: messages.into_iter().map(numbered).collect(),
+                    piece,
+                    ..Packet::default()
+                }
             }
             None => return None,
         };

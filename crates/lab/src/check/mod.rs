@@ -51,6 +51,7 @@ pub(crate) fn judge(facts: &Facts) -> Verdicts {
         never_bad,
         custody::acknowledged_in_time(facts),
         no_poison(facts),
+        no_false_blame(facts),
         no_crash(facts),
     ];
     Verdicts { complete: facts.complete, predicates }
@@ -183,6 +184,18 @@ fn no_poison(facts: &Facts) -> Verdict {
                 verdict.cases += bad - 1;
             }
             verdict.cases += checked.saturating_sub(bad);
+        }
+    }
+    verdict
+}
+
+fn no_false_blame(facts: &Facts) -> Verdict {
+    let mut verdict = Verdict::new("P6a", "no honest node bans an honest peer");
+    for record in facts.history.records.iter().filter(|record| facts.honest[record.node]) {
+        if let Event::Banned { peer, offence } = &record.event {
+            verdict.case(facts.honest.get(*peer) != Some(&true), || {
+                format!("validator {} banned {peer} at {:.2} s: {offence}", record.node, record.t_s)
+            });
         }
     }
     verdict

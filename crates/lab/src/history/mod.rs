@@ -133,6 +133,8 @@ pub enum Event {
     /// Since its last such record, probes at the node's peers verified `checked` chunks that it
     /// sent, of which `bad` failed their proofs.
     Probe { checked: u64, bad: u64 },
+    /// The node dropped validator `peer` for a time, for this `offence`.
+    Banned { peer: usize, offence: String },
     /// When the node had its first chunk of a root, its k-th, and the verdict, where known.
     Timing {
         root: Digest,

@@ -6,18 +6,15 @@ use std::time::Duration;
 use swell_codec::Root;
 use swell_protocol::{BlockId, IndexSet};
 
-use crate::history::{self, Answer, Digest, Event, Record};
-
-/// How a history names a root.
-pub(super) fn named(root: Root) -> Digest {
-    Digest(*root.as_bytes())
-}
+use crate::history::{self, Answer, Event, Record};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Call {
     /// None is open.
     Idle,
-    Waiting { until: Duration },
+    Waiting {
+        until: Duration,
+    },
     /// The node has answered, and the bytes are on their way.
     Receiving,
 }
@@ -57,7 +54,7 @@ impl Client {
         let mut asked = Vec::new();
         for (root, mut wish) in std::mem::take(&mut self.wishes) {
             if matches!(wish.call, Call::Waiting { until } if until <= now) {
-                self.record(now, Event::GetEnd { root: named(root), answer: Answer::Missing });
+                self.record(now, Event::GetEnd { root: root.into(), answer: Answer::Missing });
                 wish.call = Call::Idle;
             }
             if wish.call == Call::Idle {
@@ -65,7 +62,7 @@ impl Client {
                     continue;
                 }
                 let timeout_s = timeout.as_secs_f64();
-                self.record(now, Event::GetStart { root: named(root), timeout_s });
+                self.record(now, Event::GetStart { root: root.into(), timeout_s });
                 wish.call = Call::Waiting { until: now + timeout };
                 asked.push(root);
             }
@@ -91,13 +88,13 @@ impl Client {
 
     pub fn received(&mut self, now: Duration, root: Root, answer: Answer) {
         self.wishes.remove(&root);
-        self.record(now, Event::GetEnd { root: named(root), answer });
+        self.record(now, Event::GetEnd { root: root.into(), answer });
     }
 
     pub fn acknowledge(&mut self, now: Duration, block: BlockId, chunks: &IndexSet) {
         self.acknowledged.entry(block).or_default().add_all(chunks);
         let indexes = history::ranges(chunks.iter());
-        self.record(now, Event::CustodyAck { root: named(block.root), indexes });
+        self.record(now, Event::CustodyAck { root: block.root.into(), indexes });
     }
 
     /// The node has died, and every open call with it.

@@ -3,10 +3,9 @@
 
 use std::time::Duration;
 
-use super::client::named;
 use super::machine::Totals;
 use super::world::Window;
-use crate::history::{Answer, Event, Record};
+use crate::history::{Answer, Digest, Event, Record};
 
 /// How many of the slowest receivers are listed.
 const SLOWEST: usize = 8;
@@ -56,7 +55,8 @@ fn print_times(window: &Window, pairs: &[Pair]) {
         pairs.iter().rev().take(SLOWEST)
     {
         let (egress, ingress) = traffic(window, validator);
-        let lane = window.stage.chain.epoch.lanes().lane_of(swell_protocol::PeerId(validator as u32));
+        let lane =
+            window.stage.chain.epoch.lanes().lane_of(swell_protocol::PeerId(validator as u32));
         let incidents = listed(&counted(window, [validator]), "incidents", |n| n.to_string());
         eprintln!(
             "  slow {} lane {:>2}  first {first_chunk_s:.3}  k-th {k_chunks_s:.3}  held \
@@ -103,20 +103,25 @@ fn pairs(window: &Window) -> Vec<Pair> {
     let (block, honest) = (&plan.blocks[window.block], plan.honest());
     let start_s = block.at.as_secs_f64();
     let is_steady = |since| since <= block.at.saturating_sub(STEADY);
-    let counts =
-        |&v: &usize| v != block.proposer && honest[v] && window.live_since[v].is_some_and(is_steady);
+    let counts = |&v: &usize| {
+        v != block.proposer && honest[v] && window.live_since[v].is_some_and(is_steady)
+    };
     let pair = |validator: usize| {
-        let wanted = window.roots.get(block.variant_for(validator) as usize).copied().map(named);
+        let wanted =
+            window.roots.get(block.variant_for(validator) as usize).copied().map(Digest::from);
         let never = f64::INFINITY;
-        let mut pair = Pair { validator, first_chunk_s: never, k_chunks_s: never, delivered_s: never };
+        let mut pair =
+            Pair { validator, first_chunk_s: never, k_chunks_s: never, delivered_s: never };
         let since = |t_s: Option<f64>| t_s.map_or(never, |t_s| t_s - start_s);
         for Record { t_s, event, .. } in window.machines[validator].client.records.iter().rev() {
             match *event {
                 Event::GetEnd { root, answer } if Some(root) == wanted => {
-                    pair.delivered_s = since((answer != Answer::Missing).then_some(*t_s)).min(pair.delivered_s);
+                    pair.delivered_s =
+                        since((answer != Answer::Missing).then_some(*t_s)).min(pair.delivered_s);
                 }
                 Event::Timing { root, first_chunk_s, k_chunks_s, .. } if Some(root) == wanted => {
-                    (pair.first_chunk_s, pair.k_chunks_s) = (since(first_chunk_s), since(k_chunks_s));
+                    (pair.first_chunk_s, pair.k_chunks_s) =
+                        (since(first_chunk_s), since(k_chunks_s));
                 }
                 _ => {}
             }

@@ -1,90 +1,146 @@
-//! One machine's disk, which outlives its process.
+//! One machine's disk, which outlives its process: the real store on a disk in memory, or in a
+//! large run a [`Sketch`] of it.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use swell_codec::{Chunk, Pieces, Verdict};
-use swell_protocol::{BlockId, Header, Input, Slot, Stored};
+use rand::Rng;
+use swell_codec::{Pieces, Root, Verdict};
+use swell_protocol::{BlockId, Config, Header, Input, Slot, Stored};
+use swell_store::{Options, Store};
 
+use super::Stage;
+use super::sketch::Sketch;
+use crate::disk::{self, FaultyDisk, MemoryDisk, Unsynced};
 use crate::plan::{DiskFault, DiskState};
 
-#[derive(Clone)]
-struct Kept {
-    header: Header,
-    chunks: BTreeMap<u32, Chunk>,
-    archived: Option<Verdict>,
+/// How many bits of each file [`DiskState::BitFlipped`] flips.
+const FLIPPED_BITS: usize = 3;
+const IN_MEMORY: &str = "a disk in memory does not fail unless it is told to";
+
+pub(super) enum Disk {
+    Real(Box<Real>),
+    Sketched(Sketch),
 }
 
-pub(super) struct Disk {
-    blocks: BTreeMap<BlockId, Kept>,
-    snapshot: BTreeMap<BlockId, Kept>,
-    archive_bytes: u64,
-    pub fault: Option<DiskFault>,
+pub(super) struct Real {
+    options: Options,
+    medium: MemoryDisk,
+    snapshot: MemoryDisk,
+    fault: Option<DiskFault>,
+    /// The page cache and the store of the process that is running.
+    booted: Option<(FaultyDisk, Store)>,
 }
 
 impl Disk {
-    pub fn new(archive_bytes: u64) -> Self {
-        Self { blocks: BTreeMap::new(), snapshot: BTreeMap::new(), archive_bytes, fault: None }
+    pub fn new(stage: &Stage) -> Self {
+        let mut options = Options::default();
+        if let Some(archive_mb) = stage.plan.node.archive_mb {
+            options.archive_bytes = archive_mb * 1_000_000;
+        }
+        if !stage.is_exact {
+            return Self::Sketched(Sketch::new(options.archive_bytes));
+        }
+        let (medium, snapshot) = Default::default();
+        Self::Real(Box::new(Real { options, medium, snapshot, fault: None, booted: None }))
+    }
+
+    /// Leaves the disk in this state, opens it, and says what the node finds. Unsynced writes
+    /// will be torn when the process ends, if it `loses_power`.
+    pub fn boot(
+        &mut self,
+        state: DiskState,
+        loses_power: bool,
+        config: &Config,
+        rng: &mut impl Rng,
+    ) -> Vec<Input> {
+        let seed = rng.random();
+        let real = match self {
+            Self::Real(real) => real,
+            Self::Sketched(sketch) => return sketch.restore(state),
+        };
+        let damaged = match state {
+            DiskState::Kept => Ok(()),
+            DiskState::Emptied => disk::wipe(&real.medium),
+            DiskState::RolledBack => disk::copy(&real.snapshot, &real.medium),
+            DiskState::BitFlipped => disk::flip_bits(&real.medium, seed, FLIPPED_BITS),
+        };
+        damaged.expect(IN_MEMORY);
+        let unsynced = if loses_power { Unsynced::Torn(seed) } else { Unsynced::Kept };
+        let cache = FaultyDisk::new(Arc::new(real.medium.clone()), unsynced);
+        let store = Store::open(Arc::new(cache.clone()), &config.chain, &config.key, real.options)
+            .expect("no damage stops a store from opening");
+        let restored = store.inventory().into_iter().map(Input::from).collect();
+        real.booted = Some((cache, store));
+        real.set_fault(real.fault);
+        restored
+    }
+
+    pub fn halt(&mut self) {
+        if let Self::Real(real) = self {
+            real.booted = None;
+        }
     }
 
     pub fn snapshot(&mut self) {
-        self.snapshot = self.blocks.clone();
-    }
-
-    /// Leaves the disk in this state, and says what a starting node finds on it.
-    pub fn restore(&mut self, state: DiskState) -> Vec<Input> {
-        match state {
-            DiskState::Kept => {}
-            DiskState::Emptied => self.blocks.clear(),
-            DiskState::RolledBack => self.blocks = self.snapshot.clone(),
-            DiskState::BitFlipped => {
-                for kept in self.blocks.values_mut() {
-                    kept.chunks.retain(|index, _| index % 7 != 0);
-                    kept.archived = None;
-                }
-            }
+        match self {
+            Self::Real(real) => real.snapshot = disk::snapshot(&real.medium).expect(IN_MEMORY),
+            Self::Sketched(sketch) => sketch.snapshot(),
         }
-        let restored = |kept: &Kept| Input::Restored {
-            header: Box::new(kept.header),
-            chunks: kept.chunks.keys().copied().collect(),
-            archived: kept.archived.is_some(),
-        };
-        self.blocks.values().map(restored).collect()
     }
 
-    fn entry(&mut self, header: Header) -> &mut Kept {
-        let empty = Kept { header, chunks: BTreeMap::new(), archived: None };
-        self.blocks.entry(header.id()).or_insert(empty)
+    pub fn set_fault(&mut self, fault: Option<DiskFault>) {
+        match self {
+            Self::Real(real) => real.set_fault(fault),
+            Self::Sketched(sketch) => sketch.fault = fault,
+        }
+    }
+
+    /// Asks the signing guard. A plan has one block for each slot, so a sketch has none.
+    pub fn guard(&self, slot: Slot, root: Root) -> Result<(), String> {
+        let Self::Real(real) = self else { return Ok(()) };
+        let guard = real.store().guard();
+        guard.reserve(slot).and_then(|()| guard.record(slot, root)).map_err(|why| why.to_string())
     }
 
     pub fn save(&mut self, header: Header, pieces: Pieces) -> bool {
-        if matches!(self.fault, Some(DiskFault::Full | DiskFault::FailedSync)) {
-            return false;
+        match self {
+            Self::Real(real) => real.store().save(&header, &pieces).is_ok(),
+            Self::Sketched(sketch) => sketch.save(header, pieces),
         }
-        let chunks = pieces.chunks.into_iter().map(|chunk| (chunk.index(), chunk));
-        self.entry(header).chunks.extend(chunks);
-        true
     }
 
     pub fn archive(&mut self, header: Header, verdict: Verdict) {
-        if self.fault == Some(DiskFault::Full) {
-            return;
-        }
-        self.entry(header).archived = Some(verdict);
-        let mut used = 0;
-        for kept in self.blocks.values_mut().rev().filter(|kept| kept.archived.is_some()) {
-            used += kept.header.commitment.layout().block_bytes();
-            kept.archived.take_if(|_| used > self.archive_bytes);
+        match self {
+            Self::Real(real) => _ = real.store().archive(&header, &verdict),
+            Self::Sketched(sketch) => sketch.archive(header, verdict),
         }
     }
 
-    pub fn load(&mut self, block: BlockId, archive: bool) -> Stored {
-        self.blocks.get(&block).map_or_else(Stored::default, |kept| Stored {
-            custody: kept.chunks.values().cloned().collect(),
-            verdict: kept.archived.clone().filter(|_| archive),
-        })
+    pub fn load(&self, block: BlockId, archive: bool) -> Stored {
+        match self {
+            Self::Real(real) => real.store().load(block, archive),
+            Self::Sketched(sketch) => sketch.load(block, archive),
+        }
     }
 
     pub fn prune(&mut self, before: Slot) {
-        self.blocks.retain(|block, _| block.slot >= before);
+        match self {
+            Self::Real(real) => real.store().prune(before),
+            Self::Sketched(sketch) => sketch.prune(before),
+        }
+    }
+}
+
+impl Real {
+    fn store(&self) -> &Store {
+        &self.booted.as_ref().expect("only a running process uses its disk").1
+    }
+
+    fn set_fault(&mut self, fault: Option<DiskFault>) {
+        // The disk would sleep in real time. The process charges the delay in virtual time.
+        self.fault = fault.filter(|fault| !matches!(fault, DiskFault::Slow(_)));
+        if let Some((cache, _)) = &self.booted {
+            cache.set_fault(self.fault);
+        }
     }
 }

@@ -11,7 +11,7 @@ use swell_codec::{Encoded, Root};
 use swell_protocol::{Counters, Engine, Swarm, Time};
 
 use super::Stage;
-use super::client::{Client, named};
+use super::client::Client;
 use super::disk::Disk;
 use super::process::{Host, Process};
 use super::transport::Transport;
@@ -19,9 +19,6 @@ use super::wire::{Wire, tick_at, time_of};
 use crate::adversary::{self, Probe};
 use crate::history::{Event, Found};
 use crate::plan::{Action, DiskState};
-
-/// The node's own room for whole blocks, where the plan gives none.
-const DEFAULT_ARCHIVE_MB: u64 = 2000;
 
 /// In a large run, probes check one chunk in this many. The nodes themselves check every one.
 const PROBE_ONE_IN: u32 = 16;
@@ -52,7 +49,7 @@ impl Machine {
             me,
             wire: Wire::new(plan, me, ChaCha8Rng::from_rng(&mut rng)),
             rng,
-            disk: Disk::new(plan.node.archive_mb.unwrap_or(DEFAULT_ARCHIVE_MB) * 1_000_000),
+            disk: Disk::new(stage),
             client: Client::new(me),
             process: None,
             probe: Probe::new(if stage.is_exact { 1 } else { PROBE_ONE_IN }),
@@ -86,11 +83,14 @@ impl Machine {
     }
 
     pub fn start(&mut self, stage: &Stage, now: Duration, disk: DiskState) {
-        let restored = self.disk.restore(disk);
         // No two clocks agree, on the time or on when a tick begins.
         let origin = Time::from_nanos(self.rng.random_range(0..1 << 40));
         let slot = stage.slot_at(self.me, now);
         let config = stage.chain.config(&stage.plan, self.me, self.rng.random());
+        let loses_power = stage.plan.steps.iter().any(|step| {
+            step.validator == self.me && step.at >= now && step.action == Action::PowerLoss
+        });
+        let restored = self.disk.boot(disk, loses_power, &config, &mut self.rng);
         let mut engine: Box<dyn Engine> =
             Box::new(Swarm::new(config, stage.chain.epoch.clone(), slot, origin + now));
         if let Some(wrapper) = &stage.wrapper {
@@ -122,7 +122,7 @@ impl Machine {
             Action::Restart(disk) if self.process.is_none() => self.start(stage, now, disk),
             Action::SnapshotDisk => self.disk.snapshot(),
             Action::SetLink(link) => self.wire.set_link(link),
-            Action::SetDiskFault(fault) => self.disk.fault = fault,
+            Action::SetDiskFault(fault) => self.disk.set_fault(fault),
             Action::Audit { chunks_per_root } if stage.conditions[self.me].is_up() => {
                 self.audit(now, chunks_per_root);
             }
@@ -133,6 +133,7 @@ impl Machine {
     fn die(&mut self) {
         self.retired = self.totals();
         self.process = None;
+        self.disk.halt();
         self.wire.close_socket();
         self.client.break_off();
     }
@@ -153,7 +154,7 @@ impl Machine {
         let process = self.process.as_mut().filter(|_| stage.conditions[self.me].is_up());
         let process = process.ok_or("the proposer is down")?;
         self.wakes = tick_at(now);
-        process.publish(now, (block, stage.plan.blocks[block].slot), encoded)
+        process.publish(now, (block, stage.plan.blocks[block].slot), encoded, &self.disk)
     }
 
     fn audit(&mut self, now: Duration, chunks_per_root: usize) {
@@ -166,7 +167,7 @@ impl Machine {
                     let verifies = proof.check_chunk(index, chunk.bytes().clone()).is_ok();
                     if verifies && proof.root() == block.root { Found::Valid } else { Found::Bad }
                 });
-                let (root, started_s) = (named(block.root), now.as_secs_f64());
+                let (root, started_s) = (block.root.into(), now.as_secs_f64());
                 self.client.record(now, Event::ChunkRead { root, index, started_s, found });
             }
         }

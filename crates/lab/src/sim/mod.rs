@@ -8,7 +8,7 @@
 //! | `world` | the harness: the plan's steps and blocks, and the ticks between them |
 //! | `machine` | one validator: `wire`, `disk` and `client`, and a `process` while it is up |
 //! | `process` | the node around the engine, with `transport` for QUIC and `cost` for CPU time |
-//! | `library` | the rebuilds that a large run shares |
+//! | `library`, `sketch` | what stands in for rebuilds and for the store in a large run |
 
 mod client;
 mod cost;
@@ -17,6 +17,7 @@ mod disk;
 mod library;
 mod machine;
 mod process;
+mod sketch;
 mod transport;
 mod wire;
 mod world;
@@ -29,6 +30,7 @@ use std::time::{Duration, Instant};
 use swell_protocol::{Engine, Slot};
 
 use crate::chain::Chain;
+use crate::finish::finish;
 use crate::history::{History, Run, Runner};
 use crate::plan::{Condition, Overrides, Plan};
 use crate::scenario::Scenario;
@@ -59,6 +61,9 @@ pub struct Args {
     /// Share no work between validators however large the run, at a great cost in time and memory
     #[arg(long)]
     exact: bool,
+    /// Where to write the history and the report [default: runs/NAME-sim]
+    #[arg(long)]
+    out: Option<PathBuf>,
 }
 
 /// The `swell sim` command.
@@ -71,7 +76,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let history = simulation.watch(&mut |window| diagnose::print(&window, args.diagnose));
     let (virtual_s, wall_s) = (history.run.plan.end.as_secs_f64(), started.elapsed().as_secs_f64());
     eprintln!("simulated {virtual_s:.0} s in {wall_s:.1} s");
-    Ok(ExitCode::SUCCESS)
+    let run_dir = args.out.unwrap_or_else(|| format!("runs/{}-sim", history.run.plan.name).into());
+    history.save(&run_dir)?;
+    Ok(finish(&history, &run_dir, args.json)?.exit_code())
 }
 
 type Wrapper = Box<dyn Fn(usize, Box<dyn Engine>) -> Box<dyn Engine> + Send + Sync>;

@@ -13,7 +13,7 @@ use swell_codec::{Commitment, Encoded, Pieces, Root, Verdict};
 use swell_protocol::wire::Hop;
 use swell_protocol::{Answer, BlockId, Engine, Event, Header, Input, Output, Slot, Time};
 
-use super::client::{Client, named};
+use super::client::Client;
 use super::disk::Disk;
 use super::transport::{NOISE_BYTES, Transport};
 use super::wire::{TICK, Wire};
@@ -38,7 +38,10 @@ enum Job {
     Rebuild(BlockId, Commitment, Pieces),
     Save(Box<Header>, Pieces),
     Archive(Box<Header>, Verdict),
-    Load { block: BlockId, archive: bool },
+    Load {
+        block: BlockId,
+        archive: bool,
+    },
     Prune(Slot),
     /// An answer that the disk has read, and that takes time to turn into a verdict.
     Tell(Input),
@@ -103,10 +106,12 @@ impl Process {
         now: Duration,
         (block, slot): (usize, Slot),
         encoded: Arc<Encoded>,
+        disk: &Disk,
     ) -> Result<(), String> {
         let commitment = encoded.commitment();
         let (bytes, root) = (commitment.layout().block_bytes(), commitment.root());
         self.engine.swarm().may_publish(slot, bytes, Some(root)).map_err(|why| why.to_string())?;
+        disk.guard(slot, root)?;
         self.publishing.insert(slot, block);
         self.begin(now + DISPERSAL_TIMEOUT, Job::GiveUpPublishing(slot));
         self.tell(now, Input::Publish(slot, encoded));
@@ -223,7 +228,7 @@ impl Process {
             self.begin(now + cost::HAND_OVER.of(size_bytes), Job::HandOver(root, answer));
         } else {
             let at = now + cost::HAND_OVER.of(size_bytes);
-            host.client.record(at, history::Event::Report { root: named(root), answer });
+            host.client.record(at, history::Event::Report { root: root.into(), answer });
         }
     }
 
@@ -234,7 +239,7 @@ impl Process {
                 let since = self.announced.remove(&block);
                 let at = |offset| since.map(|since: Duration| (since + offset).as_secs_f64());
                 let timing = history::Event::Timing {
-                    root: named(block.root),
+                    root: block.root.into(),
                     first_chunk_s: at(timing.first_chunk),
                     k_chunks_s: at(timing.last_chunk),
                     rebuilt_s: at(timing.verdict),
@@ -251,7 +256,11 @@ impl Process {
                 self.is_doomed |=
                     host.stage.plan.blocks[block].conduct == Conduct::DiesWhenDispersed;
             }
-            Event::Invalid(_) | Event::Missing(_) | Event::Equivocation(_) | Event::Banned(..) => {}
+            Event::Banned(peer, offence) => {
+                let (peer, offence) = (peer.index(), <&str>::from(offence).to_owned());
+                host.client.record(now, history::Event::Banned { peer, offence });
+            }
+            Event::Invalid(_) | Event::Missing(_) | Event::Equivocation(_) => {}
         }
     }
 

@@ -73,7 +73,11 @@ enum Kind {
     /// A whole packet; `None` if its bytes do not parse.
     Whole(Option<Packet>),
     /// One of `count` parts. The packet rides with the first.
-    Fragment { number: u32, count: u8, packet: Option<Box<Packet>> },
+    Fragment {
+        number: u32,
+        count: u8,
+        packet: Option<Box<Packet>>,
+    },
     Ack,
     Close,
     /// A `Hello` from a key that is not in the roster, which shows only after the `Welcome`.
@@ -191,7 +195,8 @@ impl Transport {
     }
 
     pub fn receive(&mut self, now: Duration, peer: u32, Frame { connection: id, kind }: Frame) {
-        let Some(connection) = self.connections.get_mut(&peer).filter(|known| known.id == id) else {
+        let Some(connection) = self.connections.get_mut(&peer).filter(|known| known.id == id)
+        else {
             return self.receive_unconnected(now, peer, id, kind);
         };
         connection.heard = now;
@@ -323,9 +328,11 @@ impl Connection {
             _ => return None,
         };
         let known = self.partial.iter().position(|partial| partial.number == number);
-        let mut partial = known
-            .and_then(|place| self.partial.remove(place))
-            .unwrap_or(Partial { number, missing: count, packet: None });
+        let mut partial = known.and_then(|place| self.partial.remove(place)).unwrap_or(Partial {
+            number,
+            missing: count,
+            packet: None,
+        });
         partial.missing -= 1;
         partial.packet = partial.packet.or(packet);
         if partial.missing == 0 {

@@ -136,7 +136,12 @@ impl Wire {
         let plan = &stage.plan;
         let arrives =
             departs + jittered(plan.delay(self.me, to), plan.network.jitter, &mut self.rng);
-        self.batch.1.push(Flight { arrives, from: self.me as u32, wire_bytes: bytes as u32, frame });
+        self.batch.1.push(Flight {
+            arrives,
+            from: self.me as u32,
+            wire_bytes: bytes as u32,
+            frame,
+        });
     }
 
     pub fn flush(&mut self, stage: &Stage) {

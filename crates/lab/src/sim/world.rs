@@ -7,7 +7,6 @@ use std::time::Duration;
 use rayon::prelude::*;
 use swell_codec::{Encoded, Root};
 
-use super::client::named;
 use super::machine::{Machine, Totals};
 use super::wire::{Traffic, tick_at, time_of};
 use super::{Stage, cost};
@@ -175,10 +174,8 @@ impl World {
     fn begin(&mut self, now: Duration, index: usize) {
         let block = self.stage.plan.blocks[index].clone();
         self.machines[block.proposer].client.record(now, Event::PubStart { block: index });
-        let read = |machine: &Machine| Reading {
-            traffic: machine.wire.traffic,
-            totals: machine.totals(),
-        };
+        let read =
+            |machine: &Machine| Reading { traffic: machine.wire.traffic, totals: machine.totals() };
         let before = self.machines.iter().map(read).collect();
         self.schedule(now + Duration::from_secs_f64(TRAFFIC_WINDOW_S), Task::Close(index, before));
 
@@ -201,7 +198,7 @@ impl World {
         for (variant, (encoded, digest)) in (0..).zip(variants) {
             let (root, layout) = (encoded.commitment().root(), encoded.commitment().layout());
             self.roots[block].push(root);
-            let (root, n, k, digest) = (named(root), layout.n(), layout.k(), *digest);
+            let (root, n, k, digest) = (root.into(), layout.n(), layout.k(), *digest);
             proposer.client.record(now, Event::PubRoot { block, variant, root, n, k, digest });
         }
         (0..self.machines.len()).for_each(|validator| self.ask(now, validator, block));

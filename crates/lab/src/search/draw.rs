@@ -1,0 +1,190 @@
+//! Turns a seed into a small scenario.
+//!
+//! Everything is small, so that a seed costs little, and otherwise as awkward as it can be. Every
+//! fault heals before the last block, and the run goes on for long enough to demand repair.
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::scenario::{
+    Adversary, Behaviour, Block, Class, Conduct, Direction, DiskState, Effect, Event, Flaw, Group,
+    Loss, LossPlace, Rate, Regions, Scenario, Stake,
+};
+
+/// Sizes at which the layout changes shape: nothing, one byte, and either side of the smallest
+/// chunk and of the first full one.
+const AWKWARD_BYTES: [usize; 7] = [0, 1, 2047, 2048, 2049, 45_056, 45_057];
+/// The promise of 2 s is made for a network that has lost nodes and packets. A run that also has
+/// liars, or faults in the midst of a block, is held to the time promised for repair.
+const REPAIR_DEADLINE_S: f64 = 12.0;
+const SLOT_S: f64 = 6.0;
+
+/// The scenario of one seed. It is the same on every machine, until this function changes.
+pub fn scenario(seed: u64) -> Scenario {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut scenario = Scenario { name: format!("seed-{seed}"), seed, ..Scenario::default() };
+    draw_network(&mut scenario, rng);
+    let count = scenario.validators.count;
+    let slots = rng.random_range(2..=4);
+    scenario.blocks.list = (0..slots).map(|slot| draw_block(slot, rng)).collect();
+    scenario.node.archive_mb = rng.random_bool(0.3).then_some(0);
+
+    if rng.random_bool(0.2) {
+        if count >= 4 && rng.random() {
+            scenario.events.push(event(Effect::Kill, some(count * 3 / 10), -SLOT_S));
+        }
+        return scenario;
+    }
+    scenario.expect.deadline_s = REPAIR_DEADLINE_S;
+    scenario.tail_s = Some(REPAIR_DEADLINE_S + 3.0);
+    // At most a third of validators lie, as relays and as proposers together.
+    let mut liars_left = (count - 1) / 3;
+    if liars_left > 0 && rng.random_bool(0.5) {
+        let liars = rng.random_range(1..=liars_left);
+        liars_left -= liars;
+        scenario.adversaries.push(draw_adversary(liars, count, rng));
+    }
+    for block in scenario.blocks.list.iter_mut().rev().skip(1) {
+        let has_liars = !scenario.adversaries.is_empty();
+        block.conduct = match rng.random_range(0..12) {
+            0 | 1 if liars_left > 0 => Conduct::Inconsistent(draw_flaw(rng)),
+            2 if liars_left > 0 => Conduct::Equivocate(*[2, 2, 3, 9].choose(rng).unwrap_or(&2)),
+            3 if count > 2 => Conduct::DiesAfterS(rng.random_range(0.0..0.4)),
+            // A certificate's margin covers fewer liars than a third.
+            4 if count > 2 && !has_liars => Conduct::DiesWhenDispersed,
+            _ => Conduct::Honest,
+        };
+        liars_left -= usize::from(!block.conduct.is_honest());
+        if let Conduct::DiesAfterS(_) | Conduct::DiesWhenDispersed = block.conduct {
+            block.back_after_s = Some(rng.random_range(3.0..20.0));
+        }
+    }
+    let healed_s = (slots - 1) as f64 * SLOT_S;
+    for _ in 0..rng.random_range(0..=4) {
+        scenario.events.push(draw_fault(count, healed_s, rng));
+    }
+    if rng.random() {
+        let fetch = Effect::Fetch { blocks: 3, skew: 1.0 };
+        scenario.events.push(event(fetch, Group::default(), healed_s + 1.0));
+    }
+    scenario
+}
+
+fn draw_network(scenario: &mut Scenario, rng: &mut impl Rng) {
+    scenario.validators.count = match rng.random_range(0..20) {
+        0..4 => rng.random_range(1..=4),
+        4..15 => rng.random_range(5..=12),
+        15..19 => rng.random_range(13..=24),
+        _ => rng.random_range(25..=40),
+    };
+    let slowest_mbps = rng.random_range(4.0..20.0);
+    let mbps = Rate::Between([slowest_mbps, slowest_mbps * rng.random_range(1.0..8.0)]);
+    let class = Class { name: "usual".into(), mbps: Some(mbps), ..Class::default() };
+    let odd = Class { name: "odd".into(), share: Some(0.25), ..class.clone() };
+    scenario.validators.classes = match rng.random_range(0..6) {
+        0 => vec![Class { declared: Some(3.0), ..odd }, class],
+        1 => vec![Class { up_mbps: Some(Rate::Fixed(slowest_mbps / 2.0)), ..odd }, class],
+        2 => vec![Class { mbps: Some(Rate::Fixed(1000.0)), access_ms: 10.0, ..odd }, class],
+        _ => vec![class],
+    };
+    if rng.random_bool(0.3) {
+        scenario.validators.stake = Stake::Zipf(1.5);
+    }
+    let network = &mut scenario.network;
+    network.regions = if rng.random() { Regions::World } else { Regions::None };
+    network.jitter_ms = if rng.random_bool(0.3) { rng.random_range(0.0..10.0) } else { 0.0 };
+    if rng.random() {
+        let places = [LossPlace::BeforeReceiverCap, LossPlace::AfterReceiverCap];
+        let burst = if rng.random_bool(0.3) { 3.0 } else { 1.0 };
+        let place = places[rng.random_range(0..2)];
+        network.loss = Loss { rate: rng.random_range(0.0..0.05), burst, place };
+    }
+}
+
+fn draw_block(slot: u64, rng: &mut impl Rng) -> Block {
+    let bytes = match rng.random_range(0..10) {
+        0..3 => AWKWARD_BYTES[rng.random_range(0..AWKWARD_BYTES.len())],
+        3..9 => rng.random_range(0..60_000),
+        _ => rng.random_range(60_000..250_000),
+    };
+    let offset_s = rng.random_bool(0.15).then(|| rng.random_range(0.0..SLOT_S - 0.1));
+    Block { slot, size_mb: Some(bytes as f64 / 1e6), offset_s, ..Block::default() }
+}
+
+fn draw_flaw(rng: &mut impl Rng) -> Flaw {
+    use Flaw::*;
+    [OneBadChunk, BadParity, Spliced, FalseLength, DirtyPadding][rng.random_range(0..5)]
+}
+
+fn draw_adversary(liars: usize, count: usize, rng: &mut impl Rng) -> Adversary {
+    use Behaviour::*;
+    let all = [
+        Withhold,
+        Withhold,
+        DelayMs(rng.random_range(50.0..3000.0)),
+        Drip(rng.random_range(0.05..0.9)),
+        CorruptChunk,
+        CorruptProof,
+        CorruptHeader,
+        FalseHoldings,
+        FalseLoad,
+        FalseReceipts,
+        Replay,
+        StaleSlots,
+        FutureSlots,
+        RequestFlood,
+        Leech,
+    ];
+    let kinds = rng.random_range(1..=3);
+    Adversary {
+        who: some(liars),
+        behaviours: all.choose_multiple(rng, kinds).copied().collect(),
+        against: rng.random_bool(0.3).then(|| some(rng.random_range(1..=count / 2))),
+    }
+}
+
+/// One fault, which is over by `healed_s`.
+fn draw_fault(count: usize, healed_s: f64, rng: &mut impl Rng) -> Event {
+    use DiskState::*;
+    use Effect::*;
+    let effects = [
+        Stop,
+        Kill,
+        Kill,
+        PowerLoss,
+        PowerLoss,
+        Pause,
+        BlackHole,
+        Partition,
+        OneWayPartition(Direction::Inbound),
+        OneWayPartition(Direction::Outbound),
+        LinkSpeed(rng.random_range(0.2..0.8)),
+        ClockSkewS(rng.random_range(-3.0..3.0)),
+        SlowDiskMs(rng.random_range(10.0..1000.0)),
+        FullDisk,
+        FailedSync,
+    ];
+    let effect = effects[rng.random_range(0..effects.len())];
+    let most = if rng.random_bool(0.2) { count * 2 / 3 } else { count / 3 };
+    // Half of the faults strike while a block is in flight.
+    let slot_s = (rng.random_range(0.0..healed_s) / SLOT_S).floor() * SLOT_S;
+    let within_s = if rng.random() { 0.3 } else { SLOT_S - 0.2 };
+    let at_s = slot_s + rng.random_range(0.0..within_s);
+    let disks = [Kept, Kept, Emptied, RolledBack, BitFlipped];
+    let goes_down = matches!(effect, Stop | Kill | PowerLoss);
+    Event {
+        for_s: Some(rng.random_range(0.05..healed_s - at_s)),
+        disk: disks[rng.random_range(0..if goes_down { disks.len() } else { 1 })],
+        ..event(effect, some(rng.random_range(1..=most.max(1))), at_s)
+    }
+}
+
+fn event(effect: Effect, who: Group, at_s: f64) -> Event {
+    let disk = DiskState::Kept;
+    Event { effect, who, at_s, every_block: false, for_s: None, disk, stagger_s: 0.0 }
+}
+
+fn some(count: usize) -> Group {
+    Group { count: Some(count), ..Group::default() }
+}
