@@ -11,6 +11,7 @@ use anyhow::Context;
 use crate::check::{self, Verdicts};
 use crate::facts::Facts;
 use crate::history::History;
+use crate::report;
 use crate::summary::{self, Summary};
 
 /// Check a recorded run against each promise, and write its report again.
@@ -60,6 +61,7 @@ pub fn finish(history: &History, run_dir: &Path, json: bool) -> anyhow::Result<O
         fs::write(run_dir.join("summary.json"), serde_json::to_vec_pretty(&summary)?)?;
         let pairs = File::create(run_dir.join("pairs.csv"))?;
         summary::write_pairs(&facts, &mut BufWriter::new(pairs))?;
+        fs::write(run_dir.join("report.html"), report::render(&facts, &verdicts, &summary)?)?;
         anyhow::Ok(())
     };
     write().with_context(|| format!("cannot write the results into {}", run_dir.display()))?;

@@ -13,6 +13,7 @@ pub mod finish;
 pub mod history;
 pub mod links;
 pub mod plan;
+mod report;
 pub mod scenario;
 pub mod search;
 pub mod sim;

@@ -157,3 +157,10 @@ fn mistakes_are_named() {
         assert!(error.contains(expected), "{more}: {error}");
     }
 }
+
+#[test]
+fn the_example_in_the_guide_resolves() {
+    let guide = std::fs::read_to_string(scenarios().join("../docs/scenarios.md")).unwrap();
+    let example = guide.split("```").find_map(|part| part.strip_prefix("toml")).unwrap();
+    Plan::resolve(&Scenario::parse(example).unwrap(), Overrides::default()).unwrap();
+}

@@ -14,6 +14,7 @@ use serde::Serialize;
 use crate::check::{Status, Verdicts};
 use crate::facts::{Facts, LIVE_AFTER_S, Pair};
 use crate::history::{Event, History, Runner, TRAFFIC_WINDOW_S};
+pub(crate) use table::{seconds, size, times};
 
 /// The figures of a run.
 #[derive(Clone, Debug, Serialize)]

@@ -29,7 +29,9 @@ pub(crate) fn size(bytes: usize) -> String {
 impl Band {
     /// Its rates, in words.
     pub fn label(&self) -> String {
-        let [from, to] = [self.from_mbps, self.to_mbps].map(|mbps| (mbps * 10.0).round() / 10.0);
+        let round =
+            |mbps: f64| if mbps < 20.0 { (mbps * 10.0).round() / 10.0 } else { mbps.round() };
+        let [from, to] = [self.from_mbps, self.to_mbps].map(round);
         if from == to { format!("{from} Mbps") } else { format!("{from}-{to} Mbps") }
     }
 }

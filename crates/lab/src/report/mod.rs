@@ -1,0 +1,180 @@
+//! One HTML page about a run. Its charts are inline SVG and it has no scripts, so it works
+//! offline and can be mailed as it is.
+
+mod chart;
+mod costs;
+mod delivery;
+
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use crate::check::{Status, Verdicts};
+use crate::facts::Facts;
+use crate::summary::{Summary, seconds, size, times};
+pub(crate) use chart::Error;
+
+pub(crate) fn render(
+    facts: &Facts,
+    verdicts: &Verdicts,
+    summary: &Summary,
+) -> Result<String, Error> {
+    let (verdict, mood) = match (verdicts.broken(), verdicts.complete) {
+        (true, _) => ("A promise was broken", "broken"),
+        (false, false) => ("Cut short", "untested"),
+        (false, true) => ("No promise was broken", "held"),
+    };
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "Swell: " (summary.scenario) }
+                style { (PreEscaped(include_str!("style.css"))) }
+            }
+            body {
+                header {
+                    div {
+                        h1 { span { "Swell / " } (summary.scenario) }
+                        p { (facts.plan.description) }
+                        p.quiet { (summary.headline()) }
+                    }
+                    a class={ "badge " (mood) } href="#promises" { (verdict) }
+                }
+                @for warning in summary.warnings() { p.warning { (warning) } }
+                (tiles(summary))
+                main {
+                    (delivery::curve(facts, summary)?)
+                    (delivery::spread(facts, summary)?)
+                    (delivery::timeline(facts, summary)?)
+                    (costs::upload(facts)?)
+                    div.stack { (costs::milliseconds(facts)?) (costs::bytes(facts, summary)?) }
+                    (promises(verdicts))
+                    (figures(summary))
+                    (blocks(facts, summary))
+                }
+            }
+        }
+    };
+    Ok(page.into_string())
+}
+
+fn card(title: &str, note: &str, content: Markup) -> Markup {
+    html! { section { h2 { (title) } p.quiet { (note) } (content) } }
+}
+
+fn wide_card(title: &str, note: &str, content: Markup) -> Markup {
+    html! { section.wide { h2 { (title) } p.quiet { (note) } (content) } }
+}
+
+fn tiles(summary: &Summary) -> Markup {
+    let target = summary.target_p99_s.map(|target_s| format!("the target is {target_s} s"));
+    let tiles = [
+        ("p99 delivery", seconds(summary.p99_s), target.unwrap_or("publish to client".into())),
+        ("Median", seconds(summary.p50_s), format!("the worst pair: {}", seconds(summary.max_s))),
+        ("Physical floor", seconds(summary.floor_s), "on the slowest link".into()),
+        ("Undelivered", summary.undelivered.to_string(), format!("of {} pairs", summary.pairs)),
+        ("Proposer upload", times(summary.proposer_upload_max), "the block, at most".into()),
+        ("Download", times(summary.download_mean), "the block, on average".into()),
+    ];
+    html! {
+        dl.tiles {
+            @for (label, value, note) in tiles {
+                div { dt { (label) } dd { (value) } dd.quiet { (note) } }
+            }
+        }
+    }
+}
+
+fn promises(verdicts: &Verdicts) -> Markup {
+    let class = |status| match status {
+        Status::Held => "held",
+        Status::Broken => "broken",
+        Status::NotExercised => "untested",
+    };
+    let rows = html! {
+        table #promises {
+            @for verdict in &verdicts.predicates {
+                tr {
+                    th { (verdict.id) }
+                    td {
+                        (verdict.claim)
+                        @for example in &verdict.examples { div.example { (example) } }
+                    }
+                    td.number.quiet { (verdict.tally()) }
+                    td.number { span class={ "badge " (class(verdict.status())) } { (verdict.status()) } }
+                }
+            }
+        }
+    };
+    wide_card("Promises", "Not exercised means that nothing in this run tested it.", rows)
+}
+
+fn figures(summary: &Summary) -> Markup {
+    let rows = html! {
+        table { @for (label, figures) in summary.rows() { tr { th { (label) } td { (figures) } } } }
+    };
+    wide_card("Figures", "Also in summary.json; every pair is in pairs.csv.", rows)
+}
+
+fn blocks(facts: &Facts, summary: &Summary) -> Markup {
+    let headings = [
+        "block",
+        "slot",
+        "size",
+        "proposer",
+        "its uplink",
+        "floor",
+        "median",
+        "p99",
+        "2/3 of stake",
+        "dispersed",
+        "proposer upload",
+    ];
+    html! {
+        section.wide {
+            details open[summary.blocks <= 30] {
+                summary { h2 { "Every block" } }
+                table {
+                    tr { @for heading in headings { th.number { (heading) } } th {} }
+                    @for (index, block) in summary.per_block.iter().enumerate() {
+                        @let uplink_bps = facts.plan.validators[block.proposer].link.up_bps;
+                        tr {
+                            td.number { (index) }
+                            td.number { (block.slot) }
+                            td.number { (size(block.size_bytes)) }
+                            td.number { (block.proposer) }
+                            td.number { (format!("{:.1} Mbps", uplink_bps as f64 / 1e6)) }
+                            @for time_s in [
+                                block.floor_s, block.p50_s, block.p99_s, block.two_thirds_stake_s,
+                                block.dispersed_s,
+                            ] { td.number { (seconds(time_s)) } }
+                            td.number { (times(block.proposer_upload)) }
+                            td.quiet { (block.note.as_deref().unwrap_or_default()) }
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::check::tests::Script;
+    use crate::finish::finish;
+    use crate::history::History;
+
+    #[test]
+    fn the_page_stands_alone_and_escapes_what_the_scenario_says() {
+        let mut history = Script::calm().history();
+        history.run.plan.description = "<script>".into();
+        let empty = History::new(history.run.clone(), Vec::new());
+        for (history, verdict) in [(history, "No promise was broken"), (empty, "Cut short")] {
+            let dir = tempfile::tempdir().unwrap();
+            finish(&history, dir.path(), false).unwrap();
+            let page = std::fs::read_to_string(dir.path().join("report.html")).unwrap();
+            assert!(page.contains(verdict) && page.contains("<svg"));
+            assert!(!page.contains("<script") && !page.contains("src=") && !page.contains("<link"));
+        }
+    }
+}
