@@ -65,8 +65,8 @@ pub fn finish(history: &History, run_dir: &Path, json: bool) -> anyhow::Result<O
         anyhow::Ok(())
     };
     write().with_context(|| format!("cannot write the results into {}", run_dir.display()))?;
-    let result = if verdicts.broken() { "A promise was BROKEN." } else { "No promise was broken." };
-    writeln!(out, "{result} Report: {}", run_dir.join("report.html").display())?;
+
+    writeln!(out, "{}. Report: {}", verdicts.conclusion(), run_dir.join("report.html").display())?;
     if json {
         writeln!(out, "{}", serde_json::to_string(&summary)?)?;
     }

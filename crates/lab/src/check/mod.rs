@@ -72,6 +72,15 @@ impl Verdicts {
         self.violations() > 0
     }
 
+    /// The result, in a few words.
+    pub fn conclusion(&self) -> &'static str {
+        match (self.broken(), self.complete) {
+            (true, _) => "A promise was broken",
+            (false, false) => "The run was cut short",
+            (false, true) => "No promise was broken",
+        }
+    }
+
     /// How many cases broke a promise.
     pub fn violations(&self) -> u64 {
         self.predicates.iter().map(|verdict| verdict.violations).sum()

@@ -160,8 +160,6 @@ fn the_right_bytes_under_a_wrong_root_break_p1a() {
         }
     }
     assert_eq!(script.broken(), ["P1a"]);
-    script.run.runner = Runner::SimulatorWithStandIns;
-    assert_eq!(script.status("P1a"), Status::NotExercised);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::Verdict;
 use crate::facts::{Facts, Origin, Report, RootFacts};
-use crate::history::{Answer, Digest, Runner};
+use crate::history::{Answer, Digest};
 
 /// Every report about a root, with the node that made it.
 fn reports<'a>(root: &'a RootFacts) -> impl Iterator<Item = (usize, &'a Report)> {
@@ -31,10 +31,6 @@ fn preimage(facts: &Facts, root: Digest, origin: Origin) -> Option<(Digest, usiz
 pub(super) fn reencodes(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P1a", "available bytes re-encode to their root");
     for (&root, said) in facts.roots.iter().filter(|(_, said)| returned(said).next().is_some()) {
-        if facts.history.run.runner == Runner::SimulatorWithStandIns {
-            verdict.unjudged += returned(said).count() as u64;
-            continue;
-        }
         let right = said.origin.and_then(|origin| preimage(facts, root, origin));
         for (node, bytes) in returned(said) {
             verdict.case(Some(bytes) == right, || {

@@ -6,6 +6,7 @@
 
 mod life;
 mod pairs;
+mod upload;
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -14,6 +15,7 @@ use crate::history::{Answer, Digest, Event, History, Record};
 use crate::plan::{Conduct, Plan};
 pub(crate) use life::Life;
 pub(crate) use pairs::{Delivery, LIVE_AFTER_S, LIVE_BEFORE_S, Pair, floor_deadline_s};
+pub(crate) use upload::Attribution;
 
 pub(crate) struct Facts<'a> {
     pub history: &'a History,

@@ -57,11 +57,8 @@ pub enum Runner {
     Testnet,
     /// Real processes on the kernel's links.
     KernelTestnet,
-    /// The simulator, with real bytes.
+    /// The simulator.
     Simulator,
-    /// The simulator, with stand-ins for payloads. Roots and digests are then only names, and the
-    /// checker cannot recompute them.
-    SimulatorWithStandIns,
 }
 
 /// A root, or the digest of a block's bytes.

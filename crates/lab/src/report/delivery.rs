@@ -176,7 +176,12 @@ pub(super) fn timeline(facts: &Facts, summary: &Summary) -> Result<Markup, Error
             Ok(())
         })?;
 
-    let mut legend = vec![("median", SEA), ("p99", SKY), ("floor", AMBER), ("deadline", ALARM)];
+    let mut legend = vec![
+        ("median", SEA),
+        ("p99", SKY),
+        ("floor", AMBER),
+        ("deadline, or a p99 of never", ALARM),
+    ];
     if summary.per_block.iter().any(|block| block.p99_s.is_none()) {
         legend.push(("excused or dishonest block", MIST));
     }

@@ -17,10 +17,10 @@ pub(crate) fn render(
     verdicts: &Verdicts,
     summary: &Summary,
 ) -> Result<String, Error> {
-    let (verdict, mood) = match (verdicts.broken(), verdicts.complete) {
-        (true, _) => ("A promise was broken", "broken"),
-        (false, false) => ("Cut short", "untested"),
-        (false, true) => ("No promise was broken", "held"),
+    let mood = match (verdicts.broken(), verdicts.complete) {
+        (true, _) => "broken",
+        (false, false) => "untested",
+        (false, true) => "held",
     };
     let page = html! {
         (DOCTYPE)
@@ -38,7 +38,7 @@ pub(crate) fn render(
                         p { (facts.plan.description) }
                         p.quiet { (summary.headline()) }
                     }
-                    a class={ "badge " (mood) } href="#promises" { (verdict) }
+                    a class={ "badge " (mood) } href="#promises" { (verdicts.conclusion()) }
                 }
                 @for warning in summary.warnings() { p.warning { (warning) } }
                 (tiles(summary))
@@ -160,8 +160,8 @@ fn blocks(facts: &Facts, summary: &Summary) -> Markup {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
     use crate::check::tests::Script;
-    use crate::finish::finish;
     use crate::history::History;
 
     #[test]
@@ -169,10 +169,9 @@ mod tests {
         let mut history = Script::calm().history();
         history.run.plan.description = "<script>".into();
         let empty = History::new(history.run.clone(), Vec::new());
-        for (history, verdict) in [(history, "No promise was broken"), (empty, "Cut short")] {
-            let dir = tempfile::tempdir().unwrap();
-            finish(&history, dir.path(), false).unwrap();
-            let page = std::fs::read_to_string(dir.path().join("report.html")).unwrap();
+        for (history, verdict) in [(history, "No promise was broken"), (empty, "cut short")] {
+            let (facts, verdicts) = (Facts::of(&history), crate::check::check(&history));
+            let page = render(&facts, &verdicts, &Summary::of(&history, &verdicts)).unwrap();
             assert!(page.contains(verdict) && page.contains("<svg"));
             assert!(!page.contains("<script") && !page.contains("src=") && !page.contains("<link"));
         }

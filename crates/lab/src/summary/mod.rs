@@ -69,7 +69,7 @@ pub struct Summary {
     pub worst_validator_late_share: f64,
     /// The greatest n/k of any block.
     pub expansion: Option<f64>,
-    /// The most that a proposer sent in its block's window, as a multiple of the block.
+    /// The most that a proposer sent for its block, as a multiple of the block.
     pub proposer_upload_max: Option<f64>,
     /// What a receiver sent in a block's window, on average, as a multiple of the block.
     pub upload_mean: Option<f64>,
@@ -287,7 +287,7 @@ fn block_summary(facts: &Facts, index: usize) -> BlockSummary {
     let honest = facts.is_honest_block(index);
     let latencies: Sorted = delivery.pairs.iter().map(|pair| pair.latency_s).collect();
     let uses: Sorted = delivery.pairs.iter().filter_map(|p| use_of(facts, index, p)).collect();
-    let egress = publish.traffic.get(&block.proposer).filter(|_| honest);
+    let egress = facts.proposer_upload(index).filter(|_| honest);
     let excuse = delivery.excuse.or((!honest).then_some("its proposer lied"));
     BlockSummary {
         slot: block.slot - facts.plan.first_slot,
@@ -299,7 +299,7 @@ fn block_summary(facts: &Facts, index: usize) -> BlockSummary {
         floor_s: timed.then(|| delivery.floor_s()),
         dispersed_s: publish.dispersed_s.map(|t_s| t_s - publish.start_s),
         two_thirds_stake_s: timed.then(|| two_thirds_stake_s(facts, index)),
-        proposer_upload: egress.and_then(|&(sent, _)| ratio(sent as f64, block.size_bytes as f64)),
+        proposer_upload: egress.and_then(|(sent, _)| ratio(sent as f64, block.size_bytes as f64)),
         uplink_use_max: uses.percentile(100),
         uplink_use_median: uses.percentile(50),
     }

@@ -43,7 +43,6 @@ impl Summary {
             Runner::Testnet => "real processes on emulated links",
             Runner::KernelTestnet => "real processes on kernel links",
             Runner::Simulator => "simulated",
-            Runner::SimulatorWithStandIns => "simulated, with stand-ins for payloads",
         });
         if self.stretch != 1.0 {
             how += &format!(", stretched {}x", self.stretch);
@@ -75,13 +74,6 @@ impl Summary {
             self.two_thirds_stake_max_s,
         ]
         .map(seconds);
-        let [proposer, upload, download, busiest] = [
-            self.proposer_upload_max,
-            self.upload_mean,
-            self.download_mean,
-            self.busiest_uplink_to_median,
-        ]
-        .map(times);
         let Self { pairs, late, undelivered, .. } = self;
         let mut rows =
             vec![("delivery", format!("p50 {p50}, p99 {p99}, max {max}; floor {floor}"))];
@@ -114,12 +106,14 @@ impl Summary {
                 format!("{validator}, late for {percent:.0}% of blocks"),
             ));
         }
-        rows.push(("proposer upload", format!("at most {proposer} the block")));
-        rows.push((
-            "each validator",
-            format!("{download} the block down, {upload} up, on average"),
-        ));
-        rows.push(("busiest uplink", format!("{busiest} as loaded as the median")));
+        if self.download_mean.is_some() {
+            let (down, up) = (times(self.download_mean), times(self.upload_mean));
+            let (proposer, busiest) =
+                (times(self.proposer_upload_max), times(self.busiest_uplink_to_median));
+            rows.push(("proposer upload", format!("at most {proposer} the block")));
+            rows.push(("each validator", format!("{down} the block down, {up} up, on average")));
+            rows.push(("busiest uplink", format!("{busiest} as loaded as the median")));
+        }
         rows.extend(
             self.cpu_ms_per_node_block.map(|ms| ("CPU", format!("{ms:.0} ms a node a block"))),
         );

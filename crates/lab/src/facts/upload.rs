@@ -1,0 +1,53 @@
+//! What a proposer sent for its block, when its link may have carried other roots too.
+
+use super::Facts;
+use crate::history::TRAFFIC_WINDOW_S;
+
+/// How far the proposer's own counters may be from the shaper's.
+const COUNTER_TOLERANCE: f64 = 0.02;
+/// The next block is due just as the window closes, and may start a little early by comparison.
+const WINDOW_EDGE_S: f64 = 0.05;
+
+/// Whether a count of the proposer's bytes is of its own block alone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Attribution {
+    /// It is.
+    Sound,
+    /// It is the shaper's count of a shared window, as the proposer's own counters were wrong.
+    Miscounted,
+    /// It is the shaper's count of a shared window, as there were no counters.
+    Unknown,
+}
+
+impl Facts<'_> {
+    /// The wire bytes that a block cost its proposer.
+    pub fn proposer_upload(&self, block: usize) -> Option<(u64, Attribution)> {
+        let publish = &self.publishes[block];
+        let &(egress, _) = publish.traffic.get(&self.plan.blocks[block].proposer)?;
+        // Liars ask for old roots too, but leave no calls in the history.
+        let has_liars = self.plan.validators.iter().any(|v| v.adversary.is_some());
+        Some(match (publish.counters, shares_window(self, block)) {
+            (Some((own, other)), shared) if shared || has_liars => {
+                let agree =
+                    (own + other).abs_diff(egress) as f64 <= COUNTER_TOLERANCE * egress as f64;
+                if agree { (own, Attribution::Sound) } else { (egress, Attribution::Miscounted) }
+            }
+            (None, true) => (egress, Attribution::Unknown),
+            _ => (egress, Attribution::Sound),
+        })
+    }
+}
+
+/// Whether a live node was asked for another root during a block's window.
+fn shares_window(facts: &Facts, block: usize) -> bool {
+    let publish = &facts.publishes[block];
+    let (from_s, to_s) = (publish.start_s, publish.start_s + TRAFFIC_WINDOW_S - WINDOW_EDGE_S);
+    let others = facts.roots.iter().filter(|&(&root, _)| Some(root) != publish.root);
+    others.flat_map(|(_, said)| &said.dialogues).any(|(&node, dialogue)| {
+        dialogue.gets.iter().any(|get| {
+            let end_s = get.end.map_or(get.start_s + get.timeout_s, |(end_s, _)| end_s);
+            let (start_s, end_s) = (get.start_s.max(from_s), end_s.min(to_s));
+            start_s < end_s && facts.lives[node].during(start_s, end_s).any(|c| c.is_live())
+        })
+    })
+}
