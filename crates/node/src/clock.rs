@@ -35,6 +35,11 @@ impl Clock {
         self.skew_ms.store(skew_ms, Ordering::Relaxed);
     }
 
+    pub(crate) fn now(&self) -> Now {
+        let real = Instant::now();
+        Now { real, time: self.time_at(real) }
+    }
+
     /// The protocol's time at a real instant.
     pub(crate) fn time_at(&self, instant: Instant) -> Time {
         let real = instant.saturating_duration_since(self.origin);
@@ -49,6 +54,13 @@ impl Clock {
     fn unix_ms(&self) -> u64 {
         unix_ms().saturating_add_signed(self.skew_ms.load(Ordering::Relaxed))
     }
+}
+
+/// One moment, as the socket and as the protocol see it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Now {
+    pub real: Instant,
+    pub time: Time,
 }
 
 /// The system's wall clock.

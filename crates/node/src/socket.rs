@@ -82,11 +82,17 @@ impl UdpSocket {
         if address.is_ipv6() {
             socket.set_only_v6(false)?;
         }
+        socket.bind(&address.into())?;
+        Self::adopt(socket.into())
+    }
+
+    /// Takes over a socket that is already bound.
+    pub fn adopt(socket: std::net::UdpSocket) -> io::Result<Self> {
+        let local_addr = socket.local_addr()?;
+        let socket = socket2::Socket::from(socket);
         // Linux grants what it can, and other systems refuse. Neither is a reason to stop.
         socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES).ok();
         socket.set_send_buffer_size(SOCKET_BUFFER_BYTES).ok();
-        socket.bind(&address.into())?;
-        let local_addr = socket.local_addr()?.as_socket().unwrap_or(address);
         let state = UdpSocketState::new((&socket).into())?;
         Ok(Self { socket, state, local_addr, buffers: vec![0; BATCH_SIZE * MERGED_BYTES] })
     }

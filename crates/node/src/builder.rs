@@ -1,0 +1,301 @@
+//! Putting a node together.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_protocol::{ChainId, Config, Engine, Input, SecretKey, Slot, Swarm};
+use swell_store::{Disk, OpenError, Options, Store};
+use tokio::sync::{Semaphore, watch};
+
+use crate::clock::Timetable;
+use crate::config::{self, ConfigFile, FileError, RosterFile};
+use crate::driver::{Clients, Directory, Driver, Workers, inbox};
+use crate::handle::{MAX_PUBLISHING, Shared};
+use crate::transport::Transport;
+use crate::{Clock, Node, Socket, UdpSocket, ValidatorSet};
+
+/// A chunk makes three hops, so a tick adds some three times this to a block's time.
+const DEFAULT_TICK: Duration = Duration::from_millis(2);
+
+/// Coding gains little from more.
+const DEFAULT_CODING_THREADS: usize = 4;
+
+/// Why a node did not start. Nothing was harmed.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// A file is missing or wrong.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// A socket could not be bound.
+    #[error(
+        "cannot listen on {address} ({cause}); stop what is using it, or change `{setting}` in the config"
+    )]
+    Bind {
+        /// The address.
+        address: SocketAddr,
+        /// The config's name for it.
+        setting: &'static str,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// The API would be open to the network.
+    #[error("the API at {0} would send its token in the clear; set `api` to a loopback address")]
+    ApiNotLoopback(SocketAddr),
+    /// The data directory cannot be used.
+    #[error("{}: {cause}", path.display())]
+    Store {
+        /// The directory.
+        path: PathBuf,
+        /// What is wrong with it.
+        cause: OpenError,
+    },
+    /// The validator sets are out of order, or too many.
+    #[error(transparent)]
+    Epochs(#[from] crate::Error),
+    /// The system had no threads or descriptors to give.
+    #[error("the system refused a thread or a descriptor ({0}); raise this process's limits")]
+    System(#[from] io::Error),
+}
+
+type Wrapper = Box<dyn FnOnce(Swarm) -> Box<dyn Engine> + Send>;
+
+/// The settings of a node that has yet to start.
+#[must_use]
+pub struct Builder {
+    config: Config,
+    first: ValidatorSet,
+    later: Vec<ValidatorSet>,
+    listen: SocketAddr,
+    data_dir: PathBuf,
+    genesis_unix_ms: Option<u64>,
+    slot: Slot,
+    store: Options,
+    coding_threads: usize,
+    tick: Duration,
+    clock: Clock,
+    socket: Option<Box<dyn Socket>>,
+    disk: Option<Arc<dyn Disk>>,
+    wrapper: Wrapper,
+}
+
+impl Builder {
+    /// A node of the chain with this name, whose slots the chain advances.
+    ///
+    /// Its key need not be among the `validators` until a later set.
+    pub fn new(
+        chain: &str,
+        key: SecretKey,
+        validators: ValidatorSet,
+        listen: SocketAddr,
+        data_dir: impl Into<PathBuf>,
+    ) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            config: Config::new(ChainId::named(chain), key, config::random_bytes()),
+            slot: validators.first_slot,
+            first: validators,
+            later: Vec::new(),
+            listen,
+            data_dir: data_dir.into(),
+            genesis_unix_ms: None,
+            store: Options::default(),
+            coding_threads: cores.min(DEFAULT_CODING_THREADS),
+            tick: DEFAULT_TICK,
+            clock: Clock::default(),
+            socket: None,
+            disk: None,
+            wrapper: Box::new(|swarm| Box::new(swarm)),
+        }
+    }
+
+    /// The node that a config file describes. It reads the roster and the key.
+    pub fn from_config(file: &ConfigFile) -> Result<Self, StartError> {
+        let key = config::read_key(&file.key_file)?;
+        let roster = RosterFile::load(&file.roster)?;
+        let mut sets = roster.epochs.into_iter().filter_map(|epoch| epoch.try_into().ok());
+        let first = sets.next().expect("a roster that loads has an epoch");
+        let mut builder = Self::new(&roster.chain, key, first, file.listen, &file.data_dir)
+            .slot_duration(Duration::from_millis(roster.slot_ms))
+            .max_block_bytes(roster.max_block_bytes);
+        builder.later = sets.collect();
+        builder.genesis_unix_ms = roster.genesis_unix_ms;
+        builder.config.dispersal_margin = file.dispersal_margin;
+        builder.coding_threads = file.coding_threads.unwrap_or(builder.coding_threads);
+        builder.tick = file.tick_us.map_or(builder.tick, Duration::from_micros);
+        builder.store.archive_bytes = file.archive_bytes.unwrap_or(builder.store.archive_bytes);
+        Ok(builder)
+    }
+
+    /// Adds the validator set that follows. A restarted node needs all those of the last 100 slots.
+    pub fn then(mut self, validators: ValidatorSet) -> Self {
+        self.later.push(validators);
+        self
+    }
+
+    /// Leaves slots to the clock, with slot 0 beginning at this time.
+    pub fn genesis_unix_ms(mut self, genesis_unix_ms: u64) -> Self {
+        self.genesis_unix_ms = Some(genesis_unix_ms);
+        self
+    }
+
+    /// The slot that is under way, on a chain that advances slots itself.
+    pub fn slot(mut self, slot: Slot) -> Self {
+        self.slot = slot;
+        self
+    }
+
+    /// How long a slot lasts, or usually lasts. The default is 6 s.
+    pub fn slot_duration(mut self, slot_duration: Duration) -> Self {
+        self.config.slot_duration = slot_duration;
+        self
+    }
+
+    /// The longest block, on which all validators must agree. The default is 32 MB.
+    pub fn max_block_bytes(mut self, max_block_bytes: u64) -> Self {
+        self.config.max_block_bytes = max_block_bytes.min(swell_codec::MAX_BLOCK_BYTES);
+        self
+    }
+
+    /// How many signers of a certificate may fail with the block still safe. The default is an
+    /// eighth of the other validators, and 16 at most.
+    pub fn dispersal_margin(mut self, signers: u32) -> Self {
+        self.config.dispersal_margin = Some(signers);
+        self
+    }
+
+    /// How much disk whole blocks may take, on top of custody. The default is 2 GB.
+    pub fn archive_bytes(mut self, archive_bytes: u64) -> Self {
+        self.store.archive_bytes = archive_bytes;
+        self
+    }
+
+    /// How many threads encode and rebuild. The default is one for each core, and four at most.
+    pub fn coding_threads(mut self, threads: usize) -> Self {
+        self.coding_threads = threads;
+        self
+    }
+
+    /// How long the network thread sleeps between batches while traffic flows. Longer ticks save
+    /// CPU and cost time. The default is 2 ms.
+    pub fn tick(mut self, tick: Duration) -> Self {
+        self.tick = tick;
+        self
+    }
+
+    /// Replaces the system's clocks.
+    pub fn clock(mut self, clock: Clock) -> Self {
+        self.clock = clock;
+        self
+    }
+
+    /// Replaces the UDP socket.
+    pub fn socket(mut self, socket: Box<dyn Socket>) -> Self {
+        self.socket = Some(socket);
+        self
+    }
+
+    /// Replaces the data directory.
+    pub fn disk(mut self, disk: Arc<dyn Disk>) -> Self {
+        self.disk = Some(disk);
+        self
+    }
+
+    /// Puts something between the protocol and the world, to watch it or to change what it does.
+    pub fn wrap_engine(
+        mut self,
+        wrapper: impl FnOnce(Swarm) -> Box<dyn Engine> + Send + 'static,
+    ) -> Self {
+        self.wrapper = Box::new(wrapper);
+        self
+    }
+
+    /// Opens the data directory and the socket, and starts the node's threads. It blocks briefly.
+    pub fn start(self) -> Result<Node, StartError> {
+        let Self { config, clock, .. } = self;
+        let store = open_store(self.disk, &self.data_dir, &config, self.store)
+            .map_err(|cause| StartError::Store { path: self.data_dir, cause })?;
+        let socket = match self.socket {
+            Some(socket) => socket,
+            None => Box::new(UdpSocket::bind(self.listen).map_err(|cause| StartError::Bind {
+                address: self.listen,
+                setting: "listen",
+                cause,
+            })?),
+        };
+        let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
+
+        let held = store.inventory();
+        let timetable = self
+            .genesis_unix_ms
+            .map(|genesis| Timetable::new(clock.clone(), genesis, config.slot_duration));
+        let slot = match &timetable {
+            Some(timetable) => timetable.slot(),
+            None => held.iter().map(|held| held.header.slot).fold(self.slot, Slot::max),
+        };
+
+        let (mailer, inbox) = inbox::channel()?;
+        let mut directory = Directory::new(self.first, mailer.clone());
+        for set in self.later {
+            directory.push(slot, set)?;
+        }
+        directory.retire(slot);
+        let epochs = directory.epochs().to_vec();
+        let mut transport = Transport::new(&config.chain, &config.key, socket);
+        directory.brief(&mut transport);
+        let key = config.key.public();
+        if epochs.iter().all(|epoch| epoch.find(&key).is_none()) {
+            tracing::warn!(%key, "this key is not in the roster; the node will wait until it is");
+        }
+
+        let now = clock.now();
+        let mut engine = (self.wrapper)(Swarm::new(config, epochs[0].clone(), slot, now.time));
+        let later = epochs.into_iter().skip(1).map(Input::Epoch);
+        for input in later.chain(held.into_iter().map(Input::from)) {
+            engine.handle(now.time, input);
+        }
+        let driver = Driver {
+            engine,
+            transport,
+            directory,
+            workers: Workers::new(Arc::new(store), mailer.clone(), self.coding_threads.max(1))?,
+            clients: Clients::new(),
+            tick: clock.real(self.tick),
+            clock,
+            timetable,
+            now,
+            next_chores: now.real,
+        };
+        let (alive, running) = watch::channel(());
+        let node = Node(Arc::new(Shared {
+            mailer,
+            store: Arc::downgrade(driver.workers.store()),
+            coding: driver.workers.coding_pool(),
+            publishing: Arc::new(Semaphore::new(MAX_PUBLISHING)),
+            events: driver.clients.events.downgrade(),
+            running,
+            local_addr,
+            max_block_bytes,
+        }));
+        std::thread::Builder::new().name("swell-network".into()).spawn(move || {
+            driver.run(inbox);
+            drop(alive);
+        })?;
+        Ok(node)
+    }
+}
+
+fn open_store(
+    disk: Option<Arc<dyn Disk>>,
+    path: &std::path::Path,
+    config: &Config,
+    options: Options,
+) -> Result<Store, OpenError> {
+    let disk = match disk {
+        Some(disk) => disk,
+        None => Arc::new(swell_store::Directory::new(path)?),
+    };
+    Store::open(disk, &config.chain, &config.key, options)
+}

@@ -1,0 +1,133 @@
+//! The epochs that this node still deals with, and where their validators are.
+//!
+//! A validator that has left stays welcome for as long as its custody is owed. Names are looked up
+//! afresh for every dial, on threads that exist only if the roster has names.
+
+use std::collections::{BTreeMap, HashSet};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+
+use swell_protocol::{Epoch, PeerId, RETAINED_SLOTS, Slot};
+
+use super::inbox::Mailer;
+use super::workers::Crew;
+use crate::clock::Now;
+use crate::transport::Transport;
+use crate::{Error, ValidatorSet};
+
+/// A chain knows its next validator set, or perhaps the next few.
+const MAX_FUTURE_EPOCHS: usize = 16;
+
+/// One slow name server must not hold up every dial.
+const LOOKUP_THREADS: usize = 4;
+
+pub struct Directory {
+    /// Oldest first, and never empty.
+    epochs: Vec<Arc<Epoch>>,
+    names: BTreeMap<PeerId, Name>,
+    lookups: Option<Crew>,
+    mailer: Mailer,
+}
+
+#[derive(Default)]
+struct Name {
+    address: Option<SocketAddr>,
+    /// Each dial tries the next of a name's addresses.
+    dials: usize,
+    /// There is one lookup for each peer at most, which bounds their queue.
+    looking: bool,
+}
+
+impl Directory {
+    pub fn new(first: ValidatorSet, mailer: Mailer) -> Self {
+        let epochs = vec![Arc::new(first.into_epoch(None))];
+        Self { epochs, names: BTreeMap::new(), lookups: None, mailer }
+    }
+
+    pub fn epochs(&self) -> &[Arc<Epoch>] {
+        &self.epochs
+    }
+
+    /// Adds the next epoch. It gives none if this one is already known.
+    pub fn push(&mut self, slot: Slot, set: ValidatorSet) -> Result<Option<Arc<Epoch>>, Error> {
+        let same = |e: &Arc<Epoch>| e.first_slot() == set.first_slot && *e.roster() == set.roster;
+        if self.epochs.iter().any(same) {
+            return Ok(None);
+        }
+        let newest = &self.epochs[self.epochs.len() - 1];
+        if set.first_slot <= newest.first_slot() {
+            return Err(Error::EpochOrder(newest.first_slot()));
+        }
+        if self.epochs.iter().filter(|e| e.first_slot() > slot).count() >= MAX_FUTURE_EPOCHS {
+            return Err(Error::Busy);
+        }
+        let epoch = Arc::new(set.into_epoch(Some(newest)));
+        self.epochs.push(epoch.clone());
+        Ok(Some(epoch))
+    }
+
+    /// Forgets the epochs of which no slot is retained, and says whether there were any.
+    pub fn retire(&mut self, slot: Slot) -> bool {
+        let oldest = slot.saturating_sub(RETAINED_SLOTS);
+        let over = self.epochs[1..].partition_point(|next| next.first_slot() <= oldest);
+        self.epochs.drain(..over);
+        over > 0
+    }
+
+    /// Tells the transport who is welcome.
+    pub fn brief(&self, transport: &mut Transport) {
+        let validators = self.epochs.iter().flat_map(|epoch| epoch.roster().validators());
+        let mut addresses: HashSet<_> =
+            validators.filter_map(|validator| validator.address.as_ref()?.parse().ok()).collect();
+        addresses.extend(self.names.values().filter_map(|name| name.address));
+        transport.admit(self.epochs.clone(), addresses);
+    }
+
+    pub fn dial(&mut self, now: Now, peer: PeerId, transport: &mut Transport) {
+        let validator = self.epochs.iter().rev().find_map(|epoch| epoch.validator(peer));
+        let Some((key, address)) = validator.and_then(|v| Some((v.key, v.address.clone()?))) else {
+            return transport.fail_dial(peer);
+        };
+        if let Ok(address) = address.parse() {
+            return transport.dial(now, peer, key, address);
+        }
+        if self.lookups.is_none() {
+            self.lookups = Crew::new("lookup", LOOKUP_THREADS, 0, usize::MAX).ok();
+        }
+        let name = self.names.entry(peer).or_default();
+        let Some(lookups) = &self.lookups else { return transport.fail_dial(peer) };
+        if std::mem::replace(&mut name.looking, true) {
+            return;
+        }
+        let (mailer, turn) = (self.mailer.clone(), name.dials);
+        let dual_stack = transport.socket().local_addr().is_ipv6();
+        lookups.spawn(move || {
+            let found = look_up(&address, dual_stack, turn);
+            mailer.send_blocking(move |driver| {
+                let (directory, transport) = (&mut driver.directory, &mut driver.transport);
+                let name = directory.names.entry(peer).or_default();
+                let changed = found.is_some() && found != name.address;
+                if found.is_none() && name.dials == 0 {
+                    tracing::warn!(address, "cannot resolve a validator's name; check the roster");
+                }
+                // When the name server is down, the last answer is the best guess.
+                let address = found.or(name.address);
+                *name = Name { address, dials: turn + 1, looking: false };
+                match address {
+                    Some(address) => transport.dial(driver.now, peer, key, address),
+                    None => transport.fail_dial(peer),
+                }
+                if changed {
+                    directory.brief(transport);
+                }
+            });
+        });
+    }
+}
+
+fn look_up(name: &str, dual_stack: bool, turn: usize) -> Option<SocketAddr> {
+    let mut found: Vec<_> =
+        name.to_socket_addrs().ok()?.filter(|address| dual_stack || address.is_ipv4()).collect();
+    found.sort();
+    Some(found[turn.checked_rem(found.len())?])
+}

@@ -1,0 +1,250 @@
+//! The network thread: it owns the protocol and the transport, and never waits for anything else.
+//!
+//! Each turn takes in errands and datagrams, sends what the protocol has ready, and hands slow work
+//! to the workers. Waking costs more than a packet does, so while traffic flows the thread sleeps a
+//! whole tick between turns and finds a batch waiting. When it is idle, a packet wakes it at once.
+
+mod clients;
+mod directory;
+pub mod inbox;
+mod workers;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use swell_codec::{Encoded, Root};
+use swell_protocol::{
+    Answer, BlockId, Certificate, Engine, Event, Input, Output, PublishError, Slot, Swarm,
+};
+use tokio::sync::oneshot;
+
+use crate::clock::{Now, Timetable};
+use crate::transport::Transport;
+use crate::{Clock, Error, ValidatorSet};
+pub use clients::Clients;
+pub use directory::Directory;
+use inbox::Inbox;
+pub use workers::{QueueDrops, Workers};
+
+/// The protocol must be polled after so many packets, or its acknowledgements fall behind.
+const MAX_BATCH_PACKETS: usize = 128;
+
+/// How often the wall clock is read again, and clients that gave up are forgotten.
+const CHORE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How often a stopping node looks whether the disk's last work is done.
+const STOP_POLL: Duration = Duration::from_millis(2);
+
+pub struct Driver {
+    pub engine: Box<dyn Engine>,
+    pub transport: Transport,
+    pub directory: Directory,
+    pub workers: Workers,
+    pub clients: Clients,
+    pub clock: Clock,
+    /// Absent if the chain advances the slots.
+    pub timetable: Option<Timetable>,
+    /// In real time.
+    pub tick: Duration,
+    pub now: Now,
+    pub next_chores: Instant,
+}
+
+impl Driver {
+    /// Runs until it is told to stop, and returns once the data directory is free again.
+    pub fn run(mut self, mut inbox: Inbox) {
+        let mut last_traffic = self.now.real;
+        while !inbox.is_stopping() {
+            let datagrams = self.datagrams();
+            let more = self.turn(&mut inbox);
+            let traffic = self.datagrams() > datagrams;
+            let flowing = traffic && self.now.real < last_traffic + 2 * self.tick;
+            if traffic {
+                last_traffic = self.now.real;
+            }
+            if !more {
+                self.sleep(&inbox, flowing);
+            }
+        }
+        self.transport.close_all(self.clock.now());
+        let store = Arc::downgrade(self.workers.store());
+        drop((inbox, self));
+        while store.strong_count() > 0 {
+            std::thread::sleep(STOP_POLL);
+        }
+    }
+
+    /// Does all that can be done now, and says whether more is waiting.
+    fn turn(&mut self, inbox: &mut Inbox) -> bool {
+        self.now = self.clock.now();
+        if self.now.real >= self.next_chores {
+            self.chores();
+        }
+        let mut errands = 0;
+        while errands < inbox::CAPACITY
+            && let Some(errand) = inbox.next()
+        {
+            errand(self);
+            errands += 1;
+        }
+        let more = self.transport.receive(self.now);
+        loop {
+            self.take_inputs();
+            self.transmit();
+            // What the transport has to say now is rare, or is only its overhead.
+            match self.transport.poll_input() {
+                Some(input @ Input::Overhead(_)) => break self.handle(input),
+                Some(input) => self.handle(input),
+                None => break,
+            }
+        }
+        self.transport.socket().flush(self.now.real);
+        more || errands == inbox::CAPACITY
+    }
+
+    fn take_inputs(&mut self) {
+        let mut batch = 0;
+        while let Some(input) = self.transport.poll_input() {
+            self.handle(input);
+            batch += 1;
+            if batch % MAX_BATCH_PACKETS == 0 {
+                self.transmit();
+            }
+        }
+    }
+
+    fn transmit(&mut self) {
+        self.now = self.clock.now();
+        while let Some((peer, packet)) = self.engine.poll_transmit(self.now.time) {
+            self.transport.send(self.now, peer, &packet);
+        }
+        self.take_outputs();
+        self.transport.flush(self.now);
+    }
+
+    /// Tells the protocol something, and does what it asks in return.
+    pub fn handle(&mut self, input: Input) {
+        self.engine.handle(self.now.time, input);
+        self.take_outputs();
+    }
+
+    fn take_outputs(&mut self) {
+        while let Some(output) = self.engine.poll_output() {
+            let mut refusal = None;
+            match output {
+                Output::Dial(peer) => self.directory.dial(self.now, peer, &mut self.transport),
+                Output::Close(peer) => self.transport.close(self.now, peer),
+                Output::Rebuild(block, commitment, pieces) => {
+                    self.workers.rebuild(block, commitment, pieces);
+                }
+                Output::Save(header, pieces) => refusal = self.workers.save(header, pieces),
+                Output::Archive(header, verdict) => self.workers.archive(header, verdict),
+                Output::Load { block, archive } => refusal = self.workers.load(block, archive),
+                Output::Prune(before) => self.workers.prune(before),
+                Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
+                Output::Event(Event::Banned(peer, offence)) => {
+                    let validator = self.directory.epochs().iter().find_map(|e| e.validator(peer));
+                    let key = validator.map(|validator| validator.key.to_string());
+                    tracing::warn!(key, ?offence, "a validator is banned for a time");
+                }
+                Output::Event(event) => self.clients.tell(event),
+            }
+            if let Some(input) = refusal {
+                self.engine.handle(self.now.time, input);
+            }
+        }
+    }
+
+    fn chores(&mut self) {
+        self.clients.sweep();
+        let mut pause = CHORE_INTERVAL;
+        if let Some(timetable) = &self.timetable {
+            let slot = timetable.slot();
+            pause = pause.min(timetable.until(slot + 1));
+            self.begin_slot(slot);
+        }
+        self.next_chores = self.now.real + pause;
+    }
+
+    fn datagrams(&self) -> u64 {
+        let counters = self.transport.counters();
+        counters.sent_datagrams + counters.received_datagrams
+    }
+
+    /// Sleeps until there is work. While traffic is `flowing`, only an errand cuts the tick short.
+    fn sleep(&mut self, inbox: &Inbox, flowing: bool) {
+        let Now { real, time } = self.now;
+        let until = if flowing {
+            real + self.tick
+        } else {
+            let deadline = self.engine.deadline().min(self.transport.deadline());
+            let timer = real + self.clock.real((deadline - time).min(CHORE_INTERVAL));
+            let held = self.transport.socket().next_due();
+            held.unwrap_or(timer).min(timer).min(self.next_chores)
+        };
+        let timeout = Timespec::try_from(until.saturating_duration_since(Instant::now())).ok();
+        let mut fds = [inbox.fd(), self.transport.fd()]
+            .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        // An interrupted sleep is only an early turn.
+        poll(&mut fds[..if flowing { 1 } else { 2 }], timeout.as_ref()).ok();
+        if !fds[0].revents().is_empty() {
+            inbox.silence();
+        }
+    }
+}
+
+/// What the handle asks for.
+impl Driver {
+    pub fn swarm(&self) -> &Swarm {
+        self.engine.swarm()
+    }
+
+    pub fn begin_slot(&mut self, slot: Slot) {
+        if slot > self.swarm().slot() {
+            self.handle(Input::Slot(slot));
+            if self.directory.retire(slot) {
+                self.directory.brief(&mut self.transport);
+            }
+        }
+    }
+
+    pub fn set_validators(&mut self, set: ValidatorSet) -> Result<(), Error> {
+        if let Some(epoch) = self.directory.push(self.engine.swarm().slot(), set)? {
+            self.directory.brief(&mut self.transport);
+            self.handle(Input::Epoch(epoch));
+        }
+        Ok(())
+    }
+
+    pub fn may_publish(
+        &mut self,
+        slot: Slot,
+        bytes: u64,
+        root: Option<Root>,
+    ) -> Result<(), PublishError> {
+        // A client that reads the same wall clock may be a moment ahead of our chores.
+        self.chores();
+        self.swarm().may_publish(slot, bytes, root)
+    }
+
+    pub fn publish(
+        &mut self,
+        slot: Slot,
+        encoded: Arc<Encoded>,
+    ) -> Result<oneshot::Receiver<Arc<Certificate>>, Error> {
+        let commitment = encoded.commitment();
+        self.may_publish(slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
+        let certificate = self.clients.certificates.add(BlockId { slot, root: commitment.root() });
+        let certificate = certificate.inspect_err(|_| self.workers.dropped.client += 1)?;
+        self.handle(Input::Publish(slot, encoded));
+        Ok(certificate)
+    }
+
+    pub fn fetch(&mut self, root: Root, until: Instant) -> Result<oneshot::Receiver<Answer>, Error> {
+        let answer = self.clients.verdicts.add(root);
+        let answer = answer.inspect_err(|_| self.workers.dropped.client += 1)?;
+        self.handle(Input::Fetch(root, self.clock.time_at(until)));
+        Ok(answer)
+    }
+}

@@ -1,0 +1,151 @@
+//! Slow work, kept off the network thread.
+//!
+//! Each kind has threads and a bounded queue of its own, so that none waits for another: a slow
+//! sync does not delay a rebuild, nor a stampede of reads a sync. Threads that compute yield to the
+//! network thread, and those that serve old blocks yield to the live one.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use serde::{Deserialize, Serialize};
+use swell_codec::{Commitment, Pieces, Verdict};
+use swell_protocol::{BlockId, Header, Input, Slot, Stored};
+use swell_store::Store;
+
+use super::inbox::Mailer;
+
+/// The protocol has one save and one load under way for each block at most, so only a disk that
+/// has stopped altogether fills these queues.
+const MAX_DISK_JOBS: usize = 512;
+
+/// Each pins a whole block in memory, and the archive is only a cache.
+const MAX_ARCHIVE_JOBS: usize = 3;
+
+/// Work that found its queue full, and clients that were turned away.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct QueueDrops {
+    /// Saves, which then count as failed, and prunes, which the next one makes up for.
+    pub custody: u64,
+    /// Reads from the disk.
+    pub load: u64,
+    /// Blocks that were not archived.
+    pub archive: u64,
+    /// Clients beyond the number that may wait at once.
+    pub client: u64,
+}
+
+/// Some threads and their queue.
+pub struct Crew {
+    pool: Arc<ThreadPool>,
+    jobs: Arc<AtomicUsize>,
+    max_jobs: usize,
+}
+
+impl Crew {
+    pub fn new(name: &'static str, threads: usize, nice: i32, max_jobs: usize) -> io::Result<Self> {
+        let pool = ThreadPoolBuilder::new()
+            .num_threads(threads)
+            .thread_name(move |_| format!("swell-{name}"))
+            .start_handler(move |_| lower_priority(nice))
+            .build()
+            .map_err(io::Error::other)?;
+        Ok(Self { pool: Arc::new(pool), jobs: Arc::default(), max_jobs })
+    }
+
+    /// Queues a job, unless the queue is full.
+    pub fn spawn(&self, job: impl FnOnce() + Send + 'static) -> bool {
+        if self.jobs.load(Ordering::Relaxed) >= self.max_jobs {
+            return false;
+        }
+        let jobs = self.jobs.clone();
+        jobs.fetch_add(1, Ordering::Relaxed);
+        self.pool.spawn_fifo(move || {
+            job();
+            jobs.fetch_sub(1, Ordering::Relaxed);
+        });
+        true
+    }
+}
+
+/// Only Linux gives each thread a priority of its own.
+fn lower_priority(nice: i32) {
+    if cfg!(target_os = "linux") && nice > 0 {
+        rustix::process::nice(nice).ok();
+    }
+}
+
+pub struct Workers {
+    store: Arc<Store>,
+    mailer: Mailer,
+    coding: Arc<ThreadPool>,
+    custody: Crew,
+    reader: Crew,
+    archive: Crew,
+    pub dropped: QueueDrops,
+}
+
+impl Workers {
+    pub fn new(store: Arc<Store>, mailer: Mailer, coding_threads: usize) -> io::Result<Self> {
+        Ok(Self {
+            store,
+            mailer,
+            // The protocol bounds the blocks in memory, and so the rebuilds.
+            coding: Crew::new("coding", coding_threads, 3, usize::MAX)?.pool,
+            custody: Crew::new("custody", 1, 0, MAX_DISK_JOBS)?,
+            reader: Crew::new("reader", 1, 6, MAX_DISK_JOBS)?,
+            archive: Crew::new("archive", 1, 10, MAX_ARCHIVE_JOBS)?,
+            dropped: QueueDrops::default(),
+        })
+    }
+
+    pub fn store(&self) -> &Arc<Store> {
+        &self.store
+    }
+
+    pub fn coding_pool(&self) -> Arc<ThreadPool> {
+        self.coding.clone()
+    }
+
+    pub fn rebuild(&self, block: BlockId, commitment: Commitment, pieces: Pieces) {
+        let mailer = self.mailer.clone();
+        self.coding.spawn_fifo(move || match swell_codec::rebuild(&commitment, pieces) {
+            Ok(verdict) => report(&mailer, Input::Rebuilt(block, verdict)),
+            Err(error) => tracing::error!(?block, %error, "a rebuild was asked for too early"),
+        });
+    }
+
+    /// Gives the answer at once if the job could not be queued.
+    pub fn save(&mut self, header: Box<Header>, pieces: Pieces) -> Option<Input> {
+        let (store, mailer, block) = (self.store.clone(), self.mailer.clone(), header.id());
+        let job = move || report(&mailer, Input::Saved(block, store.save(&header, &pieces).is_ok()));
+        let full = !self.custody.spawn(job);
+        self.dropped.custody += u64::from(full);
+        full.then_some(Input::Saved(block, false))
+    }
+
+    /// Gives the answer at once if the job could not be queued.
+    pub fn load(&mut self, block: BlockId, archive: bool) -> Option<Input> {
+        let (store, mailer) = (self.store.clone(), self.mailer.clone());
+        let job = move || report(&mailer, Input::Loaded(block, store.load(block, archive)));
+        let full = !self.reader.spawn(job);
+        self.dropped.load += u64::from(full);
+        full.then(|| Input::Loaded(block, Stored::default()))
+    }
+
+    pub fn archive(&mut self, header: Box<Header>, verdict: Verdict) {
+        let store = self.store.clone();
+        let queued = self.archive.spawn(move || _ = store.archive(&header, &verdict));
+        self.dropped.archive += u64::from(!queued);
+    }
+
+    pub fn prune(&mut self, before: Slot) {
+        let store = self.store.clone();
+        self.dropped.custody += u64::from(!self.custody.spawn(move || store.prune(before)));
+    }
+}
+
+fn report(mailer: &Mailer, input: Input) {
+    mailer.send_blocking(|driver| driver.handle(input));
+}

@@ -1,0 +1,147 @@
+//! News for the chain, in the form that both the handle and the HTTP API give it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use swell_codec::Root;
+use swell_protocol::{BlockId, Event as News, Header, PublicKey, Receipt};
+use tokio::sync::broadcast::{Receiver, error::RecvError};
+
+/// Something that happened at this node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Event {
+    /// A header, signed by its slot's proposer, was seen for the first time.
+    Announced {
+        /// The block's slot.
+        slot: u64,
+        /// The block's root.
+        #[schema(value_type = String)]
+        root: Root,
+        /// The block's length.
+        block_bytes: u64,
+        /// Who signed it.
+        #[schema(value_type = String)]
+        proposer: PublicKey,
+    },
+    /// The block was rebuilt and checked, or published here. Times count from its announcement.
+    Available {
+        /// The block's slot.
+        slot: u64,
+        /// The block's root.
+        #[schema(value_type = String)]
+        root: Root,
+        /// Until the first checked chunk.
+        first_chunk_ms: f64,
+        /// Until the last chunk that was needed.
+        last_chunk_ms: f64,
+        /// Until the verdict.
+        verdict_ms: f64,
+    },
+    /// The block's encoding is inconsistent.
+    Invalid {
+        /// The block's slot.
+        slot: u64,
+        /// The block's root.
+        #[schema(value_type = String)]
+        root: Root,
+    },
+    /// Too few chunks have come in a slot's time. It may still become available.
+    Missing {
+        /// The block's slot.
+        slot: u64,
+        /// The block's root.
+        #[schema(value_type = String)]
+        root: Root,
+    },
+    /// Chunks are synced to this node's disk.
+    Custody {
+        /// The block's slot.
+        slot: u64,
+        /// The block's root.
+        #[schema(value_type = String)]
+        root: Root,
+        /// It covers all that this node keeps of the block.
+        #[schema(value_type = Object)]
+        receipt: Box<Receipt>,
+    },
+    /// This node's own block no longer needs it.
+    Dispersed {
+        /// The block's slot.
+        slot: u64,
+        /// The block's root.
+        #[schema(value_type = String)]
+        root: Root,
+    },
+    /// A proposer signed two roots for one slot.
+    Equivocation {
+        /// The slot.
+        slot: u64,
+        /// Both headers, which anyone with the roster can check.
+        #[schema(value_type = Vec<Object>)]
+        headers: Box<[Header; 2]>,
+    },
+    /// This reader was too slow. The node's status lists the blocks that it may have missed.
+    Lagged {
+        /// How many events it lost.
+        missed: u64,
+    },
+}
+
+impl Event {
+    pub(crate) fn of(news: News) -> Option<Self> {
+        let ms = |span: Duration| span.as_micros() as f64 / 1e3;
+        Some(match news {
+            News::Announced(header, proposer) => {
+                let BlockId { slot, root } = header.id();
+                let block_bytes = header.commitment.layout().block_bytes();
+                Self::Announced { slot, root, block_bytes, proposer }
+            }
+            News::Available(BlockId { slot, root }, timing) => Self::Available {
+                slot,
+                root,
+                first_chunk_ms: ms(timing.first_chunk),
+                last_chunk_ms: ms(timing.last_chunk),
+                verdict_ms: ms(timing.verdict),
+            },
+            News::Invalid(BlockId { slot, root }) => Self::Invalid { slot, root },
+            News::Missing(BlockId { slot, root }) => Self::Missing { slot, root },
+            News::Custody(BlockId { slot, root }, receipt) => Self::Custody { slot, root, receipt },
+            News::Dispersed(certificate) => {
+                let BlockId { slot, root } = certificate.header.id();
+                Self::Dispersed { slot, root }
+            }
+            News::Equivocation(headers) => Self::Equivocation { slot: headers[0].slot, headers },
+            News::Banned(..) => return None,
+        })
+    }
+
+    /// Its `type` in JSON, and its name as a server-sent event.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Announced { .. } => "announced",
+            Self::Available { .. } => "available",
+            Self::Invalid { .. } => "invalid",
+            Self::Missing { .. } => "missing",
+            Self::Custody { .. } => "custody",
+            Self::Dispersed { .. } => "dispersed",
+            Self::Equivocation { .. } => "equivocation",
+            Self::Lagged { .. } => "lagged",
+        }
+    }
+}
+
+/// The events since [`Node::events`](crate::Node::events) was called. The node never waits for it.
+#[derive(Debug)]
+pub struct Events(pub(crate) Option<Receiver<Event>>);
+
+impl Events {
+    /// The next event, or `None` once the node has stopped. Cancelling it loses nothing.
+    pub async fn next(&mut self) -> Option<Event> {
+        match self.0.as_mut()?.recv().await {
+            Ok(event) => Some(event),
+            Err(RecvError::Lagged(missed)) => Some(Event::Lagged { missed }),
+            Err(RecvError::Closed) => None,
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! The handle through which a chain uses its node.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rayon::ThreadPool;
+use swell_codec::{Chunk, Commitment, Encoded, Evidence, Root, TooLarge};
+use swell_protocol::{Answer, Certificate, Header, IndexSet, PublishError, Slot};
+use swell_store::{GuardError, Store};
+use tokio::sync::{Semaphore, broadcast, oneshot, watch};
+use tokio::time::timeout_at;
+
+use crate::driver::Driver;
+use crate::driver::inbox::Mailer;
+use crate::{Event, Events, Status, ValidatorSet};
+
+/// Even a caller who will not wait gives the network thread this long to look.
+const MIN_PATIENCE: Duration = Duration::from_millis(300);
+
+/// A longer timeout is cut to this. It is as long as a block is kept, at 6 s a slot.
+const MAX_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Each holds three times its block in memory while it is encoded. Others wait their turn.
+pub(crate) const MAX_PUBLISHING: usize = 2;
+
+/// Why a call to a running node failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The protocol would not take the block.
+    #[error(transparent)]
+    Refused(#[from] PublishError),
+    /// The disk could not rule out that another block was signed for the slot.
+    #[error(transparent)]
+    Guard(#[from] GuardError),
+    /// Too few receipts came in time. The node goes on sending.
+    #[error(
+        "too few validators have taken custody so far, so this node is still needed; \
+         keep it running, check its peers, and publish the same block again to go on waiting"
+    )]
+    NotDispersed,
+    /// Slots were advanced by hand on a node that follows the clock.
+    #[error("slots follow the clock here; remove the genesis time to let the chain advance them")]
+    SlotsFollowClock,
+    /// A validator set came out of order.
+    #[error("another validator set already begins at slot {0}; give a later first slot")]
+    EpochOrder(Slot),
+    /// Too many calls are waiting.
+    #[error("the node has too many requests waiting; try again in a moment")]
+    Busy,
+    /// The node has been shut down.
+    #[error("the node has stopped; start it again")]
+    Stopped,
+}
+
+impl From<TooLarge> for Error {
+    fn from(TooLarge { bytes }: TooLarge) -> Self {
+        PublishError::TooLarge { bytes, max: swell_codec::MAX_BLOCK_BYTES }.into()
+    }
+}
+
+/// What became of a root.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// These bytes re-encode to the root.
+    Available(Bytes),
+    /// No bytes do, and every honest node will say so. The evidence, which anyone can check
+    /// offline, is there unless this node has had to let it go.
+    Invalid(Option<Arc<Evidence>>),
+    /// There was no verdict in time. There may be one later.
+    Missing,
+}
+
+/// A block on its way out. Dropping this does not stop it.
+#[derive(Debug)]
+pub struct Publication {
+    /// The block's root, length and layout.
+    pub commitment: Commitment,
+    certificate: oneshot::Receiver<Arc<Certificate>>,
+}
+
+impl Publication {
+    /// The block's root.
+    pub fn root(&self) -> Root {
+        self.commitment.root()
+    }
+
+    /// Waits until the others can rebuild the block without this node, and gives the proof.
+    pub async fn dispersed(self, timeout: Duration) -> Result<Arc<Certificate>, Error> {
+        let certificate = tokio::time::timeout(timeout.min(MAX_TIMEOUT), self.certificate).await;
+        certificate.map_err(|_| Error::NotDispersed)?.map_err(|_| Error::Stopped)
+    }
+}
+
+/// A running validator. Clones share it, and it stops when the last is dropped.
+///
+/// The node has threads of its own. Its methods need a Tokio runtime only for their timeouts and
+/// disk reads, and any of them may be cancelled.
+#[derive(Clone)]
+pub struct Node(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub mailer: Mailer,
+    /// Weak, so that a node that has stopped frees its data directory.
+    pub store: Weak<Store>,
+    pub coding: Arc<ThreadPool>,
+    pub publishing: Arc<Semaphore>,
+    pub events: broadcast::WeakSender<Event>,
+    /// Closes when the network thread has ended.
+    pub running: watch::Receiver<()>,
+    pub local_addr: SocketAddr,
+    pub max_block_bytes: u64,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.mailer.stop();
+    }
+}
+
+impl Node {
+    /// Sends `block` to every validator, and returns as soon as its root is known.
+    ///
+    /// `slot` must be this validator's, and about now. Publishing the same bytes again is harmless.
+    /// Other bytes for the same slot are refused, even after a restart.
+    pub async fn publish(&self, slot: Slot, block: impl Into<Bytes>) -> Result<Publication, Error> {
+        let block = block.into();
+        let bytes = block.len() as u64;
+        self.ask(move |driver| driver.may_publish(slot, bytes, None)).await??;
+        let turn = self.0.publishing.clone().acquire_owned().await;
+        let coding = self.0.coding.clone();
+        let encode = move |store: &Store| {
+            let _turn = turn;
+            encode_and_claim(&coding, store, slot, block)
+        };
+        let encoded = Arc::new(self.on_disk(encode).await??);
+        let commitment = encoded.commitment();
+        let certificate = self.ask(move |driver| driver.publish(slot, encoded)).await??;
+        Ok(Publication { commitment, certificate })
+    }
+
+    /// Waits for the verdict on `root`, and fetches the block if it is not on its way.
+    ///
+    /// The root need not have been announced yet. Any block of the last 100 slots can be fetched.
+    pub async fn get(&self, root: Root, timeout: Duration) -> Result<Outcome, Error> {
+        let start = Instant::now();
+        let deadline = start + timeout.min(MAX_TIMEOUT);
+        let asked = self.ask(move |driver| driver.fetch(root, deadline));
+        let Ok(answer) = timeout_at(deadline.max(start + MIN_PATIENCE).into(), asked).await else {
+            return Ok(Outcome::Missing);
+        };
+        match timeout_at(deadline.into(), answer??).await {
+            Ok(Ok(Answer::Available(bytes))) => Ok(Outcome::Available(bytes)),
+            Ok(Ok(Answer::Invalid(evidence))) => Ok(Outcome::Invalid(evidence)),
+            Ok(Err(_)) => Err(Error::Stopped),
+            Err(_) => Ok(Outcome::Missing),
+        }
+    }
+
+    /// Everything that happens from now on.
+    pub fn events(&self) -> Events {
+        Events(self.0.events.upgrade().map(|events| events.subscribe()))
+    }
+
+    /// The signed header of the latest retained block with this root.
+    pub async fn header(&self, root: Root) -> Result<Option<Header>, Error> {
+        self.ask(move |driver| driver.swarm().header(root)).await
+    }
+
+    /// The chunks of `root` that this node has synced to its disk.
+    pub fn custody(&self, root: Root) -> Result<IndexSet, Error> {
+        Ok(self.0.store.upgrade().ok_or(Error::Stopped)?.indexes(root))
+    }
+
+    /// A chunk in custody, read from this node's disk and checked again, with its proof and the
+    /// commitment that the proof leads to.
+    pub async fn chunk(&self, root: Root, index: u32) -> Result<Option<(Commitment, Chunk)>, Error> {
+        self.on_disk(move |store| store.commitment(root).zip(store.chunk(root, index))).await
+    }
+
+    /// Announces the next validator set, best a few slots ahead so that its links are up in time.
+    ///
+    /// Giving the same set again is harmless. A restarted node must be told again, or be built with
+    /// [`Builder::then`](crate::Builder::then).
+    pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
+        self.ask(move |driver| driver.set_validators(set)).await?
+    }
+
+    /// Begins `slot`, on a node with no genesis time. Slots may be skipped; going back is ignored.
+    pub async fn advance_slot(&self, slot: Slot) -> Result<(), Error> {
+        self.ask(move |driver| match driver.timetable {
+            Some(_) => Err(Error::SlotsFollowClock),
+            None => {
+                driver.begin_slot(slot);
+                Ok(())
+            }
+        })
+        .await?
+    }
+
+    /// What the node knows and is doing.
+    pub async fn status(&self) -> Result<Status, Error> {
+        let max_block_bytes = self.max_block_bytes();
+        self.ask(move |driver| Status::of(driver, max_block_bytes)).await
+    }
+
+    /// The node's metrics, in the text format that Prometheus scrapes.
+    pub async fn metrics(&self) -> Result<String, Error> {
+        let delivery_seconds = self.ask(|driver| driver.clients.delivery_seconds.clone()).await?;
+        Ok(crate::metrics::render(&self.status().await?, delivery_seconds))
+    }
+
+    /// Where its UDP socket is bound.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.0.local_addr
+    }
+
+    /// The longest block that it takes.
+    pub fn max_block_bytes(&self) -> u64 {
+        self.0.max_block_bytes
+    }
+
+    /// Tells peers that this node is gone, and returns once its port and data directory are free.
+    pub async fn shutdown(&self) {
+        self.0.mailer.stop();
+        self.stopped().await;
+    }
+
+    /// Returns once the node has stopped.
+    pub async fn stopped(&self) {
+        self.0.running.clone().changed().await.ok();
+    }
+
+    /// Runs `question` on the network thread.
+    pub(crate) async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Driver) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let (reply, answer) = oneshot::channel();
+        self.0.mailer.send(move |driver| _ = reply.send(question(driver))).await;
+        answer.await.map_err(|_| Error::Stopped)
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let store = self.0.store.clone();
+        let done = tokio::task::spawn_blocking(move || Some(work(&*store.upgrade()?))).await;
+        done.ok().flatten().ok_or(Error::Stopped)
+    }
+}
+
+/// Encodes the block while the disk makes sure that the slot will never get another.
+fn encode_and_claim(
+    coding: &ThreadPool,
+    store: &Store,
+    slot: Slot,
+    block: Bytes,
+) -> Result<Encoded, Error> {
+    let mut encoded = None;
+    coding.in_place_scope(|scope| {
+        scope.spawn(|_| encoded = Some(swell_codec::encode(block)));
+        store.guard().reserve(slot)
+    })?;
+    let encoded = encoded.expect("a scope waits for its work")?;
+    store.guard().record(slot, encoded.commitment().root())?;
+    Ok(encoded)
+}

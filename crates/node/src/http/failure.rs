@@ -1,0 +1,69 @@
+//! Every way in which a request can fail, as a status, a word and a sentence.
+
+use axum::Json;
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use swell_protocol::PublishError;
+use swell_store::GuardError;
+
+use super::model::Problem;
+use crate::Error;
+
+pub struct Failure(StatusCode, Problem);
+
+impl Failure {
+    pub fn new(status: StatusCode, error: &str, message: impl ToString) -> Self {
+        Self(status, Problem { error: error.into(), message: message.to_string() })
+    }
+
+    pub fn bad_request(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "bad_request", message)
+    }
+
+    pub fn missing(message: &str) -> Self {
+        Self::new(StatusCode::NOT_FOUND, "missing", message)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let challenge =
+            (self.0 == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (self.0, challenge, Json(self.1)).into_response()
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        use PublishError::{AlreadySigned, CatchingUp, OutOfTurn, TooLarge, WrongTime};
+        let (status, word) = match &error {
+            Error::Refused(OutOfTurn(_)) => (StatusCode::FORBIDDEN, "out_of_turn"),
+            Error::Refused(WrongTime { .. }) => (StatusCode::CONFLICT, "wrong_time"),
+            Error::Refused(TooLarge { .. }) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Error::Refused(CatchingUp) => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
+            Error::Refused(AlreadySigned(..))
+            | Error::Guard(GuardError::AlreadySigned(..) | GuardError::MayHaveSigned(_)) => {
+                (StatusCode::CONFLICT, "already_signed")
+            }
+            Error::Guard(_) => (StatusCode::INSUFFICIENT_STORAGE, "disk_failed"),
+            Error::NotDispersed => (StatusCode::GATEWAY_TIMEOUT, "not_dispersed"),
+            Error::SlotsFollowClock => (StatusCode::CONFLICT, "slots_follow_clock"),
+            Error::EpochOrder(_) => (StatusCode::CONFLICT, "epoch_order"),
+            Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
+            Error::Stopped => (StatusCode::SERVICE_UNAVAILABLE, "stopped"),
+        };
+        Self::new(status, word, error)
+    }
+}
+
+macro_rules! bad_requests {
+    ($($rejection:ty),*) => {$(
+        impl From<$rejection> for Failure {
+            fn from(rejection: $rejection) -> Self {
+                Self::bad_request(rejection.body_text())
+            }
+        }
+    )*};
+}
+bad_requests!(JsonRejection, PathRejection, QueryRejection);

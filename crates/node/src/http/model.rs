@@ -1,0 +1,73 @@
+//! The JSON that the API speaks, for clients written in Rust. Roots, keys and bytes are in hex.
+
+use serde::{Deserialize, Serialize};
+use swell_codec::Root;
+use swell_protocol::Certificate;
+use utoipa::ToSchema;
+
+/// A block that is on its way out.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Published {
+    /// Its slot.
+    pub slot: u64,
+    /// Its root.
+    #[schema(value_type = String)]
+    pub root: Root,
+    /// Its length.
+    pub block_bytes: u64,
+    /// How many chunks rebuild it.
+    pub k: u32,
+    /// How many chunks it has.
+    pub n: u32,
+    /// With `wait=dispersed`: the header, the receipts and their margin. `swell verify` checks it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub certificate: Option<Certificate>,
+}
+
+/// What a node has acknowledged of one root.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Custody {
+    /// The root.
+    #[schema(value_type = String)]
+    pub root: Root,
+    /// The latest slot that has this root, if the node knows of one.
+    pub slot: Option<u64>,
+    /// The chunks' indexes, in ascending order.
+    pub chunks: Vec<u32>,
+}
+
+/// A chunk, with all that it takes to check it against its root.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ProvenChunk {
+    /// The root.
+    #[schema(value_type = String)]
+    pub root: Root,
+    /// The block's length, which the root binds.
+    pub block_bytes: u64,
+    /// The top of the Merkle tree, which the root binds.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub tree: [u8; 32],
+    /// The chunk's index.
+    pub index: u32,
+    /// The chunk's group.
+    pub group: u32,
+    /// The chunk.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub chunk: Vec<u8>,
+    /// The group's leaf hashes, and then its path to the top.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub proof: Vec<u8>,
+}
+
+/// The body of every answer that is not a success.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// A word for programs, such as `missing`, `invalid` or `out_of_turn`.
+    pub error: String,
+    /// What went wrong and what to do, for people.
+    pub message: String,
+}

@@ -1,0 +1,306 @@
+//! One function for each request. Their comments and attributes are the OpenAPI document.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::{Body, HttpBody};
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, header::CONTENT_TYPE};
+use axum::response::sse::{self, KeepAlive, Sse};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use serde::Deserialize;
+use swell_codec::Root;
+use swell_protocol::{Header, PublishError};
+use utoipa::{IntoParams, ToSchema};
+
+use super::failure::Failure;
+use super::model::{Custody, Problem, ProvenChunk, Published};
+use crate::{EpochFile, Error, Event, Node, Outcome, Status, ValidatorSet};
+
+/// Two slots.
+const DEFAULT_DISPERSAL_TIMEOUT_MS: u64 = 12_000;
+
+/// The time in which a live block is promised.
+const DEFAULT_GET_TIMEOUT_MS: u64 = 2_000;
+
+const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Reply<T> = Result<T, Failure>;
+type InPath<T> = Result<Path<T>, PathRejection>;
+type InQuery<T> = Result<Query<T>, QueryRejection>;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Milestone {
+    Dispersed,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Wait {
+    /// Answer only once the others can rebuild the block without this node.
+    #[param(inline)]
+    wait: Option<Milestone>,
+    /// How long to wait for that. The default is 12,000.
+    timeout_ms: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Patience {
+    /// How long to wait for a verdict. The default is 2,000.
+    timeout_ms: Option<u64>,
+}
+
+impl Patience {
+    fn timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms.unwrap_or(DEFAULT_GET_TIMEOUT_MS))
+    }
+}
+
+/// Publish a block
+///
+/// The same bytes may be published again, which is also how to go on waiting for dispersal.
+#[utoipa::path(
+    post,
+    path = "/v1/slots/{slot}/block",
+    params(("slot" = u64, Path), Wait),
+    request_body(content = [u8], content_type = "application/octet-stream"),
+    responses(
+        (status = 200, body = Published),
+        (status = 403, body = Problem, description = "The slot is another validator's"),
+        (status = 409, body = Problem, description = "The slot has another block, or is not now"),
+        (status = 413, body = Problem, description = "The block is too large"),
+        (status = 503, body = Problem, description = "The node is still catching up"),
+        (status = 504, body = Problem, description = "The block was not dispersed in time"),
+    )
+)]
+pub async fn publish(
+    State(node): State<Node>,
+    slot: InPath<u64>,
+    query: InQuery<Wait>,
+    body: Body,
+) -> Reply<Json<Published>> {
+    let (Path(slot), Query(query)) = (slot?, query?);
+    let publication = node.publish(slot, read_block(body, node.max_block_bytes()).await?).await?;
+    let (root, layout) = (publication.root(), publication.commitment.layout());
+    let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_DISPERSAL_TIMEOUT_MS));
+    let certificate = match query.wait {
+        Some(Milestone::Dispersed) => Some((*publication.dispersed(timeout).await?).clone()),
+        None => None,
+    };
+    let block_bytes = layout.block_bytes();
+    Ok(Json(Published { slot, root, block_bytes, k: layout.k(), n: layout.n(), certificate }))
+}
+
+/// Copies the body once, into a buffer of its declared length.
+async fn read_block(body: Body, max: u64) -> Reply<Bytes> {
+    let check = |bytes: u64| match bytes > max {
+        true => Err(Error::from(PublishError::TooLarge { bytes, max })),
+        false => Ok(bytes as usize),
+    };
+    let mut block = Vec::with_capacity(check(body.size_hint().lower())?);
+    let mut parts = body.into_data_stream();
+    while let Some(part) = parts.next().await {
+        let part = part.map_err(|_| Failure::bad_request("the block was cut short; send it again"))?;
+        check((block.len() + part.len()) as u64)?;
+        block.extend_from_slice(&part);
+    }
+    Ok(block.into())
+}
+
+/// Begin a slot
+///
+/// For a chain that advances slots itself. Slots may be skipped; going back is ignored.
+#[utoipa::path(
+    post,
+    path = "/v1/slots/{slot}",
+    params(("slot" = u64, Path)),
+    responses(
+        (status = 204),
+        (status = 409, body = Problem, description = "Slots follow the clock on this node"),
+    )
+)]
+pub async fn advance_slot(State(node): State<Node>, slot: InPath<u64>) -> Reply<StatusCode> {
+    node.advance_slot(slot?.0).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Announce the next validator set
+///
+/// Give it a few slots ahead. After a restart, give it again or have it in the roster file.
+#[utoipa::path(
+    post,
+    path = "/v1/epochs",
+    request_body = EpochFile,
+    responses(
+        (status = 204),
+        (status = 400, body = Problem, description = "The set is malformed"),
+        (status = 409, body = Problem, description = "It does not follow the newest set"),
+    )
+)]
+pub async fn set_validators(
+    State(node): State<Node>,
+    epoch: Result<Json<EpochFile>, JsonRejection>,
+) -> Reply<StatusCode> {
+    node.set_validators(ValidatorSet::try_from(epoch?.0).map_err(Failure::bad_request)?).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Get a block
+///
+/// The root need not have been announced yet. Missing is not final.
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{root}",
+    params(("root" = String, Path), Patience),
+    responses(
+        (status = 200, body = [u8], content_type = "application/octet-stream"),
+        (status = 404, body = Problem, description = "Missing: no verdict in time"),
+        (status = 422, body = Problem, description = "Invalid: no block has this root"),
+    )
+)]
+pub async fn block(
+    State(node): State<Node>,
+    root: InPath<Root>,
+    query: InQuery<Patience>,
+) -> Reply<Bytes> {
+    match node.get(root?.0, query?.timeout()).await? {
+        Outcome::Available(bytes) => Ok(bytes),
+        Outcome::Invalid(_) => Err(Failure::new(
+            StatusCode::UNPROCESSABLE_ENTITY,
+            "invalid",
+            "the block is inconsistently encoded; reject it, and see its /evidence",
+        )),
+        Outcome::Missing => {
+            Err(Failure::missing("the block has not arrived; check the root, or ask again later"))
+        }
+    }
+}
+
+/// Get a block's signed header
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{root}/header",
+    params(("root" = String, Path)),
+    responses((status = 200, body = Object), (status = 404, body = Problem))
+)]
+pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Header>> {
+    let header = node.header(root?.0).await?;
+    header.map(Json).ok_or_else(|| Failure::missing("this root has not been announced here"))
+}
+
+/// List the chunks that this node has acknowledged
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{root}/custody",
+    params(("root" = String, Path)),
+    responses((status = 200, body = Custody))
+)]
+pub async fn custody(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Custody>> {
+    let Path(root) = root?;
+    let slot = node.header(root).await?.map(|header| header.slot);
+    Ok(Json(Custody { root, slot, chunks: node.custody(root)?.iter().collect() }))
+}
+
+/// Get a chunk and its proof, from this node's disk alone
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{root}/chunks/{index}",
+    params(("root" = String, Path), ("index" = u32, Path)),
+    responses((status = 200, body = ProvenChunk), (status = 404, body = Problem))
+)]
+pub async fn chunk(State(node): State<Node>, at: InPath<(Root, u32)>) -> Reply<Json<ProvenChunk>> {
+    let Path((root, index)) = at?;
+    let Some((commitment, chunk)) = node.chunk(root, index).await? else {
+        return Err(Failure::missing("this node does not keep that chunk; see its /custody"));
+    };
+    Ok(Json(ProvenChunk {
+        root,
+        block_bytes: commitment.layout().block_bytes(),
+        tree: commitment.tree(),
+        index,
+        group: chunk.proof().group(),
+        chunk: chunk.bytes().to_vec(),
+        proof: chunk.proof().bytes().to_vec(),
+    }))
+}
+
+/// Get the evidence that a root is invalid
+///
+/// `swell verify` checks it offline.
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{root}/evidence",
+    params(("root" = String, Path), Patience),
+    responses(
+        (status = 200, body = [u8], content_type = "application/octet-stream"),
+        (status = 404, body = Problem, description = "This node has no evidence against the root"),
+    )
+)]
+pub async fn evidence(
+    State(node): State<Node>,
+    root: InPath<Root>,
+    query: InQuery<Patience>,
+) -> Reply<Bytes> {
+    match node.get(root?.0, query?.timeout()).await? {
+        Outcome::Invalid(Some(evidence)) => Ok(evidence.to_bytes()),
+        Outcome::Invalid(None) => Err(Failure::missing("the evidence is gone; ask another node")),
+        Outcome::Available(_) => Err(Failure::missing("there is no evidence: the block is valid")),
+        Outcome::Missing => Err(Failure::missing("there is no verdict yet; ask again later")),
+    }
+}
+
+/// Follow what happens, as server-sent events
+///
+/// Each event's name is its `type`. A reader that falls behind gets `lagged`.
+#[utoipa::path(
+    get,
+    path = "/v1/events",
+    responses((status = 200, body = Event, content_type = "text/event-stream"))
+)]
+pub async fn events(State(node): State<Node>) -> Response {
+    let events = stream::unfold(node.events(), async |mut events| {
+        let event = events.next().await?;
+        Some((sse::Event::default().event(event.name()).json_data(&event), events))
+    });
+    Sse::new(events).keep_alive(KeepAlive::default()).into_response()
+}
+
+/// Get the node's peers, lanes, blocks, custody and counters
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
+pub async fn status(State(node): State<Node>) -> Reply<Json<Status>> {
+    Ok(Json(node.status().await?))
+}
+
+/// Liveness: the network thread answers
+#[utoipa::path(get, path = "/healthz", security(()), responses((status = 200, body = String)))]
+pub async fn healthz(State(node): State<Node>) -> Reply<&'static str> {
+    Ok(node.ask(|_| "ok\n").await?)
+}
+
+/// Readiness: the node has caught up, and has providers for enough lanes
+#[utoipa::path(
+    get,
+    path = "/readyz",
+    security(()),
+    responses((status = 200, body = String), (status = 503, body = Problem))
+)]
+pub async fn readyz(State(node): State<Node>) -> Reply<&'static str> {
+    if node.ask(|driver| driver.swarm().status().ready).await? {
+        return Ok("ready\n");
+    }
+    let advice = "the node has too few peers, or is catching up; see swell status";
+    Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", advice))
+}
+
+/// Metrics for Prometheus
+#[utoipa::path(get, path = "/metrics", security(()), responses((status = 200, body = String)))]
+pub async fn metrics(State(node): State<Node>) -> Reply<Response> {
+    Ok(([(CONTENT_TYPE, OPENMETRICS)], node.metrics().await?).into_response())
+}

@@ -1,0 +1,460 @@
+//! Authenticated, unreliable datagrams between validators, and nothing more.
+//!
+//! The driver says `dial`, `close` and `send`, and gets back the protocol's own [`Input`]s. All that
+//! knows of QUIC is in this module. Only sessions that have work are ever touched.
+//!
+//! There is one connection for each peer. A newer one replaces an older one, so a peer that has
+//! restarted is back at once. When two dials cross, both ends keep the one from the lower key.
+//!
+//! | module | what it decides |
+//! |---|---|
+//! | `quic` | the handshake, and how QUIC is kept quiet |
+//! | `gate` | whose handshakes get our time |
+//! | `session` | one connection's stages and timers |
+//! | `path` | what to do with packets that a path cannot carry |
+//! | `wire` | the count of bytes and drops |
+
+mod gate;
+mod path;
+mod quic;
+mod session;
+#[cfg(test)]
+mod tests;
+mod wire;
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use quinn_proto::{
+    Connection, ConnectionError, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event,
+    Incoming, TransportErrorCode,
+};
+use swell_protocol::wire::{FRAMING_BYTES, MAX_PACKET_BYTES, Packet};
+use swell_protocol::{ChainId, Epoch, Input, PeerId, PublicKey, SecretKey, Time};
+
+use crate::clock::Now;
+use crate::{Route, Socket};
+use gate::{Admission, Budget, Gate};
+use path::Received;
+use quic::{Settings, SlowClock};
+use session::{Session, Stage};
+use wire::Wire;
+pub use wire::{TransportCounters, TransportDrops};
+
+/// The reasons that go with a close.
+const DONE: u32 = 0;
+const REPLACED: u32 = 1;
+const STRANGER: u32 = 2;
+
+/// The TLS alert for a peer that offers none of our protocols.
+const NO_APPLICATION_PROTOCOL: u8 = 120;
+
+/// Anybody can cause a warning, so they are rationed.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Packets are written into blocks of this size, which are used again once they have left.
+const SCRATCH_BYTES: usize = 64 << 10;
+
+pub struct Transport {
+    key: PublicKey,
+    /// Their validators may connect.
+    epochs: Vec<Arc<Epoch>>,
+    settings: Settings,
+    endpoint: Endpoint,
+    clock: SlowClock,
+    wire: Wire,
+    gate: Gate,
+    /// By [`ConnectionHandle`], which quinn keeps small.
+    sessions: Vec<Option<Box<Session>>>,
+    /// Each peer's connection, or our dial to it.
+    by_peer: BTreeMap<PeerId, ConnectionHandle>,
+    /// Sessions that may have something to send.
+    active: Vec<ConnectionHandle>,
+    /// No session's deadline is earlier.
+    deadline: Time,
+    /// The driver empties it after every batch.
+    inputs: VecDeque<Input>,
+    batch: Vec<(Route, BytesMut)>,
+    scratch: BytesMut,
+    warnings: Budget,
+}
+
+impl Transport {
+    pub fn new(chain: &ChainId, key: &SecretKey, socket: Box<dyn Socket>) -> Self {
+        let settings = Settings::new(chain, key);
+        Self {
+            key: key.public(),
+            epochs: Vec::new(),
+            endpoint: settings.endpoint(),
+            settings,
+            clock: SlowClock::new(Instant::now()),
+            wire: Wire::new(socket),
+            gate: Gate::default(),
+            sessions: Vec::new(),
+            by_peer: BTreeMap::new(),
+            active: Vec::new(),
+            deadline: Time::NEVER,
+            inputs: VecDeque::new(),
+            batch: Vec::new(),
+            scratch: BytesMut::new(),
+            warnings: Budget::every(WARNING_INTERVAL, 3),
+        }
+    }
+
+    /// Says whose keys are welcome, and which addresses come first in a flood.
+    pub fn admit(&mut self, epochs: Vec<Arc<Epoch>>, addresses: HashSet<SocketAddr>) {
+        self.epochs = epochs;
+        self.gate.set_listed(addresses);
+    }
+
+    pub fn fd(&self) -> BorrowedFd<'_> {
+        self.wire.fd()
+    }
+
+    pub fn socket(&mut self) -> &mut dyn Socket {
+        self.wire.socket()
+    }
+
+    pub fn counters(&self) -> TransportCounters {
+        self.wire.counters
+    }
+
+    /// How many connections are up, and how many of those have narrow paths.
+    pub fn connections(&self) -> (usize, usize) {
+        let open = self.sessions.iter().flatten().filter(|s| !s.connection.is_handshaking());
+        (open.clone().count(), open.filter(|session| session.path.is_narrow()).count())
+    }
+
+    /// When [`flush`](Self::flush) must be called at the latest.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    pub fn poll_input(&mut self) -> Option<Input> {
+        self.inputs.pop_front()
+    }
+
+    /// Connects, unless that is done or under way.
+    pub fn dial(&mut self, now: Now, peer: PeerId, key: PublicKey, address: SocketAddr) {
+        if self.by_peer.contains_key(&peer) {
+            return;
+        }
+        let config = self.settings.client(address);
+        match self.endpoint.connect(self.clock.instant(now.time), config, address, "swell") {
+            Ok((handle, connection)) => {
+                self.by_peer.insert(peer, handle);
+                self.insert(now, handle, connection, Stage::Dialling(peer, key));
+            }
+            Err(error) => {
+                self.warn(now, address, &format!("cannot dial ({error}); check the roster"));
+                self.fail_dial(peer);
+            }
+        }
+    }
+
+    /// Ends a dial that could not be started, unless the peer has connected meanwhile.
+    pub fn fail_dial(&mut self, peer: PeerId) {
+        if !self.by_peer.contains_key(&peer) {
+            self.wire.counters.failed_dials += 1;
+            self.inputs.push_back(Input::Disconnected(peer));
+        }
+    }
+
+    /// Closes the connection that the protocol knows of, but not a newer one.
+    pub fn close(&mut self, now: Now, peer: PeerId) {
+        let is_news = |input: &_| matches!(input, Input::Connected { peer: p, .. } if *p == peer);
+        if let Some(&handle) = self.by_peer.get(&peer)
+            && !self.inputs.iter().any(is_news)
+        {
+            self.remove(now, handle, DONE);
+        }
+    }
+
+    /// Tells every peer that we are gone.
+    pub fn close_all(&mut self, now: Now) {
+        for handle in 0..self.sessions.len() {
+            self.remove(now, ConnectionHandle(handle), DONE);
+        }
+        self.wire.socket().flush(now.real);
+    }
+
+    /// Queues a packet. It leaves with the next [`flush`](Self::flush), or sooner.
+    pub fn send(&mut self, now: Now, peer: PeerId, packet: &Packet) {
+        let open = self.by_peer.get(&peer).and_then(|&handle| {
+            let session = self.sessions[handle.0].as_mut()?;
+            (!session.connection.is_handshaking()).then_some((handle, session))
+        });
+        let Some((handle, session)) = open else {
+            self.wire.counters.dropped.unsendable += 1;
+            return;
+        };
+        if self.scratch.capacity() < MAX_PACKET_BYTES {
+            self.scratch.reserve(SCRATCH_BYTES);
+        }
+        packet.encode(&mut self.scratch);
+        self.wire.charged(self.scratch.len() + FRAMING_BYTES);
+        session.send(now, &mut self.wire, self.scratch.split().freeze());
+        self.activate(handle);
+    }
+
+    /// Runs the timers that are due, and sends all that is ready.
+    pub fn flush(&mut self, now: Now) {
+        if now.time >= self.deadline {
+            self.expire(now);
+        }
+        for handle in self.active.drain(..) {
+            let Some(session) = &mut self.sessions[handle.0] else { continue };
+            session.listed = false;
+            session.flush(now, &mut self.wire);
+            self.deadline = self.deadline.min(session.deadline());
+        }
+        match self.wire.take_overhead() {
+            0 => {}
+            bytes => self.inputs.push_back(Input::Overhead(bytes)),
+        }
+    }
+
+    /// Takes in one batch from the socket, and says whether more may be waiting.
+    pub fn receive(&mut self, now: Now) -> bool {
+        let mut batch = std::mem::take(&mut self.batch);
+        let more = self.wire.receive(now.real, &mut batch);
+        let quic_now = self.clock.instant(now.time);
+        for (Route { remote, local_ip }, datagram) in batch.drain(..) {
+            self.wire.buffer.clear();
+            let buffer = &mut self.wire.buffer;
+            match self.endpoint.handle(quic_now, remote, local_ip, None, datagram, buffer) {
+                Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                    if let Some(session) = &mut self.sessions[handle.0] {
+                        session.connection.handle_event(event);
+                        self.service(now, handle);
+                    }
+                }
+                Some(DatagramEvent::NewConnection(incoming)) => self.accept(now, incoming),
+                Some(DatagramEvent::Response(reply)) => {
+                    self.wire.counters.dropped.stray += 1;
+                    if self.gate.may_reply(now.time, remote) {
+                        self.wire.send(now.real, &reply);
+                    }
+                }
+                None => self.wire.counters.dropped.stray += 1,
+            }
+        }
+        self.batch = batch;
+        more
+    }
+
+    fn accept(&mut self, now: Now, incoming: Incoming) {
+        let remote = incoming.remote_address();
+        let buffer = &mut self.wire.buffer;
+        match self.gate.admit(now.time, remote, incoming.remote_address_validated()) {
+            Admission::Accept => {
+                let config = Some(self.settings.server(remote));
+                match self.endpoint.accept(incoming, self.clock.instant(now.time), buffer, config) {
+                    Ok((handle, connection)) => {
+                        self.insert(now, handle, connection, Stage::Accepting(remote));
+                        self.service(now, handle);
+                    }
+                    Err(error) => {
+                        self.gate.finished(remote);
+                        if let Some(reply) = error.response {
+                            self.wire.send(now.real, &reply);
+                        }
+                        self.explain(now, remote, &error.cause);
+                    }
+                }
+            }
+            Admission::Retry => match self.endpoint.retry(incoming, buffer) {
+                Ok(reply) => {
+                    self.wire.counters.retries += 1;
+                    self.wire.send(now.real, &reply);
+                }
+                Err(error) => self.endpoint.ignore(error.into_incoming()),
+            },
+            Admission::Ignore => {
+                self.wire.counters.dropped.handshake_flood += 1;
+                self.endpoint.ignore(incoming);
+            }
+        }
+    }
+
+    /// Acts on what a datagram has done to its session.
+    fn service(&mut self, now: Now, handle: ConnectionHandle) {
+        while let Some(session) = &mut self.sessions[handle.0] {
+            match session.connection.poll() {
+                Some(Event::HandshakeDataReady) => session.heard(now.time),
+                Some(Event::Connected) => self.connected(now, handle),
+                Some(Event::ConnectionLost { reason }) => {
+                    let remote = session.remote();
+                    self.explain(now, remote, &reason);
+                    self.lose(now, handle);
+                }
+                Some(_) => {}
+                None => break,
+            }
+        }
+        let Some(session) = &mut self.sessions[handle.0] else { return };
+        while let Some(event) = session.connection.poll_endpoint_events() {
+            if let Some(event) = self.endpoint.handle_event(handle, event) {
+                session.connection.handle_event(event);
+            }
+        }
+        if let Stage::Unconfirmed(peer) | Stage::Settled(peer) = session.stage {
+            while let Some(datagram) = session.connection.datagrams().recv() {
+                session.stage = Stage::Settled(peer);
+                session.heard(now.time);
+                let packet = match session.path.receive(now.time, datagram) {
+                    Ok(Received::Packet(bytes)) => Packet::decode(bytes),
+                    Ok(Received::Reply(reply)) => {
+                        session.queue(now, &mut self.wire, reply);
+                        continue;
+                    }
+                    Ok(Received::Displaced) => {
+                        self.wire.counters.dropped.incomplete += 1;
+                        continue;
+                    }
+                    Ok(Received::Noted) => continue,
+                    Err(malformed) => Err(malformed),
+                };
+                let input = packet.map_or(Input::Malformed(peer), |p| Input::Packet(peer, p));
+                self.inputs.push_back(input);
+            }
+            if session.stage != Stage::Settled(peer)
+                && session.connection.stats().frame_rx.handshake_done > 0
+            {
+                session.stage = Stage::Settled(peer);
+            }
+        }
+        self.activate(handle);
+    }
+
+    /// Decides whether a finished handshake becomes its peer's connection.
+    fn connected(&mut self, now: Now, handle: ConnectionHandle) {
+        let Some(session) = &mut self.sessions[handle.0] else { return };
+        let key = quic::peer_key(&session.connection).filter(|&key| key != self.key);
+        let (peer, complaint) = match session.stage {
+            Stage::Dialling(peer, expected) => (
+                (key == Some(expected)).then_some(peer),
+                "the node there has another key than the roster gives; check its address",
+            ),
+            _ => (
+                key.and_then(|key| self.epochs.iter().find_map(|epoch| epoch.find(&key))),
+                "refused a key that is not in the roster; if it is a validator's, update the roster",
+            ),
+        };
+        let (Some(peer), Some(packet_bytes)) = (peer, session.open()) else {
+            let (remote, dialled) = (session.remote(), session.peer());
+            self.wire.counters.dropped.stranger += 1;
+            self.warn(now, remote, complaint);
+            self.remove(now, handle, STRANGER);
+            return dialled.into_iter().for_each(|peer| self.fail_dial(peer));
+        };
+
+        if let Some(&old) = self.by_peer.get(&peer).filter(|&&old| old != handle) {
+            let crossed = self.sessions[old.0].as_ref().map(|old| old.stage);
+            if crossed == Some(Stage::Unconfirmed(peer)) && Some(self.key) < key {
+                return self.remove(now, handle, REPLACED);
+            }
+            self.remove(now, old, REPLACED);
+        }
+        let Some(session) = &mut self.sessions[handle.0] else { return };
+        session.stage = match session.stage {
+            Stage::Accepting(remote) => {
+                self.gate.finished(remote);
+                Stage::Settled(peer)
+            }
+            _ => Stage::Unconfirmed(peer),
+        };
+        self.by_peer.insert(peer, handle);
+        self.wire.counters.handshakes += 1;
+        self.inputs.push_back(Input::Connected { peer, packet_bytes });
+    }
+
+    fn expire(&mut self, now: Now) {
+        self.deadline = Time::NEVER;
+        for handle in (0..self.sessions.len()).map(ConnectionHandle) {
+            let Some(session) = &mut self.sessions[handle.0] else { continue };
+            if session.expiry() <= now.time {
+                self.lose(now, handle);
+            } else if session.deadline() <= now.time {
+                self.activate(handle);
+            } else {
+                self.deadline = self.deadline.min(session.deadline());
+            }
+        }
+    }
+
+    fn insert(&mut self, now: Now, handle: ConnectionHandle, connection: Connection, stage: Stage) {
+        if self.sessions.len() <= handle.0 {
+            self.sessions.resize_with(handle.0 + 1, || None);
+        }
+        let session = Session::new(now.time, self.clock, connection, stage);
+        self.sessions[handle.0] = Some(Box::new(session));
+        self.activate(handle);
+    }
+
+    fn activate(&mut self, handle: ConnectionHandle) {
+        if let Some(session) = &mut self.sessions[handle.0]
+            && !std::mem::replace(&mut session.listed, true)
+        {
+            self.active.push(handle);
+        }
+    }
+
+    /// Removes a session that the protocol did not ask to be rid of, and tells it so.
+    fn lose(&mut self, now: Now, handle: ConnectionHandle) {
+        let stage = self.sessions[handle.0].as_ref().map(|session| session.stage);
+        self.remove(now, handle, DONE);
+        match stage {
+            Some(Stage::Dialling(peer, _)) => self.fail_dial(peer),
+            Some(Stage::Unconfirmed(peer) | Stage::Settled(peer)) => {
+                self.inputs.push_back(Input::Disconnected(peer));
+            }
+            Some(Stage::Accepting(_)) | None => {}
+        }
+    }
+
+    /// Says goodbye once and forgets the session. If that is lost, the peer's next packet is
+    /// answered with a stateless reset.
+    fn remove(&mut self, now: Now, handle: ConnectionHandle, reason: u32) {
+        let Some(mut session) = self.sessions[handle.0].take() else { return };
+        if let Stage::Accepting(remote) = session.stage {
+            self.gate.finished(remote);
+        }
+        if let Some(peer) = session.peer() {
+            self.by_peer.remove(&peer);
+        }
+        session.close(now, &mut self.wire, reason);
+        self.endpoint.handle_event(handle, EndpointEvent::drained());
+    }
+
+    /// Tells the operator of the failures that only an operator can mend.
+    fn explain(&mut self, now: Now, remote: SocketAddr, error: &ConnectionError) {
+        let code = match error {
+            ConnectionError::TransportError(error) => Some(error.code),
+            ConnectionError::ConnectionClosed(close) => Some(close.error_code),
+            _ => None,
+        };
+        if code == Some(TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL)) {
+            self.wire.counters.dropped.mismatch += 1;
+            let complaint = "the node there runs another chain or protocol version; \
+                             compare its roster's chain and its release with ours";
+            self.warn(now, remote, complaint);
+        } else if let ConnectionError::ApplicationClosed(close) = error
+            && close.error_code == STRANGER.into()
+        {
+            self.warn(now, remote, "the node there does not know our key; compare the rosters");
+        } else {
+            tracing::debug!(%remote, %error, "a connection ended");
+        }
+    }
+
+    fn warn(&mut self, now: Now, remote: SocketAddr, complaint: &str) {
+        if self.warnings.spend(now.time) {
+            tracing::warn!(%remote, "{complaint}");
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Packets that are too long for a path: finding that out, splitting them and joining them again.
+//!
+//! A path is taken to carry 1,500 bytes from the first packet on. After a datagram longer than any
+//! that is known to have arrived, the sender asks whether it did. Three noes in a row make the path
+//! narrow, and packets are then split to fit the 1,280 bytes that every path carries. Now and then
+//! one is still sent whole, so a wrong verdict does not last. Unlike QUIC's own discovery this sends
+//! no padding, and needs no prompt acknowledgements.
+//!
+//! A datagram whose first byte has its top bit clear is a whole packet. The others are:
+//!
+//! | bytes | meaning |
+//! |---|---|
+//! | `80 id:u32 index count bytes..` | fragment `index` of the `count` that make packet `id` |
+//! | `81 length:u16` | has a datagram this long arrived since I last asked? |
+//! | `82 length:u16`, `83 length:u16` | no, yes |
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use swell_protocol::Time;
+use swell_protocol::wire::{MAX_PACKET_BYTES, Malformed};
+
+const FRAGMENT: u8 = 0x80;
+const ASK: u8 = 0x81;
+const NO: u8 = 0x82;
+const YES: u8 = 0x83;
+const FRAGMENT_HEADER_BYTES: usize = 7;
+
+/// What fits in QUIC's smallest UDP payload, of 1,200 bytes.
+pub const NARROW_BYTES: usize = 1168;
+
+const MAX_FRAGMENTS: usize = MAX_PACKET_BYTES.div_ceil(NARROW_BYTES - FRAGMENT_HEADER_BYTES);
+
+/// A packet's fragments are sent together, so only reordering leaves several packets unfinished.
+const MAX_UNFINISHED: usize = 4;
+
+/// At 5% loss, three noes are wrong about once in 8,000 paths.
+const NOES_TO_NARROW: u8 = 3;
+
+/// A question with no answer is asked again after this.
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+
+/// A narrow path loses one packet this often, to find out whether it still is narrow.
+const RETRY_WIDE: Duration = Duration::from_secs(2);
+
+/// Routes change, so a yes is good for this long.
+const YES_LASTS: Duration = Duration::from_secs(60);
+
+/// Chunks differ by about this much, with what rides along. Any of them can renew a yes.
+const RENEWAL_SLACK_BYTES: usize = 32;
+
+/// What a datagram turned out to be.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Received {
+    /// A whole packet, or the last missing part of one.
+    Packet(Bytes),
+    /// A question, to which this is the answer.
+    Reply(Bytes),
+    /// A fragment, for which an unfinished packet had to be given up.
+    Displaced,
+    /// Something that needs nothing more.
+    Noted,
+}
+
+/// Both directions of one connection's path.
+pub struct Path {
+    wide_bytes: usize,
+    proven_bytes: usize,
+    proven_until: Time,
+    noes: u8,
+    /// The length that was last refused.
+    refused_bytes: usize,
+    ask_after: Time,
+    /// Wide enough never to come round: two packets spliced would get an honest peer banned.
+    next_id: u32,
+    longest_heard: usize,
+    unfinished: VecDeque<(u32, Vec<Option<Bytes>>)>,
+}
+
+impl Path {
+    /// A path on which QUIC allows datagrams of `wide_bytes`, which is [`NARROW_BYTES`] or more.
+    pub fn new(wide_bytes: usize) -> Self {
+        Self {
+            wide_bytes,
+            proven_bytes: NARROW_BYTES,
+            proven_until: Time::NEVER,
+            noes: 0,
+            refused_bytes: 0,
+            ask_after: Time::ZERO,
+            next_id: 0,
+            longest_heard: 0,
+            unfinished: VecDeque::new(),
+        }
+    }
+
+    pub fn is_narrow(&self) -> bool {
+        self.noes >= NOES_TO_NARROW
+    }
+
+    /// The longest datagram to use now, for a packet of this length.
+    pub fn limit(&self, now: Time, packet_bytes: usize) -> usize {
+        let trial = now >= self.ask_after && packet_bytes >= self.refused_bytes;
+        if self.is_narrow() && !trial { NARROW_BYTES } else { self.wide_bytes }
+    }
+
+    /// The fragments of a packet that is longer than `limit`.
+    pub fn split(&mut self, packet: &[u8], limit: usize) -> Vec<Bytes> {
+        self.next_id = self.next_id.wrapping_add(1);
+        let parts = packet.chunks(limit - FRAGMENT_HEADER_BYTES);
+        let count = parts.len() as u8;
+        let id = self.next_id.to_be_bytes();
+        let fragment = |(index, part)| [&[FRAGMENT][..], &id, &[index, count], part].concat();
+        (0..count).zip(parts).map(fragment).map(Bytes::from).collect()
+    }
+
+    /// The question to send, in a UDP datagram of its own, after a datagram of this length.
+    pub fn question(&mut self, now: Time, sent_bytes: usize) -> Option<Bytes> {
+        let stale = now >= self.proven_until && sent_bytes + RENEWAL_SLACK_BYTES > self.proven_bytes;
+        if now < self.ask_after || sent_bytes <= NARROW_BYTES {
+            return None;
+        }
+        (sent_bytes > self.proven_bytes || stale).then(|| {
+            self.ask_after = now + if self.is_narrow() { RETRY_WIDE } else { ASK_AGAIN };
+            frame(ASK, sent_bytes)
+        })
+    }
+
+    pub fn receive(&mut self, now: Time, datagram: Bytes) -> Result<Received, Malformed> {
+        self.longest_heard = self.longest_heard.max(datagram.len());
+        match *datagram {
+            [..FRAGMENT, ..] => Ok(Received::Packet(datagram)),
+            [FRAGMENT, a, b, c, d, index, count, ..] => {
+ let id = u32::from_be_bytes([a, b, c, d]);
+                self.join(id, index.into(), count.into(), datagram.slice(FRAGMENT_HEADER_BYTES..))
+            }
+            [kind @ ASK..=YES, high, low] => {
+                let bytes = usize::from(u16::from_be_bytes([high, low]));
+                if kind == ASK {
+                    let arrived = std::mem::take(&mut self.longest_heard) >= bytes;
+                    return Ok(Received::Reply(frame(if arrived { YES } else { NO }, bytes)));
+                }
+                self.answered(now, bytes, kind == YES);
+                Ok(Received::Noted)
+            }
+            _ => Err(Malformed),
+        }
+    }
+
+    fn answered(&mut self, now: Time, bytes: usize, arrived: bool) {
+        if arrived {
+            (self.proven_bytes, self.proven_until) = (bytes, now + YES_LASTS);
+            if bytes >= self.refused_bytes {
+                self.noes = 0;
+            }
+        } else {
+            self.noes = self.noes.saturating_add(1);
+            self.refused_bytes = bytes;
+            self.proven_bytes = self.proven_bytes.min(bytes.saturating_sub(1));
+        }
+        self.ask_after = if self.is_narrow() { now + RETRY_WIDE } else { now };
+    }
+
+    fn join(
+        &mut self,
+        id: u32,
+        index: usize,
+        count: usize,
+        part: Bytes,
+    ) -> Result<Received, Malformed> {
+        if index >= count || count > MAX_FRAGMENTS {
+            return Err(Malformed);
+        }
+        let found = self.unfinished.iter().position(|(i, parts)| *i == id && parts.len() == count);
+        let mut parts = match found.and_then(|at| self.unfinished.remove(at)) {
+            Some((_, parts)) => parts,
+            None => vec![None; count],
+        };
+        parts[index] = Some(part);
+        if parts.iter().all(Option::is_some) {
+            let length = parts.iter().flatten().map(Bytes::len).sum();
+            let mut packet = BytesMut::with_capacity(length);
+            parts.into_iter().flatten().for_each(|part| packet.put(part));
+            return Ok(Received::Packet(packet.freeze()));
+        }
+        let displaced = self.unfinished.len() == MAX_UNFINISHED;
+        if displaced {
+            self.unfinished.pop_front();
+        }
+        self.unfinished.push_back((id, parts));
+        Ok(if displaced { Received::Displaced } else { Received::Noted })
+    }
+}
+
+fn frame(kind: u8, bytes: usize) -> Bytes {
+    let [high, low] = (bytes as u16).to_be_bytes();
+    Bytes::copy_from_slice(&[kind, high, low])
+}

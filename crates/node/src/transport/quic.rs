@@ -1,0 +1,300 @@
+//! QUIC, set up to give identity and encryption and to do as little else as it can.
+//!
+//! The protocol paces, acknowledges and resends by itself, so whatever QUIC adds is waste. Left to
+//! itself, quinn acknowledges within a round trip or 25 ms, however long a delay is asked for, which
+//! on a slow link is one acknowledgement for every packet or two. It has no clock of its own,
+//! though, so we give it one that runs [`SLOWNESS`] times slow. Every span below is divided by that.
+//!
+//! Peers show bare Ed25519 keys (RFC 7250). TLS proves that a peer holds its key; whether that key
+//! is welcome is decided after the handshake, where a refusal can carry its reason.
+
+use std::any::Any;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{
+    AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig,
+    RandomConnectionIdGenerator, ServerConfig, TransportConfig,
+};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring as provider};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{DigitallySignedStruct, DistinguishedName, SignatureScheme};
+use swell_protocol::wire::VERSION;
+use swell_protocol::{ChainId, PublicKey, SecretKey, Time};
+
+/// Turns quinn's 25 ms of acknowledgement delay into 0.8 s. Its 1 ms of timer granularity becomes
+/// 32 ms, which still lets a handshake recover quickly.
+const SLOWNESS: u32 = 32;
+
+/// The first handshake packet is repeated after three times this: just over the longest round trip.
+const INITIAL_RTT: Duration = Duration::from_millis(110);
+
+/// One acknowledgement for so many packets costs a thousandth of them, and mostly keeps packet
+/// numbers to one byte.
+const PACKETS_PER_ACK: u32 = 64;
+
+/// QUIC remembers each packet until it is acknowledged. A peer this far behind is sent no more.
+const MAX_UNACKNOWLEDGED: u64 = 1 << 15;
+
+/// Datagrams wait in QUIC only until the end of a turn, or while a peer's new address is checked.
+const DATAGRAM_BUFFER_BYTES: usize = 256 << 10;
+
+/// Every byte of it is in every packet. Two bytes name enough for some 9,000 connections.
+const CONNECTION_ID_BYTES: usize = 2;
+
+/// The link layer's payload on nearly every path. `path` deals with the others.
+const MTU: u16 = 1500;
+
+/// What goes before an Ed25519 seed in PKCS #8, and before a public key in X.509 (RFC 8410).
+const SEED_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+/// The IP and UDP headers on the way to `remote`.
+pub fn header_bytes(remote: SocketAddr) -> u16 {
+    if remote.is_ipv4() { 28 } else { 48 }
+}
+
+/// The longest UDP payload that is ever sent to `remote`.
+fn payload_bytes(remote: SocketAddr) -> u16 {
+    MTU - header_bytes(remote)
+}
+
+/// Converts between the protocol's time and QUIC's.
+#[derive(Clone, Copy)]
+pub struct SlowClock(Instant);
+
+impl SlowClock {
+    pub fn new(origin: Instant) -> Self {
+        Self(origin)
+    }
+
+    pub fn instant(self, time: Time) -> Instant {
+        self.0 + (time - Time::ZERO) / SLOWNESS
+    }
+
+    pub fn time(self, instant: Instant) -> Time {
+        Time::ZERO + instant.saturating_duration_since(self.0) * SLOWNESS
+    }
+}
+
+/// What one node's connections have in common.
+pub struct Settings {
+    key: SecretKey,
+    client: Arc<QuicClientConfig>,
+    server: ServerConfig,
+}
+
+impl Settings {
+    pub fn new(chain: &ChainId, key: &SecretKey) -> Self {
+        let (client, server) = tls(chain, key).expect("the key and the TLS options are valid");
+        let mut server = ServerConfig::with_crypto(Arc::new(server));
+        server.validation_token.sent(0);
+        Self { key: key.clone(), client: Arc::new(client), server }
+    }
+
+    pub fn endpoint(&self) -> Endpoint {
+        // The same key after a restart lets us tell peers, at their first packet, that we lost them.
+        let reset_key = blake3::derive_key("swell 1 stateless reset", &self.key.to_bytes());
+        let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &reset_key);
+        let mut config = EndpointConfig::new(Arc::new(reset_key));
+        config
+            .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)))
+            .min_reset_interval(Duration::ZERO);
+        Endpoint::new(Arc::new(config), Some(Arc::new(self.server.clone())), false, None)
+    }
+
+    pub fn client(&self, remote: SocketAddr) -> ClientConfig {
+        let mut config = ClientConfig::new(self.client.clone());
+        config.transport_config(transport(remote));
+        config
+    }
+
+    pub fn server(&self, remote: SocketAddr) -> Arc<ServerConfig> {
+        let mut config = self.server.clone();
+        config.transport_config(transport(remote));
+        Arc::new(config)
+    }
+}
+
+/// The key that the other end of a finished handshake has proved to hold.
+pub fn peer_key(connection: &Connection) -> Option<PublicKey> {
+    let identity = connection.crypto_session().peer_identity()?;
+    let shown = identity.downcast_ref::<Vec<CertificateDer>>()?.first()?;
+    shown.strip_prefix(KEY_PREFIX)?.try_into().ok().map(PublicKey)
+}
+
+fn transport(remote: SocketAddr) -> Arc<TransportConfig> {
+    let mut acks = AckFrequencyConfig::default();
+    acks.ack_eliciting_threshold((PACKETS_PER_ACK - 1).into()).reordering_threshold(0u32.into());
+    let mut config = TransportConfig::default();
+    config
+        .max_concurrent_bidi_streams(0u32.into())
+        .max_concurrent_uni_streams(0u32.into())
+        .max_idle_timeout(None)
+        .initial_rtt(INITIAL_RTT / SLOWNESS)
+        .initial_mtu(payload_bytes(remote))
+        .mtu_discovery_config(None)
+        .ack_frequency_config(Some(acks))
+        .crypto_buffer_size(4096)
+        .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
+        .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
+        .congestion_controller_factory(Arc::new(OpenWindow::default()));
+    Arc::new(config)
+}
+
+type Failure = Box<dyn std::error::Error>;
+
+fn tls(chain: &ChainId, key: &SecretKey) -> Result<(QuicClientConfig, QuicServerConfig), Failure> {
+    let provider = Arc::new(CryptoProvider {
+        cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![provider::kx_group::X25519],
+        ..provider::default_provider()
+    });
+    let verifier = Arc::new(AnyKey(provider.signature_verification_algorithms));
+    let signer = provider::sign::any_eddsa_type(&[SEED_PREFIX, &key.to_bytes()].concat().into())?;
+    let shown = [KEY_PREFIX, &key.public().0].concat().into();
+    let identity = Arc::new(rustls::sign::CertifiedKey::new(vec![shown], signer));
+    let protocols = vec![[b"swell", &[VERSION][..], &chain.0].concat()];
+
+    let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(verifier.clone())
+        .with_client_cert_resolver(Arc::new(
+            rustls::client::AlwaysResolvesClientRawPublicKeys::new(identity.clone()),
+        ));
+    client.alpn_protocols = protocols.clone();
+    client.enable_sni = false;
+    client.resumption = rustls::client::Resumption::disabled();
+
+    let mut server = rustls::ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(Arc::new(rustls::server::AlwaysResolvesServerRawPublicKeys::new(
+            identity,
+        )));
+    server.alpn_protocols = protocols;
+    server.send_tls13_tickets = 0;
+    server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+    Ok((client.try_into()?, server.try_into()?))
+}
+
+/// Accepts any key whose holder signs the handshake.
+#[derive(Debug)]
+struct AnyKey(WebPkiSupportedAlgorithms);
+
+/// rustls asks the same of both ends, through two traits.
+macro_rules! check_signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _message: &[u8],
+            _key: &CertificateDer<'_>,
+            _signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            let key = key.as_ref().into();
+            rustls::crypto::verify_tls13_signature_with_raw_key(message, &key, signature, &self.0)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for AnyKey {
+    check_signatures!();
+
+    fn verify_server_cert(
+        &self,
+        _key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _name: &ServerName<'_>,
+        _ocsp: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+}
+
+impl ClientCertVerifier for AnyKey {
+    check_signatures!();
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        _key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        Ok(ClientCertVerified::assertion())
+    }
+}
+
+/// No congestion control, which the protocol does; only a bound on QUIC's memory.
+#[derive(Clone, Copy, Default)]
+struct OpenWindow {
+    sent: u64,
+    acknowledged: Option<u64>,
+}
+
+impl Controller for OpenWindow {
+    fn on_sent(&mut self, _now: Instant, _bytes: u64, last_packet_number: u64) {
+        // A connection that moves to a new address gets a new controller, in mid-count.
+        self.acknowledged.get_or_insert(last_packet_number);
+        self.sent = last_packet_number;
+    }
+
+    fn on_end_acks(&mut self, _now: Instant, _in_flight: u64, _idle: bool, largest: Option<u64>) {
+        self.acknowledged = self.acknowledged.max(largest);
+    }
+
+    fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _long: bool, _bytes: u64) {}
+
+    fn on_mtu_update(&mut self, _mtu: u16) {}
+
+    fn window(&self) -> u64 {
+        let behind = self.sent.saturating_sub(self.acknowledged.unwrap_or(0));
+        if behind < MAX_UNACKNOWLEDGED { self.initial_window() } else { 1 }
+    }
+
+    /// Above 2^32, quinn does not pace.
+    fn initial_window(&self) -> u64 {
+        1 << 33
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(*self)
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for OpenWindow {
+    fn build(self: Arc<Self>, _now: Instant, _mtu: u16) -> Box<dyn Controller> {
+        Box::new(*self)
+    }
+}
