@@ -217,14 +217,13 @@ impl Builder {
         let Self { config, clock, .. } = self;
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
             .map_err(|cause| StartError::Store { path: self.data_dir, cause })?;
-        let socket = match self.socket {
-            Some(socket) => socket,
-            None => Box::new(UdpSocket::bind(self.listen).map_err(|cause| StartError::Bind {
-                address: self.listen,
-                setting: "listen",
-                cause,
-            })?),
-        };
+        let socket =
+            match self.socket {
+                Some(socket) => socket,
+                None => Box::new(UdpSocket::bind(self.listen).map_err(|cause| {
+                    StartError::Bind { address: self.listen, setting: "listen", cause }
+                })?),
+            };
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
 
         let held = store.inventory();

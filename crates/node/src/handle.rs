@@ -175,8 +175,13 @@ impl Node {
 
     /// A chunk in custody, read from this node's disk and checked again, with its proof and the
     /// commitment that the proof leads to.
-    pub async fn chunk(&self, root: Root, index: u32) -> Result<Option<(Commitment, Chunk)>, Error> {
-        self.on_disk(move |store| store.commitment(root).zip(store.chunk(root, index))).await
+    pub async fn chunk(
+        &self,
+        root: Root,
+        index: u32,
+    ) -> Result<Option<(Commitment, Chunk)>, Error> {
+        self.on_disk(move |store| Some((store.header(root)?.commitment, store.chunk(root, index)?)))
+            .await
     }
 
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.

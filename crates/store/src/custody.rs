@@ -168,6 +168,10 @@ impl Custody {
         })
     }
 
+    pub fn header(&self, root: Root) -> Option<Header> {
+        locked(&self.index).entries_of(root).map(|entry| entry.batch.header).max_by_key(|h| h.slot)
+    }
+
     pub fn indexes(&self, root: Root) -> IndexSet {
         union(locked(&self.index).entries_of(root))
     }

@@ -238,6 +238,11 @@ impl Store {
         self.custody.indexes(root)
     }
 
+    /// The latest header with which chunks of `root` are in custody. It does not touch the disk.
+    pub fn header(&self, root: Root) -> Option<Header> {
+        self.custody.header(root)
+    }
+
     /// One chunk of `root` from custody, with its proof.
     pub fn chunk(&self, root: Root, index: u32) -> Option<Chunk> {
         self.custody.chunk(root, index)

@@ -1,3 +1,57 @@
-//! The command line.
+//! The command line. Each subcommand is a module with its `Args` and its `run`.
 
-fn main() {}
+mod client;
+mod get;
+mod init;
+mod publish;
+mod run;
+mod status;
+mod verify;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Swell gets each new block to every validator.
+#[derive(Parser)]
+#[command(name = "swell", version)]
+enum Command {
+    /// Make keys, a roster and a config for each validator of a new network
+    Init(init::Args),
+    /// Run one validator
+    Run(run::Args),
+    /// Publish a file as a block, through a running validator
+    Publish(publish::Args),
+    /// Get a block by its root, through a running validator
+    Get(get::Args),
+    /// Show a running validator's peers, lanes, blocks and custody
+    Status(status::Args),
+    /// Check a certificate, evidence or an equivocation, offline
+    #[command(subcommand)]
+    Verify(verify::Args),
+    /// Run a scenario in virtual time
+    #[cfg(feature = "lab")]
+    Sim(swell_lab::sim::Args),
+    /// Simulate random networks and faults, looking for a broken promise
+    #[cfg(feature = "lab")]
+    Search(swell_lab::search::Args),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Init(args) => init::run(args),
+        Command::Run(args) => run::run(args),
+        Command::Publish(args) => publish::run(args),
+        Command::Get(args) => get::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Verify(args) => verify::run(args),
+        #[cfg(feature = "lab")]
+        Command::Sim(args) => swell_lab::sim::run(args),
+        #[cfg(feature = "lab")]
+        Command::Search(args) => swell_lab::search::run(args),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

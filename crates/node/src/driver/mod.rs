@@ -184,8 +184,8 @@ impl Driver {
             held.unwrap_or(timer).min(timer).min(self.next_chores)
         };
         let timeout = Timespec::try_from(until.saturating_duration_since(Instant::now())).ok();
-        let mut fds = [inbox.fd(), self.transport.fd()]
-            .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        let mut fds =
+            [inbox.fd(), self.transport.fd()].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         // An interrupted sleep is only an early turn.
         poll(&mut fds[..if flowing { 1 } else { 2 }], timeout.as_ref()).ok();
         if !fds[0].revents().is_empty() {
@@ -241,7 +241,11 @@ impl Driver {
         Ok(certificate)
     }
 
-    pub fn fetch(&mut self, root: Root, until: Instant) -> Result<oneshot::Receiver<Answer>, Error> {
+    pub fn fetch(
+        &mut self,
+        root: Root,
+        until: Instant,
+    ) -> Result<oneshot::Receiver<Answer>, Error> {
         let answer = self.clients.verdicts.add(root);
         let answer = answer.inspect_err(|_| self.workers.dropped.client += 1)?;
         self.handle(Input::Fetch(root, self.clock.time_at(until)));

@@ -119,7 +119,8 @@ impl Workers {
     /// Gives the answer at once if the job could not be queued.
     pub fn save(&mut self, header: Box<Header>, pieces: Pieces) -> Option<Input> {
         let (store, mailer, block) = (self.store.clone(), self.mailer.clone(), header.id());
-        let job = move || report(&mailer, Input::Saved(block, store.save(&header, &pieces).is_ok()));
+        let job =
+            move || report(&mailer, Input::Saved(block, store.save(&header, &pieces).is_ok()));
         let full = !self.custody.spawn(job);
         self.dropped.custody += u64::from(full);
         full.then_some(Input::Saved(block, false))

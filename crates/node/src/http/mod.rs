@@ -73,8 +73,11 @@ impl Server {
         if !address.ip().is_loopback() {
             return Err(StartError::ApiNotLoopback(address));
         }
-        let listener = std::net::TcpListener::bind(address)
-            .map_err(|cause| StartError::Bind { address, setting: "api", cause })?;
+        let listener = std::net::TcpListener::bind(address).map_err(|cause| StartError::Bind {
+            address,
+            setting: "api",
+            cause,
+        })?;
         listener.set_nonblocking(true)?;
         Ok(Self { listener, token: blake3::hash(token.as_bytes()) })
     }

@@ -107,7 +107,8 @@ async fn read_block(body: Body, max: u64) -> Reply<Bytes> {
     let mut block = Vec::with_capacity(check(body.size_hint().lower())?);
     let mut parts = body.into_data_stream();
     while let Some(part) = parts.next().await {
-        let part = part.map_err(|_| Failure::bad_request("the block was cut short; send it again"))?;
+        let part =
+            part.map_err(|_| Failure::bad_request("the block was cut short; send it again"))?;
         check((block.len() + part.len()) as u64)?;
         block.extend_from_slice(&part);
     }

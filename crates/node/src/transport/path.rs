@@ -116,7 +116,8 @@ impl Path {
 
     /// The question to send, in a UDP datagram of its own, after a datagram of this length.
     pub fn question(&mut self, now: Time, sent_bytes: usize) -> Option<Bytes> {
-        let stale = now >= self.proven_until && sent_bytes + RENEWAL_SLACK_BYTES > self.proven_bytes;
+        let stale =
+            now >= self.proven_until && sent_bytes + RENEWAL_SLACK_BYTES > self.proven_bytes;
         if now < self.ask_after || sent_bytes <= NARROW_BYTES {
             return None;
         }
@@ -129,9 +130,9 @@ impl Path {
     pub fn receive(&mut self, now: Time, datagram: Bytes) -> Result<Received, Malformed> {
         self.longest_heard = self.longest_heard.max(datagram.len());
         match *datagram {
-            [..FRAGMENT, ..] => Ok(Received::Packet(datagram)),
+            [first, ..] if first < FRAGMENT => Ok(Received::Packet(datagram)),
             [FRAGMENT, a, b, c, d, index, count, ..] => {
- let id = u32::from_be_bytes([a, b, c, d]);
+                let id = u32::from_be_bytes([a, b, c, d]);
                 self.join(id, index.into(), count.into(), datagram.slice(FRAGMENT_HEADER_BYTES..))
             }
             [kind @ ASK..=YES, high, low] => {

@@ -150,6 +150,7 @@ fn transport(remote: SocketAddr) -> Arc<TransportConfig> {
 type Failure = Box<dyn std::error::Error>;
 
 fn tls(chain: &ChainId, key: &SecretKey) -> Result<(QuicClientConfig, QuicServerConfig), Failure> {
+    #[allow(deprecated, reason = "it lacks post-quantum keys, and blocks are no secret")]
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![provider::kx_group::X25519],

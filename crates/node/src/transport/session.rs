@@ -70,14 +70,17 @@ impl Session {
     /// The peer that the protocol believes this session to reach, or to be about to.
     pub fn peer(&self) -> Option<PeerId> {
         match self.stage {
-            Stage::Dialling(peer, _) | Stage::Unconfirmed(peer) | Stage::Settled(peer) => Some(peer),
+            Stage::Dialling(peer, _) | Stage::Unconfirmed(peer) | Stage::Settled(peer) => {
+                Some(peer)
+            }
             Stage::Accepting(_) => None,
         }
     }
 
     /// Readies a finished handshake for packets, and gives the longest that it carries whole.
     pub fn open(&mut self) -> Option<usize> {
-        let bytes = self.connection.datagrams().max_size().filter(|&bytes| bytes >= NARROW_BYTES)?;
+        let bytes =
+            self.connection.datagrams().max_size().filter(|&bytes| bytes >= NARROW_BYTES)?;
         self.payload_bytes = self.connection.current_mtu();
         self.path = Path::new(bytes);
         Some(bytes)

@@ -1,0 +1,93 @@
+//! How the commands that need a running validator find it and speak to it.
+
+use std::io::Read;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use swell_node::http::model::Problem;
+use swell_node::{ConfigFile, Status, config};
+use ureq::http::Response;
+use ureq::{Agent, Body};
+
+/// How long a node may take beyond the wait that it was asked for.
+const GRACE: Duration = Duration::from_secs(30);
+
+/// Which validator to ask.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Which validator")]
+pub struct Target {
+    /// Its config, which names its API and its token
+    #[arg(long, env = "SWELL_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Its API, in place of the config's
+    #[arg(long, env = "SWELL_API", value_name = "IP:PORT")]
+    api: Option<SocketAddr>,
+    /// Its token, in place of the config's
+    #[arg(long, env = "SWELL_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+/// What a node said: the body of a success, or its problem.
+pub type Reply = Result<Vec<u8>, Problem>;
+
+pub struct Client {
+    agent: Agent,
+    api: SocketAddr,
+    authorization: String,
+}
+
+impl Client {
+    /// A client whose requests ask the node to wait for `patience` at most.
+    pub fn new(target: Target, patience: Duration) -> Result<Self> {
+        let file = target.config.as_deref().map(ConfigFile::load).transpose()?;
+        let api = target.api.or(file.as_ref().map(|file| file.api));
+        let token_file = target.token_file.or(file.map(|file| file.token_file));
+        let (Some(api), Some(token_file)) = (api, token_file) else {
+            bail!("say which validator to ask: give --config FILE, or --api and --token-file");
+        };
+        let settings = Agent::config_builder()
+            .http_status_as_error(false)
+            .proxy(None)
+            .timeout_global(Some(patience + GRACE));
+        let authorization = format!("Bearer {}", config::read_token(&token_file)?);
+        Ok(Self { agent: settings.build().into(), api, authorization })
+    }
+
+    pub fn get(&self, path: &str) -> Result<Reply> {
+        let request = self.agent.get(format!("http://{}{path}", self.api));
+        self.read(request.header("Authorization", &self.authorization).call())
+    }
+
+    pub fn post(&self, path: &str, body: &[u8]) -> Result<Reply> {
+        let request = self.agent.post(format!("http://{}{path}", self.api));
+        self.read(request.header("Authorization", &self.authorization).send(body))
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        serde_json::from_slice(&self.get("/v1/status")?.map_err(refusal)?)
+            .context("cannot read the validator's status; use the release of swell that it runs")
+    }
+
+    fn read(&self, response: Result<Response<Body>, ureq::Error>) -> Result<Reply> {
+        let api = self.api;
+        let response = response.map_err(|error| {
+            anyhow!("no validator answers at {api} ({error}); start it with swell run")
+        })?;
+        let succeeded = response.status().is_success();
+        let mut body = Vec::new();
+        (response.into_body().into_reader().read_to_end(&mut body))
+            .context("the validator's answer was cut short; check that it is still running")?;
+        if succeeded {
+            return Ok(Ok(body));
+        }
+        let problem = serde_json::from_slice(&body);
+        problem.map(Err).map_err(|_| anyhow!("what answers at {api} is not Swell; check the port"))
+    }
+}
+
+/// A node's problem, as this command's error.
+pub fn refusal(problem: Problem) -> anyhow::Error {
+    anyhow!(problem.message)
+}

@@ -1,0 +1,65 @@
+//! `swell get`: a block's bytes, or the evidence against it.
+
+use std::io::{IsTerminal, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use swell_codec::Root;
+
+use crate::client::{Client, Target, refusal};
+
+const MISSING: u8 = 3;
+const INVALID: u8 = 4;
+
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 3 if the block is missing, and with 4 if it is invalid.")]
+pub struct Args {
+    /// The block's root, as `swell publish` printed it
+    root: Root,
+    /// Where to write it [default: standard output]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// How long to wait for it
+    #[arg(long, default_value_t = 12_000, value_name = "MS")]
+    timeout_ms: u64,
+    /// Get the evidence that the root is invalid, for `swell verify evidence`
+    #[arg(long)]
+    evidence: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let Args { root, timeout_ms, .. } = args;
+    let client = Client::new(args.target, Duration::from_millis(timeout_ms))?;
+    let part = if args.evidence { "/evidence" } else { "" };
+    let bytes = match client.get(&format!("/v1/blocks/{root}{part}?timeout_ms={timeout_ms}"))? {
+        Ok(bytes) => bytes,
+        Err(problem) => {
+            let code = match problem.error.as_str() {
+                "missing" => MISSING,
+                "invalid" => INVALID,
+                _ => return Err(refusal(problem)),
+            };
+            eprintln!("{}: {}", problem.error, problem.message);
+            return Ok(code.into());
+        }
+    };
+    match args.out {
+        Some(path) => std::fs::write(&path, bytes)
+            .with_context(|| format!("cannot write {}; choose another --out", path.display()))?,
+        None if std::io::stdout().is_terminal() && !is_short_text(&bytes) => {
+            bail!("the block has {} bytes, not for a terminal; give --out FILE", bytes.len())
+        }
+        None => std::io::stdout().write_all(&bytes)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A block is somebody else's bytes, and must not be able to drive the terminal.
+fn is_short_text(bytes: &[u8]) -> bool {
+    let is_plain = |text: &str| text.chars().all(|c| !c.is_control() || c == '\n' || c == '\t');
+    bytes.len() <= 64 << 10 && std::str::from_utf8(bytes).is_ok_and(is_plain)
+}

@@ -1,0 +1,105 @@
+//! `swell init`: a whole new network, on one host.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use swell_node::config::{random_bytes, write_secret};
+use swell_node::{EpochFile, RosterFile, ValidatorSet};
+use swell_protocol::{PublicKey, SecretKey, Validator};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many validators
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    validators: u16,
+    /// A new or empty folder for their files
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The chain's name
+    #[arg(long, default_value = "local")]
+    chain: String,
+    /// The first validator's port, for both UDP and its API; the others follow
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
+    port: u16,
+    /// How long a slot lasts
+    #[arg(long, default_value_t = 6000, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
+    slot_ms: u64,
+    /// The longest block
+    #[arg(long, default_value_t = 32_000_000, value_name = "BYTES", value_parser = clap::value_parser!(u64).range(..=swell_codec::MAX_BLOCK_BYTES))]
+    max_block_bytes: u64,
+    /// Every validator's link rate, each way
+    #[arg(long, default_value_t = 500.0)]
+    mbps: f64,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let Args { out, port: first_port, .. } = &args;
+    let last_port = (first_port.checked_add(args.validators - 1))
+        .context("the validators' ports would pass 65535; give a lower --port")?;
+    ensure!(
+        fs::read_dir(out).map_or(true, |mut entries| entries.next().is_none()),
+        "{} is not empty, and keys are never overwritten; give another --out",
+        out.display()
+    );
+
+    let members: Vec<_> = (*first_port..=last_port)
+        .map(|port| (SecretKey::from_bytes(random_bytes()), (Ipv4Addr::LOCALHOST, port).into()))
+        .collect();
+    let line = |(key, address): &(SecretKey, SocketAddr)| {
+        validator(key.public(), Some(address.to_string()), args.mbps, args.mbps)
+    };
+    let epoch = EpochFile {
+        first_slot: 0,
+        seed: random_bytes(),
+        schedule: None,
+        validators: members.iter().map(line).collect(),
+    };
+    ValidatorSet::try_from(epoch.clone())?;
+
+    let folder = |index: usize| out.join(format!("validator-{index}"));
+    for (index, (key, address)) in members.iter().enumerate() {
+        write_validator(&folder(index), key, Path::new("../roster.toml"), *address, *address)?;
+    }
+    let roster = RosterFile {
+        chain: args.chain,
+        genesis_unix_ms: Some(swell_node::unix_ms()),
+        slot_ms: args.slot_ms,
+        max_block_bytes: args.max_block_bytes,
+        epochs: vec![epoch],
+    };
+    roster.save(&out.join("roster.toml"))?;
+
+    let config = folder(0).join("config.toml");
+    let config = config.display();
+    println!("Wrote a roster and {} validators to {}.", members.len(), out.display());
+    println!("Start each, and then publish at any:\n");
+    println!("    swell run --config {config}");
+    println!("    swell publish FILE --config {config}");
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A roster's line, with a stake of one.
+pub fn validator(key: PublicKey, address: Option<String>, up: f64, down: f64) -> Validator {
+    Validator { key, address, stake: 1, up_mbps: up, down_mbps: down, region: None }
+}
+
+/// Writes a key, a token and a commented config.
+pub fn write_validator(
+    folder: &Path,
+    key: &SecretKey,
+    roster: &Path,
+    listen: SocketAddr,
+    api: SocketAddr,
+) -> Result<()> {
+    let unwritable = || format!("cannot write to {}; check its permissions", folder.display());
+    fs::create_dir_all(folder).with_context(unwritable)?;
+    write_secret(&folder.join("key"), key.to_bytes())?;
+    write_secret(&folder.join("token"), random_bytes())?;
+    // A JSON string is also a TOML string.
+    let roster = serde_json::to_string(roster)?;
+    let config = format!(include_str!("config.toml"), roster = roster, listen = listen, api = api);
+    fs::write(folder.join("config.toml"), config).with_context(unwritable)
+}

@@ -1,0 +1,96 @@
+//! `swell publish`: waits for the validator's turn, and prints the block's root.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use swell_node::http::model::Published;
+use swell_protocol::{PublishError, Slot};
+
+use crate::client::{Client, Target, refusal};
+
+/// How often to ask again while the chain has yet to reach our turn, or the node is catching up.
+const POLL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The block
+    file: PathBuf,
+    /// The slot to publish in, now [default: wait for this validator's next]
+    #[arg(long)]
+    slot: Option<Slot>,
+    /// Return only once the others can rebuild the block without this validator
+    #[arg(long)]
+    wait: bool,
+    /// Wait likewise, and write the proof of it here, for `swell verify certificate`
+    #[arg(long, value_name = "FILE")]
+    certificate: Option<PathBuf>,
+    /// How long to wait for that
+    #[arg(long, default_value_t = 12_000, value_name = "MS")]
+    timeout_ms: u64,
+    /// Print the validator's whole answer, not only the root
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let timeout = Duration::from_millis(args.timeout_ms);
+    let client = Client::new(args.target, timeout)?;
+    let unreadable = || format!("cannot read {}; check the path", args.file.display());
+    let bytes = std::fs::metadata(&args.file).with_context(unreadable)?.len();
+    let max = client.status()?.max_block_bytes;
+    if bytes > max {
+        bail!(PublishError::TooLarge { bytes, max });
+    }
+    let block = std::fs::read(&args.file).with_context(unreadable)?;
+    let query = match args.wait || args.certificate.is_some() {
+        true => format!("?wait=dispersed&timeout_ms={}", args.timeout_ms),
+        false => String::new(),
+    };
+
+    let start = Instant::now();
+    let answer = loop {
+        let slot = args.slot.map_or_else(|| await_turn(&client), Ok)?;
+        match client.post(&format!("/v1/slots/{slot}/block{query}"), &block)? {
+            Err(problem) if problem.error == "catching_up" && start.elapsed() < timeout => {
+                sleep(POLL);
+            }
+            reply => break reply.map_err(refusal)?,
+        }
+    };
+    let published: Published = serde_json::from_slice(&answer)?;
+    if args.json {
+        println!("{}", serde_json::to_string(&published)?);
+    } else {
+        eprintln!("published {} bytes in slot {}", published.block_bytes, published.slot);
+        println!("{}", published.root);
+    }
+    if let (Some(path), Some(certificate)) = (args.certificate, published.certificate) {
+        std::fs::write(&path, serde_json::to_vec(&certificate)?)
+            .with_context(|| format!("cannot write {}; choose another path", path.display()))?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn await_turn(client: &Client) -> Result<Slot> {
+    let mut awaited = None;
+    loop {
+        let status = client.status()?;
+        let Some(turn) = status.next_turn else {
+            bail!("this validator has no turn in sight; check its stake, or publish at another");
+        };
+        if turn <= status.swarm.slot {
+            return Ok(turn);
+        }
+        let wait = status.next_turn_in_ms.map(Duration::from_millis);
+        if awaited.replace(turn) != Some(turn) {
+            let when = wait.map(|wait| format!(", in {:.1} s", wait.as_secs_f64()));
+            eprintln!("waiting for this validator's turn: slot {turn}{}", when.unwrap_or_default());
+        }
+        sleep(wait.unwrap_or(POLL).max(Duration::from_millis(1)));
+    }
+}

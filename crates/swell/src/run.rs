@@ -1,0 +1,74 @@
+//! `swell run`: one validator, until SIGTERM. Flags override the environment, and both the file.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use swell_node::{Builder, ConfigFile};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    settings: Settings,
+    /// What to log, such as `debug` or `warn,swell_node=debug`
+    #[arg(long, env = "SWELL_LOG", default_value = "error,swell=info", value_name = "FILTER")]
+    log: Targets,
+    /// Log one JSON object a line
+    #[arg(long, env = "SWELL_LOG_JSON")]
+    log_json: bool,
+}
+
+/// A config file, and what overrides it.
+#[derive(clap::Args)]
+pub struct Settings {
+    /// The validator's config, as `swell init` writes it
+    #[arg(long, env = "SWELL_CONFIG", value_name = "FILE")]
+    config: PathBuf,
+    /// The network's roster
+    #[arg(long, env = "SWELL_ROSTER", value_name = "FILE")]
+    roster: Option<PathBuf>,
+    /// The validator's secret key
+    #[arg(long, env = "SWELL_KEY_FILE", value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// Where custody is kept
+    #[arg(long, env = "SWELL_DATA_DIR", value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// The UDP address on which peers are met
+    #[arg(long, env = "SWELL_LISTEN", value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The loopback address of the HTTP API
+    #[arg(long, env = "SWELL_API", value_name = "IP:PORT")]
+    api: Option<SocketAddr>,
+    /// The API's bearer token
+    #[arg(long, env = "SWELL_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+impl Settings {
+    pub fn load(self) -> Result<ConfigFile> {
+        let file = ConfigFile::load(&self.config)?;
+        Ok(ConfigFile {
+            roster: self.roster.unwrap_or(file.roster),
+            key_file: self.key_file.unwrap_or(file.key_file),
+            data_dir: self.data_dir.unwrap_or(file.data_dir),
+            listen: self.listen.unwrap_or(file.listen),
+            api: self.api.unwrap_or(file.api),
+            token_file: self.token_file.unwrap_or(file.token_file),
+            ..file
+        })
+    }
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false);
+    let lines =
+        if args.log_json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
+    tracing_subscriber::registry().with(lines).with(args.log).init();
+
+    let config = args.settings.load()?;
+    swell_node::daemon::run(Builder::from_config(&config)?, &config)?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,120 @@
+//! `swell status`: a running validator at a glance.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use swell_node::Status;
+use swell_protocol::PeerStatus;
+
+use crate::client::{Client, Target};
+
+/// A minute of slots.
+const RECENT_BLOCKS: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print everything, as one JSON object
+    #[arg(long)]
+    json: bool,
+    /// List every peer
+    #[arg(long)]
+    peers: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let status = Client::new(args.target, Duration::ZERO)?.status()?;
+    let out = &mut io::stdout().lock();
+    if args.json {
+        writeln!(out, "{}", serde_json::to_string(&status)?)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    summary(out, &status)?;
+    lanes(out, &status)?;
+    if args.peers {
+        peers(out, &status.swarm.peers)?;
+    }
+    blocks(out, &status)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    let Status { swarm, store, .. } = status;
+    let state = if swarm.ready { "ready" } else { "not ready: too few peers, or catching up" };
+    writeln!(out, "validator  {}", swarm.key)?;
+    writeln!(out, "state      {state}")?;
+    let turn = match (status.next_turn, status.next_turn_in_ms) {
+        (None, _) => "no turn in sight".into(),
+        (Some(slot), _) if slot <= swarm.slot => "its turn is now".into(),
+        (Some(slot), None) => format!("its next turn is slot {slot}"),
+        (Some(slot), Some(ms)) => {
+            format!("its next turn is slot {slot}, in {} s", ms.div_ceil(1000))
+        }
+    };
+    writeln!(out, "slot       {}; {turn}", swarm.slot)?;
+    writeln!(out, "epoch      {} validators since slot {}", swarm.validators, swarm.epoch)?;
+    let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
+    let (linked, subscribers) = (swarm.peers.len(), swarm.subscribers);
+    writeln!(out, "peers      {linked} linked, {silent} silent, {subscribers} subscribed here")?;
+    writeln!(out, "link       {:.1} Mbps up, {:.1} Mbps down", swarm.up_mbps, swarm.down_mbps)?;
+    let wire = &status.counters.transport;
+    writeln!(
+        out,
+        "traffic    {} sent, {} received",
+        size(wire.sent_bytes),
+        size(wire.received_bytes)
+    )?;
+    writeln!(out, "custody    {} of {} blocks", size(store.custody_bytes), store.custody_blocks)?;
+    writeln!(out, "archive    {} of {} blocks", size(store.archive_bytes), store.archive_blocks)?;
+    store.fault.iter().try_for_each(|fault| writeln!(out, "DISK       {fault}"))
+}
+
+fn lanes(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    writeln!(out, "\nlane  members  linked  provider")?;
+    for (index, lane) in status.swarm.lanes.iter().enumerate() {
+        let provider = match lane.provider {
+            _ if status.swarm.lane == Some(index) => "(its own lane)".into(),
+            Some(key) => format!("{key:.12}"),
+            None => "none".into(),
+        };
+        writeln!(out, "{index:>4}  {:>7}  {:>6}  {provider}", lane.members, lane.linked)?;
+    }
+    Ok(())
+}
+
+fn peers(out: &mut impl Write, peers: &[PeerStatus]) -> io::Result<()> {
+    writeln!(out, "\npeer          lane  round trip")?;
+    for PeerStatus { key, lane, rtt_ms, silent, .. } in peers {
+        let lane = lane.map_or("-".into(), |lane| lane.to_string());
+        let note = if *silent { "  silent" } else { "" };
+        writeln!(out, "{key:.12}  {lane:>4}  {rtt_ms:>7.1} ms{note}")?;
+    }
+    Ok(())
+}
+
+fn blocks(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    if status.swarm.blocks.is_empty() {
+        return writeln!(out, "\nno blocks yet");
+    }
+    writeln!(out, "\n    slot  root               size  state          time  chunks kept")?;
+    for block in status.swarm.blocks.iter().rev().take(RECENT_BLOCKS) {
+        let state = format!("{:?}", block.state).to_lowercase();
+        let time = block.verdict_ms.map_or("-".into(), |ms| format!("{ms:.0} ms"));
+        let (slot, root, kept) = (block.slot, block.root, block.custody_chunks);
+        let size = size(block.block_bytes);
+        writeln!(out, "{slot:>8}  {root:.12}  {size:>9}  {state:<9}  {time:>8}  {kept:>11}")?;
+    }
+    Ok(())
+}
+
+fn size(bytes: u64) -> String {
+    match bytes {
+        ..1_000 => format!("{bytes} B"),
+        1_000..1_000_000 => format!("{:.1} kB", bytes as f64 / 1e3),
+        1_000_000..1_000_000_000 => format!("{:.1} MB", bytes as f64 / 1e6),
+        _ => format!("{:.1} GB", bytes as f64 / 1e9),
+    }
+}
