@@ -64,7 +64,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         write_validator(&folder(index), key, Path::new("../roster.toml"), *address, *address)?;
     }
     let roster = RosterFile {
-        chain: args.chain,
+        chain: args.chain.clone(),
         genesis_unix_ms: Some(swell_node::unix_ms()),
         slot_ms: args.slot_ms,
         max_block_bytes: args.max_block_bytes,

@@ -32,6 +32,9 @@ enum Command {
     /// Run a scenario in virtual time
     #[cfg(feature = "lab")]
     Sim(swell_lab::sim::Args),
+    /// Check a recorded run against the promises
+    #[cfg(feature = "lab")]
+    Check(swell_lab::finish::Args),
     /// Simulate random networks and faults, looking for a broken promise
     #[cfg(feature = "lab")]
     Search(swell_lab::search::Args),
@@ -47,6 +50,8 @@ fn main() -> ExitCode {
         Command::Verify(args) => verify::run(args),
         #[cfg(feature = "lab")]
         Command::Sim(args) => swell_lab::sim::run(args),
+        #[cfg(feature = "lab")]
+        Command::Check(args) => swell_lab::finish::run(args),
         #[cfg(feature = "lab")]
         Command::Search(args) => swell_lab::search::run(args),
     };
