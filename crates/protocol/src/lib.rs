@@ -12,13 +12,13 @@
 //! | `pace` | how fast this node sends, and how fast it lets others send to it |
 //! | `swarm` | where each chunk goes; start here to follow a block |
 
-#![allow(dead_code)]
-
 mod config;
 mod counters;
 mod engine;
 mod header;
+mod link;
 mod network;
+mod pace;
 mod receipt;
 mod set;
 mod status;

@@ -86,10 +86,17 @@ impl IndexSet {
     /// The members, as runs of consecutive numbers.
     pub fn runs(&self) -> Vec<Range<u32>> {
         let mut runs: Vec<Range<u32>> = Vec::new();
-        for index in self.iter() {
-            match runs.last_mut() {
-                Some(run) if run.end == index => run.end += 1,
-                _ => runs.push(index..index + 1),
+        for (&word, at) in self.0.iter().zip(0..) {
+            let mut rest = word;
+            while rest != 0 {
+                let skip = rest.trailing_zeros();
+                let len = (rest >> skip).trailing_ones();
+                let start = 64 * at + skip;
+                match runs.last_mut() {
+                    Some(run) if run.end == start => run.end += len,
+                    _ => runs.push(start..start + len),
+                }
+                rest &= u64::MAX.unbounded_shl(skip + len);
             }
         }
         runs

@@ -22,6 +22,11 @@ impl Time {
     pub const fn as_nanos(self) -> u64 {
         self.0
     }
+
+    /// The instant `span` earlier, or the origin.
+    pub(crate) fn before(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(span.as_nanos() as u64))
+    }
 }
 
 impl Add<Duration> for Time {

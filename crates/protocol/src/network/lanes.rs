@@ -7,7 +7,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use swell_codec::Layout;
+
 use super::{PeerId, Validator};
+use crate::IndexSet;
 
 /// More lanes mean more links for every node, and a thinner trickle on each.
 const MAX_LANES: usize = 32;
@@ -99,6 +102,15 @@ impl Lanes {
     /// The lane that carries, and keeps, a group of chunks.
     pub fn lane_of_group(&self, group: u32) -> usize {
         group as usize % self.count()
+    }
+
+    /// The chunks of a block that a lane carries and keeps.
+    pub fn chunks(&self, lane: usize, layout: Layout) -> IndexSet {
+        let mut chunks = IndexSet::default();
+        for group in (lane as u32..layout.groups()).step_by(self.count()) {
+            chunks.insert_run(layout.chunks_of(group));
+        }
+        chunks
     }
 
     pub(crate) fn seat(&self, peer: PeerId) -> Option<&Seat> {

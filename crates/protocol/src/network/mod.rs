@@ -9,5 +9,6 @@ mod schedule;
 pub use epoch::{Epoch, PeerId};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use lanes::Lanes;
+pub(crate) use lanes::Seat;
 pub use roster::{Roster, RosterError, Validator};
 pub use schedule::{Listed, Schedule, StakeWeighted};

@@ -1,89 +1,279 @@
-//! The state machine's outline; its behaviour follows.
-#![allow(dead_code)]
+//! One validator's part in the swarm.
+//!
+//! A block makes three pipelined hops: proposer to entry, entry to lane-mates, provider to
+//! subscribers. To follow one chunk, read in this order:
+//!
+//! | module | its part |
+//! |---|---|
+//! | `publish`, `ledger` | the proposer picks a lane and an entry, within its allowance |
+//! | `send` | the uplink is shared out, by priority |
+//! | `receive`, `waiting`, `stock` | a packet arrives, and its piece is checked |
+//! | `transfer`, `feeds` | the piece is offered to lane-mates and subscribers; at k, the rebuild |
+//! | `blocks`, `catalog` | the verdict, custody, and how long things are kept |
+//!
+//! Around that path, `overlay`, `contacts` and `cost` choose providers between blocks; `watch` moves
+//! a lane that fails during one; and `repair`, `catch_up` and `serve` get what is still missing.
+
+mod blocks;
+mod catalog;
+mod catch_up;
+mod contacts;
+mod cost;
+mod feeds;
+mod ledger;
+mod overlay;
+mod peers;
+mod publish;
+mod receive;
+mod repair;
+mod report;
+mod send;
+mod serve;
+mod stock;
+mod transfer;
+mod waiting;
+mod watch;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use swell_codec::Root;
+use self::catalog::Catalog;
+use self::catch_up::CatchUp;
+use self::feeds::{Rank, Turn};
+use self::overlay::{Mood, Overlay};
+use self::peers::Peers;
+use self::transfer::{Transfer, Urgency};
+use self::waiting::{Awaited, Waiting};
+use crate::wire::{Hop, Packet};
+use crate::{Config, Engine, Epoch, Input, Offence, Output, PeerId, Purpose, Slot, Time};
 
-use crate::wire::Packet;
-use crate::*;
+/// Timers of moving blocks run this often, and only while there are any.
+const TICK: Duration = Duration::from_millis(25);
+/// Links and subscriptions are looked after this often.
+const ROUND: Duration = Duration::from_millis(250);
+/// A block counts as flowing for this long after a piece of it came or went.
+const FLOWING: Duration = Duration::from_millis(300);
+/// Stands for this node until it is in a roster.
+const NOBODY: PeerId = PeerId(u32::MAX);
 
-/// One validator's part in the swarm.
+/// One validator's part in the swarm. It is driven through [`Engine`].
 pub struct Swarm {
-    epoch: Arc<Epoch>,
-    slot: Slot,
     config: Config,
-    counters: Counters,
+    me: PeerId,
+    slot: Slot,
+    slot_began_at: Time,
+    peers: Peers,
+    /// One for each epoch that has retained or future slots, oldest first; never empty.
+    overlays: Vec<Overlay>,
+    catalog: Catalog,
+    /// In the order in which they get the uplink.
+    transfers: Vec<Transfer>,
+    waiting: Waiting,
+    catch_up: CatchUp,
+    /// A piece, with its alias, that was chosen and then had to let its header go first.
+    next_up: Option<(u16, Turn)>,
+    tick_at: Time,
+    round_at: Time,
+    /// When no block was last seen flowing.
+    quiet_at: Time,
 }
 
 impl Swarm {
     /// A node that starts at `now`, during `slot`. It need not be in the roster until a later epoch.
-    pub fn new(config: Config, epoch: Arc<Epoch>, slot: Slot, _now: Time) -> Self {
-        Self { epoch, slot, config, counters: Counters::default() }
+    pub fn new(config: Config, epoch: Arc<Epoch>, slot: Slot, now: Time) -> Self {
+        let mut swarm = Self {
+            me: NOBODY,
+            slot,
+            slot_began_at: now,
+            peers: Peers::new(now, config.seed),
+            overlays: Vec::new(),
+            catalog: Catalog::default(),
+            transfers: Vec::new(),
+            waiting: Waiting::default(),
+            catch_up: CatchUp::new(now, slot),
+            next_up: None,
+            tick_at: now,
+            round_at: now,
+            quiet_at: now,
+            config,
+        };
+        swarm.add_epoch(epoch);
+        swarm
     }
 
-    /// Whether this node would publish a block of this length, and with this root if it is known.
-    pub fn may_publish(
-        &self,
-        _slot: Slot,
-        _bytes: u64,
-        _root: Option<Root>,
-    ) -> Result<(), PublishError> {
-        Ok(())
-    }
-
-    /// The first slot from the current one on, within the next 100,000, in which it may still publish.
-    pub fn next_turn(&self) -> Option<Slot> {
-        None
-    }
-
-    /// The header of the latest retained block with this root.
-    pub fn header(&self, _root: Root) -> Option<Header> {
-        None
-    }
-
-    /// The current slot.
-    pub fn slot(&self) -> Slot {
-        self.slot
-    }
-
-    /// Totals since the start.
-    pub fn counters(&self) -> &Counters {
-        &self.counters
-    }
-
-    /// A snapshot for the operator.
-    pub fn status(&self) -> Status {
-        Status {
-            key: self.config.key.public(),
-            slot: self.slot,
-            epoch: 0,
-            validators: 0,
-            lane: None,
-            ready: true,
-            subscribers: 0,
-            up_mbps: 0.0,
-            down_mbps: 0.0,
-            lanes: vec![],
-            peers: vec![],
-            blocks: vec![],
+    fn add_epoch(&mut self, epoch: Arc<Epoch>) {
+        if self.overlays.last().is_some_and(|last| last.epoch().first_slot() >= epoch.first_slot())
+        {
+            return;
         }
+        self.me = epoch.find(&self.config.key.public()).unwrap_or(self.me);
+        self.overlays.push(Overlay::new(epoch, self.me, &self.peers));
+        self.declare_rates();
+    }
+
+    /// Takes this node's link rates from the roster that is in force, or failing that from any.
+    fn declare_rates(&mut self) {
+        let current = overlay_of(&self.overlays, self.slot).into_iter();
+        let mut epochs = current.chain(self.overlays.iter().rev()).map(Overlay::epoch);
+        if let Some(line) = epochs.find_map(|epoch| epoch.validator(self.me)) {
+            self.peers.uplink.declare(line.up_mbps * 125_000.0);
+            self.peers.downlink.gauge.declare(line.down_mbps * 125_000.0);
+        }
+    }
+
+    fn begin_slot(&mut self, slot: Slot) {
+        if slot > self.slot {
+            (self.slot, self.slot_began_at) = (slot, self.peers.now);
+            self.declare_rates();
+            self.prune();
+        }
+    }
+
+    /// How many slots a block may be early or late and still be relayed as live: two, or more where
+    /// slots are so short that nodes disagree by more.
+    fn leeway(&self) -> Slot {
+        (3000 / self.config.slot_duration.as_millis().max(100) as u64).max(2)
+    }
+
+    fn connected(&mut self, peer: PeerId, packet_bytes: usize) {
+        let known = self.overlays.iter().any(|overlay| overlay.contacts.seat(peer).is_some());
+        if !known || peer == self.me {
+            return self.peers.outputs.push_back(Output::Close(peer));
+        }
+        let accepted = self.peers.connected(peer, packet_bytes);
+        self.collect();
+        if !accepted {
+            return;
+        }
+        for overlay in &mut self.overlays {
+            overlay.linked(peer, &mut self.peers);
+        }
+        for transfer in &mut self.transfers {
+            let lanes = transfer.epoch.lanes();
+            if transfer.feeds.has_seeds() && lanes.lane_of(peer) == lanes.lane_of(self.me) {
+                transfer.open_feed(peer, Hop::Copy, Rank::Mate, &mut self.peers);
+            }
+        }
+    }
+
+    /// Passes on what the links have reported: lost pieces, and their own ends.
+    fn collect(&mut self) {
+        for (peer, shipment) in std::mem::take(&mut self.peers.lost) {
+            self.resend(peer, shipment);
+        }
+        for peer in std::mem::take(&mut self.peers.ended) {
+            self.overlays.iter_mut().for_each(|overlay| overlay.unlinked(peer));
+            self.transfers.iter_mut().for_each(|transfer| transfer.unlinked(peer));
+            let is_theirs = |awaited| matches!(awaited, Awaited::Header(from, _) if from == peer);
+            self.expire_waiting(is_theirs);
+        }
+    }
+
+    /// Whether a live block is on the wire here.
+    fn block_flowing(&self) -> bool {
+        let now = self.peers.now;
+        self.transfers.iter().any(|t| t.urgency != Urgency::Old && now - t.used_at < FLOWING)
+    }
+
+    fn run_timers(&mut self) {
+        let now = self.peers.now;
+        if now >= self.round_at {
+            self.round_at = now + ROUND;
+            self.round();
+        } else if now < self.tick_at {
+            return;
+        }
+        self.peers.uplink.tick(now);
+        self.peers.downlink.tick(now);
+        let busy = self.tend_transfers() | self.tend_waiting() | self.block_flowing();
+        self.tick_at = if busy { now + TICK } else { Time::NEVER };
+        self.collect();
+    }
+
+    /// Makes sure that timers run, since something has started to move.
+    fn wake(&mut self) {
+        self.tick_at = self.tick_at.min(self.peers.now + TICK);
+    }
+
+    fn round(&mut self) {
+        let now = self.peers.now;
+        let flowing = self.block_flowing();
+        // Where blocks follow each other without a pause, housekeeping cannot wait for one.
+        if !flowing {
+            self.quiet_at = now;
+        }
+        let quiet = !flowing || now - self.quiet_at > Duration::from_secs(5);
+        let over = self.slot.saturating_sub(self.leeway());
+        for at in 0..self.overlays.len() {
+            if self.overlays.get(at + 1).is_some_and(|next| next.epoch().first_slot() <= over) {
+                self.overlays[at].retire();
+            } else {
+                let mood = self.mood(self.overlays[at].epoch().first_slot(), quiet);
+                self.overlays[at].tend(mood, &mut self.peers);
+            }
+        }
+        self.catch_up(quiet);
+        self.peers.tend(!quiet);
+        self.close_idle_transfers();
+    }
+
+    /// Subscribers are sent away half a slot before this node's turn: the block before is over by
+    /// then, and they have time to find others.
+    fn mood(&self, epoch: Slot, quiet: bool) -> Mood {
+        let is_my_turn = |slot: Slot| {
+            let in_epoch = overlay_of(&self.overlays, slot).map(|o| o.epoch().first_slot());
+            in_epoch == Some(epoch) && self.is_unused_turn(slot)
+        };
+        let half_over = self.peers.now - self.slot_began_at >= self.config.slot_duration / 2;
+        let seeding = |t: &Transfer| t.publication.as_ref().is_some_and(|p| p.is_seeding());
+        let turn_is_next = is_my_turn(self.slot)
+            || (half_over && is_my_turn(self.slot.saturating_add(1)))
+            || (!quiet && self.transfers.iter().any(seeding));
+        let near = (self.slot..=self.slot.saturating_add(2)).any(is_my_turn);
+        Mood { quiet, turn_is_near: near || turn_is_next, turn_is_next }
     }
 }
 
-impl Engine for Swarm {
-    fn handle(&mut self, _now: Time, _input: Input) {}
+/// The overlay of the epoch that `slot` is in.
+fn overlay_of(overlays: &[Overlay], slot: Slot) -> Option<&Overlay> {
+    overlays.iter().rev().find(|overlay| overlay.epoch().first_slot() <= slot)
+}
 
-    fn poll_transmit(&mut self, _now: Time) -> Option<(PeerId, Packet)> {
-        None
+impl Engine for Swarm {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.peers.now = now;
+        match input {
+            Input::Packet(peer, packet) => self.receive(peer, packet),
+            Input::Malformed(peer) => self.peers.ban(peer, Offence::Malformed),
+            Input::Connected { peer, packet_bytes } => self.connected(peer, packet_bytes),
+            Input::Disconnected(peer) => self.peers.disconnected(peer),
+            Input::Overhead(wire_bytes) => self.charge(Purpose::Transport, None, wire_bytes),
+            Input::Slot(slot) => self.begin_slot(slot),
+            Input::Epoch(epoch) => self.add_epoch(epoch),
+            Input::Publish(slot, block) => self.publish(slot, block),
+            Input::Fetch(root, until) => self.fetch(root, until),
+            Input::Rebuilt(block, verdict) => self.rebuilt(block, verdict),
+            Input::Saved(block, synced) => self.saved(block, synced),
+            Input::Loaded(block, stored) => self.loaded(block, stored),
+            Input::Restored { header, chunks, archived } => {
+                self.restored(*header, chunks, archived)
+            }
+        }
+        self.collect();
+    }
+
+    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        self.peers.now = now;
+        self.run_timers();
+        self.transmit()
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        None
+        self.peers.outputs.pop_front()
     }
 
     fn deadline(&self) -> Time {
-        Time::NEVER
+        self.tick_at.min(self.round_at).min(self.peers.deadline()).min(self.send_deadline())
     }
 
     fn swarm(&self) -> &Swarm {

@@ -123,7 +123,7 @@ pub enum Message {
     Announce(u16, Box<Header>),
     /// Send me no more of this block, until I say `Want`.
     Stop(BlockId),
-    /// Send me these pieces too, as you come to hold them, and no others of this block.
+    /// Send me these pieces too, as you come to hold them.
     Want {
         /// The block.
         block: BlockId,

@@ -1,0 +1,120 @@
+//! What has arrived on a link, and when to say so.
+
+use std::time::Duration;
+
+use super::{ACK_DELAY, TICK, ticks};
+use crate::Time;
+use crate::wire::{Ack, Stamp};
+
+/// Acknowledge at least this often, so that the bitmap spans several acknowledgements.
+const ACK_EVERY: u32 = 48;
+/// Each packet is reported this many times, so that a lost acknowledgement causes no resending.
+const REPORTS: usize = 3;
+/// The best one-way delay is forgotten after one or two of these: clocks drift and routes change.
+const BASELINE_LIFE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Inbound {
+    /// One more than the newest packet's number, unwrapped; zero before the first.
+    end: u64,
+    newest_at: Time,
+    /// Bit `i` is for packet `end - 2 - i`.
+    earlier: [u8; Ack::MAX_EARLIER_BYTES],
+    /// `end` as it was at each of the last acknowledgements, oldest first.
+    reported: [u64; REPORTS],
+    unreported: u32,
+    ack_due: Option<Time>,
+    baseline: Option<Baseline>,
+    queue: Duration,
+}
+
+/// The least difference between the two clocks that any packet has shown: an empty path's.
+struct Baseline {
+    least: u16,
+    least_lately: u16,
+    renew_at: Time,
+}
+
+/// What one packet showed about its path.
+pub(crate) struct Arrival {
+    /// How much longer than the best it took.
+    pub queue: Duration,
+    /// How many packets before it have not come.
+    pub skipped: u32,
+}
+
+impl Inbound {
+    pub fn receive(&mut self, now: Time, stamp: Stamp) -> Arrival {
+        let ahead = stamp.number.wrapping_sub(self.end as u16) as i16;
+        if let Ok(skipped) = usize::try_from(ahead) {
+            self.shift(skipped + 1);
+            if self.end > 0 {
+                self.mark(skipped);
+            }
+            self.end += skipped as u64 + 1;
+            self.newest_at = now;
+        } else if let Ok(late) = usize::try_from(-2 - i32::from(ahead)) {
+            self.mark(late);
+        }
+
+        self.unreported += 1;
+        let at_once = stamp.urgent || ahead > 0 || self.unreported >= ACK_EVERY;
+        let due = if at_once { now } else { now + ACK_DELAY };
+        self.ack_due = Some(self.ack_due.map_or(due, |earlier| earlier.min(due)));
+        self.queue = self.queueing(now, ticks(now).wrapping_sub(stamp.ticks));
+        Arrival { queue: self.queue, skipped: ahead.max(0) as u32 }
+    }
+
+    pub fn ack_due(&self) -> Option<Time> {
+        self.ack_due
+    }
+
+    /// An acknowledgement of all that has come. `own_queue` is the part of the delay that every
+    /// link shows, which is this node's downlink and not the sender's business.
+    pub fn ack(&mut self, now: Time, grant: f64, own_queue: Duration) -> Option<Ack> {
+        let newest = self.end.checked_sub(1)?;
+        let covered = newest.saturating_sub(self.reported[0]).div_ceil(8) as usize;
+        if self.unreported > 0 {
+            self.reported.rotate_left(1);
+            self.reported[REPORTS - 1] = self.end;
+        }
+        (self.unreported, self.ack_due) = (0, None);
+        Some(Ack {
+            newest: newest as u16,
+            held_ticks: ((now - self.newest_at).as_nanos() / TICK.as_nanos()).min(0xffff) as u16,
+            queue_ms: self.queue.saturating_sub(own_queue).as_millis().min(0xff) as u8,
+            grant_kb_per_s: (grant / 1e3).ceil() as u32,
+            earlier: self.earlier[..covered.min(self.earlier.len())].to_vec(),
+        })
+    }
+
+    fn mark(&mut self, bit: usize) {
+        if let Some(byte) = self.earlier.get_mut(bit / 8) {
+            *byte |= 1 << (bit % 8);
+        }
+    }
+
+    fn shift(&mut self, bits: usize) {
+        let ([low, high], _) = self.earlier.as_chunks_mut::<16>() else { return };
+        let (old_low, old_high) = (u128::from_le_bytes(*low), u128::from_le_bytes(*high));
+        let (new_low, new_high) = match bits {
+            ..128 => (old_low << bits, old_high << bits | old_low >> (128 - bits)),
+            128..256 => (0, old_low << (bits - 128)),
+            _ => (0, 0),
+        };
+        (*low, *high) = (new_low.to_le_bytes(), new_high.to_le_bytes());
+    }
+
+    fn queueing(&mut self, now: Time, offset: u16) -> Duration {
+        let lesser = |a: u16, b: u16| if (a.wrapping_sub(b) as i16) < 0 { a } else { b };
+        let renew_at = now + BASELINE_LIFE;
+        let base =
+            self.baseline.get_or_insert(Baseline { least: offset, least_lately: offset, renew_at });
+        if now >= base.renew_at {
+            *base = Baseline { least: base.least_lately, least_lately: offset, renew_at };
+        }
+        base.least = lesser(base.least, offset);
+        base.least_lately = lesser(base.least_lately, offset);
+        TICK * u32::from(offset.wrapping_sub(base.least))
+    }
+}

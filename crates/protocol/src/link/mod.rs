@@ -1,0 +1,258 @@
+//! One connection to one peer.
+//!
+//! The transport gives only authenticated datagrams. A link numbers them, acknowledges them, and
+//! finds out which were lost. It resends control messages itself. A lost piece is handed back
+//! instead, since by then it may be unwanted, or better sent to somebody else.
+//!
+//! When an acknowledgement is overdue the link sends a probe, not the data: the answer says exactly
+//! what is missing. Unanswered probes make it *doubtful*, then *silent*. A silent link carries no
+//! pieces but stays open, so a peer that was only paused costs no new handshake.
+
+mod control;
+mod inbound;
+mod outbound;
+
+use std::time::Duration;
+
+use self::control::Control;
+use self::inbound::Inbound;
+use self::outbound::{Outbound, Sent};
+use crate::Time;
+use crate::pace::Bucket;
+use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp};
+
+use self::inbound::Arrival;
+
+/// The unit of time on the wire.
+const TICK: Duration = Duration::from_nanos(1 << 18);
+/// How long an acknowledgement of pieces may be held. A link of a small block carries a packet
+/// every 10-30 ms, and each acknowledgement costs a twentieth of one. Losses are reported at once.
+const ACK_DELAY: Duration = Duration::from_millis(120);
+/// The most that an acknowledgement adds to a packet.
+const ACK_BYTES: usize = 11 + Ack::MAX_EARLIER_BYTES;
+/// Silence takes this many unanswered probes, which 5% loss fakes once in 10,000 times...
+const SILENT_PROBES: u32 = 3;
+/// ...and this long, which outlasts most stalls of a busy host.
+const SILENT_AFTER: Duration = Duration::from_millis(400);
+/// Probes back off to this.
+const MAX_PROBE_GAP: Duration = Duration::from_secs(1);
+/// Packet numbers are 16 bits on the wire, and must not be ambiguous.
+const MAX_IN_FLIGHT: usize = 8192;
+/// A grant, in bytes a second, is never taken to be less. It is also the grant until one is heard.
+const MIN_GRANT: f64 = 16_000.0;
+/// Unused grant is saved up for this long, since pieces reach a provider in bursts.
+const GRANT_CREDIT: Duration = Duration::from_millis(50);
+
+fn ticks(now: Time) -> u16 {
+    (now.as_nanos() / TICK.as_nanos() as u64) as u16
+}
+
+/// What a packet carried.
+#[derive(Clone, Copy)]
+enum Cargo {
+    Messages,
+    Piece(Shipment),
+}
+
+/// Enough to send a piece again.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Shipment {
+    pub alias: u16,
+    pub id: PieceId,
+    pub hop: Hop,
+}
+
+/// What this node says about its downlink in each acknowledgement.
+#[derive(Clone, Copy)]
+pub(crate) struct Intake {
+    /// Bytes a second.
+    pub grant: f64,
+    pub own_queue: Duration,
+}
+
+/// What an acknowledgement settled.
+#[derive(Default)]
+pub(crate) struct Settled {
+    pub arrived_bytes: usize,
+    pub arrived: u32,
+    pub lost: u32,
+}
+
+pub(crate) struct Link {
+    packet_bytes: usize,
+    inbound: Inbound,
+    outbound: Outbound,
+    control: Control,
+    grant: Bucket,
+    heard_at: Time,
+    probe_at: Time,
+    /// How many probes in a row are unanswered, and since when.
+    unanswered: (u32, Time),
+    silent: bool,
+}
+
+impl Link {
+    pub fn new(now: Time, packet_bytes: usize) -> Self {
+        Self {
+            packet_bytes,
+            inbound: Inbound::default(),
+            outbound: Outbound::default(),
+            control: Control::default(),
+            grant: Bucket::new(MIN_GRANT, GRANT_CREDIT),
+            heard_at: now,
+            probe_at: Time::NEVER,
+            unanswered: (0, now),
+            silent: false,
+        }
+    }
+
+    /// When any packet last came.
+    pub fn heard_at(&self) -> Time {
+        self.heard_at
+    }
+
+    /// The least round trip, once one has been measured.
+    pub fn rtt(&self) -> Option<Duration> {
+        self.outbound.least_rtt()
+    }
+
+    /// How many probes in a row have gone unanswered, the one in flight included.
+    pub fn doubts(&self) -> u32 {
+        self.unanswered.0
+    }
+
+    /// Since when it has not answered, if it has been given up on.
+    pub fn silent_since(&self) -> Option<Time> {
+        self.silent.then_some(self.unanswered.1)
+    }
+
+    /// Queues a control message. `false` means that the queue is full.
+    pub fn send(&mut self, message: Message) -> bool {
+        self.control.push(message)
+    }
+
+    /// Asks the peer for a sign of life, unless one is already awaited.
+    pub fn probe(&mut self, now: Time) {
+        if self.probe_at == Time::NEVER {
+            self.probe_at = now;
+        }
+    }
+
+    /// When [`poll`](Self::poll) will have a packet.
+    pub fn due(&self) -> Time {
+        if !self.silent && self.control.has_waiting() {
+            return Time::ZERO;
+        }
+        self.probe_at.min(self.inbound.ack_due().unwrap_or(Time::NEVER))
+    }
+
+    /// The packet without a piece that is due, if one is. If the link falls silent, the pieces that
+    /// were in flight are added to `lost`.
+    pub fn poll(&mut self, now: Time, intake: Intake, lost: &mut Vec<Shipment>) -> Option<Packet> {
+        if now < self.due() {
+            return None;
+        }
+        let probing = now >= self.probe_at;
+        if probing {
+            self.count_probe(now, lost);
+        }
+        let ack = self.inbound.ack(now, intake.grant, intake.own_queue).map(Box::new);
+        let mut packet = Packet { ack, ..Packet::default() };
+        if probing || (!self.silent && self.control.has_waiting()) {
+            let room = self.packet_bytes.saturating_sub(ACK_BYTES + 6);
+            if !self.silent {
+                packet.messages = self.control.fill(self.outbound.next_number(), room);
+            }
+            self.stamp(now, &mut packet, Cargo::Messages);
+        }
+        Some(packet)
+    }
+
+    fn count_probe(&mut self, now: Time, lost: &mut Vec<Shipment>) {
+        let (probes, since) = self.unanswered;
+        self.unanswered = (probes + 1, if probes == 0 { now } else { since });
+        self.probe_at = now + (self.outbound.timeout() * (2 + probes) / 2).min(MAX_PROBE_GAP);
+        self.control.repeat();
+        if !self.silent && probes >= SILENT_PROBES && now - since >= SILENT_AFTER {
+            self.silent = true;
+            lost.extend(self.abandon());
+        }
+    }
+
+    /// The pieces in flight, as the link ends.
+    pub fn abandon(&mut self) -> impl Iterator<Item = Shipment> {
+        self.outbound.abandon().filter_map(|sent| match sent.cargo {
+            Cargo::Piece(shipment) => Some(shipment),
+            Cargo::Messages => None,
+        })
+    }
+
+    /// When the peer's grant next allows a piece; `None` while the link takes none at all.
+    pub fn ready_at(&self) -> Option<Time> {
+        (!self.silent && self.outbound.in_flight() < MAX_IN_FLIGHT).then(|| self.grant.free_at())
+    }
+
+    /// Puts a piece in a packet, with an acknowledgement if one would soon need its own.
+    pub fn carry(&mut self, now: Time, intake: Intake, piece: Piece) -> Packet {
+        let shipment = Shipment { alias: piece.alias, id: piece.id, hop: piece.hop };
+        let stamp = Stamp { number: 0, ticks: 0, urgent: false };
+        let mut packet = Packet { stamp: Some(stamp), piece: Some(piece), ..Packet::default() };
+        // A quiet link's acknowledgement has a bitmap of a byte or two.
+        if self.inbound.ack_due().is_some_and(|due| due < now + ACK_DELAY / 2)
+            && packet.encoded_len() + ACK_BYTES / 2 <= self.packet_bytes
+        {
+            packet.ack = self.inbound.ack(now, intake.grant, intake.own_queue).map(Box::new);
+        }
+        let wire_bytes = self.stamp(now, &mut packet, Cargo::Piece(shipment));
+        self.grant.spend(now, wire_bytes);
+        packet
+    }
+
+    fn stamp(&mut self, now: Time, packet: &mut Packet, cargo: Cargo) -> usize {
+        let (number, urgent) = (self.outbound.next_number(), matches!(cargo, Cargo::Messages));
+        packet.stamp = Some(Stamp { number: number as u16, ticks: ticks(now), urgent });
+        let wire_bytes = packet.wire_bytes();
+        let sent = Sent { number, at: now, wire_bytes, urgent, cargo };
+        if self.doubts() == 0 {
+            self.probe_at = self.probe_at.min(self.outbound.overdue(&sent));
+        }
+        self.outbound.push(sent);
+        wire_bytes
+    }
+
+    /// Takes in an acknowledgement. The pieces that it shows to be lost are added to `lost`.
+    pub fn acknowledged(&mut self, now: Time, ack: &Ack, lost: &mut Vec<Shipment>) -> Settled {
+        self.heard_at = now;
+        self.grant.rate = (f64::from(ack.grant_kb_per_s) * 1e3).max(MIN_GRANT);
+        let mut settled = Settled::default();
+        let progress = self.outbound.acknowledge(now, ack, |sent, arrived| match sent.cargo {
+            Cargo::Messages => self.control.settle(sent.number, arrived),
+            Cargo::Piece(_) if arrived => {
+                settled.arrived += 1;
+                settled.arrived_bytes += sent.wire_bytes;
+            }
+            Cargo::Piece(shipment) => {
+                settled.lost += 1;
+                lost.push(shipment);
+            }
+        });
+        if progress {
+            (self.unanswered.0, self.silent) = (0, false);
+            self.probe_at = self.outbound.overdue_at().unwrap_or(Time::NEVER);
+        }
+        settled
+    }
+
+    /// Takes in a stamped packet, and returns the messages whose turn has come. `None` means that
+    /// they are too early to keep; the packet is then not acknowledged, and will come again.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        stamp: Stamp,
+        messages: Vec<(u16, Message)>,
+    ) -> Option<(Arrival, Vec<Message>)> {
+        self.heard_at = now;
+        (self.control.has_room_for(&messages))
+            .then(|| (self.inbound.receive(now, stamp), self.control.receive(messages)))
+    }
+}

@@ -1,0 +1,434 @@
+//! A block's life at this node: admitted or published, judged, put into custody, and forgotten.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::{Encoded, Root, Verdict};
+
+use super::catalog::Outcome;
+use super::publish::Publication;
+use super::receive::Refusal;
+use super::transfer::{Depth, Phase, Transfer, Urgency};
+use super::{FLOWING, Swarm, overlay_of};
+use crate::wire::Message;
+use crate::{
+    Answer, BlockId, Dropped, Event, Header, Incident, IndexSet, Offence, Output, PeerId,
+    PublishError, RETAINED_SLOTS, Receipt, Signature, Slot, Stored,
+};
+
+/// Slots are kept for this many more than promised, because clocks differ.
+const RETENTION_SLACK: Slot = 4;
+/// The most blocks in memory, and their bytes as a multiple of the largest allowed block.
+const MAX_TRANSFERS: usize = 32;
+const MAX_BLOCKS_OF_MEMORY: u64 = 6;
+/// Peers' requests for old blocks may fill only this part of either.
+const ASKERS_PART: u64 = 2;
+/// A live block stays in memory for at least this long, for stragglers.
+const LIVE_FOR: Duration = Duration::from_secs(4);
+/// A block that nobody has wanted for this long leaves memory.
+const IDLE: Duration = Duration::from_millis(1500);
+/// A live block that has still not come is given up after this long, unless a client waits.
+const GIVE_UP: Duration = Duration::from_secs(15);
+/// The largest default for [`Config::dispersal_margin`](crate::Config::dispersal_margin).
+const MAX_DEFAULT_MARGIN: u32 = 16;
+
+impl Swarm {
+    pub(super) fn transfer_mut(&mut self, block: BlockId) -> Option<&mut Transfer> {
+        self.transfers.iter_mut().find(|transfer| transfer.id() == block)
+    }
+
+    pub(super) fn oldest_slot(&self) -> Slot {
+        self.slot.saturating_sub(RETAINED_SLOTS + RETENTION_SLACK)
+    }
+
+    fn proposer(&self, slot: Slot) -> Option<PeerId> {
+        overlay_of(&self.overlays, slot)?.epoch().proposer(slot)
+    }
+
+    /// Whether `slot` is this node's, and has no block yet.
+    pub(super) fn is_unused_turn(&self, slot: Slot) -> bool {
+        self.proposer(slot) == Some(self.me) && self.catalog.in_slots(slot..=slot).next().is_none()
+    }
+
+    /// Whether this node would publish a block of this length, and with this root if it is known.
+    pub fn may_publish(
+        &self,
+        slot: Slot,
+        bytes: u64,
+        root: Option<Root>,
+    ) -> Result<(), PublishError> {
+        let max = self.config.max_block_bytes;
+        let mut signed = self.catalog.in_slots(slot..=slot).map(|record| record.header.id().root);
+        if bytes > max {
+            Err(PublishError::TooLarge { bytes, max })
+        } else if self.proposer(slot) != Some(self.me) {
+            Err(PublishError::OutOfTurn(slot))
+        } else if let Some(other) = signed.find(|&signed| root.is_some_and(|root| root != signed)) {
+            Err(PublishError::AlreadySigned(slot, other))
+        } else if slot.abs_diff(self.slot) >= self.leeway() {
+            Err(PublishError::WrongTime { slot, current: self.slot })
+        } else if self.catch_up.may_have_forgotten(slot, self.leeway()) {
+            Err(PublishError::CatchingUp)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn publish(&mut self, slot: Slot, block: Arc<Encoded>) {
+        let header = Header::sign(&self.config.chain, &self.config.key, slot, block.commitment());
+        let id = header.id();
+        if let Some(own) = self.transfer_mut(id).and_then(|transfer| transfer.publication.as_ref())
+        {
+            let certificate = own.certificate().cloned();
+            return certificate.into_iter().for_each(|c| self.peers.report(Event::Dispersed(c)));
+        }
+        if self.proposer(slot) != Some(self.me) {
+            return;
+        }
+        if self.catalog.get(id).is_none() {
+            self.catalog.insert(self.peers.now, header, self.me);
+            self.peers.report(Event::Announced(Box::new(header), self.config.key.public()));
+        }
+        let Some(at) = self.open_transfer(id, Urgency::Live) else { return };
+        let Some(overlay) = overlay_of(&self.overlays, slot) else { return };
+        let others = overlay.epoch().roster().validators().len() as u32 - 1;
+        let usual = (others / 8).clamp(u32::from(others >= 3), MAX_DEFAULT_MARGIN);
+        let margin = self.config.dispersal_margin.unwrap_or(usual);
+        let publication = Publication::new(self.peers.now, header, &overlay.contacts, margin);
+        self.transfers[at].publication = Some(Box::new(publication));
+        self.transfers[at].urgency = Urgency::Live;
+        self.rebuilt(id, Verdict::Available(block));
+    }
+
+    /// Checks a peer's header, and returns our alias for its block. A live one starts to flow.
+    pub(super) fn admit(&mut self, header: Header) -> Result<u16, Refusal> {
+        let (id, slot) = (header.id(), header.slot);
+        let known = self.catalog.get(id).map(|record| (record.alias, record.header));
+        if let Some((alias, _)) = known.filter(|(_, known)| *known == header) {
+            self.start_if_live(id);
+            return Ok(alias);
+        }
+        let unwanted = |reason| Err(Refusal::Unwanted(reason));
+        let overlay = overlay_of(&self.overlays, slot).filter(|_| slot >= self.oldest_slot());
+        let Some(epoch) = overlay.map(|overlay| overlay.epoch()) else {
+            return unwanted(Dropped::StaleHeader);
+        };
+        let proposer =
+            epoch.proposer(slot).filter(|_| slot.saturating_sub(self.slot) <= self.leeway());
+        let Some((proposer, line)) = proposer.and_then(|peer| Some((peer, epoch.validator(peer)?)))
+        else {
+            return unwanted(Dropped::FutureHeader);
+        };
+        if !header.is_signed_by(&self.config.chain, &line.key) {
+            return Err(Refusal::Forged);
+        }
+        if let Some((alias, _)) = known {
+            return Ok(alias);
+        }
+        if header.commitment.layout().block_bytes() > self.config.max_block_bytes {
+            return unwanted(Dropped::OversizedHeader);
+        }
+        if !self.catalog.has_room(slot, self.catch_up.is_fetching(id.root)) {
+            return unwanted(Dropped::ExtraRoot);
+        }
+
+        let rivals: Vec<_> =
+            self.catalog.in_slots(slot..=slot).map(|r| (r.alias, r.header)).collect();
+        let alias = self.catalog.insert(self.peers.now, header, proposer).alias;
+        self.peers.report(Event::Announced(Box::new(header), line.key));
+        self.start_if_live(id);
+        if let [first] = rivals[..] {
+            self.expose(first, (alias, header));
+        }
+        for transfer in self.transfers.iter_mut().filter(|t| t.header.slot == slot) {
+            if !rivals.is_empty() {
+                transfer.urgency = transfer.urgency.max(Urgency::Contested);
+            }
+        }
+        self.wake();
+        Ok(alias)
+    }
+
+    /// Reports an equivocation, and shows both headers to every peer. This happens once a slot.
+    fn expose(&mut self, first: (u16, Header), second: (u16, Header)) {
+        self.peers.count(Incident::Equivocation);
+        self.peers.report(Event::Equivocation(Box::new([first.1, second.1])));
+        for peer in self.peers.live().collect::<Vec<_>>() {
+            for (alias, header) in [first, second] {
+                self.peers.send(peer, Message::Announce(alias, Box::new(header)));
+            }
+        }
+    }
+
+    fn start_if_live(&mut self, id: BlockId) {
+        let Some(record) = self.catalog.get(id) else { return };
+        let fresh = record.outcome.is_none()
+            && !record.archived
+            && !record.reported_missing
+            && id.slot.saturating_add(self.leeway()) >= self.slot;
+        if fresh
+            && self.transfer_mut(id).is_none()
+            && let Some(at) = self.open_transfer(id, Urgency::Live)
+            && let Some(overlay) = overlay_of(&self.overlays, id.slot)
+            && let Some(record) = self.catalog.get(id)
+        {
+            self.transfers[at].go_live(overlay, &mut self.peers);
+            self.transfers[at].read(Depth::Custody, record, &mut self.peers);
+        }
+    }
+
+    /// The position of a block's transfer, which is opened if there is room or room can be made.
+    pub(super) fn open_transfer(&mut self, id: BlockId, urgency: Urgency) -> Option<usize> {
+        if let Some(at) = self.transfers.iter().position(|transfer| transfer.id() == id) {
+            return Some(at);
+        }
+        if !self.make_room(urgency) {
+            return None;
+        }
+        let overlay = overlay_of(&self.overlays, id.slot)?;
+        self.transfers.push(Transfer::new(self.peers.now, self.catalog.get(id)?, overlay));
+        self.wake();
+        Some(self.transfers.len() - 1)
+    }
+
+    /// Closes the least useful transfers until there is room for more. A live block always gets it;
+    /// an old one never at the cost of a live one, or of one in use.
+    pub(super) fn make_room(&mut self, urgency: Urgency) -> bool {
+        let (now, part) = (self.peers.now, if urgency == Urgency::Old { ASKERS_PART } else { 1 });
+        loop {
+            let counted = || self.transfers.iter().filter(|t| t.urgency >= urgency);
+            let bytes: u64 = counted().map(Transfer::bytes).sum();
+            if counted().count() < MAX_TRANSFERS / part as usize
+                && bytes < (self.config.max_block_bytes * MAX_BLOCKS_OF_MEMORY).max(1 << 24) / part
+            {
+                return true;
+            }
+            let spare = self.transfers.iter().enumerate().filter(|(_, t)| match urgency {
+                Urgency::Old => {
+                    t.urgency == urgency && now - t.used_at > FLOWING && !t.is_awaited()
+                }
+                _ => true,
+            });
+            let worth = |t: &Transfer| (t.urgency == Urgency::Live, t.is_awaited(), t.used_at);
+            let Some((at, _)) = spare.min_by_key(|(_, transfer)| worth(transfer)) else {
+                return false;
+            };
+            if self.transfers[at].phase == Phase::Gathering {
+                self.peers.count_drop(Dropped::Transfer);
+            }
+            self.close_transfer(at);
+        }
+    }
+
+    fn close_transfer(&mut self, at: usize) {
+        let mut transfer = self.transfers.remove(at);
+        transfer.stop_senders(None, &mut self.peers);
+        if let Some(record) = self.catalog.get_mut(transfer.id()) {
+            record.sent_bytes = transfer.sent_bytes;
+            transfer.archive(record, &mut self.peers);
+        }
+    }
+
+    pub(super) fn rebuilt(&mut self, id: BlockId, verdict: Verdict) {
+        let now = self.peers.now;
+        let Some(record) = self.catalog.get_mut(id) else { return };
+        let (outcome, answer) = match &verdict {
+            Verdict::Available(block) => (Outcome::Available, Answer::Available(block.block())),
+            Verdict::Invalid(evidence) => {
+                (Outcome::Invalid, Answer::Invalid(Some(evidence.clone())))
+            }
+        };
+        self.catch_up.answered(id.root);
+        self.peers.outputs.push_back(Output::Answer(id.root, answer));
+        if record.outcome.replace(outcome).is_none() {
+            record.timing.verdict = now - record.seen_at;
+            self.peers.report(match outcome {
+                Outcome::Available => Event::Available(id, record.timing),
+                Outcome::Invalid => Event::Invalid(id),
+            });
+        }
+        let Some(transfer) = self.transfers.iter_mut().find(|t| t.id() == id) else { return };
+        match &verdict {
+            Verdict::Available(block) => transfer.stock.complete(block.clone()),
+            Verdict::Invalid(evidence) => transfer.stock.condemn(evidence.clone()),
+        }
+        transfer.settle(&mut self.peers);
+        transfer.save(record, &mut self.peers);
+        if !record.archived {
+            transfer.to_archive = Some(verdict);
+        }
+        let alias = transfer.alias;
+        self.waiting.discard(alias);
+        self.wake();
+    }
+
+    pub(super) fn saved(&mut self, id: BlockId, synced: bool) {
+        let Some(record) = self.catalog.get_mut(id) else { return };
+        let Some(chunks) = record.saving.take() else { return };
+        if !synced {
+            return self.peers.count(Incident::SaveFailed);
+        }
+        record.custody.add_all(&chunks);
+        let receipt =
+            Receipt::sign(&self.config.chain, &self.config.key, id, record.custody.clone());
+        let message = Message::Receipt(id, receipt.chunks.clone(), Box::new(receipt.signature));
+        if self.peers.now - record.seen_at < GIVE_UP {
+            self.peers.send(record.proposer, message);
+        }
+        self.peers.report(Event::Custody(id, Box::new(receipt)));
+    }
+
+    /// A proposer that announces a block which we already keep has missed our receipt.
+    pub(super) fn send_receipt_again(&mut self, peer: PeerId, id: BlockId) {
+        let record = self.catalog.get(id).filter(|r| r.proposer == peer && !r.custody.is_empty());
+        if let Some(record) = record.filter(|_| id.slot.saturating_add(self.leeway()) >= self.slot)
+        {
+            let Receipt { chunks, signature, .. } =
+                Receipt::sign(&self.config.chain, &self.config.key, id, record.custody.clone());
+            self.peers.send(peer, Message::Receipt(id, chunks, Box::new(signature)));
+        }
+    }
+
+    pub(super) fn on_receipt(
+        &mut self,
+        peer: PeerId,
+        id: BlockId,
+        chunks: IndexSet,
+        signature: Signature,
+    ) {
+        let Some(transfer) = self.transfers.iter_mut().find(|t| t.id() == id) else { return };
+        let Some(line) = transfer.epoch.validator(peer) else { return };
+        let Some(own) = transfer.publication.as_mut().filter(|own| own.certificate().is_none())
+        else {
+            return;
+        };
+        let receipt = Receipt { signer: line.key, chunks, signature };
+        if receipt.is_valid(&self.config.chain, &transfer.header) {
+            own.add_receipt(peer, receipt);
+            own.tick(&mut self.peers);
+        } else {
+            self.peers.ban(peer, Offence::BadReceipt);
+        }
+    }
+
+    pub(super) fn restored(&mut self, header: Header, chunks: IndexSet, archived: bool) {
+        // It was checked when it came. Its proposer is unknown only if its epoch is.
+        let proposer = self.proposer(header.slot).unwrap_or(super::NOBODY);
+        let record = self.catalog.insert(self.peers.now, header, proposer);
+        (record.custody, record.archived) = (chunks, archived);
+        record.reported_missing = archived || header.slot < self.slot;
+    }
+
+    pub(super) fn loaded(&mut self, id: BlockId, stored: Stored) {
+        let Some(record) = self.catalog.get_mut(id) else { return };
+        let Some(transfer) = self.transfers.iter_mut().find(|t| t.id() == id) else { return };
+        transfer.reads_pending = transfer.reads_pending.saturating_sub(1);
+        transfer.used_at = self.peers.now;
+        transfer.stock.add(&stored.custody);
+        transfer.feeds.restocked();
+        // What the disk did not give back is damaged, and will be restored.
+        let intact = stored.custody.chunks.iter().map(|chunk| chunk.index()).collect();
+        record.custody = record.custody.without(&transfer.expected.without(&intact));
+        match stored.verdict {
+            Some(verdict) => self.rebuilt(id, verdict),
+            None if transfer.read == Depth::Archive && transfer.reads_pending == 0 => {
+                (record.archived, record.evidence) = Default::default();
+            }
+            None => {}
+        }
+        self.wake();
+    }
+
+    /// Runs each block's timers, and says whether any has work that needs them again soon.
+    pub(super) fn tend_transfers(&mut self) -> bool {
+        self.pursue_fetches();
+        let now = self.peers.now;
+        let receiving = |t: &Transfer| {
+            t.urgency == Urgency::Live
+                && t.watch.is_some()
+                && t.repair.is_none()
+                && now - t.gained_at < FLOWING
+        };
+        let (live_arriving, flowing) = (self.transfers.iter().any(receiving), self.block_flowing());
+        let mut busy = false;
+        for transfer in &mut self.transfers {
+            let id = transfer.id();
+            let (Some(overlay), Some(record)) =
+                (overlay_of(&self.overlays, id.slot), self.catalog.get_mut(id))
+            else {
+                continue;
+            };
+            let peers = &mut self.peers;
+            if transfer.phase == Phase::Gathering && transfer.reads_pending == 0 {
+                let paused = match transfer.urgency {
+                    Urgency::Live => false,
+                    Urgency::Contested => live_arriving,
+                    Urgency::Old => flowing,
+                };
+                let wanted = self.catch_up.is_fetching(id.root);
+                transfer.gather(paused, wanted, overlay, peers);
+                let age = now - transfer.opened_at;
+                if !wanted && age > GIVE_UP && now - transfer.gained_at > IDLE {
+                    transfer.stop_gathering(peers);
+                }
+                busy = true;
+            }
+            if record.outcome.is_none()
+                && transfer.urgency != Urgency::Old
+                && now - record.seen_at > self.config.slot_duration.max(LIVE_FOR)
+                && !std::mem::replace(&mut record.reported_missing, true)
+            {
+                peers.report(Event::Missing(id));
+            }
+            busy |= transfer.tend_publication(overlay, peers);
+            transfer.save(record, peers);
+            // The archive is written when the network and the disk have nothing better to do.
+            if (!flowing || now - transfer.opened_at > LIVE_FOR) && record.saving.is_none() {
+                transfer.archive(record, peers);
+            }
+        }
+        busy
+    }
+
+    pub(super) fn close_idle_transfers(&mut self) {
+        let now = self.peers.now;
+        for at in (0..self.transfers.len()).rev() {
+            let transfer = &mut self.transfers[at];
+            let age = now - transfer.opened_at;
+            let stay = match &transfer.publication {
+                Some(own) if own.certificate().is_none() => GIVE_UP * 2,
+                Some(own) if own.ledger.in_first_window(now) => GIVE_UP,
+                _ if transfer.urgency == Urgency::Old => Duration::ZERO,
+                _ => LIVE_FOR,
+            };
+            if age < stay || transfer.is_awaited() {
+                continue;
+            }
+            // Whoever still wants it is catching up, and must not hold up newer blocks.
+            if transfer.urgency != Urgency::Old && age > self.config.slot_duration.max(stay) {
+                transfer.urgency = Urgency::Old;
+            }
+            if now - transfer.used_at > IDLE {
+                self.close_transfer(at);
+            }
+        }
+    }
+
+    /// Forgets the slots that have left the retained window, and the epochs that have no other.
+    pub(super) fn prune(&mut self) {
+        let oldest = self.oldest_slot();
+        while let Some(at) = self.transfers.iter().position(|t| t.header.slot < oldest) {
+            self.close_transfer(at);
+        }
+        let aliases = self.catalog.prune(oldest);
+        if !aliases.is_empty() {
+            self.peers.forget_aliases(&aliases);
+        }
+        while self.overlays.get(1).is_some_and(|next| next.epoch().first_slot() <= oldest) {
+            self.overlays.remove(0);
+        }
+        if oldest > 0 {
+            self.peers.outputs.push_back(Output::Prune(oldest));
+        }
+    }
+}

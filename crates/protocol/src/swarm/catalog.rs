@@ -1,0 +1,111 @@
+//! Every block of the retained slots that this node has a checked header for.
+//!
+//! A record is a few hundred bytes and outlives the block's chunks, which are in a
+//! [`Transfer`](super::transfer::Transfer) only while they move.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use swell_codec::Root;
+
+use crate::{BlockId, Header, IndexSet, PeerId, Slot, Time, Timing};
+
+/// Two roots prove equivocation. A further one is taken only if a client asks for it...
+const UNASKED_ROOTS: usize = 2;
+/// ...and even then only so many.
+const MAX_ROOTS: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Available,
+    Invalid,
+}
+
+pub(super) struct Record {
+    pub header: Header,
+    pub proposer: PeerId,
+    /// This node's name for the block. It repeats only after 65,536 others, long after pruning.
+    pub alias: u16,
+    pub seen_at: Time,
+    pub outcome: Option<Outcome>,
+    pub timing: Timing,
+    pub reported_missing: bool,
+    /// The chunks that are synced to disk.
+    pub custody: IndexSet,
+    /// Those that are on their way there.
+    pub saving: Option<IndexSet>,
+    /// Whether the whole block, or the evidence against it, was given to the archive.
+    pub archived: bool,
+    /// The chunks of that evidence.
+    pub evidence: IndexSet,
+    pub sent_bytes: u64,
+    /// How often restoring its custody has been tried, and when it may be tried next.
+    pub restoring: (u32, Time),
+}
+
+#[derive(Default)]
+pub(super) struct Catalog {
+    records: BTreeMap<BlockId, Record>,
+    next_alias: u16,
+}
+
+impl Catalog {
+    pub fn get(&self, id: BlockId) -> Option<&Record> {
+        self.records.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: BlockId) -> Option<&mut Record> {
+        self.records.get_mut(&id)
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Record> {
+        self.records.values()
+    }
+
+    pub fn iter_mut(&mut self) -> impl DoubleEndedIterator<Item = &mut Record> {
+        self.records.values_mut()
+    }
+
+    pub fn in_slots(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = &Record> {
+        let first = BlockId { slot: *slots.start(), root: Root::from_bytes([0; 32]) };
+        let from_first = self.records.range(first..).map(|(_, record)| record);
+        from_first.take_while(move |record| record.header.slot <= *slots.end())
+    }
+
+    /// The blocks with this root, newest first. There are several if its bytes were published again.
+    pub fn with_root(&self, root: Root) -> impl Iterator<Item = &Record> {
+        self.records.iter().rev().filter(move |(id, _)| id.root == root).map(|(_, record)| record)
+    }
+
+    pub fn has_room(&self, slot: Slot, asked_for: bool) -> bool {
+        self.in_slots(slot..=slot).count() < if asked_for { MAX_ROOTS } else { UNASKED_ROOTS }
+    }
+
+    pub fn insert(&mut self, now: Time, header: Header, proposer: PeerId) -> &mut Record {
+        self.records.entry(header.id()).or_insert_with(|| {
+            self.next_alias = self.next_alias.wrapping_add(1);
+            Record {
+                header,
+                proposer,
+                alias: self.next_alias,
+                seen_at: now,
+                outcome: None,
+                timing: Timing::default(),
+                reported_missing: false,
+                custody: IndexSet::default(),
+                saving: None,
+                archived: false,
+                evidence: IndexSet::default(),
+                sent_bytes: 0,
+                restoring: (0, now),
+            }
+        })
+    }
+
+    /// Forgets the slots before `slot`, and returns the aliases that they had.
+    pub fn prune(&mut self, slot: Slot) -> IndexSet {
+        let old = self.records.extract_if(.., |id, _| id.slot < slot);
+        old.map(|(_, record)| u32::from(record.alias)).collect()
+    }
+}

@@ -1,0 +1,223 @@
+//! Making good what was missed: slots never heard of, blocks that clients ask for, and custody.
+//!
+//! None of this is a special mode. Every node compares its list of slots with a random peer's now
+//! and then, and looks for gaps in its custody; a node that was away simply finds more to do.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use swell_codec::Root;
+
+use super::catalog::Outcome;
+use super::transfer::{Depth, Phase, Urgency};
+use super::{Swarm, overlay_of};
+use crate::wire::Message;
+use crate::{Answer, Dropped, Output, PeerId, Slot, Time};
+
+/// How often the list of slots is compared with a peer's.
+const SYNC_GAP: Duration = Duration::from_millis(1500);
+/// A starting node hears from this many peers before it trusts its list, since one may be lying...
+const FIRST_SYNCS: usize = 3;
+/// ...or waits this long, since it may be alone.
+const FIRST_SYNC_PATIENCE: Duration = Duration::from_secs(3);
+/// The most roots that clients may wait for at once.
+const MAX_FETCHES: usize = 1024;
+/// A root with no known header is asked of this many peers, this often.
+const SEARCH: (usize, Duration) = (8, Duration::from_millis(500));
+/// The most such roots that are asked for in one round.
+const SEARCHES_PER_ROUND: usize = 8;
+/// A client that gave up usually asks again, so its fetch goes on for this long.
+const FETCH_LINGER: Duration = Duration::from_secs(2);
+/// How many old blocks are gathered at once. One that has stalled for this long does not count.
+const OLD_GATHERS: (usize, Duration) = (3, Duration::from_secs(1));
+/// Restoring a block's custody is tried again after this long, and twice as long each time.
+const RESTORE_RETRY: Duration = Duration::from_secs(10);
+
+pub(super) struct CatchUp {
+    started: (Time, Slot),
+    /// The peers that were asked for their slots at the start, and those that have answered.
+    asked: BTreeSet<PeerId>,
+    answered: BTreeSet<PeerId>,
+    synced: bool,
+    sync_at: Time,
+    fetches: BTreeMap<Root, Fetch>,
+}
+
+struct Fetch {
+    since: Time,
+    until: Time,
+    search_at: Time,
+}
+
+impl CatchUp {
+    pub fn new(now: Time, slot: Slot) -> Self {
+        let (asked, answered, fetches) = Default::default();
+        Self { started: (now, slot), asked, answered, synced: false, sync_at: now, fetches }
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.synced
+    }
+
+    /// Whether an earlier life of this node could have signed for `slot` without our knowing yet.
+    pub fn may_have_forgotten(&self, slot: Slot, leeway: Slot) -> bool {
+        !self.synced && slot < self.started.1.saturating_add(leeway)
+    }
+
+    pub fn on_synced(&mut self, peer: PeerId) {
+        if self.asked.contains(&peer) {
+            self.answered.insert(peer);
+            self.synced |= self.answered.len() >= FIRST_SYNCS;
+        }
+    }
+
+    pub fn is_fetching(&self, root: Root) -> bool {
+        self.fetches.contains_key(&root)
+    }
+
+    pub fn answered(&mut self, root: Root) {
+        self.fetches.remove(&root);
+    }
+}
+
+impl Swarm {
+    pub(super) fn fetch(&mut self, root: Root, until: Time) {
+        let now = self.peers.now;
+        let mut in_memory = self.transfers.iter().filter(|transfer| transfer.id().root == root);
+        let condemned = (self.catalog.with_root(root))
+            .any(|record| record.outcome == Some(Outcome::Invalid) && !record.archived);
+        let answer = in_memory.find_map(|transfer| transfer.stock.answer());
+        if let Some(answer) = answer.or(condemned.then_some(Answer::Invalid(None))) {
+            return self.peers.outputs.push_back(Output::Answer(root, answer));
+        }
+        let fetches = &mut self.catch_up.fetches;
+        if fetches.len() >= MAX_FETCHES && !fetches.contains_key(&root) {
+            return self.peers.count_drop(Dropped::Fetch);
+        }
+        let fetch = fetches.entry(root).or_insert(Fetch { since: now, until, search_at: now });
+        fetch.until = fetch.until.max(until + FETCH_LINGER);
+        self.tick_at = now;
+    }
+
+    /// Starts on the roots that clients wait for, oldest request first.
+    pub(super) fn pursue_fetches(&mut self) {
+        let now = self.peers.now;
+        self.catch_up.fetches.retain(|_, fetch| now < fetch.until);
+        let mut roots: Vec<_> =
+            self.catch_up.fetches.iter().map(|(root, f)| (f.since, *root)).collect();
+        roots.sort_unstable();
+        for (_, root) in roots {
+            let under_way = self.transfers.iter().any(|transfer| {
+                let for_custody = transfer.repair.as_ref().is_some_and(|r| r.is_for_custody());
+                transfer.id().root == root && transfer.phase != Phase::Serving && !for_custody
+            });
+            // Of the slots that carried these bytes, the one whose chunks are nearest to hand.
+            let records = self.catalog.with_root(root).take(8);
+            let Some(record) =
+                records.min_by_key(|r| (!r.archived, r.outcome.is_none(), r.custody.is_empty()))
+            else {
+                continue;
+            };
+            let (id, archived) = (record.header.id(), record.archived);
+            if under_way || !(archived || self.has_room_to_gather()) {
+                continue;
+            }
+            let Some(at) = self.open_transfer(id, Urgency::Old) else { continue };
+            let Some(record) = self.catalog.get(id) else { continue };
+            let transfer = &mut self.transfers[at];
+            transfer.read(
+                if archived { Depth::Archive } else { Depth::Custody },
+                record,
+                &mut self.peers,
+            );
+            if transfer.reads_pending == 0 || !archived {
+                transfer.start_repair(None, &mut self.peers);
+            }
+        }
+    }
+
+    fn has_room_to_gather(&self) -> bool {
+        let moving = self.transfers.iter().filter(|transfer| {
+            transfer.urgency == Urgency::Old
+                && matches!(transfer.phase, Phase::Gathering | Phase::Rebuilding)
+                && self.peers.now - transfer.gained_at < OLD_GATHERS.1
+        });
+        moving.count() < OLD_GATHERS.0
+    }
+
+    /// One round of looking for what is missing.
+    pub(super) fn catch_up(&mut self, quiet: bool) {
+        self.sync(quiet);
+        if quiet {
+            self.search();
+            self.pursue_fetches();
+            self.restore_custody();
+        }
+    }
+
+    fn sync(&mut self, quiet: bool) {
+        let (now, first) = (self.peers.now, self.oldest_slot());
+        let others = self.overlays.last().map_or(0, |o| o.epoch().roster().validators().len() - 1);
+        let state = &mut self.catch_up;
+        state.synced |=
+            state.answered.len() >= others || now - state.started.0 > FIRST_SYNC_PATIENCE;
+        let count = match state.synced {
+            false => FIRST_SYNCS - state.answered.len(),
+            true => usize::from(quiet && now >= state.sync_at),
+        };
+        let unasked = self.peers.live().filter(|peer| state.synced || !state.asked.contains(peer));
+        let unasked: Vec<_> = unasked.collect();
+        for peer in unasked.into_iter().choose_multiple(&mut self.peers.rng, count) {
+            if !state.synced {
+                state.asked.insert(peer);
+            }
+            state.sync_at = now + SYNC_GAP;
+            let slots = self.catalog.in_slots(first..=first.saturating_add(255));
+            let known = slots.map(|record| (record.header.slot - first) as u32).collect();
+            self.peers.send(peer, Message::Sync { first, known });
+        }
+    }
+
+    /// Asks around for the headers of roots that clients want and we have never heard of.
+    fn search(&mut self) {
+        let now = self.peers.now;
+        let unknown = self.catch_up.fetches.iter_mut().filter(|(root, fetch)| {
+            now >= fetch.search_at && self.catalog.with_root(**root).next().is_none()
+        });
+        let mut unknown: Vec<_> = unknown.collect();
+        unknown.sort_by_key(|(_, fetch)| fetch.search_at);
+        for (&root, fetch) in unknown.into_iter().take(SEARCHES_PER_ROUND) {
+            fetch.search_at = now + SEARCH.1;
+            let live: Vec<_> = self.peers.live().collect();
+            for peer in live.into_iter().choose_multiple(&mut self.peers.rng, SEARCH.0) {
+                self.peers.send(peer, Message::Query(root));
+            }
+        }
+    }
+
+    /// Fetches this node's lane of the retained blocks for which it is not all on disk, newest first.
+    fn restore_custody(&mut self) {
+        let now = self.peers.now;
+        while self.has_room_to_gather() && self.peers.live().next().is_some() {
+            let incomplete = self.catalog.iter_mut().rev().find_map(|record| {
+                let id = record.header.id();
+                if now < record.restoring.1
+                    || record.outcome == Some(Outcome::Invalid)
+                    || self.transfers.iter().any(|t| t.id() == id && t.phase != Phase::Serving)
+                {
+                    return None;
+                }
+                let tries = record.restoring.0;
+                record.restoring = (tries + 1, now + RESTORE_RETRY * (1 << tries.min(8)));
+                let overlay = overlay_of(&self.overlays, id.slot)?;
+                let lane = overlay.contacts.my_lane()?;
+                let duty = overlay.epoch().lanes().chunks(lane, record.header.commitment.layout());
+                Some((id, duty.without(&record.custody))).filter(|(_, missing)| !missing.is_empty())
+            });
+            let Some((id, missing)) = incomplete else { return };
+            let Some(at) = self.open_transfer(id, Urgency::Old) else { return };
+            self.transfers[at].start_repair(Some(missing), &mut self.peers);
+        }
+    }
+}

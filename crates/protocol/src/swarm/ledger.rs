@@ -1,0 +1,56 @@
+//! The proposer's account of its upload, which the brief caps at 1.2 x (n/k) x the block.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// The cap applies to the wire bytes of this long a time from the start of publishing.
+const WINDOW: Duration = Duration::from_millis(6200);
+/// 1.2 x n/k.
+const CAP_IN_BLOCKS: f64 = 2.4;
+/// Fixed costs do not shrink with the block, so a block below the first size gets the second too.
+const SMALL_BLOCK: (u64, u64) = (2_000_000, 256_000);
+/// Kept back for what must be sent whatever the ledger says: heartbeats and acknowledgements.
+const RESERVE_BYTES: u64 = 140_000;
+
+pub(super) struct Ledger {
+    allowance: u64,
+    spent: u64,
+    opened_at: Time,
+    renew_at: Time,
+}
+
+impl Ledger {
+    pub fn new(now: Time, block_bytes: u64) -> Self {
+        let extra = if block_bytes < SMALL_BLOCK.0 { SMALL_BLOCK.1 } else { 0 };
+        let cap = (block_bytes as f64 * CAP_IN_BLOCKS) as u64 + extra;
+        let allowance = cap - RESERVE_BYTES - cap / 100;
+        Self { allowance, spent: 0, opened_at: now, renew_at: now + WINDOW }
+    }
+
+    /// Everything that the node sends is charged, except pieces of other blocks.
+    pub fn charge(&mut self, wire_bytes: usize) {
+        self.spent += wire_bytes as u64;
+    }
+
+    /// A block that has still not got out when the window ends, after a partition say, gets a new
+    /// allowance: a late block is better than a lost one.
+    pub fn tick(&mut self, now: Time) {
+        if now >= self.renew_at {
+            (self.spent, self.renew_at) = (0, now + WINDOW);
+        }
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.spent >= self.allowance
+    }
+
+    /// Whether so little is left that even acknowledgements must be rationed.
+    pub fn is_tight(&self) -> bool {
+        self.spent >= self.allowance / 4 * 3
+    }
+
+    pub fn in_first_window(&self, now: Time) -> bool {
+        now - self.opened_at < WINDOW
+    }
+}

@@ -1,0 +1,279 @@
+//! The first hop: the proposer sends each piece once, to an entry of its lane.
+//!
+//! Lanes are fed side by side, each in proportion to its live uplink, and in order of index, so that
+//! the block's own bytes go out before any parity. Each burst goes to whichever entry is cheapest
+//! at that moment. A lost piece goes back to the front of its lane, for any entry to take.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::Layout;
+
+use super::contacts::Contacts;
+use super::cost::{Yardstick, standing_ms};
+use super::feeds::Turn;
+use super::ledger::Ledger;
+use super::peers::Peers;
+use crate::receipt::margin;
+use crate::wire::{Hop, PieceId};
+use crate::{Certificate, Event, Header, IndexSet, PeerId, Purpose, Receipt, Time};
+
+/// The first k chunks go out in about this many rounds of the lanes. Fewer rounds mean longer
+/// bursts, which cost less CPU at every hop and wait longer at each.
+const ROUNDS: u32 = 48;
+const MAX_BURST: u32 = 12;
+/// An entry that has not answered a probe may be dead, and one that has missed two is left alone.
+const DOUBT_MS: f64 = 300.0;
+/// A member outside the core cannot reach all of its lane.
+const NOT_CORE_MS: f64 = 2000.0;
+/// A lane with no entry is given this long to find one before others foster its chunks.
+const FOSTER_AFTER: Duration = Duration::from_millis(500);
+/// How often one group's proof is repeated for entries that ask.
+const MAX_PROOF_REPEATS: u8 = 6;
+/// Once everything is sent, this long is allowed for most contacts' receipts.
+const RECEIPT_PATIENCE: Duration = Duration::from_secs(1);
+
+pub(super) struct Publication {
+    header: Header,
+    started_at: Time,
+    pub ledger: Ledger,
+    lanes: Vec<LaneFeed>,
+    burst: u32,
+    /// The lane and the entry of the burst under way, and how many more chunks it may have.
+    current: Option<(usize, PeerId, u32)>,
+    /// The chunks that each entry was given.
+    seeded: BTreeMap<PeerId, Seeded>,
+    /// Proofs for entries that got chunks of a group, and not its proof from their lane-mate.
+    owed_proofs: VecDeque<(PeerId, u16)>,
+    proof_repeats: Vec<u8>,
+    last_seed_at: Time,
+    /// When to look for an entry again, if none could be found.
+    blocked_until: Time,
+    receipts: BTreeMap<PeerId, Receipt>,
+    new_receipts: bool,
+    needed_margin: u32,
+    certificate: Option<Arc<Certificate>>,
+}
+
+#[derive(Default)]
+struct LaneFeed {
+    queue: VecDeque<PieceId>,
+    lost: VecDeque<PieceId>,
+    /// Chunks sent, less those lost.
+    sent: u32,
+}
+
+#[derive(Default)]
+struct Seeded {
+    chunks: IndexSet,
+    count: u32,
+}
+
+impl Publication {
+    pub fn new(now: Time, header: Header, contacts: &Contacts, needed_margin: u32) -> Self {
+        let layout = header.commitment.layout();
+        let mut lanes: Vec<_> = (0..contacts.lane_count()).map(|_| LaneFeed::default()).collect();
+        for group in 0..layout.groups() {
+            let queue = &mut lanes[contacts.epoch.lanes().lane_of_group(group)].queue;
+            queue.push_back(PieceId::Proof(group as u16));
+            queue.extend(layout.chunks_of(group).map(|index| PieceId::Chunk(index as u16)));
+        }
+        // A small group goes whole to one entry, or its chunks would mostly wait for its proof.
+        let least = if layout.group_size() <= 4 { layout.group_size() } else { 1 };
+        Self {
+            header,
+            started_at: now,
+            ledger: Ledger::new(now, layout.block_bytes()),
+            burst: layout.k().div_ceil(lanes.len() as u32 * ROUNDS).clamp(least, MAX_BURST),
+            lanes,
+            current: None,
+            seeded: BTreeMap::new(),
+            owed_proofs: VecDeque::new(),
+            proof_repeats: vec![0; layout.groups() as usize],
+            last_seed_at: now,
+            blocked_until: now,
+            receipts: BTreeMap::new(),
+            new_receipts: true,
+            needed_margin,
+            certificate: None,
+        }
+    }
+
+    fn layout(&self) -> Layout {
+        self.header.commitment.layout()
+    }
+
+    pub fn certificate(&self) -> Option<&Arc<Certificate>> {
+        self.certificate.as_ref()
+    }
+
+    /// Whether there are pieces still to be placed.
+    pub fn is_seeding(&self) -> bool {
+        let unsent = self.lanes.iter().any(|lane| !lane.is_empty()) || !self.owed_proofs.is_empty();
+        unsent && self.certificate.is_none() && !self.ledger.is_spent()
+    }
+
+    /// Whether to serve those who ask for pieces. Others can, as soon as the block is dispersed.
+    pub fn serves_askers(&self, now: Time) -> bool {
+        !self.ledger.is_spent() && (self.certificate.is_none() || !self.ledger.in_first_window(now))
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.is_seeding() { self.blocked_until } else { Time::NEVER }
+    }
+
+    /// The next piece to send.
+    pub fn next(&mut self, contacts: &Contacts, peers: &Peers) -> Option<Turn> {
+        if peers.now < self.deadline() {
+            return None;
+        }
+        while let Some((peer, group)) = self.owed_proofs.pop_front() {
+            if peers.is_live(peer) {
+                let id = PieceId::Proof(group);
+                return Some(Turn { peer, id, hop: Hop::Seed, purpose: Purpose::Resend });
+            }
+        }
+        let unfinished = |&(lane, peer, left): &(usize, PeerId, u32)| {
+            left > 0 && !self.lanes[lane].is_empty() && peers.is_live(peer)
+        };
+        self.current = self.current.filter(unfinished).or_else(|| self.choose(contacts, peers));
+        let Some((lane, peer, left)) = &mut self.current else {
+            self.blocked_until = peers.now + Duration::from_millis(5);
+            return None;
+        };
+        let feed = &mut self.lanes[*lane];
+        let purpose = if feed.lost.is_empty() { Purpose::Seed } else { Purpose::Resend };
+        let id = feed.lost.pop_front().or_else(|| feed.queue.pop_front())?;
+        if let PieceId::Chunk(index) = id {
+            let seeded = self.seeded.entry(*peer).or_default();
+            seeded.chunks.insert(index.into());
+            (seeded.count, feed.sent, *left) = (seeded.count + 1, feed.sent + 1, *left - 1);
+        }
+        self.last_seed_at = peers.now;
+        Some(Turn { peer: *peer, id, hop: Hop::Seed, purpose })
+    }
+
+    /// The next burst: for the lane that is furthest behind its share and has an entry ready.
+    fn choose(&self, contacts: &Contacts, peers: &Peers) -> Option<(usize, PeerId, u32)> {
+        let fed =
+            |lane: usize| f64::from(2 * self.lanes[lane].sent + self.burst) / contacts.share(lane);
+        let mut lanes: Vec<_> =
+            (0..self.lanes.len()).filter(|&l| !self.lanes[l].is_empty()).collect();
+        lanes.sort_by(|&a, &b| fed(a).total_cmp(&fed(b)));
+        let entry = |lane| Some((lane, self.cheapest_entry(lane, contacts, peers)?, self.burst));
+        lanes.iter().find_map(|&lane| entry(lane)).or_else(|| {
+            // What is left belongs to dead lanes. Anybody may keep it, for the others to fetch.
+            let all_dead = lanes.iter().all(|&lane| contacts.live(lane, peers).next().is_none());
+            let due = all_dead && peers.now - self.started_at >= FOSTER_AFTER;
+            let ready = peers.live().filter(|&peer| due && is_ready(peer, peers));
+            let members = ready.filter(|&peer| contacts.seat(peer).is_some());
+            let foster = members.min_by_key(|peer| self.seeded.get(peer).map(|s| s.count))?;
+            Some((*lanes.first()?, foster, self.layout().group_size()))
+        })
+    }
+
+    fn cheapest_entry(&self, lane: usize, contacts: &Contacts, peers: &Peers) -> Option<PeerId> {
+        let pace = peers.uplink.gauge.capacity().min(contacts.yardstick.mean_uplink);
+        let yardstick = Yardstick { pace, ..contacts.yardstick };
+        let mates = (contacts.live_members(lane) - 1.0).max(0.0);
+        let lane_chunks = f64::from(self.lanes[lane].sent + self.burst);
+        let cost_ms = |peer: PeerId| {
+            let given = self.seeded.get(&peer).map_or(0, |seeded| seeded.count) + self.burst;
+            let copies = mates * (f64::from(given) / lane_chunks).min(1.0);
+            let blocks = (f64::from(contacts.subscribers(peer)) + copies) * contacts.share(lane);
+            let is_core = contacts.seat(peer).is_some_and(|seat| seat.core);
+            contacts.one_way_ms(peer, peers)
+                + yardstick.load_ms(blocks, contacts.uplink(peer))
+                + standing_ms(peers.standing(peer))
+                + peers.link(peer).map_or(0.0, |link| f64::from(link.doubts()) * DOUBT_MS)
+                + if is_core { 0.0 } else { NOT_CORE_MS }
+        };
+        let ready = contacts.live(lane, peers).filter(|&peer| is_ready(peer, peers));
+        ready
+            .map(|peer| (cost_ms(peer), peer))
+            .min_by(|a, b| a.0.total_cmp(&b.0))
+            .map(|best| best.1)
+    }
+
+    /// Puts a piece that did not arrive back in its lane.
+    pub fn lost(&mut self, peer: PeerId, id: PieceId, contacts: &Contacts) {
+        let group = match id {
+            PieceId::Proof(group) => group.into(),
+            PieceId::Chunk(index) => self.layout().group_of(index.into()),
+        };
+        let feed = &mut self.lanes[contacts.epoch.lanes().lane_of_group(group)];
+        match id {
+            PieceId::Proof(_) if feed.lost.contains(&id) => {}
+            PieceId::Proof(_) => feed.lost.push_front(id),
+            PieceId::Chunk(index) => {
+                let Some(seeded) = self.seeded.get_mut(&peer) else { return };
+                if seeded.chunks.remove(index.into()) {
+                    (seeded.count, feed.sent) = (seeded.count - 1, feed.sent - 1);
+                    feed.lost.push_back(id);
+                }
+            }
+        }
+    }
+
+    pub fn has_seeded(&self, peer: PeerId) -> bool {
+        self.certificate.is_none() && self.seeded.contains_key(&peer)
+    }
+
+    /// Owes an entry a group's proof, if it was given chunks of that group.
+    pub fn need_proof(&mut self, peer: PeerId, group: u16) {
+        let layout = self.layout();
+        let Some(repeats) = self.proof_repeats.get_mut(usize::from(group)) else { return };
+        let given =
+            |seeded: &Seeded| layout.chunks_of(group.into()).any(|i| seeded.chunks.contains(i));
+        if *repeats < MAX_PROOF_REPEATS && self.seeded.get(&peer).is_some_and(given) {
+            *repeats += 1;
+            self.owed_proofs.push_back((peer, group));
+            self.blocked_until = Time::ZERO;
+        }
+    }
+
+    pub fn add_receipt(&mut self, peer: PeerId, receipt: Receipt) {
+        if self.certificate.is_none() {
+            self.receipts.insert(peer, receipt);
+            self.new_receipts = true;
+        }
+    }
+
+    /// Whether everything has been sent for some time, and the receipts still do not suffice.
+    pub fn is_short_of_receipts(&self, now: Time) -> bool {
+        self.certificate.is_none() && now - self.last_seed_at > RECEIPT_PATIENCE
+    }
+
+    /// Declares the block dispersed once the receipts show it.
+    ///
+    /// Liars can sign for chunks that they never had, and be quick about it. So the margin alone is
+    /// not enough while more can be sent: two thirds of the contacts must have signed as well.
+    pub fn tick(&mut self, peers: &mut Peers) {
+        self.ledger.tick(peers.now);
+        let most_signed = 3 * self.receipts.len() > 2 * peers.live().count();
+        let ripe = most_signed || self.is_short_of_receipts(peers.now);
+        if !ripe || !std::mem::take(&mut self.new_receipts) {
+            return;
+        }
+        let holdings: Vec<_> = self.receipts.values().map(|receipt| &receipt.chunks).collect();
+        if let Some(margin) = margin(self.layout(), &holdings).filter(|&m| m >= self.needed_margin)
+        {
+            let receipts = std::mem::take(&mut self.receipts).into_values().collect();
+            let certificate = Arc::new(Certificate { header: self.header, margin, receipts });
+            peers.report(Event::Dispersed(certificate.clone()));
+            self.certificate = Some(certificate);
+        }
+    }
+}
+
+impl LaneFeed {
+    fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.lost.is_empty()
+    }
+}
+
+fn is_ready(peer: PeerId, peers: &Peers) -> bool {
+    let link = peers.link(peer).filter(|link| link.doubts() < 2);
+    link.and_then(|link| link.ready_at()).is_some_and(|at| at <= peers.now)
+}

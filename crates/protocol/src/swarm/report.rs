@@ -1,0 +1,95 @@
+//! Questions that change nothing.
+
+use swell_codec::Root;
+
+use super::catalog::{Outcome, Record};
+use super::transfer::Phase;
+use super::{Swarm, overlay_of};
+use crate::{
+    BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId, PeerStatus, Slot, Status,
+};
+
+/// How many slots ahead [`Swarm::next_turn`] looks.
+const LOOKAHEAD: Slot = 100_000;
+
+impl Swarm {
+    /// The current slot.
+    pub fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    /// The first slot from the current one on, within the next 100,000, in which it may still publish.
+    pub fn next_turn(&self) -> Option<Slot> {
+        (self.slot..self.slot.saturating_add(LOOKAHEAD)).find(|&slot| self.is_unused_turn(slot))
+    }
+
+    /// The header of the latest retained block with this root.
+    pub fn header(&self, root: Root) -> Option<Header> {
+        self.catalog.with_root(root).next().map(|record| record.header)
+    }
+
+    /// Totals since the start.
+    pub fn counters(&self) -> &Counters {
+        &self.peers.counters
+    }
+
+    /// A snapshot for the operator.
+    pub fn status(&self) -> Status {
+        let overlay = overlay_of(&self.overlays, self.slot).unwrap_or(&self.overlays[0]);
+        let (epoch, contacts, peers) = (overlay.epoch(), &overlay.contacts, &self.peers);
+        let key = |peer: PeerId| {
+            self.overlays.iter().find_map(|o| o.epoch().validator(peer)).map(|line| line.key)
+        };
+        let lanes: Vec<_> = (0..contacts.lane_count())
+            .map(|lane| LaneStatus {
+                members: epoch.lanes().members(lane).len(),
+                linked: contacts.live(lane, peers).count(),
+                provider: overlay.provider(lane).filter(|&peer| peers.is_live(peer)).and_then(key),
+            })
+            .collect();
+        let supplied = 1 + lanes.iter().filter(|lane| lane.provider.is_some()).count();
+        let peer_status = |&peer: &PeerId| {
+            Some(PeerStatus {
+                key: key(peer)?,
+                lane: epoch.lanes().lane_of(peer),
+                rtt_ms: peers.rtt(peer).unwrap_or_default().as_secs_f64() * 1e3,
+                silent: !peers.is_live(peer),
+            })
+        };
+        Status {
+            key: self.config.key.public(),
+            slot: self.slot,
+            epoch: epoch.first_slot(),
+            validators: epoch.roster().validators().len(),
+            lane: contacts.my_lane(),
+            ready: self.catch_up.is_synced() && 2 * supplied >= lanes.len(),
+            subscribers: overlay.subscribers().count(),
+            up_mbps: peers.uplink.gauge.capacity() / 125_000.0,
+            down_mbps: peers.downlink.gauge.capacity() / 125_000.0,
+            lanes,
+            peers: peers.linked().iter().filter_map(peer_status).collect(),
+            blocks: self.catalog.iter().map(|record| self.block_status(record)).collect(),
+        }
+    }
+
+    fn block_status(&self, record: &Record) -> BlockStatus {
+        let id = record.header.id();
+        let transfer = self.transfers.iter().find(|transfer| transfer.id() == id);
+        BlockStatus {
+            slot: id.slot,
+            root: id.root,
+            block_bytes: record.header.commitment.layout().block_bytes(),
+            state: match record.outcome {
+                Some(Outcome::Available) => BlockState::Available,
+                Some(Outcome::Invalid) => BlockState::Invalid,
+                None if transfer.is_some_and(|t| t.phase != Phase::Serving) => {
+                    BlockState::Receiving
+                }
+                None => BlockState::Announced,
+            },
+            verdict_ms: record.outcome.map(|_| record.timing.verdict.as_secs_f64() * 1e3),
+            custody_chunks: record.custody.len(),
+            sent_bytes: transfer.map_or(record.sent_bytes, |transfer| transfer.sent_bytes),
+        }
+    }
+}

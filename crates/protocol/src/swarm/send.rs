@@ -1,0 +1,128 @@
+//! Sharing out the uplink.
+//!
+//! Control packets go at once. Pieces wait until the link has room, and then go in this order: our
+//! own block's seeds; live blocks to lane-mates, to subscribers, to askers; and last, old blocks.
+//! Nothing is chosen before it can leave, so a `Stop` or a new block takes effect immediately.
+
+use std::time::Duration;
+
+use super::feeds::{Rank, Turn};
+use super::transfer::{Transfer, Urgency};
+use super::{Swarm, overlay_of};
+use crate::link::Shipment;
+use crate::wire::{Hop, Packet, Piece, PieceId};
+use crate::{PeerId, Purpose, Time};
+
+/// Pieces are sent until this much waits in front of the uplink, and again when half of it has gone.
+/// So the link stays busy though the driver wakes a few milliseconds late.
+const QUEUE: Duration = Duration::from_millis(12);
+/// The proposer's link is the one that everybody waits for, so it is insured against longer stalls.
+const PROPOSER_QUEUE: Duration = Duration::from_millis(24);
+
+impl Swarm {
+    pub(super) fn transmit(&mut self) -> Option<(PeerId, Packet)> {
+        loop {
+            let control = self.peers.poll_control();
+            self.collect();
+            if let Some((peer, packet)) = control {
+                self.charge(Purpose::Control, None, packet.wire_bytes());
+                return Some((peer, packet));
+            }
+            let (at, Turn { peer, id, hop, purpose }) = match self.next_up.take() {
+                Some((alias, turn)) => {
+                    (self.transfers.iter().position(|t| t.alias == alias)?, turn)
+                }
+                None => self.next_turn_to_send()?,
+            };
+            let transfer = &mut self.transfers[at];
+            if transfer.announce(peer, &mut self.peers) {
+                // The header must be on its way first.
+                self.next_up = Some((transfer.alias, Turn { peer, id, hop, purpose }));
+                continue;
+            }
+            let alias = transfer.alias;
+            let piece = transfer.stock.get(id).map(|bytes| Piece { alias, id, hop, bytes });
+            let Some(packet) = piece.and_then(|piece| self.peers.carry(peer, piece)) else {
+                continue;
+            };
+            let wire_bytes = packet.wire_bytes();
+            transfer.sent_bytes += wire_bytes as u64;
+            transfer.used_at = self.peers.now;
+            let purpose = if matches!(id, PieceId::Proof(_)) { Purpose::Proof } else { purpose };
+            self.charge(purpose, Some(alias), wire_bytes);
+            self.wake();
+            return Some((peer, packet));
+        }
+    }
+
+    /// The next piece, and the position of its transfer.
+    fn next_turn_to_send(&mut self) -> Option<(usize, Turn)> {
+        let queue = self.peers.uplink.drained_at() - self.peers.now;
+        if queue >= PROPOSER_QUEUE {
+            return None;
+        }
+        for (at, transfer) in self.transfers.iter_mut().enumerate() {
+            if let Some(publication) = &mut transfer.publication
+                && let Some(overlay) = overlay_of(&self.overlays, transfer.header.slot)
+                && let Some(turn) = publication.next(&overlay.contacts, &self.peers)
+            {
+                return Some((at, turn));
+            }
+        }
+        if queue >= QUEUE {
+            return None;
+        }
+        let (now, flowing) = (self.peers.now, self.block_flowing());
+        for urgency in [Urgency::Live, Urgency::Contested, Urgency::Old] {
+            for rank in Rank::ALL {
+                for (at, transfer) in self.transfers.iter_mut().enumerate() {
+                    if transfer.urgency == urgency
+                        && may_feed(transfer, now, flowing)
+                        && let Some(turn) = transfer.feeds.next(rank, &transfer.stock, &self.peers)
+                    {
+                        return Some((at, turn));
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    pub(super) fn send_deadline(&self) -> Time {
+        let (now, flowing) = (self.peers.now, self.block_flowing());
+        let drained_at = self.peers.uplink.drained_at();
+        let deadlines = self.transfers.iter().map(|transfer| {
+            let seeds = transfer.publication.as_ref().map_or(Time::NEVER, |p| p.deadline());
+            let feeds = transfer.feeds.deadline();
+            let feeds = if may_feed(transfer, now, flowing) { feeds } else { Time::NEVER };
+            let seeds = seeds.max(drained_at.before(PROPOSER_QUEUE - QUEUE / 2));
+            seeds.min(feeds.max(drained_at.before(QUEUE / 2)))
+        });
+        deadlines.min().unwrap_or(Time::NEVER)
+    }
+
+    /// Accounts for bytes that were sent, as a piece of the block with this alias or otherwise.
+    pub(super) fn charge(&mut self, purpose: Purpose, alias: Option<u16>, wire_bytes: usize) {
+        self.peers.counters.sent_bytes.add(purpose, wire_bytes);
+        self.peers.uplink.spend(self.peers.now, wire_bytes);
+        for transfer in self.transfers.iter_mut().filter(|t| alias.is_none_or(|a| a == t.alias)) {
+            transfer.publication.iter_mut().for_each(|own| own.ledger.charge(wire_bytes));
+        }
+    }
+
+    pub(super) fn resend(&mut self, peer: PeerId, Shipment { alias, id, hop }: Shipment) {
+        let Some(transfer) = self.transfers.iter_mut().find(|t| t.alias == alias) else { return };
+        let overlay = overlay_of(&self.overlays, transfer.header.slot);
+        match transfer.publication.as_mut().zip(overlay).filter(|_| hop == Hop::Seed) {
+            Some((publication, overlay)) => publication.lost(peer, id, &overlay.contacts),
+            None => transfer.feeds.resend(peer, id, hop),
+        }
+    }
+}
+
+/// Old blocks wait while a live one flows, even if the uplink has room: the room is what absorbs
+/// the live block's bursts, and the asker's downlink is busy with the same block.
+fn may_feed(transfer: &Transfer, now: Time, block_flowing: bool) -> bool {
+    transfer.publication.as_ref().is_none_or(|own| own.serves_askers(now))
+        && (transfer.urgency != Urgency::Old || !block_flowing)
+}

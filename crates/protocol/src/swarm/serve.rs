@@ -1,0 +1,104 @@
+//! Answering peers that ask: what is held of a root, which slots have blocks, and for pieces by name.
+
+use swell_codec::Root;
+
+use super::catalog::Outcome;
+use super::transfer::{Depth, Urgency};
+use super::{Swarm, overlay_of};
+use crate::wire::Message;
+use crate::{BlockId, Dropped, IndexSet, Offence, PeerId, Slot};
+
+/// The same bytes may have been published in many slots. A query is answered for this many.
+const SLOTS_PER_ROOT: usize = 2;
+
+impl Swarm {
+    pub(super) fn on_query(&mut self, peer: PeerId, root: Root) {
+        let now = self.peers.now;
+        for record in self.catalog.with_root(root).take(SLOTS_PER_ROOT) {
+            let id = record.header.id();
+            let mut held = record.custody.clone();
+            if record.archived && record.outcome != Some(Outcome::Invalid) {
+                held = (0..record.header.commitment.layout().n()).into();
+            }
+            held.add_all(&record.evidence);
+            let transfer = self.transfers.iter_mut().find(|transfer| transfer.id() == id);
+            match transfer {
+                Some(transfer) => {
+                    transfer.announce(peer, &mut self.peers);
+                    held.add_all(transfer.stock.chunks());
+                    if transfer.publication.as_ref().is_some_and(|own| !own.serves_askers(now)) {
+                        held = IndexSet::default();
+                    }
+                }
+                None => {
+                    self.peers.send(peer, Message::Announce(record.alias, Box::new(record.header)))
+                }
+            }
+            self.peers.send(peer, Message::Holding(id, held));
+        }
+    }
+
+    pub(super) fn on_holding(&mut self, peer: PeerId, id: BlockId, held: IndexSet) {
+        let Some(transfer) = self.transfers.iter_mut().find(|t| t.id() == id) else { return };
+        let Some(overlay) = overlay_of(&self.overlays, id.slot) else { return };
+        if let Some(repair) = &mut transfer.repair {
+            repair.on_holding(peer, held, &transfer.stock);
+        } else if let Some(watch) = transfer.watch.as_mut().filter(|_| peer != transfer.proposer) {
+            watch.on_holding(peer, &held, &transfer.stock, overlay, &mut self.peers);
+        }
+    }
+
+    pub(super) fn on_want(
+        &mut self,
+        peer: PeerId,
+        id: BlockId,
+        proofs: &IndexSet,
+        chunks: &IndexSet,
+    ) {
+        let Some(record) = self.catalog.get(id) else {
+            return self.peers.count_drop(Dropped::Request);
+        };
+        let layout = record.header.commitment.layout();
+        if proofs.end() > layout.groups() || chunks.end() > layout.n() {
+            return self.peers.ban(peer, Offence::Malformed);
+        }
+        let beyond_custody = record.archived && !chunks.without(&record.custody).is_empty();
+        let depth = if beyond_custody { Depth::Archive } else { Depth::Custody };
+        // Reading the archive takes as much memory as a new block does.
+        let room = |swarm: &mut Self| {
+            swarm.transfer_mut(id).is_some_and(|t| !beyond_custody || !t.would_read(depth))
+                || swarm.make_room(Urgency::Old)
+        };
+        let Some(at) = room(self).then(|| self.open_transfer(id, Urgency::Old)).flatten() else {
+            return self.peers.count_drop(Dropped::Request);
+        };
+        let Some(record) = self.catalog.get(id) else { return };
+        let transfer = &mut self.transfers[at];
+        if transfer.publication.as_ref().is_some_and(|own| !own.serves_askers(self.peers.now)) {
+            return self.peers.count_drop(Dropped::OverAllowance);
+        }
+        transfer.read(depth, record, &mut self.peers);
+        transfer.feeds.want(peer, proofs, chunks);
+    }
+
+    pub(super) fn on_need_proof(&mut self, peer: PeerId, id: BlockId, group: u16) {
+        let Some(transfer) = self.transfer_mut(id) else { return };
+        match &mut transfer.publication {
+            Some(own) if own.has_seeded(peer) => own.need_proof(peer, group),
+            _ if transfer.stock.proofs().contains(group.into()) => {
+                let proofs = IndexSet::from_iter([u32::from(group)]);
+                transfer.feeds.want(peer, &proofs, &IndexSet::default());
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn on_sync(&mut self, peer: PeerId, first: Slot, known: &IndexSet) {
+        for record in self.catalog.in_slots(first..=first.saturating_add(255)) {
+            if !known.contains((record.header.slot - first) as u32) {
+                self.peers.send(peer, Message::Announce(record.alias, Box::new(record.header)));
+            }
+        }
+        self.peers.send(peer, Message::Synced);
+    }
+}
