@@ -10,9 +10,8 @@
 
 use std::{
     arch::x86_64::{
-        __m512i, _MM_HINT_T1, _mm_prefetch, _mm256_xor_si256, _mm512_castsi256_si512,
-        _mm512_gf2p8affine_epi64_epi8, _mm512_permutexvar_epi64, _mm512_shuffle_i64x2,
-        _mm512_xor_si512,
+        __m512i, _mm256_xor_si256, _mm512_castsi256_si512, _mm512_gf2p8affine_epi64_epi8,
+        _mm512_permutexvar_epi64, _mm512_shuffle_i64x2, _mm512_xor_si512,
     },
     sync::LazyLock,
 };
@@ -140,15 +139,6 @@ impl Kernel for Gfni {
     fn differentiate(&self, work: &mut [Column], width: usize) {
         // SAFETY: as in `fft`.
         unsafe { Self::derive(work, width) }
-    }
-
-    fn prefetch(&self, columns: &[Column]) {
-        // A block that we did not allocate may be unaligned, and then reaches into one more line.
-        let last = columns.as_flattened().last();
-        for byte in columns.iter().map(|column| &column[0]).chain(last) {
-            // SAFETY: as in `fft`, and a prefetch neither reads nor writes.
-            unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(byte).cast()) }
-        }
     }
 }
 

@@ -28,9 +28,6 @@ pub(super) trait Kernel {
     fn differentiate(&self, work: &mut [Column], width: usize) {
         differentiate(work, width);
     }
-
-    /// Hints that `columns` will be needed soon.
-    fn prefetch(&self, _columns: &[Column]) {}
 }
 
 /// The fastest kernel that this processor can run.
@@ -69,36 +66,60 @@ impl Kernel for Portable {
     }
 }
 
+/// Hints that `columns` will be needed soon.
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code, reason = "stable Rust has no portable prefetch")]
+pub(super) fn prefetch(columns: &[Column]) {
+    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+
+    // A block that we did not allocate may be unaligned, and then reaches into one more line.
+    let last = columns.as_flattened().last();
+    for byte in columns.iter().map(|column| &column[0]).chain(last) {
+        // SAFETY: every x86-64 processor has the instruction, and it neither reads nor writes.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(byte).cast()) }
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+pub(super) fn prefetch(_columns: &[Column]) {}
+
 /// Replaces the coefficients in `work`, rows of `width` columns, with those of the formal derivative.
 ///
 /// In this basis, row `r` of the derivative is the sum of the rows whose numbers are `r` with one
-/// more bit set. Those all come later, so it can be done in place, eight rows at a time.
+/// more bit set. Those all come later, so it can be done in place, a tile of rows at a time.
 #[inline(always)]
 pub(super) fn differentiate(work: &mut [Column], width: usize) {
-    let tile_len = MAX_PARTS * width;
-    let tiles = work.len() / tile_len;
-    for tile in 0..tiles {
+    const TILE_ROWS: usize = 8;
+    let tiles = work.len() / (TILE_ROWS * width);
+    let mut rest = work;
+    for number in 0..tiles {
+        let tile;
+        (tile, rest) = rest.split_at_mut(TILE_ROWS * width);
+        // The three low bits of a row's number lead to rows of its own tile.
         for column in 0..width {
-            let at = |tile: usize, row: usize| tile * tile_len + row * width + column;
-            let mut sums = [[0; _]; MAX_PARTS];
-            for (row, sum) in sums.iter_mut().enumerate() {
+            for row in 0..TILE_ROWS {
+                let mut sum = [0; _];
                 for bit in [1, 2, 4] {
                     if row & bit == 0 {
-                        add(sum, &work[at(tile, row | bit)]);
+                        add(&mut sum, &tile[(row | bit) * width + column]);
                     }
                 }
+                tile[row * width + column] = sum;
             }
-            let mut unset_bits = !tile & (tiles - 1);
+        }
+        // The others lead to the same place in a later tile, so rows no longer matter.
+        let later = rest.as_chunks::<TILE_ROWS>().0;
+        for (place, run) in tile.as_chunks_mut::<TILE_ROWS>().0.iter_mut().enumerate() {
+            let mut sums = *run;
+            let mut unset_bits = !number & (tiles - 1);
             while unset_bits != 0 {
-                let later = tile | 1 << unset_bits.trailing_zeros();
-                for (row, sum) in sums.iter_mut().enumerate() {
-                    add(sum, &work[at(later, row)]);
+                let tiles_between = (1 << unset_bits.trailing_zeros()) - 1;
+                for (sum, column) in sums.iter_mut().zip(&later[tiles_between * width + place]) {
+                    add(sum, column);
                 }
                 unset_bits &= unset_bits - 1;
             }
-            for (row, sum) in sums.iter().enumerate() {
-                work[at(tile, row)] = *sum;
-            }
+            *run = sums;
         }
     }
 }

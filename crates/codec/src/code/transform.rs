@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use super::{
     field::Element,
-    kernel::{Column, Kernel, MAX_PARTS},
+    kernel::{Column, Kernel, MAX_PARTS, prefetch},
 };
 
 /// Chunks are too far apart for the processor to guess the next, so we ask for them this far ahead.
@@ -70,7 +70,7 @@ impl Interpolation<'_> {
         match self.known {
             [term, rest @ ..] if term.point == point => {
                 if let Some(later) = rest.get(PREFETCH_CHUNKS) {
-                    self.kernel.prefetch(&later.columns[self.columns.clone()]);
+                    prefetch(&later.columns[self.columns.clone()]);
                 }
                 self.kernel.multiply(row, &term.columns[self.columns.clone()], term.factor);
                 self.known = rest;
@@ -113,7 +113,7 @@ impl Evaluation<'_, '_> {
             && let Some(term) = self.missing.split_off_first_mut()
         {
             if let Some(later) = self.missing.get(PREFETCH_CHUNKS) {
-                self.kernel.prefetch(&later.columns[self.columns.clone()]);
+                prefetch(&later.columns[self.columns.clone()]);
             }
             self.kernel.multiply(&mut term.columns[self.columns.clone()], row, term.factor);
         }
