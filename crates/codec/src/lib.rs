@@ -5,9 +5,9 @@
 //! chunks give the same [`Verdict`]: the block, or [`Evidence`] that the root is that of no block.
 //! `docs/commitment.md` specifies every byte.
 //!
-//! The crate is pure: no clock, no I/O and no randomness. [`encode`] and [`rebuild`] take about a
-//! millisecond a megabyte, spread over the rayon pool that they are called in. Everything else takes
-//! microseconds, and can be done on the network thread.
+//! The crate is pure: no clock, no I/O and no randomness. [`encode`] and [`rebuild()`] take one to
+//! four milliseconds a megabyte, spread over the rayon pool that they are called in. Checking or
+//! serving a proof or a chunk takes a microsecond or two, and can be done on the network thread.
 //!
 //! ```
 //! use swell_codec::{Commitment, Pieces, Verdict, encode, rebuild};
