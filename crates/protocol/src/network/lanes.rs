@@ -69,7 +69,10 @@ impl Lanes {
             let next = regions.len();
             let (region, locals) =
                 regions.entry(&validator.region).or_insert_with(|| (next, vec![0; count]));
-            let lane = (0..count).min_by_key(|&l| (locals[l], uplinks[l])).unwrap_or(0);
+            // Members come before uplink, or a large claim would buy a lane all to oneself.
+            let is_manned = |lane: usize| lanes.members[lane].len() >= MIN_MEMBERS;
+            let lane =
+                (0..count).min_by_key(|&l| (locals[l], is_manned(l), uplinks[l])).unwrap_or(0);
             locals[lane] += 1;
             uplinks[lane] += weight(validator);
             lanes.seats[peer.index()] = Some(Seat {

@@ -1,0 +1,211 @@
+//! Sets, certificates and the lane deal, each against a slow and obvious model.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use proptest::collection::{btree_set, vec};
+use proptest::prelude::*;
+use swell_protocol::{
+    BadCertificate, Certificate, ChainId, Epoch, Header, IndexSet, Listed, PeerId, PublicKey,
+    Receipt, Roster, SecretKey, Validator,
+};
+
+fn key(nth: usize) -> SecretKey {
+    SecretKey::from_bytes([nth as u8; 32])
+}
+
+fn validator(key: PublicKey, up_mbps: f64, region: u8) -> Validator {
+    let (address, region) = (Some("host:1".into()), Some(region.to_string()));
+    Validator { key, address, stake: 1, up_mbps, down_mbps: 100.0, region }
+}
+
+/// Validator 0 proposes in every slot.
+fn epoch(validators: Vec<Validator>, seed: u8) -> Epoch {
+    Epoch::first(0, Roster::new(validators).unwrap(), [seed; 32], Arc::new(Listed(vec![0])))
+}
+
+fn chain() -> ChainId {
+    ChainId::named("test")
+}
+
+fn nine_validators() -> Epoch {
+    epoch((0..9).map(|nth| validator(key(nth).public(), 100.0, 0)).collect(), 0)
+}
+
+/// For a block with k = 32 and n = 64. Holder `i` is validator `i + 1`, and its chunks are bits.
+fn certificate(holdings: &[u64], margin: u32) -> Certificate {
+    let commitment = swell_codec::Commitment::new(100, [0; 32]).unwrap();
+    let header = Header::sign(&chain(), &key(0), 5, commitment);
+    let receipts = holdings.iter().zip(1..).map(|(bits, nth)| {
+        let chunks = (0..64).filter(|index| bits >> index & 1 == 1).collect();
+        Receipt::sign(&chain(), &key(nth), header.id(), chunks)
+    });
+    Certificate { header, margin, receipts: receipts.collect() }
+}
+
+fn proven_margin(holdings: &[u64]) -> Option<u32> {
+    let (epoch, signed) = (nine_validators(), certificate(holdings, 0));
+    let verifies =
+        |&margin: &u32| Certificate { margin, ..signed.clone() }.verify(&chain(), &epoch).is_ok();
+    (0..=9).take_while(verifies).last()
+}
+
+/// One less than the fewest holders whose loss leaves under k chunks.
+fn true_margin(holdings: &[u64]) -> Option<u32> {
+    let is_fatal = |lost: &u32| {
+        let survivors = holdings.iter().enumerate().filter(|(nth, _)| lost >> nth & 1 == 0);
+        survivors.fold(0, |left, (_, bits)| left | bits).count_ones() < 32
+    };
+    (0..1 << holdings.len()).filter(is_fatal).map(u32::count_ones).min()?.checked_sub(1)
+}
+
+#[test]
+fn the_margin_is_exact_where_holders_do_not_overlap() {
+    let eighths: Vec<u64> = (0..8).map(|nth| 0xff << (8 * nth)).collect();
+    for holders in 0..=8 {
+        assert_eq!(proven_margin(&eighths[..holders]), true_margin(&eighths[..holders]));
+    }
+}
+
+#[test]
+fn a_certificate_counts_each_other_validator_once() {
+    let (epoch, good) = (nine_validators(), certificate(&[u64::MAX; 2], 1));
+    assert_eq!(good.verify(&chain(), &epoch), Ok(()));
+    assert_eq!(good.verify(&ChainId::named("other"), &epoch), Err(BadCertificate::Header));
+    let by =
+        |nth, chunks| Receipt::sign(&chain(), &key(nth), good.header.id(), IndexSet::from(chunks));
+    let repeated = by(1, 0..64);
+    let proposers = by(0, 0..64);
+    let strangers = by(99, 0..64);
+    let beyond_n = by(3, 0..65);
+    let enlarged = Receipt { chunks: (0..64).into(), ..by(3, 0..1) };
+    for receipt in [repeated, proposers, strangers, beyond_n, enlarged] {
+        let mut bad = good.clone();
+        bad.receipts.push(receipt.clone());
+        assert_eq!(bad.verify(&chain(), &epoch), Err(BadCertificate::Receipt(receipt.signer)));
+    }
+}
+
+/// The deal of validators with these uplinks and regions: each lane's positions in that list.
+fn deal(links: &[(f64, u8)], seed: u8) -> Vec<Vec<usize>> {
+    let validators = links.iter().zip(0u32..).map(|(&(up_mbps, region), nth)| {
+        validator(PublicKey(blake3::hash(&nth.to_le_bytes()).into()), up_mbps, region)
+    });
+    let epoch = epoch(validators.collect(), seed);
+    let lanes = epoch.lanes();
+    let members = |lane| {
+        assert!(lanes.members(lane).iter().all(|&peer| lanes.lane_of(peer) == Some(lane)));
+        lanes.members(lane).iter().copied().map(PeerId::index).collect()
+    };
+    (0..lanes.count()).map(members).collect()
+}
+
+fn spread(values: impl Iterator<Item = f64> + Clone) -> f64 {
+    values.clone().fold(f64::MIN, f64::max) - values.fold(f64::MAX, f64::min)
+}
+
+#[test]
+fn lanes_number_about_the_square_root_up_to_32() {
+    for (validators, lanes) in
+        [(1, 1), (2, 1), (7, 1), (8, 2), (16, 4), (100, 10), (1_000, 32), (10_000, 32)]
+    {
+        assert_eq!(deal(&vec![(100.0, 0); validators], 0).len(), lanes, "{validators} validators");
+    }
+}
+
+#[test]
+fn the_seed_changes_the_deal() {
+    assert_eq!(deal(&[(100.0, 0); 100], 1), deal(&[(100.0, 0); 100], 1));
+    assert_ne!(deal(&[(100.0, 0); 100], 1), deal(&[(100.0, 0); 100], 2));
+}
+
+#[test]
+fn claiming_a_huge_uplink_does_not_buy_a_lane_of_ones_own() {
+    let mut links = [(100.0, 0); 12];
+    links[0].0 = 1e6;
+    assert!(deal(&links, 0).iter().all(|lane| lane.len() == 4));
+}
+
+/// From home links to one that is a lie.
+fn skewed_mbps() -> impl Strategy<Value = f64> {
+    prop_oneof![4 => Just(100.0), 4 => 10.0..500.0, 1 => Just(0.1), 1 => Just(1e6)]
+}
+
+proptest! {
+    #[test]
+    fn a_set_behaves_like_a_btree_set(
+        a in btree_set(0..400u32, 0..200),
+        b in btree_set(0..200u32, 0..100),
+        (start, len, index) in (0..500u32, 0..200u32, 0..600u32),
+    ) {
+        let [set, other] = [&a, &b].map(|model| model.iter().copied().collect::<IndexSet>());
+        let members = |set: &IndexSet| set.iter().collect::<BTreeSet<_>>();
+        prop_assert!(set.iter().eq(a.iter().copied()));
+        prop_assert!(set.runs().into_iter().flatten().eq(a.iter().copied()));
+        prop_assert!(set.runs().windows(2).all(|pair| pair[0].end < pair[1].start));
+        prop_assert_eq!((set.len() as usize, set.is_empty()), (a.len(), a.is_empty()));
+        prop_assert_eq!(set.end(), a.last().map_or(0, |last| last + 1));
+        prop_assert_eq!(members(&set.without(&other)), &a - &b);
+        prop_assert_eq!(members(&other.without(&set)), &b - &a);
+        prop_assert_eq!(members(&set.shared_with(&other)), &a & &b);
+        prop_assert_eq!(set.first_shared_with(&other), (&a & &b).first().copied());
+        prop_assert_eq!(set.without(&set), IndexSet::default());
+        prop_assert_eq!(&serde_json::from_value::<IndexSet>(serde_json::json!(set)).unwrap(), &set);
+
+        let (mut set, mut model) = (other, b);
+        prop_assert_eq!(set.contains(index), model.contains(&index));
+        prop_assert_eq!(set.insert(index), model.insert(index));
+        prop_assert_eq!(set.remove(start), model.remove(&start));
+        set.insert_run(start + 1..start + 1 + len);
+        set.add_all(&a.iter().copied().collect());
+        model.extend((start + 1..start + 1 + len).chain(a));
+        prop_assert_eq!(members(&set), model);
+    }
+
+    #[test]
+    fn a_proven_margin_is_never_above_the_true_one(
+        holdings in vec(prop_oneof![
+            any::<u64>(),
+            any::<[u64; 3]>().prop_map(|[a, b, c]| a & b & c),
+            (0..4).prop_map(|lane| 0x1111_1111_1111_1111u64 << lane),
+        ], 0..=8),
+    ) {
+        let (proven, truth) = (proven_margin(&holdings), true_margin(&holdings));
+        prop_assert!(proven <= truth);
+        prop_assert_eq!(proven.is_some(), truth.is_some());
+    }
+
+    #[test]
+    fn every_validator_has_one_lane_and_regions_are_spread(
+        links in vec((skewed_mbps(), 0..6u8), 1..200),
+        seed: u8,
+    ) {
+        let lanes = deal(&links, seed);
+        let mut seated = lanes.concat();
+        seated.sort_unstable();
+        prop_assert!(seated.into_iter().eq(0..links.len()));
+        for region in 0..6 {
+            let locals = |lane: &Vec<usize>| lane.iter().filter(|&&nth| links[nth].1 == region).count();
+            prop_assert!(spread(lanes.iter().map(|lane| locals(lane) as f64)) <= 1.0);
+        }
+    }
+
+    #[test]
+    fn no_lane_is_left_with_one_member(
+        links in prop_oneof![vec((skewed_mbps(), 0..6u8), 2..200), vec((skewed_mbps(), any::<u8>()), 2..60)],
+        seed: u8,
+    ) {
+        let lanes = deal(&links, seed);
+        prop_assert!(lanes.iter().all(|lane| lane.len() >= 2), "{lanes:?}");
+    }
+
+    #[test]
+    fn lanes_differ_in_uplink_by_about_one_validator(
+        links in vec((100.0..=500.0, 0..10u8), 16..1_000),
+        seed: u8,
+    ) {
+        let uplink = |lane: &Vec<usize>| lane.iter().map(|&nth| links[nth].0).sum();
+        let lanes = deal(&links, seed);
+        prop_assert!(spread(lanes.iter().map(uplink)) <= 2.0 * 500.0);
+    }
+}

@@ -1,0 +1,297 @@
+//! What every implementation must agree on, byte for byte.
+//!
+//! `vectors.json` is the record. If a change to it is meant, it is a new protocol version: run this
+//! test with `SWELL_WRITE_VECTORS=1`, and update `docs/protocol.md`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use proptest::collection::vec;
+use proptest::option;
+use proptest::prelude::*;
+use serde_json::{Value, json};
+use swell_codec::{Commitment, MAX_BLOCK_BYTES, Root};
+use swell_protocol::wire::{
+    Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp,
+};
+use swell_protocol::{
+    BlockId, ChainId, Epoch, Header, IndexSet, Receipt, Roster, Schedule, SecretKey, Signature,
+    StakeWeighted, Validator,
+};
+
+const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/vectors.json");
+
+/// Datagrams that are not packets, and why.
+const MALFORMED: &[(&str, &str)] = &[
+    ("empty", ""),
+    ("reserved bit", "80"),
+    ("urgent without a stamp", "02"),
+    ("messages without a stamp", "08 01 0000 0c"),
+    ("piece without a stamp", "10 0000 0000 ff"),
+    ("proof bit without a piece", "41 0000 0000"),
+    ("short stamp", "01 0000 00"),
+    ("bytes left over", "01 0000 0000 00"),
+    ("no messages", "09 0000 0000 00"),
+    ("unknown message", "09 0000 0000 01 0000 7f"),
+    ("boolean of 2", "09 0000 0000 01 0000 00 02"),
+    ("number above 64 bits", "09 0000 0000 01 0000 04 ffffffffffffffffff02"),
+    ("run past 65536", "09 0000 0000 01 0000 0b 00 02 ffff03 02"),
+    ("more runs than bytes", "09 0000 0000 01 0000 0b 00 feffffff0f 00 01"),
+];
+
+fn encode(packet: &Packet) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    packet.encode(&mut bytes);
+    bytes
+}
+
+fn key(nth: u8) -> SecretKey {
+    SecretKey::from_bytes([nth; 32])
+}
+
+fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Packet)> {
+    let stamp = Stamp { number: 0x0102, ticks: 0x0304, urgent: false };
+    let stamped = Packet { stamp: Some(stamp), ..Packet::default() };
+    let urgent = Packet { stamp: Some(Stamp { urgent: true, ..stamp }), ..Packet::default() };
+    let ack = Ack {
+        newest: 0x0506,
+        held_ticks: 7,
+        queue_ms: 8,
+        grant_kb_per_s: 12_500,
+        earlier: vec![0xfd, 1],
+    };
+    let ack = Some(Box::new(ack));
+    let piece = |id, hop| Some(Piece { alias: 9, id, hop, bytes: Bytes::from_static(b"piece") });
+    let carrying = |id, hop| Packet { piece: piece(id, hop), ..stamped.clone() };
+    let saying = |message| Packet { messages: vec![(10, message)], ..stamped.clone() };
+    let block = header.id();
+    let load =
+        Load { epoch: 256, subscribers: 31, uplink_kb_per_s: 12_500, lane_kb_per_s: 900_000 };
+    let receipt = Message::Receipt(block, receipt.chunks.clone(), Box::new(receipt.signature));
+    let messages = vec![(65_535, Message::Keep(false)), (0, Message::Synced)];
+    vec![
+        ("nothing", Packet::default()),
+        ("stamp", stamped.clone()),
+        ("urgent stamp", urgent.clone()),
+        ("ack", Packet { ack: ack.clone(), ..Packet::default() }),
+        ("chunk, seeded", carrying(PieceId::Chunk(300), Hop::Seed)),
+        ("chunk, copied", carrying(PieceId::Chunk(300), Hop::Copy)),
+        ("chunk, relayed", carrying(PieceId::Chunk(300), Hop::Relay)),
+        ("proof", carrying(PieceId::Proof(11), Hop::Relay)),
+        (
+            "everything",
+            Packet { ack, messages, piece: piece(PieceId::Proof(11), Hop::Seed), ..urgent },
+        ),
+        ("Keep", saying(Message::Keep(true))),
+        ("Load", saying(Message::Load(load))),
+        ("Subscribe", saying(Message::Subscribe { epoch: 256, limit: 40 })),
+        ("Subscribed", saying(Message::Subscribed { epoch: 256, accepted: true })),
+        ("Unsubscribe", saying(Message::Unsubscribe(u64::MAX))),
+        ("Announce", saying(Message::Announce(9, Box::new(header)))),
+        ("Stop", saying(Message::Stop(block))),
+        (
+            "Want",
+            saying(Message::Want { block, proofs: IndexSet::default(), chunks: (200..900).into() }),
+        ),
+        ("NeedProof", saying(Message::NeedProof(block, 11))),
+        ("Query", saying(Message::Query(block.root))),
+        ("Holding", saying(Message::Holding(block, [0, 2, 3, 9].into_iter().collect()))),
+        ("Sync", saying(Message::Sync { first: 200, known: (0..40).chain(42..100).collect() })),
+        ("Synced", saying(Message::Synced)),
+        ("Receipt", saying(receipt)),
+    ]
+}
+
+/// Validator `n` has the seed `[n; 32]`.
+fn example_roster() -> Roster {
+    let validator = |n: u8| Validator {
+        key: key(n).public(),
+        address: (n != 7).then(|| format!("v{n}.example:9000")),
+        stake: u64::from(n).pow(2),
+        up_mbps: [100.0, 100.0, 250.0, 500.0, 12.5, 10_000.0][usize::from(n) % 6],
+        down_mbps: 500.0,
+        region: [Some("east"), Some("west"), Some("east"), None][usize::from(n) % 4]
+            .map(String::from),
+    };
+    Roster::new((0..18).map(validator).collect()).unwrap()
+}
+
+fn vectors() -> Value {
+    let (chain, block) = (ChainId::named("tidewater"), "a block");
+    let header =
+        Header::sign(&chain, &key(1), 300, swell_codec::encode(block.into()).unwrap().commitment());
+    let receipt = Receipt::sign(&chain, &key(2), header.id(), (0..2).chain(40..64).collect());
+    let packets = example_packets(header, &receipt).into_iter().map(|(name, packet)| {
+        assert_eq!(Packet::decode(encode(&packet).into()).as_ref(), Ok(&packet), "{name}");
+        (name.to_string(), json!(hex::encode(encode(&packet))))
+    });
+    let malformed =
+        MALFORMED.iter().map(|(why, bytes)| (why.to_string(), json!(bytes.replace(' ', ""))));
+
+    let (roster, seed) = (example_roster(), [7; 32]);
+    let schedule = Arc::new(StakeWeighted::new(&roster, seed));
+    let proposers: Vec<_> = (0..16).map(|slot| schedule.proposer(slot)).collect();
+    let epoch = Epoch::first(0, roster.clone(), seed, schedule);
+    let members = |lane| epoch.lanes().members(lane).iter().map(|peer| peer.0).collect();
+    let lanes: Vec<Vec<u32>> = (0..epoch.lanes().count()).map(members).collect();
+    json!({
+        "chain": { "name": "tidewater", "id": hex::encode(chain.0) },
+        "header": {
+            "block": block,
+            "secret_key": hex::encode(key(1).to_bytes()),
+            "json": header,
+            "bytes": hex::encode(header.to_bytes()),
+        },
+        "receipt": { "secret_key": hex::encode(key(2).to_bytes()), "json": receipt },
+        "packets": Value::Object(packets.collect()),
+        "malformed": Value::Object(malformed.collect()),
+        "epoch": { "roster": roster.validators(), "seed": hex::encode(seed), "proposers": proposers, "lanes": lanes },
+    })
+}
+
+#[test]
+fn the_golden_vectors_hold() {
+    let vectors = vectors();
+    if std::env::var_os("SWELL_WRITE_VECTORS").is_some() {
+        std::fs::write(VECTORS, format!("{vectors:#}\n")).unwrap();
+    }
+    let recorded: Value = serde_json::from_slice(&std::fs::read(VECTORS).unwrap()).unwrap();
+    for (section, value) in vectors.as_object().unwrap() {
+        assert_eq!(*value, recorded[section], "{section}");
+    }
+}
+
+#[test]
+fn malformed_datagrams_are_refused() {
+    for (why, bytes) in MALFORMED {
+        let bytes = hex::decode(bytes.replace(' ', "")).unwrap();
+        assert_eq!(Packet::decode(bytes.into()), Err(Malformed), "{why}");
+    }
+    let stamp = Some(Stamp { number: 0, ticks: 0, urgent: false });
+    let messages = vec![(0, Message::Synced); Packet::MAX_MESSAGES + 1];
+    let ack = Ack { earlier: vec![0; Ack::MAX_EARLIER_BYTES + 1], ..Ack::default() };
+    let bytes = vec![0; MAX_PACKET_BYTES].into();
+    let piece = Some(Piece { alias: 0, id: PieceId::Chunk(0), hop: Hop::Seed, bytes });
+    for oversized in [
+        Packet { stamp, messages, ..Packet::default() },
+        Packet { ack: Some(Box::new(ack)), ..Packet::default() },
+        Packet { stamp, piece, ..Packet::default() },
+    ] {
+        assert_eq!(Packet::decode(encode(&oversized).into()), Err(Malformed));
+    }
+}
+
+#[test]
+fn the_longest_want_fits_a_packet() {
+    let alternate = |end: u32| (1..end).step_by(2).collect();
+    let block = BlockId { slot: u64::MAX, root: Root::from_bytes([0; 32]) };
+    let want =
+        Message::Want { block, proofs: alternate(2_048), chunks: alternate(IndexSet::LIMIT) };
+    let stamp = Some(Stamp { number: 0, ticks: 0, urgent: false });
+    let packet = Packet { stamp, messages: vec![(0, want)], ..Packet::default() };
+    assert_eq!(Packet::decode(encode(&packet).into()), Ok(packet));
+}
+
+/// Numbers of every length.
+fn number() -> impl Strategy<Value = u64> {
+    (any::<u64>(), 0..64).prop_map(|(number, shift)| number >> shift)
+}
+
+/// Sets that are written as runs, and sets that are written as bitmaps.
+fn set() -> impl Strategy<Value = IndexSet> {
+    let run = |(start, len): (u32, u32)| start..IndexSet::LIMIT.min(start + len);
+    prop_oneof![
+        vec(0..300u32, 0..100).prop_map(IndexSet::from_iter),
+        vec((0..IndexSet::LIMIT, 0..3_000u32), 0..5)
+            .prop_map(move |runs| runs.into_iter().flat_map(run).collect()),
+    ]
+}
+
+fn header() -> impl Strategy<Value = Header> {
+    (number(), 0..=MAX_BLOCK_BYTES, any::<[u8; 32]>(), any::<[u8; 64]>()).prop_map(
+        |(slot, len, tree, signature)| Header {
+            slot,
+            commitment: Commitment::new(len, tree).unwrap(),
+            signature: Signature(signature),
+        },
+    )
+}
+
+fn message() -> impl Strategy<Value = Message> {
+    (header(), set(), set(), any::<(bool, u16, u32, u32)>(), 0..14usize).prop_map(
+        |(header, one, other, (flag, short, uplink_kb_per_s, lane_kb_per_s), kind)| {
+            let (block, epoch) = (header.id(), header.slot);
+            let all = [
+                Message::Keep(flag),
+                Message::Load(Load { epoch, subscribers: short, uplink_kb_per_s, lane_kb_per_s }),
+                Message::Subscribe { epoch, limit: short },
+                Message::Subscribed { epoch, accepted: flag },
+                Message::Unsubscribe(epoch),
+                Message::Announce(short, Box::new(header)),
+                Message::Stop(block),
+                Message::Want { block, proofs: other, chunks: one.clone() },
+                Message::NeedProof(block, short),
+                Message::Query(block.root),
+                Message::Holding(block, one.clone()),
+                Message::Sync { first: epoch, known: one.clone() },
+                Message::Synced,
+                Message::Receipt(block, one, Box::new(header.signature)),
+            ];
+            all[kind].clone()
+        },
+    )
+}
+
+fn packet() -> impl Strategy<Value = Packet> {
+    let stamp = any::<(u16, u16, bool)>().prop_map(|(number, ticks, urgent)| Stamp {
+        number,
+        ticks,
+        urgent,
+    });
+    let ack = (any::<(u16, u16, u8, u32)>(), vec(any::<u8>(), 0..=Ack::MAX_EARLIER_BYTES))
+        .prop_map(|((newest, held_ticks, queue_ms, grant_kb_per_s), earlier)| {
+            Box::new(Ack { newest, held_ticks, queue_ms, grant_kb_per_s, earlier })
+        });
+    let id =
+        prop_oneof![any::<u16>().prop_map(PieceId::Proof), any::<u16>().prop_map(PieceId::Chunk)];
+    let hop = prop_oneof![Just(Hop::Seed), Just(Hop::Copy), Just(Hop::Relay)];
+    let piece = (any::<u16>(), id, hop, vec(any::<u8>(), 0..100))
+        .prop_map(|(alias, id, hop, bytes)| Piece { alias, id, hop, bytes: bytes.into() });
+    let messages = vec((any::<u16>(), message()), 0..=Packet::MAX_MESSAGES);
+    (option::weighted(0.9, stamp), option::of(ack), messages, option::of(piece)).prop_map(
+        |(stamp, ack, messages, piece)| match stamp {
+            Some(_) => Packet { stamp, ack, messages, piece },
+            None => Packet { ack, ..Packet::default() },
+        },
+    )
+}
+
+proptest! {
+    #[test]
+    fn packets_round_trip(packet in packet()) {
+        let bytes = encode(&packet);
+        prop_assert_eq!(bytes.len(), packet.encoded_len());
+        prop_assert!(bytes[0] < 0x80, "the top bit is the transport's");
+        prop_assert_eq!(Packet::decode(bytes.into()), Ok(packet));
+    }
+
+    #[test]
+    fn a_packet_cut_before_its_piece_is_refused(packet in packet(), cut: prop::sample::Index) {
+        let mut bytes = encode(&packet);
+        bytes.truncate(cut.index(bytes.len() - packet.piece.map_or(0, |piece| piece.bytes.len())));
+        prop_assert_eq!(Packet::decode(bytes.into()), Err(Malformed));
+    }
+
+    #[test]
+    fn a_message_adds_its_stated_length(message in message()) {
+        let packet = |count| Packet { messages: vec![(0, message.clone()); count], ..Packet::default() };
+        prop_assert_eq!(encode(&packet(2)).len() - encode(&packet(1)).len(), message.encoded_len());
+    }
+
+    #[test]
+    fn headers_round_trip(header in header()) {
+        prop_assert_eq!(Header::from_bytes(&header.to_bytes()), Ok(header));
+        prop_assert_eq!(Header::from_bytes(&[header.to_bytes(), vec![0]].concat()), Err(Malformed));
+        prop_assert_eq!(serde_json::from_value::<Header>(json!(header)).unwrap(), header);
+    }
+}
