@@ -18,12 +18,12 @@ impl Cost {
     }
 }
 
-/// Encoding a block and committing to it, on four threads.
-pub(super) const ENCODE: Cost = Cost { fixed_us: 300, us_per_mb: 1700 };
-/// Decoding k chunks, encoding again and comparing roots, on four threads.
-pub(super) const REBUILD: Cost = Cost { fixed_us: 500, us_per_mb: 2600 };
+/// Encoding a block and committing to it.
+pub(super) const ENCODE: Cost = Cost { fixed_us: 100, us_per_mb: 1000 };
+/// Decoding k chunks, encoding again and comparing roots.
+pub(super) const REBUILD: Cost = Cost { fixed_us: 100, us_per_mb: 1750 };
 /// Hashing a piece as it arrives, on the network thread.
-pub(super) const CHECK: Cost = Cost { fixed_us: 0, us_per_mb: 1000 };
+pub(super) const CHECK: Cost = Cost { fixed_us: 0, us_per_mb: 1200 };
 /// Moving a block between a node and its client, over HTTP on loopback.
 pub(super) const HAND_OVER: Cost = Cost { fixed_us: 300, us_per_mb: 700 };
 /// Appending to a file and syncing it.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use swell_codec::{Pieces, Root, Verdict};
+use swell_codec::{Chunk, Pieces, Root, Verdict};
 use swell_protocol::{BlockId, Config, Header, Input, Slot, Stored};
 use swell_store::{Options, Store};
 
@@ -120,6 +120,13 @@ impl Disk {
         match self {
             Self::Real(real) => real.store().load(block, archive),
             Self::Sketched(sketch) => sketch.load(block, archive),
+        }
+    }
+
+    pub fn chunk(&self, root: Root, index: u32) -> Option<Chunk> {
+        match self {
+            Self::Real(real) => real.store().chunk(root, index),
+            Self::Sketched(sketch) => sketch.chunk(root, index),
         }
     }
 

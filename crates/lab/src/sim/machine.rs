@@ -159,10 +159,8 @@ impl Machine {
 
     fn audit(&mut self, now: Duration, chunks_per_root: usize) {
         for (block, acknowledged) in self.client.acknowledged.clone() {
-            let chunks = self.disk.load(block, false).custody.chunks;
             for index in acknowledged.iter().choose_multiple(&mut self.rng, chunks_per_root) {
-                let found = chunks.iter().find(|chunk| chunk.index() == index);
-                let found = found.map_or(Found::Nothing, |chunk| {
+                let found = self.disk.chunk(block.root, index).map_or(Found::Nothing, |chunk| {
                     let proof = chunk.proof();
                     let verifies = proof.check_chunk(index, chunk.bytes().clone()).is_ok();
                     if verifies && proof.root() == block.root { Found::Valid } else { Found::Bad }

@@ -97,6 +97,11 @@ impl Simulation {
         Self { plan, is_exact, wrapper: None }
     }
 
+    /// Overrides the choice of whether every node parses, rebuilds and stores for itself.
+    pub fn exact(self, is_exact: bool) -> Self {
+        Self { is_exact, ..self }
+    }
+
     /// Has every process's swarm wrapped as it starts, so that a test can watch it or plant a bug.
     /// The wrapper is told the validator's index.
     pub fn wrapping(

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use swell_codec::{Chunk, Pieces, Verdict};
+use swell_codec::{Chunk, Pieces, Root, Verdict};
 use swell_protocol::{BlockId, Header, Input, Slot, Stored};
 
 use crate::plan::{DiskFault, DiskState};
@@ -86,6 +86,11 @@ impl Sketch {
             custody: kept.chunks.values().cloned().collect(),
             verdict: kept.archived.clone().filter(|_| archive),
         })
+    }
+
+    pub fn chunk(&self, root: Root, index: u32) -> Option<Chunk> {
+        let mut blocks = self.blocks.iter().filter(|(block, _)| block.root == root);
+        blocks.find_map(|(_, kept)| kept.chunks.get(&index).cloned())
     }
 
     pub fn prune(&mut self, before: Slot) {

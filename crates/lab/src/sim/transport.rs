@@ -16,9 +16,9 @@ use swell_protocol::{Input, PeerId};
 /// The longest packet that one datagram carries at an MTU of 1,500.
 pub(super) const PACKET_BYTES: usize = 1438;
 /// What each fragment of a longer packet adds.
-const FRAGMENT_HEADER_BYTES: usize = 4;
+const FRAGMENT_HEADER_BYTES: usize = 7;
 /// How many packets one connection may have half joined.
-const MAX_PARTIAL: usize = 8;
+const MAX_PARTIAL: usize = 4;
 
 /// The wire bytes of the handshake's flights, and of the frames that carry no packet.
 const HELLO_BYTES: usize = 1242;
@@ -29,33 +29,21 @@ const BARE_BYTES: usize = 76;
 pub(super) const NOISE_BYTES: usize = HELLO_BYTES;
 
 /// The wait before a handshake's flight is repeated. It doubles each time.
-const FIRST_RETRY: Duration = Duration::from_millis(300);
+const FIRST_RETRY: Duration = Duration::from_millis(330);
 /// A handshake that has taken this long has failed.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that has heard nothing for this long is over.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often silent connections are looked for.
 const SWEEP: Duration = Duration::from_secs(1);
-/// QUIC acknowledges a connection's datagrams at most this often. The protocol makes no use of it.
-const ACK_INTERVAL: Duration = Duration::from_millis(250);
+/// QUIC acknowledges this many datagrams with one of its own. The protocol makes no use of it.
+const DATAGRAMS_PER_ACK: u32 = 64;
 
 /// Names a connection by when it was dialled, and by which end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ConnectionId {
     dialled_ms: u32,
     dialler: u32,
-}
-
-impl ConnectionId {
-    /// Both ends must choose alike. Of two dials that crossed, the lower validator's stays.
-    fn replaces(self, old: Self) -> bool {
-        let apart = Duration::from_millis(self.dialled_ms.abs_diff(old.dialled_ms).into());
-        if self.dialler != old.dialler && apart < DIAL_TIMEOUT {
-            self.dialler < old.dialler
-        } else {
-            self.dialled_ms > old.dialled_ms
-        }
-    }
 }
 
 /// The content of one datagram.
@@ -101,7 +89,7 @@ impl Handshake {
 struct Connection {
     id: ConnectionId,
     heard: Duration,
-    acknowledged: Duration,
+    received: u32,
     partial: VecDeque<Partial>,
 }
 
@@ -156,13 +144,17 @@ impl Transport {
     }
 
     pub fn dial(&mut self, now: Duration, PeerId(peer): PeerId) {
-        if !self.handshakes.contains_key(&(peer, Phase::Hello)) {
+        if !self.handshakes.contains_key(&(peer, Phase::Hello))
+            && !self.connections.contains_key(&peer)
+        {
             let id = ConnectionId { dialled_ms: now.as_millis() as u32, dialler: self.me };
             self.begin(now, peer, Phase::Hello, id);
         }
     }
 
     pub fn close(&mut self, PeerId(peer): PeerId) {
+        self.handshakes.remove(&(peer, Phase::Hello));
+        self.handshakes.remove(&(peer, Phase::Finish));
         if let Some(connection) = self.connections.remove(&peer) {
             self.signal(peer, connection.id, Kind::Close);
         }
@@ -206,8 +198,8 @@ impl Transport {
                     Some(packet) => Input::Packet(PeerId(peer), packet),
                     None => Input::Malformed(PeerId(peer)),
                 }));
-                if now >= connection.acknowledged + ACK_INTERVAL {
-                    connection.acknowledged = now;
+                connection.received += 1;
+                if connection.received.is_multiple_of(DATAGRAMS_PER_ACK) {
                     self.signal(peer, id, Kind::Ack);
                 }
             }
@@ -223,14 +215,14 @@ impl Transport {
         match kind {
             Kind::Hello if !is_welcomed => self.begin(now, peer, Phase::Welcome, id),
             Kind::Welcome if self.conclude(peer, Phase::Hello, id) => {
-                self.begin(now, peer, Phase::Finish, id);
                 self.establish(now, peer, id);
+                self.begin(now, peer, Phase::Finish, id);
             }
             Kind::Finish if self.conclude(peer, Phase::Welcome, id) => {
-                self.signal(peer, id, Kind::Done);
                 self.establish(now, peer, id);
+                self.signal(peer, id, Kind::Done);
             }
-            Kind::Done => _ = self.conclude(peer, Phase::Finish, id),
+            Kind::Close => _ = self.conclude(peer, Phase::Welcome, id),
             // A stateless reset: this end has closed the connection, or has restarted.
             Kind::Whole(_) if !is_welcomed => self.signal(peer, id, Kind::Close),
             Kind::Stranger => self.signal(peer, id, Kind::Welcome),
@@ -259,7 +251,7 @@ impl Transport {
                 shake.next_retry = now + shake.wait;
                 self.signal(peer, shake.id, phase.kind());
                 self.handshakes.insert((peer, phase), shake);
-            } else if phase == Phase::Hello && !self.connections.contains_key(&peer) {
+            } else if phase == Phase::Hello {
                 self.inputs.push_back(Input::Disconnected(PeerId(peer)));
             }
         }
@@ -284,15 +276,20 @@ impl Transport {
     }
 
     fn establish(&mut self, now: Duration, peer: u32, id: ConnectionId) {
-        if self.connections.get(&peer).is_some_and(|old| !id.replaces(old.id)) {
-            return;
+        if let Some(old) = self.connections.get(&peer).map(|old| old.id) {
+            // Of two dials that crossed, both ends keep the lower validator's.
+            if self.me < peer && self.is_shaking(peer, Phase::Finish, old) {
+                return self.signal(peer, id, Kind::Close);
+            }
         }
-        let connection = Connection { id, heard: now, acknowledged: now, partial: VecDeque::new() };
+        self.close(PeerId(peer));
+        let connection = Connection { id, heard: now, received: 0, partial: VecDeque::new() };
         self.connections.insert(peer, connection);
         self.inputs.push_back(Input::Connected { peer: PeerId(peer), packet_bytes: PACKET_BYTES });
     }
 
     fn lose(&mut self, peer: u32) {
+        self.handshakes.remove(&(peer, Phase::Finish));
         self.connections.remove(&peer);
         self.inputs.push_back(Input::Disconnected(PeerId(peer)));
     }

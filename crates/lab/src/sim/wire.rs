@@ -17,7 +17,7 @@ use crate::links::{Cap, Downlink, Fate, jittered};
 use crate::plan::{Link, Plan};
 
 /// How often a busy node's network thread wakes.
-pub(super) const TICK: Duration = Duration::from_millis(1);
+pub(super) const TICK: Duration = Duration::from_millis(2);
 /// What a socket holds for a process that is not reading it: about 4 MB.
 const SOCKET_DATAGRAMS: usize = 2800;
 
