@@ -16,20 +16,35 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// The chain of a simulated run, in which addresses are never used.
-    pub fn of(plan: &Plan) -> Self {
-        let validators = plan.validators.iter().map(|validator| Validator {
+    /// The name of every plan's chain.
+    pub const NAME: &str = "swell lab";
+
+    /// What deals a plan's lanes, the same for every runner.
+    pub fn lane_seed(plan: &Plan) -> [u8; 32] {
+        blake3::derive_key("swell lab lanes", &plan.seed.to_le_bytes())
+    }
+
+    /// A validator's line of the roster.
+    pub fn validator(plan: &Plan, index: usize, address: String) -> Validator {
+        let validator = &plan.validators[index];
+        Validator {
             key: SecretKey::from_bytes(validator.key_seed).public(),
-            address: Some("simulated:1".into()),
+            address: Some(address),
             stake: validator.stake,
             up_mbps: validator.declared.up_bps as f64 / 1e6,
             down_mbps: validator.declared.down_bps as f64 / 1e6,
             region: Some(plan.network.regions[validator.region].clone()),
-        });
+        }
+    }
+
+    /// The chain of a simulated run, in which addresses are never used.
+    pub fn of(plan: &Plan) -> Self {
+        let validators =
+            (0..plan.validators.len()).map(|v| Self::validator(plan, v, "simulated:1".into()));
         let roster = Roster::new(validators.collect()).expect("a plan's validators are a roster");
-        let seed = blake3::derive_key("swell lab lanes", &plan.seed.to_le_bytes());
+        let seed = Self::lane_seed(plan);
         let epoch = Epoch::first(0, roster, seed, Arc::new(Listed(plan.schedule.clone())));
-        Self { id: ChainId::named("swell lab"), epoch: Arc::new(epoch) }
+        Self { id: ChainId::named(Self::NAME), epoch: Arc::new(epoch) }
     }
 
     /// One validator's settings.

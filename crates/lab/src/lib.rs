@@ -18,3 +18,4 @@ pub mod scenario;
 pub mod search;
 pub mod sim;
 pub mod summary;
+pub mod testnet;

@@ -29,6 +29,12 @@ enum Command {
     /// Check a certificate, evidence or an equivocation, offline
     #[command(subcommand)]
     Verify(verify::Args),
+    /// Run a scenario on real processes, one for each validator
+    #[cfg(feature = "lab")]
+    Testnet(swell_lab::testnet::Args),
+    #[cfg(feature = "lab")]
+    #[command(hide = true)]
+    TestnetValidator(swell_lab::testnet::validator::Args),
     /// Run a scenario in virtual time
     #[cfg(feature = "lab")]
     Sim(swell_lab::sim::Args),
@@ -48,6 +54,10 @@ fn main() -> ExitCode {
         Command::Get(args) => get::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),
+        #[cfg(feature = "lab")]
+        Command::Testnet(args) => swell_lab::testnet::run(args),
+        #[cfg(feature = "lab")]
+        Command::TestnetValidator(args) => swell_lab::testnet::validator::run(args),
         #[cfg(feature = "lab")]
         Command::Sim(args) => swell_lab::sim::run(args),
         #[cfg(feature = "lab")]

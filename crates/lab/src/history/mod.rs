@@ -89,7 +89,7 @@ impl fmt::Debug for Digest {
 pub struct Record {
     /// When.
     pub t_s: f64,
-    /// The validator that it is about; for [`Event::Host`] and [`Event::End`], the part's number.
+    /// The validator that it is about; or, if it is about a machine, the part's number.
     pub node: usize,
     /// What.
     #[serde(flatten)]
@@ -144,6 +144,13 @@ pub enum Event {
     /// The CPU time that the node has used since its last such record (the first covers nothing
     /// before the first publish), and the most memory that it has held.
     Usage { cpu_ms: f64, rss_bytes: u64 },
+    /// What the node's process holds now, for seeing whether that grows in a long run.
+    Footprint { rss_bytes: u64, open_files: usize, disk_bytes: u64 },
+    /// The node reported two signed roots for one slot.
+    Equivocation { slot: u64 },
+    /// How many packets one machine's emulated links `sent` in the whole run, `lost` at random, and
+    /// dropped from a full `uplink` or `downlink` queue; and how many the `host` itself dropped.
+    Packets { sent: u64, lost: u64, uplink: u64, downlink: u64, host: u64 },
     /// A sample of one machine: the share of its CPU in use, whether that distorts the timings,
     /// and a bound on its clock's error.
     Host { cpu_busy: f64, saturated: bool, clock_error_s: Option<f64> },

@@ -145,7 +145,7 @@ impl Record {
     fn fits(&self, run: &Run) -> bool {
         use super::Event::*;
         match self.event {
-            Host { .. } | End => self.node < run.parts,
+            Host { .. } | Packets { .. } | End => self.node < run.parts,
             PubStart { block }
             | PubRoot { block, .. }
             | PubDone { block, .. }

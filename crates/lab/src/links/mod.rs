@@ -52,6 +52,11 @@ impl Cap {
         *self = Self { idle_at: self.idle_at, ..Self::new(bps, self.queue) };
     }
 
+    /// How long a packet takes to leave an idle link.
+    pub fn time_for(&self, wire_bytes: usize) -> Duration {
+        transmission(wire_bytes, self.bps)
+    }
+
     /// The rate, in bits a second.
     pub fn bps(&self) -> u64 {
         self.bps

@@ -40,7 +40,8 @@ use crate::clock::Now;
 use crate::{Route, Socket};
 use gate::{Admission, Budget, Gate};
 use path::Received;
-use quic::{Settings, SlowClock};
+pub use quic::QuicSettings;
+use quic::SlowClock;
 use session::{Session, Stage};
 use wire::Wire;
 pub use wire::{TransportCounters, TransportDrops};
@@ -63,7 +64,7 @@ pub struct Transport {
     key: PublicKey,
     /// Their validators may connect.
     epochs: Vec<Arc<Epoch>>,
-    settings: Settings,
+    settings: QuicSettings,
     endpoint: Endpoint,
     clock: SlowClock,
     wire: Wire,
@@ -85,7 +86,7 @@ pub struct Transport {
 
 impl Transport {
     pub fn new(chain: &ChainId, key: &SecretKey, socket: Box<dyn Socket>) -> Self {
-        let settings = Settings::new(chain, key);
+        let settings = QuicSettings::new(chain, key);
         Self {
             key: key.public(),
             epochs: Vec::new(),

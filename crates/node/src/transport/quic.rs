@@ -82,14 +82,15 @@ impl SlowClock {
     }
 }
 
-/// What one node's connections have in common.
-pub struct Settings {
+/// What one node's connections have in common, for tools that speak to a node as a peer would.
+pub struct QuicSettings {
     key: SecretKey,
     client: Arc<QuicClientConfig>,
     server: ServerConfig,
 }
 
-impl Settings {
+impl QuicSettings {
+    /// The settings of whoever holds `key`.
     pub fn new(chain: &ChainId, key: &SecretKey) -> Self {
         let (client, server) = tls(chain, key).expect("the key and the TLS options are valid");
         let mut server = ServerConfig::with_crypto(Arc::new(server));
@@ -97,7 +98,7 @@ impl Settings {
         Self { key: key.clone(), client: Arc::new(client), server }
     }
 
-    pub fn endpoint(&self) -> Endpoint {
+    pub(super) fn endpoint(&self) -> Endpoint {
         // The same key after a restart lets us tell peers, at their first packet, that we lost them.
         let reset_key = blake3::derive_key("swell 1 stateless reset", &self.key.to_bytes());
         let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &reset_key);
@@ -108,13 +109,14 @@ impl Settings {
         Endpoint::new(Arc::new(config), Some(Arc::new(self.server.clone())), false, None)
     }
 
+    /// How to dial `remote`.
     pub fn client(&self, remote: SocketAddr) -> ClientConfig {
         let mut config = ClientConfig::new(self.client.clone());
         config.transport_config(transport(remote));
         config
     }
 
-    pub fn server(&self, remote: SocketAddr) -> Arc<ServerConfig> {
+    pub(super) fn server(&self, remote: SocketAddr) -> Arc<ServerConfig> {
         let mut config = self.server.clone();
         config.transport_config(transport(remote));
         Arc::new(config)

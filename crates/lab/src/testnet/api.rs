@@ -1,0 +1,217 @@
+//! A client of one node's HTTP API. It uses only what the API documents, as any client would.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bytes::{Buf, Bytes, BytesMut};
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::header::AUTHORIZATION;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use serde::de::DeserializeOwned;
+use swell_codec::{Commitment, Root};
+use swell_node::http::model::{ProvenChunk, Published};
+use swell_node::{Event, Status};
+
+use crate::history::{Answer, Digest, Found};
+
+/// Large enough that a block takes few reads, and small enough to stay in a core's cache between
+/// the read and the comparison.
+const READ_BYTES: usize = 256 << 10;
+
+/// One node's API.
+#[derive(Debug)]
+pub struct Api {
+    client: Client<HttpConnector, Full<Bytes>>,
+    address: SocketAddr,
+    authorization: String,
+}
+
+/// The bytes that a client hopes for.
+#[derive(Clone, Debug)]
+pub struct Expected {
+    /// The bytes.
+    pub bytes: Bytes,
+    /// Their digest.
+    pub digest: Digest,
+}
+
+impl Api {
+    /// The API at this address.
+    pub fn new(address: SocketAddr, token: &str) -> Self {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let client = Client::builder(TokioExecutor::new())
+            .pool_max_idle_per_host(1)
+            .http1_max_buf_size(READ_BYTES)
+            .build(connector);
+        Self { client, address, authorization: format!("Bearer {token}") }
+    }
+
+    async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Incoming>> {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("http://{}{path}", self.address))
+            .header(AUTHORIZATION, &self.authorization)
+            .body(Full::new(body))?;
+        Ok(self.client.request(request).await?)
+    }
+
+    async fn get(&self, path: &str) -> Result<Response<Incoming>> {
+        self.call(Method::GET, path, Bytes::new()).await
+    }
+
+    /// Whether `/healthz` or `/readyz` says yes.
+    pub async fn passes(&self, check: &str) -> bool {
+        self.get(check).await.is_ok_and(|response| response.status() == StatusCode::OK)
+    }
+
+    /// The node's status.
+    pub async fn status(&self) -> Result<Status> {
+        json(self.get("/v1/status").await?).await
+    }
+
+    /// Publishes a block, and returns its root once the proposer is no longer needed.
+    pub async fn publish(&self, slot: u64, bytes: Bytes, timeout: Duration) -> Result<Root> {
+        let timeout_ms = timeout.as_millis();
+        let path = format!("/v1/slots/{slot}/block?wait=dispersed&timeout_ms={timeout_ms}");
+        Ok(json::<Published>(self.call(Method::POST, &path, bytes).await?).await?.root)
+    }
+
+    /// Asks for a block, and reads all of it.
+    pub async fn block(&self, root: Root, timeout: Duration, hope: &Expected) -> Result<Answer> {
+        let path = format!("/v1/blocks/{root}?timeout_ms={}", timeout.as_millis());
+        let response = self.get(&path).await?;
+        let answer = match response.status() {
+            StatusCode::OK => {
+                let (mut body, mut comparison) = (response.into_body(), Comparison::new(hope));
+                while let Some(frame) = body.frame().await {
+                    comparison.take(&frame?.into_data().unwrap_or_default());
+                }
+                return Ok(comparison.finish());
+            }
+            StatusCode::NOT_FOUND => Answer::Missing,
+            StatusCode::UNPROCESSABLE_ENTITY => Answer::Invalid,
+            _ => return refusal(response).await,
+        };
+        response.collect().await?;
+        Ok(answer)
+    }
+
+    /// Reads a chunk from the node's custody, and verifies it.
+    pub async fn chunk(&self, commitment: Commitment, index: u32) -> Result<Found> {
+        let response =
+            self.get(&format!("/v1/blocks/{}/chunks/{index}", commitment.root())).await?;
+        if response.status() == StatusCode::NOT_FOUND {
+            return Ok(Found::Nothing);
+        }
+        let ProvenChunk { chunk, proof, .. } = json(response).await?;
+        let proof = commitment.check_proof(commitment.layout().group_of(index), proof.into());
+        let checked = proof.and_then(|proof| proof.check_chunk(index, chunk.into()));
+        Ok(if checked.is_ok() { Found::Valid } else { Found::Bad })
+    }
+
+    /// Subscribes to the node's events.
+    pub async fn events(&self) -> Result<Events> {
+        let response = self.get("/v1/events").await?;
+        if response.status() != StatusCode::OK {
+            return refusal(response).await;
+        }
+        Ok(Events { body: response.into_body(), unread: BytesMut::new() })
+    }
+}
+
+async fn json<T: DeserializeOwned>(response: Response<Incoming>) -> Result<T> {
+    if !response.status().is_success() {
+        return refusal(response).await;
+    }
+    Ok(serde_json::from_slice(&response.collect().await?.to_bytes())?)
+}
+
+async fn refusal<T>(response: Response<Incoming>) -> Result<T> {
+    let status = response.status();
+    bail!("{status}: {}", String::from_utf8_lossy(&response.collect().await?.to_bytes()))
+}
+
+/// A stream of server-sent events.
+#[derive(Debug)]
+pub struct Events {
+    body: Incoming,
+    unread: BytesMut,
+}
+
+impl Events {
+    /// The next event, or `None` when the stream has ended or broken.
+    pub async fn next(&mut self) -> Option<serde_json::Result<Event>> {
+        loop {
+            while let Some(end) = self.unread.iter().position(|byte| *byte == b'\n') {
+                let notice = self.unread[..end].strip_prefix(b"data:").map(serde_json::from_slice);
+                self.unread.advance(end + 1);
+                if notice.is_some() {
+                    return notice;
+                }
+            }
+            let frame = self.body.frame().await?.ok()?;
+            self.unread.extend_from_slice(&frame.into_data().unwrap_or_default());
+        }
+    }
+}
+
+/// Compares a body with what was published, piece by piece as it comes.
+///
+/// That is several times cheaper than hashing it and needs no copy, so a thousand clients at once
+/// do not slow the nodes that they time. Only a body that differs is hashed.
+struct Comparison<'a> {
+    expected: &'a Expected,
+    size_bytes: usize,
+    differing: Option<Box<blake3::Hasher>>,
+}
+
+impl<'a> Comparison<'a> {
+    fn new(expected: &'a Expected) -> Self {
+        Self { expected, size_bytes: 0, differing: None }
+    }
+
+    fn take(&mut self, piece: &[u8]) {
+        if self.differing.is_some() || !self.expected.bytes[self.size_bytes..].starts_with(piece) {
+            self.hasher().update(piece);
+        }
+        self.size_bytes += piece.len();
+    }
+
+    fn hasher(&mut self) -> &mut blake3::Hasher {
+        self.differing.get_or_insert_with(|| {
+            let mut hasher = Box::new(blake3::Hasher::new());
+            hasher.update(&self.expected.bytes[..self.size_bytes]);
+            hasher
+        })
+    }
+
+    fn finish(mut self) -> Answer {
+        let same = self.differing.is_none() && self.size_bytes == self.expected.bytes.len();
+        let digest =
+            if same { self.expected.digest } else { Digest(self.hasher().finalize().into()) };
+        Answer::Available { digest, size_bytes: self.size_bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_comparison_names_the_bytes_that_came_whatever_was_expected() {
+        let bytes = Bytes::from_static(b"the block");
+        let expected = Expected { digest: Digest::of(&bytes), bytes };
+        for body in ["the block", "the blocK", "The block", "the", "the block and more", ""] {
+            let mut comparison = Comparison::new(&expected);
+            body.as_bytes().chunks(4).for_each(|piece| comparison.take(piece));
+            let (digest, size_bytes) = (Digest::of(body.as_bytes()), body.len());
+            assert_eq!(comparison.finish(), Answer::Available { digest, size_bytes });
+        }
+    }
+}

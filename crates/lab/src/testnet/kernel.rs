@@ -1,0 +1,238 @@
+//! Links made by the kernel: the outside check on the emulated ones.
+//!
+//! Each validator's UDP socket lives in a network namespace of its own, joined by a veth pair to a
+//! hub that routes between them and has no other link. A packet meets the sender's `tbf`, then the
+//! hub's nftables rules for cuts and loss, then the receiver's `tbf`. Byte counts are those of the
+//! hub's devices. The namespaces have no names: only this process's descriptors and the validators'
+//! sockets keep them alive, so the kernel removes everything however the run ends.
+
+use std::collections::BTreeMap;
+use std::fmt::Write as _;
+use std::fs::{self, File};
+use std::io::Write as _;
+use std::net::Ipv4Addr;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use nix::sched::{CloneFlags, setns, unshare};
+use rayon::prelude::*;
+
+use crate::links::{HEADER_BYTES, MAX_DATAGRAM_BYTES, MIN_QUEUE_BYTES};
+use crate::plan::{Condition, Link, LossPlace, Plan};
+
+const HUB_ADDRESS: &str = "10.77.255.254";
+const HUB_MAC: &str = "02:77:00:00:00:01";
+const VALIDATOR_MAC: &str = "02:77:00:00:00:02";
+/// Without the limit on segments, a veth would count and lose a batch of packets as one.
+const DEVICE: &str = "mtu 1500 gso_max_segs 1";
+/// A token bucket needs this much slack to reach its rate in spite of late timers.
+const BURST: Duration = Duration::from_millis(2);
+
+/// A validator's address inside the namespaces.
+pub fn address(validator: usize) -> Ipv4Addr {
+    Ipv4Addr::new(10, 77, (validator / 250) as u8, (validator % 250 + 1) as u8)
+}
+
+/// Runs `work`, and whatever it starts, in a network namespace.
+pub fn within<T: Send>(namespace: &File, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    on_own_thread(|| {
+        setns(namespace, CloneFlags::CLONE_NEWNET).context("cannot enter a network namespace")?;
+        work()
+    })
+}
+
+/// A namespace belongs to a thread, so no thread that is used again may change its own.
+fn on_own_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(work).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+fn new_namespace() -> Result<File> {
+    on_own_thread(|| {
+        unshare(CloneFlags::CLONE_NEWNET)
+            .context("cannot make a network namespace; run --links kernel as root")?;
+        Ok(File::open("/proc/thread-self/ns/net")?)
+    })
+}
+
+/// Feeds a script to `ip`, `tc` or `nft`.
+fn script(program: &str, text: &str) -> Result<()> {
+    let mut child = Command::new(program)
+        .args([if program == "nft" { "-f" } else { "-batch" }, "-"])
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .with_context(|| format!("cannot run {program}; install iproute2 and nftables"))?;
+    let written = child.stdin.take().expect("it was piped").write_all(text.as_bytes());
+    let output = child.wait_with_output()?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{program} failed: {}", complaint.trim());
+    Ok(written?)
+}
+
+/// The namespaces of one run.
+#[derive(Debug)]
+pub struct Fabric {
+    hub: File,
+    validators: Vec<File>,
+    queue: Duration,
+    stretch: f64,
+}
+
+impl Fabric {
+    /// Builds the plan's links, all healthy.
+    pub fn build(plan: &Plan, stretch: f64) -> Result<Self> {
+        let loss = plan.network.loss;
+        ensure!(
+            loss.rate == 0.0 || (loss.burst <= 1.0 && loss.place == LossPlace::BeforeReceiverCap),
+            "kernel links lose packets only independently and before the receiver's cap; \
+             run this scenario without --links kernel"
+        );
+        let fabric = Self {
+            hub: new_namespace()?,
+            validators: plan.validators.iter().map(|_| new_namespace()).collect::<Result<_>>()?,
+            queue: plan.network.queue,
+            stretch,
+        };
+        within(&fabric.hub, || fabric.wire_hub(loss.rate))?;
+        let namespaces = fabric.validators.par_iter().enumerate();
+        namespaces
+            .try_for_each(|(index, namespace)| within(namespace, || wire_validator(index)))?;
+        let links = plan.validators.iter().map(|validator| validator.link);
+        fabric.set_links(&links.enumerate().collect::<Vec<_>>())?;
+        Ok(fabric)
+    }
+
+    /// The paths by which another process can open the validators' namespaces.
+    pub fn namespaces(&self) -> Vec<PathBuf> {
+        let path = |file: &File| format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
+        self.validators.iter().map(|namespace| path(namespace).into()).collect()
+    }
+
+    fn wire_hub(&self, loss_rate: f64) -> Result<()> {
+        fs::write("/proc/sys/net/ipv4/ip_forward", "1").context("cannot turn on forwarding")?;
+        let mut text = format!("link set lo up\naddress add {HUB_ADDRESS}/32 dev lo\n");
+        for (index, namespace) in self.namespaces().iter().enumerate() {
+            let address = address(index);
+            writeln!(
+                text,
+                "link add v{index} address {HUB_MAC} {DEVICE} type veth \
+                     peer name eth0 address {VALIDATOR_MAC} {DEVICE} netns {}
+                 link set v{index} addrgenmode none
+                 link set v{index} up
+                 route add {address}/32 dev v{index}",
+                namespace.display()
+            )?;
+        }
+        script("ip", &text)?;
+        let mut rules = "add table ip swell
+            add chain ip swell cuts { type filter hook forward priority 0; }
+            add chain ip swell loss { type filter hook forward priority 1; }\n"
+            .to_owned();
+        if loss_rate > 0.0 {
+            let ppm = (loss_rate * 1e6).round();
+            writeln!(rules, "add rule ip swell loss numgen random mod 1000000 < {ppm} drop")?;
+        }
+        script("nft", &rules)
+    }
+
+    /// Sets these validators' caps.
+    pub fn set_links(&self, links: &[(usize, Link)]) -> Result<()> {
+        links.par_iter().try_for_each(|(index, link)| {
+            within(&self.validators[*index], || script("tc", &self.cap("eth0", link.up_bps)))
+        })?;
+        let caps = links.iter().map(|(index, link)| self.cap(&format!("v{index}"), link.down_bps));
+        // A device forgets its neighbours when it loses its carrier, so these come last.
+        let neighbours = links.iter().map(|(index, _)| {
+            let address = address(*index);
+            format!("neighbour replace {address} lladdr {VALIDATOR_MAC} dev v{index}\n")
+        });
+        let (caps, neighbours): (String, String) = (caps.collect(), neighbours.collect());
+        within(&self.hub, || script("tc", &caps).and_then(|()| script("ip", &neighbours)))
+    }
+
+    fn cap(&self, device: &str, bps: u64) -> String {
+        let bytes_in = |span: Duration| (bps as f64 / 8.0 * span.as_secs_f64()) as usize;
+        let burst = bytes_in(BURST).max(2 * (MAX_DATAGRAM_BYTES + HEADER_BYTES));
+        let limit = bytes_in(self.queue).max(MIN_QUEUE_BYTES);
+        let rate = (bps as f64 / self.stretch) as u64;
+        format!("qdisc replace dev {device} root tbf rate {rate}bit burst {burst} limit {limit}\n")
+    }
+
+    /// Replaces the hub's black holes and partitions with those of these conditions.
+    pub fn set_cuts(&self, conditions: &[Condition]) -> Result<()> {
+        within(&self.hub, || script("nft", &cut_rules(conditions)))
+    }
+
+    /// Every namespace's `/proc/net/udp`, one after another.
+    pub fn udp_sockets(&self) -> Result<String> {
+        let read = || Ok(fs::read_to_string("/proc/thread-self/net/udp")?);
+        self.validators.iter().map(|namespace| within(namespace, read)).collect()
+    }
+
+    /// The wire bytes that have passed each validator's uplink, and its downlink.
+    pub fn traffic(&self) -> Result<Vec<(u64, u64)>> {
+        let table = within(&self.hub, || Ok(fs::read_to_string("/proc/thread-self/net/dev")?))?;
+        let mut traffic = vec![(0, 0); self.validators.len()];
+        for (device, columns) in table.lines().filter_map(|line| line.split_once(':')) {
+            let Some(index) = device.trim().strip_prefix('v') else { continue };
+            let columns: Vec<_> = columns.split_whitespace().collect();
+            // What the hub receives, the validator sent.
+            traffic[index.parse::<usize>()?] = (columns[0].parse()?, columns[8].parse()?);
+        }
+        Ok(traffic)
+    }
+}
+
+fn wire_validator(index: usize) -> Result<()> {
+    let text = format!(
+        "link set eth0 addrgenmode none
+         link set eth0 up
+         address add {}/32 dev eth0
+         neighbour add {HUB_ADDRESS} lladdr {HUB_MAC} dev eth0
+         route add default via {HUB_ADDRESS} dev eth0 onlink\n",
+        address(index)
+    );
+    script("ip", &text)
+}
+
+/// One rule for each pair of kinds of validator between which nothing passes.
+fn cut_rules(conditions: &[Condition]) -> String {
+    let mut kinds = BTreeMap::new();
+    for (index, condition) in conditions.iter().enumerate() {
+        let partition = condition.partition.map(|(side, direction)| (side, direction as u8));
+        let kind = kinds.entry((condition.black_holed, partition)).or_insert((condition, vec![]));
+        kind.1.push(address(index).to_string());
+    }
+    let mut rules = "flush chain ip swell cuts\n".to_owned();
+    for (from, senders) in kinds.values() {
+        for (_, receivers) in kinds.values().filter(|(to, _)| !from.reaches(to)) {
+            let (senders, receivers) = (senders.join(", "), receivers.join(", "));
+            rules += &format!(
+                "add rule ip swell cuts ip saddr {{ {senders} }} ip daddr {{ {receivers} }} drop\n"
+            );
+        }
+    }
+    rules
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::{Action, Direction};
+
+    #[test]
+    fn a_one_way_partition_is_one_rule() {
+        let mut conditions = [Condition::new(Link { up_bps: 1, down_bps: 1 }); 3];
+        conditions[1].apply(Action::Partition { side: 1, direction: Direction::Inbound });
+        assert_eq!(
+            cut_rules(&conditions).lines().skip(1).collect::<Vec<_>>(),
+            [
+                "add rule ip swell cuts ip saddr { 10.77.0.1, 10.77.0.3 } ip daddr { 10.77.0.2 } drop"
+            ]
+        );
+    }
+}

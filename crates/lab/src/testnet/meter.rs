@@ -1,0 +1,227 @@
+//! What the harness measures for itself: bytes on the links, what each process uses, and whether
+//! the machine kept up.
+//!
+//! Reading `/proc` for a thousand processes takes a while, so it is done once a slot, near its end,
+//! when the slot's block has normally arrived.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::Result;
+use strum::IntoEnumIterator;
+use swell_codec::Root;
+use swell_protocol::Purpose;
+
+use super::board::Count;
+use super::clock::Agreement;
+use super::harness::Harness;
+use super::operator::{Node, Running};
+use super::process::CpuTimes;
+use crate::history::Event;
+
+/// Short enough to see the burst in which every node rebuilds at once, and long enough for the
+/// kernel's 10 ms ticks to measure two cores.
+const HOST_SAMPLE: Duration = Duration::from_millis(200);
+/// Above this share of the CPU, processes are queueing for it.
+const SATURATED: f64 = 0.9;
+/// How far into each slot the processes are measured.
+const METER_AT: f64 = 0.85;
+/// Descriptors and disks are measured every so many slots.
+const FOOTPRINT_EVERY_SLOTS: u64 = 5;
+
+/// The counts at the start of a publish.
+pub struct Window {
+    block: usize,
+    traffic: Vec<(u64, u64)>,
+    proposer_bytes: u64,
+}
+
+impl Harness {
+    /// Every validator's egress and ingress so far.
+    fn traffic(&self) -> Result<Vec<(u64, u64)>> {
+        let count =
+            |v| (self.board.count(v, Count::EgressBytes), self.board.count(v, Count::IngressBytes));
+        match &self.fabric {
+            Some(fabric) => fabric.traffic(),
+            None => Ok((0..self.setup.plan.validators.len()).map(count).collect()),
+        }
+    }
+
+    /// What a validator itself says that it has sent.
+    fn own_count(&self, index: usize) -> u64 {
+        Purpose::iter().map(|purpose| self.board.sent_bytes(index, purpose).load(Relaxed)).sum()
+    }
+
+    /// Starts counting for a block.
+    pub fn open_window(&self, block: usize) -> Result<Window> {
+        let proposer_bytes = self.own_count(self.setup.plan.blocks[block].proposer);
+        Ok(Window { block, traffic: self.traffic()?, proposer_bytes })
+    }
+
+    /// Records what each link has carried since then.
+    pub async fn close_window(&self, window: Window, root: Root) -> Result<()> {
+        let (block, planned) = (window.block, &self.setup.plan.blocks[window.block]);
+        let traffic = self.traffic()?;
+        let counted = self.own_count(planned.proposer) - window.proposer_bytes;
+        for index in self.setup.local() {
+            let (before, after) = (window.traffic[index], traffic[index]);
+            let (egress_bytes, ingress_bytes) = (after.0 - before.0, after.1 - before.1);
+            self.record(index, Event::Traffic { block, egress_bytes, ingress_bytes });
+        }
+        if let Some(node) =
+            self.node(planned.proposer).filter(|node| node.condition.borrow().is_up())
+            && let Ok(status) = node.api.status().await
+            && let Some(own) =
+                status.swarm.blocks.iter().find(|b| (b.slot, b.root) == (planned.slot, root))
+        {
+            let (root_bytes, other_bytes) =
+                (own.sent_bytes, counted.saturating_sub(own.sent_bytes));
+            self.record(node.index, Event::ProposerBytes { block, root_bytes, other_bytes });
+        }
+        Ok(())
+    }
+
+    /// Samples the machine's CPU for ever. It counts as saturated only while clients are waiting
+    /// for a block that could still be on time: then, and only then, it lengthens what is measured.
+    pub async fn watch_host(&self, agreement: Option<&Agreement>) -> Result<()> {
+        let plan = &self.setup.plan;
+        let flight = Duration::from_secs_f64(2.0 * plan.expect.deadline_s);
+        let in_flight = || {
+            let now = self.clock.now();
+            plan.blocks.iter().zip(&self.publications).any(|(block, publication)| {
+                now < block.at + flight && publication.awaited.load(Relaxed) > 0
+            })
+        };
+        let mut before = CpuTimes::now()?;
+        loop {
+            let was_in_flight = in_flight();
+            tokio::time::sleep(self.clock.real(HOST_SAMPLE)).await;
+            let after = CpuTimes::now()?;
+            let cpu_busy = after.busy_since(std::mem::replace(&mut before, after));
+            if was_in_flight || in_flight() {
+                let clock_error = agreement.and_then(Agreement::error);
+                let clock_error_s =
+                    clock_error.map(|error| error.as_secs_f64() / self.setup.stretch);
+                let saturated = cpu_busy >= SATURATED;
+                self.record(self.setup.part, Event::Host { cpu_busy, saturated, clock_error_s });
+            }
+        }
+    }
+
+    /// Measures every process once a slot, until the end of the run.
+    pub async fn meter(self: Arc<Self>) -> Result<()> {
+        let plan = &self.setup.plan;
+        let mut overflows = BTreeMap::new();
+        let mut purposes = BTreeMap::new();
+        for slot in 0.. {
+            let at = (plan.slot_start(slot) + plan.slot_length().mul_f64(METER_AT)).min(plan.end);
+            self.clock.until(at).await;
+            for node in self.nodes() {
+                self.notice_crash(node).await;
+                if let Some(running) = &mut *node.running.lock().await {
+                    self.record_usage(node.index, running);
+                    if slot % FOOTPRINT_EVERY_SLOTS == 0 || at == plan.end {
+                        self.record_footprint(node, running);
+                    }
+                }
+                if self.is_warming_up() || at == plan.end {
+                    self.record_purposes(node.index, purposes.entry(node.index).or_default());
+                }
+            }
+            overflows.extend(self.socket_overflows()?);
+            self.flush_history();
+            if at == plan.end {
+                break;
+            }
+        }
+        for sender in 0..plan.validators.len() {
+            let count = |count| self.board.count(sender, count);
+            self.record(
+                sender,
+                Event::Probe { checked: count(Count::Probed), bad: count(Count::Poisoned) },
+            );
+        }
+        self.record_drops(overflows.values().sum());
+        Ok(())
+    }
+
+    fn is_warming_up(&self) -> bool {
+        self.setup.plan.blocks.first().is_some_and(|first| self.clock.now() < first.at)
+    }
+
+    /// Records what a process has used since it was last measured.
+    pub fn record_usage(&self, index: usize, running: &mut Running) {
+        let Some(usage) = running.process.usage() else { return };
+        let cpu = usage.cpu - std::mem::replace(&mut running.accounted_cpu, usage.cpu);
+        if !self.is_warming_up() {
+            let cpu_ms = cpu.as_secs_f64() * 1e3;
+            self.record(index, Event::Usage { cpu_ms, rss_bytes: usage.peak_rss_bytes });
+        }
+    }
+
+    fn record_footprint(&self, node: &Node, running: &Running) {
+        let Some(usage) = running.process.usage() else { return };
+        let files = fs::read_dir(self.setup.data_dir(node.index)).into_iter().flatten().flatten();
+        let disk_bytes = files.flat_map(|file| file.metadata()).map(|m| m.blocks() * 512).sum();
+        let (rss_bytes, open_files) = (usage.rss_bytes, running.process.open_files());
+        self.record(node.index, Event::Footprint { rss_bytes, open_files, disk_bytes });
+    }
+
+    fn record_purposes(&self, index: usize, accounted: &mut BTreeMap<&'static str, u64>) {
+        let since = Purpose::iter().map(|purpose| {
+            let (name, total) =
+                (purpose.into(), self.board.sent_bytes(index, purpose).load(Relaxed));
+            (String::from(name), total - accounted.insert(name, total).unwrap_or(0))
+        });
+        let bytes = since.filter(|(_, bytes)| *bytes > 0).collect();
+        if !self.is_warming_up() {
+            self.record(index, Event::Purposes { bytes });
+        }
+    }
+
+    /// How often each validator's socket has had no room for what came, by the socket's inode.
+    fn socket_overflows(&self) -> Result<Vec<(String, u64)>> {
+        let table = match &self.fabric {
+            Some(fabric) => fabric.udp_sockets()?,
+            None => fs::read_to_string("/proc/net/udp")?,
+        };
+        let name = |index| match self.setup.listen(index) {
+            std::net::SocketAddr::V4(address) => {
+                format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port())
+            }
+            std::net::SocketAddr::V6(_) => unreachable!("hosts are resolved to IPv4"),
+        };
+        let ours: std::collections::BTreeSet<_> = self.setup.local().map(name).collect();
+        let socket = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [_, local, .., inode, _, _, drops] if ours.contains(local) => {
+                Some((inode.to_owned(), drops.parse().ok()?))
+            }
+            _ => None,
+        };
+        Ok(table.lines().filter_map(socket).collect())
+    }
+
+    fn record_drops(&self, overflows: u64) {
+        let total = |count| self.setup.local().map(|v| self.board.count(v, count)).sum::<u64>();
+        let host = overflows + total(Count::HostDrops);
+        let (sent, lost) = (total(Count::Sent), total(Count::Lost));
+        let (uplink, downlink) = (total(Count::UplinkDrops), total(Count::DownlinkDrops));
+        self.record(self.setup.part, Event::Packets { sent, lost, uplink, downlink, host });
+        if self.fabric.is_none() {
+            eprintln!(
+                "Links: {sent} packets sent, {lost} lost at random; \
+                 full queues dropped {uplink} going up and {downlink} coming down."
+            );
+        }
+        if host > 0 {
+            eprintln!(
+                "This machine's own socket buffers overflowed {host} times. Unless nodes were \
+                 paused, that is loss outside the plan: raise net.core.rmem_max, or use --stretch."
+            );
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The hand on each validator: it starts the process, and does to it what the plan's steps say.
+//!
+//! Each validator's steps run in order on a task of their own, so one that takes a while, such as
+//! a restart, holds up no other validator's. Every machine follows every validator's steps on its
+//! own board, because a receiver must know whether a sender elsewhere is cut off.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
+use nix::sys::signal::Signal;
+use swell_codec::Root;
+use swell_protocol::IndexSet;
+use swell_store::Directory;
+use tokio::sync::watch;
+
+use super::api::Api;
+use super::harness::Harness;
+use super::process::Process;
+use super::setup::Setup;
+use crate::disk;
+use crate::history::Event;
+use crate::plan::{Action, Condition, DiskState};
+
+/// Even among a thousand others, a node that takes longer than this to answer is broken.
+const START_WITHIN: Duration = Duration::from_secs(60);
+/// A node that ignores a request to stop for this long is killed, and recorded as a crash.
+const STOP_WITHIN: Duration = Duration::from_secs(10);
+/// How many bits of each file a [`DiskState::BitFlipped`] disk has lost.
+const FLIPPED_BITS: usize = 4;
+
+/// One of this machine's validators.
+pub struct Node {
+    pub index: usize,
+    pub api: Api,
+    /// What the steps so far have made of it, which its client waits on.
+    pub condition: watch::Sender<Condition>,
+    /// All that it has ever acknowledged, for audits.
+    pub acknowledged: Mutex<BTreeMap<Root, IndexSet>>,
+    /// Its process, from when that answers until it ends.
+    pub running: tokio::sync::Mutex<Option<Running>>,
+    /// The run is over, and it is not to be started again.
+    retired: AtomicBool,
+}
+
+/// One life of a validator.
+pub struct Running {
+    pub process: Process,
+    /// How much of its CPU time is in the history, or was spent before the first block.
+    pub accounted_cpu: Duration,
+}
+
+impl Node {
+    /// A validator that has yet to be started.
+    pub fn new(setup: &Setup, index: usize, token: &str) -> Self {
+        Self {
+            index,
+            api: Api::new(setup.api(index), token),
+            condition: watch::Sender::new(Condition::new(setup.plan.validators[index].link)),
+            acknowledged: Mutex::default(),
+            running: tokio::sync::Mutex::default(),
+            retired: AtomicBool::new(false),
+        }
+    }
+
+    /// Waits until it can answer its client.
+    pub async fn up(&self) {
+        self.condition.subscribe().wait_for(Condition::is_up).await.expect("we hold the sender");
+    }
+}
+
+impl Harness {
+    /// Starts a validator's process, waits until it answers, and listens to its events.
+    pub async fn start(self: &Arc<Self>, index: usize) -> Result<()> {
+        let node = self.node(index).expect("only our own are started");
+        let mut running = node.running.lock().await;
+        if node.retired.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let mut process = Process::spawn(&self.setup.dir, index, &self.log_file(index))
+            .with_context(|| format!("cannot start validator {index}"))?;
+        let began = Instant::now();
+        let events = loop {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            if let Ok(Ok(events)) = tokio::time::timeout(START_WITHIN, node.api.events()).await {
+                break events;
+            } else if let Some(status) = process.exit_status() {
+                bail!("validator {index} did not start ({status}): {}", self.last_words(index));
+            } else if began.elapsed() > START_WITHIN {
+                bail!("validator {index} did not answer within {START_WITHIN:?} of starting");
+            }
+        };
+        *running = Some(Running { process, accounted_cpu: Duration::ZERO });
+        tokio::spawn(self.clone().listen(index, events));
+        Ok(())
+    }
+
+    /// Applies one validator's steps, each at its time.
+    pub async fn operate(self: Arc<Self>, index: usize) -> Result<()> {
+        let plan = &self.setup.plan;
+        for step in plan.steps.iter().filter(|step| step.validator == index) {
+            self.clock.until(step.at).await;
+            match self.node(index) {
+                Some(node) => self.apply(node, step.action).await?,
+                None => self.post(index, step.action),
+            }
+        }
+        Ok(())
+    }
+
+    /// Records an action, and does it.
+    pub async fn apply(self: &Arc<Self>, node: &Node, action: Action) -> Result<()> {
+        let index = node.index;
+        if let Action::Restart(disk) = action {
+            if node.running.lock().await.is_some() {
+                return Ok(());
+            }
+            self.on_disk(index, move |data, copy| prepare_disk(data, copy, disk, index)).await?;
+            if let Err(error) = self.start(index).await {
+                self.record_crash(node, format!("{error:#}"));
+                return Ok(());
+            }
+        }
+        self.record(index, Event::Applied { action });
+        self.post(index, action);
+        node.condition.send_modify(|condition| condition.apply(action));
+        match action {
+            Action::Stop => self.end(node, Signal::SIGTERM).await,
+            // A validator whose next fall is a power loss keeps unsynced writes in its own memory.
+            Action::Kill | Action::PowerLoss => self.end(node, Signal::SIGKILL).await,
+            Action::Pause => signal(node, Signal::SIGSTOP).await,
+            Action::Resume => signal(node, Signal::SIGCONT).await,
+            Action::SnapshotDisk => {
+                self.on_disk(index, |data, copy| disk::copy(data, copy)).await?
+            }
+            Action::Fetch { block } => drop(tokio::spawn(self.clone().obtain(index, block))),
+            Action::Audit { chunks_per_root } => {
+                tokio::spawn(self.clone().audit(index, chunks_per_root));
+            }
+            Action::Restart(_)
+            | Action::BlackHole
+            | Action::Partition { .. }
+            | Action::Heal
+            | Action::SetLink(_)
+            | Action::SetClockSkew { .. }
+            | Action::SetDiskFault(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Puts an action's effect on the board, where the links, clocks and disks look for it.
+    fn post(&self, index: usize, action: Action) {
+        let before = self.board.condition(index);
+        let mut after = before;
+        after.apply(action);
+        self.board.set_condition(index, &after);
+        if self.board.condition(index) != before {
+            self.changed.notify_one();
+        }
+    }
+
+    async fn end(&self, node: &Node, with: Signal) {
+        let mut slot = node.running.lock().await;
+        let Some(mut running) = slot.take() else { return };
+        self.record_usage(node.index, &mut running);
+        let process = &mut running.process;
+        let had_ended = process.exit_status().is_some();
+        process.signal(with);
+        // A frozen process cannot stop cleanly.
+        process.signal(Signal::SIGCONT);
+        let problem = match tokio::time::timeout(STOP_WITHIN, process.ended()).await {
+            Ok(status) if had_ended || (with == Signal::SIGTERM && !status.success()) => {
+                format!("{status}: {}", self.last_words(node.index))
+            }
+            Err(_) if with == Signal::SIGTERM => format!("it did not stop within {STOP_WITHIN:?}"),
+            _ => return,
+        };
+        self.record_crash(node, problem);
+    }
+
+    /// Records the end of a process that ended by itself.
+    pub async fn notice_crash(&self, node: &Node) {
+        let mut slot = node.running.lock().await;
+        if let Some(status) = slot.as_mut().and_then(|running| running.process.exit_status()) {
+            *slot = None;
+            self.record_crash(node, format!("{status}: {}", self.last_words(node.index)));
+        }
+    }
+
+    fn record_crash(&self, node: &Node, detail: String) {
+        eprintln!("Validator {} crashed: {detail}", node.index);
+        self.record(node.index, Event::Crashed { detail });
+        node.condition.send_modify(|condition| condition.apply(Action::Kill));
+    }
+
+    fn last_words(&self, index: usize) -> String {
+        let log = std::fs::read_to_string(self.log_file(index)).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(3)..].join(" | ")
+    }
+
+    /// Works on a validator's data directory and its snapshot, away from the clients' threads.
+    async fn on_disk(
+        &self,
+        index: usize,
+        work: impl FnOnce(&Directory, &Directory) -> std::io::Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let (data, copy) = (self.setup.data_dir(index), self.setup.home(index).join("snapshot"));
+        let work = move || work(&Directory::new(data)?, &Directory::new(copy)?);
+        let done = tokio::task::spawn_blocking(work).await?;
+        done.with_context(|| format!("cannot change the disk of validator {index}"))
+    }
+
+    /// Kills every validator, and waits until all are gone.
+    pub async fn kill_all(&self) {
+        let kills = self.nodes().map(|node| async {
+            node.retired.store(true, Ordering::Relaxed);
+            node.condition.send_modify(|condition| condition.apply(Action::Kill));
+            if let Some(mut running) = node.running.lock().await.take() {
+                running.process.signal(Signal::SIGKILL);
+                running.process.ended().await;
+            }
+        });
+        join_all(kills).await;
+    }
+}
+
+async fn signal(node: &Node, signal: Signal) {
+    if let Some(running) = &mut *node.running.lock().await {
+        running.process.signal(signal);
+    }
+}
+
+fn prepare_disk(
+    data: &Directory,
+    snapshot: &Directory,
+    state: DiskState,
+    seed: usize,
+) -> std::io::Result<()> {
+    match state {
+        DiskState::Kept => Ok(()),
+        DiskState::Emptied => disk::wipe(data),
+        DiskState::RolledBack => disk::copy(snapshot, data),
+        DiskState::BitFlipped => disk::flip_bits(data, seed as u64, FLIPPED_BITS),
+    }
+}

@@ -1,0 +1,229 @@
+//! One validator's process: the production node, with the lab at its seams.
+//!
+//! The node's wall clock is set from the board, so that slot 0 lasts until the harness starts the
+//! run, and slots follow the harness's clock on every machine, whatever the time of day there.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::Signal;
+use strum::IntoEnumIterator;
+use swell_node::Builder;
+use swell_node::config::ConfigFile;
+use swell_node::{Clock, unix_ms};
+use swell_node::{Socket, UdpSocket};
+use swell_protocol::wire::Packet;
+use swell_protocol::{Engine, Input, Offence, Output, PeerId, Purpose, Swarm, Time};
+use swell_store::Directory;
+
+use super::board::{Board, Count};
+use super::clock::RunClock;
+use super::emulated::Emulated;
+use super::setup::{GENESIS_UNIX_MS, Setup};
+use super::{Links, kernel, noise};
+use crate::adversary::{self, Probe};
+use crate::chain::Chain;
+use crate::disk::{FaultyDisk, Unsynced};
+use crate::history::{Event, Record};
+use crate::plan::{Action, DiskFault, Plan};
+
+/// How often the clock is set from the board.
+const FOLLOW_EVERY: Duration = Duration::from_millis(250);
+/// The same, for a validator whose disk is also to be made faulty at the right moment.
+const FOLLOW_DISK_EVERY: Duration = Duration::from_millis(10);
+/// The sample of validators that have a probe, and of their chunks that it checks.
+const PROBE_AT_ONE_IN: usize = 8;
+const PROBE_ONE_CHUNK_IN: u32 = 8;
+
+/// Be one validator of a testnet. Only `swell testnet` starts this.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    dir: PathBuf,
+    index: usize,
+    harness: i32,
+}
+
+/// Runs a validator until it is told to stop, or the harness dies.
+pub fn run(args: Args) -> Result<ExitCode> {
+    nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
+    ensure!(nix::unistd::getppid().as_raw() == args.harness, "the harness has gone");
+    let logs = tracing_subscriber::fmt().with_writer(std::io::stderr);
+    logs.with_max_level(tracing_subscriber::filter::LevelFilter::WARN).init();
+    let (builder, config) = assemble(Setup::load(&args.dir)?, args.index)?;
+    swell_node::daemon::run(builder, &config)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
+    let board = Arc::new(Board::open(&setup.board_file())?);
+    let config = ConfigFile::load(&setup.config_file(index))?;
+    let clock = Clock::stretched(setup.stretch);
+    let run_clock = RunClock::new(board.clone(), setup.stretch);
+    let disk = faulty_disk(&setup, index, run_clock.now())?;
+
+    let mut builder = Builder::from_config(&config)?;
+    builder = builder.socket(noise::wrap(link(&setup, index, &board)?, &setup, index));
+    builder = builder.clock(clock.clone());
+    if let Some(disk) = &disk {
+        builder = builder.disk(Arc::new(disk.clone()));
+    }
+    let probe = probe(&setup.plan, index);
+    let stretch = setup.stretch;
+    let follower =
+        Follower { board: board.clone(), index, stretch, clock, disk, probe: probe.clone() };
+    follower.follow();
+    std::thread::Builder::new().name("board".into()).spawn(move || follower.run())?;
+    let wrap = move |swarm: Swarm| -> Box<dyn Engine> {
+        let (plan, mut engine): (_, Box<dyn Engine>) = (&setup.plan, Box::new(swarm));
+        if !plan.honest()[index] {
+            engine = adversary::wrap(engine, plan, index, &Chain::of(plan));
+        }
+        if let Some(probe) = &probe {
+            engine = probe.wrap(engine);
+        }
+        let sent = |purpose| (purpose, board.sent_bytes(index, purpose).load(Relaxed));
+        let (earlier, bans) = (Purpose::iter().map(sent).collect(), setup.bans_file(index));
+        Box::new(Metered { engine, board, index, earlier, clock: run_clock, bans })
+    };
+    Ok((builder.wrap_engine(wrap), config))
+}
+
+/// Among liars every chunk is probed. Otherwise a sample is, so as to spend no CPU that would show.
+fn probe(plan: &Plan, index: usize) -> Option<Probe> {
+    if plan.honest().contains(&false) {
+        return Some(Probe::new(1));
+    }
+    index.is_multiple_of(PROBE_AT_ONE_IN).then(|| Probe::new(PROBE_ONE_CHUNK_IN))
+}
+
+fn link(setup: &Setup, index: usize, board: &Arc<Board>) -> Result<Box<dyn Socket>> {
+    let address = setup.listen(index);
+    let bind = || UdpSocket::bind(address).with_context(|| format!("cannot bind {address}"));
+    let plan = &setup.plan;
+    let delayed = !plan.network.jitter.is_zero()
+        || (0..plan.validators.len()).any(|peer| !plan.delay(peer, index).is_zero());
+    let socket = match setup.links {
+        Links::Emulated => bind()?,
+        // A socket stays in the namespace in which it was made, wherever its process is.
+        Links::Kernel => kernel::within(&File::open(&setup.namespaces[index])?, bind)?,
+    };
+    Ok(if setup.links == Links::Kernel && !delayed {
+        Box::new(socket)
+    } else {
+        Box::new(Emulated::new(socket, setup, index, board.clone()))
+    })
+}
+
+/// The disk of a validator that the plan has something in store for. Others get the real one.
+fn faulty_disk(setup: &Setup, index: usize, now: Duration) -> Result<Option<FaultyDisk>> {
+    let steps = || setup.plan.steps.iter().filter(|step| step.validator == index);
+    let loses_power = steps().any(|step| step.at >= now && step.action == Action::PowerLoss);
+    if !loses_power && !steps().any(|step| matches!(step.action, Action::SetDiskFault(_))) {
+        return Ok(None);
+    }
+    let seed = setup.plan.seed ^ (index as u64) << 32 ^ now.as_secs();
+    let unsynced = if loses_power { Unsynced::Torn(seed) } else { Unsynced::Kept };
+    Ok(Some(FaultyDisk::new(Arc::new(Directory::new(setup.data_dir(index))?), unsynced)))
+}
+
+/// Keeps the node's clock and disk as the board says, and tells it what the probe has found.
+struct Follower {
+    board: Arc<Board>,
+    index: usize,
+    stretch: f64,
+    clock: Clock,
+    disk: Option<FaultyDisk>,
+    probe: Option<Probe>,
+}
+
+impl Follower {
+    fn run(self) {
+        loop {
+            std::thread::sleep(if self.disk.is_some() { FOLLOW_DISK_EVERY } else { FOLLOW_EVERY });
+            self.follow();
+        }
+    }
+
+    fn follow(&self) {
+        let condition = self.board.condition(self.index);
+        let ahead_ms = (condition.clock_ahead_ms as f64 * self.stretch) as i64;
+        let wanted_ms = GENESIS_UNIX_MS as i64 + self.board.clock().max(0) / 1_000_000 + ahead_ms;
+        self.clock.set_skew_ms(wanted_ms - unix_ms() as i64);
+        if let Some(disk) = &self.disk {
+            disk.set_fault(condition.disk_fault.map(|fault| match fault {
+                DiskFault::Slow(by) => DiskFault::Slow(by.mul_f64(self.stretch)),
+                other => other,
+            }));
+        }
+        for (sender, found) in self.probe.iter().flat_map(Probe::take) {
+            self.board.add(sender, Count::Probed, found.checked as usize);
+            self.board.add(sender, Count::Poisoned, found.bad as usize);
+        }
+    }
+}
+
+/// Passes on what the API does not give: an engine's own count of its bytes at every moment, and
+/// whom it bans.
+struct Metered {
+    engine: Box<dyn Engine>,
+    board: Arc<Board>,
+    index: usize,
+    /// What this validator had sent in its earlier lives.
+    earlier: Vec<(Purpose, u64)>,
+    clock: RunClock,
+    bans: PathBuf,
+}
+
+impl Metered {
+    fn note_ban(&self, peer: PeerId, offence: Offence) -> Result<()> {
+        let event = Event::Banned { peer: peer.index(), offence: <&str>::from(offence).into() };
+        let record = Record { t_s: self.clock.now().as_secs_f64(), node: self.index, event };
+        let line = serde_json::to_string(&record)? + "\n";
+        Ok(File::options()
+            .create(true)
+            .append(true)
+            .open(&self.bans)?
+            .write_all(line.as_bytes())?)
+    }
+}
+
+impl Engine for Metered {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.engine.handle(now, input);
+    }
+
+    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        let next = self.engine.poll_transmit(now);
+        if next.is_none() {
+            let sent = &self.engine.swarm().counters().sent_bytes;
+            for &(purpose, earlier) in &self.earlier {
+                self.board
+                    .sent_bytes(self.index, purpose)
+                    .store(earlier + sent.get(purpose), Relaxed);
+            }
+        }
+        next
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        let output = self.engine.poll_output();
+        if let Some(Output::Event(swell_protocol::Event::Banned(peer, offence))) = output {
+            self.note_ban(peer, offence).expect("a run that lost a ban could pass wrongly");
+        }
+        output
+    }
+
+    fn deadline(&self) -> Time {
+        self.engine.deadline()
+    }
+
+    fn swarm(&self) -> &Swarm {
+        self.engine.swarm()
+    }
+}
