@@ -378,6 +378,12 @@ impl Transport {
         self.deadline = Time::NEVER;
         for handle in (0..self.sessions.len()).map(ConnectionHandle) {
             let Some(session) = &mut self.sessions[handle.0] else { continue };
+            if let Stage::Unconfirmed(peer) = session.stage
+                && session.expiry() <= now.time
+            {
+                // Most likely the confirmation was lost. If not, our next packet brings a reset.
+                session.stage = Stage::Settled(peer);
+            }
             if session.expiry() <= now.time {
                 self.lose(now, handle);
             } else if session.deadline() <= now.time {

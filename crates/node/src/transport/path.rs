@@ -11,7 +11,7 @@
 //! | bytes | meaning |
 //! |---|---|
 //! | `80 id:u32 index count bytes..` | fragment `index` of the `count` that make packet `id` |
-//! | `81 length:u16` | has a datagram this long arrived since I last asked? |
+//! | `81 length:u16` | has a datagram this long arrived just now? |
 //! | `82 length:u16`, `83 length:u16` | no, yes |
 
 use std::collections::VecDeque;
@@ -45,7 +45,10 @@ const ASK_AGAIN: Duration = Duration::from_millis(500);
 const RETRY_WIDE: Duration = Duration::from_secs(2);
 
 /// Routes change, so a yes is good for this long.
-const YES_LASTS: Duration = Duration::from_secs(60);
+const YES_LASTS: Duration = Duration::from_secs(20);
+
+/// A question follows its datagram at once, but may be overtaken. Arrivals count for one or two of these.
+const JUST_NOW: Duration = Duration::from_secs(1);
 
 /// Chunks differ by about this much, with what rides along. Any of them can renew a yes.
 const RENEWAL_SLACK_BYTES: usize = 32;
@@ -74,7 +77,8 @@ pub struct Path {
     ask_after: Time,
     /// Wide enough never to come round: two packets spliced would get an honest peer banned.
     next_id: u32,
-    longest_heard: usize,
+    /// The longest datagram of late, and when it came.
+    longest_heard: (usize, Time),
     unfinished: VecDeque<(u32, Vec<Option<Bytes>>)>,
 }
 
@@ -89,7 +93,7 @@ impl Path {
             refused_bytes: 0,
             ask_after: Time::ZERO,
             next_id: 0,
-            longest_heard: 0,
+            longest_heard: (0, Time::ZERO),
             unfinished: VecDeque::new(),
         }
     }
@@ -128,7 +132,10 @@ impl Path {
     }
 
     pub fn receive(&mut self, now: Time, datagram: Bytes) -> Result<Received, Malformed> {
-        self.longest_heard = self.longest_heard.max(datagram.len());
+        let (longest, heard) = self.longest_heard;
+        if datagram.len() >= if now - heard < JUST_NOW { longest } else { NARROW_BYTES } {
+            self.longest_heard = (datagram.len(), now);
+        }
         match *datagram {
             [first, ..] if first < FRAGMENT => Ok(Received::Packet(datagram)),
             [FRAGMENT, a, b, c, d, index, count, ..] => {
@@ -138,7 +145,7 @@ impl Path {
             [kind @ ASK..=YES, high, low] => {
                 let bytes = usize::from(u16::from_be_bytes([high, low]));
                 if kind == ASK {
-                    let arrived = std::mem::take(&mut self.longest_heard) >= bytes;
+                    let arrived = longest >= bytes && now - heard < 2 * JUST_NOW;
                     return Ok(Received::Reply(frame(if arrived { YES } else { NO }, bytes)));
                 }
                 self.answered(now, bytes, kind == YES);

@@ -1,1 +1,291 @@
+//! Real QUIC between transports, over a network that exists only in memory and in virtual time.
 
+mod network;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use swell_protocol::Time;
+use swell_protocol::wire::{FRAMING_BYTES, Hop, Packet, Piece, PieceId, Stamp};
+
+use super::path::{NARROW_BYTES, Path, Received};
+use network::{Heard, Network, address};
+
+const CHUNK_BYTES: usize = 1408;
+
+fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+fn chunk(number: u16, bytes: usize) -> Packet {
+    let bytes = (0..bytes).map(|at| (at as u16 ^ number) as u8).collect();
+    Packet {
+        stamp: Some(Stamp { number, ticks: 0, urgent: false }),
+        piece: Some(Piece { alias: 0, id: PieceId::Chunk(number), hop: Hop::Relay, bytes }),
+        ..Packet::default()
+    }
+}
+
+fn connected_pair(mut network: Network) -> Network {
+    network.dial(0, 1);
+    network.run(ms(1500));
+    assert_eq!(network.take_heard(0), [Heard::Connected(1)]);
+    assert_eq!(network.take_heard(1), [Heard::Connected(0)]);
+    network
+}
+
+/// Sends a chunk from node 0 every `gap`, with a small answer to every eighth, as the protocol does.
+fn stream(network: &mut Network, chunks: u16, gap: Duration) -> usize {
+    for number in 0..chunks {
+        network.send(0, 1, &chunk(number, CHUNK_BYTES));
+        if number % 8 == 7 {
+            network.send(1, 0, &chunk(number, 8));
+        }
+        network.run(gap);
+    }
+    network.run(ms(200));
+    network.take_heard(1).len()
+}
+
+#[test]
+fn a_chunk_is_one_datagram_on_both_families_from_the_first() {
+    for ipv6 in [false, true] {
+        let mut network = connected_pair(Network::with_family(2, ipv6));
+        let packet = chunk(1, CHUNK_BYTES);
+        network.send(0, 1, &packet);
+        network.run(ms(100));
+        assert_eq!(network.take_heard(1), [Heard::Packet(0, packet)]);
+        assert_eq!(network.counters(0).split_packets, 0);
+    }
+}
+
+#[test]
+fn a_handshake_is_small() {
+    let network = connected_pair(Network::new(2));
+    let bytes = network.counters(0).sent_bytes + network.counters(1).sent_bytes;
+    println!("handshake: {bytes} bytes");
+    assert!(bytes < 4500, "{bytes}");
+}
+
+#[test]
+fn quic_adds_next_to_nothing_at_any_rate_and_the_protocol_is_told_of_it() {
+    for (gap, loss, delay) in [(1, 0.0, 1), (12, 0.0, 1), (12, 0.05, 1), (40, 0.05, 50)] {
+        let network = Network::new(2);
+        network.conditions().delay = ms(delay);
+        let mut network = connected_pair(network);
+        network.conditions().loss = loss;
+        let totals = |network: &Network| {
+            let [a, b] = [0, 1].map(|node| network.counters(node));
+            (a.sent_bytes + b.sent_bytes, a.sent_datagrams + b.sent_datagrams)
+        };
+        let (before, told_before) = (totals(&network), network.accounted_bytes);
+        let arrived = stream(&mut network, 2000, ms(gap));
+        network.run(ms(5000));
+
+        let (bytes, datagrams) = (totals(&network).0 - before.0, totals(&network).1 - before.1);
+        let bare = 2000 * (1417 + FRAMING_BYTES) + 250 * (17 + FRAMING_BYTES);
+        let excess = bytes as f64 / bare as f64 - 1.0;
+        let efficiency = 2000.0 * 1417.0 / (bytes - 250 * (17 + FRAMING_BYTES as u64)) as f64;
+        println!("gap {gap} ms, loss {loss}: {datagrams} datagrams, efficiency {efficiency:.4}");
+        assert!(excess < 0.003 && datagrams < 2250 + 50, "{excess}, {datagrams}");
+        assert!(arrived as f64 >= 2000.0 * (1.0 - 1.5 * loss));
+        assert_eq!(network.counters(0).split_packets, 0);
+        let told = network.accounted_bytes - told_before;
+        assert!((bytes..bytes + 8192).contains(&told), "{bytes} sent, {told} accounted for");
+    }
+}
+
+#[test]
+fn nothing_is_held_back() {
+    let mut network = connected_pair(Network::new(2));
+    (0..5000).for_each(|number| network.send(0, 1, &chunk(number, CHUNK_BYTES)));
+    network.run(ms(21));
+    assert_eq!(network.take_heard(1).len(), 5000);
+}
+
+#[test]
+fn a_peer_that_never_acknowledges_costs_bounded_memory() {
+    let mut network = connected_pair(Network::new(2));
+    network.conditions().loss = 1.0;
+    for number in 0..50_000 {
+        network.send(0, 1, &chunk(number, 1000));
+    }
+    assert!(network.counters(0).dropped.unsendable > 15_000);
+}
+
+#[test]
+fn a_long_packet_is_split_and_joined() {
+    let mut network = connected_pair(Network::new(2));
+    let packet = chunk(1, 16_000);
+    network.send(0, 1, &packet);
+    network.run(ms(100));
+    assert_eq!(network.take_heard(1), [Heard::Packet(0, packet)]);
+}
+
+#[test]
+fn a_narrow_path_is_found_at_once_and_forgotten_when_it_widens() {
+    for mtu in [1280, 1420] {
+        let network = Network::new(2);
+        network.conditions().mtu = mtu;
+        let mut network = connected_pair(network);
+        assert!(stream(&mut network, 500, ms(10)) >= 480);
+
+        network.conditions().mtu = 1500;
+        stream(&mut network, 300, ms(10));
+        let split = network.counters(0).split_packets;
+        assert_eq!(stream(&mut network, 100, ms(10)), 100);
+        assert_eq!(network.counters(0).split_packets, split);
+    }
+}
+
+#[test]
+fn a_path_that_narrows_later_is_found_too() {
+    let mut network = connected_pair(Network::new(2));
+    stream(&mut network, 10, ms(10));
+    network.conditions().mtu = 1280;
+    stream(&mut network, 1300, ms(100));
+    assert!(stream(&mut network, 100, ms(10)) >= 99);
+}
+
+#[test]
+fn hostile_fragments_are_refused_or_bounded() {
+    let mut path = Path::new(NARROW_BYTES);
+    let mut receive = |bytes: &[u8]| path.receive(Time::ZERO, Bytes::copy_from_slice(bytes));
+    for bad in [&[][..], &[0x80], &[0x80, 0, 0, 0, 1, 2, 2], &[0x80, 0, 0, 0, 1, 0, 200], &[0xff]] {
+        assert!(receive(bad).is_err(), "{bad:?}");
+    }
+    let outcomes: Vec<_> = (0..100).map(|id| receive(&[0x80, 0, 0, 0, id, 0, 2, 7])).collect();
+    assert!(outcomes[4..].iter().all(|outcome| *outcome == Ok(Received::Displaced)));
+    let joined = receive(&[0x80, 0, 0, 0, 99, 1, 2, 8]);
+    assert_eq!(joined, Ok(Received::Packet(vec![7, 8].into())));
+}
+
+#[test]
+fn handshakes_survive_loss() {
+    let mut network = Network::new(101);
+    network.conditions().loss = 0.05;
+    (1..=100).for_each(|node| network.dial(node, 0));
+    network.run(ms(600));
+    let soon = network.take_heard(0).len();
+    network.run(ms(2000));
+    assert!(soon >= 95, "{soon}");
+    assert_eq!(soon + network.take_heard(0).len(), 100);
+}
+
+#[test]
+fn a_dial_to_a_dead_peer_fails_in_two_seconds() {
+    let mut network = Network::new(2);
+    network.conditions().loss = 1.0;
+    network.dial(0, 1);
+    network.run(ms(1990));
+    assert_eq!(network.take_heard(0), []);
+    network.run(ms(20));
+    assert_eq!(network.take_heard(0), [Heard::Disconnected(1)]);
+}
+
+#[test]
+fn crossed_dials_end_in_one_connection_at_both_ends() {
+    for (first, second) in [(0, 1), (1, 0)] {
+        for (head_start, seed) in (0..80).step_by(4).flat_map(|ms| (0..10).map(move |s| (ms, s))) {
+            let mut network = Network::new(2);
+            network.reseed(seed);
+            network.conditions().loss = if seed == 0 { 0.0 } else { 0.1 };
+            network.dial(first, second);
+            network.run(ms(head_start));
+            network.dial(second, first);
+            network.run(ms(400));
+            network.conditions().loss = 0.0;
+            network.run(ms(4500));
+            for (from, to) in [(0, 1), (1, 0)] {
+                let heard = network.take_heard(to);
+                assert_eq!(heard.last(), Some(&Heard::Connected(from)), "{head_start} {seed}");
+                network.send(from, to, &chunk(1, 10));
+            }
+            network.run(ms(100));
+            for (from, to) in [(0, 1), (1, 0)] {
+                assert_eq!(network.take_heard(to), [Heard::Packet(from, chunk(1, 10))]);
+                assert_eq!(network.transport(to).connections().0, 1);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_restarted_peer_replaces_its_connection_at_once() {
+    for (restarted, other) in [(0, 1), (1, 0)] {
+        let mut network = connected_pair(Network::new(2));
+        network.restart(restarted, "test", restarted);
+        network.dial(restarted, other);
+        network.run(ms(70));
+        assert_eq!(network.take_heard(other), [Heard::Connected(restarted)]);
+        assert_eq!(network.transport(other).connections().0, 1);
+    }
+}
+
+#[test]
+fn a_restarted_peer_disowns_the_old_connection_at_its_first_packet() {
+    for (restarted, other) in [(0, 1), (1, 0)] {
+        let mut network = connected_pair(Network::new(2));
+        network.restart(restarted, "test", restarted);
+        network.send(other, restarted, &chunk(1, 0));
+        network.run(ms(50));
+        assert_eq!(network.take_heard(other), [Heard::Disconnected(restarted)]);
+    }
+}
+
+#[test]
+fn a_close_is_heard_at_once_and_an_idle_connection_is_collected() {
+    let mut network = connected_pair(Network::new(2));
+    let now = network.now();
+    network.transport(0).close_all(now);
+    network.run(ms(25));
+    assert_eq!(network.take_heard(1), [Heard::Disconnected(0)]);
+
+    let mut network = connected_pair(network);
+    let sent = network.counters(0).sent_datagrams + network.counters(1).sent_datagrams;
+    network.run(ms(28_000));
+    assert_eq!(network.counters(0).sent_datagrams + network.counters(1).sent_datagrams, sent);
+    network.run(ms(1000));
+    assert_eq!(network.take_heard(0), [Heard::Disconnected(1)]);
+}
+
+#[test]
+fn strangers_impostors_and_other_chains_are_refused() {
+    for (chain, key) in [("test", 99), ("other", 1)] {
+        for (from, to) in [(0, 1), (1, 0)] {
+            let mut network = Network::new(2);
+            network.restart(1, chain, key);
+            network.dial(from, to);
+            network.run(ms(200));
+            let heard = network.take_heard(0);
+            assert!(heard.iter().all(|heard| *heard == Heard::Disconnected(1)), "{heard:?}");
+            assert_eq!(heard.len(), usize::from(from == 0));
+            let dropped = network.counters(0).dropped;
+            assert_eq!(if chain == "test" { dropped.stranger } else { dropped.mismatch }, 1);
+        }
+    }
+}
+
+#[test]
+fn a_flood_of_handshakes_and_junk_does_not_shut_a_validator_out() {
+    let mut network = Network::new(3);
+    let flood = |network: &mut Network, round: u16| {
+        for sender in 0..10 {
+            let source = address(1000 + usize::from(round * 10 + sender), false);
+            network.inject(source, 0, network.first_packet());
+            network.inject(source, 0, vec![round as u8; usize::from(sender) * 100 + 1]);
+        }
+        network.run(ms(1));
+    };
+    (0..100).for_each(|round| flood(&mut network, round));
+    network.dial(1, 0);
+    (100..250).for_each(|round| flood(&mut network, round));
+    assert_eq!(network.take_heard(0), [Heard::Connected(1)]);
+    assert!(network.transport(0).sessions.iter().flatten().count() <= 130);
+    let counters = network.counters(0);
+    assert!(counters.retries > 0 && counters.dropped.handshake_flood > 0);
+    assert!(counters.dropped.stray > 0);
+
+    network.run(ms(5000));
+    assert_eq!(network.transport(0).sessions.iter().flatten().count(), 1);
+}

@@ -1,0 +1,217 @@
+//! The network that the transport's tests run on: a delay, random loss and an MTU.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use swell_protocol::wire::Packet;
+use swell_protocol::{ChainId, Epoch, Input, PeerId, Roster, SecretKey, Time, Validator};
+
+use crate::clock::Now;
+use crate::transport::quic::{Settings, header_bytes};
+use crate::transport::{Transport, TransportCounters};
+use crate::{Burst, Route, Socket, ValidatorSet};
+
+const STEP: Duration = Duration::from_millis(1);
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Heard {
+    Connected(usize),
+    Disconnected(usize),
+    Packet(usize, Packet),
+}
+
+pub struct Conditions {
+    pub delay: Duration,
+    pub loss: f64,
+    pub mtu: usize,
+    random: ChaCha8Rng,
+    /// When each is due, from where, to where.
+    flying: VecDeque<(Instant, SocketAddr, SocketAddr, Vec<u8>)>,
+}
+
+pub struct Network {
+    conditions: Arc<Mutex<Conditions>>,
+    epoch: Arc<Epoch>,
+    nodes: Vec<(Transport, Vec<Heard>)>,
+    now: Now,
+    ipv6: bool,
+    /// What the protocol would believe that all nodes have sent.
+    pub accounted_bytes: u64,
+}
+
+pub fn address(node: usize, ipv6: bool) -> SocketAddr {
+    match ipv6 {
+        true => (Ipv6Addr::from(0xfd << 120 | node as u128), 7400).into(),
+        false => (Ipv4Addr::from(127 << 24 | (node as u32 + 1)), 7400).into(),
+    }
+}
+
+fn key(node: usize) -> SecretKey {
+    SecretKey::from_bytes([node as u8; 32])
+}
+
+impl Network {
+    pub fn new(nodes: usize) -> Self {
+        Self::with_family(nodes, false)
+    }
+
+    pub fn with_family(nodes: usize, ipv6: bool) -> Self {
+        let validator = |node| Validator {
+            key: key(node).public(),
+            address: None,
+            stake: 1,
+            up_mbps: 10.0,
+            down_mbps: 10.0,
+            region: None,
+        };
+        let roster = Roster::new((0..nodes).map(validator).collect()).unwrap();
+        let conditions = Conditions {
+            delay: Duration::from_millis(20),
+            loss: 0.0,
+            mtu: 1500,
+            random: ChaCha8Rng::seed_from_u64(0),
+            flying: VecDeque::new(),
+        };
+        let mut network = Self {
+            conditions: Arc::new(Mutex::new(conditions)),
+            epoch: Arc::new(ValidatorSet::new(0, roster, [0; 32]).into_epoch(None)),
+            nodes: Vec::new(),
+            now: Now { real: Instant::now(), time: Time::ZERO },
+            ipv6,
+            accounted_bytes: 0,
+        };
+        network.nodes = (0..nodes).map(|n| (network.start(n, "test", n), Vec::new())).collect();
+        network
+    }
+
+    fn start(&self, node: usize, chain: &str, with_key: usize) -> Transport {
+        let port = Port(address(node, self.ipv6), self.conditions.clone(), io::stdin());
+        let mut transport = Transport::new(&ChainId::named(chain), &key(with_key), Box::new(port));
+        let nodes = 0..self.epoch.roster().validators().len();
+        transport.admit(vec![self.epoch.clone()], nodes.map(|n| address(n, self.ipv6)).collect());
+        transport
+    }
+
+    /// Replaces a node, without a goodbye, by one on this chain and with that node's key.
+    pub fn restart(&mut self, node: usize, chain: &str, with_key: usize) {
+        self.nodes[node].0 = self.start(node, chain, with_key);
+    }
+
+    pub fn conditions(&self) -> MutexGuard<'_, Conditions> {
+        self.conditions.lock().unwrap()
+    }
+
+    pub fn reseed(&self, seed: u64) {
+        self.conditions().random = ChaCha8Rng::seed_from_u64(seed);
+    }
+
+    pub fn now(&self) -> Now {
+        self.now
+    }
+
+    pub fn transport(&mut self, node: usize) -> &mut Transport {
+        &mut self.nodes[node].0
+    }
+
+    pub fn counters(&self, node: usize) -> TransportCounters {
+        self.nodes[node].0.counters()
+    }
+
+    pub fn take_heard(&mut self, node: usize) -> Vec<Heard> {
+        std::mem::take(&mut self.nodes[node].1)
+    }
+
+    pub fn dial(&mut self, from: usize, to: usize) {
+        let address = address(to, self.ipv6);
+        self.nodes[from].0.dial(self.now, PeerId(to as u32), key(to).public(), address);
+    }
+
+    pub fn send(&mut self, from: usize, to: usize, packet: &Packet) {
+        self.accounted_bytes += packet.wire_bytes() as u64;
+        self.nodes[from].0.send(self.now, PeerId(to as u32), packet);
+    }
+
+    /// A well-formed start of a handshake, which its sender will never finish.
+    pub fn first_packet(&self) -> Vec<u8> {
+        let settings = Settings::new(&ChainId::named("test"), &key(200));
+        let (now, to) = (self.now.real, address(0, false));
+        let (_, mut dial) = settings.endpoint().connect(now, settings.client(to), to, "x").unwrap();
+        let mut packet = Vec::new();
+        assert!(dial.poll_transmit(now, 1, &mut packet).is_some());
+        packet
+    }
+
+    pub fn inject(&self, from: SocketAddr, to: usize, bytes: Vec<u8>) {
+        let mut conditions = self.conditions();
+        let due = self.now.real + conditions.delay;
+        conditions.flying.push_back((due, from, address(to, self.ipv6), bytes));
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        for _ in 0..span.as_millis() {
+            for (transport, heard) in &mut self.nodes {
+                transport.receive(self.now);
+                transport.flush(self.now);
+                while let Some(input) = transport.poll_input() {
+                    match input {
+                        Input::Connected { peer, .. } => heard.push(Heard::Connected(peer.index())),
+                        Input::Disconnected(peer) => heard.push(Heard::Disconnected(peer.index())),
+                        Input::Packet(peer, packet) => {
+                            heard.push(Heard::Packet(peer.index(), packet))
+                        }
+                        Input::Overhead(bytes) => self.accounted_bytes += bytes as u64,
+                        other => panic!("unexpected {other:?}"),
+                    }
+                }
+            }
+            let now = self.now.real;
+            self.conditions().flying.retain(|(due, ..)| *due > now);
+            self.now = Now { real: now + STEP, time: self.now.time + STEP };
+        }
+    }
+}
+
+/// One node's place on the network. Nothing here sleeps, so any descriptor will do.
+struct Port(SocketAddr, Arc<Mutex<Conditions>>, io::Stdin);
+
+impl Socket for Port {
+    fn fd(&self) -> BorrowedFd<'_> {
+        self.2.as_fd()
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.0
+    }
+
+    fn max_segments(&self) -> usize {
+        64
+    }
+
+    fn send(&mut self, now: Instant, burst: Burst<'_>) -> io::Result<()> {
+        let conditions = &mut *self.1.lock().unwrap();
+        for datagram in burst.bytes.chunks(burst.segment_bytes) {
+            let fits = datagram.len() + usize::from(header_bytes(self.0)) <= conditions.mtu;
+            if fits && !conditions.random.random_bool(conditions.loss) {
+                let due = now + conditions.delay;
+                conditions.flying.push_back((due, self.0, burst.route.remote, datagram.into()));
+            }
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, now: Instant, deliver: &mut dyn FnMut(Route, BytesMut)) -> bool {
+        for (due, from, to, bytes) in &self.1.lock().unwrap().flying {
+            if *due <= now && *to == self.0 {
+                deliver(Route { remote: *from, local_ip: None }, bytes[..].into());
+            }
+        }
+        false
+    }
+}
