@@ -14,7 +14,7 @@ use swell_protocol::wire::Packet;
 use swell_protocol::{ChainId, Epoch, Input, PeerId, Roster, SecretKey, Time, Validator};
 
 use crate::clock::Now;
-use crate::transport::quic::{Settings, header_bytes};
+use crate::transport::quic::{QuicSettings, header_bytes};
 use crate::transport::{Transport, TransportCounters};
 use crate::{Burst, Route, Socket, ValidatorSet};
 
@@ -140,7 +140,7 @@ impl Network {
 
     /// A well-formed start of a handshake, which its sender will never finish.
     pub fn first_packet(&self) -> Vec<u8> {
-        let settings = Settings::new(&ChainId::named("test"), &key(200));
+        let settings = QuicSettings::new(&ChainId::named("test"), &key(200));
         let (now, to) = (self.now.real, address(0, false));
         let (_, mut dial) = settings.endpoint().connect(now, settings.client(to), to, "x").unwrap();
         let mut packet = Vec::new();
