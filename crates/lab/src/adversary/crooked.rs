@@ -15,12 +15,7 @@ use crate::plan::{Block, Conduct, Flaw};
 /// What the proposer of a block signs and sends as this variant. It follows from the plan alone, so
 /// a harness knows every root beforehand.
 pub fn encoding(block: &Block, variant: u32) -> Encoded {
-    let mut bytes = block.bytes(variant);
-    // Blocks of a few bytes would otherwise share their variants.
-    if let (Conduct::Equivocate(_), Some(first)) = (block.conduct, bytes.first_mut()) {
-        *first = variant as u8;
-    }
-    let honest = encoded(bytes);
+    let honest = encoded(block.bytes(variant));
     let Conduct::Inconsistent(flaw) = block.conduct else { return honest };
 
     let layout = honest.commitment().layout();

@@ -1,11 +1,16 @@
 //! Acknowledged chunks are served (P5), and enough are acknowledged (P5c).
 
+use std::time::Duration;
+
 use super::Verdict;
 use crate::facts::{Facts, LIVE_BEFORE_S, floor_deadline_s};
 use crate::history::{Event, Found};
+use crate::plan::{Condition, DiskFault};
 
 /// How long after a publish enough chunks must have been acknowledged.
 const ACKNOWLEDGE_S: f64 = 5.0;
+/// A disk this slow still leaves time for a block to arrive, and for two syncs.
+const SLOWEST_SYNC: Duration = Duration::from_secs(1);
 
 /// Sorts the audits' reads into those of an untroubled node, those after a crash, and those of a
 /// damaged disk.
@@ -51,14 +56,24 @@ pub(super) fn reads(facts: &Facts) -> [Verdict; 3] {
     [served, survives, never_bad]
 }
 
+fn can_acknowledge(state: &Condition) -> bool {
+    state.is_live()
+        && match state.disk_fault {
+            None => true,
+            Some(DiskFault::Slow(sync)) => sync <= SLOWEST_SYNC,
+            Some(DiskFault::Full | DiskFault::FailedSync) => false,
+        }
+}
+
 pub(super) fn acknowledged_in_time(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P5c", "within 5 s, others have acknowledged k chunks");
     for (index, delivery) in facts.deliveries.iter().enumerate() {
         let start_s = facts.publishes[index].start_s;
         let due_s = start_s + ACKNOWLEDGE_S;
-        let unable = facts.lives.iter().filter(|life| {
-            life.during(start_s, due_s).any(|state| !state.is_live() || state.disk_fault.is_some())
-        });
+        let unable = facts
+            .lives
+            .iter()
+            .filter(|life| life.during(start_s, due_s).any(|state| !can_acknowledge(state)));
         let possible = !delivery.pairs.is_empty()
             && due_s <= facts.end_s
             && floor_deadline_s(delivery.floor_s()) <= ACKNOWLEDGE_S

@@ -300,6 +300,21 @@ fn p4_takes_the_proposers_counters_only_for_a_shared_window_and_if_they_add_up()
 }
 
 #[test]
+fn p4_takes_the_proposers_counters_while_a_node_restores_its_custody() {
+    for (root_bytes, down_s, status) in [
+        (400_000, T0 + 1.0, Status::Held),
+        (600_000, T0 + 1.0, Status::Broken),
+        (400_000, T0 + 7.0, Status::Broken),
+    ] {
+        let mut script = Script::calm();
+        let other_bytes = 1_000_000 - root_bytes;
+        script.traffic(0, 1_000_000).bounce(down_s, 3, DiskState::Emptied);
+        script.add(T0 + 6.0, 0, Event::ProposerBytes { block: 0, root_bytes, other_bytes });
+        assert_eq!(script.status("P4"), status);
+    }
+}
+
+#[test]
 fn a_lost_chunk_breaks_p5_unless_the_disk_was_damaged_or_it_expired() {
     assert_eq!(Script::calm().read(40.0, 1, Found::Nothing).broken(), ["P5"]);
     assert_eq!(Script::calm().read(40.0, 2, Found::Nothing).broken(), NONE);

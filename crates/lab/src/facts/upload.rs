@@ -2,11 +2,14 @@
 
 use super::Facts;
 use crate::history::TRAFFIC_WINDOW_S;
+use crate::plan::Condition;
 
 /// How far the proposer's own counters may be from the shaper's.
 const COUNTER_TOLERANCE: f64 = 0.02;
 /// The next block is due just as the window closes, and may start a little early by comparison.
 const WINDOW_EDGE_S: f64 = 0.05;
+/// How long a node that has come back may take to fetch the custody that it missed.
+const RESTORE_S: f64 = 12.0;
 
 /// Whether a count of the proposer's bytes is of its own block alone.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,10 +27,13 @@ impl Facts<'_> {
     pub fn proposer_upload(&self, block: usize) -> Option<(u64, Attribution)> {
         let publish = &self.publishes[block];
         let &(egress, _) = publish.traffic.get(&self.plan.blocks[block].proposer)?;
-        // Liars ask for old roots too, but leave no calls in the history.
+        // Liars, and nodes that restore their custody, read old roots with no call in the history.
+        let recent = publish.start_s - RESTORE_S..publish.start_s + TRAFFIC_WINDOW_S;
+        let mut returns = self.lives.iter().flat_map(|life| life.spans(Condition::is_live));
+        let restoring = returns.any(|live| recent.contains(&live.start));
         let has_liars = self.plan.validators.iter().any(|v| v.adversary.is_some());
         Some(match (publish.counters, shares_window(self, block)) {
-            (Some((own, other)), shared) if shared || has_liars => {
+            (Some((own, other)), shared) if shared || has_liars || restoring => {
                 let agree =
                     (own + other).abs_diff(egress) as f64 <= COUNTER_TOLERANCE * egress as f64;
                 if agree { (own, Attribution::Sound) } else { (egress, Attribution::Miscounted) }

@@ -172,6 +172,10 @@ impl Block {
         hasher.update(&self.seed.to_le_bytes()).update(&variant.to_le_bytes());
         let mut bytes = vec![0; self.size_bytes];
         hasher.finalize_xof().fill(&mut bytes);
+        // Blocks of a few bytes would otherwise share their variants.
+        if let (Conduct::Equivocate(_), Some(first)) = (self.conduct, bytes.first_mut()) {
+            *first = variant as u8;
+        }
         bytes
     }
 }
