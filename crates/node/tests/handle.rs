@@ -1,0 +1,263 @@
+//! What a chain sees of real nodes on loopback.
+
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use common::{Cluster, MAX_BLOCK_BYTES, PATIENCE, block, eventually, key, next_named, ready};
+use swell_codec::{Encoded, Evidence};
+use swell_node::{Error, Event, Node, Outcome, PublishError, Root, RosterFile, StartError};
+use swell_protocol::wire::Packet;
+use swell_protocol::{ChainId, Engine, Input, Output, PeerId, Swarm, Time};
+
+async fn advance(nodes: &[Node], slot: u64) {
+    for node in nodes {
+        node.advance_slot(slot).await.unwrap();
+    }
+}
+
+async fn assert_everywhere(nodes: &[Node], root: Root, bytes: &bytes::Bytes) {
+    for (index, node) in nodes.iter().enumerate() {
+        let outcome = node.get(root, PATIENCE).await.unwrap();
+        assert!(outcome == Outcome::Available(bytes.clone()), "node {index} lacks the block");
+    }
+}
+
+#[tokio::test]
+async fn blocks_of_any_size_reach_every_node() {
+    let nodes = Cluster::new(7).start().await;
+    for (slot, bytes) in [0, 1, 100_000, MAX_BLOCK_BYTES as usize].into_iter().enumerate() {
+        advance(&nodes, slot as u64).await;
+        let block = block(slot as u8, bytes);
+        let root = nodes[slot].publish(slot as u64, block.clone()).await.unwrap().root();
+        assert_everywhere(&nodes, root, &block).await;
+    }
+}
+
+#[tokio::test]
+async fn a_root_may_be_asked_for_before_it_exists_and_missing_is_not_final() {
+    let nodes = Cluster::new(3).start().await;
+    let block = block(1, 50_000);
+    let root = swell_codec::encode(block.clone()).unwrap().commitment().root();
+    assert_eq!(nodes[1].get(root, Duration::from_millis(50)).await.unwrap(), Outcome::Missing);
+    let (early, published) =
+        tokio::join!(nodes[1].get(root, PATIENCE), nodes[0].publish(0, block.clone()));
+    assert_eq!(published.unwrap().root(), root);
+    assert_eq!(early.unwrap(), Outcome::Available(block));
+}
+
+#[tokio::test]
+async fn a_dispersed_block_outlives_its_proposer_and_a_restart_of_everyone_else() {
+    let cluster = Cluster::new(5);
+    let nodes = cluster.start().await;
+    let block = block(2, 400_000);
+    let publication = nodes[0].publish(0, block.clone()).await.unwrap();
+    let root = publication.root();
+    let certificate = publication.dispersed(PATIENCE).await.unwrap();
+    let roster = RosterFile {
+        chain: "test".into(),
+        genesis_unix_ms: None,
+        slot_ms: 6000,
+        max_block_bytes: MAX_BLOCK_BYTES,
+        epochs: vec![swell_node::EpochFile {
+            first_slot: 0,
+            seed: [1; 32],
+            schedule: Some(vec![0, 1, 2, 3, 4]),
+            validators: cluster.validators.clone(),
+        }],
+    };
+    certificate.verify(&ChainId::named("test"), &roster.epoch_at(0).unwrap()).unwrap();
+    for node in &nodes {
+        node.shutdown().await;
+    }
+
+    let restart = |index| cluster.builder(index).archive_bytes(0).start().unwrap();
+    let nodes: Vec<_> = (1..5).map(restart).collect();
+    for receipt in &certificate.receipts {
+        let signer = &nodes[(1..5).position(|i| key(i).public() == receipt.signer).unwrap()];
+        assert!(receipt.chunks.without(&signer.custody(root).unwrap()).is_empty());
+        let index = receipt.chunks.iter().next().unwrap();
+        let (commitment, chunk) = signer.chunk(root, index).await.unwrap().unwrap();
+        assert_eq!((commitment.root(), chunk.index()), (root, index));
+    }
+    assert_everywhere(&nodes, root, &block).await;
+}
+
+#[tokio::test]
+async fn dispersal_fails_clearly_when_nobody_is_left_to_take_custody() {
+    let nodes = Cluster::new(3).start().await;
+    nodes[1].shutdown().await;
+    nodes[2].shutdown().await;
+    eventually(async || nodes[0].status().await.unwrap().connections == 0).await;
+    let publication = nodes[0].publish(0, block(3, 1000)).await.unwrap();
+    let dispersal = publication.dispersed(Duration::from_millis(200)).await;
+    assert!(matches!(dispersal, Err(Error::NotDispersed)));
+    assert!(matches!(nodes[1].status().await, Err(Error::Stopped)));
+    assert_eq!(nodes[1].events().next().await, None);
+}
+
+#[tokio::test]
+async fn a_slot_gets_one_block_even_across_a_restart() {
+    let cluster = Cluster::new(2);
+    let mut nodes = cluster.start().await;
+    let refusal = |result: Result<_, Error>| result.map(drop).unwrap_err();
+    assert!(matches!(
+        refusal(nodes[1].publish(0, "mine").await),
+        Error::Refused(PublishError::OutOfTurn(0))
+    ));
+    assert!(matches!(
+        refusal(nodes[0].publish(0, block(0, MAX_BLOCK_BYTES as usize + 1)).await),
+        Error::Refused(PublishError::TooLarge { .. })
+    ));
+    let root = nodes[0].publish(0, "one").await.unwrap().root();
+    for _ in 0..2 {
+        let message = refusal(nodes[0].publish(0, "another").await).to_string();
+        assert!(message.contains(&format!("already has the block {root}")), "{message}");
+        let again = nodes[0].publish(0, "one").await.unwrap();
+        assert_eq!(again.root(), root);
+        again.dispersed(PATIENCE).await.unwrap();
+
+        nodes[0].shutdown().await;
+        nodes[0] = cluster.builder(0).start().unwrap();
+        ready(&nodes).await;
+    }
+}
+
+#[tokio::test]
+async fn two_nodes_cannot_share_a_data_directory() {
+    let cluster = Cluster::new(1);
+    let first = cluster.builder(0).start().unwrap();
+    assert!(matches!(cluster.builder(0).start(), Err(StartError::Store { .. })));
+    drop(first);
+    eventually(async || cluster.builder(0).start().is_ok()).await;
+}
+
+#[tokio::test]
+async fn events_tell_a_blocks_story_and_a_slow_reader_what_it_missed() {
+    let nodes = Cluster::new(3).start().await;
+    let mut events = nodes[1].events();
+    let root = nodes[0].publish(0, block(4, 200_000)).await.unwrap().root();
+    let announced = next_named(&mut events, "announced").await;
+    let proposer = key(0).public();
+    assert_eq!(announced, Event::Announced { slot: 0, root, block_bytes: 200_000, proposer });
+    let Event::Available { first_chunk_ms, verdict_ms, .. } =
+        next_named(&mut events, "available").await
+    else {
+        unreachable!()
+    };
+    assert!(first_chunk_ms <= verdict_ms);
+
+    let alone = Cluster::new(1).start().await;
+    let mut unread = alone[0].events();
+    for slot in 0..1100 {
+        alone[0].advance_slot(slot).await.unwrap();
+        alone[0].publish(slot, slot.to_string()).await.unwrap();
+    }
+    assert!(matches!(unread.next().await, Some(Event::Lagged { missed: 1.. })));
+}
+
+#[tokio::test]
+async fn the_validator_set_changes_without_a_restart() {
+    let cluster = Cluster::new(5);
+    let (old, new) = (&cluster.validators[..4], &cluster.validators[1..]);
+    let nodes: Vec<_> = (0..5).map(|i| cluster.builder_for(i, old).start().unwrap()).collect();
+    ready(&nodes[..4]).await;
+    let before = block(5, 100_000);
+    let publication = nodes[0].publish(0, before.clone()).await.unwrap();
+    let old_root = publication.root();
+    publication.dispersed(PATIENCE).await.unwrap();
+
+    for node in &nodes {
+        node.set_validators(Cluster::set(3, new)).await.unwrap();
+        node.set_validators(Cluster::set(3, new)).await.unwrap();
+        let earlier = node.set_validators(Cluster::set(2, new)).await;
+        assert!(matches!(earlier, Err(Error::EpochOrder(3))));
+    }
+    advance(&nodes, 3).await;
+    ready(&nodes[1..]).await;
+    let after = block(6, 100_000);
+    let root = nodes[4].publish(3, after.clone()).await.unwrap().root();
+    assert_everywhere(&nodes[1..], root, &after).await;
+    assert_everywhere(&nodes[1..], old_root, &before).await;
+}
+
+#[tokio::test]
+async fn names_both_families_and_a_node_that_only_dials_out_work_together() {
+    let mut places = vec![("127.0.0.1:0", Some("localhost")); 3];
+    places.push(("0.0.0.0:0", None));
+    // Some hosts have no IPv6 at all.
+    if std::net::UdpSocket::bind("[::1]:0").is_ok() {
+        places.push(("[::]:0", Some("127.0.0.1")));
+        let nodes = Cluster::at(&[("[::1]:0", Some("[::1]")), ("[::]:0", Some("[::1]"))]);
+        let (nodes, block) = (nodes.start().await, block(7, 100_000));
+        let root = nodes[0].publish(0, block.clone()).await.unwrap().root();
+        assert_everywhere(&nodes, root, &block).await;
+    }
+    let cluster = Cluster::at(&places);
+    let (nodes, block) = (cluster.start().await, block(8, 100_000));
+    let root = nodes[0].publish(0, block.clone()).await.unwrap().root();
+    assert_everywhere(&nodes, root, &block).await;
+}
+
+#[tokio::test]
+async fn slots_can_follow_the_clock() {
+    let cluster = Cluster::new(1);
+    let builder = cluster.builder(0).slot_duration(Duration::from_millis(50));
+    let node = builder.genesis_unix_ms(swell_node::unix_ms() - 5000).start().unwrap();
+    let slot = node.status().await.unwrap().swarm.slot;
+    assert!(slot >= 100);
+    eventually(async || node.status().await.unwrap().swarm.slot > slot).await;
+    assert!(matches!(node.advance_slot(1_000_000).await, Err(Error::SlotsFollowClock)));
+}
+
+/// A proposer that sends out this encoding, whatever it is given.
+struct Swapping(Swarm, Arc<Encoded>);
+
+impl Engine for Swapping {
+    fn handle(&mut self, now: Time, input: Input) {
+        match input {
+            Input::Publish(slot, _) => self.0.handle(now, Input::Publish(slot, self.1.clone())),
+            input => self.0.handle(now, input),
+        }
+    }
+
+    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        self.0.poll_transmit(now)
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.0.poll_output()
+    }
+
+    fn deadline(&self) -> Time {
+        self.0.deadline()
+    }
+
+    fn swarm(&self) -> &Swarm {
+        &self.0
+    }
+}
+
+#[tokio::test]
+async fn an_inconsistent_block_is_invalid_with_evidence() {
+    let honest = swell_codec::encode(block(9, 100_000)).unwrap();
+    let n = honest.commitment().layout().n();
+    let mut chunks: Vec<_> = (0..n).map(|index| honest.chunk(index).bytes().clone()).collect();
+    chunks.swap(0, 1);
+    let bad = Arc::new(Encoded::commit_unchecked(100_000, chunks).unwrap());
+    let root = bad.commitment().root();
+
+    let cluster = Cluster::new(4);
+    let liar = cluster.builder(0).wrap_engine(|swarm| Box::new(Swapping(swarm, bad)));
+    let builders = [liar].into_iter().chain((1..4).map(|index| cluster.builder(index)));
+    let nodes: Vec<_> = builders.map(|builder| builder.start().unwrap()).collect();
+    ready(&nodes).await;
+    nodes[0].publish(0, "anything").await.unwrap();
+    for node in &nodes[1..] {
+        let Outcome::Invalid(Some(evidence)) = node.get(root, PATIENCE).await.unwrap() else {
+            panic!("no evidence");
+        };
+        assert_eq!(Evidence::verify(evidence.to_bytes()).unwrap().commitment().root(), root);
+    }
+}

@@ -1,0 +1,185 @@
+//! The HTTP API of real nodes on loopback, as a client with no knowledge of Swell's types sees it.
+
+mod common;
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use common::{Cluster, MAX_BLOCK_BYTES, block, next_named};
+use serde_json::{Value, json};
+use swell_codec::Commitment;
+use swell_node::http::Server;
+use swell_node::{Node, StartError};
+use tokio::runtime::Runtime;
+use ureq::http::{Request, Response};
+
+const TOKEN: &str = "a-token-for-tests";
+const UNKNOWN_ROOT: &str = "0101010101010101010101010101010101010101010101010101010101010101";
+
+struct Served {
+    apis: Vec<Api>,
+    nodes: Vec<Node>,
+    runtime: Runtime,
+    cluster: Cluster,
+}
+
+#[derive(Clone, Copy)]
+struct Api(SocketAddr, &'static str);
+
+fn serve(nodes: usize) -> Served {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let (runtime, cluster) = (runtime.unwrap(), Cluster::new(nodes));
+    let nodes = runtime.block_on(cluster.start());
+    let serve = |node: &Node| {
+        let server = Server::bind("127.0.0.1:0".parse().unwrap(), TOKEN).unwrap();
+        let api = Api(server.local_addr().unwrap(), TOKEN);
+        runtime.spawn(server.serve(node.clone()));
+        api
+    };
+    Served { apis: nodes.iter().map(serve).collect(), nodes, runtime, cluster }
+}
+
+impl Api {
+    fn open(self, method: &str, path: &str, body: &[u8]) -> Response<ureq::Body> {
+        let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("http://{}{path}", self.0))
+            .header("Authorization", format!("Bearer {}", self.1))
+            .header("Content-Type", "application/json");
+        let agent = agent.timeout_global(Some(2 * common::PATIENCE)).build().new_agent();
+        match method {
+            "GET" => agent.run(request.body(()).unwrap()).unwrap(),
+            _ => agent.run(request.body(body).unwrap()).unwrap(),
+        }
+    }
+
+    fn call(self, method: &str, path: &str, body: &[u8]) -> (u16, Vec<u8>) {
+        let mut response = self.open(method, path, body);
+        (response.status().as_u16(), response.body_mut().read_to_vec().unwrap())
+    }
+
+    fn json(self, method: &str, path: &str, body: &[u8]) -> Value {
+        let (status, body) = self.call(method, path, body);
+        assert_eq!(status, 200, "{}", String::from_utf8_lossy(&body));
+        serde_json::from_slice(&body).unwrap()
+    }
+
+    /// The status and the word of a refusal, which must also advise.
+    fn refusal(self, method: &str, path: &str, body: &[u8]) -> String {
+        let (status, body) = self.call(method, path, body);
+        let problem: Value = serde_json::from_slice(&body).unwrap();
+        assert!(problem["message"].as_str().unwrap().len() > 10);
+        format!("{status} {}", problem["error"].as_str().unwrap())
+    }
+}
+
+#[test]
+fn a_block_goes_in_at_one_node_and_comes_out_at_another() {
+    let Served { apis, nodes, runtime, .. } = &serve(4);
+    let stream = apis[1].open("GET", "/v1/events", b"").into_body().into_reader();
+    let mut events = nodes[1].events();
+    let block = block(1, 2_500_000);
+    let published =
+        apis[0].json("POST", "/v1/slots/0/block?wait=dispersed&timeout_ms=60000", &block);
+    let root = published["root"].as_str().unwrap();
+    assert_eq!(published["certificate"]["header"]["root"], root);
+    let at = format!("/v1/blocks/{root}");
+    assert!(apis[1].call("GET", &format!("{at}?timeout_ms=60000"), b"") == (200, block.to_vec()));
+    assert_eq!(apis[1].json("GET", &format!("{at}/header"), b"")["block_bytes"], 2_500_000);
+    assert_eq!(apis[1].refusal("GET", &format!("{at}/evidence"), b""), "404 missing");
+
+    let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
+    lines.find(|line| line == "event: available").unwrap();
+    let data = lines.next().unwrap();
+    let event: Value = serde_json::from_str(data.strip_prefix("data: ").unwrap()).unwrap();
+    assert_eq!((&event["root"], event["verdict_ms"].is_f64()), (&json!(root), true));
+
+    runtime.block_on(next_named(&mut events, "custody"));
+    let index = apis[1].json("GET", &format!("{at}/custody"), b"")["chunks"][0].as_u64().unwrap();
+    let chunk = apis[1].json("GET", &format!("{at}/chunks/{index}"), b"");
+    let bytes = |field: &str| hex::decode(chunk[field].as_str().unwrap()).unwrap();
+    let commitment = Commitment::new(2_500_000, bytes("tree").try_into().unwrap()).unwrap();
+    assert_eq!(commitment.root().to_string(), root);
+    let group = chunk["group"].as_u64().unwrap() as u32;
+    let proof = commitment.check_proof(group, bytes("proof").into()).unwrap();
+    proof.check_chunk(index as u32, bytes("chunk").into()).unwrap();
+
+    let status = apis[0].json("GET", "/v1/status", b"");
+    assert!(status["blocks"][0]["sent_bytes"].as_u64().unwrap() > 2_500_000);
+    assert_eq!((&status["next_turn"], &status["store"]["fault"]), (&json!(4), &Value::Null));
+    let metrics = String::from_utf8(apis[1].call("GET", "/metrics", b"").1).unwrap();
+    for line in [
+        "swell_delivery_seconds_count 1\n",
+        "swell_offences_total{kind=\"bad_chunk\"} 0\n",
+        "swell_transport_dropped_total{reason=\"stranger\"} 0\n",
+        "swell_store_healthy 1",
+    ] {
+        assert!(metrics.contains(line), "no {line} in {metrics}");
+    }
+
+    runtime.block_on(nodes[1].shutdown());
+    assert!(lines.count() < 1000, "the stream ends with the node");
+}
+
+#[test]
+fn bad_requests_are_refused_with_a_word_and_advice() {
+    let served = serve(2);
+    let api = served.apis[0];
+    let unknown = format!("/v1/blocks/{UNKNOWN_ROOT}");
+    api.json("POST", "/v1/slots/0/block", b"one");
+    for (method, path, expected) in [
+        ("POST", "/v1/slots/0/block", "409 already_signed"),
+        ("POST", "/v1/slots/1/block", "403 out_of_turn"),
+        ("POST", "/v1/slots/5000/block", "409 wrong_time"),
+        ("POST", "/v1/slots/soon/block", "400 bad_request"),
+        ("POST", "/v1/slots/0/block?wait=forever", "400 bad_request"),
+        ("POST", "/v1/epochs", "400 bad_request"),
+        ("GET", "/v1/blocks/0x12", "400 bad_request"),
+        ("GET", &format!("{unknown}?timeout_ms=0"), "404 missing"),
+        ("GET", &format!("{unknown}?timeout=5"), "400 bad_request"),
+        ("GET", &format!("{unknown}/chunks/0"), "404 missing"),
+        ("GET", "/v2/status", "404 no_such_path"),
+    ] {
+        assert_eq!(api.refusal(method, path, b"another"), expected, "{path}");
+    }
+    assert_eq!(api.json("GET", &format!("{unknown}/custody"), b"")["chunks"], json!([]));
+    api.json("POST", "/v1/slots/0/block", b"one");
+
+    // An oversized block is refused on its declared length, before any of it is read.
+    let mut stream = TcpStream::connect(api.0).unwrap();
+    let head = "POST /v1/slots/0/block HTTP/1.1\r\nHost: swell\r\nAuthorization: Bearer";
+    write!(stream, "{head} {TOKEN}\r\nContent-Length: {}\r\n\r\n", MAX_BLOCK_BYTES + 1).unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 413");
+}
+
+#[test]
+fn every_documented_path_exists_and_only_probes_are_open() {
+    let served = serve(1);
+    let stranger = Api(served.apis[0].0, "a-wrong-token");
+    let document = stranger.json("GET", "/openapi.json", b"");
+    let paths = document["paths"].as_object().unwrap();
+    assert!(paths.contains_key("/v1/blocks/{root}/chunks/{index}"));
+    for (path, methods) in paths {
+        let method = methods.as_object().unwrap().keys().next().unwrap().to_uppercase();
+        let path = path.replace(['{', '}'], "");
+        let expected = if path.starts_with("/v1/") { 401 } else { 200 };
+        assert_eq!(stranger.call(&method, &path, b"").0, expected, "{path}");
+    }
+    let open = Server::bind("0.0.0.0:0".parse().unwrap(), TOKEN);
+    assert!(matches!(open, Err(StartError::ApiNotLoopback(_))));
+}
+
+#[test]
+fn a_chain_can_drive_slots_and_epochs() {
+    let served = serve(2);
+    let (api, alone) = (served.apis[0], &served.cluster.validators[..1]);
+    let epoch = json!({ "first_slot": 5, "seed": UNKNOWN_ROOT, "validators": alone });
+    assert_eq!(api.call("POST", "/v1/epochs", epoch.to_string().as_bytes()).0, 204);
+    assert_eq!(api.call("POST", "/v1/slots/7", b"").0, 204);
+    let status = api.json("GET", "/v1/status", b"");
+    assert_eq!([&status["slot"], &status["epoch"], &status["validators"]], [7, 5, 1]);
+}

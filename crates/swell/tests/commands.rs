@@ -1,0 +1,138 @@
+//! The commands, as a user runs them.
+
+mod common;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use common::Network;
+use swell_codec::Encoded;
+use swell_node::{RosterFile, config};
+use swell_protocol::{ChainId, Header};
+
+const UNKNOWN_ROOT: &str = "0101010101010101010101010101010101010101010101010101010101010101";
+
+fn edit_roster(network: &Network, edit: impl FnOnce(&mut RosterFile)) {
+    let path = network.path("net/roster.toml");
+    let mut roster = RosterFile::load(&path).unwrap();
+    edit(&mut roster);
+    roster.save(&path).unwrap();
+}
+
+#[test]
+fn a_file_published_at_one_process_comes_out_at_the_others() {
+    let network = Network::init(4, "--slot-ms 1000");
+    edit_roster(&network, |roster| roster.epochs[0].schedule = Some(vec![1, 0]));
+    let mut running = network.start(0..4);
+    let block: Vec<u8> = (0..500_000u32).map(|at| (at % 251) as u8).collect();
+    fs::write(network.path("block"), &block).unwrap();
+    let root = network.succeeds("publish block --certificate proof --timeout-ms 60000 @0");
+
+    let proposer = running.remove(0).terminate();
+    let log = String::from_utf8_lossy(&proposer.stderr);
+    assert!(proposer.status.success() && log.lines().count() == 2, "{log}");
+    assert!(network.output(&format!("get {root} --timeout-ms 60000 @1")).stdout == block);
+    network.succeeds(&format!("get {root} --timeout-ms 60000 --out copy @2"));
+    assert!(fs::read(network.path("copy")).unwrap() == block);
+    let status = network.succeeds("status --peers @2");
+    assert!(status.contains(&root[..12]) && status.contains("available"), "{status}");
+
+    let verify = "verify certificate proof --roster net/roster.toml";
+    assert!(network.succeeds(verify).contains(&root));
+    edit_roster(&network, |roster| roster.chain = "another".into());
+    network.fails(verify, "is this the right chain and roster?");
+}
+
+#[test]
+fn a_bad_request_says_what_to_do_and_harms_nothing() {
+    let network = Network::init(2, "--slot-ms 3600000 --max-block-bytes 1000");
+    edit_roster(&network, |roster| roster.epochs[0].schedule = Some(vec![0]));
+    network.fails("status @0", "start it with swell run");
+    let _running = network.start(0..2);
+    for (name, bytes) in [("one", 1), ("another", 2), ("huge", 1001)] {
+        fs::write(network.path(name), vec![7; bytes]).unwrap();
+    }
+    let root = network.succeeds("publish one @0");
+    network.fails("publish another --slot 0 @0", "use a later slot");
+    network.fails("publish one --slot 0 @1", "publish at its proposer");
+    network.fails("publish one @1", "has no turn in sight");
+    network.fails("publish huge @0", "make it smaller");
+    network.fails("publish absent @0", "check the path");
+    network.fails("get 0x12 @0", "64 hexadecimal digits");
+    network.fails("status", "give --config FILE");
+    network.fails("status --token-file net/validator-1/token @0", "this node's token file");
+    assert_eq!(network.fails(&format!("get {UNKNOWN_ROOT} --timeout-ms 10 @0"), "ask again"), 3);
+
+    let spare = format!("127.0.0.1:{}", network.port + 9);
+    network.fails("run @0", "change `api` in the config");
+    network.fails(&format!("run --api {spare} @0"), "another node is using this data directory");
+    network.fails(&format!("run --api {spare} --data-dir new @0"), "change `listen` in the config");
+
+    assert_eq!(network.succeeds("publish one --slot 0 @0"), root);
+    assert_eq!(network.output(&format!("get {root} --timeout-ms 60000 @1")).stdout, [7]);
+}
+
+#[test]
+fn a_broken_file_is_named_with_its_cure() {
+    let network = Network::init(2, "");
+    network.fails("init --validators 2 --out net", "give another --out");
+    network.fails("init --validators 2 --out other --mbps 0", "impossible rate");
+    network.fails("run --config absent.toml", "run swell init");
+    network.fails("run --api 0.0.0.0:1 @0", "loopback");
+
+    let broken = |file: &str, from: &str, to: &str, advice: &str| {
+        let path = network.path(file);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, text.replacen(from, to, 1)).unwrap();
+        network.fails("run @0", file.rsplit('/').next().unwrap());
+        network.fails("run @0", advice);
+        fs::write(&path, text).unwrap();
+    };
+    broken("net/validator-0/config.toml", "listen =", "lisen =", "unknown field `lisen`");
+    broken("net/validator-0/key", "", "zz", "64 hexadecimal digits");
+    broken("net/validator-0/token", "", "a b", "write a token");
+    broken("net/roster.toml", "slot_ms = 6000", "slot_ms = 0", "give the length of a slot");
+    broken("net/roster.toml", "127.0.0.1:", "127.0.0.1;", "write it as host:port");
+    broken("net/roster.toml", "first_slot", "schedule = [2]\nfirst_slot", "from 0 to 1");
+
+    let key = network.path("net/validator-0/key");
+    assert_eq!(fs::metadata(&key).unwrap().permissions().mode() & 0o777, 0o600);
+    fs::set_permissions(&key, fs::Permissions::from_mode(0o644)).unwrap();
+    network.fails("run @0", "chmod 600");
+    assert!(!network.path("net/validator-0/data").exists());
+}
+
+#[test]
+fn evidence_and_equivocation_are_checked_offline() {
+    let network = Network::init(1, "");
+    let honest = swell_codec::encode(vec![1; 10_000].into()).unwrap();
+    let n = honest.commitment().layout().n();
+    let mut chunks: Vec<_> = (0..n).map(|index| honest.chunk(index).bytes().clone()).collect();
+    chunks[0] = vec![2; chunks[0].len()].into();
+    let bad = Encoded::commit_unchecked(10_000, chunks).unwrap();
+    let pieces = (0..n).map(|index| bad.chunk(index)).collect();
+    let Ok(swell_codec::Verdict::Invalid(evidence)) =
+        swell_codec::rebuild(&bad.commitment(), pieces)
+    else {
+        panic!("the block is valid");
+    };
+    let mut evidence = evidence.to_bytes().to_vec();
+    fs::write(network.path("evidence"), &evidence).unwrap();
+    network.succeeds(&format!("verify evidence evidence --root {}", bad.commitment().root()));
+    network.fails(&format!("verify evidence evidence --root {UNKNOWN_ROOT}"), "is against");
+    *evidence.last_mut().unwrap() ^= 1;
+    fs::write(network.path("evidence"), &evidence).unwrap();
+    network.fails("verify evidence evidence", "forged or damaged");
+
+    let key = config::read_key(&network.path("net/validator-0/key")).unwrap();
+    let sign =
+        |chain, block: &Encoded| Header::sign(&ChainId::named(chain), &key, 3, block.commitment());
+    let verify = |headers: [Header; 2]| {
+        fs::write(network.path("event"), serde_json::json!({ "headers": headers }).to_string())
+            .unwrap();
+        "verify equivocation event --roster net/roster.toml"
+    };
+    network.succeeds(verify([sign("local", &honest), sign("local", &bad)]));
+    network.fails(verify([sign("local", &bad), sign("local", &bad)]), "do not conflict");
+    network.fails(verify([sign("local", &honest), sign("other", &bad)]), "did not sign both");
+}
