@@ -3,6 +3,10 @@
 //! A node talks to dozens of peers at once, and each path carries only a trickle, so congestion is
 //! judged for the access link as a whole: a delay that most paths show at the same moment is a queue
 //! on the one hop that they share. Random loss means nothing here; a queue does.
+//!
+//! There are two responses. A queue alone lowers a *level*, which yields part of the link and is
+//! forgotten with the block. A queue that overflows lowers the estimate of the link's *capacity*,
+//! which is remembered. A stalled host shows the first and never the second.
 
 use std::time::Duration;
 
@@ -12,23 +16,28 @@ use crate::Time;
 const PERIOD: Duration = Duration::from_millis(50);
 /// Rates are measured over this many periods, which spans a couple of acknowledgements.
 const HISTORY: usize = 6;
-/// A shared delay above this is a standing queue. Senders' own pacing accounts for a third of it.
-const QUEUE_LIMIT: Duration = Duration::from_millis(35);
-/// Loss above this is an overflowing queue or a policer, and not a bad line.
-const HEAVY_LOSS: f64 = 0.25;
+/// A shared delay above this is a standing queue. Senders' own pacing accounts for a quarter of it.
+const STANDING_QUEUE: Duration = Duration::from_millis(50);
+/// A standing queue overflows if it loses this much, or has grown this long instead.
+const OVERFLOW: (f64, Duration) = (0.12, Duration::from_millis(200));
+/// Loss above this, even with no queue, is a policer and not a bad line.
+const POLICED: f64 = 0.35;
 /// The most delay samples that one period keeps.
 const MAX_SAMPLES: usize = 64;
 /// How far below its declared rate a link can be found to be.
 const MIN_CAPACITY: f64 = 1.0 / 20.0;
 /// The share by which a lowered estimate creeps back each second, in case the cause has gone.
 const RECOVERY_PER_S: f64 = 0.02;
-/// Grants add up to this many times the downlink when a block starts. A short queue keeps the link
-/// full, and there is a long one to absorb it.
-const FIRST_LEVEL: f64 = 1.15;
+/// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
+const MIN_LEVEL: f64 = 0.6;
+/// Grants add up to this many times the downlink when a block starts.
+const FIRST_LEVEL: f64 = 1.2;
 /// While some lanes are dry, the others may flow this many times faster than their share.
-const MAX_LEVEL: f64 = 4.0;
-/// Grants add up to this while a queue drains.
-const DRAIN_LEVEL: f64 = 0.97;
+const MAX_LEVEL: f64 = 3.0;
+/// The downlink aims at this queue, which keeps it full, and closes a gap to it in this time.
+const TARGET_QUEUE: (Duration, Duration) = (Duration::from_millis(55), Duration::from_millis(500));
+/// A new level takes about this many periods to reach the senders and come back as traffic.
+const LAG: usize = 3;
 
 /// A token bucket, kept as the time at which it is next out of debt.
 pub(crate) struct Bucket {
@@ -54,47 +63,36 @@ impl Bucket {
     }
 }
 
-/// Estimates what one direction of the access link really carries.
+/// Watches one direction of the access link, and estimates what it really carries.
 pub(crate) struct Gauge {
     declared: f64,
     capacity: f64,
-    /// The estimate when the present queue was first seen.
-    before_queue: f64,
-    queued_periods: u32,
     queue: Duration,
     samples: Vec<(u32, Duration)>,
-    /// The current period is the last.
-    history: [Period; HISTORY],
+    /// The periods since traffic began, of which the last is still open.
+    history: Vec<Period>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Period {
     start: Time,
+    queue_at_start: Duration,
     bytes: usize,
     arrived: u32,
     lost: u32,
 }
 
 /// One period's finding.
-#[derive(Clone, Copy, PartialEq)]
 enum Reading {
     Idle,
-    Full,
-    /// The share of the capacity in use.
-    Using(f64),
+    /// What was offered to the link lately, as a share of its capacity.
+    Offered(f64),
 }
 
 impl Gauge {
-    pub fn new(declared: f64) -> Self {
-        Self {
-            declared,
-            capacity: declared,
-            before_queue: declared,
-            queued_periods: 0,
-            queue: Duration::ZERO,
-            samples: Vec::new(),
-            history: [Period::default(); HISTORY],
-        }
+    fn new(declared: f64) -> Self {
+        let (samples, history) = Default::default();
+        Self { declared, capacity: declared, queue: Duration::ZERO, samples, history }
     }
 
     /// Bytes a second.
@@ -108,13 +106,17 @@ impl Gauge {
         }
     }
 
-    /// Notes pieces that crossed the link or were lost, and the delay that their path showed. Each
-    /// path has one vote in a period, so that no peer can outshout the rest.
-    pub fn observe(&mut self, path: u32, bytes: usize, arrived: u32, lost: u32, queue: Duration) {
-        let period = &mut self.history[HISTORY - 1];
-        period.bytes += bytes;
-        period.arrived += arrived;
-        period.lost += lost.min(4 * arrived.max(1));
+    /// Notes what crossed the link on one path. Each path has one vote on the delay in a period,
+    /// and only so many losses, so that no peer can outshout the rest.
+    pub fn observe(&mut self, now: Time, path: u32, crossed: Crossed, queue: Duration) {
+        if self.history.is_empty() {
+            self.history.push(Period { start: now, ..Period::default() });
+        }
+        let open = self.history.len() - 1;
+        let period = &mut self.history[open];
+        period.bytes += crossed.bytes;
+        period.arrived += crossed.arrived;
+        period.lost += crossed.lost.min(4 * crossed.arrived);
         match self.samples.iter().position(|sample| sample.0 == path) {
             Some(at) => self.samples[at].1 = queue,
             None if self.samples.len() < MAX_SAMPLES => self.samples.push((path, queue)),
@@ -124,69 +126,71 @@ impl Gauge {
 
     /// Closes the period if it is over.
     fn read(&mut self, now: Time) -> Option<Reading> {
-        let elapsed = now - self.history[HISTORY - 1].start;
-        if elapsed < PERIOD {
+        let (&first, open) = self.history.first().zip(self.history.last())?;
+        if now - open.start < PERIOD {
             return None;
         }
-        let sum = |of: fn(&Period) -> f64| self.history.iter().map(of).sum::<f64>();
-        let rate = sum(|period| period.bytes as f64) / (now - self.history[0].start).as_secs_f64();
-        let (arrived, lost) = (sum(|p| p.arrived.into()), sum(|p| p.lost.into()));
-        let heavy_loss = lost > 16.0 && lost > HEAVY_LOSS * (arrived + lost);
-        self.history.rotate_left(1);
-        self.history[HISTORY - 1] = Period { start: now, ..Period::default() };
-        self.capacity *= 1.0 + RECOVERY_PER_S * elapsed.as_secs_f64();
-
         self.samples.sort_unstable_by_key(|sample| sample.1);
         if let Some(&(_, median)) = self.samples.get(self.samples.len().saturating_sub(1) / 2) {
             self.queue = median;
         }
         self.samples.clear();
-        let reading = if arrived == 0.0 {
-            (self.queue, self.queued_periods) = (Duration::ZERO, 0);
-            Reading::Idle
-        } else if self.queue > QUEUE_LIMIT || heavy_loss {
-            self.back_off(rate, heavy_loss);
-            Reading::Full
-        } else {
-            self.queued_periods = 0;
-            self.capacity = self.capacity.max(rate * 1.1);
-            Reading::Using(rate / self.capacity.min(self.declared))
-        };
-        self.capacity = self.capacity.clamp(self.declared * MIN_CAPACITY, self.declared);
-        Some(reading)
+        let sum = |of: fn(&Period) -> f64| self.history.iter().map(of).sum::<f64>();
+        let (arrived, lost) = (sum(|p| p.arrived.into()), sum(|p| p.lost.into()));
+        if arrived == 0.0 {
+            (self.history, self.queue) = Default::default();
+            return Some(Reading::Idle);
+        }
+        let span = (now - first.start).as_secs_f64();
+        let (rate, loss) = (sum(|p| p.bytes as f64) / span, lost / (arrived + lost + 16.0));
+
+        let standing = self.queue.min(first.queue_at_start) > STANDING_QUEUE;
+        let overflowing = standing && (loss > OVERFLOW.0 || self.queue > OVERFLOW.1);
+        if self.history.len() == HISTORY {
+            self.history.remove(0);
+            // Delay alone may be a stalled host, so it lowers the estimate only step by step.
+            if loss > POLICED || overflowing {
+                let floor = if loss > OVERFLOW.0 { 0.0 } else { self.capacity * 0.9 };
+                self.capacity = self.capacity.min(rate * 1.05).max(floor);
+            }
+            self.capacity = self.capacity.max(rate * if standing { 1.0 } else { 1.1 });
+            self.capacity = self.capacity.clamp(self.declared * MIN_CAPACITY, self.declared);
+        }
+        self.history.push(Period { start: now, queue_at_start: self.queue, ..Period::default() });
+
+        let growth = (self.queue.as_secs_f64() - first.queue_at_start.as_secs_f64()) / span;
+        let spilled = if overflowing { loss } else { 0.0 };
+        Some(Reading::Offered((rate / self.capacity + growth) / (1.0 - spilled)))
     }
 
-    /// While a queue stands, what gets through is what the link has for us. If going slower does
-    /// not drain it, the queue is another flow's, such as TCP's: we yield half and no more.
-    fn back_off(&mut self, rate: f64, heavy_loss: bool) {
-        if self.queued_periods == 0 {
-            self.before_queue = self.capacity;
-        }
-        self.queued_periods += 1;
-        if self.queued_periods as usize >= HISTORY {
-            if heavy_loss {
-                self.before_queue = rate;
-            }
-            self.capacity = (rate * 0.95).max(self.before_queue / 2.0);
-        }
+    /// Lets a lowered estimate creep back.
+    pub fn recover(&mut self, elapsed: Duration) {
+        let grown = self.capacity * (1.0 + RECOVERY_PER_S * elapsed.as_secs_f64());
+        self.capacity = grown.min(self.declared);
     }
+}
+
+/// Packets with pieces whose fate has become known.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Crossed {
+    /// The wire bytes of those that arrived.
+    pub bytes: usize,
+    pub arrived: u32,
+    pub lost: u32,
 }
 
 /// The sending side. It mirrors the queue in front of the uplink and keeps that short, so that the
 /// choice of what goes next is made here, by priority, and not by a router that drops.
 pub(crate) struct Uplink {
     pub gauge: Gauge,
+    level: f64,
     mirror: Bucket,
 }
 
 impl Uplink {
     pub fn new(declared: f64) -> Self {
-        Self { gauge: Gauge::new(declared), mirror: Bucket::new(declared, Duration::ZERO) }
-    }
-
-    pub fn declare(&mut self, declared: f64) {
-        self.gauge.declare(declared);
-        self.mirror.rate = self.gauge.capacity();
+        let mirror = Bucket::new(declared, Duration::ZERO);
+        Self { gauge: Gauge::new(declared), level: 1.0, mirror }
     }
 
     /// When all that has been sent will have left.
@@ -195,30 +199,38 @@ impl Uplink {
     }
 
     pub fn spend(&mut self, now: Time, wire_bytes: usize) {
+        self.mirror.rate = self.gauge.capacity() * self.level;
         self.mirror.spend(now, wire_bytes);
     }
 
     pub fn tick(&mut self, now: Time) {
-        self.gauge.read(now);
-        self.mirror.rate = self.gauge.capacity();
+        self.level = match self.gauge.read(now) {
+            None => self.level,
+            Some(Reading::Idle) => 1.0,
+            Some(_) if self.gauge.queue > STANDING_QUEUE => self.level * 0.98,
+            Some(_) => self.level * 1.1,
+        }
+        .clamp(MIN_LEVEL, 1.0);
     }
 }
 
-/// The receiving side. Every grant is a fixed share of one *level*, which rises while the link has
+/// The receiving side. Every grant is a fixed share of one level, which rises while the link has
 /// room and falls when it queues. That shifts the downlink to the lanes that flow.
 pub(crate) struct Downlink {
     pub gauge: Gauge,
-    level: f64,
+    /// The level in each of the last periods, the present one last.
+    levels: [f64; HISTORY + LAG],
 }
 
 impl Downlink {
     pub fn new(declared: f64) -> Self {
-        Self { gauge: Gauge::new(declared), level: FIRST_LEVEL }
+        Self { gauge: Gauge::new(declared), levels: [FIRST_LEVEL; HISTORY + LAG] }
     }
 
     /// The grant, in bytes a second, for a peer that is to supply this share of the downlink.
     pub fn grant(&self, share: f64) -> f64 {
-        self.gauge.capacity() * (self.level * share).min(self.level.min(FIRST_LEVEL))
+        let level = self.levels[HISTORY + LAG - 1];
+        self.gauge.capacity() * (level * share).min(level.min(FIRST_LEVEL))
     }
 
     /// The delay that all paths share.
@@ -226,15 +238,21 @@ impl Downlink {
         self.gauge.queue
     }
 
+    /// The traffic just measured answers to the levels of a while ago, so it is those that are
+    /// corrected. Correcting the newest level would count the same error several times over.
     pub fn tick(&mut self, now: Time) {
-        self.level = match self.gauge.read(now) {
-            None => self.level,
-            Some(Reading::Idle) => FIRST_LEVEL,
-            Some(Reading::Full) => (self.level + DRAIN_LEVEL) / 2.0,
-            Some(Reading::Using(_)) if self.queue() > QUEUE_LIMIT / 2 => self.level,
-            Some(Reading::Using(share)) if share > 0.9 => self.level * 1.02,
-            Some(Reading::Using(_)) => self.level * 1.1,
+        match self.gauge.read(now) {
+            None => {}
+            Some(Reading::Idle) => self.levels.fill(FIRST_LEVEL),
+            Some(Reading::Offered(offered)) => {
+                let (target, closing) =
+                    (TARGET_QUEUE.0.as_secs_f64(), TARGET_QUEUE.1.as_secs_f64());
+                let wanted = 1.0 + (target - self.queue().as_secs_f64()) / closing;
+                let cause = self.levels[..HISTORY].iter().sum::<f64>() / HISTORY as f64;
+                let correction = (wanted / offered.max(0.1)).clamp(0.5, 1.3);
+                self.levels.rotate_left(1);
+                self.levels[HISTORY + LAG - 1] = (cause * correction).clamp(MIN_LEVEL, MAX_LEVEL);
+            }
         }
-        .min(MAX_LEVEL);
     }
 }

@@ -23,6 +23,9 @@ pub(super) struct Inbound {
     /// `end` as it was at each of the last acknowledgements, oldest first.
     reported: [u64; REPORTS],
     unreported: u32,
+    unreported_bytes: usize,
+    /// The last grant given, and when.
+    granted: (f64, Time),
     ack_due: Option<Time>,
     baseline: Option<Baseline>,
     queue: Duration,
@@ -44,7 +47,7 @@ pub(crate) struct Arrival {
 }
 
 impl Inbound {
-    pub fn receive(&mut self, now: Time, stamp: Stamp) -> Arrival {
+    pub fn receive(&mut self, now: Time, stamp: Stamp, wire_bytes: usize) -> Arrival {
         let ahead = stamp.number.wrapping_sub(self.end as u16) as i16;
         if let Ok(skipped) = usize::try_from(ahead) {
             self.shift(skipped + 1);
@@ -58,6 +61,7 @@ impl Inbound {
         }
 
         self.unreported += 1;
+        self.unreported_bytes += wire_bytes;
         let at_once = stamp.urgent || ahead > 0 || self.unreported >= ACK_EVERY;
         let due = if at_once { now } else { now + ACK_DELAY };
         self.ack_due = Some(self.ack_due.map_or(due, |earlier| earlier.min(due)));
@@ -69,6 +73,16 @@ impl Inbound {
         self.ack_due
     }
 
+    /// The last grant given, and the rate at which the peer has sent since.
+    pub fn grant_in_force(&self, now: Time) -> (f64, f64) {
+        let elapsed = (now - self.granted.1).max(ACK_DELAY / 3);
+        (self.granted.0, self.unreported_bytes as f64 / elapsed.as_secs_f64())
+    }
+
+    pub fn hurry(&mut self, now: Time) {
+        self.ack_due = Some(now);
+    }
+
     /// An acknowledgement of all that has come. `own_queue` is the part of the delay that every
     /// link shows, which is this node's downlink and not the sender's business.
     pub fn ack(&mut self, now: Time, grant: f64, own_queue: Duration) -> Option<Ack> {
@@ -78,7 +92,8 @@ impl Inbound {
             self.reported.rotate_left(1);
             self.reported[REPORTS - 1] = self.end;
         }
-        (self.unreported, self.ack_due) = (0, None);
+        (self.unreported, self.unreported_bytes, self.ack_due) = (0, 0, None);
+        self.granted = (grant, now);
         Some(Ack {
             newest: newest as u16,
             held_ticks: ((now - self.newest_at).as_nanos() / TICK.as_nanos()).min(0xffff) as u16,

@@ -18,7 +18,7 @@ use self::control::Control;
 use self::inbound::Inbound;
 use self::outbound::{Outbound, Sent};
 use crate::Time;
-use crate::pace::Bucket;
+use crate::pace::{Bucket, Crossed};
 use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp};
 
 use self::inbound::Arrival;
@@ -27,7 +27,9 @@ use self::inbound::Arrival;
 const TICK: Duration = Duration::from_nanos(1 << 18);
 /// How long an acknowledgement of pieces may be held. A link of a small block carries a packet
 /// every 10-30 ms, and each acknowledgement costs a twentieth of one. Losses are reported at once.
-const ACK_DELAY: Duration = Duration::from_millis(120);
+const ACK_DELAY: Duration = Duration::from_millis(250);
+/// A grant that has changed by this factor is not kept waiting for the next acknowledgement.
+const GRANT_STEP: f64 = 1.12;
 /// The most that an acknowledgement adds to a packet.
 const ACK_BYTES: usize = 11 + Ack::MAX_EARLIER_BYTES;
 /// Silence takes this many unanswered probes, which 5% loss fakes once in 10,000 times...
@@ -68,14 +70,6 @@ pub(crate) struct Intake {
     /// Bytes a second.
     pub grant: f64,
     pub own_queue: Duration,
-}
-
-/// What an acknowledgement settled.
-#[derive(Default)]
-pub(crate) struct Settled {
-    pub arrived_bytes: usize,
-    pub arrived: u32,
-    pub lost: u32,
 }
 
 pub(crate) struct Link {
@@ -221,15 +215,15 @@ impl Link {
     }
 
     /// Takes in an acknowledgement. The pieces that it shows to be lost are added to `lost`.
-    pub fn acknowledged(&mut self, now: Time, ack: &Ack, lost: &mut Vec<Shipment>) -> Settled {
+    pub fn acknowledged(&mut self, now: Time, ack: &Ack, lost: &mut Vec<Shipment>) -> Crossed {
         self.heard_at = now;
         self.grant.rate = (f64::from(ack.grant_kb_per_s) * 1e3).max(MIN_GRANT);
-        let mut settled = Settled::default();
+        let mut settled = Crossed::default();
         let progress = self.outbound.acknowledge(now, ack, |sent, arrived| match sent.cargo {
             Cargo::Messages => self.control.settle(sent.number, arrived),
             Cargo::Piece(_) if arrived => {
                 settled.arrived += 1;
-                settled.arrived_bytes += sent.wire_bytes;
+                settled.bytes += sent.wire_bytes;
             }
             Cargo::Piece(shipment) => {
                 settled.lost += 1;
@@ -243,16 +237,26 @@ impl Link {
         settled
     }
 
+    /// Hurries the next acknowledgement if the peer is held by a grant that is now out of date, or
+    /// is using one that has been cut.
+    pub fn review_grant(&mut self, now: Time, grant: f64) {
+        let (old, used) = self.inbound.grant_in_force(now);
+        if (grant > old * GRANT_STEP && used > 0.7 * old) || (grant * GRANT_STEP < used.min(old)) {
+            self.inbound.hurry(now);
+        }
+    }
+
     /// Takes in a stamped packet, and returns the messages whose turn has come. `None` means that
     /// they are too early to keep; the packet is then not acknowledged, and will come again.
     pub fn receive(
         &mut self,
         now: Time,
         stamp: Stamp,
+        wire_bytes: usize,
         messages: Vec<(u16, Message)>,
     ) -> Option<(Arrival, Vec<Message>)> {
         self.heard_at = now;
         (self.control.has_room_for(&messages))
-            .then(|| (self.inbound.receive(now, stamp), self.control.receive(messages)))
+            .then(|| (self.inbound.receive(now, stamp, wire_bytes), self.control.receive(messages)))
     }
 }

@@ -94,7 +94,7 @@ impl Swarm {
         let others = overlay.epoch().roster().validators().len() as u32 - 1;
         let usual = (others / 8).clamp(u32::from(others >= 3), MAX_DEFAULT_MARGIN);
         let margin = self.config.dispersal_margin.unwrap_or(usual);
-        let publication = Publication::new(self.peers.now, header, &overlay.contacts, margin);
+        let publication = Publication::new(header, margin, &overlay.contacts, &self.peers);
         self.transfers[at].publication = Some(Box::new(publication));
         self.transfers[at].urgency = Urgency::Live;
         self.rebuilt(id, Verdict::Available(block));

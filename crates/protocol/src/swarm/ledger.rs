@@ -10,8 +10,8 @@ const WINDOW: Duration = Duration::from_millis(6200);
 const CAP_IN_BLOCKS: f64 = 2.4;
 /// Fixed costs do not shrink with the block, so a block below the first size gets the second too.
 const SMALL_BLOCK: (u64, u64) = (2_000_000, 256_000);
-/// Kept back for what must be sent whatever the ledger says: heartbeats and acknowledgements.
-const RESERVE_BYTES: u64 = 140_000;
+/// Kept back for what must be sent whatever the ledger says, such as heartbeats, on each link.
+const RESERVE_PER_LINK: u64 = 1500;
 
 pub(super) struct Ledger {
     allowance: u64,
@@ -21,10 +21,10 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(now: Time, block_bytes: u64) -> Self {
+    pub fn new(now: Time, block_bytes: u64, links: usize) -> Self {
         let extra = if block_bytes < SMALL_BLOCK.0 { SMALL_BLOCK.1 } else { 0 };
         let cap = (block_bytes as f64 * CAP_IN_BLOCKS) as u64 + extra;
-        let allowance = cap - RESERVE_BYTES - cap / 100;
+        let allowance = cap - (RESERVE_PER_LINK * links as u64 + cap / 50).min(cap / 2);
         Self { allowance, spent: 0, opened_at: now, renew_at: now + WINDOW }
     }
 

@@ -116,7 +116,7 @@ impl Swarm {
         let current = overlay_of(&self.overlays, self.slot).into_iter();
         let mut epochs = current.chain(self.overlays.iter().rev()).map(Overlay::epoch);
         if let Some(line) = epochs.find_map(|epoch| epoch.validator(self.me)) {
-            self.peers.uplink.declare(line.up_mbps * 125_000.0);
+            self.peers.uplink.gauge.declare(line.up_mbps * 125_000.0);
             self.peers.downlink.gauge.declare(line.down_mbps * 125_000.0);
         }
     }
@@ -213,6 +213,8 @@ impl Swarm {
             }
         }
         self.catch_up(quiet);
+        self.peers.uplink.gauge.recover(ROUND);
+        self.peers.downlink.gauge.recover(ROUND);
         self.peers.tend(!quiet);
         self.close_idle_transfers();
     }

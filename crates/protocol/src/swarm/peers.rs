@@ -351,6 +351,14 @@ impl Peers {
         Some(Intake { grant: self.downlink.grant(share), own_queue: self.downlink.queue() })
     }
 
+    pub fn review_grant(&mut self, id: PeerId) {
+        let now = self.now;
+        if let Some((intake, session)) = self.intake(id).zip(self.session_mut(id)) {
+            session.link.review_grant(now, intake.grant);
+            self.arm(id);
+        }
+    }
+
     /// The next acknowledgement, probe or packet of messages that is due on any link.
     pub fn poll_control(&mut self) -> Option<(PeerId, Packet)> {
         let now = self.now;

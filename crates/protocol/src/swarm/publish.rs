@@ -71,8 +71,8 @@ struct Seeded {
 }
 
 impl Publication {
-    pub fn new(now: Time, header: Header, contacts: &Contacts, needed_margin: u32) -> Self {
-        let layout = header.commitment.layout();
+    pub fn new(header: Header, needed_margin: u32, contacts: &Contacts, peers: &Peers) -> Self {
+        let (now, layout) = (peers.now, header.commitment.layout());
         let mut lanes: Vec<_> = (0..contacts.lane_count()).map(|_| LaneFeed::default()).collect();
         for group in 0..layout.groups() {
             let queue = &mut lanes[contacts.epoch.lanes().lane_of_group(group)].queue;
@@ -84,7 +84,7 @@ impl Publication {
         Self {
             header,
             started_at: now,
-            ledger: Ledger::new(now, layout.block_bytes()),
+            ledger: Ledger::new(now, layout.block_bytes(), peers.linked().len()),
             burst: layout.k().div_ceil(lanes.len() as u32 * ROUNDS).clamp(least, MAX_BURST),
             lanes,
             current: None,

@@ -7,6 +7,7 @@ use super::stock::Checked;
 use super::transfer::Phase;
 use super::waiting::Awaited;
 use super::{Swarm, overlay_of};
+use crate::pace::Crossed;
 use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId};
 use crate::{Dropped, Header, Incident, Offence, PeerId, Purpose, Slot};
 
@@ -38,7 +39,8 @@ impl Swarm {
             return self.peers.count_drop(Dropped::FloodMessage);
         }
         let Some(session) = self.peers.session_mut(peer) else { return };
-        let Some((arrival, messages)) = session.link.receive(now, stamp, messages) else {
+        let Some((arrival, messages)) = session.link.receive(now, stamp, wire_bytes, messages)
+        else {
             return self.peers.count_drop(Dropped::EarlyMessage);
         };
         self.peers.arm(peer);
@@ -49,13 +51,9 @@ impl Swarm {
             }
         }
         if let Some(piece) = piece.filter(|_| self.peers.session(peer).is_some()) {
-            self.peers.downlink.gauge.observe(
-                peer.0,
-                wire_bytes,
-                1,
-                arrival.skipped,
-                arrival.queue,
-            );
+            let crossed = Crossed { bytes: wire_bytes, arrived: 1, lost: arrival.skipped };
+            self.peers.downlink.gauge.observe(now, peer.0, crossed, arrival.queue);
+            self.peers.review_grant(peer);
             let purpose = self.on_piece(peer, piece);
             self.peers.counters.received_bytes.add(purpose, wire_bytes);
             self.wake();
@@ -69,8 +67,7 @@ impl Swarm {
         self.peers.arm(peer);
         if settled.arrived > 0 {
             let queue = Duration::from_millis(ack.queue_ms.into());
-            let gauge = &mut self.peers.uplink.gauge;
-            gauge.observe(peer.0, settled.arrived_bytes, settled.arrived, settled.lost, queue);
+            self.peers.uplink.gauge.observe(now, peer.0, settled, queue);
         }
         self.peers.counters.incidents.add(Incident::PacketLost, lost.len());
         lost.into_iter().for_each(|shipment| self.resend(peer, shipment));

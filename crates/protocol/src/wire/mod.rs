@@ -20,8 +20,8 @@ pub const VERSION: u8 = 1;
 /// No packet is longer. The longest chunk and the longest control message both fit.
 pub const MAX_PACKET_BYTES: usize = 16 * 1024;
 
-/// What Ethernet (14), IPv4 (20), UDP (8) and QUIC (25 or so) add to a packet.
-pub const FRAMING_BYTES: usize = 67;
+/// What Ethernet (14), IPv4 (20), UDP (8) and QUIC (24 or so) add to a packet.
+pub const FRAMING_BYTES: usize = 66;
 
 /// One datagram. The top bit of its first byte is always clear, and free for the transport's use.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
