@@ -1,0 +1,208 @@
+//! `swell testnet`, as a user runs it: a few real processes, small blocks and a lax deadline.
+
+#![cfg(feature = "lab")]
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::UdpSocket;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use serde_json::Value;
+
+/// At 8 Mbps a block takes at least 0.2 s to come down a link.
+const SCENARIO: &str = r#"
+warm_up_s = 2
+
+[validators]
+count = 6
+classes = [{ name = "home", mbps = 8 }]
+
+[network]
+regions = "world"
+loss = { rate = 0.02 }
+
+[blocks]
+count = 2
+size_mb = 0.2
+
+[expect]
+deadline_s = 10
+"#;
+
+/// A directory with a scenario in it, in which testnets keep their data and their results.
+struct Bench(tempfile::TempDir);
+
+impl Bench {
+    fn new(events: &str) -> Self {
+        let bench = Self(tempfile::tempdir().unwrap());
+        fs::write(bench.path("small.toml"), format!("{SCENARIO}{events}")).unwrap();
+        bench
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn start(&self, more: &[&str]) -> Child {
+        let mut command = swell(self.0.path());
+        command.args(["testnet", "small.toml", "--json", "--out", "out", "--data", "data"]);
+        command.args(more).spawn().unwrap()
+    }
+
+    /// The ids of the validators that are running.
+    fn validators(&self) -> Vec<String> {
+        let data = self.path("data").canonicalize().unwrap().display().to_string();
+        let processes = fs::read_dir("/proc").unwrap().flatten();
+        let ours = processes.filter(|process| {
+            fs::read_to_string(process.path().join("cmdline"))
+                .is_ok_and(|line| line.contains(&data))
+        });
+        ours.map(|process| process.file_name().into_string().unwrap()).collect()
+    }
+
+    fn assert_nothing_is_left(&self) {
+        assert_eq!(self.validators(), [""; 0]);
+        assert_eq!(fs::read_dir(self.path("data")).unwrap().count(), 0);
+    }
+}
+
+fn swell(dir: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_swell"));
+    command.current_dir(dir).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+/// Reads a harness's progress as far as a line that contains `text`.
+fn await_line(harness: &mut Child, text: &str) {
+    let mut lines = BufReader::new(harness.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains(text)), "it never said {text:?}");
+}
+
+fn signal(name: &str, id: &str) {
+    let sent = Command::new("sh").args(["-c", &format!("kill -{name} {id}")]).status();
+    assert!(sent.unwrap().success());
+}
+
+fn printed(output: &Output) -> String {
+    [&output.stderr, &output.stdout].map(|bytes| String::from_utf8_lossy(bytes)).concat()
+}
+
+/// The summary of a run in which every live validator had every block, no sooner than it could.
+fn delivered(harness: Child) -> Value {
+    let output = harness.wait_with_output().unwrap();
+    let text = printed(&output);
+    assert!(output.status.success(), "{text}");
+    let summary: Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
+    assert_eq!((&summary["undelivered"], &summary["violations"]), (&0.into(), &0.into()), "{text}");
+    assert!(summary["p50_s"].as_f64().unwrap() > 0.2, "{text}");
+    assert!(summary["download_mean"].as_f64().unwrap() > 1.0, "{text}");
+    for promise in ["P1c", "P2a", "P4", "P5a"] {
+        let tested = |name: &String| promise.starts_with(name.as_str());
+        let promises = summary["promises"].as_object().unwrap();
+        assert!(promises.iter().any(|(name, status)| tested(name) && status == "held"), "{text}");
+    }
+    summary
+}
+
+#[test]
+fn two_testnets_at_once_each_deliver_every_block_and_leave_nothing() {
+    let benches = [Bench::new(""), Bench::new("")];
+    let harnesses = [benches[0].start(&[]), benches[1].start(&["--stretch", "1.5"])];
+    for (bench, harness) in benches.iter().zip(harnesses) {
+        assert_eq!(delivered(harness)["pairs"], 10);
+        bench.assert_nothing_is_left();
+        assert!(bench.path("out/summary.json").exists());
+    }
+}
+
+#[test]
+fn custody_survives_a_power_cut_and_a_cut_off_node_catches_up() {
+    let bench = Bench::new(
+        r#"
+        [[events]]
+        at_s = 4.5
+        do = "power-loss"
+        who = { list = [0] }
+        for_s = 1
+
+        [[events]]
+        at_s = 5
+        do = "partition"
+        who = { list = [1] }
+        for_s = 4
+        "#,
+    );
+    delivered(bench.start(&[]));
+    bench.assert_nothing_is_left();
+    let history = fs::read_to_string(bench.path("out/history-0.jsonl")).unwrap();
+    let records = history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let answers = records.filter(|r| r["node"] == 1 && r["answer"]["available"].is_object());
+    let times: Vec<_> = answers.map(|record| record["t_s"].as_f64().unwrap()).collect();
+    assert_eq!(times.len(), 2);
+    assert!(times[1] > 6.0 + 9.0, "the second block came through the partition, at {}", times[1]);
+}
+
+#[test]
+fn machines_share_a_run_and_check_merges_their_parts() {
+    let bench = Bench::new("");
+    let start_at = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6).to_string();
+    // An address of this process's own, so that other copies of this test keep out of its way.
+    let host = std::net::Ipv4Addr::from_bits(127 << 24 | 1 << 23 | std::process::id());
+    let hosts = format!("{host},{host}");
+    let machines = ["0", "1"]
+        .map(|index| bench.start(&["--hosts", &hosts, "--index", index, "--start-at", &start_at]));
+    for machine in machines {
+        let output = machine.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", printed(&output));
+    }
+    let summary =
+        delivered(swell(bench.0.path()).args(["check", "out", "--json"]).spawn().unwrap());
+    assert_eq!(summary["pairs"], 10);
+    assert!(summary["clock_error_s"].is_number());
+    bench.assert_nothing_is_left();
+}
+
+#[test]
+fn ctrl_c_leaves_nothing_and_is_not_a_pass() {
+    let bench = Bench::new("");
+    let mut harness = bench.start(&[]);
+    await_line(&mut harness, "ready");
+    assert_eq!(bench.validators().len(), 6);
+    signal("INT", &harness.id().to_string());
+    let output = harness.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{}", printed(&output));
+    bench.assert_nothing_is_left();
+}
+
+#[test]
+fn a_killed_harness_takes_even_frozen_validators_with_it() {
+    let bench = Bench::new("");
+    let mut harness = bench.start(&[]);
+    await_line(&mut harness, "ready");
+    signal("STOP", &bench.validators()[0]);
+    harness.kill().unwrap();
+    harness.wait().unwrap();
+    let began = Instant::now();
+    while !bench.validators().is_empty() {
+        assert!(began.elapsed() < Duration::from_secs(60), "validators outlived their harness");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    // The next run clears away its data, even one that cannot start.
+    let taken = UdpSocket::bind("0.0.0.0:0").unwrap();
+    let port = taken.local_addr().unwrap().port().to_string();
+    let output = bench.start(&["--port", &port]).wait_with_output().unwrap();
+    assert!(printed(&output).contains("give another --port"), "{}", printed(&output));
+    bench.assert_nothing_is_left();
+}
+
+#[test]
+fn a_validator_that_dies_unasked_fails_the_run() {
+    let bench = Bench::new("");
+    let mut harness = bench.start(&["--blocks", "1"]);
+    await_line(&mut harness, "ready");
+    signal("KILL", &bench.validators()[0]);
+    let output = harness.wait_with_output().unwrap();
+    assert!(!output.status.success() && printed(&output).contains("crashed"));
+}
