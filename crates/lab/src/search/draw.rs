@@ -47,9 +47,12 @@ pub fn scenario(seed: u64) -> Scenario {
     }
     for block in scenario.blocks.list.iter_mut().rev().skip(1) {
         let has_liars = !scenario.adversaries.is_empty();
+        let has_variants = block.size_mb > Some(1e-4);
         block.conduct = match rng.random_range(0..12) {
             0 | 1 if liars_left > 0 => Conduct::Inconsistent(draw_flaw(rng)),
-            2 if liars_left > 0 => Conduct::Equivocate(*[2, 2, 3, 9].choose(rng).unwrap_or(&2)),
+            2 if liars_left > 0 && has_variants => {
+                Conduct::Equivocate(*[2, 2, 3, 9].choose(rng).unwrap_or(&2))
+            }
             3 if count > 2 => Conduct::DiesAfterS(rng.random_range(0.0..0.4)),
             // A certificate's margin covers fewer liars than a third.
             4 if count > 2 && !has_liars => Conduct::DiesWhenDispersed,

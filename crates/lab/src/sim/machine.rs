@@ -62,9 +62,15 @@ impl Machine {
         self.me
     }
 
-    /// Does whatever is due at this tick.
-    pub fn step(&mut self, stage: &Stage, tick: u64) {
+    /// Does whatever is due at this tick, and says how many datagrams it sent.
+    pub fn step(&mut self, stage: &Stage, tick: u64) -> usize {
+        let before = self.wire.traffic.datagrams;
         self.wire.admit(stage, tick);
+        self.run_process(stage, tick);
+        (self.wire.traffic.datagrams - before) as usize
+    }
+
+    fn run_process(&mut self, stage: &Stage, tick: u64) {
         let (now, is_woken) = (time_of(tick), self.wakes <= tick);
         self.wakes = u64::MAX;
         let is_up = stage.conditions[self.me].is_up();

@@ -1,10 +1,10 @@
 //! The harness: it plays the plan, and runs the machines tick by tick in between.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use rayon::prelude::*;
 use swell_codec::{Encoded, Root};
 
 use super::machine::{Machine, Totals};
@@ -14,10 +14,11 @@ use crate::adversary::{self, Checked};
 use crate::history::{Digest, Event, Record, TRAFFIC_WINDOW_S};
 use crate::plan::{Action, Conduct, DiskState, Step};
 
-/// Fewer due machines than this are run on the calling thread: waking others would cost more.
-const PARALLEL_MACHINES: usize = 48;
+/// A tick gets one thread for this many due machines and datagrams: about a third of a millisecond
+/// of work. Waking every thread for every tick would spend more on waking than on working.
+const WORK_PER_THREAD: usize = 128;
 /// How many machines a thread takes at a time.
-const MACHINES_PER_TASK: usize = 4;
+const MACHINES_PER_TAKE: usize = 4;
 
 enum Task {
     Apply(Step),
@@ -56,6 +57,7 @@ pub(super) struct World {
     roots: Vec<Vec<Root>>,
     agenda: BTreeMap<(u64, usize), Task>,
     tasks_added: usize,
+    datagrams_last_tick: usize,
 }
 
 impl World {
@@ -74,6 +76,7 @@ impl World {
             roots: vec![Vec::new(); plan.blocks.len()],
             agenda: BTreeMap::new(),
             tasks_added: 0,
+            datagrams_last_tick: 0,
             stage,
         };
         for &step in &plan.steps {
@@ -129,12 +132,21 @@ impl World {
         let machines = self.machines.iter_mut().zip(&stage.mailboxes);
         let due = machines.filter(|(machine, box_)| machine.wakes.min(box_.first_tick()) <= tick);
         let mut due: Vec<_> = due.map(|(machine, _)| machine).collect();
-        if due.len() < PARALLEL_MACHINES {
-            due.iter_mut().for_each(|machine| machine.step(stage, tick));
-        } else {
-            let tasks = due.par_iter_mut().with_min_len(MACHINES_PER_TASK);
-            tasks.for_each(|machine| machine.step(stage, tick));
-        }
+        let work = due.len() + self.datagrams_last_tick;
+        let threads = (work / WORK_PER_THREAD).min(rayon::current_num_threads());
+        let (queue, datagrams) =
+            (Mutex::new(due.chunks_mut(MACHINES_PER_TAKE)), AtomicUsize::new(0));
+        let take = || queue.lock().expect("nothing panics under this lock").next();
+        let run = || {
+            let machines = std::iter::from_fn(take).flatten();
+            datagrams.fetch_add(machines.map(|machine| machine.step(stage, tick)).sum(), Relaxed);
+        };
+        rayon::in_place_scope(|scope| {
+            (1..threads).for_each(|_| scope.spawn(|_| run()));
+            run();
+        });
+        self.datagrams_last_tick = datagrams.into_inner();
+
         let doomed = due.iter().filter(|m| m.process.as_ref().is_some_and(|p| p.is_doomed));
         for validator in doomed.map(|machine| machine.index()).collect::<Vec<_>>() {
             self.apply(time_of(tick), validator, Action::Kill);
