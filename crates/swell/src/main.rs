@@ -35,6 +35,9 @@ enum Command {
     #[cfg(feature = "lab")]
     #[command(hide = true)]
     TestnetValidator(swell_lab::testnet::validator::Args),
+    #[cfg(feature = "lab")]
+    #[command(hide = true)]
+    LendLinks(swell_lab::testnet::lend::Args),
     /// Run a scenario in virtual time
     #[cfg(feature = "lab")]
     Sim(swell_lab::sim::Args),
@@ -58,6 +61,8 @@ fn main() -> ExitCode {
         Command::Testnet(args) => swell_lab::testnet::run(args),
         #[cfg(feature = "lab")]
         Command::TestnetValidator(args) => swell_lab::testnet::validator::run(args),
+        #[cfg(feature = "lab")]
+        Command::LendLinks(args) => swell_lab::testnet::lend::run(args),
         #[cfg(feature = "lab")]
         Command::Sim(args) => swell_lab::sim::run(args),
         #[cfg(feature = "lab")]

@@ -18,6 +18,7 @@ mod clock;
 mod emulated;
 mod harness;
 mod kernel;
+pub mod lend;
 mod meter;
 mod noise;
 mod operator;
