@@ -18,4 +18,5 @@ pub mod scenario;
 pub mod search;
 pub mod sim;
 pub mod summary;
+#[cfg(target_os = "linux")]
 pub mod testnet;

@@ -30,9 +30,9 @@ enum Command {
     #[command(subcommand)]
     Verify(verify::Args),
     /// Run a scenario on real processes, one for each validator
-    #[cfg(feature = "lab")]
+    #[cfg(all(feature = "lab", target_os = "linux"))]
     Testnet(swell_lab::testnet::Args),
-    #[cfg(feature = "lab")]
+    #[cfg(all(feature = "lab", target_os = "linux"))]
     #[command(hide = true)]
     TestnetValidator(swell_lab::testnet::validator::Args),
     #[cfg(feature = "lab")]
@@ -57,9 +57,9 @@ fn main() -> ExitCode {
         Command::Get(args) => get::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),
-        #[cfg(feature = "lab")]
+        #[cfg(all(feature = "lab", target_os = "linux"))]
         Command::Testnet(args) => swell_lab::testnet::run(args),
-        #[cfg(feature = "lab")]
+        #[cfg(all(feature = "lab", target_os = "linux"))]
         Command::TestnetValidator(args) => swell_lab::testnet::validator::run(args),
         #[cfg(feature = "lab")]
         Command::LendLinks(args) => swell_lab::testnet::lend::run(args),

@@ -1,6 +1,6 @@
 //! `swell testnet`, as a user runs it: a few real processes, small blocks and a lax deadline.
 
-#![cfg(feature = "lab")]
+#![cfg(all(feature = "lab", target_os = "linux"))]
 
 use std::fs;
 use std::io::{BufRead, BufReader};

@@ -145,7 +145,7 @@ pub enum Event {
     /// before the first publish), and the most memory that it has held.
     Usage { cpu_ms: f64, rss_bytes: u64 },
     /// What the node's process holds now, for seeing whether that grows in a long run.
-    Footprint { rss_bytes: u64, open_files: usize, disk_bytes: u64 },
+    Footprint { slot: u64, rss_bytes: u64, open_files: usize, disk_bytes: u64 },
     /// The node reported two signed roots for one slot.
     Equivocation { slot: u64 },
     /// How many packets one machine's emulated links `sent` in the whole run, `lost` at random, and

@@ -4,6 +4,7 @@
 //! counts as infinitely late. JSON has no infinity, so it shows as `null`, like a figure that the
 //! run gave no means to compute.
 
+mod footprint;
 mod table;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use std::io::{self, Write};
 
 use serde::Serialize;
 
+pub use self::footprint::Footprint;
 use crate::check::{Status, Verdicts};
 use crate::facts::{Facts, LIVE_AFTER_S, Pair};
 use crate::history::{Event, History, Runner, TRAFFIC_WINDOW_S};
@@ -85,8 +87,12 @@ pub struct Summary {
     pub host_cpu_max: Option<f64>,
     /// Whether a machine was too busy for its timings to be trusted.
     pub host_saturated: bool,
+    /// How often a machine's own buffers dropped datagrams, which is loss outside the plan.
+    pub host_drops: u64,
     /// The greatest error of any machine's clock.
     pub clock_error_s: Option<f64>,
+    /// What a node held, every few slots.
+    pub footprints: Vec<Footprint>,
     /// The figures of each block.
     pub per_block: Vec<BlockSummary>,
 }
@@ -222,7 +228,9 @@ impl Summary {
             rss_mb_max: None,
             host_cpu_max: None,
             host_saturated: false,
+            host_drops: 0,
             clock_error_s: None,
+            footprints: footprint::over_time(facts),
             per_block,
         };
         summary.add_usage(facts);
@@ -239,6 +247,7 @@ impl Summary {
                     *used_ms.entry(record.node).or_insert(0.0) += cpu_ms;
                     raise(&mut self.rss_mb_max, (rss_bytes > 0).then_some(rss_bytes as f64 / 1e6));
                 }
+                Event::Packets { host, .. } => self.host_drops += host,
                 Event::Host { cpu_busy, saturated, clock_error_s } => {
                     self.host_saturated |= saturated;
                     raise(&mut self.host_cpu_max, Some(cpu_busy));

@@ -59,7 +59,13 @@ impl Summary {
         let cut_short = "The run was cut short, so these figures cover only a part of it.";
         let saturated = "The host's CPU was saturated, so these times measure the host. \
                          Use fewer validators, or --stretch.";
-        let warnings = [(!self.complete, cut_short), (self.host_saturated, saturated)];
+        let overflowed = "The host's socket buffers overflowed. Unless nodes were paused, that is \
+                          loss outside the scenario: raise net.core.rmem_max, or use --stretch.";
+        let warnings = [
+            (!self.complete, cut_short),
+            (self.host_saturated, saturated),
+            (self.host_drops > 0, overflowed),
+        ];
         warnings.into_iter().filter(|&(applies, _)| applies).map(|(_, text)| text).collect()
     }
 
@@ -120,6 +126,22 @@ impl Summary {
         rows.extend(self.rss_mb_max.map(|mb| ("memory", format!("at most {mb:.0} MB a node"))));
         let host = |busy: f64| ("host CPU", format!("at most {:.0}% busy", 100.0 * busy));
         rows.extend(self.host_cpu_max.map(host));
+        // Until custody is pruned, everything grows and a comparison says nothing.
+        if let [.., last] = self.footprints[..]
+            && let halfway = self.footprints[self.footprints.len() / 2]
+            && halfway.slot > swell_protocol::RETAINED_SLOTS
+        {
+            let held = |at: super::Footprint| {
+                format!(
+                    "{:.0} MB, {:.0} files, {:.0} MB of disk",
+                    at.rss_mb, at.open_files, at.disk_mb
+                )
+            };
+            rows.push((
+                "a node held",
+                format!("{} halfway; {} at the end", held(halfway), held(last)),
+            ));
+        }
         let clocks = |error_s: f64| ("clock error", format!("at most {:.1} ms", 1e3 * error_s));
         rows.extend(self.clock_error_s.map(clocks));
         rows

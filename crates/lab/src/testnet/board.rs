@@ -88,9 +88,10 @@ impl Board {
         &self.words()[(validator + 1) * ROW_WORDS..][..ROW_WORDS]
     }
 
-    /// Sets the run's clock so that it reads `nanos` now. Negative means that it has yet to start.
-    pub fn set_clock(&self, nanos: i64) {
-        self.words()[0].store((monotonic().as_nanos() as i64 - nanos) as u64, Relaxed);
+    /// Sets the run's clock so that it reads `nanos` at a [`monotonic`] time. Negative means that
+    /// the run has yet to start.
+    pub fn set_clock(&self, at: Duration, nanos: i64) {
+        self.words()[0].store((at.as_nanos() as i64).saturating_sub(nanos) as u64, Relaxed);
     }
 
     /// Real nanoseconds since the plan's time 0.

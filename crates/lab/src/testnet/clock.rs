@@ -115,20 +115,19 @@ fn follow(
     bound: &Weak<Mutex<Option<Bound>>>,
 ) {
     while let Some(bound) = bound.upgrade() {
-        if let Some((leader_nanos, trip)) = ask(socket, leader) {
-            let error = trip / 2;
+        if let Some((leader_nanos, better)) = ask(socket, leader) {
             let mut bound = bound.lock().expect("no holder panics");
-            if bound.is_none_or(|bound| error < bound.now()) {
-                board.set_clock(leader_nanos.saturating_add(error.as_nanos() as i64));
-                *bound = Some(Bound { error, at: monotonic() });
+            if bound.is_none_or(|bound| better.now() < bound.now()) {
+                board.set_clock(better.at, leader_nanos);
+                *bound = Some(better);
             }
         }
         std::thread::sleep(EXCHANGE_EVERY);
     }
 }
 
-/// The leader's clock, and the round trip that it took to learn it.
-fn ask(socket: &UdpSocket, leader: SocketAddr) -> Option<(i64, Duration)> {
+/// The leader's clock, as of the middle of the round trip.
+fn ask(socket: &UdpSocket, leader: SocketAddr) -> Option<(i64, Bound)> {
     let sent = monotonic();
     let question = [(sent.as_nanos() as u64).to_le_bytes(), [0; 8]];
     socket.send_to(question.as_flattened(), leader).ok()?;
@@ -136,7 +135,8 @@ fn ask(socket: &UdpSocket, leader: SocketAddr) -> Option<(i64, Duration)> {
     while answer[0] != question[0] {
         socket.recv(answer.as_flattened_mut()).ok()?;
     }
-    Some((i64::from_le_bytes(answer[1]), monotonic() - sent))
+    let error = (monotonic() - sent) / 2;
+    Some((i64::from_le_bytes(answer[1]), Bound { error, at: sent + error }))
 }
 
 #[cfg(test)]
@@ -148,7 +148,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let machine = |name: &str, nanos| {
             let board = Arc::new(Board::create(&dir.path().join(name), 0).unwrap());
-            board.set_clock(nanos);
+            board.set_clock(monotonic(), nanos);
             (board, UdpSocket::bind("127.0.0.1:0").unwrap())
         };
         let ((leader, asked), (follower, asking)) = (machine("a", 0), machine("b", 60_000_000_000));
@@ -161,9 +161,7 @@ mod tests {
                 None => std::thread::sleep(Duration::from_millis(10)),
             }
         };
-        // Being descheduled inside the correction is the one error that it cannot see.
-        let slack = error + 1_000_000_000;
         let (before, reading, after) = (leader.clock(), follower.clock(), leader.clock());
-        assert!((before - slack..=after + slack).contains(&reading));
+        assert!((before - error..=after + error).contains(&reading));
     }
 }

@@ -12,7 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use swell_node::config::read_token;
 use tokio::sync::{Notify, RwLock};
 
-use super::board::Board;
+use super::board::{Board, monotonic};
 use super::client::Publication;
 use super::clock::{Agreement, RunClock};
 use super::kernel::Fabric;
@@ -98,7 +98,7 @@ impl Harness {
         starts.buffer_unordered(STARTING_AT_ONCE).try_collect::<()>().await?;
         if agreement.is_none() {
             self.await_readiness(began).await;
-            self.board.set_clock(0);
+            self.board.set_clock(monotonic(), 0);
         } else if self.board.clock() > 0 {
             eprintln!("The nodes started {:.1?} into the run; start earlier.", self.clock.now());
         }
@@ -118,13 +118,18 @@ impl Harness {
         }
         metering.await??;
         drop(self.audits.write().await);
+        if agreement.is_some_and(|agreement| agreement.error().is_none()) {
+            eprintln!(
+                "Machine 0 never told us the time, so this part's times may be off; check --hosts."
+            );
+        }
         self.record(self.setup.part, Event::End);
         Ok(())
     }
 
     fn agree_on_time(&self, start_at: f64) -> Result<Agreement> {
         let since_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64() - start_at;
-        self.board.set_clock((since_s * 1e9) as i64);
+        self.board.set_clock(monotonic(), (since_s * 1e9) as i64);
         let own = self.setup.clock_address(self.setup.part);
         let socket = UdpSocket::bind(if self.setup.on_loopback() { own } else { any_address(own) })
             .with_context(|| format!("cannot use port {}; give another --port", own.port()))?;

@@ -4,8 +4,9 @@
 //! Reading `/proc` for a thousand processes takes a while, so it is done once a slot, near its end,
 //! when the slot's block has normally arrived.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -125,7 +126,7 @@ impl Harness {
                 if let Some(running) = &mut *node.running.lock().await {
                     self.record_usage(node.index, running);
                     if slot % FOOTPRINT_EVERY_SLOTS == 0 || at == plan.end {
-                        self.record_footprint(node, running);
+                        self.record_footprint(node, running, slot);
                     }
                 }
                 if self.is_warming_up() || at == plan.end {
@@ -138,13 +139,7 @@ impl Harness {
                 break;
             }
         }
-        for sender in 0..plan.validators.len() {
-            let count = |count| self.board.count(sender, count);
-            self.record(
-                sender,
-                Event::Probe { checked: count(Count::Probed), bad: count(Count::Poisoned) },
-            );
-        }
+        self.record_probes();
         self.record_drops(overflows.values().sum());
         Ok(())
     }
@@ -163,12 +158,12 @@ impl Harness {
         }
     }
 
-    fn record_footprint(&self, node: &Node, running: &Running) {
+    fn record_footprint(&self, node: &Node, running: &Running, slot: u64) {
         let Some(usage) = running.process.usage() else { return };
         let files = fs::read_dir(self.setup.data_dir(node.index)).into_iter().flatten().flatten();
         let disk_bytes = files.flat_map(|file| file.metadata()).map(|m| m.blocks() * 512).sum();
         let (rss_bytes, open_files) = (usage.rss_bytes, running.process.open_files());
-        self.record(node.index, Event::Footprint { rss_bytes, open_files, disk_bytes });
+        self.record(node.index, Event::Footprint { slot, rss_bytes, open_files, disk_bytes });
     }
 
     fn record_purposes(&self, index: usize, accounted: &mut BTreeMap<&'static str, u64>) {
@@ -190,12 +185,12 @@ impl Harness {
             None => fs::read_to_string("/proc/net/udp")?,
         };
         let name = |index| match self.setup.listen(index) {
-            std::net::SocketAddr::V4(address) => {
+            SocketAddr::V4(address) => {
                 format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port())
             }
-            std::net::SocketAddr::V6(_) => unreachable!("hosts are resolved to IPv4"),
+            SocketAddr::V6(_) => unreachable!("hosts are resolved to IPv4"),
         };
-        let ours: std::collections::BTreeSet<_> = self.setup.local().map(name).collect();
+        let ours: BTreeSet<_> = self.setup.local().map(name).collect();
         let socket = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
             [_, local, .., inode, _, _, drops] if ours.contains(local) => {
                 Some((inode.to_owned(), drops.parse().ok()?))
@@ -203,6 +198,15 @@ impl Harness {
             _ => None,
         };
         Ok(table.lines().filter_map(socket).collect())
+    }
+
+    fn record_probes(&self) {
+        for sender in 0..self.setup.plan.validators.len() {
+            let count = |count| self.board.count(sender, count);
+            if let checked @ 1.. = count(Count::Probed) {
+                self.record(sender, Event::Probe { checked, bad: count(Count::Poisoned) });
+            }
+        }
     }
 
     fn record_drops(&self, overflows: u64) {
@@ -215,12 +219,6 @@ impl Harness {
             eprintln!(
                 "Links: {sent} packets sent, {lost} lost at random; \
                  full queues dropped {uplink} going up and {downlink} coming down."
-            );
-        }
-        if host > 0 {
-            eprintln!(
-                "This machine's own socket buffers overflowed {host} times. Unless nodes were \
-                 paused, that is loss outside the plan: raise net.core.rmem_max, or use --stretch."
             );
         }
     }

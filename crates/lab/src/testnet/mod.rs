@@ -173,6 +173,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     setup.save(args.tuning.suited_to(cores, share))?;
 
     let harness = Arc::new(Harness::new(setup, fabric, &out)?);
+    list_nodes(&harness.setup, &out)?;
     let completed = runtime.block_on(async {
         tokio::select! {
             ended = harness.run(args.start_at) => ended.map(|()| true),
@@ -187,7 +188,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let concluded = completed.and_then(|completed| {
         closed?;
         if keep {
-            print_addresses(&harness.setup, &out)?;
+            print_addresses(&harness.setup, &out);
         }
         conclude(&harness.setup, &out, args.json, completed)
     });
@@ -196,6 +197,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         runtime.block_on(interrupted);
     }
     runtime.block_on(harness.kill_all());
+    // No task may write to the workspace while it is removed.
+    drop(runtime);
     harness.remove_empty_logs();
     concluded
 }
@@ -227,23 +230,40 @@ fn conclude(setup: &Setup, out: &Path, json: bool, completed: bool) -> Result<Ex
     Ok(if completed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn print_addresses(setup: &Setup, out: &Path) -> Result<()> {
+/// Says where the validators are, for clients and monitors other than ours.
+fn list_nodes(setup: &Setup, out: &Path) -> Result<()> {
     let describe = |index| {
-        let (api, config) = (format!("http://{}", setup.api(index)), setup.config_file(index));
-        serde_json::json!({ "index": index, "api": api, "config": config, "token_file": setup.token_file() })
+        serde_json::json!({
+            "index": index,
+            "api": format!("http://{}", setup.api(index)),
+            "token_file": setup.token_file(),
+            "config": setup.config_file(index),
+            "address": setup.address(index),
+            "namespace": setup.namespaces.get(index),
+        })
     };
-    let (path, nodes) = (out.join("nodes.json"), setup.local().map(describe).collect::<Vec<_>>());
-    std::fs::write(&path, serde_json::to_vec_pretty(&nodes)?).context("cannot write nodes.json")?;
+    let nodes = serde_json::to_vec_pretty(&setup.local().map(describe).collect::<Vec<_>>())?;
+    std::fs::write(nodes_file(setup, out), nodes).context("cannot list the nodes")
+}
+
+fn nodes_file(setup: &Setup, out: &Path) -> PathBuf {
+    out.join(if setup.part == 0 {
+        "nodes.json".into()
+    } else {
+        format!("nodes-{}.json", setup.part)
+    })
+}
+
+fn print_addresses(setup: &Setup, out: &Path) {
     println!(
         "\nValidator I answers on port {} + I of {}; {} lists them all. Try:\n  \
          swell status --config {}\n  \
          curl -H \"Authorization: Bearer $(cat {})\" http://{}/v1/status",
         setup.first_port,
         setup.loopback,
-        path.display(),
+        nodes_file(setup, out).display(),
         setup.config_file(setup.part).display(),
         setup.token_file().display(),
         setup.api(setup.part),
     );
-    Ok(())
 }
