@@ -126,7 +126,7 @@ impl Gauge {
 
     /// Closes the period if it is over.
     fn read(&mut self, now: Time) -> Option<Reading> {
-        let (&first, open) = self.history.first().zip(self.history.last())?;
+        let (&first, &open) = self.history.first().zip(self.history.last())?;
         if now - open.start < PERIOD {
             return None;
         }
@@ -144,12 +144,16 @@ impl Gauge {
         let span = (now - first.start).as_secs_f64();
         let (rate, loss) = (sum(|p| p.bytes as f64) / span, lost / (arrived + lost + 16.0));
 
-        let standing = self.queue.min(first.queue_at_start) > STANDING_QUEUE;
+        let queues = self.history.iter().map(|period| period.queue_at_start);
+        let standing = queues.fold(self.queue, Duration::min) > STANDING_QUEUE;
+        // A flow that is ending leaves a queue and a low rate, and says nothing of the link.
+        let latest = open.bytes as f64 / (now - open.start).as_secs_f64();
+        let sustained = latest >= rate && rate < 0.85 * self.capacity;
         let overflowing = standing && (loss > OVERFLOW.0 || self.queue > OVERFLOW.1);
         if self.history.len() == HISTORY {
             self.history.remove(0);
             // Delay alone may be a stalled host, so it lowers the estimate only step by step.
-            if loss > POLICED || overflowing {
+            if sustained && (loss > POLICED || overflowing) {
                 let floor = if loss > OVERFLOW.0 { 0.0 } else { self.capacity * 0.9 };
                 self.capacity = self.capacity.min(rate * 1.05).max(floor);
             }

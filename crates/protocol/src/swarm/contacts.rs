@@ -25,6 +25,8 @@ pub(super) struct Contacts {
     loads: BTreeMap<PeerId, Load>,
     /// Each lane's uplink by the roster.
     declared: Vec<f64>,
+    /// How much of that is alive.
+    uplinks: Vec<f64>,
     /// Each lane's part of the live uplink, which is the part of a block that it should carry.
     shares: Vec<f64>,
     /// The mean one-way delay to each region, over this node's links.
@@ -35,11 +37,14 @@ impl Contacts {
     pub fn new(epoch: Arc<Epoch>, me: PeerId) -> Self {
         let (lanes, count) = (epoch.lanes(), epoch.lanes().count());
         let uplink = |peer: &PeerId| lanes.seat(*peer).map_or(0.0, |seat| seat.uplink);
+        let declared: Vec<f64> =
+            (0..count).map(|lane| lanes.members(lane).iter().map(uplink).sum()).collect();
         Self {
             yardstick: Yardstick::of(&epoch),
             linked: vec![Vec::new(); count],
             loads: BTreeMap::new(),
-            declared: (0..count).map(|lane| lanes.members(lane).iter().map(uplink).sum()).collect(),
+            uplinks: declared.clone(),
+            declared,
             shares: vec![1.0 / count as f64; count],
             region_ms: BTreeMap::new(),
             epoch,
@@ -108,13 +113,12 @@ impl Contacts {
 
     /// About how many members of a lane are alive.
     pub fn live_members(&self, lane: usize) -> f64 {
-        self.epoch.lanes().members(lane).len() as f64
-            * (self.lane_uplink(lane) / self.declared[lane]).min(1.0)
+        self.epoch.lanes().members(lane).len() as f64 * self.uplinks[lane] / self.declared[lane]
     }
 
     /// The middle one of its members' claims, so that one liar moves nothing.
-    fn lane_uplink(&self, lane: usize) -> f64 {
-        let claims = self.linked[lane].iter().filter_map(|&peer| self.load(peer));
+    fn lane_uplink(&self, lane: usize, peers: &Peers) -> f64 {
+        let claims = self.live(lane, peers).filter_map(|peer| self.load(peer));
         let mut claims: Vec<f64> = claims.map(|load| f64::from(load.lane_kb_per_s) * 1e3).collect();
         claims.sort_by(f64::total_cmp);
         let claim = claims.get(claims.len().saturating_sub(1) / 2).copied().unwrap_or(f64::MAX);
@@ -131,10 +135,12 @@ impl Contacts {
 
     /// Brings the lanes' shares and the regions' distances up to date.
     pub fn survey(&mut self, peers: &Peers) {
-        let uplinks: Vec<f64> = (0..self.lane_count()).map(|lane| self.lane_uplink(lane)).collect();
+        let uplinks: Vec<f64> =
+            (0..self.lane_count()).map(|lane| self.lane_uplink(lane, peers)).collect();
         let alive = |lane: usize| self.live(lane, peers).next().is_some();
         let total: f64 = (0..uplinks.len()).filter(|&l| alive(l)).map(|l| uplinks[l]).sum();
         self.shares = uplinks.iter().map(|uplink| uplink / total.max(*uplink)).collect();
+        self.uplinks = uplinks;
 
         let mut sums: BTreeMap<usize, (f64, f64)> = BTreeMap::new();
         for &peer in self.linked.iter().flatten() {
