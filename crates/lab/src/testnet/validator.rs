@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use strum::IntoEnumIterator;
 use swell_node::Builder;
@@ -51,7 +52,9 @@ pub struct Args {
 
 /// Runs a validator until it is told to stop, or the harness dies.
 pub fn run(args: Args) -> Result<ExitCode> {
-    nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
+    // Otherwise it is listed as "exe", after the path that it was started by.
+    prctl::set_name(c"swell")?;
+    prctl::set_pdeathsig(Signal::SIGKILL)?;
     ensure!(nix::unistd::getppid().as_raw() == args.harness, "the harness has gone");
     let logs = tracing_subscriber::fmt().with_writer(std::io::stderr);
     logs.with_max_level(tracing_subscriber::filter::LevelFilter::WARN).init();
