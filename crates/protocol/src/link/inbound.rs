@@ -86,13 +86,15 @@ impl Inbound {
     /// An acknowledgement of all that has come. `own_queue` is the part of the delay that every
     /// link shows, which is this node's downlink and not the sender's business.
     pub fn ack(&mut self, now: Time, grant: f64, own_queue: Duration) -> Option<Ack> {
+        // A first packet can claim to be a late one, and leave nothing to report.
+        self.ack_due = None;
         let newest = self.end.checked_sub(1)?;
         let covered = newest.saturating_sub(self.reported[0]).div_ceil(8) as usize;
         if self.unreported > 0 {
             self.reported.rotate_left(1);
             self.reported[REPORTS - 1] = self.end;
         }
-        (self.unreported, self.unreported_bytes, self.ack_due) = (0, 0, None);
+        (self.unreported, self.unreported_bytes) = (0, 0);
         self.granted = (grant, now);
         Some(Ack {
             newest: newest as u16,

@@ -138,7 +138,7 @@ impl Swarm {
     fn connected(&mut self, peer: PeerId, packet_bytes: usize) {
         let known = self.overlays.iter().any(|overlay| overlay.contacts.seat(peer).is_some());
         if !known || peer == self.me {
-            return self.peers.outputs.push_back(Output::Close(peer));
+            return self.peers.close(peer);
         }
         let accepted = self.peers.connected(peer, packet_bytes);
         self.collect();
