@@ -52,14 +52,14 @@ impl Batch {
         let batch = Self::new(*header, pieces.chunks.iter().map(Chunk::index).collect(), start);
         let manifest = manifest(header, &batch.chunks, start);
         let proofs = || pieces.proofs.iter().map(Proof::bytes);
-        let mut bytes = Vec::with_capacity((batch.end() - start) as usize);
+        let mut bytes = Vec::with_capacity(batch.bytes() as usize);
         bytes.put_slice(&seal.frame(name, start, &manifest));
         for piece in proofs().chain(pieces.chunks.iter().map(Chunk::bytes)).chain(proofs()) {
             bytes.put_slice(piece);
         }
         bytes.resize((batch.second_manifest() - start) as usize, 0);
         bytes.put_slice(&seal.frame(name, batch.second_manifest(), &manifest));
-        bytes.resize((batch.end() - start) as usize, 0);
+        bytes.resize(batch.bytes() as usize, 0);
         (batch, bytes)
     }
 
@@ -145,6 +145,11 @@ impl Batch {
 
     fn second_manifest(&self) -> u64 {
         (self.body() + self.body_bytes() as u64).next_multiple_of(PAGE_BYTES as u64)
+    }
+
+    /// Its length on disk.
+    pub fn bytes(&self) -> u64 {
+        self.end() - self.start
     }
 
     /// Where the next batch starts.

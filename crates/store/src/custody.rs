@@ -25,6 +25,9 @@ use crate::{Held, Usage, locked};
 const SEGMENT_SLOTS: u64 = 16;
 /// A node that restores its custody writes a hundred slots at once; they should not go as one.
 const SEGMENT_BYTES: u64 = 256 << 20;
+/// So much of the newest custody is checked at the start, so that the node neither signs for damage
+/// nor waits for a reader to find it. That is all of it at 1,000 validators, in under a second.
+const CHECKED_AT_OPEN_BYTES: u64 = 128 << 20;
 /// Bounds the index, at 16 KiB or so for each. It allows 160 saves for each retained slot.
 const MAX_BATCHES: usize = 16_384;
 
@@ -74,24 +77,30 @@ impl Custody {
         let mut numbers: Vec<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
         numbers.sort_unstable();
         let mut index = Index::default();
-        for &number in &numbers {
+        let mut checked_bytes = 0;
+        for &number in numbers.iter().rev() {
             let name = segment_name(number);
             let file = disk.open(&name)?;
             let bytes = file.bytes()?;
             index.segments.insert(number, Segment { bytes, last_slot: None });
-            let mut batches = Batch::scan(&seal, &*file, &name, bytes);
             // Only a segment's last batch can be torn, or have been left in the page cache by a
             // process that died before its sync. We may be about to sign for it.
-            let last = batches.pop();
-            for batch in batches {
-                index.add(number, batch.chunks.clone(), batch);
+            if let Err(error) = file.sync() {
+                tracing::warn!(name, %error, "cannot sync a segment; check the disk");
             }
-            if let Some(batch) = last {
-                if let Err(error) = file.sync() {
-                    tracing::warn!(name, %error, "cannot sync a segment; check the disk");
+            let batches = Batch::scan(&seal, &*file, &name, bytes);
+            for (from_end, batch) in batches.into_iter().rev().enumerate() {
+                let mut intact = batch.chunks.clone();
+                if from_end == 0 || checked_bytes < CHECKED_AT_OPEN_BYTES {
+                    checked_bytes += batch.bytes();
+                    intact = batch.read_all(&*file).iter().map(Chunk::index).collect();
                 }
-                index.add(number, batch.read_all(&*file).iter().map(Chunk::index).collect(), batch);
+                index.damaged_chunks += u64::from(batch.chunks.len() - intact.len());
+                index.add(number, intact, batch);
             }
+        }
+        if index.damaged_chunks > 0 {
+            tracing::warn!(chunks = index.damaged_chunks, "some custody is torn or damaged");
         }
         let writer = Writer { next_segment: numbers.last().map_or(0, |last| last + 1), tail: None };
         Ok(Self { disk, seal, writer: Mutex::new(writer), index: Mutex::new(index) })

@@ -96,7 +96,7 @@ pub enum Fault {
 pub struct Held {
     /// The block.
     pub header: Header,
-    /// The chunks in custody. Damage among them is found when they are read.
+    /// The chunks in custody. In a large store, damage to older ones is found when they are read.
     pub chunks: IndexSet,
     /// Whether the archive has it.
     pub archived: bool,
@@ -144,7 +144,7 @@ struct Health {
 }
 
 impl Store {
-    /// Locks the directory and lists what it holds, reading little more than a page for each save.
+    /// Locks the directory and lists what it holds, in a time that barely grows with its size.
     /// `key` names the owner, and seals the store's own records.
     pub fn open(
         disk: Arc<dyn Disk>,

@@ -101,9 +101,9 @@ fn heavy_damage_never_yields_a_bad_chunk() {
 #[test]
 fn a_damaged_chunk_is_counted_and_can_be_saved_again() {
     let (disk, [block, _]) = fixture();
-    disk::flip_bit(&disk, &files(&disk, ".custody")[0], 8 * 2_000).unwrap();
     let store = open(&disk);
     let claimed = store.indexes(block.root());
+    disk::flip_bit(&disk, &files(&disk, ".custody")[0], 8 * 2_000).unwrap();
     store.load(block.id(), false);
     let damaged = claimed.without(&store.indexes(block.root()));
     assert_eq!((damaged.len(), store.usage().damaged_chunks), (1, 1));
@@ -111,6 +111,14 @@ fn a_damaged_chunk_is_counted_and_can_be_saved_again() {
     drop(store);
     let store = open(&disk);
     assert!(claimed.iter().all(|index| store.chunk(block.root(), index).is_some()));
+}
+
+#[test]
+fn a_restart_finds_damage_before_any_reader_does() {
+    let (disk, [block, _]) = fixture();
+    disk::flip_bit(&disk, &files(&disk, ".custody")[0], 8 * 2_000).unwrap();
+    let store = open(&disk);
+    assert_eq!((store.indexes(block.root()).len(), store.usage().damaged_chunks), (7, 1));
 }
 
 #[test]
