@@ -1,0 +1,162 @@
+//! What the fuzz targets share. A fuzzer cannot guess a signature or a hash, so it is given a
+//! small network with genuine blocks, and ways to spoil them.
+
+use std::sync::{Arc, LazyLock};
+
+use arbitrary::Arbitrary;
+use bytes::Bytes;
+use swell_codec::{Encoded, Pieces, Verdict};
+use swell_protocol::{ChainId, Epoch, Header, Listed, Roster, SecretKey, Slot, Validator};
+
+/// Enough for two lanes.
+pub const VALIDATORS: usize = 8;
+
+pub static CHAIN: LazyLock<ChainId> = LazyLock::new(|| ChainId::named("fuzz"));
+
+/// There is one more than the first epoch has validators.
+pub static KEYS: LazyLock<Vec<SecretKey>> =
+    LazyLock::new(|| (0..=VALIDATORS as u8).map(|n| SecretKey::from_bytes([n; 32])).collect());
+
+/// Slot `s` belongs to validator `s mod 8`.
+pub static EPOCH: LazyLock<Arc<Epoch>> = LazyLock::new(|| {
+    Arc::new(Epoch::first(
+        0,
+        roster(0..VALIDATORS),
+        [0; 32],
+        Arc::new(Listed((0..VALIDATORS).collect())),
+    ))
+});
+
+/// Around slot 200, which is validator 0's.
+pub static BLOCKS: LazyLock<Vec<Block>> = LazyLock::new(|| {
+    vec![
+        Block::signed(200, encode(1, 3_000)),
+        Block::signed(201, encode(2, 100_000)),
+        Block::signed(202, inconsistent(3, 2_000)),
+        // Three roots for one slot.
+        Block::signed(199, encode(4, 0)),
+        Block::signed(199, encode(5, 1)),
+        Block::signed(199, encode(6, 2)),
+        // The same bytes again, then an old slot, a stale one and a far one.
+        Block::signed(203, encode(1, 3_000)),
+        Block::signed(150, encode(7, 500)),
+        Block::signed(1, encode(8, 500)),
+        Block::signed(Slot::MAX, encode(9, 500)),
+        Block::forged(201, encode(10, 500)),
+    ]
+});
+
+pub fn roster(members: impl IntoIterator<Item = usize>) -> Roster {
+    let validator = |n: usize| Validator {
+        key: KEYS[n].public(),
+        address: Some(format!("127.0.0.1:{}", 1_000 + n)),
+        stake: 1,
+        up_mbps: 100.0,
+        down_mbps: 100.0,
+        region: None,
+    };
+    Roster::new(members.into_iter().map(validator).collect()).unwrap()
+}
+
+pub struct Block {
+    pub header: Header,
+    pub encoded: Arc<Encoded>,
+    pub verdict: Verdict,
+    /// Whether its slot's proposer signed it.
+    pub genuine: bool,
+}
+
+impl Block {
+    fn signed(slot: Slot, encoded: Encoded) -> Self {
+        let (commitment, proposer) = (encoded.commitment(), &KEYS[slot as usize % VALIDATORS]);
+        let originals = (0..commitment.layout().k()).map(|index| encoded.chunk(index)).collect();
+        Self {
+            header: Header::sign(&CHAIN, proposer, slot, commitment),
+            encoded: Arc::new(encoded),
+            verdict: swell_codec::rebuild(&commitment, originals).unwrap(),
+            genuine: true,
+        }
+    }
+
+    fn forged(slot: Slot, encoded: Encoded) -> Self {
+        let header = Header::sign(&CHAIN, &KEYS[VALIDATORS], slot, encoded.commitment());
+        Self { header, genuine: false, ..Self::signed(slot, encoded) }
+    }
+
+    pub fn pieces(&self, indexes: impl IntoIterator<Item = u32>) -> Pieces {
+        indexes.into_iter().map(|index| self.encoded.chunk(index)).collect()
+    }
+
+    /// Panics unless `verdict` is this block's.
+    pub fn confirm(&self, verdict: &Verdict) {
+        match (&self.verdict, verdict) {
+            (Verdict::Available(a), Verdict::Available(b)) => assert_eq!(a.block(), b.block()),
+            (Verdict::Invalid(_), Verdict::Invalid(_)) => {}
+            _ => panic!("the wrong verdict on {:?}", self.header),
+        }
+    }
+}
+
+fn content(seed: u8, len: usize) -> Bytes {
+    let mut bytes = vec![0; len];
+    blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut bytes);
+    bytes.into()
+}
+
+fn encode(seed: u8, len: usize) -> Encoded {
+    swell_codec::encode(content(seed, len)).unwrap()
+}
+
+fn inconsistent(seed: u8, len: usize) -> Encoded {
+    let layout = swell_codec::Layout::of(len as u64).unwrap();
+    let chunks = (0..layout.n()).map(|index| content(seed ^ index as u8, layout.chunk_bytes()));
+    Encoded::commit_unchecked(len as u64, chunks.collect()).unwrap()
+}
+
+/// One of [`BLOCKS`].
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub struct Which(u8);
+
+impl Which {
+    pub fn block(self) -> &'static Block {
+        &BLOCKS[usize::from(self.0) % BLOCKS.len()]
+    }
+}
+
+/// A change to genuine bytes. Between them these can make any bytes at all.
+#[derive(Arbitrary, Debug)]
+pub enum Edit {
+    Flip { at: u32, bit: u8 },
+    Overwrite { at: u32, with: Vec<u8> },
+    Insert { at: u32, bytes: Vec<u8> },
+    Delete { at: u32, len: u16 },
+    Repeat { at: u32, from: u32, len: u16 },
+    Truncate { at: u32 },
+}
+
+pub fn edited(bytes: &[u8], edits: &[Edit]) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    for edit in edits.iter().take(16) {
+        let end = bytes.len();
+        let span = |at: u32, len: usize| {
+            let start = at as usize % (end + 1);
+            start..end.min(start + len)
+        };
+        match *edit {
+            Edit::Flip { at, bit } => {
+                bytes[span(at, 1)].iter_mut().for_each(|b| *b ^= 1 << (bit % 8))
+            }
+            Edit::Overwrite { at, ref with } => {
+                drop(bytes.splice(span(at, with.len()), with.clone()))
+            }
+            Edit::Insert { at, bytes: ref new } => drop(bytes.splice(span(at, 0), new.clone())),
+            Edit::Delete { at, len } => drop(bytes.drain(span(at, len.into()))),
+            Edit::Repeat { at, from, len } => {
+                let part = bytes[span(from, len.into())].to_vec();
+                bytes.splice(span(at, part.len()), part);
+            }
+            Edit::Truncate { at } => bytes.truncate(span(at, 0).start),
+        }
+    }
+    bytes
+}
