@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::{Action, Block, Condition, Conduct, DiskState, Plan, Step, stream, zipf};
+use super::{Action, Block, Condition, Conduct, DiskFault, DiskState, Plan, Step, stream, zipf};
 use crate::scenario::{self, Error, Scenario};
 
 const DEFAULT_COUNT: usize = 20;
@@ -128,10 +128,15 @@ fn live_around(
     let mut eligible = honest.to_vec();
     for step in steps.into_iter().take_while(|step| step.at <= at + margin) {
         let condition = &mut conditions[step.validator];
-        eligible[step.validator] &= step.at + margin <= at || condition.is_live();
+        eligible[step.validator] &= step.at + margin <= at || can_propose(condition);
         condition.apply(step.action);
     }
-    (0..eligible.len()).filter(|&v| eligible[v] && conditions[v].is_live()).collect()
+    (0..eligible.len()).filter(|&v| eligible[v] && can_propose(&conditions[v])).collect()
+}
+
+/// A node that cannot sync its signing guard must refuse to publish.
+fn can_propose(condition: &Condition) -> bool {
+    condition.is_live() && condition.disk_fault != Some(DiskFault::FailedSync)
 }
 
 /// Gives the slots without a block a proposer too, as a chain would.
