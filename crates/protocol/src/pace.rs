@@ -124,8 +124,9 @@ impl Gauge {
         }
     }
 
-    /// Closes the period if it is over.
-    fn read(&mut self, now: Time) -> Option<Reading> {
+    /// Closes the period if it is over. The estimate falls only while a block `is_live`, when every
+    /// path has a vote. Between blocks one slow or lying peer may be all that is heard.
+    fn read(&mut self, now: Time, is_live: bool) -> Option<Reading> {
         let (&first, &open) = self.history.first().zip(self.history.last())?;
         if now - open.start < PERIOD {
             return None;
@@ -153,7 +154,7 @@ impl Gauge {
         if self.history.len() == HISTORY {
             self.history.remove(0);
             // Delay alone may be a stalled host, so it lowers the estimate only step by step.
-            if sustained && (loss > POLICED || overflowing) {
+            if is_live && sustained && (loss > POLICED || overflowing) {
                 let floor = if loss > OVERFLOW.0 { 0.0 } else { self.capacity * 0.9 };
                 self.capacity = self.capacity.min(rate * 1.05).max(floor);
             }
@@ -207,8 +208,8 @@ impl Uplink {
         self.mirror.spend(now, wire_bytes);
     }
 
-    pub fn tick(&mut self, now: Time) {
-        self.level = match self.gauge.read(now) {
+    pub fn tick(&mut self, now: Time, is_live: bool) {
+        self.level = match self.gauge.read(now, is_live) {
             None => self.level,
             Some(Reading::Idle) => 1.0,
             Some(_) if self.gauge.queue > STANDING_QUEUE => self.level * 0.98,
@@ -244,8 +245,8 @@ impl Downlink {
 
     /// The traffic just measured answers to the levels of a while ago, so it is those that are
     /// corrected. Correcting the newest level would count the same error several times over.
-    pub fn tick(&mut self, now: Time) {
-        match self.gauge.read(now) {
+    pub fn tick(&mut self, now: Time, is_live: bool) {
+        match self.gauge.read(now, is_live) {
             None => {}
             Some(Reading::Idle) => self.levels.fill(FIRST_LEVEL),
             Some(Reading::Offered(offered)) => {

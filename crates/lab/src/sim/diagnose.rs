@@ -75,6 +75,16 @@ fn print_counters(window: &Window, pairs: &[Pair]) {
         move |bytes| format!("{:.3}", bytes as f64 / (count * block.size_bytes).max(1) as f64)
     };
     let (all, own) = (counted(window, receivers()), counted(window, [block.proposer]));
+    let believed = |validator: usize| {
+        let status = window.machines[validator].process.as_ref()?.engine.swarm().status();
+        let link = window.stage.conditions[validator].link;
+        Some([status.up_mbps / link.up_bps as f64, status.down_mbps / link.down_bps as f64])
+    };
+    let beliefs: Vec<_> = receivers().filter_map(believed).collect();
+    for (way, name) in ["up", "down"].into_iter().enumerate() {
+        let ratios = beliefs.iter().map(|belief| 1e-6 / belief[way]);
+        eprintln!("  true/believed {name:<4} {}", quantiles(ratios));
+    }
     eprintln!("  proposer sent (B)  {}", listed(&own, "sent", share(1)));
     eprintln!("  proposer saw       {}", listed(&own, "incidents", |n| n.to_string()));
     eprintln!("  mean sent (B)      {}", listed(&all, "sent", share(pairs.len())));

@@ -107,11 +107,22 @@ impl Lanes {
         group as usize % self.count()
     }
 
-    /// The chunks of a block that a lane carries and keeps.
+    /// The chunks of a block that a lane carries.
     pub fn chunks(&self, lane: usize, layout: Layout) -> IndexSet {
         let mut chunks = IndexSet::default();
         for group in (lane as u32..layout.groups()).step_by(self.count()) {
             chunks.insert_run(layout.chunks_of(group));
+        }
+        chunks
+    }
+
+    /// The chunks that a lane keeps: those it carries. Where there are only two lanes, the smaller
+    /// keeps a few of the other's too, so that either can rebuild the block alone.
+    pub fn custody(&self, lane: usize, layout: Layout) -> IndexSet {
+        let mut chunks = self.chunks(lane, layout);
+        if self.count() == 2 {
+            let short = layout.k().saturating_sub(chunks.len()) as usize;
+            chunks.add_all(&self.chunks(1 - lane, layout).iter().take(short).collect());
         }
         chunks
     }

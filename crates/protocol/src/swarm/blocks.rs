@@ -9,7 +9,7 @@ use super::catalog::Outcome;
 use super::publish::Publication;
 use super::receive::Refusal;
 use super::transfer::{Depth, Phase, Transfer, Urgency};
-use super::{FLOWING, Swarm, overlay_of};
+use super::{FLOWING, Swarm, ledger, overlay_of};
 use crate::wire::Message;
 use crate::{
     Answer, BlockId, Dropped, Event, Header, Incident, IndexSet, Offence, Output, PeerId,
@@ -186,7 +186,13 @@ impl Swarm {
             return None;
         }
         let overlay = overlay_of(&self.overlays, id.slot)?;
-        self.transfers.push(Transfer::new(self.peers.now, self.catalog.get(id)?, overlay));
+        let mut transfer = Transfer::new(self.peers.now, self.catalog.get(id)?, overlay);
+        if transfer.proposer == self.me
+            && let Some(started_at) = self.catch_up.started_near(id.slot, self.leeway())
+        {
+            transfer.withheld_until = started_at + ledger::WINDOW;
+        }
+        self.transfers.push(transfer);
         self.wake();
         Some(self.transfers.len() - 1)
     }

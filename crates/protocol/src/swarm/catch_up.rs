@@ -65,6 +65,11 @@ impl CatchUp {
         !self.synced && slot < self.started.1.saturating_add(leeway)
     }
 
+    /// When this node started, if an earlier life of it could have published in `slot` just before.
+    pub fn started_near(&self, slot: Slot, leeway: Slot) -> Option<Time> {
+        (slot.abs_diff(self.started.1) <= leeway).then_some(self.started.0)
+    }
+
     pub fn on_synced(&mut self, peer: PeerId) {
         if self.asked.contains(&peer) {
             self.answered.insert(peer);
@@ -212,7 +217,7 @@ impl Swarm {
                 record.restoring = (tries + 1, now + RESTORE_RETRY * (1 << tries.min(8)));
                 let overlay = overlay_of(&self.overlays, id.slot)?;
                 let lane = overlay.contacts.my_lane()?;
-                let duty = overlay.epoch().lanes().chunks(lane, record.header.commitment.layout());
+                let duty = overlay.epoch().lanes().custody(lane, record.header.commitment.layout());
                 Some((id, duty.without(&record.custody))).filter(|(_, missing)| !missing.is_empty())
             });
             let Some((id, missing)) = incomplete else { return };

@@ -8,6 +8,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
+use swell_codec::Layout;
+
 use super::peers::Peers;
 use super::stock::Stock;
 use crate::wire::{Hop, PieceId};
@@ -19,6 +21,8 @@ const BURST: u32 = 12;
 const REST: Duration = Duration::from_millis(8);
 /// How often a feed to a silent peer looks again.
 const SILENT_REST: Duration = Duration::from_millis(100);
+/// In this long a peer is sent by name no more of a block than rebuilds it. Only a leech wants more.
+const QUOTA_PERIOD: Duration = Duration::from_secs(4);
 
 /// The order in which feeds get the uplink.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,6 +45,9 @@ struct Feed {
     cursor: Option<(Hop, usize)>,
     wanted_proofs: IndexSet,
     wanted_chunks: IndexSet,
+    /// How many more pieces it may be sent by name.
+    quota: u32,
+    quota_renews_at: Time,
     /// No longer than the link's packets in flight.
     lost: VecDeque<(PieceId, Hop)>,
     /// Whether it is in a queue of turns, or resting.
@@ -100,6 +107,8 @@ impl Feeds {
             cursor: None,
             wanted_proofs: IndexSet::default(),
             wanted_chunks: IndexSet::default(),
+            quota: 0,
+            quota_renews_at: Time::ZERO,
             lost: VecDeque::new(),
             scheduled: false,
             stopped: false,
@@ -117,12 +126,27 @@ impl Feeds {
         new
     }
 
-    pub fn want(&mut self, peer: PeerId, proofs: &IndexSet, chunks: &IndexSet) {
+    /// Adds to what a peer has asked for, unless it has used up its quota. Says whether it did.
+    pub fn want(
+        &mut self,
+        now: Time,
+        peer: PeerId,
+        layout: Layout,
+        proofs: &IndexSet,
+        chunks: &IndexSet,
+    ) -> bool {
         let feed = self.feed(peer, Rank::Asker);
+        if now >= feed.quota_renews_at {
+            (feed.quota, feed.quota_renews_at) = (layout.k() + layout.groups(), now + QUOTA_PERIOD);
+        }
+        if feed.quota == 0 {
+            return false;
+        }
         feed.stopped = false;
         feed.wanted_proofs.add_all(proofs);
         feed.wanted_chunks.add_all(chunks);
         self.wake(peer);
+        true
     }
 
     pub fn stop(&mut self, peer: PeerId) {
@@ -222,12 +246,17 @@ impl Feeds {
         if let Some((id, hop)) = feed.lost.pop_front() {
             return turn(id, hop, Purpose::Resend);
         }
+        if feed.quota == 0 {
+            (feed.wanted_proofs, feed.wanted_chunks) = Default::default();
+        }
         if let Some(group) = feed.wanted_proofs.first_shared_with(stock.proofs()) {
             feed.wanted_proofs.remove(group);
+            feed.quota -= 1;
             return turn(PieceId::Proof(group as u16), Hop::Relay, Purpose::Repair);
         }
         if let Some(index) = feed.wanted_chunks.first_shared_with(stock.chunks()) {
             feed.wanted_chunks.remove(index);
+            feed.quota -= 1;
             return turn(PieceId::Chunk(index as u16), Hop::Relay, Purpose::Repair);
         }
         let wait = |idle: &mut Vec<PeerId>| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::Time;
 
 /// The cap applies to the wire bytes of this long a time from the start of publishing.
-const WINDOW: Duration = Duration::from_millis(6200);
+pub(super) const WINDOW: Duration = Duration::from_millis(6200);
 /// 1.2 x n/k.
 const CAP_IN_BLOCKS: f64 = 2.4;
 /// Fixed costs do not shrink with the block, so a block below the first size gets the second too.

@@ -42,7 +42,7 @@ use self::catch_up::CatchUp;
 use self::feeds::{Rank, Turn};
 use self::overlay::{Mood, Overlay};
 use self::peers::Peers;
-use self::transfer::{Transfer, Urgency};
+use self::transfer::Transfer;
 use self::waiting::{Awaited, Waiting};
 use crate::wire::{Hop, Packet};
 use crate::{Config, Engine, Epoch, Input, Offence, Output, PeerId, Purpose, Slot, Time};
@@ -53,6 +53,9 @@ const TICK: Duration = Duration::from_millis(25);
 const ROUND: Duration = Duration::from_millis(250);
 /// A block counts as flowing for this long after a piece of it came or went.
 const FLOWING: Duration = Duration::from_millis(300);
+/// It does so for at most this long after its last chunk came, or one peer that kept asking could
+/// hold up all catching up and housekeeping.
+const STRAGGLERS: Duration = Duration::from_millis(1500);
 /// Stands for this node until it is in a roster.
 const NOBODY: PeerId = PeerId(u32::MAX);
 
@@ -172,7 +175,7 @@ impl Swarm {
     /// Whether a live block is on the wire here.
     fn block_flowing(&self) -> bool {
         let now = self.peers.now;
-        self.transfers.iter().any(|t| t.urgency != Urgency::Old && now - t.used_at < FLOWING)
+        self.transfers.iter().any(|t| now - t.used_at < FLOWING && t.is_spreading(now, STRAGGLERS))
     }
 
     fn run_timers(&mut self) {
@@ -183,8 +186,9 @@ impl Swarm {
         } else if now < self.tick_at {
             return;
         }
-        self.peers.uplink.tick(now);
-        self.peers.downlink.tick(now);
+        let is_live = self.transfers.iter().any(|transfer| transfer.is_spreading(now, FLOWING));
+        self.peers.uplink.tick(now, is_live);
+        self.peers.downlink.tick(now, is_live);
         let busy = self.tend_transfers() | self.tend_waiting() | self.block_flowing();
         self.tick_at = if busy { now + TICK } else { Time::NEVER };
         self.collect();

@@ -162,7 +162,9 @@ impl Repair {
             .collect();
         order.sort_unstable();
         let mut offered = IndexSet::default();
-        order.iter().for_each(|(.., peer)| offered.add_all(&self.holders[peer].held));
+        // A holder that has failed may be claiming everything, which must not end the search.
+        let reliable = order.iter().filter(|(failures, ..)| *failures == 0);
+        reliable.for_each(|(.., peer)| offered.add_all(&self.holders[peer].held));
         let deficit = self.deficit(stock);
         let unplaced = deficit.saturating_sub(offered.shared_with(&open).len());
 
@@ -198,7 +200,9 @@ impl Repair {
                 let count = if asked > batch / 2 { 0 } else { (batch - asked).min(room) };
                 let chunks: IndexSet =
                     offer.shared_with(&open).iter().take(count as usize).collect();
-                left_over.add_all(&offer);
+                if holder.failures == 0 {
+                    left_over.add_all(&offer);
+                }
                 if !chunks.is_empty() {
                     (room, open) = (room - chunks.len(), open.without(&chunks));
                     holder.asked.add_all(&chunks);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::feeds::{Rank, Turn};
 use super::transfer::{Transfer, Urgency};
-use super::{Swarm, overlay_of};
+use super::{Swarm, TICK, overlay_of};
 use crate::link::Shipment;
 use crate::wire::{Hop, Packet, Piece, PieceId};
 use crate::{PeerId, Purpose, Time};
@@ -73,9 +73,14 @@ impl Swarm {
             return None;
         }
         let (now, flowing) = (self.peers.now, self.block_flowing());
+        let count = self.transfers.len();
         for urgency in [Urgency::Live, Urgency::Contested, Urgency::Old] {
+            // Old blocks take turns, or those who ask for one could starve those who ask for another.
+            let turn = (now.as_nanos() / TICK.as_nanos() as u64) as usize;
+            let first = if urgency == Urgency::Old { turn % count.max(1) } else { 0 };
             for rank in Rank::ALL {
-                for (at, transfer) in self.transfers.iter_mut().enumerate() {
+                for at in (first..count).chain(0..first) {
+                    let transfer = &mut self.transfers[at];
                     if transfer.urgency == urgency
                         && may_feed(transfer, now, flowing)
                         && let Some(turn) = transfer.feeds.next(rank, &transfer.stock, &self.peers)
@@ -123,6 +128,5 @@ impl Swarm {
 /// Old blocks wait while a live one flows, even if the uplink has room: the room is what absorbs
 /// the live block's bursts, and the asker's downlink is busy with the same block.
 fn may_feed(transfer: &Transfer, now: Time, block_flowing: bool) -> bool {
-    transfer.publication.as_ref().is_none_or(|own| own.serves_askers(now))
-        && (transfer.urgency != Urgency::Old || !block_flowing)
+    transfer.may_serve(now) && (transfer.urgency != Urgency::Old || !block_flowing)
 }

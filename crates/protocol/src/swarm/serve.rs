@@ -26,7 +26,7 @@ impl Swarm {
                 Some(transfer) => {
                     transfer.announce(peer, &mut self.peers);
                     held.add_all(transfer.stock.chunks());
-                    if transfer.publication.as_ref().is_some_and(|own| !own.serves_askers(now)) {
+                    if !transfer.may_serve(now) {
                         held = IndexSet::default();
                     }
                 }
@@ -74,20 +74,24 @@ impl Swarm {
         };
         let Some(record) = self.catalog.get(id) else { return };
         let transfer = &mut self.transfers[at];
-        if transfer.publication.as_ref().is_some_and(|own| !own.serves_askers(self.peers.now)) {
+        if !transfer.may_serve(self.peers.now) {
             return self.peers.count_drop(Dropped::OverAllowance);
         }
         transfer.read(depth, record, &mut self.peers);
-        transfer.feeds.want(peer, proofs, chunks);
+        if !transfer.feeds.want(self.peers.now, peer, layout, proofs, chunks) {
+            self.peers.count_drop(Dropped::Request);
+        }
     }
 
     pub(super) fn on_need_proof(&mut self, peer: PeerId, id: BlockId, group: u16) {
+        let now = self.peers.now;
         let Some(transfer) = self.transfer_mut(id) else { return };
         match &mut transfer.publication {
             Some(own) if own.has_seeded(peer) => own.need_proof(peer, group),
             _ if transfer.stock.proofs().contains(group.into()) => {
                 let proofs = IndexSet::from_iter([u32::from(group)]);
-                transfer.feeds.want(peer, &proofs, &IndexSet::default());
+                let layout = transfer.stock.layout();
+                transfer.feeds.want(now, peer, layout, &proofs, &IndexSet::default());
             }
             _ => {}
         }

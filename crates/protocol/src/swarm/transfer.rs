@@ -89,12 +89,15 @@ pub(super) struct Transfer {
     /// The custody that the disk should give back.
     pub expected: IndexSet,
     pub sent_bytes: u64,
+    /// An earlier life of this node may have spent its allowance for this block until then.
+    pub withheld_until: Time,
 }
 
 impl Transfer {
     pub fn new(now: Time, record: &Record, overlay: &Overlay) -> Self {
         let (header, my_lane) = (record.header, overlay.contacts.my_lane());
-        let duty = my_lane.map(|at| overlay.epoch().lanes().chunks(at, header.commitment.layout()));
+        let duty =
+            my_lane.map(|at| overlay.epoch().lanes().custody(at, header.commitment.layout()));
         Self {
             header,
             alias: record.alias,
@@ -123,11 +126,26 @@ impl Transfer {
             reads_pending: 0,
             expected: IndexSet::default(),
             sent_bytes: record.sent_bytes,
+            withheld_until: Time::ZERO,
         }
     }
 
     pub fn id(&self) -> BlockId {
         self.header.id()
+    }
+
+    /// Whether it is a live block that this node is seeding, or has gained a chunk of `lately`.
+    pub fn is_spreading(&self, now: Time, lately: Duration) -> bool {
+        let seeding = self.publication.as_ref().is_some_and(|own| own.is_seeding());
+        self.urgency != Urgency::Old && (seeding || now - self.gained_at < lately)
+    }
+
+    /// Whether it may be sent to peers, other than as seeds. A proposer's upload is capped.
+    pub fn may_serve(&self, now: Time) -> bool {
+        match &self.publication {
+            Some(own) => own.serves_askers(now),
+            None => now >= self.withheld_until,
+        }
     }
 
     /// Starts receiving the block through the standing subscriptions, and relaying it likewise.
