@@ -100,6 +100,11 @@ impl Gauge {
         self.capacity
     }
 
+    /// The delay that most paths show.
+    pub fn queue(&self) -> Duration {
+        self.queue
+    }
+
     pub fn declare(&mut self, declared: f64) {
         if declared != self.declared {
             *self = Self::new(declared);

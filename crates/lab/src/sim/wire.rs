@@ -86,6 +86,7 @@ pub(super) struct Traffic {
     pub ingress_bytes: u64,
     pub datagrams: u64,
     pub uplink_overflows: u64,
+    pub uplink_overflow_bytes: u64,
     pub downlink_overflows: u64,
 }
 
@@ -125,6 +126,7 @@ impl Wire {
     pub fn send(&mut self, stage: &Stage, now: Duration, to: usize, bytes: usize, frame: Frame) {
         let Some(departs) = self.uplink.offer(now, bytes) else {
             self.traffic.uplink_overflows += 1;
+            self.traffic.uplink_overflow_bytes += bytes as u64;
             return;
         };
         self.traffic.egress_bytes += bytes as u64;

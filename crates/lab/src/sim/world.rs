@@ -237,7 +237,11 @@ impl World {
         let sent = |totals: &Totals| -> u64 {
             totals.iter().filter(|((family, _), _)| *family == "sent").map(|(_, n)| n).sum()
         };
-        let all_bytes = sent(&machine.totals()) - sent(&before[proposer].totals);
+        // The node counts what it hands to its link, and the shaper only what the link passes.
+        let spilled = machine.wire.traffic.uplink_overflow_bytes
+            - before[proposer].traffic.uplink_overflow_bytes;
+        let all_bytes =
+            (sent(&machine.totals()) - sent(&before[proposer].totals)).saturating_sub(spilled);
         if let Some(root_bytes) = self.roots[block].first().and_then(|&root| machine.sent_for(root))
         {
             let other_bytes = all_bytes.saturating_sub(root_bytes);

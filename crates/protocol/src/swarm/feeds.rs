@@ -21,7 +21,8 @@ const BURST: u32 = 12;
 const REST: Duration = Duration::from_millis(8);
 /// How often a feed to a silent peer looks again.
 const SILENT_REST: Duration = Duration::from_millis(100);
-/// In this long a peer is sent by name no more of a block than rebuilds it. Only a leech wants more.
+/// In this long a peer is sent by name what rebuilds a block, and a quarter more for losses.
+/// Only a leech wants more.
 const QUOTA_PERIOD: Duration = Duration::from_secs(4);
 
 /// The order in which feeds get the uplink.
@@ -137,7 +138,8 @@ impl Feeds {
     ) -> bool {
         let feed = self.feed(peer, Rank::Asker);
         if now >= feed.quota_renews_at {
-            (feed.quota, feed.quota_renews_at) = (layout.k() + layout.groups(), now + QUOTA_PERIOD);
+            (feed.quota, feed.quota_renews_at) =
+                (layout.k() + layout.k() / 4 + layout.groups(), now + QUOTA_PERIOD);
         }
         if feed.quota == 0 {
             return false;
@@ -161,6 +163,10 @@ impl Feeds {
 
     pub fn resend(&mut self, peer: PeerId, id: PieceId, hop: Hop) {
         if let Some(feed) = self.feeds.get_mut(&peer).filter(|feed| !feed.stopped) {
+            if feed.cursor.is_none() {
+                let Some(left) = feed.quota.checked_sub(1) else { return };
+                feed.quota = left;
+            }
             feed.lost.push_back((id, hop));
             self.wake(peer);
         }

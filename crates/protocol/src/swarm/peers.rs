@@ -64,6 +64,8 @@ pub(super) struct Session {
     pub provider_share: Option<f64>,
     /// A larger share, while it is being asked for pieces.
     pub boost: (f64, Time),
+    /// Until when it counts as an asker, whose word on loss and delay is not taken.
+    pub asker_until: Time,
     /// The time of its entry in the heap of timers.
     armed: Time,
     we_keep: bool,
@@ -227,6 +229,7 @@ impl Peers {
             message_budget: Bucket::new(MESSAGE_BUDGET.0, MESSAGE_BUDGET.1),
             provider_share: None,
             boost: (0.0, Time::ZERO),
+            asker_until: Time::ZERO,
             armed: Time::NEVER,
             we_keep: true,
             they_keep: true,

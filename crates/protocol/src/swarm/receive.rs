@@ -63,10 +63,14 @@ impl Swarm {
     fn on_ack(&mut self, peer: PeerId, ack: &Ack) {
         let (now, mut lost) = (self.peers.now, Vec::new());
         let Some(session) = self.peers.session_mut(peer) else { return };
-        let settled = session.link.acknowledged(now, ack, &mut lost);
+        let mut settled = session.link.acknowledged(now, ack, &mut lost);
+        let mut queue = Duration::from_millis(ack.queue_ms.into());
+        // Anybody can ask for more than its own downlink carries, and blame our uplink.
+        if now < session.asker_until {
+            (settled.lost, queue) = (0, self.peers.uplink.gauge.queue());
+        }
         self.peers.arm(peer);
         if settled.arrived > 0 {
-            let queue = Duration::from_millis(ack.queue_ms.into());
             self.peers.uplink.gauge.observe(now, peer.0, settled, queue);
         }
         self.peers.counters.incidents.add(Incident::PacketLost, lost.len());

@@ -1,5 +1,7 @@
 //! Answering peers that ask: what is held of a root, which slots have blocks, and for pieces by name.
 
+use std::time::Duration;
+
 use swell_codec::Root;
 
 use super::catalog::Outcome;
@@ -10,6 +12,8 @@ use crate::{BlockId, Dropped, IndexSet, Offence, PeerId, Slot};
 
 /// The same bytes may have been published in many slots. A query is answered for this many.
 const SLOTS_PER_ROOT: usize = 2;
+/// About how long the pieces that one request names are on their way.
+const ASKER_FOR: Duration = Duration::from_secs(2);
 
 impl Swarm {
     pub(super) fn on_query(&mut self, peer: PeerId, root: Root) {
@@ -62,6 +66,8 @@ impl Swarm {
         if proofs.end() > layout.groups() || chunks.end() > layout.n() {
             return self.peers.ban(peer, Offence::Malformed);
         }
+        let asker_until = self.peers.now + ASKER_FOR;
+        self.peers.session_mut(peer).into_iter().for_each(|s| s.asker_until = asker_until);
         let beyond_custody = record.archived && !chunks.without(&record.custody).is_empty();
         let depth = if beyond_custody { Depth::Archive } else { Depth::Custody };
         // Reading the archive takes as much memory as a new block does.
