@@ -69,6 +69,8 @@ pub(crate) struct Gauge {
     capacity: f64,
     queue: Duration,
     samples: Vec<(u32, Duration)>,
+    /// For how long loss has been heavy. A burst of loss shows for the length of the history.
+    lossy_periods: usize,
     /// The periods since traffic began, of which the last is still open.
     history: Vec<Period>,
 }
@@ -92,7 +94,14 @@ enum Reading {
 impl Gauge {
     fn new(declared: f64) -> Self {
         let (samples, history) = Default::default();
-        Self { declared, capacity: declared, queue: Duration::ZERO, samples, history }
+        Self {
+            declared,
+            capacity: declared,
+            queue: Duration::ZERO,
+            samples,
+            lossy_periods: 0,
+            history,
+        }
     }
 
     /// Bytes a second.
@@ -156,10 +165,11 @@ impl Gauge {
         let latest = open.bytes as f64 / (now - open.start).as_secs_f64();
         let sustained = latest >= rate && rate < 0.85 * self.capacity;
         let overflowing = standing && (loss > OVERFLOW.0 || self.queue > OVERFLOW.1);
+        self.lossy_periods = if loss > POLICED { self.lossy_periods + 1 } else { 0 };
         if self.history.len() == HISTORY {
             self.history.remove(0);
             // Delay alone may be a stalled host, so it lowers the estimate only step by step.
-            if is_live && sustained && (loss > POLICED || overflowing) {
+            if is_live && sustained && (self.lossy_periods > 2 * HISTORY || overflowing) {
                 let floor = if loss > OVERFLOW.0 { 0.0 } else { self.capacity * 0.9 };
                 self.capacity = self.capacity.min(rate * 1.05).max(floor);
             }

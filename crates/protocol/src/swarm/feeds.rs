@@ -78,6 +78,7 @@ pub(super) struct Feeds {
     idle_askers: Vec<PeerId>,
     turns: [VecDeque<PeerId>; 3],
     sent_in_turn: u32,
+    promoted: usize,
     resting: BinaryHeap<Reverse<(Time, PeerId)>>,
 }
 
@@ -125,6 +126,14 @@ impl Feeds {
             self.wake(peer);
         }
         new
+    }
+
+    /// Ranks a peer that has no feed yet with the subscribers, if fewer than `room` have been.
+    pub fn promote(&mut self, peer: PeerId, room: usize) {
+        if self.promoted < room && !self.feeds.contains_key(&peer) {
+            self.promoted += 1;
+            self.feed(peer, Rank::Subscriber);
+        }
     }
 
     /// Adds to what a peer has asked for, unless it has used up its quota. Says whether it did.

@@ -5,7 +5,7 @@
 //!
 //! | module | its part |
 //! |---|---|
-//! | `publish`, `ledger` | the proposer picks a lane and an entry, within its allowance |
+//! | `publish`, `entries`, `ledger` | the proposer picks a lane and an entry, within its allowance |
 //! | `send` | the uplink is shared out, by priority |
 //! | `receive`, `waiting`, `stock` | a packet arrives, and its piece is checked |
 //! | `transfer`, `feeds` | the piece is offered to lane-mates and subscribers; at k, the rebuild |
@@ -19,6 +19,7 @@ mod catalog;
 mod catch_up;
 mod contacts;
 mod cost;
+mod entries;
 mod feeds;
 mod ledger;
 mod overlay;

@@ -97,7 +97,8 @@ impl Overlay {
         self.subscribers.iter().zip(0..).map(move |(&peer, seniority)| (peer, rank(seniority)))
     }
 
-    fn room(&self) -> usize {
+    /// How many subscribers are served before all others.
+    pub fn room(&self) -> usize {
         let contacts = &self.contacts;
         let Some(seat) = contacts.seat(contacts.me) else { return 0 };
         let fair = seat.uplink / contacts.yardstick.mean_uplink / contacts.share(seat.lane);

@@ -12,19 +12,33 @@ use swell_codec::Layout;
 
 use super::contacts::Contacts;
 use super::cost::{Yardstick, standing_ms};
+use super::entries::{Entries, Repute};
 use super::feeds::Turn;
 use super::ledger::Ledger;
 use super::peers::Peers;
+use crate::pace::Bucket;
 use crate::receipt::margin;
-use crate::wire::{Hop, PieceId};
-use crate::{Certificate, Event, Header, IndexSet, PeerId, Purpose, Receipt, Time};
+use crate::wire::{Hop, Message, PieceId};
+use crate::{Certificate, Event, Header, Incident, IndexSet, PeerId, Purpose, Receipt, Time};
 
-/// The first k chunks go out in about this many rounds of the lanes. Fewer rounds mean longer
-/// bursts, which cost less CPU at every hop and wait longer at each.
-const ROUNDS: u32 = 48;
+/// The first k chunks go out in about this many rounds of the lanes where uplink is scarce, and in
+/// as few as the second number where it is plentiful. Fewer rounds mean longer bursts, which cost
+/// less CPU at every hop and wait longer at each.
+const ROUNDS: (f64, f64) = (160.0, 32.0);
 const MAX_BURST: u32 = 12;
 /// An entry that has not answered a probe may be dead, and one that has missed two is left alone.
 const DOUBT_MS: f64 = 300.0;
+/// What it costs to give one entry the whole of a lane. It might be withholding.
+const CONCENTRATION_MS: f64 = 100.0;
+/// Once there are complaints, this is the cost of an entry that nobody has vouched for...
+const UNTESTED_MS: f64 = 300.0;
+/// ...and this of one that is accused.
+const ACCUSED_MS: f64 = 10_000.0;
+/// How often a lane's witnesses may be asked.
+const INQUIRY_GAP: Duration = Duration::from_millis(200);
+/// Seeds go no faster than this many times the mean uplink. The swarm could not spread them, and
+/// the allowance would be gone before there was any news of the entries.
+const MAX_PACE: f64 = 1.5;
 /// A member outside the core cannot reach all of its lane.
 const NOT_CORE_MS: f64 = 2000.0;
 /// A lane with no entry is given this long to find one before others foster its chunks.
@@ -42,8 +56,8 @@ pub(super) struct Publication {
     burst: u32,
     /// The lane and the entry of the burst under way, and how many more chunks it may have.
     current: Option<(usize, PeerId, u32)>,
-    /// The chunks that each entry was given.
-    seeded: BTreeMap<PeerId, Seeded>,
+    entries: Entries,
+    pace: Bucket,
     /// Proofs for entries that got chunks of a group, and not its proof from their lane-mate.
     owed_proofs: VecDeque<(PeerId, u16)>,
     proof_repeats: Vec<u8>,
@@ -62,12 +76,8 @@ struct LaneFeed {
     lost: VecDeque<PieceId>,
     /// Chunks sent, less those lost.
     sent: u32,
-}
-
-#[derive(Default)]
-struct Seeded {
-    chunks: IndexSet,
-    count: u32,
+    /// When its witnesses were last asked, if they have been.
+    inquired_at: Option<Time>,
 }
 
 impl Publication {
@@ -81,14 +91,17 @@ impl Publication {
         }
         // A small group goes whole to one entry, or its chunks would mostly wait for its proof.
         let least = if layout.group_size() <= 4 { layout.group_size() } else { 1 };
+        let Yardstick { mean_uplink, pace } = contacts.yardstick;
+        let rounds = (ROUNDS.0 * (pace / mean_uplink).powi(2)).max(ROUNDS.1);
         Self {
             header,
             started_at: now,
             ledger: Ledger::new(now, layout.block_bytes(), peers.linked().len()),
-            burst: layout.k().div_ceil(lanes.len() as u32 * ROUNDS).clamp(least, MAX_BURST),
+            burst: layout.k().div_ceil(lanes.len() as u32 * rounds as u32).clamp(least, MAX_BURST),
             lanes,
             current: None,
-            seeded: BTreeMap::new(),
+            entries: Entries::default(),
+            pace: Bucket::new(MAX_PACE * mean_uplink, Duration::from_millis(20)),
             owed_proofs: VecDeque::new(),
             proof_repeats: vec![0; layout.groups() as usize],
             last_seed_at: now,
@@ -120,7 +133,7 @@ impl Publication {
     }
 
     pub fn deadline(&self) -> Time {
-        if self.is_seeding() { self.blocked_until } else { Time::NEVER }
+        if self.is_seeding() { self.blocked_until.max(self.pace.free_at()) } else { Time::NEVER }
     }
 
     /// The next piece to send.
@@ -130,6 +143,7 @@ impl Publication {
         }
         while let Some((peer, group)) = self.owed_proofs.pop_front() {
             if peers.is_live(peer) {
+                self.entries.gave_proof(peer, group);
                 let id = PieceId::Proof(group);
                 return Some(Turn { peer, id, hop: Hop::Seed, purpose: Purpose::Resend });
             }
@@ -142,16 +156,30 @@ impl Publication {
             self.blocked_until = peers.now + Duration::from_millis(5);
             return None;
         };
-        let feed = &mut self.lanes[*lane];
+        let (peer, feed, layout) = (*peer, &mut self.lanes[*lane], self.header.commitment.layout());
         let purpose = if feed.lost.is_empty() { Purpose::Seed } else { Purpose::Resend };
-        let id = feed.lost.pop_front().or_else(|| feed.queue.pop_front())?;
-        if let PieceId::Chunk(index) = id {
-            let seeded = self.seeded.entry(*peer).or_default();
-            seeded.chunks.insert(index.into());
-            (seeded.count, feed.sent, *left) = (seeded.count + 1, feed.sent + 1, *left - 1);
+        let mut id = *feed.lost.front().or(feed.queue.front())?;
+        match id {
+            // In a lane with complaints, no entry is left to wait for another's copy of a proof.
+            PieceId::Chunk(index)
+                if feed.inquired_at.is_some()
+                    && !self.entries.has_proof(peer, layout.group_of(index.into())) =>
+            {
+                id = PieceId::Proof(layout.group_of(index.into()) as u16);
+                *left = (*left).max(layout.group_size() / 4);
+            }
+            _ => _ = feed.lost.pop_front().or_else(|| feed.queue.pop_front()),
+        }
+        match id {
+            PieceId::Proof(group) => self.entries.gave_proof(peer, group),
+            PieceId::Chunk(index) => {
+                self.entries.gave_chunk(peers.now, peer, index);
+                self.pace.spend(peers.now, layout.chunk_bytes());
+                (feed.sent, *left) = (feed.sent + 1, *left - 1);
+            }
         }
         self.last_seed_at = peers.now;
-        Some(Turn { peer: *peer, id, hop: Hop::Seed, purpose })
+        Some(Turn { peer, id, hop: Hop::Seed, purpose })
     }
 
     /// The next burst: for the lane that is furthest behind its share and has an entry ready.
@@ -168,7 +196,7 @@ impl Publication {
             let due = all_dead && peers.now - self.started_at >= FOSTER_AFTER;
             let ready = peers.live().filter(|&peer| due && is_ready(peer, peers));
             let members = ready.filter(|&peer| contacts.seat(peer).is_some());
-            let foster = members.min_by_key(|peer| self.seeded.get(peer).map(|s| s.count))?;
+            let foster = members.min_by_key(|&peer| self.entries.count(peer))?;
             Some((*lanes.first()?, foster, self.layout().group_size()))
         })
     }
@@ -179,13 +207,20 @@ impl Publication {
         let mates = (contacts.live_members(lane) - 1.0).max(0.0);
         let lane_chunks = f64::from(self.lanes[lane].sent + self.burst);
         let cost_ms = |peer: PeerId| {
-            let given = self.seeded.get(&peer).map_or(0, |seeded| seeded.count) + self.burst;
-            let copies = mates * (f64::from(given) / lane_chunks).min(1.0);
+            let part = (f64::from(self.entries.count(peer) + self.burst) / lane_chunks).min(1.0);
+            let copies = mates * part;
+            let repute_ms = match self.entries.repute(peer) {
+                Repute::Accused => ACCUSED_MS,
+                Repute::Untested if self.lanes[lane].inquired_at.is_some() => UNTESTED_MS,
+                _ => 0.0,
+            };
             let blocks = (f64::from(contacts.subscribers(peer)) + copies) * contacts.share(lane);
             let is_core = contacts.seat(peer).is_some_and(|seat| seat.core);
             contacts.one_way_ms(peer, peers)
                 + yardstick.load_ms(blocks, contacts.uplink(peer))
                 + standing_ms(peers.standing(peer))
+                + repute_ms
+                + CONCENTRATION_MS * part
                 + peers.link(peer).map_or(0.0, |link| f64::from(link.doubts()) * DOUBT_MS)
                 + if is_core { 0.0 } else { NOT_CORE_MS }
         };
@@ -207,9 +242,8 @@ impl Publication {
             PieceId::Proof(_) if feed.lost.contains(&id) => {}
             PieceId::Proof(_) => feed.lost.push_front(id),
             PieceId::Chunk(index) => {
-                let Some(seeded) = self.seeded.get_mut(&peer) else { return };
-                if seeded.chunks.remove(index.into()) {
-                    (seeded.count, feed.sent) = (seeded.count - 1, feed.sent - 1);
+                if self.entries.lost_chunk(peer, index) {
+                    feed.sent -= 1;
                     feed.lost.push_back(id);
                 }
             }
@@ -217,19 +251,47 @@ impl Publication {
     }
 
     pub fn has_seeded(&self, peer: PeerId) -> bool {
-        self.certificate.is_none() && self.seeded.contains_key(&peer)
+        self.certificate.is_none() && self.entries.count(peer) > 0
     }
 
     /// Owes an entry a group's proof, if it was given chunks of that group.
     pub fn need_proof(&mut self, peer: PeerId, group: u16) {
         let layout = self.layout();
         let Some(repeats) = self.proof_repeats.get_mut(usize::from(group)) else { return };
-        let given =
-            |seeded: &Seeded| layout.chunks_of(group.into()).any(|i| seeded.chunks.contains(i));
-        if *repeats < MAX_PROOF_REPEATS && self.seeded.get(&peer).is_some_and(given) {
+        let has_chunks = self.entries.has_chunk_in(peer, layout.chunks_of(group.into()));
+        if has_chunks && *repeats < MAX_PROOF_REPEATS {
             *repeats += 1;
             self.owed_proofs.push_back((peer, group));
             self.blocked_until = Time::ZERO;
+        }
+    }
+
+    /// A member has said which chunks it holds, as a complaint or because it was asked. What was
+    /// withheld goes to the back of its lane: new chunks are as good, and the accusation may be false.
+    pub fn on_testimony(
+        &mut self,
+        peer: PeerId,
+        held: &IndexSet,
+        contacts: &Contacts,
+        peers: &mut Peers,
+    ) {
+        let lane = contacts.epoch.lanes().lane_of(peer).filter(|_| self.certificate.is_none());
+        let Some(lane) = lane else { return };
+        let withheld = self.entries.hear(peer, held, self.layout(), contacts, peers);
+        let feed = &mut self.lanes[lane];
+        if withheld.is_empty() {
+            return;
+        }
+        peers.count(Incident::EntryAbandoned);
+        feed.sent -= withheld.len().min(feed.sent as usize) as u32;
+        feed.queue.extend(withheld.into_iter().map(PieceId::Chunk));
+        if feed.inquired_at.is_none_or(|at| peers.now - at >= INQUIRY_GAP) {
+            feed.inquired_at = Some(peers.now);
+            let others: Vec<_> =
+                contacts.live(lane, peers).filter(|&other| other != peer).collect();
+            for other in others {
+                peers.send(other, Message::Query(self.header.id().root));
+            }
         }
     }
 

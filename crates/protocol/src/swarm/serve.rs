@@ -45,7 +45,9 @@ impl Swarm {
     pub(super) fn on_holding(&mut self, peer: PeerId, id: BlockId, held: IndexSet) {
         let Some(transfer) = self.transfers.iter_mut().find(|t| t.id() == id) else { return };
         let Some(overlay) = overlay_of(&self.overlays, id.slot) else { return };
-        if let Some(repair) = &mut transfer.repair {
+        if let Some(own) = &mut transfer.publication {
+            own.on_testimony(peer, &held, &overlay.contacts, &mut self.peers);
+        } else if let Some(repair) = &mut transfer.repair {
             repair.on_holding(peer, held, &transfer.stock);
         } else if let Some(watch) = transfer.watch.as_mut().filter(|_| peer != transfer.proposer) {
             watch.on_holding(peer, &held, &transfer.stock, overlay, &mut self.peers);
@@ -84,6 +86,12 @@ impl Swarm {
             return self.peers.count_drop(Dropped::OverAllowance);
         }
         transfer.read(depth, record, &mut self.peers);
+        // Another member's subscriber, that moves our lane here for this block, counts as ours.
+        if chunks.without(&transfer.duty).is_empty()
+            && let Some(overlay) = overlay_of(&self.overlays, id.slot)
+        {
+            transfer.feeds.promote(peer, overlay.room() / 3);
+        }
         if !transfer.feeds.want(self.peers.now, peer, layout, proofs, chunks) {
             self.peers.count_drop(Dropped::Request);
         }

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::TICK;
 use super::overlay::Overlay;
 use super::peers::Peers;
 use super::stock::Stock;
@@ -28,12 +29,21 @@ const QUERY_GAP: Duration = Duration::from_millis(150);
 const QUERIED_MEMBERS: usize = 3;
 /// How long a new source's larger grant lasts, with which it catches up.
 const CATCH_UP: Duration = Duration::from_secs(2);
+/// A lane is judged on what it brought in the last two or three of these.
+const STRETCH: Duration = Duration::from_millis(200);
+/// Our own lane is complained of if this share of it has been skipped, or if it lags like another.
+const HOLES: f64 = 0.15;
+const MAX_COMPLAINTS: u32 = 6;
 /// How many ticks of the lanes' progress are remembered.
 const HISTORY: usize = 32;
 
 pub(super) struct Watch {
     block: BlockId,
+    proposer: PeerId,
     started_at: Time,
+    stretch_ends_at: Time,
+    /// How far our own lane reached at each of the last ticks.
+    own_reach: VecDeque<u32>,
     lanes: Vec<Lane>,
     /// How far a healthy lane had come at each tick, scaled to the whole block.
     history: VecDeque<(Time, f64)>,
@@ -42,15 +52,23 @@ pub(super) struct Watch {
 #[derive(Default)]
 struct Lane {
     source: Option<PeerId>,
-    /// Chunks received in all, and when the present source took over.
     count: u32,
-    count_at_move: u32,
-    healthy_at_move: f64,
+    /// When the present source took over.
+    moved: Mark,
+    /// At the ends of the last stretches, oldest first.
+    marks: [Mark; 3],
     trouble: Option<Trouble>,
     query_at: Time,
     rounds: u32,
     /// Earlier sources, and whether each seemed to withhold.
     left: Vec<(PeerId, bool)>,
+}
+
+/// A lane's count at some moment, and how far a healthy lane had come by then.
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    count: u32,
+    healthy: f64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -67,7 +85,16 @@ impl Watch {
             ..Lane::default()
         };
         let lanes = (0..overlay.contacts.lane_count()).map(lane).collect();
-        Self { block, started_at: now, lanes, history: VecDeque::new() }
+        let (stretch_ends_at, history) = (now + STRETCH, VecDeque::new());
+        Self {
+            block,
+            proposer,
+            started_at: now,
+            stretch_ends_at,
+            own_reach: VecDeque::new(),
+            lanes,
+            history,
+        }
     }
 
     pub fn sources(&self) -> impl Iterator<Item = PeerId> {
@@ -93,6 +120,15 @@ impl Watch {
             self.history.pop_front();
         }
         self.history.push_back((now, healthy));
+        if now >= self.stretch_ends_at {
+            self.stretch_ends_at = now + STRETCH;
+            for lane in &mut self.lanes {
+                lane.marks = [lane.marks[1], lane.marks[2], Mark { count: lane.count, healthy }];
+            }
+        }
+        if let Some(own) = contacts.my_lane() {
+            self.complain(own, stock, overlay, peers);
+        }
 
         for at in (0..self.lanes.len()).filter(|&at| Some(at) != contacts.my_lane()) {
             self.lanes[at].trouble = self.diagnose(at, stock, overlay, peers);
@@ -112,6 +148,36 @@ impl Watch {
         }
     }
 
+    /// Tells the proposer, if we are linked to it, that our own lane has holes or lags.
+    fn complain(&mut self, own: usize, stock: &Stock, overlay: &Overlay, peers: &mut Peers) {
+        if !peers.is_live(self.proposer) || self.lanes[own].rounds >= MAX_COMPLAINTS {
+            return;
+        }
+        let chunks = overlay.epoch().lanes().chunks(own, stock.layout());
+        let held = chunks.shared_with(stock.chunks());
+        self.own_reach.push_back(held.end());
+        let aged = self.own_reach.len() as u128 * TICK.as_millis() > GRACE.as_millis();
+        let reach = if aged { self.own_reach.pop_front().unwrap_or(0) } else { 0 };
+        let passed = chunks.shared_with(&(0..reach).into());
+        let holes = f64::from(passed.without(&held).len());
+        let (brought, owed) = self.account(own, peers.now.before(GRACE), overlay);
+        let lane = &mut self.lanes[own];
+        if peers.now >= lane.query_at
+            && (holes > NOISE.max(HOLES * f64::from(passed.len()))
+                || brought + NOISE < LAGGING * owed)
+        {
+            (lane.rounds, lane.query_at) = (lane.rounds + 1, peers.now + QUERY_GAP);
+            peers.send(self.proposer, Message::Holding(self.block, held));
+        }
+    }
+
+    /// The chunks that a lane has brought lately, and those that it should have by `time`.
+    fn account(&self, at: usize, time: Time, overlay: &Overlay) -> (f64, f64) {
+        let Lane { count, marks: [mark, ..], .. } = self.lanes[at];
+        let owed = (self.healthy_at(time) - mark.healthy) * overlay.contacts.share(at);
+        (f64::from(count - mark.count), owed)
+    }
+
     fn diagnose(
         &self,
         at: usize,
@@ -129,9 +195,8 @@ impl Watch {
             return Some(Trouble::NoSource);
         }
         let since = now.before(GRACE + link.rtt().unwrap_or_default() / 2);
-        let owed = (self.healthy_at(since) - lane.healthy_at_move) * overlay.contacts.share(at);
+        let (brought, owed) = self.account(at, since, overlay);
         let left = f64::from(stock.layout().n()) / self.lanes.len() as f64 * 0.8;
-        let brought = f64::from(lane.count - lane.count_at_move);
         let lagging = brought + NOISE < LAGGING * owed && f64::from(lane.count) < left;
         let gone_quiet = now - link.heard_at() > GRACE;
         if (unheard && now - self.started_at >= PROBE_AFTER) || (lagging && gone_quiet) {
@@ -169,7 +234,8 @@ impl Watch {
             lane.left.push((old, trouble == Trouble::Withheld && answers));
             peers.send(old, Message::Stop(self.block));
         }
-        (lane.count_at_move, lane.healthy_at_move) = (lane.count, healthy);
+        lane.moved = Mark { count: lane.count, healthy };
+        lane.marks = [lane.moved; 3];
         (lane.trouble, lane.rounds, lane.query_at) = (None, 0, now);
         peers.count(Incident::LaneMoved);
         peers.keep(peer);
@@ -183,8 +249,8 @@ impl Watch {
     pub fn judge(&self, overlay: &Overlay, peers: &mut Peers) {
         let healthy = self.healthy_at(peers.now.before(GRACE));
         for (lane, at) in self.lanes.iter().zip(0..) {
-            let owed = (healthy - lane.healthy_at_move) * overlay.contacts.share(at);
-            let brought = f64::from(lane.count - lane.count_at_move);
+            let owed = (healthy - lane.moved.healthy) * overlay.contacts.share(at);
+            let brought = f64::from(lane.count - lane.moved.count);
             if let Some(source) = lane.source.filter(|_| brought >= NOISE.max(LAGGING * owed)) {
                 peers.commend(source);
                 let withheld = lane.left.iter().filter(|(_, withheld)| *withheld);
