@@ -11,7 +11,6 @@ use swell_protocol::{Epoch, PeerId, RETAINED_SLOTS, Slot};
 
 use super::inbox::Mailer;
 use super::workers::Crew;
-use crate::clock::Now;
 use crate::transport::Transport;
 use crate::{Error, ValidatorSet};
 
@@ -83,13 +82,13 @@ impl Directory {
         transport.admit(self.epochs.clone(), addresses);
     }
 
-    pub fn dial(&mut self, now: Now, peer: PeerId, transport: &mut Transport) {
+    pub fn dial(&mut self, peer: PeerId, transport: &mut Transport) {
         let validator = self.epochs.iter().rev().find_map(|epoch| epoch.validator(peer));
         let Some((key, address)) = validator.and_then(|v| Some((v.key, v.address.clone()?))) else {
             return transport.fail_dial(peer);
         };
         if let Ok(address) = address.parse() {
-            return transport.dial(now, peer, key, address);
+            return transport.dial(peer, key, address);
         }
         if self.lookups.is_none() {
             self.lookups = Crew::new("lookup", LOOKUP_THREADS, 0, usize::MAX).ok();
@@ -114,7 +113,7 @@ impl Directory {
                 let address = found.or(name.address);
                 *name = Name { address, dials: turn + 1, looking: false };
                 match address {
-                    Some(address) => transport.dial(driver.now, peer, key, address),
+                    Some(address) => transport.dial(peer, key, address),
                     None => transport.fail_dial(peer),
                 }
                 if changed {

@@ -30,6 +30,10 @@ pub use workers::{QueueDrops, Workers};
 /// The protocol must be polled after so many packets, or its acknowledgements fall behind.
 const MAX_BATCH_PACKETS: usize = 128;
 
+/// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come
+/// before its timers judge a peer.
+const READS_PER_TURN: usize = 4;
+
 /// How often the wall clock is read again, and clients that gave up are forgotten.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -88,7 +92,7 @@ impl Driver {
             errand(self);
             errands += 1;
         }
-        let more = self.transport.receive(self.now);
+        let more = (0..READS_PER_TURN).all(|_| self.transport.receive(self.now));
         loop {
             self.take_inputs();
             self.transmit();
@@ -133,7 +137,7 @@ impl Driver {
         while let Some(output) = self.engine.poll_output() {
             let mut refusal = None;
             match output {
-                Output::Dial(peer) => self.directory.dial(self.now, peer, &mut self.transport),
+                Output::Dial(peer) => self.directory.dial(peer, &mut self.transport),
                 Output::Close(peer) => self.transport.close(self.now, peer),
                 Output::Rebuild(block, commitment, pieces) => {
                     self.workers.rebuild(block, commitment, pieces);

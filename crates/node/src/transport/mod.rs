@@ -3,18 +3,17 @@
 //! The driver says `dial`, `close` and `send`, and gets back the protocol's own [`Input`]s. All that
 //! knows of QUIC is in this module. Only sessions that have work are ever touched.
 //!
-//! There is one connection for each peer. A newer one replaces an older one, so a peer that has
-//! restarted is back at once. When two dials cross, both ends keep the one from the lower key.
-//!
 //! | module | what it decides |
 //! |---|---|
-//! | `quic` | the handshake, and how QUIC is kept quiet |
+//! | `quic` | how peers prove their keys, and how QUIC is kept quiet |
+//! | `handshake` | when to dial, and which connections to keep |
 //! | `gate` | whose handshakes get our time |
 //! | `session` | one connection's stages and timers |
 //! | `path` | what to do with packets that a path cannot carry |
 //! | `wire` | the count of bytes and drops |
 
 mod gate;
+mod handshake;
 mod path;
 mod quic;
 mod session;
@@ -29,16 +28,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use quinn_proto::{
-    Connection, ConnectionError, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event,
-    Incoming, TransportErrorCode,
-};
+use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event};
 use swell_protocol::wire::{FRAMING_BYTES, MAX_PACKET_BYTES, Packet};
 use swell_protocol::{ChainId, Epoch, Input, PeerId, PublicKey, SecretKey, Time};
 
 use crate::clock::Now;
 use crate::{Route, Socket};
-use gate::{Admission, Budget, Gate};
+use gate::{Budget, Gate};
+use handshake::Dial;
 use path::Received;
 pub use quic::QuicSettings;
 use quic::SlowClock;
@@ -51,11 +48,12 @@ const DONE: u32 = 0;
 const REPLACED: u32 = 1;
 const STRANGER: u32 = 2;
 
-/// The TLS alert for a peer that offers none of our protocols.
-const NO_APPLICATION_PROTOCOL: u8 = 120;
-
 /// Anybody can cause a warning, so they are rationed.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// While datagrams wait unread, a peer's silence proves nothing and new dials are untimely. So
+/// timers and dials wait too, but no longer than this, or a flood could stop them.
+const BACKLOG_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Packets are written into blocks of this size, which are used again once they have left.
 const SCRATCH_BYTES: usize = 64 << 10;
@@ -73,6 +71,11 @@ pub struct Transport {
     sessions: Vec<Option<Box<Session>>>,
     /// Each peer's connection, or our dial to it.
     by_peer: BTreeMap<PeerId, ConnectionHandle>,
+    /// One for each peer at most.
+    dials: VecDeque<Dial>,
+    next_dials: Time,
+    /// Since when the socket has had more than we have read.
+    backlog_since: Option<Time>,
     /// Sessions that may have something to send.
     active: Vec<ConnectionHandle>,
     /// No session's deadline is earlier.
@@ -97,6 +100,9 @@ impl Transport {
             gate: Gate::default(),
             sessions: Vec::new(),
             by_peer: BTreeMap::new(),
+            dials: VecDeque::new(),
+            next_dials: Time::ZERO,
+            backlog_since: None,
             active: Vec::new(),
             deadline: Time::NEVER,
             inputs: VecDeque::new(),
@@ -132,41 +138,16 @@ impl Transport {
 
     /// When [`flush`](Self::flush) must be called at the latest.
     pub fn deadline(&self) -> Time {
-        self.deadline
+        if self.dials.is_empty() { self.deadline } else { self.deadline.min(self.next_dials) }
     }
 
     pub fn poll_input(&mut self) -> Option<Input> {
         self.inputs.pop_front()
     }
 
-    /// Connects, unless that is done or under way.
-    pub fn dial(&mut self, now: Now, peer: PeerId, key: PublicKey, address: SocketAddr) {
-        if self.by_peer.contains_key(&peer) {
-            return;
-        }
-        let config = self.settings.client(address);
-        match self.endpoint.connect(self.clock.instant(now.time), config, address, "swell") {
-            Ok((handle, connection)) => {
-                self.by_peer.insert(peer, handle);
-                self.insert(now, handle, connection, Stage::Dialling(peer, key));
-            }
-            Err(error) => {
-                self.warn(now, address, &format!("cannot dial ({error}); check the roster"));
-                self.fail_dial(peer);
-            }
-        }
-    }
-
-    /// Ends a dial that could not be started, unless the peer has connected meanwhile.
-    pub fn fail_dial(&mut self, peer: PeerId) {
-        if !self.by_peer.contains_key(&peer) {
-            self.wire.counters.failed_dials += 1;
-            self.inputs.push_back(Input::Disconnected(peer));
-        }
-    }
-
     /// Closes the connection that the protocol knows of, but not a newer one.
     pub fn close(&mut self, now: Now, peer: PeerId) {
+        self.dials.retain(|dial| dial.peer != peer);
         let is_news = |input: &_| matches!(input, Input::Connected { peer: p, .. } if *p == peer);
         if let Some(&handle) = self.by_peer.get(&peer)
             && !self.inputs.iter().any(is_news)
@@ -204,8 +185,11 @@ impl Transport {
 
     /// Runs the timers that are due, and sends all that is ready.
     pub fn flush(&mut self, now: Now) {
-        if now.time >= self.deadline {
-            self.expire(now);
+        if self.backlog_since.is_none_or(|since| now.time - since > BACKLOG_PATIENCE) {
+            if now.time >= self.deadline {
+                self.expire(now);
+            }
+            self.start_dials(now);
         }
         for handle in self.active.drain(..) {
             let Some(session) = &mut self.sessions[handle.0] else { continue };
@@ -245,41 +229,8 @@ impl Transport {
             }
         }
         self.batch = batch;
+        self.backlog_since = more.then(|| self.backlog_since.unwrap_or(now.time));
         more
-    }
-
-    fn accept(&mut self, now: Now, incoming: Incoming) {
-        let remote = incoming.remote_address();
-        let buffer = &mut self.wire.buffer;
-        match self.gate.admit(now.time, remote, incoming.remote_address_validated()) {
-            Admission::Accept => {
-                let config = Some(self.settings.server(remote));
-                match self.endpoint.accept(incoming, self.clock.instant(now.time), buffer, config) {
-                    Ok((handle, connection)) => {
-                        self.insert(now, handle, connection, Stage::Accepting(remote));
-                        self.service(now, handle);
-                    }
-                    Err(error) => {
-                        self.gate.finished(remote);
-                        if let Some(reply) = error.response {
-                            self.wire.send(now.real, &reply);
-                        }
-                        self.explain(now, remote, &error.cause);
-                    }
-                }
-            }
-            Admission::Retry => match self.endpoint.retry(incoming, buffer) {
-                Ok(reply) => {
-                    self.wire.counters.retries += 1;
-                    self.wire.send(now.real, &reply);
-                }
-                Err(error) => self.endpoint.ignore(error.into_incoming()),
-            },
-            Admission::Ignore => {
-                self.wire.counters.dropped.handshake_flood += 1;
-                self.endpoint.ignore(incoming);
-            }
-        }
     }
 
     /// Acts on what a datagram has done to its session.
@@ -330,48 +281,6 @@ impl Transport {
             }
         }
         self.activate(handle);
-    }
-
-    /// Decides whether a finished handshake becomes its peer's connection.
-    fn connected(&mut self, now: Now, handle: ConnectionHandle) {
-        let Some(session) = &mut self.sessions[handle.0] else { return };
-        let key = quic::peer_key(&session.connection).filter(|&key| key != self.key);
-        let (peer, complaint) = match session.stage {
-            Stage::Dialling(peer, expected) => (
-                (key == Some(expected)).then_some(peer),
-                "the node there has another key than the roster gives; check its address",
-            ),
-            _ => (
-                key.and_then(|key| self.epochs.iter().find_map(|epoch| epoch.find(&key))),
-                "refused a key that is not in the roster; if it is a validator's, update the roster",
-            ),
-        };
-        let (Some(peer), Some(packet_bytes)) = (peer, session.open()) else {
-            let (remote, dialled) = (session.remote(), session.peer());
-            self.wire.counters.dropped.stranger += 1;
-            self.warn(now, remote, complaint);
-            self.remove(now, handle, STRANGER);
-            return dialled.into_iter().for_each(|peer| self.fail_dial(peer));
-        };
-
-        if let Some(&old) = self.by_peer.get(&peer).filter(|&&old| old != handle) {
-            let crossed = self.sessions[old.0].as_ref().map(|old| old.stage);
-            if crossed == Some(Stage::Unconfirmed(peer)) && Some(self.key) < key {
-                return self.remove(now, handle, REPLACED);
-            }
-            self.remove(now, old, REPLACED);
-        }
-        let Some(session) = &mut self.sessions[handle.0] else { return };
-        session.stage = match session.stage {
-            Stage::Accepting(remote) => {
-                self.gate.finished(remote);
-                Stage::Settled(peer)
-            }
-            _ => Stage::Unconfirmed(peer),
-        };
-        self.by_peer.insert(peer, handle);
-        self.wire.counters.handshakes += 1;
-        self.inputs.push_back(Input::Connected { peer, packet_bytes });
     }
 
     fn expire(&mut self, now: Now) {
@@ -436,32 +345,5 @@ impl Transport {
         }
         session.close(now, &mut self.wire, reason);
         self.endpoint.handle_event(handle, EndpointEvent::drained());
-    }
-
-    /// Tells the operator of the failures that only an operator can mend.
-    fn explain(&mut self, now: Now, remote: SocketAddr, error: &ConnectionError) {
-        let code = match error {
-            ConnectionError::TransportError(error) => Some(error.code),
-            ConnectionError::ConnectionClosed(close) => Some(close.error_code),
-            _ => None,
-        };
-        if code == Some(TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL)) {
-            self.wire.counters.dropped.mismatch += 1;
-            let complaint = "the node there runs another chain or protocol version; \
-                             compare its roster's chain and its release with ours";
-            self.warn(now, remote, complaint);
-        } else if let ConnectionError::ApplicationClosed(close) = error
-            && close.error_code == STRANGER.into()
-        {
-            self.warn(now, remote, "the node there does not know our key; compare the rosters");
-        } else {
-            tracing::debug!(%remote, %error, "a connection ended");
-        }
-    }
-
-    fn warn(&mut self, now: Now, remote: SocketAddr, complaint: &str) {
-        if self.warnings.spend(now.time) {
-            tracing::warn!(%remote, "{complaint}");
-        }
     }
 }

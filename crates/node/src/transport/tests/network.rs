@@ -130,7 +130,7 @@ impl Network {
 
     pub fn dial(&mut self, from: usize, to: usize) {
         let address = address(to, self.ipv6);
-        self.nodes[from].0.dial(self.now, PeerId(to as u32), key(to).public(), address);
+        self.nodes[from].0.dial(PeerId(to as u32), key(to).public(), address);
     }
 
     pub fn send(&mut self, from: usize, to: usize, packet: &Packet) {
