@@ -106,6 +106,7 @@ impl Machine {
         engine = self.probe.wrap(engine);
         let transport = Transport::new(self.me, stage.is_exact, now);
         let mut process = Process::new(self.me, engine, transport, origin, slot);
+        process.is_traced = stage.traced == Some(self.me);
         restored.into_iter().for_each(|input| process.tell(now, input));
         process.make_noise(now, 0, stage);
         self.process = Some(process);

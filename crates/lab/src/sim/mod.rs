@@ -9,6 +9,7 @@
 //! | `machine` | one validator: `wire`, `disk` and `client`, and a `process` while it is up |
 //! | `process` | the node around the engine, with `transport` for QUIC and `cost` for CPU time |
 //! | `library`, `sketch` | what stands in for rebuilds and for the store in a large run |
+//! | `diagnose`, `trace` | nothing: they print what a block, or a validator, is doing |
 
 mod client;
 mod cost;
@@ -18,6 +19,7 @@ mod library;
 mod machine;
 mod process;
 mod sketch;
+mod trace;
 mod transport;
 mod wire;
 mod world;
@@ -58,6 +60,9 @@ pub struct Args {
     /// For each block, show the slowest receivers and where the bytes went
     #[arg(long)]
     diagnose: bool,
+    /// Print every message and piece that this validator sends or receives
+    #[arg(long, value_name = "VALIDATOR")]
+    trace: Option<usize>,
     /// Share no work between validators however large the run, at a great cost in time and memory
     #[arg(long)]
     exact: bool,
@@ -72,6 +77,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plan = Plan::resolve(&Scenario::load(&args.scenario)?, overrides)?;
     let mut simulation = Simulation::new(plan);
     simulation.is_exact |= args.exact;
+    simulation.traced = args.trace;
     let started = Instant::now();
     let history = simulation.watch(&mut |window| diagnose::print(&window, args.diagnose));
     let (virtual_s, wall_s) = (history.run.plan.end.as_secs_f64(), started.elapsed().as_secs_f64());
@@ -88,13 +94,14 @@ pub struct Simulation {
     plan: Plan,
     is_exact: bool,
     wrapper: Option<Wrapper>,
+    traced: Option<usize>,
 }
 
 impl Simulation {
     /// A run of this plan, which is exact if it is small enough.
     pub fn new(plan: Plan) -> Self {
         let is_exact = plan.validators.len() * plan.max_block_bytes() <= EXACT_BYTES;
-        Self { plan, is_exact, wrapper: None }
+        Self { plan, is_exact, wrapper: None, traced: None }
     }
 
     /// Overrides the choice of whether every node parses, rebuilds and stores for itself.
@@ -117,7 +124,7 @@ impl Simulation {
     }
 
     fn watch(self, watch: &mut dyn FnMut(world::Window)) -> History {
-        let Self { plan, is_exact, wrapper } = self;
+        let Self { plan, is_exact, wrapper, traced } = self;
         let mut world = World::new(Stage {
             chain: Chain::of(&plan),
             conditions: plan.validators.iter().map(|v| Condition::new(v.link)).collect(),
@@ -126,6 +133,7 @@ impl Simulation {
             plan: Arc::new(plan.clone()),
             is_exact,
             wrapper,
+            traced,
         });
         world.run(watch);
         let run = Run { runner: Runner::Simulator, stretch: 1.0, parts: 1, plan };
@@ -143,6 +151,7 @@ struct Stage {
     /// Whether every node parses, rebuilds and stores for itself.
     is_exact: bool,
     wrapper: Option<Wrapper>,
+    traced: Option<usize>,
 }
 
 impl Stage {

@@ -17,7 +17,7 @@ use super::client::Client;
 use super::disk::Disk;
 use super::transport::{NOISE_BYTES, Transport};
 use super::wire::{TICK, Wire};
-use super::{Stage, cost};
+use super::{Stage, cost, trace};
 use crate::history;
 use crate::plan::{Behaviour, Conduct, DiskFault};
 
@@ -69,6 +69,7 @@ pub(super) struct Process {
     announced: BTreeMap<BlockId, Duration>,
     /// The plan says that it dies now that its block is dispersed.
     pub is_doomed: bool,
+    pub is_traced: bool,
 }
 
 impl Process {
@@ -93,10 +94,14 @@ impl Process {
             publishing: BTreeMap::new(),
             announced: BTreeMap::new(),
             is_doomed: false,
+            is_traced: false,
         }
     }
 
     pub fn tell(&mut self, now: Duration, input: Input) {
+        if self.is_traced {
+            trace::input(now, &input);
+        }
         self.engine.handle(self.clock_origin + now, input);
     }
 
@@ -169,9 +174,15 @@ impl Process {
         while !self.is_doomed
             && let Some((peer, packet)) = self.engine.poll_transmit(self.clock_origin + now)
         {
+            if self.is_traced {
+                trace::packet(now, "to", peer, &packet);
+            }
             self.transport.send(peer, packet);
         }
         while let Some(output) = self.engine.poll_output() {
+            if self.is_traced {
+                trace::output(now, &output);
+            }
             self.obey(now, output, host);
         }
         self.transmit(now, host);

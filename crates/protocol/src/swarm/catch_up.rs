@@ -25,6 +25,8 @@ const FIRST_SYNC_PATIENCE: Duration = Duration::from_secs(3);
 const MAX_FETCHES: usize = 1024;
 /// A root with no known header is asked of this many peers, this often.
 const SEARCH: (usize, Duration) = (8, Duration::from_millis(500));
+/// This many strangers are dialled for it each time, once no link has known of it for this long.
+const WIDER_SEARCH: (usize, Duration) = (4, Duration::from_secs(2));
 /// The most such roots that are asked for in one round.
 const SEARCHES_PER_ROUND: usize = 8;
 /// A client that gave up usually asks again, so its fetch goes on for this long.
@@ -191,6 +193,18 @@ impl Swarm {
             now >= fetch.search_at && self.catalog.with_root(**root).next().is_none()
         });
         let mut unknown: Vec<_> = unknown.collect();
+        if unknown.iter().any(|(_, fetch)| now - fetch.since > WIDER_SEARCH.1)
+            && let Some(overlay) = self.overlays.last()
+        {
+            let (lanes, contacts) = (overlay.epoch().lanes(), &overlay.contacts);
+            let everyone = (0..lanes.count()).flat_map(|lane| lanes.members(lane));
+            let strangers: Vec<_> =
+                everyone.filter(|&&p| contacts.can_dial(p, &self.peers)).collect();
+            for &peer in strangers.into_iter().choose_multiple(&mut self.peers.rng, WIDER_SEARCH.0)
+            {
+                self.peers.need(peer);
+            }
+        }
         unknown.sort_by_key(|(_, fetch)| fetch.search_at);
         for (&root, fetch) in unknown.into_iter().take(SEARCHES_PER_ROUND) {
             fetch.search_at = now + SEARCH.1;

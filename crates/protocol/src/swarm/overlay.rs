@@ -226,6 +226,7 @@ impl Overlay {
         if !small && !mood.turn_is_near {
             return;
         }
+        let patient = peers.now - self.created_at < MATE_PATIENCE;
         for lane in 0..contacts.lane_count() {
             contacts.linked(lane).iter().for_each(|&peer| peers.keep(peer));
             if !mood.quiet {
@@ -236,7 +237,8 @@ impl Overlay {
                 continue;
             }
             for &peer in self.epoch().lanes().members(lane) {
-                let my_move = contacts.me < peer && !peers.seems_down(peer);
+                // The other tries too after a while: the first may have seen it die, and given up.
+                let my_move = (contacts.me < peer || !patient) && !peers.seems_down(peer);
                 let soon = mood.turn_is_near && !mood.turn_is_next;
                 if (my_move || soon) && contacts.can_dial(peer, peers) {
                     peers.need(peer);

@@ -57,6 +57,8 @@ pub(super) struct Session {
     pub link: Link,
     /// The peer's aliases, each with our own for the same block. Newest last; one for each block.
     pub aliases: Vec<(u16, u16)>,
+    /// Its aliases of blocks whose headers were not admitted. Their pieces are not kept waiting.
+    pub unwanted: IndexSet,
     /// The block that the peer was last told is not in memory here.
     pub refused: Option<u16>,
     pub message_budget: Bucket,
@@ -225,6 +227,7 @@ impl Peers {
         peer.session = Some(Box::new(Session {
             link: Link::new(now, packet_bytes),
             aliases: Vec::new(),
+            unwanted: IndexSet::default(),
             refused: None,
             message_budget: Bucket::new(MESSAGE_BUDGET.0, MESSAGE_BUDGET.1),
             provider_share: None,

@@ -143,6 +143,10 @@ impl Swarm {
         let Some(session) = self.peers.session_mut(peer) else { return };
         session.aliases.retain(|&(alias, ours)| alias != theirs && Ok(ours) != admitted);
         session.aliases.extend(admitted.map(|ours| (theirs, ours)));
+        match admitted {
+            Ok(_) => session.unwanted.remove(theirs.into()),
+            Err(_) => session.unwanted.insert(theirs.into()),
+        };
         let overtakers = self.waiting.release(Awaited::Header(peer, theirs));
         match admitted {
             Ok(_) => {
@@ -180,6 +184,10 @@ impl Swarm {
             (_, Hop::Relay) => Purpose::Relay,
         };
         let Some(alias) = self.translate(peer, piece.alias) else {
+            if self.peers.session(peer).is_some_and(|s| s.unwanted.contains(piece.alias.into())) {
+                self.peers.count_drop(Dropped::UnwantedPiece);
+                return Purpose::Surplus;
+            }
             self.waiting.add(self.peers.now, Awaited::Header(peer, piece.alias), peer, piece);
             return purpose;
         };

@@ -1,0 +1,9 @@
+//! Whole networks of the production protocol, run in virtual time and held to the promises.
+
+mod harness;
+mod incidents;
+mod planted;
+mod repair;
+mod seeds;
+mod shapes;
+mod simulator;

@@ -1,0 +1,129 @@
+//! Missing is not final: blocks are pieced together from whatever survives.
+
+use std::collections::BTreeSet;
+
+use swell_lab::chain::Chain;
+use swell_lab::history::{Answer, Event};
+use swell_lab::plan::{Action, DiskState, Plan};
+
+use crate::harness::{Outcome, add_step, plan, run};
+
+/// Four lanes, and a block of 64 chunks of which each lane keeps 16. No node keeps whole blocks.
+fn four_lanes() -> (Plan, Vec<Vec<usize>>) {
+    let plan = plan(16, "[node]\narchive_mb = 0\n[blocks]\ncount = 1\nsize_mb = 0.04");
+    let epoch = Chain::of(&plan).epoch;
+    let members = |lane| {
+        let members = epoch.lanes().members(lane).iter().map(|peer| peer.index());
+        members.filter(|&member| member != plan.blocks[0].proposer).collect()
+    };
+    let lanes: Vec<Vec<usize>> = (0..epoch.lanes().count()).map(members).collect();
+    assert_eq!(lanes.len(), 4);
+    (plan, lanes)
+}
+
+/// Cuts everyone's power, and brings back the keepers with their disks and the asker with none.
+fn leave_only(plan: &mut Plan, keepers: &[usize], asker: usize) {
+    (0..16).for_each(|validator| add_step(plan, 5.0, validator, Action::PowerLoss));
+    keepers.iter().for_each(|&v| add_step(plan, 6.0, v, Action::Restart(DiskState::Kept)));
+    add_step(plan, 6.0, asker, Action::Restart(DiskState::Emptied));
+    add_step(plan, 6.0, asker, Action::Fetch { block: 0 });
+}
+
+/// How many distinct chunks these validators had acknowledged when the power went.
+fn chunks_kept(outcome: &Outcome, keepers: &[usize]) -> usize {
+    let records = outcome.history.records.iter();
+    let before = records.take_while(|record| !matches!(record.event, Event::Applied { .. }));
+    let mut chunks = BTreeSet::new();
+    for record in before.filter(|record| keepers.contains(&record.node)) {
+        if let Event::CustodyAck { indexes, .. } = &record.event {
+            chunks.extend(indexes.iter().cloned().flatten());
+        }
+    }
+    chunks.len()
+}
+
+#[test]
+fn exactly_k_chunks_on_two_validators_are_enough() {
+    let (mut plan, lanes) = four_lanes();
+    let (keepers, asker) = ([lanes[1][0], lanes[3][0]], lanes[0][0]);
+    leave_only(&mut plan, &keepers, asker);
+    let outcome = run(plan).holds(&["P2c"]);
+    assert_eq!(chunks_kept(&outcome, &keepers), 32);
+    assert!(outcome.held_at(asker, 0).unwrap() > 6.0);
+}
+
+#[test]
+fn fewer_than_k_is_missing_until_another_keeper_returns() {
+    let (mut plan, lanes) = four_lanes();
+    let asker = lanes[0][0];
+    leave_only(&mut plan, &lanes[1], asker);
+    add_step(&mut plan, 30.0, lanes[2][0], Action::Restart(DiskState::Kept));
+    let outcome = run(plan).holds(&["P2b", "P2c"]);
+    let meanwhile = outcome.answers(asker, 0).into_iter().filter(|a| (6.0..30.0).contains(&a.0));
+    let meanwhile: Vec<_> = meanwhile.map(|(_, answer)| answer).collect();
+    assert_eq!(meanwhile, [Answer::Missing; 5]);
+    assert!(outcome.held_at(asker, 0).unwrap() > 30.0);
+}
+
+#[test]
+fn a_block_is_on_time_with_a_whole_lane_dead() {
+    let (mut plan, lanes) = four_lanes();
+    lanes[2].iter().for_each(|&member| add_step(&mut plan, 0.0, member, Action::Kill));
+    run(plan).holds(&["P2a", "P5c"]);
+}
+
+#[test]
+fn a_block_arrives_with_three_lanes_of_four_dead() {
+    let (mut plan, lanes) = four_lanes();
+    for &member in lanes[1..].iter().flatten() {
+        add_step(&mut plan, 0.0, member, Action::Kill);
+    }
+    let outcome = run(plan).holds(&["P2c"]);
+    assert!(lanes[0].iter().all(|&member| outcome.held_at(member, 0).is_some()));
+}
+
+#[test]
+fn every_kind_of_partition_heals() {
+    for cut in ["'partition'", "'black-hole'", "'pause'", "{ one-way-partition = 'inbound' }"] {
+        let rest = format!(
+            "[blocks]\ncount = 4\nsize_mb = 0.1
+             [[events]]\nat_s = 0.05\ndo = {cut}\nwho = {{ share = 0.3 }}\nfor_s = 16"
+        );
+        run(plan(20, &rest)).holds(&["P2a", "P2c"]).delivers_everything();
+    }
+}
+
+#[test]
+fn a_dispersed_block_needs_no_proposer() {
+    let rest = "loss = { rate = 0.05 }
+        [blocks]\nlist = [{ slot = 0, size_mb = 1, conduct = 'dies-when-dispersed' }]";
+    run(plan(20, rest)).holds(&["P2a", "P2d"]);
+}
+
+#[test]
+fn a_node_with_an_empty_disk_restores_its_custody_unasked() {
+    let (mut plan, lanes) = four_lanes();
+    let forgetful = lanes[0][0];
+    add_step(&mut plan, 7.0, forgetful, Action::Kill);
+    add_step(&mut plan, 20.0, forgetful, Action::Restart(DiskState::Emptied));
+    let outcome = run(plan).holds(&[]);
+    let blocks = &outcome.remains[&forgetful].status.blocks;
+    assert_eq!(blocks.iter().map(|block| block.custody_chunks).collect::<Vec<_>>(), [16]);
+}
+
+#[test]
+fn custody_survives_power_loss_at_any_instant_of_a_block() {
+    let rest = "[blocks]\ncount = 1\nsize_mb = 0.3
+        [[events]]\nat_s = 0.2\ndo = 'power-loss'\nstagger_s = 0.04\nfor_s = 1";
+    run(plan(24, rest)).holds(&["P5a"]);
+}
+
+#[test]
+fn either_of_two_lanes_keeps_enough_even_when_groups_do_not_divide_evenly() {
+    // 150 chunks in 75 groups, so one lane carries only 74 of the 75 that are needed.
+    let blocks = "[blocks]\nlist = [{ slot = 0, proposer = 0, size_mb = 0.105 }]";
+    let outcome = run(plan(4, blocks)).holds(&["P5c"]);
+    for (validator, node) in &outcome.remains {
+        assert!(node.status.blocks[0].custody_chunks >= 75, "validator {validator}");
+    }
+}

@@ -1,0 +1,40 @@
+//! The search over seeds, as far as every test run can afford it.
+
+use swell_lab::scenario::Scenario;
+use swell_lab::search::{scenario, search};
+
+#[test]
+fn three_hundred_seeds_break_no_promise_and_test_them_all() {
+    let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
+    let findings = search(0..300, rayon::current_num_threads().min(8), report);
+    assert_eq!(findings.failed, [0; 0]);
+    assert!(findings.ran >= 280, "only {} seeds could be run", findings.ran);
+    for (predicate, seeds) in findings.exercised {
+        assert!(seeds > 0, "no seed put {predicate} to the test");
+    }
+}
+
+/// Seeds that once broke a promise, with what they found.
+const REGRESSIONS: [(&[u64], &str); 3] = [
+    (&[1726], "the only node that knew a header was not linked, and was never dialled"),
+    (&[418, 895, 1722, 1735, 2585], "leeches starved the fetching of old blocks"),
+    (&[69, 2778], "a proposer that restarted forgot what it had uploaded"),
+];
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for (seeds, finding) in REGRESSIONS {
+        for &seed in seeds {
+            let findings = search(seed..seed + 1, 1, |_, verdicts| eprintln!("{verdicts}"));
+            assert!(findings.ran == 1 && findings.failed.is_empty(), "seed {seed}: {finding}");
+        }
+    }
+}
+
+#[test]
+fn a_dumped_seed_is_the_same_scenario() {
+    for seed in 0..200 {
+        let dumped = toml::to_string(&scenario(seed)).unwrap();
+        assert_eq!(Scenario::parse(&dumped).unwrap(), scenario(seed), "seed {seed}");
+    }
+}

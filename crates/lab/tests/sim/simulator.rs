@@ -1,0 +1,64 @@
+//! The simulator itself: it repeats exactly, and its shortcuts change nothing that matters.
+
+use swell_lab::history::{Event, History};
+use swell_lab::plan::Plan;
+use swell_lab::sim::Simulation;
+
+use crate::harness::{plan, run};
+
+/// Enough validators for ticks to be shared among threads, and a little of every kind of chance.
+fn eventful() -> Plan {
+    plan(
+        100,
+        "jitter_ms = 3
+         loss = { rate = 0.03 }
+         [blocks]
+         count = 2
+         size_mb = 0.2
+         [[events]]
+         at_s = 0.1
+         do = 'power-loss'
+         who = { share = 0.1 }
+         for_s = 1
+         [[adversaries]]
+         who = { count = 6 }
+         do = [{ drip = 0.5 }, 'corrupt-chunk', 'replay']",
+    )
+}
+
+fn on_threads(threads: usize, plan: Plan) -> History {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+    pool.install(|| Simulation::new(plan).run())
+}
+
+#[test]
+fn the_same_seed_gives_the_same_history_on_any_number_of_threads() {
+    let alone = on_threads(1, eventful());
+    assert!(alone.records.iter().any(|record| matches!(record.event, Event::GetEnd { .. })));
+    assert!(alone.records == on_threads(4, eventful()).records);
+    assert!(alone.records != on_threads(4, Plan { seed: 1, ..eventful() }).records);
+}
+
+#[test]
+fn sharing_rebuilds_and_sketching_the_store_leave_the_history_as_it_was() {
+    let plan = plan(20, "loss = { rate = 0.05 }\n[blocks]\ncount = 2\nsize_mb = 0.3");
+    let records = |is_exact| {
+        let mut records = Simulation::new(plan.clone()).exact(is_exact).run().records;
+        records.retain(|record| !matches!(record.event, Event::Probe { .. }));
+        records
+    };
+    assert!(records(true) == records(false));
+}
+
+#[test]
+fn no_block_arrives_faster_than_its_links_allow() {
+    let outcome = run(plan(12, "[blocks]\ncount = 1\nsize_mb = 1")).holds(&["P2a"]);
+    let plan = &outcome.history.run.plan;
+    let proposer = plan.blocks[0].proposer;
+    for validator in (0..12).filter(|&validator| validator != proposer) {
+        let links =
+            [plan.validators[proposer].link.up_bps, plan.validators[validator].link.down_bps];
+        let floor_s = 8e6 / links[0].min(links[1]) as f64;
+        assert!(outcome.held_at(validator, 0).unwrap() > floor_s);
+    }
+}
