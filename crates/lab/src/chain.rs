@@ -29,7 +29,7 @@ impl Chain {
         let validator = &plan.validators[index];
         Validator {
             key: SecretKey::from_bytes(validator.key_seed).public(),
-            address: Some(address),
+            address: (!validator.behind_nat).then_some(address),
             stake: validator.stake,
             up_mbps: validator.declared.up_bps as f64 / 1e6,
             down_mbps: validator.declared.down_bps as f64 / 1e6,

@@ -79,6 +79,9 @@ pub struct Validator {
     pub region: usize,
     /// One-way delay between it and its region.
     pub access: Duration,
+    /// Whether the roster gives it no address.
+    #[serde(default)]
+    pub behind_nat: bool,
     /// How it lies as a relay, if it does.
     pub adversary: Option<Adversary>,
 }

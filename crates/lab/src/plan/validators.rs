@@ -35,6 +35,7 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
             ),
             region: region(&listed.region, index),
             access: millis(listed.access_ms),
+            behind_nat: false,
             adversary: None,
         });
         return listed.collect();
@@ -68,6 +69,7 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
             declared: link.scaled(class.declared.unwrap_or(1.0)),
             region: region(&class.region, index),
             access: millis(class.access_ms),
+            behind_nat: class.behind_nat,
             adversary: None,
         }
     });

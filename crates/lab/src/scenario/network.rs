@@ -25,6 +25,8 @@ pub struct Class {
     pub region: Option<String>,
     /// Multiplies the stake of its members.
     pub stake: Option<f64>,
+    /// Its members have no address in the roster, so they can only dial out.
+    pub behind_nat: bool,
 }
 
 /// A rate in Mbps.
