@@ -31,7 +31,8 @@ pub enum StartError {
     File(#[from] FileError),
     /// A socket could not be bound.
     #[error(
-        "cannot listen on {address} ({cause}); stop what is using it, or change `{setting}` in the config"
+        "cannot listen on {address} ({cause}); {}, or change `{setting}` in the config",
+        bind_advice(cause)
     )]
     Bind {
         /// The address.
@@ -58,6 +59,14 @@ pub enum StartError {
     /// The system had no threads or descriptors to give.
     #[error("the system refused a thread or a descriptor ({0}); raise this process's limits")]
     System(#[from] io::Error),
+}
+
+fn bind_advice(cause: &io::Error) -> &'static str {
+    match cause.kind() {
+        io::ErrorKind::AddrInUse => "stop what is using it",
+        io::ErrorKind::PermissionDenied => "allow this user ports below 1024",
+        _ => "give this host that address (behind a router, listen on 0.0.0.0)",
+    }
 }
 
 type Wrapper = Box<dyn FnOnce(Swarm) -> Box<dyn Engine> + Send>;

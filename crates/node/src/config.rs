@@ -52,6 +52,9 @@ pub struct ConfigFile {
     pub api: SocketAddr,
     /// The API's bearer token.
     pub token_file: PathBuf,
+    /// Where monitors on other hosts find the probes and metrics, if anywhere.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub monitor: Option<SocketAddr>,
     /// See [`Builder::coding_threads`](crate::Builder::coding_threads).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub coding_threads: Option<usize>,
@@ -76,6 +79,7 @@ impl ConfigFile {
             listen,
             api,
             token_file: "token".into(),
+            monitor: None,
             coding_threads: None,
             tick_us: None,
             dispersal_margin: None,
@@ -129,6 +133,12 @@ impl RosterFile {
     /// Writes the roster.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         write_toml(path, self)
+    }
+
+    /// A few digits by which operators can tell whether they hold the same roster.
+    pub fn fingerprint(&self) -> String {
+        let canonical = serde_json::to_vec(self).expect("a roster is plain data");
+        blake3::hash(&canonical).to_hex()[..12].into()
     }
 
     /// The epoch to which `slot` belongs, for checking what was signed in it.
@@ -278,7 +288,11 @@ fn read_secret(path: &Path) -> Result<String, FileError> {
 
 fn read(path: &Path) -> Result<String, FileError> {
     fs::read_to_string(path).map_err(|error| {
-        FileError::new(path, format!("cannot read it ({error}); check the path, or run swell init"))
+        let advice = match error.kind() {
+            io::ErrorKind::PermissionDenied => "run as the user who owns it",
+            _ => "check the path, or run swell init or swell join",
+        };
+        FileError::new(path, format!("cannot read it ({error}); {advice}"))
     })
 }
 

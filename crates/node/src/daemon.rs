@@ -1,17 +1,38 @@
-//! A node as a process of its own: the handle, the HTTP API on it, and a clean stop.
+//! A node as a process of its own: the handle, the HTTP API on it, and signals.
+//!
+//! SIGTERM and SIGINT stop the node, but first let it finish with a block that nobody else could
+//! rebuild yet. A second signal stops it at once. SIGHUP reads the roster again.
 
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use swell_protocol::wire::VERSION;
+use swell_store::FORMAT_VERSION;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
-use crate::config::{self, ConfigFile};
+use crate::config::{self, ConfigFile, RosterFile};
 use crate::http::Server;
-use crate::{Builder, StartError};
+use crate::{Builder, Node, StartError};
 
 /// Reads from the disk on behalf of clients, at once.
 const MAX_BLOCKING_THREADS: usize = 8;
 
+/// How long a stop waits for this node's own block, and how often it looks. A block that is not
+/// dispersed within a slot has failed anyway, and `docker stop` kills after 10 s.
+const DRAIN: (Duration, Duration) = (Duration::from_secs(6), Duration::from_millis(20));
+
+/// How often readiness is looked at, for the log.
+const READINESS_POLL: Duration = Duration::from_secs(1);
+
+/// A start, or a change of providers, is over well within this.
+const UNREADY_PATIENCE: Duration = Duration::from_secs(15);
+
 /// Runs the node and its API until SIGTERM or SIGINT.
 pub fn run(builder: Builder, config: &ConfigFile) -> Result<(), StartError> {
-    let server = Server::bind(config.api, &config::read_token(&config.token_file)?)?;
+    let api = Server::bind(config.api, &config::read_token(&config.token_file)?)?;
+    let monitor = config.monitor.map(Server::bind_monitor).transpose()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .enable_all()
@@ -19,17 +40,89 @@ pub fn run(builder: Builder, config: &ConfigFile) -> Result<(), StartError> {
     runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut hangup = signal(SignalKind::hangup())?;
+        let mut asked_to_stop = async || {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
         let node = builder.start()?;
-        tracing::info!(listen = %node.local_addr(), api = %config.api, "started");
-        let serving = tokio::spawn(server.serve(node.clone()));
+        tracing::info!(
+            version = env!("CARGO_PKG_VERSION"),
+            wire = VERSION,
+            disk = FORMAT_VERSION,
+            listen = %node.local_addr(),
+            api = %config.api,
+            "started"
+        );
+        let servers = monitor.into_iter().chain([api]);
+        let serving: JoinSet<_> = servers.map(|server| server.serve(node.clone())).collect();
+        let reloads = async {
+            while hangup.recv().await.is_some() {
+                if let Err(error) = reload(&node, &config.roster).await {
+                    tracing::error!(error, "the roster was not reloaded");
+                }
+            }
+        };
         tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            () = asked_to_stop() => {}
             () = node.stopped() => {}
+            () = reloads => {}
+            () = log_readiness(&node) => {}
+        }
+        tokio::select! {
+            () = asked_to_stop() => {}
+            () = drain(&node) => {}
         }
         node.shutdown().await;
-        serving.await.map_err(std::io::Error::other)??;
+        serving.join_all().await.into_iter().collect::<Result<(), _>>()?;
         tracing::info!("stopped");
         Ok(())
     })
+}
+
+/// Waits until no block of this node's own needs it.
+async fn drain(node: &Node) {
+    let is_needed = async || node.ask(|driver| driver.swarm().is_needed()).await.unwrap_or(false);
+    if !is_needed().await {
+        return;
+    }
+    tracing::info!("stopping once this node's block is dispersed; signal again to stop now");
+    let dispersed = async {
+        while is_needed().await {
+            sleep(DRAIN.1).await;
+        }
+    };
+    if timeout(DRAIN.0, dispersed).await.is_err() {
+        tracing::warn!("this node's block was not dispersed in time, and may be lost");
+    }
+}
+
+/// Gives the node the roster's epochs that follow its current one.
+async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Error>> {
+    let roster = RosterFile::load(path)?;
+    let (fingerprint, current) = (roster.fingerprint(), node.status().await?.swarm.epoch);
+    for epoch in roster.epochs.into_iter().filter(|epoch| epoch.first_slot >= current) {
+        node.set_validators(epoch.try_into()?).await?;
+    }
+    tracing::info!(fingerprint, "reloaded the roster");
+    Ok(())
+}
+
+/// Logs the first readiness, and every long loss of it with its end. It returns if the node stops.
+async fn log_readiness(node: &Node) {
+    let (mut last_ready, mut said_ready, mut said_unready) = (Instant::now(), false, false);
+    while let Ok(ready) = node.ask(|driver| driver.swarm().is_ready()).await {
+        if ready {
+            if !said_ready {
+                tracing::info!("ready");
+            }
+            (last_ready, said_ready, said_unready) = (Instant::now(), true, false);
+        } else if !said_unready && last_ready.elapsed() > UNREADY_PATIENCE {
+            tracing::warn!("not ready: too few peers answer; run swell doctor");
+            (said_ready, said_unready) = (false, true);
+        }
+        sleep(READINESS_POLL).await;
+    }
 }

@@ -14,6 +14,7 @@ use tokio::time::timeout_at;
 
 use crate::driver::Driver;
 use crate::driver::inbox::Mailer;
+use crate::metrics::SocketId;
 use crate::{Event, Events, Status, ValidatorSet};
 
 /// Even a caller who will not wait gives the network thread this long to look.
@@ -212,8 +213,12 @@ impl Node {
 
     /// The node's metrics, in the text format that Prometheus scrapes.
     pub async fn metrics(&self) -> Result<String, Error> {
-        let delivery_seconds = self.ask(|driver| driver.clients.delivery_seconds.clone()).await?;
-        Ok(crate::metrics::render(&self.status().await?, delivery_seconds))
+        let (metrics, socket) = self
+            .ask(|driver| (driver.clients.metrics.clone(), SocketId::of(driver.transport.fd())))
+            .await?;
+        let status = self.status().await?;
+        let text = tokio::task::spawn_blocking(move || metrics.render(&status, socket)).await;
+        text.map_err(|_| Error::Stopped)
     }
 
     /// Where its UDP socket is bound.

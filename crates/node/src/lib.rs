@@ -65,4 +65,4 @@ pub use swell_protocol::{
     Certificate, Header, Listed, PublicKey, PublishError, Roster, Schedule, SecretKey, Slot,
     Validator,
 };
-pub use transport::{QuicSettings, TransportCounters, TransportDrops};
+pub use transport::{Probed, QuicSettings, TransportCounters, TransportDrops, probe};

@@ -1,38 +1,139 @@
-//! Every Prometheus metric, declared once. All but the histogram are read off a [`Status`].
+//! Every Prometheus metric, declared once. Most are read off a [`Status`] when they are scraped.
+//!
+//! Every value of every label is there from the start, so that the first event counts as an increase.
 
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::metrics::histogram::Histogram;
-use prometheus_client::registry::Registry;
+use std::os::fd::BorrowedFd;
+
+use prometheus::core::Collector;
+use prometheus::{
+    Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
+};
 use serde::Serialize;
+use swell_protocol::wire::VERSION;
+use swell_protocol::{BlockId, Event as News, Slot};
+use swell_store::FORMAT_VERSION;
 
 use crate::Status;
 use crate::status::Counts;
 
 const BYTES_PER_MBIT: f64 = 125_000.0;
 
-/// The metrics in the OpenMetrics text format.
-pub(crate) fn render(status: &Status, delivery_seconds: Histogram) -> String {
-    let mut registry = Registry::with_prefix("swell");
-    let help = "Time from the first sight of a block's header to its bytes";
-    registry.register("delivery_seconds", help, delivery_seconds);
-    for (name, help, value) in gauges(status) {
-        registry.register(name, help, ConstGauge::new(value));
-    }
-    for (name, help, value) in totals(status) {
-        registry.register(name, help, ConstCounter::new(value));
-    }
-    for (name, help, label, counts) in families(status) {
-        let family = Family::<[(&str, String); 1], Counter>::default();
-        for (kind, count) in counts {
-            family.get_or_create(&[(label, kind)]).inc_by(count);
+/// Finest around the deadline of two seconds.
+const DELIVERY_BUCKETS_S: [f64; 14] =
+    [0.1, 0.25, 0.5, 0.75, 1.0, 1.25, 1.5, 1.75, 2.0, 2.5, 3.0, 4.0, 6.0, 12.0];
+
+/// A block that is more slots old than this was fetched, not delivered, and its time means nothing.
+const LIVE_SLOTS: Slot = 2;
+
+const BLOCK_EVENTS: [&str; 6] =
+    ["announced", "available", "invalid", "missing", "published", "dispersed"];
+
+const WELL_FORMED: &str = "metrics have valid names, each its own";
+
+/// The metrics that are counted as things happen. Clones share their counts.
+#[derive(Clone)]
+pub struct Metrics {
+    delivery_seconds: Histogram,
+    blocks: IntCounterVec,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let help = "Time from the first sight of a live block's header to its bytes";
+        let delivery = HistogramOpts::from(options("delivery_seconds", help));
+        let delivery = delivery.buckets(DELIVERY_BUCKETS_S.into());
+        let counts = BLOCK_EVENTS.map(|event| (event.into(), 0)).into();
+        Self {
+            delivery_seconds: Histogram::with_opts(delivery).expect(WELL_FORMED),
+            blocks: family("blocks", "Blocks, by what became of them here", "event", counts),
         }
-        registry.register(name, help, family);
     }
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string has room");
-    text
+
+    /// Counts something that happened during `slot`.
+    pub fn observe(&self, slot: Slot, news: &News) {
+        let is_live = |block: &BlockId| slot.saturating_sub(block.slot) <= LIVE_SLOTS;
+        let event = match news {
+            News::Announced(..) => "announced",
+            News::Available(_, timing) if timing.verdict.is_zero() => "published",
+            News::Available(block, timing) => {
+                if is_live(block) {
+                    self.delivery_seconds.observe(timing.verdict.as_secs_f64());
+                }
+                "available"
+            }
+            News::Invalid(_) => "invalid",
+            News::Missing(_) => "missing",
+            News::Dispersed(_) => "dispersed",
+            _ => return,
+        };
+        self.blocks.with_label_values(&[event]).inc();
+    }
+
+    /// All metrics, in Prometheus's text format. It reads `/proc`.
+    pub fn render(self, status: &Status, socket: Option<SocketId>) -> String {
+        let registry = Registry::new();
+        let add = |metric: Box<dyn Collector>| registry.register(metric).expect(WELL_FORMED);
+        add(Box::new(self.delivery_seconds));
+        add(Box::new(self.blocks));
+        let build = options("build_info", "The release, and the formats that it speaks")
+            .const_label("version", env!("CARGO_PKG_VERSION"))
+            .const_label("wire", VERSION.to_string())
+            .const_label("disk", FORMAT_VERSION.to_string());
+        let gauges = gauges(status).map(|(name, help, value)| (options(name, help), value));
+        for (options, value) in gauges.into_iter().chain([(build, 1.0)]) {
+            let gauge = Gauge::with_opts(options).expect(WELL_FORMED);
+            gauge.set(value);
+            add(Box::new(gauge));
+        }
+        let help = "Datagrams that the kernel dropped because the socket's buffer was full";
+        let drops = socket.and_then(SocketId::drops).map(|drops| ("socket_dropped", help, drops));
+        for (name, help, value) in totals(status).into_iter().chain(drops) {
+            let counter = IntCounter::with_opts(options(&format!("{name}_total"), help));
+            let counter = counter.expect(WELL_FORMED);
+            counter.inc_by(value);
+            add(Box::new(counter));
+        }
+        for (name, help, label, counts) in families(status) {
+            add(Box::new(family(name, help, label, counts)));
+        }
+        #[cfg(target_os = "linux")]
+        add(Box::new(prometheus::process_collector::ProcessCollector::for_self()));
+        TextEncoder::new().encode_to_string(&registry.gather()).expect(WELL_FORMED)
+    }
+}
+
+fn options(name: &str, help: &str) -> Opts {
+    Opts::new(name, help).namespace("swell")
+}
+
+fn family(name: &str, help: &str, label: &str, counts: Counts) -> IntCounterVec {
+    let family = IntCounterVec::new(options(&format!("{name}_total"), help), &[label]);
+    let family = family.expect(WELL_FORMED);
+    for (kind, count) in counts {
+        family.with_label_values(&[kind]).inc_by(count);
+    }
+    family
+}
+
+/// A socket's inode, by which Linux lists it.
+#[derive(Clone, Copy)]
+pub struct SocketId(u64);
+
+impl SocketId {
+    pub fn of(socket: BorrowedFd<'_>) -> Option<Self> {
+        rustix::fs::fstat(socket).ok().map(|stat| Self(stat.st_ino))
+    }
+
+    /// The one kind of drop that the node cannot see for itself.
+    fn drops(self) -> Option<u64> {
+        const INODE_COLUMN: usize = 9;
+        let inode = self.0.to_string();
+        ["/proc/self/net/udp", "/proc/self/net/udp6"].into_iter().find_map(|path| {
+            let table = std::fs::read_to_string(path).ok()?;
+            let mut rows = table.lines().map(str::split_whitespace);
+            rows.find(|row| row.clone().nth(INODE_COLUMN) == Some(&inode))?.last()?.parse().ok()
+        })
+    }
 }
 
 #[rustfmt::skip]

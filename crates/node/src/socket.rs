@@ -102,6 +102,11 @@ impl UdpSocket {
         self.socket.recv_buffer_size()
     }
 
+    /// The smaller of the two buffers that it granted.
+    pub fn buffer_bytes(&self) -> io::Result<usize> {
+        Ok(self.receive_buffer_bytes()?.min(self.socket.send_buffer_size()?))
+    }
+
     /// Like [`Socket::receive`], but lends each burst as the kernel merged it, without a copy.
     pub fn receive_bursts(&mut self, mut deliver: impl FnMut(Burst<'_>)) -> bool {
         let mut buffers = self.buffers.chunks_mut(MERGED_BYTES);

@@ -23,7 +23,9 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use swell_codec::{Chunk, Pieces, Root, Verdict};
-use swell_protocol::{BlockId, ChainId, Header, IndexSet, Input, SecretKey, Slot, Stored};
+use swell_protocol::{
+    BlockId, ChainId, Header, IndexSet, Input, PublicKey, SecretKey, Slot, Stored,
+};
 
 use archive::Archive;
 use custody::Custody;
@@ -74,7 +76,7 @@ pub enum OpenError {
     OtherChain,
     /// It was made for another key.
     #[error("the data directory belongs to validator {0}; use that key, or an empty directory")]
-    OtherKey(swell_protocol::PublicKey),
+    OtherKey(PublicKey),
     /// The file system refused.
     #[error("cannot use the data directory ({0}); check its permissions and free space")]
     Io(#[from] io::Error),
@@ -125,6 +127,15 @@ pub struct Usage {
     pub failed_saves: u64,
     /// Verdicts that the archive has had no room for since the start.
     pub unarchived: u64,
+}
+
+/// Says whether [`Store::open`] would refuse the directory as another's, or as another release's.
+/// It only reads, and takes no lock, so a node may be running.
+pub fn check(disk: &dyn Disk, chain: &ChainId, key: &PublicKey) -> Result<(), OpenError> {
+    if disk.list()?.iter().any(|name| name == identity::NAME) {
+        identity::check(disk, chain, key)?;
+    }
+    Ok(())
 }
 
 /// One validator's data directory.

@@ -2,7 +2,7 @@
 
 use std::io::Read;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -13,6 +13,9 @@ use ureq::{Agent, Body};
 
 /// How long a node may take beyond the wait that it was asked for.
 const GRACE: Duration = Duration::from_secs(30);
+
+/// How long a working node may take to tell its status.
+const QUICK: Duration = Duration::from_secs(5);
 
 /// Which validator to ask.
 #[derive(clap::Args)]
@@ -47,11 +50,20 @@ impl Client {
         let (Some(api), Some(token_file)) = (api, token_file) else {
             bail!("say which validator to ask: give --config FILE, or --api and --token-file");
         };
+        Self::at(api, &token_file, patience + GRACE)
+    }
+
+    /// A client for quick questions, which soon gives up on a node that is stuck.
+    pub fn of(config: &ConfigFile) -> Result<Self> {
+        Self::at(config.api, &config.token_file, QUICK)
+    }
+
+    fn at(api: SocketAddr, token_file: &Path, timeout: Duration) -> Result<Self> {
         let settings = Agent::config_builder()
             .http_status_as_error(false)
             .proxy(None)
-            .timeout_global(Some(patience + GRACE));
-        let authorization = format!("Bearer {}", config::read_token(&token_file)?);
+            .timeout_global(Some(timeout));
+        let authorization = format!("Bearer {}", config::read_token(token_file)?);
         Ok(Self { agent: settings.build().into(), api, authorization })
     }
 

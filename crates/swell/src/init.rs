@@ -7,8 +7,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use swell_node::config::{random_bytes, write_secret};
-use swell_node::{EpochFile, RosterFile, ValidatorSet};
-use swell_protocol::{PublicKey, SecretKey, Validator};
+use swell_protocol::{SecretKey, Validator};
+
+use crate::roster::Chain;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,21 +19,14 @@ pub struct Args {
     /// A new or empty folder for their files
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// The chain's name
-    #[arg(long, default_value = "local")]
-    chain: String,
     /// The first validator's port, for both UDP and its API; the others follow
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
-    /// How long a slot lasts
-    #[arg(long, default_value_t = 6000, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
-    slot_ms: u64,
-    /// The longest block
-    #[arg(long, default_value_t = 32_000_000, value_name = "BYTES", value_parser = clap::value_parser!(u64).range(..=swell_codec::MAX_BLOCK_BYTES))]
-    max_block_bytes: u64,
     /// Every validator's link rate, each way
     #[arg(long, default_value_t = 500.0)]
     mbps: f64,
+    #[command(flatten)]
+    chain: Chain,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -48,28 +42,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let members: Vec<_> = (*first_port..=last_port)
         .map(|port| (SecretKey::from_bytes(random_bytes()), (Ipv4Addr::LOCALHOST, port).into()))
         .collect();
-    let line = |(key, address): &(SecretKey, SocketAddr)| {
-        validator(key.public(), Some(address.to_string()), args.mbps, args.mbps)
+    let entry = |(key, address): &(SecretKey, SocketAddr)| Validator {
+        key: key.public(),
+        address: Some(address.to_string()),
+        stake: 1,
+        up_mbps: args.mbps,
+        down_mbps: args.mbps,
+        region: None,
     };
-    let epoch = EpochFile {
-        first_slot: 0,
-        seed: random_bytes(),
-        schedule: None,
-        validators: members.iter().map(line).collect(),
-    };
-    ValidatorSet::try_from(epoch.clone())?;
+    let roster = args.chain.roster(members.iter().map(entry).collect())?;
 
     let folder = |index: usize| out.join(format!("validator-{index}"));
     for (index, (key, address)) in members.iter().enumerate() {
         write_validator(&folder(index), key, Path::new("../roster.toml"), *address, *address)?;
     }
-    let roster = RosterFile {
-        chain: args.chain.clone(),
-        genesis_unix_ms: Some(swell_node::unix_ms()),
-        slot_ms: args.slot_ms,
-        max_block_bytes: args.max_block_bytes,
-        epochs: vec![epoch],
-    };
     roster.save(&out.join("roster.toml"))?;
 
     let config = folder(0).join("config.toml");
@@ -79,11 +65,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     println!("    swell run --config {config}");
     println!("    swell publish FILE --config {config}");
     Ok(ExitCode::SUCCESS)
-}
-
-/// A roster's line, with a stake of one.
-pub fn validator(key: PublicKey, address: Option<String>, up: f64, down: f64) -> Validator {
-    Validator { key, address, stake: 1, up_mbps: up, down_mbps: down, region: None }
 }
 
 /// Writes a key, a token and a commented config.

@@ -1,23 +1,40 @@
 //! The command line. Each subcommand is a module with its `Args` and its `run`.
 
 mod client;
+mod doctor;
 mod get;
 mod init;
+mod join;
 mod publish;
+mod roster;
 mod run;
 mod status;
 mod verify;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
 
+/// Releases work together if their wire versions agree, and share data if their disk formats do.
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let (wire, disk) = (swell_protocol::wire::VERSION, swell_store::FORMAT_VERSION);
+    format!("{} (wire version {wire}, disk format {disk})", env!("CARGO_PKG_VERSION"))
+});
+
 /// Swell gets each new block to every validator.
 #[derive(Parser)]
-#[command(name = "swell", version)]
+#[command(name = "swell", version = VERSION.as_str())]
 enum Command {
     /// Make keys, a roster and a config for each validator of a new network
     Init(init::Args),
+    /// Make one validator's key, config and roster entry, to join a network
+    Join(join::Args),
+    /// Make a roster from validators' entries, or change it
+    #[command(subcommand)]
+    Roster(roster::Args),
+    /// Check a validator's config, key, clock, disk, buffers and peers
+    Doctor(doctor::Args),
     /// Run one validator
     Run(run::Args),
     /// Publish a file as a block, through a running validator
@@ -52,6 +69,9 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Init(args) => init::run(args),
+        Command::Join(args) => join::run(args),
+        Command::Roster(args) => roster::run(args),
+        Command::Doctor(args) => doctor::run(args),
         Command::Run(args) => run::run(args),
         Command::Publish(args) => publish::run(args),
         Command::Get(args) => get::run(args),

@@ -17,14 +17,14 @@ pub struct Args {
     #[arg(long, env = "SWELL_LOG", default_value = "error,swell=info", value_name = "FILTER")]
     log: Targets,
     /// Log one JSON object a line
-    #[arg(long, env = "SWELL_LOG_JSON")]
+    #[arg(long, env = "SWELL_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
     log_json: bool,
 }
 
 /// A config file, and what overrides it.
 #[derive(clap::Args)]
 pub struct Settings {
-    /// The validator's config, as `swell init` writes it
+    /// The validator's config, as `swell init` or `swell join` writes it
     #[arg(long, env = "SWELL_CONFIG", value_name = "FILE")]
     config: PathBuf,
     /// The network's roster
@@ -45,6 +45,21 @@ pub struct Settings {
     /// The API's bearer token
     #[arg(long, env = "SWELL_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// A second address, for metrics and probes alone
+    #[arg(long, env = "SWELL_MONITOR", value_name = "IP:PORT")]
+    monitor: Option<SocketAddr>,
+    /// How much disk whole blocks may take
+    #[arg(long, env = "SWELL_ARCHIVE_BYTES", value_name = "BYTES")]
+    archive_bytes: Option<u64>,
+    /// Threads that encode and rebuild
+    #[arg(long, env = "SWELL_CODING_THREADS", value_name = "N")]
+    coding_threads: Option<usize>,
+    /// How long the network thread sleeps between batches
+    #[arg(long, env = "SWELL_TICK_US", value_name = "MICROSECONDS")]
+    tick_us: Option<u64>,
+    /// How many signers of a certificate may fail with the block still safe
+    #[arg(long, env = "SWELL_DISPERSAL_MARGIN", value_name = "N")]
+    dispersal_margin: Option<u32>,
 }
 
 impl Settings {
@@ -57,7 +72,11 @@ impl Settings {
             listen: self.listen.unwrap_or(file.listen),
             api: self.api.unwrap_or(file.api),
             token_file: self.token_file.unwrap_or(file.token_file),
-            ..file
+            monitor: self.monitor.or(file.monitor),
+            archive_bytes: self.archive_bytes.or(file.archive_bytes),
+            coding_threads: self.coding_threads.or(file.coding_threads),
+            tick_us: self.tick_us.or(file.tick_us),
+            dispersal_margin: self.dispersal_margin.or(file.dispersal_margin),
         })
     }
 }

@@ -2,9 +2,9 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use swell_node::Status;
 use swell_protocol::PeerStatus;
 
@@ -12,6 +12,8 @@ use crate::client::{Client, Target};
 
 /// A minute of slots.
 const RECENT_BLOCKS: usize = 10;
+
+const READY_POLL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,12 +23,19 @@ pub struct Args {
     /// List every peer
     #[arg(long)]
     peers: bool,
+    /// Wait this long for the validator to be up and ready, and fail if it is not
+    #[arg(long, value_name = "SECONDS")]
+    wait_ready: Option<u32>,
     #[command(flatten)]
     target: Target,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let status = Client::new(args.target, Duration::ZERO)?.status()?;
+    let client = Client::new(args.target, Duration::ZERO)?;
+    let status = match args.wait_ready {
+        Some(seconds) => await_ready(&client, Duration::from_secs(seconds.into()))?,
+        None => client.status()?,
+    };
     let out = &mut io::stdout().lock();
     if args.json {
         writeln!(out, "{}", serde_json::to_string(&status)?)?;
@@ -41,9 +50,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn await_ready(client: &Client, patience: Duration) -> Result<Status> {
+    let start = Instant::now();
+    loop {
+        match client.status() {
+            Ok(status) if status.swarm.ready => return Ok(status),
+            _ if start.elapsed() < patience => std::thread::sleep(READY_POLL),
+            Ok(_) => bail!("the validator is running but not ready; run swell doctor"),
+            Err(error) => return Err(error),
+        }
+    }
+}
+
 fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     let Status { swarm, store, .. } = status;
-    let state = if swarm.ready { "ready" } else { "not ready: too few peers, or catching up" };
+    let state = if swarm.ready { "ready" } else { "NOT READY; if this lasts, run swell doctor" };
     writeln!(out, "validator  {}", swarm.key)?;
     writeln!(out, "state      {state}")?;
     let turn = match (status.next_turn, status.next_turn_in_ms) {
@@ -110,7 +131,7 @@ fn blocks(out: &mut impl Write, status: &Status) -> io::Result<()> {
     Ok(())
 }
 
-fn size(bytes: u64) -> String {
+pub fn size(bytes: u64) -> String {
     match bytes {
         ..1_000 => format!("{bytes} B"),
         1_000..1_000_000 => format!("{:.1} kB", bytes as f64 / 1e3),

@@ -7,30 +7,22 @@ use std::os::unix::fs::PermissionsExt;
 
 use common::Network;
 use swell_codec::Encoded;
-use swell_node::{RosterFile, config};
+use swell_node::config;
 use swell_protocol::{ChainId, Header};
 
 const UNKNOWN_ROOT: &str = "0101010101010101010101010101010101010101010101010101010101010101";
 
-fn edit_roster(network: &Network, edit: impl FnOnce(&mut RosterFile)) {
-    let path = network.path("net/roster.toml");
-    let mut roster = RosterFile::load(&path).unwrap();
-    edit(&mut roster);
-    roster.save(&path).unwrap();
-}
-
 #[test]
 fn a_file_published_at_one_process_comes_out_at_the_others() {
     let network = Network::init(4, "--slot-ms 1000");
-    edit_roster(&network, |roster| roster.epochs[0].schedule = Some(vec![1, 0]));
+    network.edit_roster(|roster| roster.epochs[0].schedule = Some(vec![1, 0]));
     let mut running = network.start(0..4);
     let block: Vec<u8> = (0..500_000u32).map(|at| (at % 251) as u8).collect();
     fs::write(network.path("block"), &block).unwrap();
     let root = network.succeeds("publish block --certificate proof --timeout-ms 60000 @0");
 
-    let proposer = running.remove(0).terminate();
-    let log = String::from_utf8_lossy(&proposer.stderr);
-    assert!(proposer.status.success() && log.lines().count() == 2, "{log}");
+    let log = running.remove(0).terminate();
+    assert!(log.lines().all(|line| line.contains("INFO")), "{log}");
     assert!(network.output(&format!("get {root} --timeout-ms 60000 @1")).stdout == block);
     network.succeeds(&format!("get {root} --timeout-ms 60000 --out copy @2"));
     assert!(fs::read(network.path("copy")).unwrap() == block);
@@ -39,14 +31,14 @@ fn a_file_published_at_one_process_comes_out_at_the_others() {
 
     let verify = "verify certificate proof --roster net/roster.toml";
     assert!(network.succeeds(verify).contains(&root));
-    edit_roster(&network, |roster| roster.chain = "another".into());
+    network.edit_roster(|roster| roster.chain = "another".into());
     network.fails(verify, "is this the right chain and roster?");
 }
 
 #[test]
 fn a_bad_request_says_what_to_do_and_harms_nothing() {
     let network = Network::init(2, "--slot-ms 3600000 --max-block-bytes 1000");
-    edit_roster(&network, |roster| roster.epochs[0].schedule = Some(vec![0]));
+    network.edit_roster(|roster| roster.epochs[0].schedule = Some(vec![0]));
     network.fails("status @0", "start it with swell run");
     let _running = network.start(0..2);
     for (name, bytes) in [("one", 1), ("another", 2), ("huge", 1001)] {

@@ -4,11 +4,11 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::Arc;
 
-use prometheus_client::metrics::histogram::Histogram;
 use swell_codec::Root;
-use swell_protocol::{Answer, BlockId, Certificate, Event as News};
+use swell_protocol::{Answer, BlockId, Certificate, Event as News, Slot};
 use tokio::sync::{broadcast, oneshot};
 
+use crate::metrics::Metrics;
 use crate::{Error, Event};
 
 /// Far more than a chain needs, and under a megabyte.
@@ -16,10 +16,6 @@ const MAX_WAITING: usize = 4096;
 
 /// A reader may fall some 150 blocks behind before it misses anything.
 const EVENT_CAPACITY: usize = 1024;
-
-/// Finest around the deadline of two seconds.
-const DELIVERY_BUCKETS_S: [f64; 14] =
-    [0.1, 0.25, 0.5, 0.75, 1.0, 1.25, 1.5, 1.75, 2.0, 2.5, 3.0, 4.0, 6.0, 12.0];
 
 /// Clients that wait for a `V`, by what they asked for.
 pub struct Waiting<K, V> {
@@ -62,7 +58,7 @@ pub struct Clients {
     pub verdicts: Waiting<Root, Answer>,
     pub certificates: Waiting<BlockId, Arc<Certificate>>,
     pub events: broadcast::Sender<Event>,
-    pub delivery_seconds: Histogram,
+    pub metrics: Metrics,
 }
 
 impl Clients {
@@ -71,7 +67,7 @@ impl Clients {
             verdicts: Waiting::new(),
             certificates: Waiting::new(),
             events: broadcast::Sender::new(EVENT_CAPACITY),
-            delivery_seconds: Histogram::new(DELIVERY_BUCKETS_S),
+            metrics: Metrics::new(),
         }
     }
 
@@ -81,17 +77,18 @@ impl Clients {
         self.certificates.sweep();
     }
 
-    pub fn tell(&mut self, news: News) {
+    /// Passes on something that happened during `slot`.
+    pub fn tell(&mut self, slot: Slot, news: News) {
+        self.metrics.observe(slot, &news);
         match &news {
-            // A block that was published here was not delivered.
-            News::Available(_, timing) if !timing.verdict.is_zero() => {
-                self.delivery_seconds.observe(timing.verdict.as_secs_f64());
-            }
             News::Dispersed(certificate) => {
                 self.certificates.answer(&certificate.header.id(), certificate);
             }
             News::Invalid(BlockId { slot, root }) => {
                 tracing::warn!(slot, %root, "a block is inconsistently encoded");
+            }
+            News::Missing(BlockId { slot, root }) => {
+                tracing::warn!(slot, %root, "a block was announced and has not arrived");
             }
             News::Equivocation(headers) => {
                 tracing::warn!(slot = headers[0].slot, "a proposer signed two roots for one slot");

@@ -152,7 +152,7 @@ impl Driver {
                     let key = validator.map(|validator| validator.key.to_string());
                     tracing::warn!(key, ?offence, "a validator is banned for a time");
                 }
-                Output::Event(event) => self.clients.tell(event),
+                Output::Event(event) => self.clients.tell(self.engine.swarm().slot(), event),
             }
             if let Some(input) = refusal {
                 self.engine.handle(self.now.time, input);

@@ -1,7 +1,8 @@
 //! The HTTP API: a thin layer on [`Node`], for chains that are not written in Rust.
 //!
 //! It listens on loopback only. Everything under `/v1` needs the bearer token. Probes, metrics and
-//! the OpenAPI document do not, since they change nothing and hold no secret.
+//! the OpenAPI document do not, since they change nothing and hold no secret. A second
+//! server, for monitors on other hosts, can offer the probes and metrics alone.
 
 mod failure;
 pub mod model;
@@ -63,8 +64,8 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
 /// The API's socket, bound before the node starts so that a port in use harms nothing.
 pub struct Server {
     listener: std::net::TcpListener,
-    /// Hashes compare in constant time.
-    token: blake3::Hash,
+    /// Hashes compare in constant time. A server for monitors has none, and no `/v1`.
+    token: Option<blake3::Hash>,
 }
 
 impl Server {
@@ -73,13 +74,26 @@ impl Server {
         if !address.ip().is_loopback() {
             return Err(StartError::ApiNotLoopback(address));
         }
+        Self::listen(address, "api", Some(blake3::hash(token.as_bytes())))
+    }
+
+    /// Binds to any address, to serve `/healthz`, `/readyz` and `/metrics` and nothing else.
+    pub fn bind_monitor(address: SocketAddr) -> Result<Self, StartError> {
+        Self::listen(address, "monitor", None)
+    }
+
+    fn listen(
+        address: SocketAddr,
+        setting: &'static str,
+        token: Option<blake3::Hash>,
+    ) -> Result<Self, StartError> {
         let listener = std::net::TcpListener::bind(address).map_err(|cause| StartError::Bind {
             address,
-            setting: "api",
+            setting,
             cause,
         })?;
         listener.set_nonblocking(true)?;
-        Ok(Self { listener, token: blake3::hash(token.as_bytes()) })
+        Ok(Self { listener, token })
     }
 
     /// Where it is bound.
@@ -92,7 +106,8 @@ impl Server {
         let listener = tokio::net::TcpListener::from_std(self.listener)?;
         let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
         let watched = node.clone();
-        let serving = axum::serve(listener, router(node.clone(), self.token))
+        let router = self.token.map_or_else(probes, router).with_state(node.clone());
+        let serving = axum::serve(listener, router)
             .with_graceful_shutdown(async move { watched.stopped().await });
         let overdue = async {
             node.stopped().await;
@@ -105,7 +120,14 @@ impl Server {
     }
 }
 
-fn router(node: Node, token: blake3::Hash) -> Router {
+fn probes() -> Router<Node> {
+    Router::new()
+        .route("/healthz", get(routes::healthz))
+        .route("/readyz", get(routes::readyz))
+        .route("/metrics", get(routes::metrics))
+}
+
+fn router(token: blake3::Hash) -> Router<Node> {
     let unknown = async || {
         Failure::new(StatusCode::NOT_FOUND, "no_such_path", "no such path; see /openapi.json")
     };
@@ -121,13 +143,10 @@ fn router(node: Node, token: blake3::Hash) -> Router {
         .route("/v1/events", get(routes::events))
         .route("/v1/status", get(routes::status))
         .route_layer(from_fn_with_state(token, authorise))
-        .route("/healthz", get(routes::healthz))
-        .route("/readyz", get(routes::readyz))
-        .route("/metrics", get(routes::metrics))
+        .merge(probes())
         .route("/openapi.json", get(async || Json(openapi())))
         .fallback(unknown)
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
-        .with_state(node)
 }
 
 async fn authorise(

@@ -26,8 +26,6 @@ const DEFAULT_DISPERSAL_TIMEOUT_MS: u64 = 12_000;
 /// The time in which a live block is promised.
 const DEFAULT_GET_TIMEOUT_MS: u64 = 2_000;
 
-const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
 type Reply<T> = Result<T, Failure>;
 type InPath<T> = Result<Path<T>, PathRejection>;
 type InQuery<T> = Result<Query<T>, QueryRejection>;
@@ -293,7 +291,7 @@ pub async fn healthz(State(node): State<Node>) -> Reply<&'static str> {
     responses((status = 200, body = String), (status = 503, body = Problem))
 )]
 pub async fn readyz(State(node): State<Node>) -> Reply<&'static str> {
-    if node.ask(|driver| driver.swarm().status().ready).await? {
+    if node.ask(|driver| driver.swarm().is_ready()).await? {
         return Ok("ready\n");
     }
     let advice = "the node has too few peers, or is catching up; see swell status";
@@ -303,5 +301,5 @@ pub async fn readyz(State(node): State<Node>) -> Reply<&'static str> {
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", security(()), responses((status = 200, body = String)))]
 pub async fn metrics(State(node): State<Node>) -> Reply<Response> {
-    Ok(([(CONTENT_TYPE, OPENMETRICS)], node.metrics().await?).into_response())
+    Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], node.metrics().await?).into_response())
 }

@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use quinn_proto::{ConnectionError, ConnectionHandle, Incoming, TransportErrorCode};
+use swell_protocol::wire::VERSION;
 use swell_protocol::{Input, PeerId, PublicKey};
 
 use super::gate::Admission;
@@ -147,16 +148,13 @@ impl Transport {
 
     /// Tells the operator of the failures that only an operator can mend.
     pub(super) fn explain(&mut self, now: Now, remote: SocketAddr, error: &ConnectionError) {
-        let code = match error {
-            ConnectionError::TransportError(error) => Some(error.code),
-            ConnectionError::ConnectionClosed(close) => Some(close.error_code),
-            _ => None,
-        };
-        if code == Some(TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL)) {
+        if is_mismatch(error) {
             self.wire.counters.dropped.mismatch += 1;
-            let complaint = "the node there runs another chain or protocol version; \
-                             compare its roster's chain and its release with ours";
-            self.warn(now, remote, complaint);
+            let complaint = format!(
+                "the node there runs another chain, or a wire version other than our {VERSION}; \
+                 compare the rosters' `chain`, and `swell --version`"
+            );
+            self.warn(now, remote, &complaint);
         } else if let ConnectionError::ApplicationClosed(close) = error
             && close.error_code == STRANGER.into()
         {
@@ -171,4 +169,14 @@ impl Transport {
             tracing::warn!(%remote, "{complaint}");
         }
     }
+}
+
+/// Whether the two ends differ in chain or wire version.
+pub fn is_mismatch(error: &ConnectionError) -> bool {
+    let code = match error {
+        ConnectionError::TransportError(error) => error.code,
+        ConnectionError::ConnectionClosed(close) => close.error_code,
+        _ => return false,
+    };
+    code == TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL)
 }

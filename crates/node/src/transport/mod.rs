@@ -10,11 +10,13 @@
 //! | `gate` | whose handshakes get our time |
 //! | `session` | one connection's stages and timers |
 //! | `path` | what to do with packets that a path cannot carry |
+//! | `probe` | how to ask who is at an address |
 //! | `wire` | the count of bytes and drops |
 
 mod gate;
 mod handshake;
 mod path;
+mod probe;
 mod quic;
 mod session;
 #[cfg(test)]
@@ -37,6 +39,7 @@ use crate::{Route, Socket};
 use gate::{Budget, Gate};
 use handshake::Dial;
 use path::Received;
+pub use probe::{Probed, probe};
 pub use quic::QuicSettings;
 use quic::SlowClock;
 use session::{Session, Stage};

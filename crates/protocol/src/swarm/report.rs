@@ -28,6 +28,24 @@ impl Swarm {
         self.catalog.with_root(root).next().map(|record| record.header)
     }
 
+    /// Whether it has caught up with its peers, and has a source for at least half of the lanes.
+    pub fn is_ready(&self) -> bool {
+        let overlay = overlay_of(&self.overlays, self.slot).unwrap_or(&self.overlays[0]);
+        let lanes = overlay.contacts.lane_count();
+        let providers = (0..lanes).filter_map(|lane| overlay.provider(lane));
+        let supplied = 1 + providers.filter(|&peer| self.peers.is_live(peer)).count();
+        // With a lane or two, its own is half of them even if it is cut off.
+        let in_touch =
+            self.peers.live().next().is_some() || overlay.epoch().roster().validators().len() == 1;
+        self.catch_up.is_synced() && in_touch && 2 * supplied >= lanes
+    }
+
+    /// Whether a block that it is publishing could be lost if it stopped now.
+    pub fn is_needed(&self) -> bool {
+        let mut own = self.transfers.iter().filter_map(|transfer| transfer.publication.as_ref());
+        own.any(|publication| publication.certificate().is_none())
+    }
+
     /// Totals since the start.
     pub fn counters(&self) -> &Counters {
         &self.peers.counters
@@ -47,7 +65,6 @@ impl Swarm {
                 provider: overlay.provider(lane).filter(|&peer| peers.is_live(peer)).and_then(key),
             })
             .collect();
-        let supplied = 1 + lanes.iter().filter(|lane| lane.provider.is_some()).count();
         let peer_status = |&peer: &PeerId| {
             Some(PeerStatus {
                 key: key(peer)?,
@@ -62,7 +79,7 @@ impl Swarm {
             epoch: epoch.first_slot(),
             validators: epoch.roster().validators().len(),
             lane: contacts.my_lane(),
-            ready: self.catch_up.is_synced() && 2 * supplied >= lanes.len(),
+            ready: self.is_ready(),
             subscribers: overlay.subscribers().count(),
             up_mbps: peers.uplink.gauge.capacity() / 125_000.0,
             down_mbps: peers.downlink.gauge.capacity() / 125_000.0,

@@ -1,11 +1,15 @@
 //! Networks made by `swell init`, run by `swell run`.
 
+#![allow(dead_code, reason = "each test binary uses its own part")]
+
 use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
+use swell_node::{RosterFile, Status};
 use tempfile::TempDir;
 
 pub struct Network {
@@ -29,9 +33,14 @@ fn free_ports() -> u16 {
 }
 
 impl Network {
+    /// An empty folder, and ten ports.
+    pub fn empty() -> Self {
+        Self { folder: TempDir::new().unwrap(), port: free_ports() }
+    }
+
     /// Its files are in `net`, and each validator's config is `net/validator-N/config.toml`.
     pub fn init(validators: usize, options: &str) -> Self {
-        let network = Self { folder: TempDir::new().unwrap(), port: free_ports() };
+        let network = Self::empty();
         let port = network.port;
         network
             .succeeds(&format!("init --validators {validators} --out net --port {port} {options}"));
@@ -43,7 +52,7 @@ impl Network {
     }
 
     /// `@N` in `line` stands for validator N's config.
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         let word = |word: &str| match word.strip_prefix('@') {
             Some(index) => format!("--config=net/validator-{index}/config.toml"),
             None => word.into(),
@@ -72,30 +81,53 @@ impl Network {
         output.status.code().unwrap()
     }
 
+    pub fn edit_roster(&self, edit: impl FnOnce(&mut RosterFile)) {
+        let path = self.path("net/roster.toml");
+        let mut roster = RosterFile::load(&path).unwrap();
+        edit(&mut roster);
+        roster.save(&path).unwrap();
+    }
+
+    pub fn status(&self, validator: usize) -> Status {
+        serde_json::from_str(&self.succeeds(&format!("status --json @{validator}"))).unwrap()
+    }
+
     /// Starts these validators, and waits until all are ready.
     pub fn start(&self, validators: std::ops::Range<usize>) -> Vec<Running> {
-        let spawn = |index| self.command(&format!("run @{index}")).stderr(Stdio::piped()).spawn();
-        let running =
-            validators.clone().map(|index| Running(Some(spawn(index).unwrap()))).collect();
-        let start = Instant::now();
+        let spawn = |index| Running::spawn(&mut self.command(&format!("run @{index}")));
+        let running = validators.clone().map(spawn).collect();
         for index in validators {
-            let status = || self.output(&format!("status --json @{index}")).stdout;
-            while !String::from_utf8_lossy(&status()).contains("\"ready\":true") {
-                assert!(start.elapsed().as_secs() < 60, "validator {index} never became ready");
-                std::thread::sleep(Duration::from_millis(20));
-            }
+            self.succeeds(&format!("status --wait-ready 60 @{index}"));
         }
         running
     }
 }
 
+/// Waits for something that must happen, however slow the machine.
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed().as_secs() < 60, "never: {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
 impl Running {
-    /// Sends SIGTERM, and waits for the end.
-    pub fn terminate(mut self) -> Output {
-        let child = self.0.take().unwrap();
-        let pid = rustix::process::Pid::from_child(&child);
-        rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
-        child.wait_with_output().unwrap()
+    pub fn spawn(command: &mut Command) -> Self {
+        Self(Some(command.stderr(Stdio::piped()).spawn().unwrap()))
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(self.0.as_ref().unwrap()), signal).unwrap();
+    }
+
+    /// Sends SIGTERM, waits for a clean end, and gives the log.
+    pub fn terminate(mut self) -> String {
+        self.signal(Signal::TERM);
+        let output = self.0.take().unwrap().wait_with_output().unwrap();
+        let log = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{log}");
+        log.into()
     }
 }
 

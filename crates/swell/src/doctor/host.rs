@@ -1,0 +1,146 @@
+//! The machine: its clock, its disk and its socket buffers.
+
+use std::io::{self, Write};
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use swell_node::{ConfigFile, RosterFile, SOCKET_BUFFER_BYTES, Status, UdpSocket, unix_ms};
+use swell_protocol::{ChainId, RETAINED_SLOTS, Slot};
+use swell_store::{Directory, Options};
+
+use super::Findings;
+use crate::status::size;
+
+/// A proposer that is late by more has lost a noticeable part of its slot.
+const MAX_CLOCK_ERROR: Duration = Duration::from_millis(250);
+
+/// Receipts wait for a sync, and a proposer that waits for dispersal waits for them.
+const MAX_SYNC: Duration = Duration::from_millis(250);
+
+/// About one lane of a full block.
+const TRIAL_WRITE_BYTES: usize = 1 << 20;
+
+pub fn check_clock(findings: &mut Findings, roster: Option<&RosterFile>, status: Option<&Status>) {
+    const FIX: &str = "run an NTP client: timedatectl set-ntp true, or install chrony";
+    let Some(roster) = roster else { return };
+    let Some(genesis_ms) = roster.genesis_unix_ms else {
+        return findings.ok("clock", "not used: the chain advances the slots");
+    };
+    if let Some(early_ms) = genesis_ms.checked_sub(unix_ms()) {
+        let found = format!("by this clock, the network starts in {} s", early_ms / 1000);
+        findings.warn("clock", found, format!("if it has started already, {FIX}"));
+    }
+    let early = status.and_then(|status| status.counters.dropped.get("future_header"));
+    if let Some(early) = early.filter(|&&count| count > 0) {
+        let found = format!("{early} headers were for slots that this clock had yet to reach");
+        findings.warn("clock", found, format!("{FIX}; if it is right, a peer's is wrong"));
+    }
+    match clock_error() {
+        Some(error) if error <= MAX_CLOCK_ERROR => {
+            findings.ok("clock", format!("synchronised, to about {error:.0?}"));
+        }
+        Some(error) => findings.warn("clock", format!("it may be off by {error:.0?}"), FIX),
+        None => findings.warn("clock", "nothing is known to keep it right", FIX),
+    }
+}
+
+/// The kernel's estimate of its own error, if something is keeping it synchronised.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no safe crate of ours wraps adjtimex")]
+fn clock_error() -> Option<Duration> {
+    // SAFETY: `timex` is plain integers, for which zeros are valid. With `modes` zero the call
+    // changes nothing, and writes only to the struct.
+    let (state, timex) = unsafe {
+        let mut timex: libc::timex = std::mem::zeroed();
+        (libc::adjtimex(&mut timex), timex)
+    };
+    let micros = u64::try_from(timex.esterror).ok()?;
+    (state >= 0 && state != libc::TIME_ERROR).then(|| Duration::from_micros(micros))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn clock_error() -> Option<Duration> {
+    None
+}
+
+pub fn check_disk(
+    findings: &mut Findings,
+    config: &ConfigFile,
+    roster: Option<&RosterFile>,
+    status: Option<&Status>,
+) {
+    let Ok(data_dir) = std::path::absolute(&config.data_dir) else { return };
+    let folder = data_dir.ancestors().find(|folder| folder.exists()).unwrap_or(&data_dir);
+    let (free, sync) = match try_disk(folder) {
+        Ok(measured) => measured,
+        Err(error) => {
+            let found = format!("cannot write in {}: {error}", folder.display());
+            let fix = "give the node's user this folder and some space, or change `data_dir`";
+            return findings.fail("disk", found, fix);
+        }
+    };
+    let before = findings.0.len();
+    let key = swell_node::config::read_key(&config.key_file).ok();
+    if let (Some((roster, key)), true) = (roster.zip(key), folder == data_dir) {
+        let (chain, key) = (ChainId::named(&roster.chain), key.public());
+        let disk = Directory::new(&data_dir).map_err(Into::into);
+        findings.require("disk", disk.and_then(|disk| swell_store::check(&disk, &chain, &key)));
+    }
+    if let Some(fault) = status.and_then(|status| status.store.fault.as_ref()) {
+        findings.require("disk", Err::<(), _>(fault));
+    }
+    let held = status.map_or(0, |status| status.store.custody_bytes + status.store.archive_bytes);
+    let custody = roster.map_or(0, custody_bytes);
+    if free + held < custody {
+        let found = format!("{} is free, and custody may need {}", size(free), size(custody));
+        findings.warn("disk", found, "free some space, or move `data_dir`");
+    }
+    if sync > MAX_SYNC {
+        let found = format!("a write and a sync took {sync:.0?}, which delays receipts");
+        findings.warn("disk", found, "move `data_dir` to a faster or less busy disk");
+    }
+    if findings.0.len() == before {
+        let archive = config.archive_bytes.unwrap_or(Options::default().archive_bytes);
+        let (free, most) = (size(free), size(custody + archive));
+        findings.ok("disk", format!("{free} free, {most} used at most; a sync takes {sync:.0?}"));
+    }
+}
+
+/// One lane of every retained block, if all are of the greatest size. Coding doubles a block, and
+/// proofs add a few percent.
+fn custody_bytes(roster: &RosterFile) -> u64 {
+    let lanes = roster.epoch_at(Slot::MAX).map_or(1, |epoch| epoch.lanes().count());
+    (RETAINED_SLOTS + 1) * roster.max_block_bytes * 21 / 10 / lanes as u64
+}
+
+/// The free space, and the time for a synced write to a file that has no name.
+fn try_disk(folder: &Path) -> io::Result<(u64, Duration)> {
+    let stats = rustix::fs::statvfs(folder)?;
+    let (mut file, start) = (tempfile::tempfile_in(folder)?, Instant::now());
+    file.write_all(&vec![1; TRIAL_WRITE_BYTES])?;
+    file.sync_data()?;
+    Ok((stats.f_bavail.saturating_mul(stats.f_frsize), start.elapsed()))
+}
+
+pub fn check_buffers(findings: &mut Findings) {
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0).into());
+    let granted = socket.and_then(|socket| socket.buffer_bytes());
+    match granted {
+        Ok(bytes) if bytes >= SOCKET_BUFFER_BYTES => {
+            findings.ok("buffers", format!("{} each way", size(bytes as u64)));
+        }
+        Ok(bytes) => findings.warn(
+            "buffers",
+            format!("the kernel gives a socket {}, so bursts will be lost", size(bytes as u64)),
+            format!(
+                "sysctl -w net.core.rmem_max={0} net.core.wmem_max={0}, and restart the node",
+                SOCKET_BUFFER_BYTES
+            ),
+        ),
+        Err(error) => {
+            let found = format!("cannot open a UDP socket: {error}");
+            findings.fail("buffers", found, "bring up loopback, and let this user open sockets");
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! `swell doctor`: what could keep a validator from getting blocks on time, and how to mend it.
+//!
+//! It is safe beside a running node. It takes no lock, writes nothing in the data directory, asks
+//! the API only for the status, and never shows the validator's key to a peer.
+
+mod host;
+mod peers;
+
+use std::fmt::Display;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use serde::Serialize;
+use swell_node::{ConfigFile, RosterFile, Status, config};
+use swell_protocol::{PublicKey, Slot, Validator};
+
+use crate::client::Client;
+use crate::join::port_of;
+use crate::roster::slot_now;
+use crate::run::Settings;
+
+#[derive(clap::Args)]
+#[command(after_help = "Run it as the node's user. Exits with 1 if a check fails.")]
+pub struct Args {
+    /// Print the findings as one JSON array
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Level {
+    Ok,
+    /// The node runs, though perhaps not well.
+    Warn,
+    /// The node does not start, or gets no blocks.
+    Fail,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    check: &'static str,
+    level: Level,
+    found: String,
+    /// Absent if all is well.
+    fix: Option<String>,
+}
+
+#[derive(Default)]
+struct Findings(Vec<Finding>);
+
+impl Findings {
+    fn ok(&mut self, check: &'static str, found: impl Display) {
+        self.0.push(Finding { check, level: Level::Ok, found: found.to_string(), fix: None });
+    }
+
+    fn warn(&mut self, check: &'static str, found: impl Display, fix: impl Display) {
+        self.trouble(Level::Warn, check, found, fix);
+    }
+
+    fn fail(&mut self, check: &'static str, found: impl Display, fix: impl Display) {
+        self.trouble(Level::Fail, check, found, fix);
+    }
+
+    fn trouble(
+        &mut self,
+        level: Level,
+        check: &'static str,
+        found: impl Display,
+        fix: impl Display,
+    ) {
+        self.0.push(Finding { check, level, found: found.to_string(), fix: Some(fix.to_string()) });
+    }
+
+    /// Records an error as a failure. The node's errors end in their advice, after a semicolon.
+    fn require<T>(&mut self, check: &'static str, result: Result<T, impl Display>) -> Option<T> {
+        let record = |error: String| {
+            let (found, fix) = error.rsplit_once("; ").unwrap_or((&error, "correct the file"));
+            self.fail(check, found, fix);
+        };
+        result.map_err(|error| error.to_string()).map_err(record).ok()
+    }
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let mut findings = Findings::default();
+    if let Some(config) = findings.require("config", args.settings.load()) {
+        examine(&mut findings, &config);
+    }
+    if args.json {
+        println!("{}", serde_json::to_string(&findings.0)?);
+    } else {
+        findings.0.iter().for_each(print);
+    }
+    let failed = findings.0.iter().any(|finding| finding.level == Level::Fail);
+    Ok(if failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+fn print(Finding { check, level, found, fix }: &Finding) {
+    const INDENT: &str = "               ";
+    let level = match level {
+        Level::Ok => "ok",
+        Level::Warn => "WARN",
+        Level::Fail => "FAIL",
+    };
+    println!("{level:<4}  {check:<7}  {}", found.replace('\n', &format!("\n{INDENT}")));
+    fix.iter().for_each(|fix| println!("{INDENT}fix: {fix}"));
+}
+
+fn examine(findings: &mut Findings, config: &ConfigFile) {
+    let token = findings.require("config", config::read_token(&config.token_file));
+    if !config.api.ip().is_loopback() {
+        let fix = "set `api` to a loopback address; `monitor` serves metrics to other hosts";
+        findings.fail("config", format!("the API at {} is not on loopback", config.api), fix);
+    } else if token.is_some() {
+        findings.ok("config", format!("peers on UDP {}, the API on {}", config.listen, config.api));
+    }
+    let key = findings.require("key", config::read_key(&config.key_file)).map(|key| key.public());
+    let roster = findings.require("roster", RosterFile::load(&config.roster));
+    let status = Client::of(config).and_then(|client| client.status()).ok();
+    let status = status.filter(|status| key.is_none_or(|key| key == status.swarm.key));
+    let status = status.as_ref();
+
+    let slot = status.map(|status| status.swarm.slot);
+    let slot = slot.or(roster.as_ref().and_then(slot_now)).unwrap_or(Slot::MAX);
+    let mut own = None;
+    if let Some(roster) = &roster {
+        let (chain, count) = (&roster.chain, validators_at(roster, slot).len());
+        let found = format!("chain {chain:?}, {count} validators");
+        findings.ok("roster", format!("{found}, fingerprint {}", roster.fingerprint()));
+        own = key.and_then(|key| check_entry(findings, config, roster, slot, key));
+    }
+    check_node(findings, config, status);
+    host::check_clock(findings, roster.as_ref(), status);
+    host::check_disk(findings, config, roster.as_ref(), status);
+    host::check_buffers(findings);
+    if let Some(roster) = &roster {
+        let others = validators_at(roster, slot).iter().filter(|other| Some(other.key) != key);
+        peers::check(findings, config, roster, others.collect());
+        if let Some(own) = own.filter(|_| status.is_some()) {
+            peers::check_own_address(findings, roster, own);
+        }
+    }
+}
+
+fn validators_at(roster: &RosterFile, slot: Slot) -> &[Validator] {
+    let current = roster.epochs.iter().rfind(|epoch| epoch.first_slot <= slot);
+    &current.unwrap_or(&roster.epochs[0]).validators
+}
+
+/// Finds this validator in the current or a coming epoch, and compares its entry with its config.
+fn check_entry<'a>(
+    findings: &mut Findings,
+    config: &ConfigFile,
+    roster: &'a RosterFile,
+    slot: Slot,
+    key: PublicKey,
+) -> Option<&'a Validator> {
+    let find = |validators: &'a [Validator]| validators.iter().find(|entry| entry.key == key);
+    let current = find(validators_at(roster, slot)).map(|entry| (entry, String::new()));
+    let mut coming = roster.epochs.iter().filter(|epoch| epoch.first_slot > slot);
+    let Some((entry, when)) = current.or_else(|| {
+        coming.find_map(|e| Some((find(&e.validators)?, format!(" from slot {}", e.first_slot))))
+    }) else {
+        let fix = "have its entry.toml added (swell roster change --add), and fetch the new roster";
+        findings.fail("key", format!("{key} is not in the roster"), fix);
+        return None;
+    };
+    let place = entry.address.as_deref().unwrap_or("no address, so it only dials out");
+    findings.ok("key", format!("{key:.12} is private, and in the roster{when}: {place}"));
+
+    let (listen, address) = (config.listen, entry.address.as_deref());
+    let literal = address.and_then(|address| address.parse::<SocketAddr>().ok());
+    let found = format!("the roster says {place}, and the node listens on {listen}");
+    let out_of_reach = literal.is_some_and(|address| {
+        (address.is_ipv6() && listen.is_ipv4())
+            || (listen.ip().is_loopback() && address.ip() != listen.ip())
+    });
+    if out_of_reach {
+        findings.fail("address", found, format!("set `listen` to \"[::]:{}\"", listen.port()));
+    } else if address.and_then(port_of).is_some_and(|port| port != listen.port()) {
+        findings.warn("address", found, "use one port for both, unless a router forwards it");
+    }
+    Some(entry)
+}
+
+/// A node that runs should be ready, and one that does not should find its ports free.
+fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Status>) {
+    if let Some(Status { swarm, narrow_paths, .. }) = status {
+        let links = swarm.peers.len();
+        if swarm.ready {
+            findings.ok("node", format!("running and ready, with {links} links"));
+        } else {
+            let fix = "if it has just started, wait; if not, see the peers below, and its log";
+            findings.fail("node", format!("running but not ready, with {links} links"), fix);
+        }
+        if *narrow_paths > 0 {
+            let found = format!("{narrow_paths} paths have an MTU too small for a whole chunk");
+            findings.warn("node", found, "splitting works, but avoid the tunnel if you can");
+        }
+        return;
+    }
+    let tcp = |setting, address| (setting, address, TcpListener::bind(address).err());
+    let udp = ("listen", config.listen, UdpSocket::bind(config.listen).err());
+    let monitor = config.monitor.map(|address| tcp("monitor", address));
+    let mut free = true;
+    for (setting, address, error) in [udp, tcp("api", config.api)].into_iter().chain(monitor) {
+        let Some(error) = error else { continue };
+        let fix = match error.kind() {
+            ErrorKind::AddrInUse => "stop what is using it (ss -lntup tells what), or change",
+            _ => "give an address and a port that this host may use as",
+        };
+        let found = format!("cannot listen on {address}: {error}");
+        findings.fail("node", found, format!("{fix} `{setting}`"));
+        free = false;
+    }
+    if free {
+        findings.ok("node", "not running; its ports are free");
+    }
+}

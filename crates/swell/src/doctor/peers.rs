@@ -1,0 +1,150 @@
+//! Whether the other validators can be reached from here, and are who the roster says.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use swell_node::{ConfigFile, Probed, RosterFile, probe};
+use swell_protocol::{ChainId, Validator};
+
+use super::Findings;
+
+/// A dead peer takes 2 s, so a thousand validators with a third dead take about ten.
+const PROBES_AT_ONCE: usize = 64;
+
+/// How many peers are named for each kind of trouble.
+const EXAMPLES: usize = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Trouble {
+    Unresolved,
+    NeedsIpv6,
+    NoRoute,
+    Closed,
+    Silent,
+    Foreign,
+    OtherKey,
+}
+
+impl Trouble {
+    /// What was found, and the fix.
+    fn words(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Unresolved => ("the name does not resolve", "check DNS here, and the roster"),
+            Self::NeedsIpv6 => {
+                ("only IPv6, and `listen` is IPv4", "set `listen` to \"[::]:PORT\" for both")
+            }
+            Self::NoRoute => ("no route", "check this host's network; IPv6 peers need IPv6 here"),
+            Self::Closed => ("nothing listens there", "its operator should start it"),
+            Self::Silent => {
+                ("no answer", "if it is up, let UDP through the firewalls at both ends")
+            }
+            Self::Foreign => (
+                "another chain or wire version",
+                "compare the rosters' `chain`, and `swell --version`, with its operator",
+            ),
+            Self::OtherKey => (
+                "another key than the roster's",
+                "compare the rosters' fingerprints with its operator",
+            ),
+        }
+    }
+}
+
+pub fn check(
+    findings: &mut Findings,
+    config: &ConfigFile,
+    roster: &RosterFile,
+    others: Vec<&Validator>,
+) {
+    let (chain, total) = (ChainId::named(&roster.chain), others.len());
+    let listed: Vec<_> = others.into_iter().filter(|other| other.address.is_some()).collect();
+    let (mut times, mut troubles) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (peer, outcome) in in_parallel(&listed, |peer| reach(&chain, peer, config.listen.is_ipv6()))
+    {
+        match outcome {
+            Ok(time) => times.push(time),
+            Err(trouble) => troubles.entry(trouble).or_default().extend(peer.address.as_deref()),
+        }
+    }
+    times.sort_unstable();
+
+    let mut found = format!("{} of {} answer", times.len(), listed.len());
+    if let Some(median) = times.get(times.len() / 2) {
+        found += &format!(", typically in {:.0} ms", median.as_secs_f64() * 1e3);
+    }
+    if total > listed.len() {
+        found += &format!("; {} more can only dial out", total - listed.len());
+    }
+    if times.is_empty() && !listed.is_empty() {
+        findings.fail("peers", found, "see below, unless this is the network's first node");
+    } else if 2 * times.len() < listed.len() {
+        findings.warn("peers", found, "see below; with so few, blocks may be late");
+    } else {
+        findings.ok("peers", found);
+    }
+    for (trouble, mut addresses) in troubles {
+        addresses.sort_unstable();
+        let (what, fix) = trouble.words();
+        let mut named = addresses[..addresses.len().min(EXAMPLES)].join(", ");
+        if addresses.len() > EXAMPLES {
+            named += &format!(" and {} more", addresses.len() - EXAMPLES);
+        }
+        findings.warn("peers", format!("{what}: {named}"), fix);
+    }
+}
+
+/// Whether the roster's address for this validator leads to its running node.
+pub fn check_own_address(findings: &mut Findings, roster: &RosterFile, own: &Validator) {
+    let Some(address) = &own.address else { return };
+    match reach(&ChainId::named(&roster.chain), own, true) {
+        Ok(_) => findings.ok("address", format!("{address} leads to this node, from this host")),
+        Err(trouble) => findings.warn(
+            "address",
+            format!("{address} does not lead to this node: {}", trouble.words().0),
+            "forward the UDP port, or take the address out of the entry; \
+             some routers fail this from inside only, so ask a peer to run swell doctor",
+        ),
+    }
+}
+
+/// Tries each of a peer's addresses, as the node does, until one is right.
+fn reach(chain: &ChainId, peer: &Validator, has_ipv6: bool) -> Result<Duration, Trouble> {
+    let addresses = peer.address.iter().flat_map(|name| name.to_socket_addrs()).flatten();
+    let attempt = |address: SocketAddr| {
+        if address.is_ipv6() && !has_ipv6 {
+            return Err(Trouble::NeedsIpv6);
+        }
+        match probe(chain, address).map_err(|_| Trouble::NoRoute)? {
+            Probed::Node(key, time) if key == peer.key => Ok(time),
+            Probed::Node(..) => Err(Trouble::OtherKey),
+            Probed::Foreign => Err(Trouble::Foreign),
+            Probed::Closed => Err(Trouble::Closed),
+            Probed::Silent => Err(Trouble::Silent),
+        }
+    };
+    // The later kinds of trouble got further, and say more.
+    let mut furthest = Trouble::Unresolved;
+    for outcome in addresses.map(attempt) {
+        match outcome {
+            Ok(time) => return Ok(time),
+            Err(trouble) => furthest = furthest.max(trouble),
+        }
+    }
+    Err(furthest)
+}
+
+fn in_parallel<T: Copy + Sync + Send, R: Send>(
+    items: &[T],
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<(T, R)> {
+    let queue = Mutex::new(items.iter().copied());
+    let next = || queue.lock().ok()?.next();
+    let drain = || std::iter::from_fn(next).map(|item| (item, work(item))).collect::<Vec<_>>();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            (0..items.len().min(PROBES_AT_ONCE)).map(|_| scope.spawn(drain)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("a probe ends")).collect()
+    })
+}

@@ -1,0 +1,92 @@
+//! `swell join`: one operator's files, and the entry that the network needs from them.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use swell_node::config::random_bytes;
+use swell_protocol::{Roster, SecretKey, Validator};
+
+use crate::init::write_validator;
+
+const DEFAULT_PORT: u16 = 7400;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A folder for the key, the API's token, the config and the roster entry
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Where other validators reach this one over UDP: a name, an IPv4 address or [an IPv6 one]
+    #[arg(long, value_name = "HOST:PORT", required_unless_present = "behind_nat")]
+    address: Option<String>,
+    /// Nobody can reach this validator; it dials out to everyone that it needs
+    #[arg(long, conflicts_with = "address")]
+    behind_nat: bool,
+    /// What its link really carries, upwards
+    #[arg(long, value_name = "MBPS")]
+    up_mbps: f64,
+    /// The same, downwards
+    #[arg(long, value_name = "MBPS")]
+    down_mbps: f64,
+    /// Its weight in the schedule of proposers
+    #[arg(long, default_value_t = 1)]
+    stake: u64,
+    /// Any label that nearby validators share, such as europe
+    #[arg(long)]
+    region: Option<String>,
+    /// The network's roster, which need not exist yet [default: roster.toml in the folder]
+    #[arg(long, value_name = "FILE")]
+    roster: Option<PathBuf>,
+    /// The UDP socket [default: every interface, at the port of --address or at 7400]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The HTTP API [default: 127.0.0.1, at the same port]
+    #[arg(long, value_name = "IP:PORT")]
+    api: Option<SocketAddr>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let Args { out, address, up_mbps, down_mbps, stake, region, .. } = args;
+    let key = SecretKey::from_bytes(random_bytes());
+    let entry = Validator { key: key.public(), address, stake, up_mbps, down_mbps, region };
+    // An entry alone may have no stake, though a roster may not.
+    Roster::new(vec![Validator { stake: 1, ..entry.clone() }])
+        .map_err(|error| anyhow!(error.to_string().replace("validator 0", "this validator")))?;
+    let (config, entry_file) = (out.join("config.toml"), out.join("entry.toml"));
+    ensure!(
+        ["key", "token", "config.toml"].iter().all(|name| !out.join(name).exists()),
+        "{} already holds a validator, and keys are never overwritten; give another --out",
+        out.display()
+    );
+
+    let port = entry.address.as_deref().and_then(port_of).unwrap_or(DEFAULT_PORT);
+    let listen = args.listen.unwrap_or_else(|| every_interface(port));
+    let api = args.api.unwrap_or((Ipv4Addr::LOCALHOST, listen.port()).into());
+    let roster = args.roster.map_or(Ok("roster.toml".into()), std::path::absolute)?;
+    write_validator(&out, &key, &roster, listen, api)?;
+    let entry = toml::to_string(&entry)?;
+    std::fs::write(&entry_file, &entry)
+        .with_context(|| format!("cannot write {}", entry_file.display()))?;
+
+    eprintln!("Wrote a key, a token and a config to {}. The roster entry is:\n", out.display());
+    print!("{entry}");
+    eprintln!("\nSend it ({}) to whoever keeps the roster.", entry_file.display());
+    eprintln!("Put the roster that comes back at {}, and then:\n", out.join(roster).display());
+    eprintln!("    swell doctor --config {}", config.display());
+    eprintln!("    swell run --config {}", config.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The port of `host:port`.
+pub fn port_of(address: &str) -> Option<u16> {
+    address.rsplit_once(':')?.1.parse().ok()
+}
+
+/// Both families, unless this host has no IPv6 at all.
+fn every_interface(port: u16) -> SocketAddr {
+    match UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)) {
+        Ok(_) => (Ipv6Addr::UNSPECIFIED, port).into(),
+        Err(_) => (Ipv4Addr::UNSPECIFIED, port).into(),
+    }
+}

@@ -1,0 +1,139 @@
+//! `swell roster`: making and changing a roster, for a network that keeps it in a file.
+//!
+//! A change never touches an epoch that exists, since nodes may have acted on it. It adds one.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use swell_node::config::random_bytes;
+use swell_node::{EpochFile, RosterFile, ValidatorSet, unix_ms};
+use swell_protocol::{PublicKey, Slot, Validator};
+
+/// Ten minutes of 6 s slots, for the new file to reach every validator.
+const NOTICE_SLOTS: Slot = 100;
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Start a network from its validators' entries; slot 0 begins now
+    New {
+        /// The roster to write
+        roster: PathBuf,
+        /// Entries, as `swell join` writes them
+        #[arg(required = true, value_name = "ENTRY")]
+        entries: Vec<PathBuf>,
+        #[command(flatten)]
+        chain: Chain,
+    },
+    /// Add an epoch in which validators join, leave or change their entries
+    Change {
+        /// The roster to change
+        roster: PathBuf,
+        /// An entry to add, or to replace the one with the same key
+        #[arg(long, value_name = "ENTRY")]
+        add: Vec<PathBuf>,
+        /// A validator that leaves
+        #[arg(long, value_name = "KEY")]
+        remove: Vec<PublicKey>,
+        /// The epoch's first slot [default: 100 slots from now]
+        #[arg(long, value_name = "SLOT")]
+        at_slot: Option<Slot>,
+    },
+}
+
+/// What is settled when a network is made.
+#[derive(clap::Args)]
+pub struct Chain {
+    /// The chain's name
+    #[arg(long, default_value = "local")]
+    chain: String,
+    /// How long a slot lasts
+    #[arg(long, default_value_t = 6000, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
+    slot_ms: u64,
+    /// The longest block
+    #[arg(long, default_value_t = 32_000_000, value_name = "BYTES", value_parser = clap::value_parser!(u64).range(..=swell_codec::MAX_BLOCK_BYTES))]
+    max_block_bytes: u64,
+}
+
+impl Chain {
+    /// The roster of a network that begins now.
+    pub fn roster(&self, validators: Vec<Validator>) -> Result<RosterFile> {
+        Ok(RosterFile {
+            chain: self.chain.clone(),
+            genesis_unix_ms: Some(unix_ms()),
+            slot_ms: self.slot_ms,
+            max_block_bytes: self.max_block_bytes,
+            epochs: vec![epoch(0, validators)?],
+        })
+    }
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let (path, roster) = match args {
+        Args::New { roster: path, entries, chain } => {
+            ensure!(!path.exists(), "{} exists; use swell roster change", path.display());
+            let validators = entries.iter().map(|entry| read_entry(entry));
+            (path, chain.roster(validators.collect::<Result<_>>()?)?)
+        }
+        Args::Change { roster: path, add, remove, at_slot } => {
+            let mut roster = RosterFile::load(&path)?;
+            let next = next_epoch(&roster, &add, &remove, at_slot)?;
+            roster.epochs.push(next);
+            (path, roster)
+        }
+    };
+    roster.save(&path)?;
+    let EpochFile { first_slot, validators, .. } = &roster.epochs[roster.epochs.len() - 1];
+    let (count, fingerprint) = (validators.len(), roster.fingerprint());
+    println!("Roster {fingerprint} has {count} validators from slot {first_slot} on.");
+    println!("Copy {} to every validator. One that is running needs a SIGHUP.", path.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The slot that this host's clock gives, on a network that follows the clock.
+pub fn slot_now(roster: &RosterFile) -> Option<Slot> {
+    Some(unix_ms().saturating_sub(roster.genesis_unix_ms?) / roster.slot_ms)
+}
+
+fn next_epoch(
+    roster: &RosterFile,
+    add: &[PathBuf],
+    remove: &[PublicKey],
+    at_slot: Option<Slot>,
+) -> Result<EpochFile> {
+    let (last, now) = (&roster.epochs[roster.epochs.len() - 1], slot_now(roster));
+    let taken = last.first_slot.max(now.unwrap_or(0));
+    let first_slot = (at_slot.or(now.map(|now| (now + NOTICE_SLOTS).max(taken + 1))))
+        .context("this chain advances its own slots; give --at-slot")?;
+    ensure!(first_slot > taken, "slot {first_slot} is too early; give one after {taken}");
+
+    let mut validators = last.validators.clone();
+    for key in remove {
+        let at = validators.iter().position(|validator| validator.key == *key);
+        validators.remove(at.with_context(|| format!("{key} is not in the newest epoch"))?);
+    }
+    for path in add {
+        let entry = read_entry(path)?;
+        match validators.iter_mut().find(|validator| validator.key == entry.key) {
+            Some(old) => *old = entry,
+            None => validators.push(entry),
+        }
+    }
+    epoch(first_slot, validators)
+}
+
+fn epoch(first_slot: Slot, validators: Vec<Validator>) -> Result<EpochFile> {
+    let epoch = EpochFile { first_slot, seed: random_bytes(), schedule: None, validators };
+    ValidatorSet::try_from(epoch.clone())?;
+    Ok(epoch)
+}
+
+fn read_entry(path: &Path) -> Result<Validator> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read {}; check the path", path.display()))?;
+    // The parser's error quotes the file, which may be a key that was given by mistake.
+    toml::from_str(&text).map_err(|error| {
+        let (path, problem) = (path.display(), error.message());
+        anyhow::anyhow!("{path}: {problem}; give an entry.toml as swell join writes it")
+    })
+}
