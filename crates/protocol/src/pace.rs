@@ -30,6 +30,8 @@ const MIN_CAPACITY: f64 = 1.0 / 20.0;
 const RECOVERY_PER_S: f64 = 0.02;
 /// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
 const MIN_LEVEL: f64 = 0.6;
+/// Below 1, a level falls by at most this much in a period.
+const MAX_YIELD: f64 = 0.02;
 /// Grants add up to this many times the downlink when a block starts.
 const FIRST_LEVEL: f64 = 1.2;
 /// While some lanes are dry, the others may flow this many times faster than their share.
@@ -227,7 +229,7 @@ impl Uplink {
         self.level = match self.gauge.read(now, is_live) {
             None => self.level,
             Some(Reading::Idle) => 1.0,
-            Some(_) if self.gauge.queue > STANDING_QUEUE => self.level * 0.98,
+            Some(_) if self.gauge.queue > STANDING_QUEUE => self.level - MAX_YIELD,
             Some(_) => self.level * 1.1,
         }
         .clamp(MIN_LEVEL, 1.0);
@@ -270,8 +272,12 @@ impl Downlink {
                 let wanted = 1.0 + (target - self.queue().as_secs_f64()) / closing;
                 let cause = self.levels[..HISTORY].iter().sum::<f64>() / HISTORY as f64;
                 let correction = (wanted / offered.max(0.1)).clamp(0.5, 1.3);
+                // An empty queue proves the link to be underused, whatever went before.
+                let floor: f64 = if self.queue() < TARGET_QUEUE.0 / 2 { FIRST_LEVEL } else { 0.0 };
+                let floor = floor.max(self.levels[HISTORY + LAG - 1].min(1.0) - MAX_YIELD);
                 self.levels.rotate_left(1);
-                self.levels[HISTORY + LAG - 1] = (cause * correction).clamp(MIN_LEVEL, MAX_LEVEL);
+                self.levels[HISTORY + LAG - 1] =
+                    (cause * correction).max(floor).clamp(MIN_LEVEL, MAX_LEVEL);
             }
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 
-use super::cost::{Yardstick, standing_ms};
+use super::cost::Yardstick;
 use super::peers::Peers;
 use crate::network::Seat;
 use crate::wire::Load;
@@ -160,8 +160,7 @@ impl Contacts {
             let Some(seat) = seat.filter(|_| self.can_dial(peer, peers)) else { continue };
             let draw = (-peers.rng.random::<f64>().ln() / seat.uplink).ln() * SAME_DISTANCE_MS;
             let doubt = if peers.seems_down(peer) { 1000.0 } else { 0.0 };
-            let ms =
-                self.one_way_ms(peer, peers) + standing_ms(peers.standing(peer)) + doubt + draw;
+            let ms = self.one_way_ms(peer, peers) + peers.trust.risk_ms(peer) + doubt + draw;
             if best.is_none_or(|(least, _)| ms < least) {
                 best = Some((ms, peer));
             }

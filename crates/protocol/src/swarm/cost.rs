@@ -3,7 +3,6 @@
 //! Distance and load trade against each other. Where uplink is plentiful the nearest member wins;
 //! where it is scarce, a few per cent of overload outweigh an ocean, and load evens out.
 
-use super::peers::Standing;
 use crate::Epoch;
 
 /// What a member with its fair load costs. Load counts by its square, so upload follows capacity.
@@ -32,19 +31,15 @@ impl Yardstick {
         Self { mean_uplink, pace: slow.min(mean_uplink) }
     }
 
+    /// How scarce uplink is: 1 where every validator must upload flat out, less where there is slack.
+    pub fn tightness(&self) -> f64 {
+        (self.pace / self.mean_uplink).powi(2)
+    }
+
     /// For a member that must upload `blocks` times the block's size, at `uplink` bytes a second.
     pub fn load_ms(&self, blocks: f64, uplink: f64) -> f64 {
         let busy_per_byte = blocks / uplink.max(1.0);
         let overload = (busy_per_byte * self.pace - COMFORTABLE).max(0.0);
         FAIR_LOAD_MS * (busy_per_byte * self.mean_uplink).powi(2) + OVERLOAD_MS * overload.powi(2)
-    }
-}
-
-/// A liar can claim to be idle, so a record of service is worth more than any such claim.
-pub(super) fn standing_ms(standing: Standing) -> f64 {
-    match standing {
-        Standing::Proven => 0.0,
-        Standing::Unknown => 200.0,
-        Standing::Distrusted => 5000.0,
     }
 }

@@ -11,7 +11,7 @@
 //! | `transfer`, `feeds` | the piece is offered to lane-mates and subscribers; at k, the rebuild |
 //! | `blocks`, `catalog` | the verdict, custody, and how long things are kept |
 //!
-//! Around that path, `overlay`, `contacts` and `cost` choose providers between blocks; `watch` moves
+//! Around that path, `overlay`, `contacts`, `cost` and `trust` choose providers between blocks; `watch` moves
 //! a lane that fails during one; and `repair`, `catch_up` and `serve` get what is still missing.
 
 mod blocks;
@@ -32,6 +32,7 @@ mod send;
 mod serve;
 mod stock;
 mod transfer;
+mod trust;
 mod waiting;
 mod watch;
 

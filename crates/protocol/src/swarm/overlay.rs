@@ -11,7 +11,6 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::contacts::Contacts;
-use super::cost::standing_ms;
 use super::feeds::Rank;
 use super::peers::Peers;
 use crate::wire::{Load, Message};
@@ -119,9 +118,11 @@ impl Overlay {
                 *(if other.core { &mut seen } else { &mut unseen }) += other.uplink;
             }
         }
+        // A subscriber that is resting proposes the next block, and so will take none of it.
+        let takes_blocks = |peer: &&PeerId| peers.is_live(**peer) && contacts.uplink(**peer) > 0.0;
         Load {
             epoch: self.epoch().first_slot(),
-            subscribers: self.subscribers.iter().filter(|&&p| peers.is_live(p)).count() as u16,
+            subscribers: self.subscribers.iter().filter(takes_blocks).count() as u16,
             uplink_kb_per_s: (uplink / 1e3) as u32,
             lane_kb_per_s: (lane_uplink * (1.0 + unseen / seen.max(1.0)) / 1e3) as u32,
         }
@@ -189,6 +190,12 @@ impl Overlay {
         self.contacts.survey(peers);
         let Some(my_lane) = self.contacts.my_lane() else { return };
         self.meet_mates(my_lane, mood, peers);
+        // Each lane-mate's copies are a part of the lane, and one that flows alone needs some slack.
+        for &mate in self.contacts.linked(my_lane) {
+            if let Some(session) = peers.session_mut(mate) {
+                session.lane_share = Some(self.contacts.share(my_lane) * 1.25);
+            }
+        }
         for lane in (0..self.subscriptions.len()).filter(|&lane| lane != my_lane) {
             self.tend_lane(lane, mood, peers);
         }
@@ -256,7 +263,7 @@ impl Overlay {
             peers.send(peer, Message::Unsubscribe(epoch));
             subscription.refusals += 1;
             if peers.link(peer).is_some_and(|link| link.doubts() == 0) {
-                peers.distrust(peer);
+                peers.trust.blame(peers.now, peer);
             }
         }
         let orphaned = self.is_orphaned(lane, peers);
@@ -268,7 +275,7 @@ impl Overlay {
         let standby = self.candidates(lane, peers).first().map(|&(_, peer)| peer);
         provider.into_iter().chain(standby).for_each(|peer| peers.keep(peer));
         if let Some(session) = provider.and_then(|peer| peers.session_mut(peer)) {
-            session.provider_share = Some(self.contacts.share(lane));
+            session.lane_share = Some(self.contacts.share(lane));
         }
     }
 
@@ -286,7 +293,7 @@ impl Overlay {
         let blocks = f64::from(subscribers) * contacts.share(lane);
         contacts.one_way_ms(peer, peers)
             + contacts.yardstick.load_ms(blocks, contacts.uplink(peer))
-            + standing_ms(peers.standing(peer))
+            + peers.trust.risk_ms(peer)
     }
 
     /// The members that could take over a lane, cheapest first.
@@ -352,7 +359,7 @@ impl Overlay {
         let contacts = &self.contacts;
         let Some(peer) = contacts.stranger(lane, false, peers) else { return };
         let fair = contacts.yardstick.load_ms(1.0, contacts.yardstick.mean_uplink);
-        let hope = contacts.one_way_ms(peer, peers) + fair + standing_ms(peers.standing(peer));
+        let hope = contacts.one_way_ms(peer, peers) + fair + peers.trust.risk_ms(peer);
         if !peers.seems_down(peer) && hope + 4.0 * WORTH_MOVING_MS < current {
             peers.need(peer);
         }
@@ -368,6 +375,7 @@ impl Overlay {
         let changed = differs(load.subscribers.into(), old.subscribers.into(), 4)
             || differs(load.uplink_kb_per_s, old.uplink_kb_per_s, 20)
             || differs(load.lane_kb_per_s, old.lane_kb_per_s, 7);
+        // Sent to every contact, this also shows a proposer which of its entries are alive.
         let urgent = rest_changed && self.resting;
         if urgent || (changed && mood.quiet && peers.now - at >= REPORT_GAP) {
             self.reported = (load, peers.now);

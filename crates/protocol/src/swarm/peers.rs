@@ -10,14 +10,20 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::trust::Trust;
 use crate::link::{Intake, Link, Shipment};
 use crate::pace::{Bucket, Downlink, Uplink};
 use crate::wire::{Message, Packet, Piece};
 use crate::{Counters, Dropped, Event, Incident, IndexSet, Offence, Output, PeerId, Time};
 
-/// A link on which nothing has been heard for this long is probed. With the probes that follow, a
-/// death is noticed in half a slot, which leaves the other half to find new providers.
-const HEARTBEAT: Duration = Duration::from_secs(2);
+/// A link on which nothing has been heard for this long is probed.
+const HEARTBEAT: Duration = Duration::from_secs(8);
+/// Each round also probes this many of the links that have been quiet longest, if that is this
+/// long. Waking up for heartbeats is most of an idle node's work, and a sample is enough to notice
+/// the failures that matter, which are those of many peers at once.
+const SAMPLE: (usize, Duration) = (2, Duration::from_secs(1));
+/// When a link falls silent, all are probed; but no more often than this.
+const ROLL_CALL_GAP: Duration = Duration::from_millis(2500);
 /// A link that has been silent for this long is closed.
 const SILENCE_LIMIT: Duration = Duration::from_secs(12);
 /// A link stays wanted for this long after it was last needed.
@@ -28,11 +34,9 @@ const REDIAL: (Duration, Duration) = (Duration::from_millis(500), Duration::from
 const MAX_DIALS: usize = 96;
 /// An offender is refused for this long, and twice as long each further time.
 const FIRST_BAN: Duration = Duration::from_secs(30);
-/// A peer that kept pieces back is avoided for this long.
-const DISTRUST: Duration = Duration::from_secs(600);
 /// What a peer may spend on control messages each second, and for how long it may save that up.
 const MESSAGE_BUDGET: (f64, Duration) = (200.0, Duration::from_secs(2));
-/// The share of the downlink granted to a peer that is not a provider, such as an entry.
+/// The share of the downlink granted to any other peer, such as a proposer.
 const DEFAULT_SHARE: f64 = 0.5;
 
 /// In bytes a second, for a node that is in no roster yet.
@@ -48,8 +52,6 @@ struct Peer {
     needed_until: Time,
     bans: u32,
     banned_until: Time,
-    distrusted_until: Time,
-    proven: bool,
 }
 
 /// What lasts as long as one connection.
@@ -62,8 +64,8 @@ pub(super) struct Session {
     /// The block that the peer was last told is not in memory here.
     pub refused: Option<u16>,
     pub message_budget: Bucket,
-    /// The share of the downlink that it is granted as a provider.
-    pub provider_share: Option<f64>,
+    /// The share of the downlink that it is granted as a provider or a lane-mate.
+    pub lane_share: Option<f64>,
     /// A larger share, while it is being asked for pieces.
     pub boost: (f64, Time),
     /// Until when it counts as an asker, whose word on loss and delay is not taken.
@@ -72,14 +74,6 @@ pub(super) struct Session {
     armed: Time,
     we_keep: bool,
     pub they_keep: bool,
-}
-
-/// What this node has seen for itself of a peer's willingness to serve.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Standing {
-    Proven,
-    Unknown,
-    Distrusted,
 }
 
 pub(super) struct Peers {
@@ -97,8 +91,9 @@ pub(super) struct Peers {
     linked: Vec<PeerId>,
     dials: usize,
     timers: BinaryHeap<Reverse<(Time, PeerId)>>,
-    /// Until when strangers are suspected, because somebody has been caught withholding.
-    wary_until: Time,
+    pub trust: Trust,
+    /// Whether a link has fallen silent since the last roll call, and when the next may be.
+    roll_call: (bool, Time),
 }
 
 impl Peers {
@@ -116,7 +111,8 @@ impl Peers {
             linked: Vec::new(),
             dials: 0,
             timers: BinaryHeap::new(),
-            wary_until: Time::ZERO,
+            trust: Trust::default(),
+            roll_call: (false, now),
         }
     }
 
@@ -230,7 +226,7 @@ impl Peers {
             unwanted: IndexSet::default(),
             refused: None,
             message_budget: Bucket::new(MESSAGE_BUDGET.0, MESSAGE_BUDGET.1),
-            provider_share: None,
+            lane_share: None,
             boost: (0.0, Time::ZERO),
             asker_until: Time::ZERO,
             armed: Time::NEVER,
@@ -275,33 +271,9 @@ impl Peers {
         if now >= peer.banned_until {
             peer.banned_until = now + FIRST_BAN * (1 << peer.bans.min(6));
             peer.bans += 1;
-            self.distrust(id);
+            self.trust.blame(now, id);
             self.close(id);
             self.report(Event::Banned(id, offence));
-        }
-    }
-
-    /// It did not send what it could have. That proves nothing, so it is avoided and not banned.
-    pub fn distrust(&mut self, id: PeerId) {
-        self.wary_until = self.now + DISTRUST;
-        let until = self.wary_until;
-        let peer = self.peer_mut(id);
-        (peer.distrusted_until, peer.proven) = (until, false);
-    }
-
-    /// It has delivered its share of a block.
-    pub fn commend(&mut self, id: PeerId) {
-        let peer = self.peer_mut(id);
-        (peer.distrusted_until, peer.proven) = (Time::ZERO, true);
-    }
-
-    /// Until somebody has been caught, everybody counts as proven.
-    pub fn standing(&self, id: PeerId) -> Standing {
-        match self.peer(id) {
-            _ if self.now >= self.wary_until => Standing::Proven,
-            Some(peer) if self.now < peer.distrusted_until => Standing::Distrusted,
-            Some(peer) if peer.proven => Standing::Proven,
-            _ => Standing::Unknown,
         }
     }
 
@@ -349,7 +321,7 @@ impl Peers {
     fn intake(&self, id: PeerId) -> Option<Intake> {
         let session = self.session(id)?;
         let boost = if self.now < session.boost.1 { session.boost.0 } else { 0.0 };
-        let share = match session.provider_share {
+        let share = match session.lane_share {
             Some(share) => share.max(boost),
             None if boost > 0.0 => boost,
             None => DEFAULT_SHARE,
@@ -368,7 +340,7 @@ impl Peers {
     /// The next acknowledgement, probe or packet of messages that is due on any link.
     pub fn poll_control(&mut self) -> Option<(PeerId, Packet)> {
         let now = self.now;
-        while self.deadline() <= now {
+        while self.deadline() <= now || self.next_timer_is_stale() {
             let Reverse((due, id)) = self.timers.pop()?;
             let Some(intake) = self.intake(id) else { continue };
             let Some(session) = self.session_mut(id).filter(|s| s.armed == due) else { continue };
@@ -377,6 +349,7 @@ impl Peers {
             let packet = session.link.poll(now, intake, &mut lost);
             if !was_silent && session.link.silent_since().is_some() {
                 self.count(Incident::PeerSilent);
+                self.call_roll();
             }
             self.lost.extend(lost.into_iter().map(|shipment| (id, shipment)));
             self.arm(id);
@@ -385,6 +358,18 @@ impl Peers {
             }
         }
         None
+    }
+
+    /// Whether the next timer has been overtaken by an answer, and would wake the node for nothing.
+    fn next_timer_is_stale(&self) -> bool {
+        self.timers.peek().is_some_and(|&Reverse((due, id))| {
+            self.session(id).is_none_or(|session| session.armed != due || session.link.due() > due)
+        })
+    }
+
+    /// Has every link probed soon.
+    pub fn call_roll(&mut self) {
+        self.roll_call.0 = true;
     }
 
     /// Puts a piece on a link.
@@ -399,7 +384,17 @@ impl Peers {
     /// wait: they would take from it, and the links that matter show their state anyway.
     pub fn tend(&mut self, block_flowing: bool) {
         let now = self.now;
-        let heartbeat = if block_flowing { HEARTBEAT * 2 } else { HEARTBEAT };
+        self.trust.forgive(now);
+        let mut heartbeat = if block_flowing { HEARTBEAT * 3 / 2 } else { HEARTBEAT };
+        if !block_flowing && self.roll_call.0 && now >= self.roll_call.1 {
+            (self.roll_call, heartbeat) = ((false, now + ROLL_CALL_GAP), SAMPLE.1 / 4);
+        } else if !block_flowing {
+            let unheard = |id| Some((self.link(id).filter(|l| l.doubts() == 0)?.heard_at(), id));
+            let mut quiet: Vec<_> = self.linked.iter().copied().filter_map(unheard).collect();
+            quiet.retain(|&(heard_at, _)| now - heard_at >= SAMPLE.1);
+            quiet.sort_unstable();
+            quiet.into_iter().take(SAMPLE.0).for_each(|(_, id)| self.probe(id));
+        }
         for id in self.linked.clone() {
             let keep = now < self.peer_mut(id).needed_until;
             let Some(session) = self.session_mut(id) else { continue };

@@ -11,7 +11,7 @@ use std::time::Duration;
 use swell_codec::Layout;
 
 use super::contacts::Contacts;
-use super::cost::{Yardstick, standing_ms};
+use super::cost::Yardstick;
 use super::entries::{Entries, Repute};
 use super::feeds::Turn;
 use super::ledger::Ledger;
@@ -38,7 +38,7 @@ const ACCUSED_MS: f64 = 10_000.0;
 const INQUIRY_GAP: Duration = Duration::from_millis(200);
 /// Seeds go no faster than this many times the mean uplink. The swarm could not spread them, and
 /// the allowance would be gone before there was any news of the entries.
-const MAX_PACE: f64 = 1.5;
+const MAX_PACE: f64 = 1.2;
 /// A member outside the core cannot reach all of its lane.
 const NOT_CORE_MS: f64 = 2000.0;
 /// A lane with no entry is given this long to find one before others foster its chunks.
@@ -91,8 +91,7 @@ impl Publication {
         }
         // A small group goes whole to one entry, or its chunks would mostly wait for its proof.
         let least = if layout.group_size() <= 4 { layout.group_size() } else { 1 };
-        let Yardstick { mean_uplink, pace } = contacts.yardstick;
-        let rounds = (ROUNDS.0 * (pace / mean_uplink).powi(2)).max(ROUNDS.1);
+        let rounds = (ROUNDS.0 * contacts.yardstick.tightness()).max(ROUNDS.1);
         Self {
             header,
             started_at: now,
@@ -101,7 +100,7 @@ impl Publication {
             lanes,
             current: None,
             entries: Entries::default(),
-            pace: Bucket::new(MAX_PACE * mean_uplink, Duration::from_millis(20)),
+            pace: Bucket::new(MAX_PACE * contacts.yardstick.mean_uplink, Duration::from_millis(20)),
             owed_proofs: VecDeque::new(),
             proof_repeats: vec![0; layout.groups() as usize],
             last_seed_at: now,
@@ -218,7 +217,7 @@ impl Publication {
             let is_core = contacts.seat(peer).is_some_and(|seat| seat.core);
             contacts.one_way_ms(peer, peers)
                 + yardstick.load_ms(blocks, contacts.uplink(peer))
-                + standing_ms(peers.standing(peer))
+                + peers.trust.risk_ms(peer)
                 + repute_ms
                 + CONCENTRATION_MS * part
                 + peers.link(peer).map_or(0.0, |link| f64::from(link.doubts()) * DOUBT_MS)

@@ -13,7 +13,7 @@ use crate::{Dropped, Header, Incident, Offence, PeerId, Purpose, Slot};
 
 /// A chunk's sender is asked for its proof after this long, plus a round trip. Usually the proof is
 /// only a little behind, on a path of its own.
-const PROOF_PATIENCE: Duration = Duration::from_millis(50);
+const PROOF_PATIENCE: Duration = Duration::from_millis(25);
 /// While this node's own upload is capped, a peer's packets cost it this many times as much of its
 /// budget, because each must be acknowledged.
 const PROPOSER_SURCHARGE: usize = 40;

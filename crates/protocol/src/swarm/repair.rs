@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::overlay::Overlay;
-use super::peers::{Peers, Standing};
+use super::peers::Peers;
 use super::stock::Stock;
 use crate::wire::Message;
 use crate::{BlockId, IndexSet, PeerId, Time};
@@ -155,8 +155,7 @@ impl Repair {
         };
         let mut order: Vec<_> = (self.holders.iter().filter(usable))
             .map(|(&peer, holder)| {
-                let doubtful =
-                    peers.standing(peer) == Standing::Distrusted || peer == self.proposer;
+                let doubtful = peers.trust.is_blamed(peer) || peer == self.proposer;
                 (holder.failures, doubtful, peers.rtt(peer), peer)
             })
             .collect();

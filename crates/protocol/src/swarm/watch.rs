@@ -16,9 +16,10 @@ use crate::{BlockId, Incident, IndexSet, PeerId, Time};
 
 /// A provider that has not been heard from this long into a block is probed.
 const PROBE_AFTER: Duration = Duration::from_millis(50);
-/// A lane is compared with where the others were this long ago, since paths differ in length...
-const GRACE: Duration = Duration::from_millis(125);
-/// ...and lags if it has brought less than this much of that.
+/// A lane is compared with where the others were this long ago, since paths differ in length. Where
+/// uplink is scarce the second is added, because a move there overloads somebody else.
+const GRACE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(150));
+/// It lags if it has brought less than this much of that.
 const LAGGING: f64 = 0.6;
 /// A source that brought less than this much was not merely slow.
 const WITHHOLDING: f64 = 0.25;
@@ -41,6 +42,7 @@ pub(super) struct Watch {
     block: BlockId,
     proposer: PeerId,
     started_at: Time,
+    grace: Duration,
     stretch_ends_at: Time,
     /// How far our own lane reached at each of the last ticks.
     own_reach: VecDeque<u32>,
@@ -90,6 +92,7 @@ impl Watch {
             block,
             proposer,
             started_at: now,
+            grace: GRACE.0 + GRACE.1.mul_f64(overlay.contacts.yardstick.tightness()),
             stretch_ends_at,
             own_reach: VecDeque::new(),
             lanes,
@@ -156,11 +159,11 @@ impl Watch {
         let chunks = overlay.epoch().lanes().chunks(own, stock.layout());
         let held = chunks.shared_with(stock.chunks());
         self.own_reach.push_back(held.end());
-        let aged = self.own_reach.len() as u128 * TICK.as_millis() > GRACE.as_millis();
+        let aged = self.own_reach.len() as u128 * TICK.as_millis() > self.grace.as_millis();
         let reach = if aged { self.own_reach.pop_front().unwrap_or(0) } else { 0 };
         let passed = chunks.shared_with(&(0..reach).into());
         let holes = f64::from(passed.without(&held).len());
-        let (brought, owed) = self.account(own, peers.now.before(GRACE), overlay);
+        let (brought, owed) = self.account(own, peers.now.before(self.grace), overlay);
         let lane = &mut self.lanes[own];
         if peers.now >= lane.query_at
             && (holes > NOISE.max(HOLES * f64::from(passed.len()))
@@ -194,11 +197,11 @@ impl Watch {
         if link.doubts() >= 3 || (unheard && link.doubts() >= 2) {
             return Some(Trouble::NoSource);
         }
-        let since = now.before(GRACE + link.rtt().unwrap_or_default() / 2);
+        let since = now.before(self.grace + link.rtt().unwrap_or_default() / 2);
         let (brought, owed) = self.account(at, since, overlay);
         let left = f64::from(stock.layout().n()) / self.lanes.len() as f64 * 0.8;
         let lagging = brought + NOISE < LAGGING * owed && f64::from(lane.count) < left;
-        let gone_quiet = now - link.heard_at() > GRACE;
+        let gone_quiet = now - link.heard_at() > self.grace;
         if (unheard && now - self.started_at >= PROBE_AFTER) || (lagging && gone_quiet) {
             peers.probe(source);
         }
@@ -222,7 +225,7 @@ impl Watch {
         let Some(trouble) = self.lanes[at].trouble else { return };
         let missing = lanes.chunks(at, layout).without(stock.chunks());
         let (healthy, share) = (self.healthy_at(now), overlay.contacts.share(at));
-        let in_transit = (healthy - self.healthy_at(now.before(GRACE))) * share;
+        let in_transit = (healthy - self.healthy_at(now.before(self.grace))) * share;
         let ahead = f64::from(missing.shared_with(held).len());
         if trouble != Trouble::NoSource && ahead < NOISE.max(in_transit) {
             return;
@@ -247,14 +250,14 @@ impl Watch {
 
     /// Once the block is in: remembers who delivered, and who did not though somebody else could.
     pub fn judge(&self, overlay: &Overlay, peers: &mut Peers) {
-        let healthy = self.healthy_at(peers.now.before(GRACE));
+        let healthy = self.healthy_at(peers.now.before(self.grace));
         for (lane, at) in self.lanes.iter().zip(0..) {
             let owed = (healthy - lane.moved.healthy) * overlay.contacts.share(at);
             let brought = f64::from(lane.count - lane.moved.count);
             if let Some(source) = lane.source.filter(|_| brought >= NOISE.max(LAGGING * owed)) {
-                peers.commend(source);
+                peers.trust.commend(peers.now, source);
                 let withheld = lane.left.iter().filter(|(_, withheld)| *withheld);
-                withheld.for_each(|&(peer, _)| peers.distrust(peer));
+                withheld.for_each(|&(peer, _)| peers.trust.blame(peers.now, peer));
             }
         }
     }
