@@ -1,18 +1,19 @@
-//! A plan as the protocol sees it: a chain with one epoch, and each validator's settings.
+//! A plan as the protocol sees it: a chain with its epochs, and each validator's settings.
 
 use std::sync::Arc;
 
-use swell_protocol::{ChainId, Config, Epoch, Listed, Roster, SecretKey, Validator};
+use swell_node::{EpochFile, ValidatorSet};
+use swell_protocol::{ChainId, Config, Epoch, SecretKey, Slot, Validator};
 
-use crate::plan::Plan;
+use crate::plan::{self, Plan};
 
 /// The chain that a plan describes.
 #[derive(Clone, Debug)]
 pub struct Chain {
     /// What its headers and receipts are bound to.
     pub id: ChainId,
-    /// Its validators, schedule and lanes. A validator's index in the plan is its `PeerId`.
-    pub epoch: Arc<Epoch>,
+    /// Its validators, schedules and lanes. A validator's index in the plan is its `PeerId`.
+    pub epochs: Vec<Arc<Epoch>>,
 }
 
 impl Chain {
@@ -37,14 +38,35 @@ impl Chain {
         }
     }
 
+    /// One of a plan's validator sets, as a node is told it.
+    pub fn epoch_file(plan: &Plan, epoch: usize, address: impl Fn(usize) -> String) -> EpochFile {
+        let plan::Epoch { first_slot, members, .. } = &plan.epochs[epoch];
+        // Those who are not in this set have their turns in the slots of another.
+        let position = |proposer| members.binary_search(proposer).unwrap_or(0);
+        let mut seed = Self::lane_seed(plan);
+        seed[0] ^= epoch as u8;
+        EpochFile {
+            first_slot: *first_slot,
+            seed,
+            schedule: Some(plan.schedule.iter().map(position).collect()),
+            validators: members.iter().map(|&v| Self::validator(plan, v, address(v))).collect(),
+        }
+    }
+
     /// The chain of a simulated run, in which addresses are never used.
     pub fn of(plan: &Plan) -> Self {
-        let validators =
-            (0..plan.validators.len()).map(|v| Self::validator(plan, v, "simulated:1".into()));
-        let roster = Roster::new(validators.collect()).expect("a plan's validators are a roster");
-        let seed = Self::lane_seed(plan);
-        let epoch = Epoch::first(0, roster, seed, Arc::new(Listed(plan.schedule.clone())));
-        Self { id: ChainId::named(Self::NAME), epoch: Arc::new(epoch) }
+        let mut epochs: Vec<Arc<Epoch>> = Vec::new();
+        for epoch in 0..plan.epochs.len() {
+            let file = Self::epoch_file(plan, epoch, |_| "simulated:1".into());
+            let set = ValidatorSet::try_from(file).expect("a plan's validators are a set");
+            epochs.push(Arc::new(set.into_epoch(epochs.last().map(|last| &**last))));
+        }
+        Self { id: ChainId::named(Self::NAME), epochs }
+    }
+
+    /// The epoch that a slot is in.
+    pub fn epoch(&self, slot: Slot) -> &Epoch {
+        &self.epochs[self.epochs.partition_point(|epoch| epoch.first_slot() <= slot) - 1]
     }
 
     /// One validator's settings.

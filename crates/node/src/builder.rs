@@ -15,7 +15,7 @@ use crate::config::{self, ConfigFile, FileError, RosterFile};
 use crate::driver::{Clients, Directory, Driver, Workers, inbox};
 use crate::handle::{MAX_PUBLISHING, Shared};
 use crate::transport::Transport;
-use crate::{Clock, Node, Socket, UdpSocket, ValidatorSet};
+use crate::{Clock, EpochFile, Node, Socket, UdpSocket, ValidatorSet};
 
 /// A chunk makes three hops, so a tick adds some three times this to a block's time.
 const DEFAULT_TICK: Duration = Duration::from_millis(2);
@@ -138,7 +138,8 @@ impl Builder {
         Ok(builder)
     }
 
-    /// Adds the validator set that follows. A restarted node needs all those of the last 100 slots.
+    /// Adds the validator set that follows. A node needs all those of the last 100 slots, and itself
+    /// remembers those that came through [`Node::set_validators`] and follow the last one here.
     pub fn then(mut self, validators: ValidatorSet) -> Self {
         self.later.push(validators);
         self
@@ -245,8 +246,9 @@ impl Builder {
         };
 
         let (mailer, inbox) = inbox::channel()?;
+        let later = with_kept_sets(&self.first, self.later, &store)?;
         let mut directory = Directory::new(self.first, mailer.clone());
-        for set in self.later {
+        for set in later {
             directory.push(slot, set)?;
         }
         directory.retire(slot);
@@ -293,6 +295,19 @@ impl Builder {
         })?;
         Ok(node)
     }
+}
+
+/// Adds the sets that an earlier process was given, if they follow the builder's own.
+fn with_kept_sets(
+    first: &ValidatorSet,
+    mut later: Vec<ValidatorSet>,
+    store: &Store,
+) -> io::Result<Vec<ValidatorSet>> {
+    let parse = |json: Vec<u8>| serde_json::from_slice::<EpochFile>(&json).ok()?.try_into().ok();
+    let newest = later.last().unwrap_or(first).first_slot;
+    let kept = store.epochs().list()?.into_iter().map_while(parse);
+    later.extend(kept.filter(|set: &ValidatorSet| set.first_slot > newest));
+    Ok(later)
 }
 
 fn open_store(

@@ -8,14 +8,13 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use swell_codec::MAX_BLOCK_BYTES;
-use swell_protocol::{
-    Epoch, Listed, Roster, RosterError, Schedule, SecretKey, Slot, StakeWeighted, Validator,
-};
+use swell_protocol::{Epoch, SecretKey, Slot};
+
+use crate::{EpochFile, ValidatorSet};
 
 /// A shorter token could be guessed.
 const MIN_TOKEN_CHARS: usize = 16;
@@ -161,81 +160,6 @@ impl RosterFile {
             ValidatorSet::try_from(epoch.clone()).map_err(|error| error.to_string())?;
         }
         Ok(())
-    }
-}
-
-/// A [`ValidatorSet`] as it is written, in the roster file or in a request.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct EpochFile {
-    /// The slot at which the set takes over.
-    pub first_slot: u64,
-    /// Deals the lanes, and draws the default schedule. 32 bytes, in hex.
-    #[serde(with = "hex")]
-    #[schema(value_type = String)]
-    pub seed: [u8; 32],
-    /// Proposers, as positions in the list of validators: slot `s` takes entry `s`, and the list
-    /// repeats. Without it, proposers are drawn by stake.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub schedule: Option<Vec<usize>>,
-    /// Each with `key`, `address`, `stake`, `up_mbps`, `down_mbps` and perhaps `region`.
-    #[schema(value_type = Vec<Object>)]
-    pub validators: Vec<Validator>,
-}
-
-/// Who validates from some slot on, and in what order they propose.
-#[derive(Clone, Debug)]
-pub struct ValidatorSet {
-    /// The slot at which the set takes over.
-    pub first_slot: Slot,
-    /// The validators.
-    pub roster: Roster,
-    /// Deals the lanes. Nobody should be able to choose it.
-    pub seed: [u8; 32],
-    /// Whose turn each slot is.
-    pub schedule: Arc<dyn Schedule>,
-}
-
-impl ValidatorSet {
-    /// A set whose proposers are drawn by stake. A chain may replace [`schedule`](Self::schedule).
-    pub fn new(first_slot: Slot, roster: Roster, seed: [u8; 32]) -> Self {
-        let schedule = Arc::new(StakeWeighted::new(&roster, seed));
-        Self { first_slot, roster, seed, schedule }
-    }
-
-    pub(crate) fn into_epoch(self, previous: Option<&Epoch>) -> Epoch {
-        let Self { first_slot, roster, seed, schedule } = self;
-        match previous {
-            Some(previous) => previous.next(first_slot, roster, seed, schedule),
-            None => Epoch::first(first_slot, roster, seed, schedule),
-        }
-    }
-}
-
-/// Why an [`EpochFile`] is not a [`ValidatorSet`].
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BadEpoch {
-    /// The list of validators is wrong.
-    #[error(transparent)]
-    Roster(#[from] RosterError),
-    /// The schedule names nobody, or somebody who is not listed.
-    #[error("the schedule is empty or names no validator; list positions from 0 to {0}")]
-    Schedule(usize),
-}
-
-impl TryFrom<EpochFile> for ValidatorSet {
-    type Error = BadEpoch;
-
-    fn try_from(file: EpochFile) -> Result<Self, BadEpoch> {
-        let mut set = Self::new(file.first_slot, Roster::new(file.validators)?, file.seed);
-        if let Some(turns) = file.schedule {
-            let last = set.roster.validators().len() - 1;
-            if turns.iter().max().is_none_or(|&position| position > last) {
-                return Err(BadEpoch::Schedule(last));
-            }
-            set.schedule = Arc::new(Listed(turns));
-        }
-        Ok(set)
     }
 }
 

@@ -23,6 +23,12 @@ const MIN_PATIENCE: Duration = Duration::from_millis(300);
 /// A longer timeout is cut to this. It is as long as a block is kept, at 6 s a slot.
 const MAX_TIMEOUT: Duration = Duration::from_secs(600);
 
+/// A wait without end renews its request this often, so that one that is dropped soon costs nothing.
+const FETCH_LEASE: Duration = Duration::from_secs(2);
+
+/// Readiness changes a few times a second at most.
+const READY_POLL: Duration = Duration::from_millis(50);
+
 /// Each holds three times its block in memory while it is encoded. Others wait their turn.
 pub(crate) const MAX_PUBLISHING: usize = 2;
 
@@ -47,6 +53,9 @@ pub enum Error {
     /// A validator set came out of order.
     #[error("another validator set already begins at slot {0}; give a later first slot")]
     EpochOrder(Slot),
+    /// A validator set is in use, and is not on disk.
+    #[error("a restart would lose this validator set ({0}); check the disk, and give it again")]
+    EpochNotKept(std::io::Error),
     /// Too many calls are waiting.
     #[error("the node has too many requests waiting; try again in a moment")]
     Busy,
@@ -159,6 +168,32 @@ impl Node {
         }
     }
 
+    /// Waits for the verdict on `root` for as long as that takes, as a vote does.
+    ///
+    /// Dropping the future ends the search for the block within a few seconds.
+    pub async fn verdict(&self, root: Root) -> Result<Answer, Error> {
+        loop {
+            match self.get(root, FETCH_LEASE).await? {
+                Outcome::Available(bytes) => return Ok(Answer::Available(bytes)),
+                Outcome::Invalid(evidence) => return Ok(Answer::Invalid(evidence)),
+                Outcome::Missing => {}
+            }
+        }
+    }
+
+    /// Waits until the node has caught up, and has providers for enough lanes. Before that it may
+    /// refuse to publish.
+    pub async fn ready(&self) -> Result<(), Error> {
+        while !self.is_ready().await? {
+            tokio::time::sleep(READY_POLL).await;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn is_ready(&self) -> Result<bool, Error> {
+        self.ask(|driver| driver.swarm().is_ready()).await
+    }
+
     /// Everything that happens from now on.
     pub fn events(&self) -> Events {
         Events(self.0.events.upgrade().map(|events| events.subscribe()))
@@ -187,10 +222,16 @@ impl Node {
 
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.
     ///
-    /// Giving the same set again is harmless. A restarted node must be told again, or be built with
-    /// [`Builder::then`](crate::Builder::then).
+    /// When this returns the set is on disk, unless its turns are [computed](crate::Turns::Computed).
+    /// Giving the same set again is harmless.
     pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
-        self.ask(move |driver| driver.set_validators(set)).await?
+        let written = set.written();
+        let oldest = self.ask(move |driver| driver.set_validators(set)).await??;
+        let Some(written) = written else { return Ok(()) };
+        let keep = move |store: &Store| {
+            store.epochs().keep(written.first_slot, &serde_json::to_vec(&written)?, oldest)
+        };
+        self.on_disk(keep).await?.map_err(Error::EpochNotKept)
     }
 
     /// Begins `slot`, on a node with no genesis time. Slots may be skipped; going back is ignored.

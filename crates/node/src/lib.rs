@@ -33,7 +33,7 @@
 //!
 //! | module | its part |
 //! |---|---|
-//! | `handle`, `event`, `status` | what a chain calls and is told |
+//! | `handle`, `validators`, `event`, `status` | what a chain calls and is told |
 //! | `driver` | the network thread, and the workers that code and use the disk |
 //! | `transport` | authenticated datagrams, over QUIC |
 //! | `socket`, `clock` | the world outside, which can be replaced |
@@ -51,10 +51,11 @@ mod metrics;
 mod socket;
 mod status;
 mod transport;
+mod validators;
 
 pub use builder::{Builder, StartError};
 pub use clock::{Clock, unix_ms};
-pub use config::{ConfigFile, EpochFile, RosterFile, ValidatorSet};
+pub use config::{ConfigFile, RosterFile};
 pub use driver::QueueDrops;
 pub use event::{Event, Events};
 pub use handle::{Error, Node, Outcome, Publication};
@@ -62,7 +63,8 @@ pub use socket::{Burst, Route, SOCKET_BUFFER_BYTES, Socket, UdpSocket};
 pub use status::{Counters, Counts, Status, StoreStatus};
 pub use swell_codec::{Evidence, Root};
 pub use swell_protocol::{
-    Certificate, Header, Listed, PublicKey, PublishError, Roster, Schedule, SecretKey, Slot,
+    Answer, Certificate, Header, PublicKey, PublishError, Roster, Schedule, SecretKey, Slot,
     Validator,
 };
 pub use transport::{Probed, QuicSettings, TransportCounters, TransportDrops, probe};
+pub use validators::{BadEpoch, EpochFile, Turns, ValidatorSet};

@@ -1,6 +1,8 @@
 //! What a chain sees of real nodes on loopback.
 
 mod common;
+#[path = "handle/epochs.rs"]
+mod epochs;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -155,31 +157,6 @@ async fn events_tell_a_blocks_story_and_a_slow_reader_what_it_missed() {
         alone[0].publish(slot, slot.to_string()).await.unwrap();
     }
     assert!(matches!(unread.next().await, Some(Event::Lagged { missed: 1.. })));
-}
-
-#[tokio::test]
-async fn the_validator_set_changes_without_a_restart() {
-    let cluster = Cluster::new(5);
-    let (old, new) = (&cluster.validators[..4], &cluster.validators[1..]);
-    let nodes: Vec<_> = (0..5).map(|i| cluster.builder_for(i, old).start().unwrap()).collect();
-    ready(&nodes[..4]).await;
-    let before = block(5, 100_000);
-    let publication = nodes[0].publish(0, before.clone()).await.unwrap();
-    let old_root = publication.root();
-    publication.dispersed(PATIENCE).await.unwrap();
-
-    for node in &nodes {
-        node.set_validators(Cluster::set(3, new)).await.unwrap();
-        node.set_validators(Cluster::set(3, new)).await.unwrap();
-        let earlier = node.set_validators(Cluster::set(2, new)).await;
-        assert!(matches!(earlier, Err(Error::EpochOrder(3))));
-    }
-    advance(&nodes, 3).await;
-    ready(&nodes[1..]).await;
-    let after = block(6, 100_000);
-    let root = nodes[4].publish(3, after.clone()).await.unwrap().root();
-    assert_everywhere(&nodes[1..], root, &after).await;
-    assert_everywhere(&nodes[1..], old_root, &before).await;
 }
 
 #[tokio::test]

@@ -100,7 +100,7 @@ pub struct Stored {
 /// Something for the driver to do.
 #[derive(Clone, Debug)]
 pub enum Output {
-    /// Connect to this peer, at its address in the newest epoch that has it.
+    /// Connect to this peer, at an address that the epochs give it.
     Dial(PeerId),
     /// Close the connection to this peer.
     Close(PeerId),

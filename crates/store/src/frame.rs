@@ -53,7 +53,8 @@ impl Seal {
         (self.tag(name, offset, &payload) == tag[..]).then_some(payload)
     }
 
-    fn tag(&self, name: &str, offset: u64, payload: &[u8]) -> blake3::Hash {
+    /// What shows that `payload` was written at this offset of the file with this name.
+    pub fn tag(&self, name: &str, offset: u64, payload: &[u8]) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
         hasher.update(name.as_bytes()).update(&[0]).update(&offset.to_le_bytes());
         hasher.update(payload).finalize()

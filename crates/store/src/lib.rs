@@ -1,12 +1,13 @@
-//! What a validator keeps on disk: custody, an archive, and the signing guard.
+//! What a validator keeps on disk: custody, an archive, the signing guard and the validator sets.
 //!
 //! | part | holds | promise |
 //! |---|---|---|
 //! | `custody` | the chunks that this node signs receipts for | synced before [`Store::save`] returns |
 //! | `archive` | whole blocks, and evidence against invalid ones | none: it is a cache |
 //! | `guard` | the slots that this node has signed for | never two roots for one slot |
+//! | `epochs` | the validator sets given to the running node | synced before they are confirmed |
 //!
-//! Every method blocks, and any may be called from any thread. The three parts share no lock, and
+//! Every method blocks, and any may be called from any thread. The parts share no lock, and
 //! reads never wait for a write, so a driver that gives them threads of their own is never held up
 //! by a slow sync. The disk is as little trusted as a peer: chunks come back only through the
 //! codec's checks. All access goes through [`Disk`]. `docs/storage.md` gives the format.
@@ -15,6 +16,7 @@ mod archive;
 mod batch;
 mod custody;
 mod disk;
+mod epochs;
 mod frame;
 mod guard;
 mod identity;
@@ -30,6 +32,7 @@ use swell_protocol::{
 use archive::Archive;
 use custody::Custody;
 pub use disk::{Directory, Disk, File, Lock};
+pub use epochs::Epochs;
 use frame::Seal;
 pub use guard::{Guard, GuardError};
 pub use identity::FORMAT_VERSION;
@@ -143,6 +146,7 @@ pub struct Store {
     custody: Custody,
     archive: Archive,
     guard: Guard,
+    epochs: Epochs,
     health: Mutex<Health>,
     _lock: Lock,
 }
@@ -184,8 +188,9 @@ impl Store {
             identity::write(&*disk, chain, &key.public())?;
         }
         let custody = Custody::open(disk.clone(), seal.clone(), &names)?;
+        let epochs = Epochs::new(disk.clone(), seal.clone());
         let archive = Archive::open(disk, seal, options, &names);
-        Ok(Self { custody, archive, guard, health: Mutex::default(), _lock: lock })
+        Ok(Self { custody, archive, guard, epochs, health: Mutex::default(), _lock: lock })
     }
 
     /// Every block of which something is held, oldest first. Slots that were pruned may come back
@@ -268,6 +273,11 @@ impl Store {
     /// What to ask before signing a header.
     pub fn guard(&self) -> &Guard {
         &self.guard
+    }
+
+    /// The validator sets that the node has been given.
+    pub fn epochs(&self) -> &Epochs {
+        &self.epochs
     }
 
     /// The outcome of the last save. It does not touch the disk.

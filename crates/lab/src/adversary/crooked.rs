@@ -99,11 +99,11 @@ impl Equivocation {
 
     /// Seeds the next groups, for as long as the links are taking them.
     pub fn seed(&mut self, role: &Role, taps: &mut BTreeMap<PeerId, Tap>) {
-        let lanes = role.chain.epoch.lanes();
         while let Some(place) = self.seeded.checked_rem(self.variants.len()) {
             let (group, encoded) =
                 ((self.seeded / self.variants.len()) as u32, &self.variants[place].1);
             let layout = encoded.commitment().layout();
+            let lanes = role.chain.epoch(self.variants[place].0.slot).lanes();
             if group >= layout.groups() {
                 return;
             }

@@ -61,7 +61,7 @@ impl Pest {
     ) {
         self.headers.truncate(REMEMBERED - 1);
         self.headers.push_front(header);
-        let proposer = role.chain.epoch.proposer(header.slot);
+        let proposer = role.chain.epoch(header.slot).proposer(header.slot);
         for (&peer, tap) in taps {
             let is_proposer = Some(peer) == proposer;
             match role.towards(peer) {
@@ -138,7 +138,7 @@ impl Pest {
             return Vec::new();
         }
         self.next_period = now + PERIOD;
-        let proposers = (slot..=slot + 1).filter_map(|slot| role.chain.epoch.proposer(slot));
+        let proposers = (slot..=slot + 1).filter_map(|slot| role.chain.epoch(slot).proposer(slot));
         let is_victim = |peer: &PeerId| {
             let is_hunted =
                 matches!(role.towards(*peer), Some(Behaviour::Leech | Behaviour::RequestFlood));
@@ -158,7 +158,7 @@ impl Pest {
     }
 
     fn flood(&self, slot: Slot, role: &Role, tap: &mut Tap, rng: &mut impl Rng) {
-        let epoch = role.chain.epoch.first_slot();
+        let epoch = role.chain.epoch(slot).first_slot();
         let mut request = || match (rng.random_range(0..7), self.headers.iter().choose(rng)) {
             (0, Some(header)) => want_all(header),
             (1, Some(header)) => Message::Query(header.commitment.root()),
@@ -186,7 +186,7 @@ fn wrong_slot(near: Slot, current: Slot, role: &Role, rng: &mut impl Rng) -> Vec
         Message::Sync { first: near, known: some },
         Message::Subscribe { epoch: near, limit: u16::MAX },
     ];
-    let is_own = |slot: &Slot| role.chain.epoch.proposer(*slot) == Some(role.me);
+    let is_own = |slot: &Slot| role.chain.epoch(*slot).proposer(*slot) == Some(role.me);
     let own = (near..near.saturating_add(256)).find(is_own).filter(|s| s.abs_diff(current) > 2);
     let slot = own.or((near > current).then_some(near));
     if let (Some(slot), Ok(commitment)) = (slot, Commitment::new(1_000_000, rng.random())) {

@@ -60,7 +60,7 @@ impl Facts<'_> {
         let start_s = self.publishes[index].start_s;
         let until_s = start_s + LIVE_AFTER_S;
         let link = |validator: usize| self.lives[validator].link(start_s, until_s);
-        let everyone = 0..self.lives.len();
+        let everyone = self.plan.members(block.slot).iter().copied();
         let live: Vec<_> = everyone.filter(|&v| self.lives[v].live(start_s, until_s)).collect();
         let uplinks_bps: u64 = live.iter().map(|&v| link(v).up_bps).sum();
         let mean_up_bps = uplinks_bps / live.len().max(1) as u64;
@@ -94,12 +94,13 @@ impl Facts<'_> {
         let (start_s, until_s) = (publish.start_s, publish.start_s + LIVE_AFTER_S);
         // A proposer killed at the very instant of `pub_done(ok)` had finished.
         let needed_s = publish.dispersed_s.map_or(until_s, |t_s| t_s.next_down().min(until_s));
-        let removed = self.lives.iter().filter(|life| !life.live(start_s, until_s)).count();
+        let members = self.plan.members(self.plan.blocks[block].slot);
+        let removed = members.iter().filter(|&&v| !self.lives[v].live(start_s, until_s)).count();
         if until_s > self.end_s {
             Some("the run ended")
         } else if !self.lives[self.plan.blocks[block].proposer].live(start_s, needed_s) {
             Some("its proposer was stopped")
-        } else if removed as f64 > self.plan.expect.max_offline * self.lives.len() as f64 {
+        } else if removed as f64 > self.plan.expect.max_offline * members.len() as f64 {
             Some("too many validators were removed")
         } else {
             None

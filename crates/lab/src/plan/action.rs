@@ -59,6 +59,8 @@ pub enum Action {
     },
     /// Make the disk misbehave, or with `None` behave again.
     SetDiskFault(Option<DiskFault>),
+    /// Tell the node of every validator set announced so far. One that is down is told on its return.
+    AnnounceEpoch,
     /// Have the client ask for an earlier block, until it has an answer other than "missing".
     Fetch {
         /// An index into [`Plan::blocks`](super::Plan::blocks).
@@ -131,7 +133,10 @@ impl Condition {
             Action::SetLink(link) => self.link = link,
             Action::SetClockSkew { ahead_ms } => self.clock_ahead_ms = ahead_ms,
             Action::SetDiskFault(fault) => self.disk_fault = fault,
-            Action::SnapshotDisk | Action::Fetch { .. } | Action::Audit { .. } => {}
+            Action::SnapshotDisk
+            | Action::AnnounceEpoch
+            | Action::Fetch { .. }
+            | Action::Audit { .. } => {}
         }
     }
 

@@ -67,9 +67,11 @@ pub(super) fn choose_proposers(scenario: &Scenario, plan: &mut Plan) -> Result<(
     for index in 0..plan.blocks.len() {
         let Block { slot, at, conduct, .. } = plan.blocks[index];
         let listed = scenario.blocks.list.iter().find(|block| block.slot + plan.first_slot == slot);
-        let mut pool = live_around(plan, &deaths, at, STEADY, &honest);
+        let eligible: Vec<_> =
+            (0..honest.len()).map(|v| honest[v] && plan.is_member(v, slot)).collect();
+        let mut pool = live_around(plan, &deaths, at, STEADY, &eligible);
         if pool.is_empty() {
-            pool = live_around(plan, &deaths, at, Duration::ZERO, &honest);
+            pool = live_around(plan, &deaths, at, Duration::ZERO, &eligible);
         }
         // A lying proposer is dishonest for the whole run, which would excuse its other blocks.
         if !conduct.is_honest() && pool.iter().any(|&v| !has_proposed[v]) {
@@ -86,6 +88,12 @@ pub(super) fn choose_proposers(scenario: &Scenario, plan: &mut Plan) -> Result<(
             let problem = format!("leave no live, honest validator to propose in slot {slot}");
             return Err(Error::value("events", problem));
         };
+        if !plan.is_member(proposer, slot) {
+            let slot = slot - plan.first_slot;
+            let problem =
+                format!("gives slot {slot} to validator {proposer}, who is not in its set");
+            return Err(Error::value("blocks.list", problem));
+        }
         on_slowest += usize::from(Some(uplink(proposer)) == slowest);
         plan.blocks[index].proposer = proposer;
         has_proposed[proposer] = true;
@@ -144,7 +152,8 @@ pub(super) fn fill_schedule(plan: &mut Plan) {
     let mut rng = stream(plan.seed, "schedule");
     // Nodes look a few slots ahead, to connect to their entries in time.
     let slots = plan.end.div_duration_f64(plan.slot_length()) as usize + 8;
-    plan.schedule = (0..slots).map(|_| rng.random_range(0..plan.validators.len())).collect();
+    let draw = |members: &[usize]| members[rng.random_range(0..members.len())];
+    plan.schedule = (0..slots as u64).map(|slot| plan.members(slot)).map(draw).collect();
     for block in &plan.blocks {
         plan.schedule[block.slot as usize] = block.proposer;
     }

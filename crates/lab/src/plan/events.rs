@@ -8,8 +8,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::{
-    Action, Adversary, Conduct, Direction, DiskFault, DiskState, Link, Plan, Step, millis, stream,
-    zipf,
+    Action, Adversary, Conduct, Direction, DiskFault, DiskState, Epoch, Link, Plan, Step, millis,
+    stream, zipf,
 };
 use crate::scenario::{Effect, Error, Event, Group, Pick, Scenario};
 
@@ -24,6 +24,8 @@ const FINAL_AUDITS: usize = 32;
 const FINAL_AUDIT_TIME: Duration = Duration::from_secs(1);
 /// How many slots of writes a rolled-back disk has lost.
 const ROLLBACK_SLOTS: u32 = 2;
+/// How long before it takes over a validator set is announced, unless the scenario says.
+const NOTICE_SLOTS: f64 = 2.0;
 
 pub(super) struct Resolver<'a> {
     scenario: &'a Scenario,
@@ -87,6 +89,36 @@ impl<'a> Resolver<'a> {
                 plan.validators[liar].adversary = Some(Adversary { behaviour, targets });
             }
         }
+        Ok(())
+    }
+
+    /// Settles who is in each validator set, and adds the steps that announce them.
+    pub(super) fn change_sets(&mut self, plan: &mut Plan) -> Result<(), Error> {
+        let changes = &self.scenario.epochs;
+        let everyone = plan.validators.len();
+        let mut admitted = everyone - changes.iter().map(|change| change.join).sum::<usize>();
+        let members = (0..admitted).collect();
+        let mut epoch = Epoch { first_slot: 0, announced_at: Duration::ZERO, members };
+        for (index, change) in changes.iter().enumerate() {
+            plan.epochs.push(epoch.clone());
+            if let Some(group) = &change.leave {
+                let leavers = self.members(group, plan, |v| epoch.members.contains(&v));
+                epoch.members.retain(|v| leavers.binary_search(v).is_err());
+            }
+            epoch.members.extend(admitted..admitted + change.join);
+            admitted += change.join;
+            if epoch.members.is_empty() {
+                return Err(Error::value(format!("epochs[{index}].leave"), "must leave somebody"));
+            }
+            epoch.first_slot = plan.first_slot + change.slot;
+            let notice_s = change.notice_s.unwrap_or(NOTICE_SLOTS * plan.node.slot_s);
+            let at_s = plan.slot_start(epoch.first_slot).as_secs_f64() - notice_s;
+            let at = Duration::from_secs_f64(at_s.max(0.0)).max(epoch.announced_at);
+            epoch.announced_at = at;
+            let action = Action::AnnounceEpoch;
+            plan.steps.extend((0..everyone).map(|validator| Step { at, validator, action }));
+        }
+        plan.epochs.push(epoch);
         Ok(())
     }
 

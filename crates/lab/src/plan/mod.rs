@@ -8,7 +8,7 @@
 //!
 //! 1. Starts every validator at time 0, with [`Plan::schedule`] as the chain's schedule.
 //! 2. Publishes each [`Block`] at its time.
-//! 3. Plays the client of every honest validator. As soon as a root is known the client asks for
+//! 3. Plays the client of every honest member. As soon as a root is known the client asks for
 //!    it ([`Block::variant_for`] says which, if there are several), and asks again until it is told
 //!    "available" or "invalid". The client of a node that was down carries on when it is back.
 //! 4. Applies each [`Step`] at its time, and stops at [`Plan::end`].
@@ -51,6 +51,8 @@ pub struct Plan {
     pub expect: Expect,
     /// The first slot after the warm-up, which the scenario calls slot 0.
     pub first_slot: u64,
+    /// The validator sets, oldest first. The first begins at slot 0, and steps announce the others.
+    pub epochs: Vec<Epoch>,
     /// The proposer of every slot, from 0 until after the end.
     pub schedule: Vec<usize>,
     /// The blocks, in order of time.
@@ -84,6 +86,17 @@ pub struct Validator {
     pub behind_nat: bool,
     /// How it lies as a relay, if it does.
     pub adversary: Option<Adversary>,
+}
+
+/// One validator set.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Epoch {
+    /// The slot at which it takes over.
+    pub first_slot: u64,
+    /// When the nodes are told of it.
+    pub announced_at: Duration,
+    /// Its validators, in order. Newcomers come after all who have been in an earlier set.
+    pub members: Vec<usize>,
 }
 
 /// Wire rates, in bits a second.
@@ -214,6 +227,7 @@ impl Plan {
             node: scenario.node.clone(),
             expect: scenario.expect.clone(),
             first_slot: (warm_up_s(scenario) / scenario.node.slot_s).ceil() as u64,
+            epochs: Vec::new(),
             schedule: Vec::new(),
             blocks: Vec::new(),
             steps: Vec::new(),
@@ -223,6 +237,7 @@ impl Plan {
         // repeat with every block spare its proposer, so those come last.
         let mut events = events::Resolver::new(scenario, &plan);
         events.corrupt(&mut plan)?;
+        events.change_sets(&mut plan)?;
         blocks::lay_out(scenario, overrides.blocks, &mut plan);
         events.add_timed(&mut plan)?;
         blocks::choose_proposers(scenario, &mut plan)?;
@@ -240,6 +255,21 @@ impl Plan {
     /// When a slot starts.
     pub fn slot_start(&self, slot: u64) -> Duration {
         self.slot_length() * slot as u32
+    }
+
+    /// The validators of a slot, in order.
+    pub fn members(&self, slot: u64) -> &[usize] {
+        self.epochs.iter().rfind(|epoch| epoch.first_slot <= slot).map_or(&[], |e| &e.members)
+    }
+
+    /// Whether a validator is in a slot's set. Only then does its client ask for that slot's block.
+    pub fn is_member(&self, validator: usize, slot: u64) -> bool {
+        self.members(slot).binary_search(&validator).is_ok()
+    }
+
+    /// How many of the epochs the nodes have been told of by this time.
+    pub fn epochs_announced(&self, now: Duration) -> usize {
+        self.epochs.partition_point(|epoch| epoch.announced_at <= now)
     }
 
     /// The timeout of each `get`.

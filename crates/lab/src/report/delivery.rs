@@ -246,6 +246,7 @@ fn fault_name(action: Action) -> Option<&'static str> {
         Action::SetDiskFault(Some(DiskFault::Full)) => "full disk",
         Action::SetDiskFault(Some(DiskFault::FailedSync)) => "failed sync",
         Action::SetDiskFault(None) => "mend disk",
+        Action::AnnounceEpoch => "new set announced",
         Action::Fetch { .. } => "fetch old block",
         Action::SnapshotDisk | Action::Audit { .. } => return None,
     })

@@ -75,6 +75,8 @@ pub struct Scenario {
     pub expect: Expect,
     /// Groups drawn once, so that several events can mean the same validators.
     pub groups: BTreeMap<String, Group>,
+    /// Changes of the validator set, in order.
+    pub epochs: Vec<Epoch>,
     /// Faults, recoveries and extra client work.
     pub events: Vec<Event>,
     /// Validators that lie.
@@ -128,6 +130,21 @@ impl Validators {
     pub fn total(&self) -> usize {
         self.count.max(self.list.len())
     }
+}
+
+/// A change of the validator set.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Epoch {
+    /// The slot at which the new set takes over.
+    pub slot: u64,
+    /// How long before that the nodes are told. The default is two slots.
+    pub notice_s: Option<f64>,
+    /// How many validators join. They are the last of `validators`, and wait outside until then.
+    #[serde(default)]
+    pub join: usize,
+    /// Who leaves. Their nodes go on running, and serving their custody.
+    pub leave: Option<Group>,
 }
 
 /// The blocks: `count` drawn ones, and a `list` that overrides or adds single slots.

@@ -64,6 +64,7 @@ impl Scenario {
             let earlier = [&group.group, &group.except].into_iter().flatten().all(|to| to < name);
             require(&field, earlier, "may refer only to groups before it in the alphabet")?;
         }
+        self.validate_epochs(&regions)?;
         for (index, event) in self.events.iter().enumerate() {
             let field = format!("events[{index}]");
             self.validate_group(&format!("{field}.who"), &event.who, &regions)?;
@@ -183,6 +184,21 @@ impl Scenario {
                 }
                 _ => {}
             }
+        }
+        Ok(())
+    }
+
+    fn validate_epochs(&self, regions: &[Region]) -> Result<(), Error> {
+        let (mut earliest, mut founders) = (1.0, self.validators.total());
+        for (index, epoch) in self.epochs.iter().enumerate() {
+            let field = |name| format!("epochs[{index}].{name}");
+            within(&field("slot"), epoch.slot as f64, earliest..=*SLOTS.end())?;
+            within(&field("notice_s"), epoch.notice_s, SIGNED_SECONDS)?;
+            require(&field("join"), epoch.join < founders, "leaves the first set empty; lower it")?;
+            if let Some(leave) = &epoch.leave {
+                self.validate_group(&field("leave"), leave, regions)?;
+            }
+            (earliest, founders) = (epoch.slot as f64 + 1.0, founders - epoch.join);
         }
         Ok(())
     }

@@ -55,8 +55,8 @@ fn print_times(window: &Window, pairs: &[Pair]) {
         pairs.iter().rev().take(SLOWEST)
     {
         let (egress, ingress) = traffic(window, validator);
-        let lane =
-            window.stage.chain.epoch.lanes().lane_of(swell_protocol::PeerId(validator as u32));
+        let epoch = window.stage.chain.epoch(block.slot);
+        let lane = epoch.lanes().lane_of(swell_protocol::PeerId(validator as u32));
         let incidents = listed(&counted(window, [validator]), "incidents", |n| n.to_string());
         eprintln!(
             "  slow {} lane {:>2}  first {first_chunk_s:.3}  k-th {k_chunks_s:.3}  held \
@@ -114,7 +114,10 @@ fn pairs(window: &Window) -> Vec<Pair> {
     let start_s = block.at.as_secs_f64();
     let is_steady = |since| since <= block.at.saturating_sub(STEADY);
     let counts = |&v: &usize| {
-        v != block.proposer && honest[v] && window.live_since[v].is_some_and(is_steady)
+        v != block.proposer
+            && plan.is_member(v, block.slot)
+            && honest[v]
+            && window.live_since[v].is_some_and(is_steady)
     };
     let pair = |validator: usize| {
         let wanted =

@@ -98,7 +98,7 @@ impl Machine {
         });
         let restored = self.disk.boot(disk, loses_power, &config, &mut self.rng);
         let mut engine: Box<dyn Engine> =
-            Box::new(Swarm::new(config, stage.chain.epoch.clone(), slot, origin + now));
+            Box::new(Swarm::new(config, stage.chain.epochs[0].clone(), slot, origin + now));
         if let Some(wrapper) = &stage.wrapper {
             engine = wrapper(self.me, engine);
         }
@@ -107,6 +107,7 @@ impl Machine {
         let transport = Transport::new(self.me, stage.is_exact, now);
         let mut process = Process::new(self.me, engine, transport, origin, slot);
         process.is_traced = stage.traced == Some(self.me);
+        process.announce_epochs(now, stage);
         restored.into_iter().for_each(|input| process.tell(now, input));
         process.make_noise(now, 0, stage);
         self.process = Some(process);
@@ -128,6 +129,9 @@ impl Machine {
             Action::Kill | Action::PowerLoss => self.die(),
             Action::Restart(disk) if self.process.is_none() => self.start(stage, now, disk),
             Action::SnapshotDisk => self.disk.snapshot(),
+            Action::AnnounceEpoch => {
+                self.process.iter_mut().for_each(|process| process.announce_epochs(now, stage));
+            }
             Action::SetLink(link) => self.wire.set_link(link),
             Action::SetDiskFault(fault) => self.disk.set_fault(fault),
             Action::Audit { chunks_per_root } if stage.conditions[self.me].is_up() => {

@@ -105,6 +105,13 @@ impl Process {
         self.engine.handle(self.clock_origin + now, input);
     }
 
+    /// Tells the engine of the validator sets announced so far. It ignores those that it knows.
+    pub fn announce_epochs(&mut self, now: Duration, stage: &Stage) {
+        for epoch in &stage.chain.epochs[1..stage.plan.epochs_announced(now)] {
+            self.tell(now, Input::Epoch(epoch.clone()));
+        }
+    }
+
     /// Hands an encoded block to the engine, if it agrees to publish it.
     pub fn publish(
         &mut self,
@@ -261,7 +268,8 @@ impl Process {
             Event::Dispersed(certificate) => {
                 let Some(block) = self.publishing.remove(&certificate.header.slot) else { return };
                 let chain = &host.stage.chain;
-                let error = certificate.verify(&chain.id, &chain.epoch).err();
+                let error =
+                    certificate.verify(&chain.id, chain.epoch(certificate.header.slot)).err();
                 let error = error.map(|error| error.to_string());
                 host.client.record(now, history::Event::PubDone { block, error });
                 self.is_doomed |=

@@ -213,7 +213,8 @@ impl World {
             let (root, n, k, digest) = (root.into(), layout.n(), layout.k(), *digest);
             proposer.client.record(now, Event::PubRoot { block, variant, root, n, k, digest });
         }
-        (0..self.machines.len()).for_each(|validator| self.ask(now, validator, block));
+        let plan = self.stage.plan.clone();
+        plan.members(plan.blocks[block].slot).iter().for_each(|&v| self.ask(now, v, block));
     }
 
     fn ask(&mut self, now: Duration, validator: usize, index: usize) {

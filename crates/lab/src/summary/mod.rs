@@ -325,7 +325,8 @@ fn two_thirds_stake_s(facts: &Facts, block: usize) -> f64 {
         .chain([(start_s, proposer)])
         .collect();
     arrivals.sort_by(|a, b| a.0.total_cmp(&b.0));
-    let total: u128 = (0..facts.lives.len()).map(stake).sum();
+    let members = facts.plan.members(facts.plan.blocks[block].slot);
+    let total: u128 = members.iter().copied().map(stake).sum();
     let mut held = 0;
     let enough = arrivals.into_iter().find(|&(_, validator)| {
         held += stake(validator);

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use bytes::{Buf, Bytes, BytesMut};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper::header::AUTHORIZATION;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -15,13 +15,15 @@ use hyper_util::rt::TokioExecutor;
 use serde::de::DeserializeOwned;
 use swell_codec::{Commitment, Root};
 use swell_node::http::model::{ProvenChunk, Published};
-use swell_node::{Event, Status};
+use swell_node::{EpochFile, Event, Status};
 
 use crate::history::{Answer, Digest, Found};
 
 /// Large enough that a block takes few reads, and small enough to stay in a core's cache between
 /// the read and the comparison.
 const READ_BYTES: usize = 256 << 10;
+
+const EPOCHS: &str = "/v1/epochs";
 
 /// One node's API.
 #[derive(Debug)]
@@ -53,10 +55,13 @@ impl Api {
     }
 
     async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Incoming>> {
+        let content_type =
+            if path == EPOCHS { "application/json" } else { "application/octet-stream" };
         let request = Request::builder()
             .method(method)
             .uri(format!("http://{}{path}", self.address))
             .header(AUTHORIZATION, &self.authorization)
+            .header(CONTENT_TYPE, content_type)
             .body(Full::new(body))?;
         Ok(self.client.request(request).await?)
     }
@@ -80,6 +85,12 @@ impl Api {
         let timeout_ms = timeout.as_millis();
         let path = format!("/v1/slots/{slot}/block?wait=dispersed&timeout_ms={timeout_ms}");
         Ok(json::<Published>(self.call(Method::POST, &path, bytes).await?).await?.root)
+    }
+
+    /// Announces the next validator set.
+    pub async fn set_validators(&self, epoch: &EpochFile) -> Result<()> {
+        let response = self.call(Method::POST, EPOCHS, serde_json::to_vec(epoch)?.into()).await?;
+        if response.status().is_success() { Ok(()) } else { refusal(response).await }
     }
 
     /// Asks for a block, and reads all of it.

@@ -127,7 +127,9 @@ impl Harness {
         let deliver = async {
             // The publish call goes first.
             tokio::task::yield_now().await;
-            for node in self.nodes().filter(|node| honest[node.index]) {
+            let asks =
+                |node: &&Node| honest[node.index] && plan.is_member(node.index, planned.slot);
+            for node in self.nodes().filter(asks) {
                 let on_time = node.index != planned.proposer && node.condition.borrow().is_live();
                 self.publications[block].awaited.fetch_add(on_time.into(), Ordering::Relaxed);
                 tokio::spawn(self.clone().first_fetch(node.index, block, on_time));

@@ -152,7 +152,8 @@ impl Harness {
 
     async fn await_readiness(&self, began: Instant) {
         let limit = self.clock.real(READY_WITHIN);
-        let waits = self.nodes().map(|node| {
+        let founders = self.nodes().filter(|node| self.setup.plan.is_member(node.index, 0));
+        let waits = founders.map(|node| {
             tokio::time::timeout(limit, async {
                 while !node.api.passes("/readyz").await {
                     tokio::time::sleep(Duration::from_millis(250)).await;

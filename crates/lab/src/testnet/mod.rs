@@ -25,6 +25,7 @@ mod operator;
 mod process;
 mod setup;
 pub mod validator;
+pub mod wiring;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

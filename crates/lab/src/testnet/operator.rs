@@ -42,6 +42,9 @@ pub struct Node {
     pub acknowledged: Mutex<BTreeMap<Root, IndexSet>>,
     /// Its process, from when that answers until it ends.
     pub running: tokio::sync::Mutex<Option<Running>>,
+    /// How many of the plan's validator sets it has confirmed. It is never told those again, unless
+    /// its disk is tampered with.
+    epochs_known: tokio::sync::Mutex<usize>,
     /// The run is over, and it is not to be started again.
     retired: AtomicBool,
 }
@@ -62,6 +65,7 @@ impl Node {
             condition: watch::Sender::new(Condition::new(setup.plan.validators[index].link)),
             acknowledged: Mutex::default(),
             running: tokio::sync::Mutex::default(),
+            epochs_known: tokio::sync::Mutex::new(1),
             retired: AtomicBool::new(false),
         }
     }
@@ -119,6 +123,9 @@ impl Harness {
                 return Ok(());
             }
             self.on_disk(index, move |data, copy| prepare_disk(data, copy, disk, index)).await?;
+            if disk != DiskState::Kept {
+                *node.epochs_known.lock().await = 1;
+            }
             if let Err(error) = self.start(index).await {
                 self.record_crash(node, format!("{error:#}"));
                 return Ok(());
@@ -140,8 +147,10 @@ impl Harness {
             Action::Audit { chunks_per_root } => {
                 tokio::spawn(self.clone().audit(index, chunks_per_root));
             }
-            Action::Restart(_)
-            | Action::BlackHole
+            Action::AnnounceEpoch | Action::Restart(_) => {
+                tokio::spawn(self.clone().announce_epochs(index));
+            }
+            Action::BlackHole
             | Action::Partition { .. }
             | Action::Heal
             | Action::SetLink(_)
@@ -149,6 +158,20 @@ impl Harness {
             | Action::SetDiskFault(_) => {}
         }
         Ok(())
+    }
+
+    /// Tells a node of the validator sets that it has missed. One that is down is told on its return.
+    async fn announce_epochs(self: Arc<Self>, index: usize) {
+        let Some(node) = self.node(index).filter(|node| node.condition.borrow().running) else {
+            return;
+        };
+        let mut known = node.epochs_known.lock().await;
+        while *known < self.setup.plan.epochs_announced(self.clock.now()) {
+            if let Err(error) = node.api.set_validators(&self.setup.epoch(*known)).await {
+                return eprintln!("Validator {index} did not take a validator set: {error:#}");
+            }
+            *known += 1;
+        }
     }
 
     /// Puts an action's effect on the board, where the links, clocks and disks look for it.

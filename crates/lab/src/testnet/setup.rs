@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use swell_node::config::{self, ConfigFile, EpochFile, RosterFile};
+use swell_node::{ConfigFile, EpochFile, RosterFile, config};
 use tempfile::TempDir;
 
 use super::{Links, kernel};
@@ -18,7 +18,7 @@ use crate::chain::Chain;
 use crate::plan::Plan;
 
 const PREFIX: &str = "swell-testnet-";
-const SETUP_FILE: &str = "setup.json";
+pub const SETUP_FILE: &str = "setup.json";
 /// Room for a client's own blocks, when a testnet is kept.
 const LEAST_MAX_BLOCK_BYTES: u64 = 32_000_000;
 /// Unless the scenario says otherwise, one machine's archives share this much of its one disk.
@@ -104,20 +104,18 @@ impl Setup {
 
     fn roster(&self) -> RosterFile {
         let plan = &self.plan;
-        let validators = (0..plan.validators.len())
-            .map(|v| Chain::validator(plan, v, self.address(v).to_string()));
         RosterFile {
             chain: Chain::NAME.into(),
             genesis_unix_ms: Some(GENESIS_UNIX_MS),
             slot_ms: plan.slot_length().as_millis() as u64,
             max_block_bytes: LEAST_MAX_BLOCK_BYTES.max(plan.max_block_bytes() as u64),
-            epochs: vec![EpochFile {
-                first_slot: 0,
-                seed: Chain::lane_seed(plan),
-                schedule: Some(plan.schedule.clone()),
-                validators: validators.collect(),
-            }],
+            epochs: vec![self.epoch(0)],
         }
+    }
+
+    /// One of the plan's validator sets. All but the first are given to the running nodes.
+    pub fn epoch(&self, epoch: usize) -> EpochFile {
+        Chain::epoch_file(&self.plan, epoch, |v| self.address(v).to_string())
     }
 
     /// Fails if another program has one of our ports, or there are not enough of them.

@@ -11,7 +11,7 @@ use crate::harness::{Outcome, add_step, plan, run};
 /// Four lanes, and a block of 64 chunks of which each lane keeps 16. No node keeps whole blocks.
 fn four_lanes() -> (Plan, Vec<Vec<usize>>) {
     let plan = plan(16, "[node]\narchive_mb = 0\n[blocks]\ncount = 1\nsize_mb = 0.04");
-    let epoch = Chain::of(&plan).epoch;
+    let epoch = Chain::of(&plan).epochs.remove(0);
     let members = |lane| {
         let members = epoch.lanes().members(lane).iter().map(|peer| peer.index());
         members.filter(|&member| member != plan.blocks[0].proposer).collect()

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 
-use swell_protocol::{Epoch, PeerId, RETAINED_SLOTS, Slot};
+use swell_protocol::{Epoch, PeerId, PublicKey, RETAINED_SLOTS, Slot};
 
 use super::inbox::Mailer;
 use super::workers::Crew;
@@ -23,6 +23,10 @@ const LOOKUP_THREADS: usize = 4;
 pub struct Directory {
     /// Oldest first, and never empty.
     epochs: Vec<Arc<Epoch>>,
+    /// What each of them was made from.
+    sets: Vec<ValidatorSet>,
+    /// How often each validator that is about to move has been dialled.
+    movers: BTreeMap<PeerId, usize>,
     names: BTreeMap<PeerId, Name>,
     lookups: Option<Crew>,
     mailer: Mailer,
@@ -39,8 +43,9 @@ struct Name {
 
 impl Directory {
     pub fn new(first: ValidatorSet, mailer: Mailer) -> Self {
-        let epochs = vec![Arc::new(first.into_epoch(None))];
-        Self { epochs, names: BTreeMap::new(), lookups: None, mailer }
+        let epochs = vec![Arc::new(first.clone().into_epoch(None))];
+        let (movers, names) = Default::default();
+        Self { epochs, sets: vec![first], movers, names, lookups: None, mailer }
     }
 
     pub fn epochs(&self) -> &[Arc<Epoch>] {
@@ -49,8 +54,7 @@ impl Directory {
 
     /// Adds the next epoch. It gives none if this one is already known.
     pub fn push(&mut self, slot: Slot, set: ValidatorSet) -> Result<Option<Arc<Epoch>>, Error> {
-        let same = |e: &Arc<Epoch>| e.first_slot() == set.first_slot && *e.roster() == set.roster;
-        if self.epochs.iter().any(same) {
+        if self.sets.iter().any(|known| known.matches(&set)) {
             return Ok(None);
         }
         let newest = &self.epochs[self.epochs.len() - 1];
@@ -60,7 +64,8 @@ impl Directory {
         if self.epochs.iter().filter(|e| e.first_slot() > slot).count() >= MAX_FUTURE_EPOCHS {
             return Err(Error::Busy);
         }
-        let epoch = Arc::new(set.into_epoch(Some(newest)));
+        let epoch = Arc::new(set.clone().into_epoch(Some(newest)));
+        self.sets.push(set);
         self.epochs.push(epoch.clone());
         Ok(Some(epoch))
     }
@@ -70,6 +75,7 @@ impl Directory {
         let oldest = slot.saturating_sub(RETAINED_SLOTS);
         let over = self.epochs[1..].partition_point(|next| next.first_slot() <= oldest);
         self.epochs.drain(..over);
+        self.sets.drain(..over);
         over > 0
     }
 
@@ -82,9 +88,25 @@ impl Directory {
         transport.admit(self.epochs.clone(), addresses);
     }
 
-    pub fn dial(&mut self, peer: PeerId, transport: &mut Transport) {
-        let validator = self.epochs.iter().rev().find_map(|epoch| epoch.validator(peer));
-        let Some((key, address)) = validator.and_then(|v| Some((v.key, v.address.clone()?))) else {
+    /// Where to dial a validator. If a future epoch gives it another address, it may or may not have
+    /// moved yet, so dials take the two in turn.
+    fn locate(&mut self, slot: Slot, peer: PeerId) -> Option<(PublicKey, String)> {
+        let mut newest_first = self.epochs.iter().rev();
+        let newest = newest_first.clone().find_map(|epoch| epoch.validator(peer))?;
+        let in_force = newest_first.find(|epoch| epoch.first_slot() <= slot);
+        let present = in_force.and_then(|epoch| epoch.validator(peer)?.address.as_ref());
+        let address = match (present, &newest.address) {
+            (Some(present), Some(next)) if present != next => {
+                let dials = self.movers.entry(peer).and_modify(|dials| *dials += 1).or_default();
+                [present, next][*dials % 2]
+            }
+            (present, next) => present.or(next.as_ref())?,
+        };
+        Some((newest.key, address.clone()))
+    }
+
+    pub fn dial(&mut self, slot: Slot, peer: PeerId, transport: &mut Transport) {
+        let Some((key, address)) = self.locate(slot, peer) else {
             return transport.fail_dial(peer);
         };
         if let Ok(address) = address.parse() {

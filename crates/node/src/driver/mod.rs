@@ -137,7 +137,10 @@ impl Driver {
         while let Some(output) = self.engine.poll_output() {
             let mut refusal = None;
             match output {
-                Output::Dial(peer) => self.directory.dial(peer, &mut self.transport),
+                Output::Dial(peer) => {
+                    let slot = self.engine.swarm().slot();
+                    self.directory.dial(slot, peer, &mut self.transport);
+                }
                 Output::Close(peer) => self.transport.close(self.now, peer),
                 Output::Rebuild(block, commitment, pieces) => {
                     self.workers.rebuild(block, commitment, pieces);
@@ -213,12 +216,13 @@ impl Driver {
         }
     }
 
-    pub fn set_validators(&mut self, set: ValidatorSet) -> Result<(), Error> {
+    /// Gives the first slot of the oldest epoch that is still needed.
+    pub fn set_validators(&mut self, set: ValidatorSet) -> Result<Slot, Error> {
         if let Some(epoch) = self.directory.push(self.engine.swarm().slot(), set)? {
             self.directory.brief(&mut self.transport);
             self.handle(Input::Epoch(epoch));
         }
-        Ok(())
+        Ok(self.directory.epochs()[0].first_slot())
     }
 
     pub fn may_publish(

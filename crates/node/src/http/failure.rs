@@ -46,7 +46,9 @@ impl From<Error> for Failure {
             | Error::Guard(GuardError::AlreadySigned(..) | GuardError::MayHaveSigned(_)) => {
                 (StatusCode::CONFLICT, "already_signed")
             }
-            Error::Guard(_) => (StatusCode::INSUFFICIENT_STORAGE, "disk_failed"),
+            Error::Guard(_) | Error::EpochNotKept(_) => {
+                (StatusCode::INSUFFICIENT_STORAGE, "disk_failed")
+            }
             Error::NotDispersed => (StatusCode::GATEWAY_TIMEOUT, "not_dispersed"),
             Error::SlotsFollowClock => (StatusCode::CONFLICT, "slots_follow_clock"),
             Error::EpochOrder(_) => (StatusCode::CONFLICT, "epoch_order"),

@@ -132,7 +132,7 @@ pub async fn advance_slot(State(node): State<Node>, slot: InPath<u64>) -> Reply<
 
 /// Announce the next validator set
 ///
-/// Give it a few slots ahead. After a restart, give it again or have it in the roster file.
+/// Give it a few slots ahead. The node keeps it across restarts. Giving it again is harmless.
 #[utoipa::path(
     post,
     path = "/v1/epochs",
@@ -141,6 +141,7 @@ pub async fn advance_slot(State(node): State<Node>, slot: InPath<u64>) -> Reply<
         (status = 204),
         (status = 400, body = Problem, description = "The set is malformed"),
         (status = 409, body = Problem, description = "It does not follow the newest set"),
+        (status = 507, body = Problem, description = "It is in use, but could not be saved"),
     )
 )]
 pub async fn set_validators(
@@ -291,7 +292,7 @@ pub async fn healthz(State(node): State<Node>) -> Reply<&'static str> {
     responses((status = 200, body = String), (status = 503, body = Problem))
 )]
 pub async fn readyz(State(node): State<Node>) -> Reply<&'static str> {
-    if node.ask(|driver| driver.swarm().is_ready()).await? {
+    if node.is_ready().await? {
         return Ok("ready\n");
     }
     let advice = "the node has too few peers, or is catching up; see swell status";

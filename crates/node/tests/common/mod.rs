@@ -1,13 +1,11 @@
 //! Real nodes on loopback, whose slots the test advances. Slot `s` belongs to node `s % nodes`.
 
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
-use swell_node::{
-    Builder, Event, Events, Listed, Node, Roster, SecretKey, Validator, ValidatorSet,
-};
+use swell_node::{Builder, Event, Events, Node, Roster, SecretKey, Turns, Validator, ValidatorSet};
 use tempfile::TempDir;
 
 /// Only a failing test waits this long.
@@ -54,15 +52,18 @@ impl Cluster {
 
     pub fn set(first_slot: u64, validators: &[Validator]) -> ValidatorSet {
         let roster = Roster::new(validators.to_vec()).unwrap();
-        let schedule = Arc::new(Listed((0..validators.len()).collect()));
-        ValidatorSet { schedule, ..ValidatorSet::new(first_slot, roster, [1; 32]) }
+        let turns = Turns::Listed((0..validators.len()).collect());
+        ValidatorSet::new(first_slot, roster, [1; 32]).taking(turns)
+    }
+
+    pub fn data_dir(&self, index: usize) -> PathBuf {
+        self.folder.path().join(index.to_string())
     }
 
     pub fn builder_for(&self, index: usize, validators: &[Validator]) -> Builder {
         let socket = self.sockets[index].try_clone().unwrap();
         let listen: SocketAddr = socket.local_addr().unwrap();
-        let data_dir = self.folder.path().join(index.to_string());
-        Builder::new("test", key(index), Self::set(0, validators), listen, data_dir)
+        Builder::new("test", key(index), Self::set(0, validators), listen, self.data_dir(index))
             .socket(Box::new(swell_node::UdpSocket::adopt(socket).unwrap()))
             .max_block_bytes(MAX_BLOCK_BYTES)
             .coding_threads(2)

@@ -160,9 +160,12 @@ impl Swarm {
         }
     }
 
+    /// A node that is not in the slot's set has no providers, and fetches only what a client asks for.
     fn start_if_live(&mut self, id: BlockId) {
         let Some(record) = self.catalog.get(id) else { return };
-        let fresh = record.outcome.is_none()
+        let lane = overlay_of(&self.overlays, id.slot).and_then(|o| o.contacts.my_lane());
+        let fresh = lane.is_some()
+            && record.outcome.is_none()
             && !record.archived
             && !record.reported_missing
             && id.slot.saturating_add(self.leeway()) >= self.slot;

@@ -194,7 +194,8 @@ impl Swarm {
         });
         let mut unknown: Vec<_> = unknown.collect();
         if unknown.iter().any(|(_, fetch)| now - fetch.since > WIDER_SEARCH.1)
-            && let Some(overlay) = self.overlays.last()
+            // It may be known only to validators that have left.
+            && let Some(overlay) = self.overlays.iter().choose(&mut self.peers.rng)
         {
             let (lanes, contacts) = (overlay.epoch().lanes(), &overlay.contacts);
             let everyone = (0..lanes.count()).flat_map(|lane| lanes.members(lane));

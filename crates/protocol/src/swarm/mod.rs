@@ -112,7 +112,7 @@ impl Swarm {
             return;
         }
         self.me = epoch.find(&self.config.key.public()).unwrap_or(self.me);
-        self.overlays.push(Overlay::new(epoch, self.me, &self.peers));
+        self.overlays.push(Overlay::new(epoch, self.me, &mut self.peers));
         self.declare_rates();
     }
 
@@ -210,10 +210,12 @@ impl Swarm {
         }
         let quiet = !flowing || now - self.quiet_at > Duration::from_secs(5);
         let over = self.slot.saturating_sub(self.leeway());
+        // Only the next epoch gets its links ahead of time, however many are known.
+        let near = self.slot.saturating_add(self.leeway());
         for at in 0..self.overlays.len() {
             if self.overlays.get(at + 1).is_some_and(|next| next.epoch().first_slot() <= over) {
                 self.overlays[at].retire();
-            } else {
+            } else if at == 0 || self.overlays[at - 1].epoch().first_slot() <= near {
                 let mood = self.mood(self.overlays[at].epoch().first_slot(), quiet);
                 self.overlays[at].tend(mood, &mut self.peers);
             }

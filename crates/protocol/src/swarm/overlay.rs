@@ -67,10 +67,9 @@ pub(super) struct Overlay {
 }
 
 impl Overlay {
-    pub fn new(epoch: Arc<Epoch>, me: PeerId, peers: &Peers) -> Self {
-        let mut contacts = Contacts::new(epoch, me);
-        peers.linked().iter().for_each(|&peer| contacts.add(peer));
-        Self {
+    pub fn new(epoch: Arc<Epoch>, me: PeerId, peers: &mut Peers) -> Self {
+        let contacts = Contacts::new(epoch, me);
+        let mut overlay = Self {
             subscriptions: vec![Subscription::default(); contacts.lane_count()],
             contacts,
             subscribers: Vec::new(),
@@ -78,7 +77,13 @@ impl Overlay {
             reported: (Load::default(), Time::ZERO),
             created_at: peers.now,
             explored: 0,
-        }
+        };
+        let linked = peers.linked().to_vec();
+        linked.iter().for_each(|&peer| overlay.contacts.add(peer));
+        // This also warns a peer that has yet to hear of the epoch.
+        let load = overlay.load(peers);
+        linked.into_iter().for_each(|peer| peers.send(peer, Message::Load(load)));
+        overlay
     }
 
     pub fn epoch(&self) -> &Arc<Epoch> {

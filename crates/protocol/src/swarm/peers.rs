@@ -14,7 +14,7 @@ use super::trust::Trust;
 use crate::link::{Intake, Link, Shipment};
 use crate::pace::{Bucket, Downlink, Uplink};
 use crate::wire::{Message, Packet, Piece};
-use crate::{Counters, Dropped, Event, Incident, IndexSet, Offence, Output, PeerId, Time};
+use crate::{Counters, Dropped, Event, Incident, IndexSet, Offence, Output, PeerId, Slot, Time};
 
 /// A link on which nothing has been heard for this long is probed.
 const HEARTBEAT: Duration = Duration::from_secs(8);
@@ -63,6 +63,8 @@ pub(super) struct Session {
     pub unwanted: IndexSet,
     /// The block that the peer was last told is not in memory here.
     pub refused: Option<u16>,
+    /// The first and last epochs that the peer spoke of while they were newer than all of ours.
+    pub unknown_epochs: Option<(Slot, Slot)>,
     pub message_budget: Bucket,
     /// The share of the downlink that it is granted as a provider or a lane-mate.
     pub lane_share: Option<f64>,
@@ -225,6 +227,7 @@ impl Peers {
             aliases: Vec::new(),
             unwanted: IndexSet::default(),
             refused: None,
+            unknown_epochs: None,
             message_budget: Bucket::new(MESSAGE_BUDGET.0, MESSAGE_BUDGET.1),
             lane_share: None,
             boost: (0.0, Time::ZERO),

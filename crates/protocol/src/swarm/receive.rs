@@ -106,6 +106,11 @@ impl Swarm {
             Message::Load(load) => {
                 if let Some(at) = overlay(load.epoch) {
                     overlays[at].contacts.set_load(peer, load);
+                } else if let Some(session) = peers.session_mut(peer)
+                    && overlays.iter().all(|o| o.epoch().first_slot() < load.epoch)
+                {
+                    let (first, last) = session.unknown_epochs.unwrap_or((Slot::MAX, 0));
+                    session.unknown_epochs = Some((first.min(load.epoch), last.max(load.epoch)));
                 }
             }
             Message::Subscribe { epoch, limit } => match overlay(epoch) {
@@ -139,7 +144,12 @@ impl Swarm {
     }
 
     fn on_announce(&mut self, peer: PeerId, theirs: u16, header: Header) {
-        let admitted = self.admit(header);
+        let admitted = self.admit(header).map_err(|refusal| match refusal {
+            Refusal::Forged if self.may_be_behind(peer, header.slot) => {
+                Refusal::Unwanted(Dropped::FutureHeader)
+            }
+            refusal => refusal,
+        });
         let Some(session) = self.peers.session_mut(peer) else { return };
         session.aliases.retain(|&(alias, ours)| alias != theirs && Ok(ours) != admitted);
         session.aliases.extend(admitted.map(|ours| (theirs, ours)));
@@ -159,6 +169,14 @@ impl Swarm {
                 self.peers.send(peer, Message::Stop(header.id()));
             }
         }
+    }
+
+    /// Whether a peer says that `slot` is in an epoch that our chain has yet to tell us of. If so we
+    /// have the wrong proposer, and a header that fails is no offence.
+    fn may_be_behind(&self, peer: PeerId, slot: Slot) -> bool {
+        let claimed = self.peers.session(peer).and_then(|session| session.unknown_epochs);
+        let is_news = |epoch| self.overlays.iter().all(|o| o.epoch().first_slot() < epoch);
+        claimed.is_some_and(|(first, last)| first <= slot && is_news(last))
     }
 
     /// Our alias for the block that a peer calls `theirs`.

@@ -1,0 +1,123 @@
+//! Validator sets: as a chain gives them, and as they are written in files and requests.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use swell_protocol::{
+    Epoch, Listed, Roster, RosterError, Schedule, Slot, StakeWeighted, Validator,
+};
+
+/// Who validates from some slot on, and in what order they propose.
+#[derive(Clone, Debug)]
+pub struct ValidatorSet {
+    /// The slot at which the set takes over.
+    pub first_slot: Slot,
+    /// The validators.
+    pub roster: Roster,
+    /// Deals the lanes. Nobody should be able to choose it.
+    pub seed: [u8; 32],
+    /// Whose turn each slot is.
+    pub turns: Turns,
+}
+
+/// How each slot's proposer is chosen.
+#[derive(Clone, Debug)]
+pub enum Turns {
+    /// Drawn from the set's seed, in proportion to stake.
+    ByStake,
+    /// Positions in the roster: slot `s` takes entry `s`, and the list repeats.
+    Listed(Vec<usize>),
+    /// By the chain's own code. That cannot be written to disk, so a restarted node must be given
+    /// such a set again.
+    Computed(Arc<dyn Schedule>),
+}
+
+impl ValidatorSet {
+    /// A set whose proposers are drawn by stake.
+    pub fn new(first_slot: Slot, roster: Roster, seed: [u8; 32]) -> Self {
+        Self { first_slot, roster, seed, turns: Turns::ByStake }
+    }
+
+    /// The same set, with the chain's own schedule.
+    #[must_use]
+    pub fn taking(self, turns: Turns) -> Self {
+        Self { turns, ..self }
+    }
+
+    /// How it is written, if it can be.
+    pub(crate) fn written(&self) -> Option<EpochFile> {
+        let schedule = match &self.turns {
+            Turns::ByStake => None,
+            Turns::Listed(turns) => Some(turns.clone()),
+            Turns::Computed(_) => return None,
+        };
+        let validators = self.roster.validators().to_vec();
+        Some(EpochFile { first_slot: self.first_slot, seed: self.seed, schedule, validators })
+    }
+
+    /// Whether the two are the same, as far as can be told: code cannot be compared.
+    pub(crate) fn matches(&self, other: &Self) -> bool {
+        (self.first_slot, self.seed, &self.roster) == (other.first_slot, other.seed, &other.roster)
+            && self.written() == other.written()
+    }
+
+    /// The set with its lanes dealt, as the protocol takes it.
+    pub fn into_epoch(self, previous: Option<&Epoch>) -> Epoch {
+        let Self { first_slot, roster, seed, turns } = self;
+        let schedule: Arc<dyn Schedule> = match turns {
+            Turns::ByStake => Arc::new(StakeWeighted::new(&roster, seed)),
+            Turns::Listed(turns) => Arc::new(Listed(turns)),
+            Turns::Computed(schedule) => schedule,
+        };
+        match previous {
+            Some(previous) => previous.next(first_slot, roster, seed, schedule),
+            None => Epoch::first(first_slot, roster, seed, schedule),
+        }
+    }
+}
+
+/// A [`ValidatorSet`] as it is written, in the roster file or in a request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EpochFile {
+    /// The slot at which the set takes over.
+    pub first_slot: u64,
+    /// Deals the lanes, and draws the default schedule. 32 bytes, in hex.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub seed: [u8; 32],
+    /// Proposers, as positions in the list of validators: slot `s` takes entry `s`, and the list
+    /// repeats. Without it, proposers are drawn by stake.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<Vec<usize>>,
+    /// Each with `key`, `address`, `stake`, `up_mbps`, `down_mbps` and perhaps `region`.
+    #[schema(value_type = Vec<Object>)]
+    pub validators: Vec<Validator>,
+}
+
+/// Why an [`EpochFile`] is not a [`ValidatorSet`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadEpoch {
+    /// The list of validators is wrong.
+    #[error(transparent)]
+    Roster(#[from] RosterError),
+    /// The schedule names nobody, or somebody who is not listed.
+    #[error("the schedule is empty or names no validator; list positions from 0 to {0}")]
+    Schedule(usize),
+}
+
+impl TryFrom<EpochFile> for ValidatorSet {
+    type Error = BadEpoch;
+
+    fn try_from(file: EpochFile) -> Result<Self, BadEpoch> {
+        let mut set = Self::new(file.first_slot, Roster::new(file.validators)?, file.seed);
+        if let Some(turns) = file.schedule {
+            let last = set.roster.validators().len() - 1;
+            if turns.iter().max().is_none_or(|&position| position > last) {
+                return Err(BadEpoch::Schedule(last));
+            }
+            set.turns = Turns::Listed(turns);
+        }
+        Ok(set)
+    }
+}

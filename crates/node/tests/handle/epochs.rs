@@ -1,0 +1,161 @@
+//! Changes of the validator set.
+
+use swell_node::{Answer, Error, Node, PublishError, Roster, Slot, ValidatorSet};
+
+use crate::common::{Cluster, PATIENCE, block, eventually, ready};
+use crate::{advance, assert_everywhere};
+
+async fn announce(nodes: &[Node], set: &ValidatorSet) {
+    for node in nodes {
+        node.set_validators(set.clone()).await.unwrap();
+    }
+}
+
+async fn epoch_at(node: &Node, slot: Slot) -> Slot {
+    node.advance_slot(slot).await.unwrap();
+    node.status().await.unwrap().swarm.epoch
+}
+
+#[tokio::test]
+async fn the_validator_set_changes_without_a_restart() {
+    let cluster = Cluster::new(5);
+    let (old, new) = (&cluster.validators[..4], &cluster.validators[1..]);
+    let nodes: Vec<_> = (0..5).map(|i| cluster.builder_for(i, old).start().unwrap()).collect();
+    ready(&nodes[..4]).await;
+    let before = block(5, 100_000);
+    let publication = nodes[0].publish(0, before.clone()).await.unwrap();
+    let old_root = publication.root();
+    publication.dispersed(PATIENCE).await.unwrap();
+
+    for node in &nodes {
+        node.set_validators(Cluster::set(3, new)).await.unwrap();
+        node.set_validators(Cluster::set(3, new)).await.unwrap();
+        let earlier = node.set_validators(Cluster::set(2, new)).await;
+        assert!(matches!(earlier, Err(Error::EpochOrder(3))));
+    }
+    advance(&nodes, 3).await;
+    ready(&nodes[1..]).await;
+    let after = block(6, 100_000);
+    let root = nodes[4].publish(3, after.clone()).await.unwrap().root();
+    assert_everywhere(&nodes[1..], root, &after).await;
+    assert_everywhere(&nodes[1..], old_root, &before).await;
+}
+
+#[tokio::test]
+async fn the_old_epochs_custody_is_found_when_only_those_who_left_have_it() {
+    let cluster = Cluster::new(6);
+    let (old, new) = cluster.validators.split_at(4);
+    let start = |index| cluster.builder_for(index, old).archive_bytes(0).start().unwrap();
+    let leavers: Vec<_> = (0..4).map(start).collect();
+    ready(&leavers).await;
+    let bytes = block(1, 100_000);
+    let publication = leavers[0].publish(0, bytes.clone()).await.unwrap();
+    let root = publication.root();
+    publication.dispersed(PATIENCE).await.unwrap();
+    announce(&leavers, &Cluster::set(3, new)).await;
+    for node in leavers {
+        node.shutdown().await;
+    }
+
+    // Those who left are not told again whom to let in.
+    let nodes: Vec<_> = (1..6).map(start).collect();
+    announce(&nodes[3..], &Cluster::set(3, new)).await;
+    advance(&nodes, 50).await;
+    for newcomer in &nodes[3..] {
+        let verdict = tokio::time::timeout(PATIENCE, newcomer.verdict(root)).await.unwrap();
+        assert!(matches!(verdict, Ok(Answer::Available(found)) if found == bytes));
+    }
+}
+
+#[tokio::test]
+async fn sets_survive_a_restart_as_far_as_the_first_damaged_one() {
+    let cluster = Cluster::new(1);
+    let sets = [10, 20, 30].map(|first_slot| Cluster::set(first_slot, &cluster.validators));
+    let node = cluster.builder(0).start().unwrap();
+    for set in &sets {
+        node.set_validators(set.clone()).await.unwrap();
+    }
+    let reseeded = ValidatorSet { seed: [9; 32], ..sets[2].clone() };
+    assert!(matches!(node.set_validators(reseeded).await, Err(Error::EpochOrder(30))));
+    node.shutdown().await;
+
+    let node = cluster.builder(0).start().unwrap();
+    assert_eq!([epoch_at(&node, 25).await, epoch_at(&node, 30).await], [20, 30]);
+    node.shutdown().await;
+
+    let path = cluster.data_dir(0).join("20.epoch");
+    let mut damaged = std::fs::read(&path).unwrap();
+    damaged[40] ^= 1;
+    std::fs::write(path, damaged).unwrap();
+    let node = cluster.builder(0).start().unwrap();
+    assert_eq!(epoch_at(&node, 30).await, 10);
+    for set in sets {
+        node.set_validators(set).await.unwrap();
+    }
+    assert_eq!(epoch_at(&node, 30).await, 30);
+
+    // A set whose slots have all left custody goes when the next one comes.
+    node.advance_slot(125).await.unwrap();
+    node.set_validators(Cluster::set(200, &cluster.validators)).await.unwrap();
+    let is_kept = |slot| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
+    assert_eq!([10, 20, 30, 200].map(is_kept), [false, true, true, true]);
+}
+
+#[tokio::test]
+async fn a_new_stake_moves_the_turns() {
+    let cluster = Cluster::new(2);
+    let nodes = cluster.start().await;
+    let mut validators = cluster.validators.clone();
+    validators[0].stake = 0;
+    announce(&nodes, &ValidatorSet::new(2, Roster::new(validators).unwrap(), [2; 32])).await;
+    for slot in 2..6 {
+        advance(&nodes, slot).await;
+        let bytes = block(slot as u8, 10_000);
+        let refusal = nodes[0].publish(slot, bytes.clone()).await;
+        assert!(matches!(refusal, Err(Error::Refused(PublishError::OutOfTurn(_)))));
+        let root = nodes[1].publish(slot, bytes.clone()).await.unwrap().root();
+        assert_everywhere(&nodes, root, &bytes).await;
+    }
+}
+
+#[tokio::test]
+async fn a_validator_that_moves_is_found_at_either_address() {
+    for moves_early in [false, true] {
+        // Validator 1 only dials out, and 0 has two addresses, of which one is dead.
+        let listening = ("127.0.0.1:0", Some("127.0.0.1"));
+        let cluster = Cluster::at(&[listening, ("127.0.0.1:0", None), listening]);
+        let right = &cluster.validators[..2];
+        let mut wrong = right.to_vec();
+        wrong[0].address = cluster.validators[2].address.clone();
+        let (old, new) = if moves_early { (&wrong[..], right) } else { (right, &wrong[..]) };
+        let start = |index| cluster.builder_for(index, old).then(Cluster::set(9, new)).start();
+        let nodes = [0, 1].map(|index| start(index).unwrap());
+        eventually(async || !nodes[1].status().await.unwrap().swarm.peers.is_empty()).await;
+        nodes[0].ready().await.unwrap();
+        let bytes = block(3, 10_000);
+        let root = nodes[0].publish(0, bytes.clone()).await.unwrap().root();
+        assert_everywhere(&nodes, root, &bytes).await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_told_late_blames_nobody_and_catches_up() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let (late, others) = nodes.split_last().unwrap();
+    let status = async || late.status().await.unwrap();
+    eventually(async || status().await.swarm.peers.len() == 3).await;
+    // Slot 4 was validator 0's, and now is validator 2's.
+    let reordered = [2, 0, 1, 3].map(|index| cluster.validators[index].clone());
+    let set = Cluster::set(4, &reordered);
+    announce(others, &set).await;
+    advance(&nodes, 4).await;
+    let bytes = block(4, 100_000);
+    let root = nodes[2].publish(4, bytes.clone()).await.unwrap().root();
+    assert_everywhere(others, root, &bytes).await;
+    eventually(async || status().await.counters.dropped["future_header"] > 0).await;
+    assert_eq!(status().await.counters.offences.values().sum::<u64>(), 0);
+
+    late.set_validators(set).await.unwrap();
+    assert_everywhere(&nodes, root, &bytes).await;
+}
