@@ -27,7 +27,7 @@ const MAX_SAMPLES: usize = 64;
 /// How far below its declared rate a link can be found to be.
 const MIN_CAPACITY: f64 = 1.0 / 20.0;
 /// The share by which a lowered estimate creeps back each second, in case the cause has gone.
-const RECOVERY_PER_S: f64 = 0.02;
+const RECOVERY_PER_S: f64 = 0.005;
 /// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
 const MIN_LEVEL: f64 = 0.6;
 /// Below 1, a level falls by at most this much in a period.
@@ -69,6 +69,7 @@ impl Bucket {
 pub(crate) struct Gauge {
     declared: f64,
     capacity: f64,
+    loss: f64,
     queue: Duration,
     samples: Vec<(u32, Duration)>,
     /// For how long loss has been heavy. A burst of loss shows for the length of the history.
@@ -88,7 +89,8 @@ struct Period {
 
 /// One period's finding.
 enum Reading {
-    Idle,
+    /// The link has gone idle, or its capacity has been found to be lower.
+    Afresh,
     /// What was offered to the link lately, as a share of its capacity.
     Offered(f64),
 }
@@ -99,6 +101,7 @@ impl Gauge {
         Self {
             declared,
             capacity: declared,
+            loss: 0.0,
             queue: Duration::ZERO,
             samples,
             lossy_periods: 0,
@@ -114,6 +117,11 @@ impl Gauge {
     /// The delay that most paths show.
     pub fn queue(&self) -> Duration {
         self.queue
+    }
+
+    /// The share of pieces that is lost, averaged over a second or so of traffic.
+    pub fn loss(&self) -> f64 {
+        self.loss
     }
 
     pub fn declare(&mut self, declared: f64) {
@@ -156,7 +164,7 @@ impl Gauge {
         let (arrived, lost) = (sum(|p| p.arrived.into()), sum(|p| p.lost.into()));
         if arrived == 0.0 {
             (self.history, self.queue) = Default::default();
-            return Some(Reading::Idle);
+            return Some(Reading::Afresh);
         }
         let span = (now - first.start).as_secs_f64();
         let (rate, loss) = (sum(|p| p.bytes as f64) / span, lost / (arrived + lost + 16.0));
@@ -167,16 +175,20 @@ impl Gauge {
         let latest = open.bytes as f64 / (now - open.start).as_secs_f64();
         let sustained = latest >= rate && rate < 0.85 * self.capacity;
         let overflowing = standing && (loss > OVERFLOW.0 || self.queue > OVERFLOW.1);
+        self.loss += (loss - self.loss) / HISTORY as f64;
         self.lossy_periods = if loss > POLICED { self.lossy_periods + 1 } else { 0 };
         if self.history.len() == HISTORY {
             self.history.remove(0);
             // Delay alone may be a stalled host, so it lowers the estimate only step by step.
             if is_live && sustained && (self.lossy_periods > 2 * HISTORY || overflowing) {
                 let floor = if loss > OVERFLOW.0 { 0.0 } else { self.capacity * 0.9 };
-                self.capacity = self.capacity.min(rate * 1.05).max(floor);
+                self.capacity = (rate * 1.05).max(floor).max(self.declared * MIN_CAPACITY);
+                // All that is on record happened at the old rate.
+                self.history = vec![Period { start: now, ..Period::default() }];
+                return Some(Reading::Afresh);
             }
             self.capacity = self.capacity.max(rate * if standing { 1.0 } else { 1.1 });
-            self.capacity = self.capacity.clamp(self.declared * MIN_CAPACITY, self.declared);
+            self.capacity = self.capacity.min(self.declared);
         }
         self.history.push(Period { start: now, queue_at_start: self.queue, ..Period::default() });
 
@@ -228,7 +240,7 @@ impl Uplink {
     pub fn tick(&mut self, now: Time, is_live: bool) {
         self.level = match self.gauge.read(now, is_live) {
             None => self.level,
-            Some(Reading::Idle) => 1.0,
+            Some(Reading::Afresh) => 1.0,
             Some(_) if self.gauge.queue > STANDING_QUEUE => self.level - MAX_YIELD,
             Some(_) => self.level * 1.1,
         }
@@ -265,7 +277,7 @@ impl Downlink {
     pub fn tick(&mut self, now: Time, is_live: bool) {
         match self.gauge.read(now, is_live) {
             None => {}
-            Some(Reading::Idle) => self.levels.fill(FIRST_LEVEL),
+            Some(Reading::Afresh) => self.levels.fill(FIRST_LEVEL),
             Some(Reading::Offered(offered)) => {
                 let (target, closing) =
                     (TARGET_QUEUE.0.as_secs_f64(), TARGET_QUEUE.1.as_secs_f64());

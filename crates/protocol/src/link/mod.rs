@@ -110,6 +110,11 @@ impl Link {
         self.outbound.least_rtt()
     }
 
+    /// The round trip of late, queues included.
+    pub fn recent_rtt(&self) -> Option<Duration> {
+        self.outbound.smooth_rtt()
+    }
+
     /// How many probes in a row have gone unanswered, the one in flight included.
     pub fn doubts(&self) -> u32 {
         self.unanswered.0

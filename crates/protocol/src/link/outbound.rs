@@ -118,6 +118,10 @@ impl Outbound {
         self.rtt.as_ref().map(|rtt| rtt.least)
     }
 
+    pub fn smooth_rtt(&self) -> Option<Duration> {
+        self.rtt.as_ref().map(|rtt| rtt.smooth)
+    }
+
     fn sample(&mut self, elapsed: Duration, held: Duration) {
         let sample = elapsed.saturating_sub(held);
         let first = Rtt { least: elapsed, smooth: sample, spread: sample / 8 };

@@ -314,7 +314,7 @@ impl Swarm {
         let receipt = Receipt { signer: line.key, chunks, signature };
         if receipt.is_valid(&self.config.chain, &transfer.header) {
             own.add_receipt(peer, receipt);
-            own.tick(&mut self.peers);
+            own.certify(&mut self.peers);
         } else {
             self.peers.ban(peer, Offence::BadReceipt);
         }

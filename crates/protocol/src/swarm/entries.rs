@@ -19,6 +19,8 @@ const COPY_TIME: Duration = Duration::from_millis(70);
 /// A witness accuses an entry if it holds less than the first share of the chunks that it should
 /// have had from it by now, and vouches for it if it holds the second.
 const TESTIMONY: (f64, f64) = (0.2, 0.5);
+/// An accusation takes one more missing chunk for each 3% of loss on the uplink.
+const CHUNKS_PER_LOSS: f64 = 33.0;
 
 #[derive(Default)]
 pub(super) struct Entries(BTreeMap<PeerId, Entry>);
@@ -79,6 +81,12 @@ impl Entries {
         }
     }
 
+    /// Whether more than one witness agrees that this entry withholds.
+    pub fn is_convicted(&self, peer: PeerId) -> bool {
+        let accusers = |entry: &Entry| entry.testimony.values().filter(|&&has| !has).count();
+        self.repute(peer) == Repute::Accused && self.0.get(&peer).is_some_and(|e| accusers(e) > 1)
+    }
+
     /// Takes a witness's list of what it holds as its word on each entry of its lane. Returns the
     /// chunks of the accused that it lacks, which are no longer counted as given.
     pub fn hear(
@@ -91,12 +99,15 @@ impl Entries {
     ) -> Vec<u16> {
         let lanes = contacts.epoch.lanes();
         let mut withheld = Vec::new();
+        // A few chunks in a row may simply have been lost.
+        let enough = 2 + (CHUNKS_PER_LOSS * peers.uplink.gauge.loss()) as usize;
         for (&peer, entry) in &mut self.0 {
             if peer == witness || lanes.lane_of(peer) != lanes.lane_of(witness) {
                 continue;
             }
             // The way from entry to witness is no longer than the way through here.
-            let on_wire: Duration = [peer, witness].iter().filter_map(|&p| peers.rtt(p)).sum();
+            let on_wire: Duration =
+                [peer, witness].iter().filter_map(|&p| peers.link(p)?.recent_rtt()).sum();
             let due_before = peers.now.before(on_wire + COPY_TIME);
             // An entry cannot pass on a chunk while another sits on its proof.
             let is_due = |&(at, index): &(Time, u16)| {
@@ -109,7 +120,7 @@ impl Entries {
             let arrived = due.iter().filter(|&&index| held.contains(index.into())).count() as f64;
             if arrived > 0.0 && arrived >= TESTIMONY.1 * due.len() as f64 {
                 entry.testimony.insert(witness, true);
-            } else if due.len() >= 2 && arrived < TESTIMONY.0 * due.len() as f64 {
+            } else if due.len() >= enough && arrived < TESTIMONY.0 * due.len() as f64 {
                 entry.testimony.insert(witness, false);
                 let accusers = entry.testimony.values().filter(|&&has| !has).count();
                 if 2 * accusers > entry.testimony.len() {

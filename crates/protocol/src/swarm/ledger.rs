@@ -10,6 +10,8 @@ pub(super) const WINDOW: Duration = Duration::from_millis(6200);
 const CAP_IN_BLOCKS: f64 = 2.4;
 /// Fixed costs do not shrink with the block, so a block below the first size gets the second too.
 const SMALL_BLOCK: (u64, u64) = (2_000_000, 256_000);
+/// No more than this share of the allowance is spent in this first time.
+const FIRST_PART: (f64, Duration) = (0.56, Duration::from_millis(600));
 /// Kept back for what must be sent whatever the ledger says, such as heartbeats, on each link.
 const RESERVE_PER_LINK: u64 = 1500;
 
@@ -43,6 +45,13 @@ impl Ledger {
 
     pub fn is_spent(&self) -> bool {
         self.spent >= self.allowance
+    }
+
+    /// When more may be spent. About half of the allowance, enough for k chunks, is kept until the
+    /// witnesses have had time to speak, or a fast proposer could spend it all on liars.
+    pub fn held_until(&self) -> Time {
+        let held = self.spent as f64 > FIRST_PART.0 * self.allowance as f64;
+        if held { self.opened_at + FIRST_PART.1 } else { Time::ZERO }
     }
 
     /// Whether so little is left that even acknowledgements must be rationed.

@@ -228,7 +228,7 @@ impl Swarm {
     }
 
     /// Subscribers are sent away half a slot before this node's turn: the block before is over by
-    /// then, and they have time to find others.
+    /// then, and they have time to find others. A turn left unused for half a slot is taken as skipped.
     fn mood(&self, epoch: Slot, quiet: bool) -> Mood {
         let is_my_turn = |slot: Slot| {
             let in_epoch = overlay_of(&self.overlays, slot).map(|o| o.epoch().first_slot());
@@ -236,7 +236,7 @@ impl Swarm {
         };
         let half_over = self.peers.now - self.slot_began_at >= self.config.slot_duration / 2;
         let seeding = |t: &Transfer| t.publication.as_ref().is_some_and(|p| p.is_seeding());
-        let turn_is_next = is_my_turn(self.slot)
+        let turn_is_next = (!half_over && is_my_turn(self.slot))
             || (half_over && is_my_turn(self.slot.saturating_add(1)))
             || (!quiet && self.transfers.iter().any(seeding));
         let near = (self.slot..=self.slot.saturating_add(2)).any(is_my_turn);

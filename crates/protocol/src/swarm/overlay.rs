@@ -335,7 +335,7 @@ impl Overlay {
         if current.is_finite() {
             // A provider's subscribers all see the same load. Only a few of them should act on it.
             let gain = current - cost;
-            if gain < WORTH_MOVING_MS || !peers.rng.random_bool((gain / current / 3.0).max(0.05)) {
+            if gain < WORTH_MOVING_MS || !peers.rng.random_bool((gain / current / 2.0).max(0.05)) {
                 return;
             }
         }

@@ -28,9 +28,11 @@ const ROUNDS: (f64, f64) = (160.0, 32.0);
 const MAX_BURST: u32 = 12;
 /// An entry that has not answered a probe may be dead, and one that has missed two is left alone.
 const DOUBT_MS: f64 = 300.0;
+/// An entry is taken to have at least this much of its fair load as a provider.
+const USUAL_LOAD: f64 = 0.7;
 /// What it costs to give one entry the whole of a lane. It might be withholding.
 const CONCENTRATION_MS: f64 = 100.0;
-/// Once there are complaints, this is the cost of an entry that nobody has vouched for...
+/// Once witnesses have been asked, this is the cost of an entry that nobody has vouched for...
 const UNTESTED_MS: f64 = 300.0;
 /// ...and this of one that is accused.
 const ACCUSED_MS: f64 = 10_000.0;
@@ -76,8 +78,10 @@ struct LaneFeed {
     lost: VecDeque<PieceId>,
     /// Chunks sent, less those lost.
     sent: u32,
-    /// When its witnesses were last asked, if they have been.
-    inquired_at: Option<Time>,
+    /// When its witnesses may next be asked.
+    inquire_at: Time,
+    /// Whether one of its entries has been found to withhold.
+    has_liar: bool,
 }
 
 impl Publication {
@@ -132,7 +136,11 @@ impl Publication {
     }
 
     pub fn deadline(&self) -> Time {
-        if self.is_seeding() { self.blocked_until.max(self.pace.free_at()) } else { Time::NEVER }
+        if self.is_seeding() {
+            self.blocked_until.max(self.pace.free_at()).max(self.ledger.held_until())
+        } else {
+            Time::NEVER
+        }
     }
 
     /// The next piece to send.
@@ -159,9 +167,9 @@ impl Publication {
         let purpose = if feed.lost.is_empty() { Purpose::Seed } else { Purpose::Resend };
         let mut id = *feed.lost.front().or(feed.queue.front())?;
         match id {
-            // In a lane with complaints, no entry is left to wait for another's copy of a proof.
+            // In a lane with a liar, no entry is left to wait for another's copy of a proof.
             PieceId::Chunk(index)
-                if feed.inquired_at.is_some()
+                if feed.has_liar
                     && !self.entries.has_proof(peer, layout.group_of(index.into())) =>
             {
                 id = PieceId::Proof(layout.group_of(index.into()) as u16);
@@ -210,10 +218,13 @@ impl Publication {
             let copies = mates * part;
             let repute_ms = match self.entries.repute(peer) {
                 Repute::Accused => ACCUSED_MS,
-                Repute::Untested if self.lanes[lane].inquired_at.is_some() => UNTESTED_MS,
+                Repute::Untested if self.lanes[lane].inquire_at > Time::ZERO => UNTESTED_MS,
                 _ => 0.0,
             };
-            let blocks = (f64::from(contacts.subscribers(peer)) + copies) * contacts.share(lane);
+            // A member that everybody avoids looks idle, which is no reason to choose it.
+            let usual = USUAL_LOAD * contacts.uplink(peer) / yardstick.mean_uplink;
+            let relayed = f64::from(contacts.subscribers(peer)) * contacts.share(lane);
+            let blocks = relayed.max(usual) + copies * contacts.share(lane);
             let is_core = contacts.seat(peer).is_some_and(|seat| seat.core);
             contacts.one_way_ms(peer, peers)
                 + yardstick.load_ms(blocks, contacts.uplink(peer))
@@ -278,18 +289,23 @@ impl Publication {
         let Some(lane) = lane else { return };
         let withheld = self.entries.hear(peer, held, self.layout(), contacts, peers);
         let feed = &mut self.lanes[lane];
+        feed.has_liar |=
+            contacts.linked(lane).iter().any(|&entry| self.entries.is_convicted(entry));
         if withheld.is_empty() {
             return;
         }
         peers.count(Incident::EntryAbandoned);
         feed.sent -= withheld.len().min(feed.sent as usize) as u32;
         feed.queue.extend(withheld.into_iter().map(PieceId::Chunk));
-        if feed.inquired_at.is_none_or(|at| peers.now - at >= INQUIRY_GAP) {
-            feed.inquired_at = Some(peers.now);
-            let others: Vec<_> =
-                contacts.live(lane, peers).filter(|&other| other != peer).collect();
-            for other in others {
-                peers.send(other, Message::Query(self.header.id().root));
+        self.inquire(lane, contacts, peers);
+    }
+
+    /// Asks a lane's witnesses what they hold.
+    fn inquire(&mut self, lane: usize, contacts: &Contacts, peers: &mut Peers) {
+        if peers.now >= self.lanes[lane].inquire_at {
+            self.lanes[lane].inquire_at = peers.now + INQUIRY_GAP;
+            for witness in contacts.live(lane, peers).collect::<Vec<_>>() {
+                peers.send(witness, Message::Query(self.header.id().root));
             }
         }
     }
@@ -306,12 +322,20 @@ impl Publication {
         self.certificate.is_none() && now - self.last_seed_at > RECEIPT_PATIENCE
     }
 
+    pub fn tick(&mut self, contacts: &Contacts, peers: &mut Peers) {
+        self.ledger.tick(peers.now);
+        self.certify(peers);
+        let hold_left = self.ledger.held_until() - peers.now;
+        if self.is_seeding() && !hold_left.is_zero() && hold_left < INQUIRY_GAP {
+            (0..self.lanes.len()).for_each(|lane| self.inquire(lane, contacts, peers));
+        }
+    }
+
     /// Declares the block dispersed once the receipts show it.
     ///
     /// Liars can sign for chunks that they never had, and be quick about it. So the margin alone is
     /// not enough while more can be sent: two thirds of the contacts must have signed as well.
-    pub fn tick(&mut self, peers: &mut Peers) {
-        self.ledger.tick(peers.now);
+    pub fn certify(&mut self, peers: &mut Peers) {
         let most_signed = 3 * self.receipts.len() > 2 * peers.live().count();
         let ripe = most_signed || self.is_short_of_receipts(peers.now);
         if !ripe || !std::mem::take(&mut self.new_receipts) {

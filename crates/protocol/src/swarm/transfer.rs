@@ -340,7 +340,7 @@ impl Transfer {
     /// Runs the timers of this node's own block, and says whether it is still being sent.
     pub fn tend_publication(&mut self, overlay: &Overlay, peers: &mut Peers) -> bool {
         let Some(own) = &mut self.publication else { return false };
-        own.tick(peers);
+        own.tick(&overlay.contacts, peers);
         let (seeding, contacts) = (own.is_seeding(), &overlay.contacts);
         let short = own.is_short_of_receipts(peers.now) && !own.ledger.is_spent();
         for lane in (0..contacts.lane_count()).filter(|_| seeding || short) {
