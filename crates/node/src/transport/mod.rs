@@ -38,7 +38,7 @@ use crate::clock::Now;
 use crate::{Route, Socket};
 use gate::{Budget, Gate};
 use handshake::Dial;
-use path::Received;
+use path::{Received, WIDE_TO_TRUST};
 pub use probe::{Probed, probe};
 pub use quic::QuicSettings;
 use quic::SlowClock;
@@ -87,6 +87,8 @@ pub struct Transport {
     inputs: VecDeque<Input>,
     batch: Vec<(Route, BytesMut)>,
     scratch: BytesMut,
+    /// How many long datagrams in a row peers have said arrived.
+    wide_in_a_row: u8,
     warnings: Budget,
 }
 
@@ -111,6 +113,7 @@ impl Transport {
             inputs: VecDeque::new(),
             batch: Vec::new(),
             scratch: BytesMut::new(),
+            wide_in_a_row: 0,
             warnings: Budget::every(WARNING_INTERVAL, 3),
         }
     }
@@ -183,6 +186,7 @@ impl Transport {
         packet.encode(&mut self.scratch);
         self.wire.charged(self.scratch.len() + FRAMING_BYTES);
         session.send(now, &mut self.wire, self.scratch.split().freeze());
+        session.try_path(now, &mut self.wire, self.wide_in_a_row < WIDE_TO_TRUST);
         self.activate(handle);
     }
 
@@ -265,10 +269,17 @@ impl Transport {
                     Ok(Received::Packet(bytes)) => Packet::decode(bytes),
                     Ok(Received::Reply(reply)) => {
                         session.queue(now, &mut self.wire, reply);
+                        session.try_path(now, &mut self.wire, false);
                         continue;
                     }
                     Ok(Received::Displaced) => {
                         self.wire.counters.dropped.incomplete += 1;
+                        continue;
+                    }
+                    Ok(Received::Answer { arrived }) => {
+                        self.wide_in_a_row =
+                            if arrived { self.wide_in_a_row.saturating_add(1) } else { 0 };
+                        session.try_path(now, &mut self.wire, false);
                         continue;
                     }
                     Ok(Received::Noted) => continue,

@@ -3,8 +3,12 @@
 //! A path is taken to carry 1,500 bytes from the first packet on. After a datagram longer than any
 //! that is known to have arrived, the sender asks whether it did. Three noes in a row make the path
 //! narrow, and packets are then split to fit the 1,280 bytes that every path carries. Now and then
-//! one is still sent whole, so a wrong verdict does not last. Unlike QUIC's own discovery this sends
-//! no padding, and needs no prompt acknowledgements.
+//! one is still sent whole, so a wrong verdict does not last. Unlike QUIC's own discovery this needs
+//! no prompt acknowledgements.
+//!
+//! Finding that out with a block's chunks makes the block late, so a new path may first be tried with
+//! padding. What is narrow is nearly always one end's own link. So a node tries its paths only until
+//! a few in a row have proved wide, or when the other end's trial has failed.
 //!
 //! A datagram whose first byte has its top bit clear is a whole packet. The others are:
 //!
@@ -13,11 +17,13 @@
 //! | `80 id:u32 index count bytes..` | fragment `index` of the `count` that make packet `id` |
 //! | `81 length:u16` | has a datagram this long arrived just now? |
 //! | `82 length:u16`, `83 length:u16` | no, yes |
+//! | `84 zeros..` | padding |
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use swell_codec::PACKET_CHUNK_BYTES;
 use swell_protocol::Time;
 use swell_protocol::wire::{MAX_PACKET_BYTES, Malformed};
 
@@ -25,6 +31,7 @@ const FRAGMENT: u8 = 0x80;
 const ASK: u8 = 0x81;
 const NO: u8 = 0x82;
 const YES: u8 = 0x83;
+const PADDING: u8 = 0x84;
 const FRAGMENT_HEADER_BYTES: usize = 7;
 
 /// What fits in QUIC's smallest UDP payload, of 1,200 bytes.
@@ -53,6 +60,15 @@ const JUST_NOW: Duration = Duration::from_secs(1);
 /// Chunks differ by about this much, with what rides along. Any of them can renew a yes.
 const RENEWAL_SLACK_BYTES: usize = 32;
 
+/// The shortest packet that holds a full chunk.
+const TRIAL_BYTES: usize = PACKET_CHUNK_BYTES + 9;
+
+/// Enough for a verdict, though some questions are lost too.
+const MAX_TRIALS: u8 = 2 * NOES_TO_NARROW;
+
+/// After so many wide paths in a row, a node takes its own link to be wide.
+pub const WIDE_TO_TRUST: u8 = 4;
+
 /// What a datagram turned out to be.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Received {
@@ -62,6 +78,8 @@ pub enum Received {
     Reply(Bytes),
     /// A fragment, for which an unfinished packet had to be given up.
     Displaced,
+    /// An answer to our question.
+    Answer { arrived: bool },
     /// Something that needs nothing more.
     Noted,
 }
@@ -75,6 +93,9 @@ pub struct Path {
     /// The length that was last refused.
     refused_bytes: usize,
     ask_after: Time,
+    trials_left: u8,
+    /// Whether a long datagram has been lost, in either direction.
+    doubted: bool,
     /// Wide enough never to come round: two packets spliced would get an honest peer banned.
     next_id: u32,
     /// The longest datagram of late, and when it came.
@@ -92,6 +113,8 @@ impl Path {
             noes: 0,
             refused_bytes: 0,
             ask_after: Time::ZERO,
+            trials_left: MAX_TRIALS,
+            doubted: false,
             next_id: 0,
             longest_heard: (0, Time::ZERO),
             unfinished: VecDeque::new(),
@@ -131,6 +154,18 @@ impl Path {
         })
     }
 
+    /// Padding and its question, if the path is untried and it, or this node's link, is in doubt.
+    pub fn trial(&mut self, now: Time, link_in_doubt: bool) -> Option<[Bytes; 2]> {
+        let wanted = self.trials_left > 0 && (link_in_doubt || self.doubted) && !self.is_narrow();
+        (wanted && now >= self.ask_after).then(|| {
+            (self.trials_left, self.ask_after) = (self.trials_left - 1, now + ASK_AGAIN);
+            let mut padding = vec![0; TRIAL_BYTES.min(self.wide_bytes)];
+            padding[0] = PADDING;
+            let question = frame(ASK, padding.len());
+            [padding.into(), question]
+        })
+    }
+
     pub fn receive(&mut self, now: Time, datagram: Bytes) -> Result<Received, Malformed> {
         let (longest, heard) = self.longest_heard;
         if datagram.len() >= if now - heard < JUST_NOW { longest } else { NARROW_BYTES } {
@@ -146,17 +181,21 @@ impl Path {
                 let bytes = usize::from(u16::from_be_bytes([high, low]));
                 if kind == ASK {
                     let arrived = longest >= bytes && now - heard < 2 * JUST_NOW;
+                    self.doubted |= !arrived;
                     return Ok(Received::Reply(frame(if arrived { YES } else { NO }, bytes)));
                 }
                 self.answered(now, bytes, kind == YES);
-                Ok(Received::Noted)
+                Ok(Received::Answer { arrived: kind == YES })
             }
+            [PADDING, ..] => Ok(Received::Noted),
             _ => Err(Malformed),
         }
     }
 
     fn answered(&mut self, now: Time, bytes: usize, arrived: bool) {
+        self.doubted |= !arrived;
         if arrived {
+            self.trials_left = 0;
             (self.proven_bytes, self.proven_until) = (bytes, now + YES_LASTS);
             if bytes >= self.refused_bytes {
                 self.noes = 0;

@@ -135,6 +135,14 @@ impl Session {
         }
     }
 
+    /// Tries the path with padding, if that is due.
+    pub fn try_path(&mut self, now: Now, wire: &mut Wire, link_in_doubt: bool) {
+        for datagram in self.path.trial(now.time, link_in_doubt).into_iter().flatten() {
+            self.flush(now, wire);
+            self.queue(now, wire, datagram);
+        }
+    }
+
     /// Queues one datagram.
     pub fn queue(&mut self, now: Now, wire: &mut Wire, datagram: Bytes) {
         if self.connection.datagrams().send(datagram, false).is_err() {

@@ -139,6 +139,21 @@ fn a_narrow_path_is_found_at_once_and_forgotten_when_it_widens() {
 }
 
 #[test]
+fn a_narrow_path_is_known_at_both_ends_before_the_first_chunk() {
+    let network = Network::new(2);
+    network.conditions().mtu = 1400;
+    let mut network = connected_pair(network);
+    network.send(0, 1, &chunk(0, 8));
+    network.run(ms(500));
+    network.take_heard(1);
+    for (from, to) in [(0, 1), (1, 0)] {
+        (0..100).for_each(|number| network.send(from, to, &chunk(number, CHUNK_BYTES)));
+        network.run(ms(100));
+        assert_eq!(network.take_heard(to).len(), 100);
+    }
+}
+
+#[test]
 fn a_path_that_narrows_later_is_found_too() {
     let mut network = connected_pair(Network::new(2));
     stream(&mut network, 10, ms(10));
