@@ -77,7 +77,8 @@ impl Lanes {
             uplinks[lane] += weight(validator);
             lanes.seats[peer.index()] = Some(Seat {
                 lane,
-                core: lanes.members[lane].len() < MAX_CORE,
+                // Two validators with no address can never link, and those with one come first.
+                core: lanes.members[lane].len() < MAX_CORE && validator.address.is_some(),
                 region: *region,
                 uplink: weight(validator) as f64,
                 downlink: bytes_per_s(validator.down_mbps) as f64,

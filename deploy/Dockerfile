@@ -1,0 +1,27 @@
+# The operator's build, without the lab. From the repository's root:
+#
+#     docker build -f deploy/Dockerfile -t swell .
+
+FROM rust:1.95-slim-bookworm AS build
+WORKDIR /src
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+RUN cargo build --release --locked -p swell --no-default-features \
+ && strip --strip-debug target/release/swell
+
+FROM debian:bookworm-slim
+RUN useradd --uid 7400 --user-group --no-create-home swell \
+ && install -d -o swell -g swell -m 0700 /var/lib/swell
+COPY --from=build /src/target/release/swell /usr/local/bin/swell
+USER 7400:7400
+
+# The key, the config, the roster and the data all live in this volume.
+VOLUME /var/lib/swell
+WORKDIR /var/lib/swell
+ENV SWELL_CONFIG=/var/lib/swell/config.toml
+EXPOSE 7400/udp
+
+# Liveness, not readiness: restarting a node does not bring its peers back.
+HEALTHCHECK --timeout=5s CMD ["swell", "status"]
+ENTRYPOINT ["swell"]
+CMD ["run"]
