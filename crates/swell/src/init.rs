@@ -54,7 +54,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let folder = |index: usize| out.join(format!("validator-{index}"));
     for (index, (key, address)) in members.iter().enumerate() {
-        write_validator(&folder(index), key, Path::new("../roster.toml"), *address, *address)?;
+        let (roster, data_dir) = (Path::new("../roster.toml"), Path::new("data"));
+        write_validator(&folder(index), key, roster, data_dir, *address, *address)?;
     }
     roster.save(&out.join("roster.toml"))?;
 
@@ -72,6 +73,7 @@ pub fn write_validator(
     folder: &Path,
     key: &SecretKey,
     roster: &Path,
+    data_dir: &Path,
     listen: SocketAddr,
     api: SocketAddr,
 ) -> Result<()> {
@@ -80,7 +82,13 @@ pub fn write_validator(
     write_secret(&folder.join("key"), key.to_bytes())?;
     write_secret(&folder.join("token"), random_bytes())?;
     // A JSON string is also a TOML string.
-    let roster = serde_json::to_string(roster)?;
-    let config = format!(include_str!("config.toml"), roster = roster, listen = listen, api = api);
+    let (roster, data_dir) = (serde_json::to_string(roster)?, serde_json::to_string(data_dir)?);
+    let config = format!(
+        include_str!("config.toml"),
+        roster = roster,
+        data_dir = data_dir,
+        listen = listen,
+        api = api
+    );
     fs::write(folder.join("config.toml"), config).with_context(unwritable)
 }

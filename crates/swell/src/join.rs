@@ -38,6 +38,9 @@ pub struct Args {
     /// The network's roster, which need not exist yet [default: roster.toml in the folder]
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
+    /// Where custody is kept [default: data in the folder]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
     /// The UDP socket [default: every interface, at the port of --address or at 7400]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -64,7 +67,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let listen = args.listen.unwrap_or_else(|| every_interface(port));
     let api = args.api.unwrap_or((Ipv4Addr::LOCALHOST, listen.port()).into());
     let roster = args.roster.map_or(Ok("roster.toml".into()), std::path::absolute)?;
-    write_validator(&out, &key, &roster, listen, api)?;
+    let data_dir = args.data_dir.map_or(Ok("data".into()), std::path::absolute)?;
+    write_validator(&out, &key, &roster, &data_dir, listen, api)?;
     let entry = toml::to_string(&entry)?;
     std::fs::write(&entry_file, &entry)
         .with_context(|| format!("cannot write {}", entry_file.display()))?;

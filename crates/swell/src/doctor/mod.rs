@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde::Serialize;
-use swell_node::{ConfigFile, RosterFile, Status, config};
+use swell_node::{ConfigFile, EpochFile, RosterFile, Status, config};
 use swell_protocol::{PublicKey, Slot, Validator};
 
 use crate::client::Client;
@@ -129,9 +129,13 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     let slot = slot.or(roster.as_ref().and_then(slot_now)).unwrap_or(Slot::MAX);
     let mut own = None;
     if let Some(roster) = &roster {
-        let (chain, count) = (&roster.chain, validators_at(roster, slot).len());
+        let (chain, count) = (&roster.chain, epoch_at(roster, slot).validators.len());
         let found = format!("chain {chain:?}, {count} validators");
         findings.ok("roster", format!("{found}, fingerprint {}", roster.fingerprint()));
+        if let Some(status) = status.filter(|s| s.swarm.epoch < epoch_at(roster, slot).first_slot) {
+            let found = format!("the node still uses the epoch of slot {}", status.swarm.epoch);
+            findings.fail("roster", found, "send it SIGHUP (systemctl reload swell)");
+        }
         own = key.and_then(|key| check_entry(findings, config, roster, slot, key));
     }
     check_node(findings, config, status);
@@ -139,7 +143,8 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     host::check_disk(findings, config, roster.as_ref(), status);
     host::check_buffers(findings);
     if let Some(roster) = &roster {
-        let others = validators_at(roster, slot).iter().filter(|other| Some(other.key) != key);
+        let others =
+            epoch_at(roster, slot).validators.iter().filter(|other| Some(other.key) != key);
         peers::check(findings, config, roster, others.collect());
         if let Some(own) = own.filter(|_| status.is_some()) {
             peers::check_own_address(findings, roster, own);
@@ -147,9 +152,9 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     }
 }
 
-fn validators_at(roster: &RosterFile, slot: Slot) -> &[Validator] {
+fn epoch_at(roster: &RosterFile, slot: Slot) -> &EpochFile {
     let current = roster.epochs.iter().rfind(|epoch| epoch.first_slot <= slot);
-    &current.unwrap_or(&roster.epochs[0]).validators
+    current.unwrap_or(&roster.epochs[0])
 }
 
 /// Finds this validator in the current or a coming epoch, and compares its entry with its config.
@@ -161,7 +166,7 @@ fn check_entry<'a>(
     key: PublicKey,
 ) -> Option<&'a Validator> {
     let find = |validators: &'a [Validator]| validators.iter().find(|entry| entry.key == key);
-    let current = find(validators_at(roster, slot)).map(|entry| (entry, String::new()));
+    let current = find(&epoch_at(roster, slot).validators).map(|entry| (entry, String::new()));
     let mut coming = roster.epochs.iter().filter(|epoch| epoch.first_slot > slot);
     let Some((entry, when)) = current.or_else(|| {
         coming.find_map(|e| Some((find(&e.validators)?, format!(" from slot {}", e.first_slot))))
