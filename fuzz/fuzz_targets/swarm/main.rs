@@ -31,6 +31,8 @@ struct Link {
     newest_heard: Option<u16>,
     /// The aliases that the swarm has announced here.
     aliases: BTreeSet<(u16, BlockId)>,
+    /// Pieces that came before their alias.
+    unnamed: Vec<Piece>,
 }
 
 struct World {
@@ -310,14 +312,19 @@ impl World {
                 link.aliases.insert((*alias, header.id()));
             }
         }
-        if let Some(piece) = packet.piece {
-            let mut named = link.aliases.iter().filter(|(alias, _)| *alias == piece.alias);
-            let is_of = |id| piece_bytes(genuine(id), piece.id).as_ref() == Some(&piece.bytes);
-            assert!(
-                named.any(|&(_, id)| is_of(id)),
-                "it sent a piece that is not genuine: {piece:?}"
-            );
-        }
+        // A piece may overtake its header, which waits for room among the link's messages. It must
+        // be of some signed block at once, and of the right one when its alias is announced.
+        link.unnamed.extend(packet.piece);
+        link.unnamed.retain(|piece| {
+            let is_of = |block: &Block| piece_bytes(block, piece.id).as_ref() == Some(&piece.bytes);
+            let named = link.aliases.iter().find(|(alias, _)| *alias == piece.alias);
+            let is_genuine = match named {
+                Some(&(_, id)) => is_of(genuine(id)),
+                None => BLOCKS.iter().any(|block| block.genuine && is_of(block)),
+            };
+            assert!(is_genuine, "it sent a piece that is not genuine: {piece:?}");
+            named.is_none()
+        });
     }
 
     fn check_receipt(&self, id: BlockId, chunks: &IndexSet) {
