@@ -48,11 +48,17 @@ Real, with 100 slots of 3.2 MB (a tenth of a 16 MB block's chunks), from
 | load and check a block's custody | 4.1 ms |
 | one chunk with its proof | 0.03 ms |
 | reserve a slot in the guard | 0.4 ms |
-| open | 44 ms; 75 ms with the files out of the page cache |
+| open | 244 ms; 395 ms with the files out of the page cache |
 | bytes on disk for each byte of chunk | 1.06 |
 
 Half of that 6% is the second copy of each proof. It is what makes a flipped bit cost one chunk and
 not a group of 32.
+
+Opening took 44 and 75 ms when it checked only each segment's last batch. But a receipt covers all of a
+block's custody, so a restarted node could sign afresh for a chunk that had rotted, and would never
+restore it. It now checks the newest 128 MiB too, which is everything at 1,000 validators. That row was
+measured later than the others, while the disk was busy: in that run a save took 11 ms and a
+reservation 8.
 
 ## After a failed sync
 
