@@ -209,6 +209,11 @@ impl Transfer {
         } else if self.stopped.insert(peer.0) {
             peers.send(peer, Message::Stop(self.id()));
         }
+        if let (Some(watch), None, Hop::Relay) = (&mut self.watch, &self.repair, piece.hop)
+            && self.epoch.lanes().lane_of(peer) == Some(lane)
+        {
+            watch.relayed_by(peer, lane, peers);
+        }
         if checked == Checked::Held {
             return Ok(checked);
         }

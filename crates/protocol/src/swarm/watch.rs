@@ -35,6 +35,8 @@ const STRETCH: Duration = Duration::from_millis(200);
 /// Our own lane is complained of if this share of it has been skipped, or if it lags like another.
 const HOLES: f64 = 0.15;
 const MAX_COMPLAINTS: u32 = 6;
+/// The most sources that a lane keeps track of.
+const MAX_SOURCES: usize = 32;
 /// How many ticks of the lanes' progress are remembered.
 const HISTORY: usize = 32;
 
@@ -54,6 +56,8 @@ pub(super) struct Watch {
 #[derive(Default)]
 struct Lane {
     source: Option<PeerId>,
+    /// Whether any source has sent anything.
+    delivering: bool,
     count: u32,
     /// When the present source took over.
     moved: Mark,
@@ -108,6 +112,18 @@ impl Watch {
         self.lanes[lane].count += 1;
     }
 
+    /// Notes who relayed a piece. A subscription that moved just as the block began can leave two
+    /// members sending one lane; the second is stopped once the first is seen to deliver.
+    pub fn relayed_by(&mut self, peer: PeerId, at: usize, peers: &mut Peers) {
+        let lane = &mut self.lanes[at];
+        if lane.source == Some(peer) {
+            lane.delivering = true;
+        } else if lane.delivering && !lane.has_tried(peer) && lane.left.len() < MAX_SOURCES {
+            lane.left.push((peer, false));
+            peers.send(peer, Message::Stop(self.block));
+        }
+    }
+
     /// How far a healthy lane had come at `time`, scaled to the whole block.
     fn healthy_at(&self, time: Time) -> f64 {
         self.history.iter().rev().find(|(at, _)| *at <= time).map_or(0.0, |&(_, healthy)| healthy)
@@ -119,6 +135,8 @@ impl Watch {
             self.lanes.iter().zip(0..).map(|(l, at)| f64::from(l.count) / contacts.share(at));
         let mut scaled: Vec<f64> = scaled.collect();
         let healthy = *scaled.select_nth_unstable_by(self.lanes.len() * 2 / 3, f64::total_cmp).1;
+        // Checked chunks cannot be faked, so even one lane that flows shows that the block does.
+        let healthy = scaled.iter().fold(healthy, |healthy, lane| healthy.max(lane / 2.0));
         if self.history.len() == HISTORY {
             self.history.pop_front();
         }
