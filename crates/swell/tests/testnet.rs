@@ -206,3 +206,35 @@ fn a_validator_that_dies_unasked_fails_the_run() {
     let output = harness.wait_with_output().unwrap();
     assert!(!output.status.success() && printed(&output).contains("crashed"));
 }
+
+#[test]
+fn a_kept_testnet_serves_other_clients_until_ctrl_c() {
+    let bench = Bench::new("");
+    let mut harness = bench.start(&["--blocks", "1", "--keep"]);
+    await_line(&mut harness, "still up");
+    let nodes: Value =
+        serde_json::from_slice(&fs::read(bench.path("out/nodes.json")).unwrap()).unwrap();
+    let status = ["status", "--config", nodes[5]["config"].as_str().unwrap()];
+    let output = swell(bench.0.path()).args(status).output().unwrap();
+    signal("INT", &harness.id().to_string());
+    assert!(output.status.success(), "{}", printed(&output));
+    delivered(harness);
+    bench.assert_nothing_is_left();
+}
+
+/// Which half of this runs depends on whether the machine has root, iproute2 and nftables.
+#[test]
+fn kernel_links_carry_blocks_or_say_what_they_need() {
+    let bench = Bench::new("");
+    let probe = "unshare --net sh -c 'ip link add type veth && nft add table ip t \
+                 && tc qdisc add dev veth0 root tbf rate 1mbit burst 9000 limit 9000'";
+    let possible = Command::new("sh").args(["-c", probe]).output().unwrap().status.success();
+    let harness = bench.start(&["--links", "kernel", "--blocks", "1"]);
+    if possible {
+        assert_eq!(delivered(harness)["runner"], "kernel_testnet");
+    } else {
+        let text = printed(&harness.wait_with_output().unwrap());
+        assert!(text.contains("as root") || text.contains("iproute2 and nftables"), "{text}");
+    }
+    bench.assert_nothing_is_left();
+}

@@ -69,7 +69,11 @@ fn script(program: &str, text: &str) -> Result<()> {
     let written = child.stdin.take().expect("it was piped").write_all(text.as_bytes());
     let output = child.wait_with_output()?;
     let complaint = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{program} failed: {}", complaint.trim());
+    ensure!(
+        output.status.success(),
+        "{program} failed; kernel links need iproute2 and nftables, and veth and tbf in the kernel: {}",
+        complaint.trim()
+    );
     Ok(written?)
 }
 
