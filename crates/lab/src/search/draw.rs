@@ -19,12 +19,17 @@ const AWKWARD_BYTES: [usize; 7] = [0, 1, 2047, 2048, 2049, 45_056, 45_057];
 /// liars, or faults in the midst of a block, is held to the time promised for repair.
 const REPAIR_DEADLINE_S: f64 = 12.0;
 const SLOT_S: f64 = 6.0;
+/// Seeds from here on have too many validators for all to be linked, and each costs some seconds.
+const FIRST_LARGE_SEED: u64 = 1_000_000;
 
 /// The scenario of one seed. It is the same on every machine, until this function changes.
 pub fn scenario(seed: u64) -> Scenario {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let mut scenario = Scenario { name: format!("seed-{seed}"), seed, ..Scenario::default() };
     draw_network(&mut scenario, rng);
+    if seed >= FIRST_LARGE_SEED {
+        scenario.validators.count = rng.random_range(130..=300);
+    }
     let count = scenario.validators.count;
     let slots = rng.random_range(2..=4);
     scenario.blocks.list = (0..slots).map(|slot| draw_block(slot, rng)).collect();

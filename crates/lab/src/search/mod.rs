@@ -26,7 +26,7 @@ thread_local! {
 /// Runs many small random scenarios in virtual time, and checks every promise in each
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The seeds to try, as FIRST..END, without END
+    /// The seeds to try, as FIRST..END, without END. From 1000000 on, networks are larger
     #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
     seeds: Range<u64>,
     /// How many to run at once [default: one for each core]

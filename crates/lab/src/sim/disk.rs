@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::Rng;
 use swell_codec::{Chunk, Pieces, Root, Verdict};
 use swell_protocol::{BlockId, Config, Header, Input, Slot, Stored};
-use swell_store::{Options, Store};
+use swell_store::{GuardError, Options, Store};
 
 use super::Stage;
 use super::sketch::Sketch;
@@ -96,10 +96,10 @@ impl Disk {
     }
 
     /// Asks the signing guard. A plan has one block for each slot, so a sketch has none.
-    pub fn guard(&self, slot: Slot, root: Root) -> Result<(), String> {
+    pub fn guard(&self, slot: Slot, root: Root) -> Result<(), GuardError> {
         let Self::Real(real) = self else { return Ok(()) };
         let guard = real.store().guard();
-        guard.reserve(slot).and_then(|()| guard.record(slot, root)).map_err(|why| why.to_string())
+        guard.reserve(slot).and_then(|()| guard.record(slot, root))
     }
 
     pub fn save(&mut self, header: Header, pieces: Pieces) -> bool {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -161,9 +162,9 @@ impl Machine {
         now: Duration,
         block: usize,
         encoded: Arc<Encoded>,
-    ) -> Result<(), String> {
+    ) -> anyhow::Result<()> {
         let process = self.process.as_mut().filter(|_| stage.conditions[self.me].is_up());
-        let process = process.ok_or("the proposer is down")?;
+        let process = process.context("the proposer is down")?;
         self.wakes = tick_at(now);
         process.publish(now, (block, stage.plan.blocks[block].slot), encoded, &self.disk)
     }

@@ -119,10 +119,10 @@ impl Process {
         (block, slot): (usize, Slot),
         encoded: Arc<Encoded>,
         disk: &Disk,
-    ) -> Result<(), String> {
+    ) -> anyhow::Result<()> {
         let commitment = encoded.commitment();
         let (bytes, root) = (commitment.layout().block_bytes(), commitment.root());
-        self.engine.swarm().may_publish(slot, bytes, Some(root)).map_err(|why| why.to_string())?;
+        self.engine.swarm().may_publish(slot, bytes, Some(root))?;
         disk.guard(slot, root)?;
         self.publishing.insert(slot, block);
         self.begin(now + DISPERSAL_TIMEOUT, Job::GiveUpPublishing(slot));

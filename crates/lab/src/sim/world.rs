@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use swell_codec::{Encoded, Root};
+use swell_protocol::PublishError;
 
 use super::machine::{Machine, Totals};
 use super::wire::{Traffic, tick_at, time_of};
@@ -19,6 +20,8 @@ use crate::plan::{Action, Conduct, DiskState, Step};
 const WORK_PER_THREAD: usize = 128;
 /// How many machines a thread takes at a time.
 const MACHINES_PER_TAKE: usize = 4;
+/// A node that has only just started says to try again in a moment. The block's clock runs on.
+const PUBLISH_RETRY: Duration = Duration::from_millis(100);
 
 enum Task {
     Apply(Step),
@@ -162,7 +165,7 @@ impl World {
         match task {
             Task::Apply(Step { validator, action, .. }) => self.apply(now, validator, action),
             Task::Begin(block) => self.begin(now, block),
-            Task::Publish(block, variants) => self.publish(now, block, &variants),
+            Task::Publish(block, variants) => self.publish(now, block, variants),
             Task::Close(block, before) => {
                 self.close(now, block, &before);
                 let Self { stage, machines, live_since, .. } = &*self;
@@ -202,12 +205,16 @@ impl World {
         self.schedule(now + takes, Task::Publish(index, variants));
     }
 
-    fn publish(&mut self, now: Duration, block: usize, variants: &[(Arc<Encoded>, Digest)]) {
+    fn publish(&mut self, now: Duration, block: usize, variants: Vec<(Arc<Encoded>, Digest)>) {
         let proposer = &mut self.machines[self.stage.plan.blocks[block].proposer];
         if let Err(error) = proposer.publish(&self.stage, now, block, variants[0].0.clone()) {
-            return proposer.client.record(now, Event::PubDone { block, error: Some(error) });
+            if error.downcast_ref() == Some(&PublishError::CatchingUp) {
+                return self.schedule(now + PUBLISH_RETRY, Task::Publish(block, variants));
+            }
+            let error = Some(error.to_string());
+            return proposer.client.record(now, Event::PubDone { block, error });
         }
-        for (variant, (encoded, digest)) in (0..).zip(variants) {
+        for (variant, (encoded, digest)) in (0..).zip(&variants) {
             let (root, layout) = (encoded.commitment().root(), encoded.commitment().layout());
             self.roots[block].push(root);
             let (root, n, k, digest) = (root.into(), layout.n(), layout.k(), *digest);
