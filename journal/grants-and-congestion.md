@@ -1,0 +1,49 @@
+# Grants and congestion
+
+## The problem
+
+When the proposer is faster than a receiver, that receiver's downlink decides p99, and any moment
+that it idles is lost for good. But its chunks come from up to 31 providers, each a trickle on its
+own path, and some lanes are dry. Per-path congestion control sees nothing in a trickle, and Cubic
+collapses at 5% random loss. And declared rates may be wrong.
+
+## The idea that stayed
+
+Judge the access link, not the paths. Every packet carries a timestamp. The delay that *most paths
+show at once* is a queue on the hop that they share. The receiver subtracts that before reporting a
+path's delay, so what is left, if most receivers report it, is the sender's uplink.
+
+## Four versions of the response
+
+All simulated, from `swell sim scenarios/NAME.toml`; 6 to 12 blocks, so outliers are what to compare.
+
+| version | `full-blocks` p99 (max) | `scaled-storm` p99 (max) | what went wrong |
+|---|---|---|---|
+| 1. Grants up when the link has room, down when it queues; capacity cut whenever a queue stands | 2.02 (2.05) | 1.91 (2.11) | A queue is what a full link *should* have. Capacity ratcheted down to half, at proposers too. |
+| 2. Correct the level that caused the traffic, not the newest; cut capacity only on overflow | 1.72 (2.22) | 1.96 (2.60) | At the *end* of a block the queue is still long and the rate has fallen. That read as a slow link, and one node began the next block believing in 0.6 of its 10 Mbps. |
+| 3. Cut only under sustained load | 1.71 (1.79) | 1.68 (1.70) | With a fast proposer a slow node's own lane, which had no share, filled the link. The level fell to its floor, and was still there when that lane ended. |
+| 4. Lane-mates get shares too; an empty queue restores the level at once; it yields slowly | 1.67 (1.69) | | |
+
+The lesson of 1 and 2: there are two questions, and one variable cannot answer both. *How much should
+I ask for now* is forgotten with each block, and may be wrong cheaply. *What does this link carry* is
+remembered, so it must change only on evidence that a stalled host or a burst of loss cannot fake.
+
+Other things that faked it: twenty losses in a row read as a policer (`burst-loss`, one block at
+2.8 s), and one slow asker between blocks, when it was the only path with a vote.
+
+## Things that made no difference
+
+- Starting grants at 1.4 times the downlink instead of 1.2: 1.738 s either way in `full-blocks`.
+- A target queue of 80 ms instead of 55: 1.730 against 1.738.
+
+## Acknowledgements
+
+A link of a 2 MB block carries a packet every 10-30 ms, and an acknowledgement costs a twentieth of
+one. We hold them for 250 ms, and send one at once for a gap or when the grant has moved by 12% and
+the sender is using it. Going from 120 ms, with version 2 above, took `brief` from 1.95 s to 1.90 s.
+
+## What it costs
+
+A slow receiver's queue is kept 55 ms long, and overflows now and then when a fast proposer's block
+begins. In `scaled`, senders repeat 1-3% of their bytes for that. How this shares a link with TCP is in
+[sharing-with-tcp.md](sharing-with-tcp.md).

@@ -1,0 +1,50 @@
+# Liars that acknowledge and withhold
+
+## The problem
+
+Corruption is easy: it is provable, and stops at the first honest node. A validator that answers every
+probe and forwards nothing proves nothing. As a provider it costs its subscribers a lane. As an entry
+it is worse, since the proposer sees perfect acknowledgements while the chunks vanish, and its upload
+is capped. In our first version `scenarios/faults/withhold.toml` had a p99 of 10-15 s, simulated and on
+real processes, and some blocks never arrived: the proposer had spent its whole allowance on liars.
+
+## Providers
+
+A lane is judged against the other lanes, and moved only if another member *shows* that it is further
+on. The first idea, moving after a fixed silence, would blame honest providers whenever a lane's entry
+withholds, and so undo what the node had learned.
+
+- **Wrong guess:** that the two-thirds quantile of lanes is a safe yardstick. In a small network one
+  node drew liars for all five providers, saw no lane lag, and took 3.4 s for every block. Checked
+  chunks cannot be faked, so the best lane now counts too: 1.2 s.
+- **Wrong guess:** that one bad experience should make a node wary of all strangers. A lost proof
+  caused a false alarm in honest networks, after which that node, as proposer, put half of each lane
+  on the few peers it trusted: 2.05 s in `brief-storm`. Suspicion is now the share of judged peers
+  that withheld.
+
+## Entries
+
+| option | cost in an honest network | outcome |
+|---|---|---|
+| Every contact reports its progress to the proposer every 100 ms | 7% of a 12.5 Mbps uplink in acknowledgements (computed) | not built |
+| Use only entries that have served us as providers | none | kept as a preference; a new proposer has no history, and a liar can serve one node only |
+| **Lane-mates complain when their lane has holes; the proposer then asks the others** | none | built |
+
+A false accusation only moves seeds to another entry, and the accused chunks go to the back of the
+queue, so nothing is sent twice on a liar's word.
+
+Two more things were needed.
+
+- **Liars look idle**, because everybody has learned to avoid them, and idle members are the cheapest
+  entries. The swarm's learning was steering the proposer *towards* them. An entry is now taken to
+  have at least 0.7 of its fair load.
+- **A fast proposer outruns the news.** It could send all 2k chunks in 0.5 s, before any complaint.
+  Now 44% of its allowance waits until 0.6 s, and goes first to entries that somebody vouches for.
+
+Under 5% loss honest entries were accused for two lost packets in a row, and the extra proofs and
+queries cost a slow proposer about 45 ms. The evidence needed now grows with the loss on the uplink.
+
+## Result
+
+`withhold`, simulated, 10 blocks for each of 8 seeds: p99 1.1-1.8 s. For a third of 1,000 validators
+lying, see [performance.md](../docs/performance.md).
