@@ -16,9 +16,10 @@ use tokio::sync::OnceCell;
 
 use super::api::{Events, Expected};
 use super::harness::{Harness, locked};
+use super::meter::window_end;
 use super::operator::Node;
 use crate::adversary;
-use crate::history::{Answer, Digest, Event, TRAFFIC_WINDOW_S};
+use crate::history::{Answer, Digest, Event};
 use crate::plan::{Action, Block, Conduct};
 
 /// How long before its publish a block is made.
@@ -119,7 +120,7 @@ impl Harness {
         let honest = plan.honest();
 
         self.clock.until(planned.at).await;
-        let window = self.open_window(block)?;
+        self.open_window(block)?;
         let publish = async {
             let Some(proposer) = self.node(planned.proposer) else { return Ok(()) };
             self.publish(proposer, block, held[0].bytes.clone()).await
@@ -136,11 +137,7 @@ impl Harness {
             }
             self.show_progress(block).await;
         };
-        let count = async {
-            let closes = planned.at + Duration::from_secs_f64(TRAFFIC_WINDOW_S);
-            self.clock.until(closes).await;
-            self.close_window(window, root).await
-        };
+        let count = self.record_window(block, root);
         let (published, (), counted) = tokio::join!(publish, deliver, count);
         published.and(counted)
     }
@@ -207,7 +204,7 @@ impl Harness {
     async fn show_progress(&self, block: usize) {
         let (plan, publication) = (&self.setup.plan, &self.publications[block]);
         let planned = &plan.blocks[block];
-        let closes = planned.at + Duration::from_secs_f64(TRAFFIC_WINDOW_S);
+        let closes = window_end(planned);
         while publication.awaited.load(Ordering::Relaxed) > 0 && self.clock.now() < closes {
             tokio::time::sleep(RETRY_AFTER).await;
         }

@@ -16,6 +16,7 @@ use super::board::{Board, monotonic};
 use super::client::Publication;
 use super::clock::{Agreement, RunClock};
 use super::kernel::Fabric;
+use super::meter::Window;
 use super::operator::Node;
 use super::setup::{Setup, any_address};
 use crate::history::{self, Event, Record, Recorder, Run, Runner};
@@ -35,6 +36,8 @@ pub struct Harness {
     nodes: Vec<Option<Node>>,
     /// By block.
     pub publications: Vec<Publication>,
+    /// The windows that have been opened and not yet recorded.
+    pub windows: Mutex<Vec<Window>>,
     pub fabric: Option<Fabric>,
     /// Says that a condition on the board has changed, for the kernel's links to follow.
     pub changed: Notify,
@@ -76,6 +79,7 @@ impl Harness {
             clock: RunClock::new(board.clone(), setup.stretch),
             board,
             publications: plan.blocks.iter().map(|_| Publication::default()).collect(),
+            windows: Mutex::default(),
             fabric,
             changed: Notify::new(),
             audits: RwLock::default(),

@@ -23,7 +23,7 @@ use rayon::prelude::*;
 use crate::links::{HEADER_BYTES, MAX_DATAGRAM_BYTES, MIN_QUEUE_BYTES};
 use crate::plan::{Condition, Link, LossPlace, Plan};
 
-const HUB_ADDRESS: &str = "10.77.255.254";
+const HUB_ADDRESS: &str = "198.18.255.254";
 const HUB_MAC: &str = "02:77:00:00:00:01";
 const VALIDATOR_MAC: &str = "02:77:00:00:00:02";
 /// Without the limit on segments, a veth would count and lose a batch of packets as one.
@@ -31,9 +31,9 @@ const DEVICE: &str = "mtu 1500 gso_max_segs 1";
 /// A token bucket needs this much slack to reach its rate in spite of late timers.
 const BURST: Duration = Duration::from_millis(2);
 
-/// A validator's address inside the namespaces.
+/// A validator's address inside the namespaces, from the range set aside for benchmarks (RFC 2544).
 pub fn address(validator: usize) -> Ipv4Addr {
-    Ipv4Addr::new(10, 77, (validator / 250) as u8, (validator % 250 + 1) as u8)
+    Ipv4Addr::new(198, 18, (validator / 250) as u8, (validator % 250 + 1) as u8)
 }
 
 /// Runs `work`, and whatever it starts, in a network namespace.
@@ -232,11 +232,8 @@ mod tests {
     fn a_one_way_partition_is_one_rule() {
         let mut conditions = [Condition::new(Link { up_bps: 1, down_bps: 1 }); 3];
         conditions[1].apply(Action::Partition { side: 1, direction: Direction::Inbound });
-        assert_eq!(
-            cut_rules(&conditions).lines().skip(1).collect::<Vec<_>>(),
-            [
-                "add rule ip swell cuts ip saddr { 10.77.0.1, 10.77.0.3 } ip daddr { 10.77.0.2 } drop"
-            ]
-        );
+        let rule = "ip saddr { 198.18.0.1, 198.18.0.3 } ip daddr { 198.18.0.2 } drop";
+        let expected = format!("flush chain ip swell cuts\nadd rule ip swell cuts {rule}\n");
+        assert_eq!(cut_rules(&conditions), expected);
     }
 }

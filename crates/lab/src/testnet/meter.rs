@@ -19,10 +19,11 @@ use swell_protocol::Purpose;
 
 use super::board::Count;
 use super::clock::Agreement;
-use super::harness::Harness;
+use super::harness::{Harness, locked};
 use super::operator::{Node, Running};
 use super::process::CpuTimes;
-use crate::history::Event;
+use crate::history::{Event, TRAFFIC_WINDOW_S};
+use crate::plan::Block;
 
 /// Short enough to see the burst in which every node rebuilds at once, and long enough for the
 /// kernel's 10 ms ticks to measure two cores.
@@ -34,11 +35,23 @@ const METER_AT: f64 = 0.85;
 /// Descriptors and disks are measured every so many slots.
 const FOOTPRINT_EVERY_SLOTS: u64 = 5;
 
-/// The counts at the start of a publish.
+/// A block's traffic window.
 pub struct Window {
     block: usize,
+    opened: Counts,
+    /// The counts at its end, once that has come.
+    closed: Option<Counts>,
+}
+
+struct Counts {
     traffic: Vec<(u64, u64)>,
+    /// What the block's proposer itself says that it has sent.
     proposer_bytes: u64,
+}
+
+/// When a block's window ends.
+pub fn window_end(block: &Block) -> Duration {
+    block.at + Duration::from_secs_f64(TRAFFIC_WINDOW_S)
 }
 
 impl Harness {
@@ -52,24 +65,39 @@ impl Harness {
         }
     }
 
-    /// What a validator itself says that it has sent.
-    fn own_count(&self, index: usize) -> u64 {
-        Purpose::iter().map(|purpose| self.board.sent_bytes(index, purpose).load(Relaxed)).sum()
+    fn counts(&self, block: usize) -> Result<Counts> {
+        let proposer = self.setup.plan.blocks[block].proposer;
+        let own =
+            Purpose::iter().map(|purpose| self.board.sent_bytes(proposer, purpose).load(Relaxed));
+        Ok(Counts { traffic: self.traffic()?, proposer_bytes: own.sum() })
     }
 
-    /// Starts counting for a block.
-    pub fn open_window(&self, block: usize) -> Result<Window> {
-        let proposer_bytes = self.own_count(self.setup.plan.blocks[block].proposer);
-        Ok(Window { block, traffic: self.traffic()?, proposer_bytes })
+    /// Starts counting for a block. Windows that have ended are closed first, even if their own
+    /// timers are late, so that none of this block's bytes fall into them.
+    pub fn open_window(&self, block: usize) -> Result<()> {
+        let (blocks, mut windows) = (&self.setup.plan.blocks, locked(&self.windows));
+        for window in windows.iter_mut().filter(|window| window.closed.is_none()) {
+            if window_end(&blocks[window.block]) <= blocks[block].at {
+                window.closed = Some(self.counts(window.block)?);
+            }
+        }
+        windows.push(Window { block, opened: self.counts(block)?, closed: None });
+        Ok(())
     }
 
-    /// Records what each link has carried since then.
-    pub async fn close_window(&self, window: Window, root: Root) -> Result<()> {
-        let (block, planned) = (window.block, &self.setup.plan.blocks[window.block]);
-        let traffic = self.traffic()?;
-        let counted = self.own_count(planned.proposer) - window.proposer_bytes;
+    /// Waits for the end of a block's window, and records what each link carried in it.
+    pub async fn record_window(&self, block: usize, root: Root) -> Result<()> {
+        let planned = &self.setup.plan.blocks[block];
+        self.clock.until(window_end(planned)).await;
+        let (opened, closed) = {
+            let mut windows = locked(&self.windows);
+            let window =
+                windows.extract_if(.., |w| w.block == block).next().expect("it was opened");
+            (window.opened, window.closed.map_or_else(|| self.counts(block), Ok)?)
+        };
+        let counted = closed.proposer_bytes - opened.proposer_bytes;
         for index in self.setup.local() {
-            let (before, after) = (window.traffic[index], traffic[index]);
+            let (before, after) = (opened.traffic[index], closed.traffic[index]);
             let (egress_bytes, ingress_bytes) = (after.0 - before.0, after.1 - before.1);
             self.record(index, Event::Traffic { block, egress_bytes, ingress_bytes });
         }
