@@ -16,7 +16,7 @@ Only the last two were built. The first three were ruled out by counting what th
 | | for each packet | |
 |---|---|---|
 | netem | | not in this kernel, and needs root |
-| a relay process | twice the system calls, and a third process to wake | at 1,000 x 2 MB, 3 million packets a block pass through one program |
+| a relay process | twice the system calls, and a third process to wake | at 1,000 x 2 MB, 2 million packets a block pass through one program |
 | timers at the sender | a wake-up and a send of its own | a burst that the node sent in one call leaves in pieces |
 | `tbf` and nftables | the kernel splits every burst | needs root and has no delay; kept as `--links kernel` |
 | **stamps** | a copy at the sender, a heap at the receiver | kept |
@@ -54,7 +54,7 @@ bursts are short there. Faster links were not compared.
 
 Where queues overflow, the two have not been shown to agree. `faults/halved-link.toml`, cut to 24
 validators and run once on each on a saturated host, gave a p99 of 3.4 s emulated and 5.2 s on the
-kernel. Most blocks were within 0.4 s and one differed by 1.8 s.
+kernel. Most blocks were within 0.5 s and one differed by 1.8 s.
 
 ## Across machines
 
@@ -67,7 +67,7 @@ ran `faults/partition.toml` with a p50 of 0.835 s; one harness, a few commits ea
 
 ## The harness must not be what is measured
 
-Hashing what 1,000 clients receive would take two CPU-seconds at the very moment that every node is
+Hashing what 1,000 clients receive would mean hashing 2 GB at the very moment that every node is
 rebuilding. The harness made the bytes, so each client compares the pieces of its response as they
 come, and hashes only a response that differs. From a node's "available" event to the last byte
 compared took 0.5 ms at the median on brief, and 20 ms for 16 MB on a saturated host.
@@ -75,7 +75,7 @@ compared took 0.5 ms at the median on brief, and 20 ms for 16 MB on a saturated 
 ## What went wrong
 
 - Clients were to ask for a block just before its publish. That would have put a second root into
-  every traffic window, and so let every proposer be judged by its own counters, not by its link.
+  every traffic window, and so let a proposer be excused by its own counters, whatever its link said.
   They now ask just after the publish call has begun.
 - The last audit had one second before the run ended, and a missing chunk is retried for five, so
   it could never have failed. The run now waits for it.
