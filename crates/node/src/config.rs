@@ -124,6 +124,10 @@ pub struct RosterFile {
 impl RosterFile {
     /// Reads and checks a roster.
     pub fn load(path: &Path) -> Result<Self, FileError> {
+        if !path.try_exists().unwrap_or(true) {
+            let problem = "there is no such file; put the network's roster here, or set `roster`";
+            return Err(FileError::new(path, problem));
+        }
         let roster: Self = read_toml(path)?;
         roster.check().map_err(|problem| FileError::new(path, problem))?;
         Ok(roster)

@@ -66,6 +66,8 @@ pub enum BlockState {
     Announced,
     /// Its chunks are being gathered or rebuilt.
     Receiving,
+    /// An earlier process left it whole on disk. It is checked again when it is asked for.
+    Archived,
     /// It re-encoded to its root.
     Available,
     /// It did not.

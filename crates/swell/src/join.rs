@@ -13,15 +13,16 @@ use crate::init::write_validator;
 const DEFAULT_PORT: u16 = 7400;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("place").required(true))]
 pub struct Args {
     /// A folder for the key, the API's token, the config and the roster entry
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// Where other validators reach this one over UDP: a name, an IPv4 address or [an IPv6 one]
-    #[arg(long, value_name = "HOST:PORT", required_unless_present = "behind_nat")]
+    #[arg(long, value_name = "HOST:PORT", group = "place")]
     address: Option<String>,
     /// Nobody can reach this validator; it dials out to everyone that it needs
-    #[arg(long, conflicts_with = "address")]
+    #[arg(long, group = "place")]
     behind_nat: bool,
     /// What its link really carries, upwards
     #[arg(long, value_name = "MBPS")]

@@ -11,6 +11,7 @@ mod run;
 mod status;
 mod verify;
 
+use std::io;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
@@ -91,7 +92,10 @@ fn main() -> ExitCode {
         Command::Search(args) => swell_lab::search::run(args),
     };
     outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        // Whoever was reading, such as `head`, has had enough.
+        if error.downcast_ref::<io::Error>().is_none_or(|e| e.kind() != io::ErrorKind::BrokenPipe) {
+            eprintln!("error: {error:#}");
+        }
         ExitCode::FAILURE
     })
 }

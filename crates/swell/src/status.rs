@@ -123,7 +123,11 @@ fn blocks(out: &mut impl Write, status: &Status) -> io::Result<()> {
     writeln!(out, "\n    slot  root               size  state          time  chunks kept")?;
     for block in status.swarm.blocks.iter().rev().take(RECENT_BLOCKS) {
         let state = format!("{:?}", block.state).to_lowercase();
-        let time = block.verdict_ms.map_or("-".into(), |ms| format!("{ms:.0} ms"));
+        let time = match block.verdict_ms {
+            Some(0.0) => "its own".into(),
+            Some(ms) => format!("{ms:.0} ms"),
+            None => "-".into(),
+        };
         let (slot, root, kept) = (block.slot, block.root, block.custody_chunks);
         let size = size(block.block_bytes);
         writeln!(out, "{slot:>8}  {root:.12}  {size:>9}  {state:<9}  {time:>8}  {kept:>11}")?;

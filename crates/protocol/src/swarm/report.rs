@@ -102,6 +102,7 @@ impl Swarm {
                 None if transfer.is_some_and(|t| t.phase != Phase::Serving) => {
                     BlockState::Receiving
                 }
+                None if record.archived => BlockState::Archived,
                 None => BlockState::Announced,
             },
             verdict_ms: record.outcome.map(|_| record.timing.verdict.as_secs_f64() * 1e3),

@@ -102,8 +102,9 @@ pub fn check_disk(
     }
     if findings.0.len() == before {
         let archive = config.archive_bytes.unwrap_or(Options::default().archive_bytes);
-        let (free, most) = (size(free), size(custody + archive));
-        findings.ok("disk", format!("{free} free, {most} used at most; a sync takes {sync:.0?}"));
+        let need = roster.map(|_| format!(", and about {} is needed", size(custody + archive)));
+        let (free, need) = (size(free), need.unwrap_or_default());
+        findings.ok("disk", format!("{free} is free{need}; a sync takes {sync:.0?}"));
     }
 }
 
