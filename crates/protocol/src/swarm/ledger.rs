@@ -14,6 +14,8 @@ const SMALL_BLOCK: (u64, u64) = (2_000_000, 256_000);
 const FIRST_PART: (f64, Duration) = (0.56, Duration::from_millis(600));
 /// Kept back for what must be sent whatever the ledger says, such as heartbeats, on each link.
 const RESERVE_PER_LINK: u64 = 1500;
+/// What a window's dials and reports of load can cost for each link, when many peers have died.
+const HOUSEKEEPING_PER_LINK: u64 = 2000;
 
 pub(super) struct Ledger {
     allowance: u64,
@@ -57,6 +59,13 @@ impl Ledger {
     /// Whether so little is left that even acknowledgements must be rationed.
     pub fn is_tight(&self) -> bool {
         self.spent >= self.allowance / 4 * 3
+    }
+
+    /// Whether what is left would not pay for ordinary housekeeping on this many links. That is so
+    /// for a small block in a large network, and dials and reports of load must then wait.
+    pub fn forbids_housekeeping(&self, now: Time, links: usize) -> bool {
+        let left = self.allowance.saturating_sub(self.spent);
+        self.in_first_window(now) && left < HOUSEKEEPING_PER_LINK * links as u64
     }
 
     pub fn in_first_window(&self, now: Time) -> bool {

@@ -209,6 +209,9 @@ impl Swarm {
             self.quiet_at = now;
         }
         let quiet = !flowing || now - self.quiet_at > Duration::from_secs(5);
+        let links = self.peers.linked().len();
+        let mut own = self.transfers.iter().filter_map(|t| t.publication.as_ref());
+        let at_leisure = quiet && !own.any(|own| own.ledger.forbids_housekeeping(now, links));
         let over = self.slot.saturating_sub(self.leeway());
         // Only the next epoch gets its links ahead of time, however many are known.
         let near = self.slot.saturating_add(self.leeway());
@@ -216,14 +219,14 @@ impl Swarm {
             if self.overlays.get(at + 1).is_some_and(|next| next.epoch().first_slot() <= over) {
                 self.overlays[at].retire();
             } else if at == 0 || self.overlays[at - 1].epoch().first_slot() <= near {
-                let mood = self.mood(self.overlays[at].epoch().first_slot(), quiet);
+                let mood = self.mood(self.overlays[at].epoch().first_slot(), at_leisure);
                 self.overlays[at].tend(mood, &mut self.peers);
             }
         }
         self.catch_up(quiet);
         self.peers.uplink.gauge.recover(ROUND);
         self.peers.downlink.gauge.recover(ROUND);
-        self.peers.tend(!quiet);
+        self.peers.tend(!at_leisure);
         self.close_idle_transfers();
     }
 
