@@ -97,13 +97,21 @@ fn request_floods_and_leeches_starve_no_block() {
 
 #[test]
 fn a_longer_flood_takes_no_more_memory() {
-    let heap_bytes = |extra_s| {
+    // Blocks that are read back to serve a flood come and go, so they are bounded apart. What is
+    // left when the flood pauses, with its links still open, is what could pile up.
+    let heap_bytes = |flood_s, pause_s| {
         let mut plan = with_liars(4, "'request-flood', 'future-slots', 'stale-slots', 'replay'");
-        plan.end += Duration::from_secs(extra_s);
+        let honest = plan.honest();
+        for liar in (0..24).filter(|&validator| !honest[validator]) {
+            add_step(&mut plan, flood_s, liar, Action::BlackHole);
+        }
+        plan.end = plan.blocks[0].at + Duration::from_secs_f64(flood_s + pause_s);
         run(plan).holds(&["P2a"]).most_heap_bytes()
     };
-    let (short, long) = (heap_bytes(0), heap_bytes(60));
+    let (short, long) = (heap_bytes(19.0, 5.0), heap_bytes(79.0, 5.0));
     assert!(long < short + short / 4, "{short} bytes grew to {long}");
+    let all_blocks_coded = (3.0 * 2.5 * BLOCK_BYTES) as i64;
+    assert!(heap_bytes(79.0, 0.0) < short + all_blocks_coded);
 }
 
 /// Solana: synchronised spikes of repair, too slow to catch up.
