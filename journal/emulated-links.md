@@ -52,9 +52,18 @@ brief-storm, the proposer's own count of its bytes was within 0.01% of the link'
 We expected the kernel's links to cost much more CPU. At 10 Mbps they do not, probably because
 bursts are short there. Faster links were not compared.
 
-Where queues overflow, the two have not been shown to agree. `faults/halved-link.toml`, cut to 24
-validators and run once on each on a saturated host, gave a p99 of 3.4 s emulated and 5.2 s on the
-kernel. Most blocks were within 0.5 s and one differed by 1.8 s.
+Three of `scenarios/faults` were also run on both at the same time, once each, a little later. They
+have the world's delays, and in the first two, queues overflow. p50 and p99, in seconds:
+
+| | emulated | kernel |
+|---|---|---|
+| overstated-links | 1.83, 4.01 | 1.82, 4.04 |
+| halved-link | 1.53, 3.86 | 1.52, 3.15 |
+| partition | 0.83, 0.90 | 0.82, 0.92 |
+
+The tail of halved-link does not agree. It is set by one block, and in an earlier pair of runs, with
+24 validators on a busier host, the gap went the other way (3.4 and 5.2 s). That suggests chance in
+how the protocol finds the new rate and not a bias of the links, but two pairs do not show it.
 
 ## Across machines
 
