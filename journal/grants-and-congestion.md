@@ -47,3 +47,20 @@ the sender is using it. Going from 120 ms, with version 2 above, took `brief` fr
 A slow receiver's queue is kept 55 ms long, and overflows now and then when a fast proposer's block
 begins. In `scaled`, senders repeat 1-3% of their bytes for that. How this shares a link with TCP is in
 [sharing-with-tcp.md](sharing-with-tcp.md).
+
+## When everybody's declared rate is wrong
+
+A roster that says 100 Mbps for links of 10 is a mistake, but it must not stop the chain. It did: no
+block was ever delivered (simulated, 60 validators). The proposer poured its whole allowance into its
+own full queue in 0.4 s, was done before any queue had stood for long enough, and so never learned.
+
+| change | first blocks | later blocks |
+|---|---|---|
+| Heavy loss after a long queue lowers capacity at once | 7 s, in the second allowance | 2.3 s |
+| It must show on most paths, or a third of liars could throttle a proposer | 7 s or more | 3.6-7 s: relays now learn more slowly |
+| The ledger is told that most of those bytes never left the host | 2.4 s | 2.2-4.1 s |
+
+At twice the true rate, p99 is 1.99 s against 1.83 s. At fifty times, blocks take 3 to 11 s.
+
+We did not use slow start. It would make every validator's first block late, to help those who
+misconfigure.

@@ -48,3 +48,11 @@ queries cost a slow proposer about 45 ms. The evidence needed now grows with the
 
 `withhold`, simulated, 10 blocks for each of 8 seeds: p99 1.1-1.8 s. For a third of 1,000 validators
 lying, see [performance.md](../docs/performance.md).
+
+## Entries that lose what they are given
+
+A leech that floods its own downlink loses most seeds honestly. Each went back to the same cheap
+entry, until the allowance was gone: 6.5 s in `flood`. Loss now counts against an entry. The first
+version of that compared it with a fixed 20%, and so upset the balance whenever the proposer's own
+uplink was what dropped packets (2.36 s against 2.00 s with every rate overstated twofold). It is now
+compared with the other entries' loss: 1.2 s in `flood`, and 1.99 s in the other.

@@ -8,6 +8,7 @@
 //! forgotten with the block. A queue that overflows lowers the estimate of the link's *capacity*,
 //! which is remembered. A stalled host shows the first and never the second.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::Time;
@@ -20,12 +21,14 @@ const HISTORY: usize = 6;
 const STANDING_QUEUE: Duration = Duration::from_millis(50);
 /// A standing queue overflows if it loses this much, or has grown this long instead.
 const OVERFLOW: (f64, Duration) = (0.12, Duration::from_millis(200));
-/// Loss above this, even with no queue, is a policer and not a bad line.
-const POLICED: f64 = 0.35;
+/// Loss above this, on most paths, is no bad line.
+const SWAMPED: f64 = 0.4;
+/// Under unbroken traffic, losses are counted afresh after this many periods.
+const MAX_SPELL: usize = 60;
 /// The most delay samples that one period keeps.
 const MAX_SAMPLES: usize = 64;
 /// How far below its declared rate a link can be found to be.
-const MIN_CAPACITY: f64 = 1.0 / 20.0;
+const MIN_CAPACITY: f64 = 1.0 / 200.0;
 /// The share by which a lowered estimate creeps back each second, in case the cause has gone.
 const RECOVERY_PER_S: f64 = 0.005;
 /// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
@@ -72,8 +75,7 @@ pub(crate) struct Gauge {
     loss: f64,
     queue: Duration,
     samples: Vec<(u32, Duration)>,
-    /// For how long loss has been heavy. A burst of loss shows for the length of the history.
-    lossy_periods: usize,
+    spell: Spell,
     /// The periods since traffic began, of which the last is still open.
     history: Vec<Period>,
 }
@@ -85,6 +87,32 @@ struct Period {
     bytes: usize,
     arrived: u32,
     lost: u32,
+}
+
+/// All that has happened since the link was last idle, or last found to be slower.
+#[derive(Default)]
+struct Spell {
+    /// The packets that arrived and that were lost, on each path.
+    paths: BTreeMap<u32, (u32, u32)>,
+    /// Until then, losses are news of what was sent at an older rate.
+    deaf_until: Time,
+    longest_queue: Duration,
+    best_rate: f64,
+    periods: usize,
+}
+
+impl Spell {
+    /// Whether the link carries only a fraction of what it is given. Such a sender is done long
+    /// before a queue could be seen to stand, and hears of the queue first and of the loss later.
+    /// A policer shows no queue at all, and is told from a burst of loss by lasting.
+    fn is_swamped(&self) -> bool {
+        let loss = |&(arrived, lost): &(u32, u32)| f64::from(lost) / f64::from(arrived + lost + 2);
+        let lossy = self.paths.values().filter(|path| loss(path) > SWAMPED).count();
+        let lost: u32 = self.paths.values().map(|path| path.1).sum();
+        2 * lossy > self.paths.len()
+            && lost > 48
+            && (self.longest_queue > STANDING_QUEUE || self.periods > 2 * HISTORY)
+    }
 }
 
 /// One period's finding.
@@ -104,7 +132,7 @@ impl Gauge {
             loss: 0.0,
             queue: Duration::ZERO,
             samples,
-            lossy_periods: 0,
+            spell: Spell::default(),
             history,
         }
     }
@@ -140,7 +168,13 @@ impl Gauge {
         let period = &mut self.history[open];
         period.bytes += crossed.bytes;
         period.arrived += crossed.arrived;
-        period.lost += crossed.lost.min(4 * crossed.arrived);
+        let lost = if now < self.spell.deaf_until { 0 } else { crossed.lost.min(64) };
+        period.lost += lost.min(4 * crossed.arrived);
+        let path_so_far = self.spell.paths.entry(path).or_default();
+        *path_so_far = (path_so_far.0 + crossed.arrived, path_so_far.1 + lost);
+        if crossed.arrived == 0 {
+            return;
+        }
         match self.samples.iter().position(|sample| sample.0 == path) {
             Some(at) => self.samples[at].1 = queue,
             None if self.samples.len() < MAX_SAMPLES => self.samples.push((path, queue)),
@@ -159,15 +193,28 @@ impl Gauge {
         if let Some(&(_, median)) = self.samples.get(self.samples.len().saturating_sub(1) / 2) {
             self.queue = median;
         }
+        if self.samples.len() > 1 {
+            self.spell.longest_queue = self.spell.longest_queue.max(self.queue);
+        }
         self.samples.clear();
         let sum = |of: fn(&Period) -> f64| self.history.iter().map(of).sum::<f64>();
         let (arrived, lost) = (sum(|p| p.arrived.into()), sum(|p| p.lost.into()));
-        if arrived == 0.0 {
-            (self.history, self.queue) = Default::default();
-            return Some(Reading::Afresh);
-        }
         let span = (now - first.start).as_secs_f64();
         let (rate, loss) = (sum(|p| p.bytes as f64) / span, lost / (arrived + lost + 16.0));
+        self.spell.periods += 1;
+        if self.spell.periods > MAX_SPELL {
+            self.spell = Spell::default();
+        }
+        if self.history.len() > 2 {
+            self.spell.best_rate = self.spell.best_rate.max(rate);
+        }
+        if is_live && self.history.len() > 2 && self.spell.is_swamped() {
+            return Some(self.lower(now, self.spell.best_rate.max(self.capacity / 16.0)));
+        }
+        if arrived == 0.0 {
+            (self.history, self.queue, self.spell) = Default::default();
+            return Some(Reading::Afresh);
+        }
 
         let queues = self.history.iter().map(|period| period.queue_at_start);
         let standing = queues.fold(self.queue, Duration::min) > STANDING_QUEUE;
@@ -176,16 +223,12 @@ impl Gauge {
         let sustained = latest >= rate && rate < 0.85 * self.capacity;
         let overflowing = standing && (loss > OVERFLOW.0 || self.queue > OVERFLOW.1);
         self.loss += (loss - self.loss) / HISTORY as f64;
-        self.lossy_periods = if loss > POLICED { self.lossy_periods + 1 } else { 0 };
         if self.history.len() == HISTORY {
             self.history.remove(0);
             // Delay alone may be a stalled host, so it lowers the estimate only step by step.
-            if is_live && sustained && (self.lossy_periods > 2 * HISTORY || overflowing) {
+            if is_live && sustained && overflowing {
                 let floor = if loss > OVERFLOW.0 { 0.0 } else { self.capacity * 0.9 };
-                self.capacity = (rate * 1.05).max(floor).max(self.declared * MIN_CAPACITY);
-                // All that is on record happened at the old rate.
-                self.history = vec![Period { start: now, ..Period::default() }];
-                return Some(Reading::Afresh);
+                return Some(self.lower(now, (rate * 1.05).max(floor)));
             }
             self.capacity = self.capacity.max(rate * if standing { 1.0 } else { 1.1 });
             self.capacity = self.capacity.min(self.declared);
@@ -195,6 +238,14 @@ impl Gauge {
         let growth = (self.queue.as_secs_f64() - first.queue_at_start.as_secs_f64()) / span;
         let spilled = if overflowing { loss } else { 0.0 };
         Some(Reading::Offered((rate / self.capacity + growth) / (1.0 - spilled)))
+    }
+
+    /// All that is on record happened at the old rate, and is forgotten.
+    fn lower(&mut self, now: Time, capacity: f64) -> Reading {
+        self.capacity = capacity.min(self.capacity).max(self.declared * MIN_CAPACITY);
+        self.history = vec![Period { start: now, ..Period::default() }];
+        self.spell = Spell { deaf_until: now + PERIOD * HISTORY as u32, ..Spell::default() };
+        Reading::Afresh
     }
 
     /// Lets a lowered estimate creep back.
@@ -237,7 +288,9 @@ impl Uplink {
         self.mirror.spend(now, wire_bytes);
     }
 
-    pub fn tick(&mut self, now: Time, is_live: bool) {
+    /// Says whether the link has just been found to carry less than was thought.
+    pub fn tick(&mut self, now: Time, is_live: bool) -> bool {
+        let believed = self.gauge.capacity();
         self.level = match self.gauge.read(now, is_live) {
             None => self.level,
             Some(Reading::Afresh) => 1.0,
@@ -245,6 +298,7 @@ impl Uplink {
             Some(_) => self.level * 1.1,
         }
         .clamp(MIN_LEVEL, 1.0);
+        self.gauge.capacity() < believed
     }
 }
 

@@ -357,10 +357,11 @@ impl Swarm {
                 && t.watch.is_some()
                 && t.repair.is_none()
                 && now - t.gained_at < FLOWING
+                && now - t.opened_at < LIVE_FOR
         };
-        let (live_arriving, flowing) = (self.transfers.iter().any(receiving), self.block_flowing());
+        let (arriving, flowing) = (self.transfers.iter().position(receiving), self.block_flowing());
         let mut busy = false;
-        for transfer in &mut self.transfers {
+        for (at, transfer) in self.transfers.iter_mut().enumerate() {
             let id = transfer.id();
             let (Some(overlay), Some(record)) =
                 (overlay_of(&self.overlays, id.slot), self.catalog.get_mut(id))
@@ -370,8 +371,9 @@ impl Swarm {
             let peers = &mut self.peers;
             if transfer.phase == Phase::Gathering && transfer.reads_pending == 0 {
                 let paused = match transfer.urgency {
-                    Urgency::Live => false,
-                    Urgency::Contested => live_arriving,
+                    // Providers send an earlier block first, so it is no fault if this one waits.
+                    Urgency::Live => arriving.is_some_and(|first| first < at),
+                    Urgency::Contested => arriving.is_some(),
                     Urgency::Old => flowing,
                 };
                 let wanted = self.catch_up.is_fetching(id.root);

@@ -23,12 +23,17 @@ const TESTIMONY: (f64, f64) = (0.2, 0.5);
 const CHUNKS_PER_LOSS: f64 = 33.0;
 
 #[derive(Default)]
-pub(super) struct Entries(BTreeMap<PeerId, Entry>);
+pub(super) struct Entries {
+    entries: BTreeMap<PeerId, Entry>,
+    given: u32,
+    lost: u32,
+}
 
 #[derive(Default)]
 struct Entry {
     /// The chunks that it was given and when, less those known to be lost.
     chunks: Vec<(Time, u16)>,
+    lost: u32,
     /// The groups whose proofs it was given.
     proofs: IndexSet,
     /// Each witness's latest word: whether it has these chunks.
@@ -44,35 +49,46 @@ pub(super) enum Repute {
 
 impl Entries {
     pub fn count(&self, peer: PeerId) -> u32 {
-        self.0.get(&peer).map_or(0, |entry| entry.chunks.len() as u32)
+        self.entries.get(&peer).map_or(0, |entry| entry.chunks.len() as u32)
     }
 
     pub fn gave_chunk(&mut self, now: Time, peer: PeerId, index: u16) {
-        self.0.entry(peer).or_default().chunks.push((now, index));
+        self.given += 1;
+        self.entries.entry(peer).or_default().chunks.push((now, index));
     }
 
     pub fn gave_proof(&mut self, peer: PeerId, group: u16) {
-        self.0.entry(peer).or_default().proofs.insert(group.into());
+        self.entries.entry(peer).or_default().proofs.insert(group.into());
     }
 
     pub fn has_proof(&self, peer: PeerId, group: u32) -> bool {
-        self.0.get(&peer).is_some_and(|entry| entry.proofs.contains(group))
+        self.entries.get(&peer).is_some_and(|entry| entry.proofs.contains(group))
     }
 
     pub fn has_chunk_in(&self, peer: PeerId, chunks: std::ops::Range<u32>) -> bool {
-        let given = self.0.get(&peer).map_or(&[][..], |entry| &entry.chunks);
+        let given = self.entries.get(&peer).map_or(&[][..], |entry| &entry.chunks);
         given.iter().rev().any(|&(_, index)| chunks.contains(&index.into()))
     }
 
     /// Notes that a chunk did not arrive, and says whether it had been given to this entry.
     pub fn lost_chunk(&mut self, peer: PeerId, index: u16) -> bool {
-        let Some(entry) = self.0.get_mut(&peer) else { return false };
+        let Some(entry) = self.entries.get_mut(&peer) else { return false };
         let place = entry.chunks.iter().rposition(|&(_, given)| given == index);
+        entry.lost += u32::from(place.is_some());
+        self.lost += u32::from(place.is_some());
         place.map(|place| entry.chunks.remove(place)).is_some()
     }
 
+    /// By how much the share of its chunks that did not arrive exceeds that of all entries'. It is
+    /// discounted while there have been few.
+    pub fn excess_loss(&self, peer: PeerId) -> f64 {
+        let lost = self.entries.get(&peer).map_or(0, |entry| entry.lost);
+        f64::from(lost) / f64::from(lost + self.count(peer) + 4)
+            - f64::from(self.lost) / f64::from(self.given.max(1))
+    }
+
     pub fn repute(&self, peer: PeerId) -> Repute {
-        let Some(entry) = self.0.get(&peer) else { return Repute::Untested };
+        let Some(entry) = self.entries.get(&peer) else { return Repute::Untested };
         let balance: i32 = entry.testimony.values().map(|&has| if has { 1 } else { -1 }).sum();
         match balance {
             ..0 => Repute::Accused,
@@ -84,7 +100,8 @@ impl Entries {
     /// Whether more than one witness agrees that this entry withholds.
     pub fn is_convicted(&self, peer: PeerId) -> bool {
         let accusers = |entry: &Entry| entry.testimony.values().filter(|&&has| !has).count();
-        self.repute(peer) == Repute::Accused && self.0.get(&peer).is_some_and(|e| accusers(e) > 1)
+        self.repute(peer) == Repute::Accused
+            && self.entries.get(&peer).is_some_and(|e| accusers(e) > 1)
     }
 
     /// Takes a witness's list of what it holds as its word on each entry of its lane. Returns the
@@ -101,7 +118,7 @@ impl Entries {
         let mut withheld = Vec::new();
         // A few chunks in a row may simply have been lost.
         let enough = 2 + (CHUNKS_PER_LOSS * peers.uplink.gauge.loss()) as usize;
-        for (&peer, entry) in &mut self.0 {
+        for (&peer, entry) in &mut self.entries {
             if peer == witness || lanes.lane_of(peer) != lanes.lane_of(witness) {
                 continue;
             }

@@ -12,6 +12,8 @@ const CAP_IN_BLOCKS: f64 = 2.4;
 const SMALL_BLOCK: (u64, u64) = (2_000_000, 256_000);
 /// No more than this share of the allowance is spent in this first time.
 const FIRST_PART: (f64, Duration) = (0.56, Duration::from_millis(600));
+/// What the queue in front of a link is taken to hold.
+const LINK_QUEUE: Duration = Duration::from_millis(100);
 /// Kept back for what must be sent whatever the ledger says, such as heartbeats, on each link.
 const RESERVE_PER_LINK: u64 = 1500;
 /// What a window's dials and reports of load can cost for each link, when many peers have died.
@@ -35,6 +37,13 @@ impl Ledger {
     /// Everything that the node sends is charged, except pieces of other blocks.
     pub fn charge(&mut self, wire_bytes: usize) {
         self.spent += wire_bytes as u64;
+    }
+
+    /// The uplink carries only `capacity`, so much of what was charged never left this host. Twice
+    /// what it can have carried stays on the account, since `capacity` is an estimate.
+    pub fn correct(&mut self, now: Time, capacity: f64) {
+        let open_for = now - self.renew_at.before(WINDOW) + LINK_QUEUE;
+        self.spent = self.spent.min((2.0 * capacity * open_for.as_secs_f64()) as u64);
     }
 
     /// A block that has still not got out when the window ends, after a partition say, gets a new

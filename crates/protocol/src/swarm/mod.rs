@@ -189,7 +189,11 @@ impl Swarm {
             return;
         }
         let is_live = self.transfers.iter().any(|transfer| transfer.is_spreading(now, FLOWING));
-        self.peers.uplink.tick(now, is_live);
+        if self.peers.uplink.tick(now, is_live) {
+            let capacity = self.peers.uplink.gauge.capacity();
+            let own = self.transfers.iter_mut().filter_map(|t| t.publication.as_mut());
+            own.for_each(|own| own.ledger.correct(now, capacity));
+        }
         self.peers.downlink.tick(now, is_live);
         let busy = self.tend_transfers() | self.tend_waiting() | self.block_flowing();
         self.tick_at = if busy { now + TICK } else { Time::NEVER };

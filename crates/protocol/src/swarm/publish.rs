@@ -36,6 +36,10 @@ const CONCENTRATION_MS: f64 = 100.0;
 const UNTESTED_MS: f64 = 300.0;
 /// ...and this of one that is accused.
 const ACCUSED_MS: f64 = 10_000.0;
+/// Seeds that an entry loses, or claims to, are paid for all the same. This is the cost of losing
+/// all of them, and the share of them that an entry may lose beyond the others for nothing.
+const LOSS_MS: f64 = 3000.0;
+const USUAL_LOSS: f64 = 0.2;
 /// How often a lane's witnesses may be asked.
 const INQUIRY_GAP: Duration = Duration::from_millis(200);
 /// Seeds go no faster than this many times the mean uplink. The swarm could not spread them, and
@@ -130,9 +134,11 @@ impl Publication {
         unsent && self.certificate.is_none() && !self.ledger.is_spent()
     }
 
-    /// Whether to serve those who ask for pieces. Others can, as soon as the block is dispersed.
+    /// Whether to serve those who ask for pieces. Seeds are a better use of the allowance, and others
+    /// can serve as soon as the block is dispersed.
     pub fn serves_askers(&self, now: Time) -> bool {
-        !self.ledger.is_spent() && (self.certificate.is_none() || !self.ledger.in_first_window(now))
+        let is_needed = self.certificate.is_none() && !self.is_seeding();
+        !self.ledger.is_spent() && (is_needed || !self.ledger.in_first_window(now))
     }
 
     pub fn deadline(&self) -> Time {
@@ -230,6 +236,7 @@ impl Publication {
                 + yardstick.load_ms(blocks, contacts.uplink(peer))
                 + peers.trust.risk_ms(peer)
                 + repute_ms
+                + LOSS_MS * (self.entries.excess_loss(peer) - USUAL_LOSS).max(0.0)
                 + CONCENTRATION_MS * part
                 + peers.link(peer).map_or(0.0, |link| f64::from(link.doubts()) * DOUBT_MS)
                 + if is_core { 0.0 } else { NOT_CORE_MS }

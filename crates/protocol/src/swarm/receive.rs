@@ -70,7 +70,7 @@ impl Swarm {
             (settled.lost, queue) = (0, self.peers.uplink.gauge.queue());
         }
         self.peers.arm(peer);
-        if settled.arrived > 0 {
+        if settled.arrived + settled.lost > 0 {
             self.peers.uplink.gauge.observe(now, peer.0, settled, queue);
         }
         self.peers.counters.incidents.add(Incident::PacketLost, lost.len());

@@ -314,6 +314,7 @@ impl Transfer {
         }
         if paused {
             (self.checkpoint.0, self.gained_at) = (now, now);
+            self.watch.iter_mut().for_each(Watch::start_afresh);
             return self.repair.iter_mut().for_each(|repair| repair.pause(peers));
         }
         if self.repair.is_none() && self.has_stalled(now) {

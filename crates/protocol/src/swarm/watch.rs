@@ -112,6 +112,14 @@ impl Watch {
         self.lanes[lane].count += 1;
     }
 
+    /// Forgets how the lanes have done so far, since the block was waiting behind another.
+    pub fn start_afresh(&mut self) {
+        self.history.clear();
+        for lane in &mut self.lanes {
+            (lane.count, lane.moved, lane.marks, lane.trouble) = Default::default();
+        }
+    }
+
     /// Notes who relayed a piece. A subscription that moved just as the block began can leave two
     /// members sending one lane; the second is stopped once the first is seen to deliver.
     pub fn relayed_by(&mut self, peer: PeerId, at: usize, peers: &mut Peers) {
