@@ -58,6 +58,9 @@ impl Inbound {
             self.newest_at = now;
         } else if let Ok(late) = usize::try_from(-2 - i32::from(ahead)) {
             self.mark(late);
+            // The next acknowledgements must reach back to it.
+            let number = self.end.saturating_sub(2 + late as u64);
+            self.reported = self.reported.map(|from| from.min(number));
         }
 
         self.unreported += 1;

@@ -11,6 +11,8 @@
 mod control;
 mod inbound;
 mod outbound;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

@@ -237,6 +237,10 @@ impl Swarm {
             });
             let Some((id, missing)) = incomplete else { return };
             let Some(at) = self.open_transfer(id, Urgency::Old) else { return };
+            // The next receipt will cover what is on disk already, so that is read back first.
+            if let Some(record) = self.catalog.get(id) {
+                self.transfers[at].read(Depth::Custody, record, &mut self.peers);
+            }
             self.transfers[at].start_repair(Some(missing), &mut self.peers);
         }
     }
