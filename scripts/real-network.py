@@ -31,8 +31,9 @@ CASES = {
     "pppoe": "the odd ones' links silently drop packets above 1,492 bytes",
     "tunnel": "the odd ones' interfaces have an MTU of 1,400",
     "black-hole": "the odd ones' links silently drop packets above 1,280 bytes",
+    "ipv6-hole": "the same, and no host has an IPv4 address",
 }
-SILENT_MTUS = {"pppoe": 1492, "black-hole": 1280}
+SILENT_MTUS = {"pppoe": 1492, "black-hole": 1280, "ipv6-hole": 1280}
 VALIDATORS, ODD = 16, range(4)
 PROPOSERS = [4, 0, 5, 1, 6, 2]
 MBPS, BLOCK_BYTES, SLOT_S, WARM_UP_SLOTS, DEADLINE_S = 12.5, 2_000_000, 4, 2, 2.0
@@ -72,7 +73,7 @@ def wire(case, index):
     """Makes one validator's namespace and link, and gives its options for `swell join`."""
     host, port, odd = f"v{index}", f"p{index}", index in ODD
     v4, v6 = f"198.18.0.{index + 10}", f"2001:db8::{index + 10}"
-    natted = odd and case in ("nat", "rebind")
+    natted, v6_only = odd and case in ("nat", "rebind"), case.startswith("ipv6")
     edge = f"r{index}" if natted else host
     for namespace in {host, edge}:
         run(f"ip netns add {namespace}")
@@ -81,9 +82,9 @@ def wire(case, index):
     run(f"ip link set {port} master hub")
     for namespace, device in [(edge, "wan"), (None, port)]:
         run(f"tc qdisc add dev {device} root tbf rate {MBPS}mbit burst 6k latency 100ms", namespace)
-    if case != "ipv6":
+    if not v6_only:
         run(f"ip address add {v4}/24 dev wan", edge)
-    if case in ("ipv6", "dns"):
+    if v6_only or case == "dns":
         run(f"ip address add {v6}/64 dev wan nodad", edge)
     if odd and case == "tunnel":
         run("ip link set wan mtu 1400", host)
@@ -103,7 +104,7 @@ def wire(case, index):
         with open("names", "a") as names:
             names.writelines(f"{ip} {host}.swell.test\n" for ip in ([v6] if odd else [v4, v6]))
         return f"--address {host}.swell.test:{PORT}"
-    return f"--address [{v6}]:{PORT}" if case == "ipv6" else f"--address {v4}:{PORT}"
+    return f"--address [{v6}]:{PORT}" if v6_only else f"--address {v4}:{PORT}"
 
 
 def request(index, method, path, body=None):

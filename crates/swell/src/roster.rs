@@ -107,6 +107,11 @@ fn next_epoch(
         .context("this chain advances its own slots; give --at-slot")?;
     ensure!(first_slot > taken, "slot {first_slot} is too early; give one after {taken}");
 
+    if last.schedule.is_some() {
+        eprintln!(
+            "The new epoch draws proposers by stake. To list them, give it a `schedule` too."
+        );
+    }
     let mut validators = last.validators.clone();
     for key in remove {
         let at = validators.iter().position(|validator| validator.key == *key);
