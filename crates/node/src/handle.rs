@@ -19,6 +19,8 @@ use crate::{Event, Events, Status, ValidatorSet};
 
 /// Even a caller who will not wait gives the network thread this long to look.
 const MIN_PATIENCE: Duration = Duration::from_millis(300);
+/// How long a publish waits for a node that is catching up, and how often it looks.
+const CATCHING_UP: (Duration, Duration) = (Duration::from_secs(4), Duration::from_millis(10));
 
 /// A longer timeout is cut to this. It is as long as a block is kept, at 6 s a slot.
 const MAX_TIMEOUT: Duration = Duration::from_secs(600);
@@ -137,17 +139,34 @@ impl Node {
     pub async fn publish(&self, slot: Slot, block: impl Into<Bytes>) -> Result<Publication, Error> {
         let block = block.into();
         let bytes = block.len() as u64;
-        self.ask(move |driver| driver.may_publish(slot, bytes, None)).await??;
+        self.may_publish(slot, bytes, None).await?;
         let turn = self.0.publishing.clone().acquire_owned().await;
         let coding = self.0.coding.clone();
         let encode = move |store: &Store| {
             let _turn = turn;
-            encode_and_claim(&coding, store, slot, block)
+            encode_and_reserve(&coding, store, slot, block)
         };
         let encoded = Arc::new(self.on_disk(encode).await??);
         let commitment = encoded.commitment();
+        // Peers may remember a block that our disk does not, and then this one must leave no trace.
+        self.may_publish(slot, bytes, Some(commitment.root())).await?;
+        self.on_disk(move |store| store.guard().record(slot, commitment.root())).await??;
         let certificate = self.ask(move |driver| driver.publish(slot, encoded)).await??;
         Ok(Publication { commitment, certificate })
+    }
+
+    /// Asks the protocol, and gives it a moment if it is catching up.
+    async fn may_publish(&self, slot: Slot, bytes: u64, root: Option<Root>) -> Result<(), Error> {
+        let (patience, pause) = CATCHING_UP;
+        let give_up_at = Instant::now() + patience;
+        loop {
+            match self.ask(move |driver| driver.may_publish(slot, bytes, root)).await? {
+                Err(PublishError::CatchingUp) if Instant::now() < give_up_at => {
+                    tokio::time::sleep(pause).await;
+                }
+                answer => return Ok(answer?),
+            }
+        }
     }
 
     /// Waits for the verdict on `root`, and fetches the block if it is not on its way.
@@ -303,8 +322,8 @@ impl Node {
     }
 }
 
-/// Encodes the block while the disk makes sure that the slot will never get another.
-fn encode_and_claim(
+/// Encodes the block while the disk notes that the slot is being signed.
+fn encode_and_reserve(
     coding: &ThreadPool,
     store: &Store,
     slot: Slot,
@@ -315,7 +334,5 @@ fn encode_and_claim(
         scope.spawn(|_| encoded = Some(swell_codec::encode(block)));
         store.guard().reserve(slot)
     })?;
-    let encoded = encoded.expect("a scope waits for its work")?;
-    store.guard().record(slot, encoded.commitment().root())?;
-    Ok(encoded)
+    Ok(encoded.expect("a scope waits for its work")?)
 }

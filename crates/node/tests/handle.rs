@@ -127,6 +127,27 @@ async fn a_slot_gets_one_block_even_across_a_restart() {
 }
 
 #[tokio::test]
+async fn a_slot_gets_one_block_even_if_the_disk_is_lost_and_the_slot_is_told_late() {
+    let cluster = Cluster::new(4);
+    let mut nodes = cluster.start().await;
+    advance(&nodes, 8).await;
+    let publication = nodes[0].publish(8, "one").await.unwrap();
+    let root = publication.root();
+    publication.dispersed(PATIENCE).await.unwrap();
+
+    nodes[0].shutdown().await;
+    std::fs::remove_dir_all(cluster.data_dir(0)).unwrap();
+    nodes[0] = cluster.builder(0).start().unwrap();
+    ready(&nodes[..1]).await;
+    advance(&nodes[..1], 8).await;
+    for _ in 0..2 {
+        let message = nodes[0].publish(8, "another").await.map(drop).unwrap_err().to_string();
+        assert!(message.contains(&format!("already has the block {root}")), "{message}");
+    }
+    assert_eq!(nodes[0].publish(8, "one").await.unwrap().root(), root);
+}
+
+#[tokio::test]
 async fn two_nodes_cannot_share_a_data_directory() {
     let cluster = Cluster::new(1);
     let first = cluster.builder(0).start().unwrap();

@@ -37,4 +37,10 @@ impl Config {
             seed,
         }
     }
+
+    /// How many slots a block may be early or late and still be relayed as live: two, or more where
+    /// slots are so short that nodes disagree by more.
+    pub(crate) fn leeway(&self) -> u64 {
+        (3000 / self.slot_duration.as_millis().max(100) as u64).max(2)
+    }
 }

@@ -146,6 +146,10 @@ fn router(token: blake3::Hash) -> Router<Node> {
         .merge(probes())
         .route("/openapi.json", get(async || Json(openapi())))
         .fallback(unknown)
+        .method_not_allowed_fallback(async || {
+            let advice = "this path does not take that method; see /openapi.json";
+            Failure::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", advice)
+        })
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
 }
 

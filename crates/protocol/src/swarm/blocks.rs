@@ -65,9 +65,9 @@ impl Swarm {
             Err(PublishError::OutOfTurn(slot))
         } else if let Some(other) = signed.find(|&signed| root.is_some_and(|root| root != signed)) {
             Err(PublishError::AlreadySigned(slot, other))
-        } else if slot.abs_diff(self.slot) >= self.leeway() {
+        } else if slot.abs_diff(self.slot) >= self.config.leeway() {
             Err(PublishError::WrongTime { slot, current: self.slot })
-        } else if self.catch_up.may_have_forgotten(slot, self.leeway()) {
+        } else if !self.catch_up.is_synced() {
             Err(PublishError::CatchingUp)
         } else {
             Ok(())
@@ -114,7 +114,7 @@ impl Swarm {
             return unwanted(Dropped::StaleHeader);
         };
         let proposer =
-            epoch.proposer(slot).filter(|_| slot.saturating_sub(self.slot) <= self.leeway());
+            epoch.proposer(slot).filter(|_| slot.saturating_sub(self.slot) <= self.config.leeway());
         let Some((proposer, line)) = proposer.and_then(|peer| Some((peer, epoch.validator(peer)?)))
         else {
             return unwanted(Dropped::FutureHeader);
@@ -168,7 +168,7 @@ impl Swarm {
             && record.outcome.is_none()
             && !record.archived
             && !record.reported_missing
-            && id.slot.saturating_add(self.leeway()) >= self.slot;
+            && id.slot.saturating_add(self.config.leeway()) >= self.slot;
         if fresh
             && self.transfer_mut(id).is_none()
             && let Some(at) = self.open_transfer(id, Urgency::Live)
@@ -191,7 +191,7 @@ impl Swarm {
         let overlay = overlay_of(&self.overlays, id.slot)?;
         let mut transfer = Transfer::new(self.peers.now, self.catalog.get(id)?, overlay);
         if transfer.proposer == self.me
-            && let Some(started_at) = self.catch_up.started_near(id.slot, self.leeway())
+            && let Some(started_at) = self.catch_up.started_near(id.slot, self.config.leeway())
         {
             transfer.withheld_until = started_at + ledger::WINDOW;
         }
@@ -290,7 +290,8 @@ impl Swarm {
     /// A proposer that announces a block which we already keep has missed our receipt.
     pub(super) fn send_receipt_again(&mut self, peer: PeerId, id: BlockId) {
         let record = self.catalog.get(id).filter(|r| r.proposer == peer && !r.custody.is_empty());
-        if let Some(record) = record.filter(|_| id.slot.saturating_add(self.leeway()) >= self.slot)
+        if let Some(record) =
+            record.filter(|_| id.slot.saturating_add(self.config.leeway()) >= self.slot)
         {
             let Receipt { chunks, signature, .. } =
                 Receipt::sign(&self.config.chain, &self.config.key, id, record.custody.clone());

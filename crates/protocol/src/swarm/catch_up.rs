@@ -13,14 +13,16 @@ use super::catalog::Outcome;
 use super::transfer::{Depth, Phase, Urgency};
 use super::{Swarm, overlay_of};
 use crate::wire::Message;
-use crate::{Answer, Dropped, Output, PeerId, Slot, Time};
+use crate::{Answer, Config, Dropped, Output, PeerId, Slot, Time};
 
 /// How often the list of slots is compared with a peer's.
 const SYNC_GAP: Duration = Duration::from_millis(1500);
 /// A starting node hears from this many peers before it trusts its list, since one may be lying...
 const FIRST_SYNCS: usize = 3;
-/// ...or waits this long, since it may be alone.
+/// ...or waits this long, since it may have fewer, or none.
 const FIRST_SYNC_PATIENCE: Duration = Duration::from_secs(3);
+/// For this long after the start, a chain may still be telling the node of slots that are long over.
+const YOUTH: Duration = Duration::from_secs(30);
 /// The most roots that clients may wait for at once.
 const MAX_FETCHES: usize = 1024;
 /// A root with no known header is asked of this many peers, this often.
@@ -42,6 +44,8 @@ pub(super) struct CatchUp {
     asked: BTreeSet<PeerId>,
     answered: BTreeSet<PeerId>,
     synced: bool,
+    /// When that asking began, and in which slot.
+    asked_since: (Time, Slot),
     sync_at: Time,
     fetches: BTreeMap<Root, Fetch>,
 }
@@ -55,16 +59,35 @@ struct Fetch {
 impl CatchUp {
     pub fn new(now: Time, slot: Slot) -> Self {
         let (asked, answered, fetches) = Default::default();
-        Self { started: (now, slot), asked, answered, synced: false, sync_at: now, fetches }
+        let started = (now, slot);
+        Self {
+            started,
+            asked,
+            answered,
+            synced: false,
+            asked_since: started,
+            sync_at: now,
+            fetches,
+        }
     }
 
     pub fn is_synced(&self) -> bool {
         self.synced
     }
 
-    /// Whether an earlier life of this node could have signed for `slot` without our knowing yet.
-    pub fn may_have_forgotten(&self, slot: Slot, leeway: Slot) -> bool {
-        !self.synced && slot < self.started.1.saturating_add(leeway)
+    /// Peers' headers are taken only up to the current slot, and an earlier life of this node may have
+    /// signed any slot that had begun. So if the slot leaps, or races ahead just after the start, the
+    /// peers must be asked again before anything is signed. Says whether they will be.
+    pub fn slot_advanced(&mut self, now: Time, from: Slot, to: Slot, config: &Config) -> bool {
+        let (since, asked_in) = self.asked_since;
+        let due = 2.0 * (now - since).div_duration_f64(config.slot_duration) + 1.0;
+        let racing = now - self.started.0 < YOUTH && (to - asked_in) as f64 > due;
+        let again = racing || to - from >= config.leeway();
+        if again {
+            (self.asked, self.answered, self.synced) = Default::default();
+            self.asked_since = (now, to);
+        }
+        again
     }
 
     /// When this node started, if an earlier life of it could have published in `slot` just before.
@@ -167,8 +190,9 @@ impl Swarm {
         let (now, first) = (self.peers.now, self.oldest_slot());
         let others = self.overlays.last().map_or(0, |o| o.epoch().roster().validators().len() - 1);
         let state = &mut self.catch_up;
-        state.synced |=
-            state.answered.len() >= others || now - state.started.0 > FIRST_SYNC_PATIENCE;
+        let is_all_there_is = now - state.asked_since.0 > FIRST_SYNC_PATIENCE
+            && (!state.answered.is_empty() || self.peers.live().next().is_none());
+        state.synced |= state.answered.len() >= others || is_all_there_is;
         let count = match state.synced {
             false => FIRST_SYNCS - state.answered.len(),
             true => usize::from(quiet && now >= state.sync_at),

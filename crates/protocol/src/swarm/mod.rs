@@ -128,16 +128,13 @@ impl Swarm {
 
     fn begin_slot(&mut self, slot: Slot) {
         if slot > self.slot {
+            if self.catch_up.slot_advanced(self.peers.now, self.slot, slot, &self.config) {
+                self.round_at = self.peers.now;
+            }
             (self.slot, self.slot_began_at) = (slot, self.peers.now);
             self.declare_rates();
             self.prune();
         }
-    }
-
-    /// How many slots a block may be early or late and still be relayed as live: two, or more where
-    /// slots are so short that nodes disagree by more.
-    fn leeway(&self) -> Slot {
-        (3000 / self.config.slot_duration.as_millis().max(100) as u64).max(2)
     }
 
     fn connected(&mut self, peer: PeerId, packet_bytes: usize) {
@@ -216,9 +213,9 @@ impl Swarm {
         let links = self.peers.linked().len();
         let mut own = self.transfers.iter().filter_map(|t| t.publication.as_ref());
         let at_leisure = quiet && !own.any(|own| own.ledger.forbids_housekeeping(now, links));
-        let over = self.slot.saturating_sub(self.leeway());
+        let over = self.slot.saturating_sub(self.config.leeway());
         // Only the next epoch gets its links ahead of time, however many are known.
-        let near = self.slot.saturating_add(self.leeway());
+        let near = self.slot.saturating_add(self.config.leeway());
         for at in 0..self.overlays.len() {
             if self.overlays.get(at + 1).is_some_and(|next| next.epoch().first_slot() <= over) {
                 self.overlays[at].retire();
