@@ -1,0 +1,129 @@
+"""The schedule, lanes, headers, receipts and certificates, written from docs/protocol.md alone."""
+
+import itertools
+import math
+import struct
+from collections import Counter
+
+from blake3 import blake3
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+
+from commitment import Layout
+
+VERSION = 1
+CHARGE = 720720
+
+
+def chunks_of(receipt):
+    return {index for start, end in receipt["chunks"] for index in range(start, end)}
+
+
+class Roster:
+    """A roster file of one epoch. Validators are named by their position in it."""
+
+    def __init__(self, file):
+        (epoch,) = file["epoch"]
+        self.chain = blake3(file["chain"].encode(), derive_key_context="swell 1 chain").digest()
+        self.seed = bytes.fromhex(epoch["seed"])
+        self.schedule = epoch.get("schedule")
+        self.validators = epoch["validators"]
+        self.keys = [validator["key"] for validator in self.validators]
+        count = len(self.keys)
+        self.lane_count = max(1, min(round(math.sqrt(count)), count // 4, 32))
+        self.lane = self._deal()
+
+    def proposer(self, slot):
+        if self.schedule:
+            return self.schedule[slot % len(self.schedule)]
+        draw = blake3(self.seed + struct.pack(">Q", slot), derive_key_context="swell 1 schedule")
+        sums = list(itertools.accumulate(validator["stake"] for validator in self.validators))
+        ticket = int.from_bytes(draw.digest()[:16], "big") % sums[-1]
+        return next(node for node, total in enumerate(sums) if total > ticket)
+
+    def _deal(self):
+        weights = [int(validator["up_mbps"] * 125000) for validator in self.validators]
+        cap = 8 * sorted(weights)[len(weights) // 2]
+        weights = [min(weight, cap) for weight in weights]
+        regions = [validator.get("region") for validator in self.validators]
+
+        def turn(node):
+            tie = blake3(bytes.fromhex(self.keys[node]), key=self.seed).digest()
+            return "address" not in self.validators[node], -weights[node], tie
+
+        lanes = [[] for _ in range(self.lane_count)]
+        for node in sorted(range(len(weights)), key=turn):
+            min(
+                lanes,
+                key=lambda lane: (
+                    sum(regions[mate] == regions[node] for mate in lane),
+                    len(lane) >= 4,
+                    sum(weights[mate] for mate in lane),
+                ),
+            ).append(node)
+        return {node: number for number, lane in enumerate(lanes) for node in lane}
+
+    def lane_chunks(self, node, layout):
+        groups = range(self.lane[node], layout.groups, self.lane_count)
+        return {index for g in groups for index in layout.group(g)}
+
+    def _signed(self, key, signature, kind, slot, root, rest=b""):
+        message = (
+            kind
+            + bytes([0, VERSION])
+            + self.chain
+            + struct.pack(">Q", slot)
+            + bytes.fromhex(root)
+            + rest
+        )
+        try:
+            VerifyKey(bytes.fromhex(key)).verify(message, bytes.fromhex(signature))
+        except BadSignatureError:
+            return False
+        return key in self.keys
+
+    def header_is_valid(self, header):
+        slot, root = header["slot"], header["root"]
+        return Layout(header["block_bytes"]).root(
+            bytes.fromhex(header["tree"])
+        ) == root and self._signed(
+            self.keys[self.proposer(slot)], header["signature"], b"swell header", slot, root
+        )
+
+    def receipt_is_valid(self, slot, root, receipt):
+        bounds = [bound for run in receipt["chunks"] for bound in run]
+        return all(a < b for a, b in itertools.pairwise(bounds)) and self._signed(
+            receipt["signer"],
+            receipt["signature"],
+            b"swell receipt",
+            slot,
+            root,
+            struct.pack(f">{len(bounds)}I", *bounds),
+        )
+
+    def certificate_is_valid(self, certificate):
+        header, receipts = certificate["header"], certificate["receipts"]
+        slot, layout = header["slot"], Layout(header["block_bytes"])
+        signers = {receipt["signer"] for receipt in receipts}
+        holdings = [chunks_of(receipt) for receipt in receipts]
+        holders = Counter(index for held in holdings for index in held)
+        charges = sorted(
+            (sum(-(-CHARGE // holders[index]) for index in held) for held in holdings), reverse=True
+        )
+        return (
+            self.header_is_valid(header)
+            and len(signers) == len(receipts)
+            and self.keys[self.proposer(slot)] not in signers
+            and all(self.receipt_is_valid(slot, header["root"], r) for r in receipts)
+            and all(index < layout.n for index in holders)
+            and sum(charges[: certificate["margin"]]) <= CHARGE * (len(holders) - layout.k)
+        )
+
+    def is_equivocation(self, headers):
+        a, b = headers
+        return (
+            a["slot"] == b["slot"]
+            and a["root"] != b["root"]
+            and self.header_is_valid(a)
+            and self.header_is_valid(b)
+        )
