@@ -15,8 +15,9 @@ use super::stock::Stock;
 use crate::wire::{Hop, PieceId};
 use crate::{IndexSet, PeerId, Purpose, Time};
 
-/// A feed sends this many pieces before the next has a turn; they leave in one system call.
-const BURST: u32 = 12;
+/// A feed sends this many pieces before the next has a turn; they leave in one system call. The
+/// first is for where uplink is scarce, and every feed has a backlog for the others to wait behind.
+const BURST: (f64, f64) = (2.0, 12.0);
 /// A feed that has used up its grant rests for this long beyond it, so that it resumes in a burst.
 const REST: Duration = Duration::from_millis(8);
 /// How often a feed to a silent peer looks again.
@@ -77,6 +78,7 @@ pub(super) struct Feeds {
     idle_subscribers: Vec<PeerId>,
     idle_askers: Vec<PeerId>,
     turns: [VecDeque<PeerId>; 3],
+    burst: u32,
     sent_in_turn: u32,
     promoted: usize,
     resting: BinaryHeap<Reverse<(Time, PeerId)>>,
@@ -103,6 +105,10 @@ impl Log {
 }
 
 impl Feeds {
+    pub fn new(tightness: f64) -> Self {
+        Self { burst: (BURST.0 / tightness).min(BURST.1) as u32, ..Self::default() }
+    }
+
     fn feed(&mut self, peer: PeerId, rank: Rank) -> &mut Feed {
         self.feeds.entry(peer).or_insert_with(|| Feed {
             rank,
@@ -245,7 +251,7 @@ impl Feeds {
                 self.sent_in_turn = 0;
                 continue;
             }
-            if self.sent_in_turn >= BURST {
+            if self.sent_in_turn >= self.burst {
                 self.turns[rank as usize].rotate_left(1);
                 self.sent_in_turn = 0;
             }

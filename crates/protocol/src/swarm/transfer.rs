@@ -107,7 +107,7 @@ impl Transfer {
             urgency: Urgency::Old,
             phase: Phase::Serving,
             stock: Stock::new(header.commitment),
-            feeds: Feeds::default(),
+            feeds: Feeds::new(overlay.contacts.yardstick.tightness()),
             publication: None,
             watch: None,
             repair: None,
