@@ -21,8 +21,9 @@ Real, release build, four cases at once on a shared machine. Seconds from the pu
 | MTU 1,492, dropping silently | 1.49 | 1.70 | 1.47 | 1.79 |
 | MTU 1,400 on the interface | 1.54 | 1.66 | 1.53 | 1.79 |
 | MTU 1,280, dropping silently | 1.55 | 1.63 | 1.54 | 1.75 |
+| the same on IPv6 alone (run by itself) | 1.58 | 1.64 | 1.58 | 1.66 |
 
-The last four shared a run, whose first block met a machine with no idle core; that block is each
+Rows five to eight shared a run, whose first block met a machine with no idle core; that block is each
 one's worst. An earlier run of all eight at once, while other work raised the load average to 140 on
 32 cores, failed, the plain case too: two or three blocks in a row took over 4 s, and the
 last block was back to about 2 s. A node needs its CPU.

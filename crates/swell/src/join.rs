@@ -74,7 +74,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     std::fs::write(&entry_file, &entry)
         .with_context(|| format!("cannot write {}", entry_file.display()))?;
 
-    eprintln!("Wrote a key, a token and a config to {}. The roster entry is:\n", out.display());
+    eprintln!("Wrote a key, a token and {}. The roster entry is:\n", config.display());
     print!("{entry}");
     eprintln!("\nSend it ({}) to whoever keeps the roster.", entry_file.display());
     eprintln!("Put the roster that comes back at {}, and then:\n", out.join(roster).display());
