@@ -59,8 +59,9 @@ own full queue in 0.4 s, was done before any queue had stood for long enough, an
 | Heavy loss after a long queue lowers capacity at once | 7 s, in the second allowance | 2.3 s |
 | It must show on most paths, or a third of liars could throttle a proposer | 7 s or more | 3.6-7 s: relays now learn more slowly |
 | The ledger is told that most of those bytes never left the host | 2.4 s | 2.2-4.1 s |
+| An estimate that is well used and shows no queue grows by 4% a period; evidence from a stalled host is thrown away | 2.0 s | 2.2-2.4 s |
 
-At twice the true rate, p99 is 1.99 s against 1.83 s. At fifty times, blocks take 3 to 11 s.
+At twice the true rate, p99 is 2.00 s against 1.83 s.
 
 We did not use slow start. It would make every validator's first block late, to help those who
 misconfigure.

@@ -15,6 +15,8 @@ use crate::Time;
 
 /// How often a link's rate is reconsidered while it is in use.
 const PERIOD: Duration = Duration::from_millis(50);
+/// A period that lasts this long was stretched by a stalled or paused host.
+const STALL: Duration = Duration::from_millis(200);
 /// Rates are measured over this many periods, which spans a couple of acknowledgements.
 const HISTORY: usize = 6;
 /// A shared delay above this is a standing queue. Senders' own pacing accounts for a quarter of it.
@@ -31,6 +33,8 @@ const MAX_SAMPLES: usize = 64;
 const MIN_CAPACITY: f64 = 1.0 / 200.0;
 /// The share by which a lowered estimate creeps back each second, in case the cause has gone.
 const RECOVERY_PER_S: f64 = 0.005;
+/// While it is in use, it grows by this factor in each period.
+const PROBING: f64 = 1.04;
 /// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
 const MIN_LEVEL: f64 = 0.6;
 /// Below 1, a level falls by at most this much in a period.
@@ -189,6 +193,12 @@ impl Gauge {
         if now - open.start < PERIOD {
             return None;
         }
+        // While traffic flows we are called every period. If not, the host stalled, and the queues
+        // and losses that this caused say nothing about the link.
+        if now - open.start > STALL {
+            (self.history, self.samples, self.queue, self.spell) = Default::default();
+            return Some(Reading::Afresh);
+        }
         self.samples.sort_unstable_by_key(|sample| sample.1);
         if let Some(&(_, median)) = self.samples.get(self.samples.len().saturating_sub(1) / 2) {
             self.queue = median;
@@ -230,7 +240,9 @@ impl Gauge {
                 let floor = if loss > OVERFLOW.0 { 0.0 } else { self.capacity * 0.9 };
                 return Some(self.lower(now, (rate * 1.05).max(floor)));
             }
-            self.capacity = self.capacity.max(rate * if standing { 1.0 } else { 1.1 });
+            // A link that is well used and does not queue at all may well carry more.
+            let has_room = rate > 0.7 * self.capacity && self.queue < STANDING_QUEUE / 2;
+            self.capacity = self.capacity.max(rate) * if has_room { PROBING } else { 1.0 };
             self.capacity = self.capacity.min(self.declared);
         }
         self.history.push(Period { start: now, queue_at_start: self.queue, ..Period::default() });
