@@ -38,7 +38,7 @@ def run_trial(name, options):
     with tempfile.TemporaryDirectory(prefix="swell-audit-", ignore_cleanup_errors=True) as work:
         try:
             asyncio.run(run(Path(work)))
-        except Exception:
+        except Exception:  # noqa: BLE001 - what was recorded is still judged
             print(f"The trial {name} did not finish:\n{traceback.format_exc()}", file=sys.stderr)
 
 

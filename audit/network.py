@@ -165,20 +165,19 @@ class Network:
 
     # Faults.
 
-    async def start(self, node, told_after_s=0):
+    async def start(self, node, told=True):
         process = self.processes[node] = await self.spawn("run", "--config", self.configs[node])
         self.background(self._mind(node, process))
-        await self.join(node, told_after_s)
+        await self.join(node, told)
 
-    async def join(self, node, told_after_s=0):
-        """Attaches a node's clients. If the audit turns the slots, it tells the node the current one."""
+    async def join(self, node, told=True):
+        """Attaches a node's clients. Unless the clock does it, the node is `told` the slot."""
         await self._until_ok(node, "/healthz")
         following = asyncio.Event()
         self.background(self._follow(node, following))
         await following.wait()
         self.live.add(node)
-        if not self.clocked:
-            await asyncio.sleep(told_after_s)
+        if told and not self.clocked:
             await self.call(node, f"/v1/slots/{self.slot()}", b"")
         self.note("up", node=node)
 

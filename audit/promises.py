@@ -241,7 +241,8 @@ def upload_is_bounded(h):
 def custody_is_served(h):
     """An acknowledged chunk is served for 100 slots, across kills."""
     for e in h.all("chunk"):
-        if e["status"] and e["index"] in h.owed(e["node"], e["root"], e["began"], e["t"]):
+        node, span = e["node"], (e["began"], e["t"])
+        if h.live(node, *span) and e["index"] in h.owed(node, e["root"], *span):
             yield e["status"] == 200, e
 
 
