@@ -59,7 +59,7 @@ def settings_for(system, links):
     table = tomllib.loads((HERE / "settings.toml").read_text())[system]
     inherited = settings_for(table.pop("like"), links) if "like" in table else {}
     common = {name: value for name, value in table.items() if name not in LINKS}
-    return inherited | common | table.get(LINKS[links][0], {})
+    return inherited | common | table.get(LINKS[links][0], {}) | table.get(links, {})
 
 
 def measure_swell(scenario, directory):
@@ -107,6 +107,10 @@ def print_table(results):
             comparable = system != "swell" and ours and row["p99_s"]
             ratio = f"{ours / row['p99_s']:.2f}" if comparable else ""
             print_row(links, system, *cells(row), cpu_cell(row), ratio)
+    print()
+    for links in LINKS:
+        if broken := results.get(links, {}).get("swell", {}).get("violations"):
+            print(f"- On {links}, Swell's checker counted {broken} violations (lateness is one).")
 
 
 def load_results():
