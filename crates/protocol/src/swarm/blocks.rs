@@ -360,7 +360,7 @@ impl Swarm {
                 && now - t.gained_at < FLOWING
                 && now - t.opened_at < LIVE_FOR
         };
-        let (arriving, flowing) = (self.transfers.iter().position(receiving), self.block_flowing());
+        let (arriving, flowing) = (self.transfers.iter().position(receiving), self.awaits_pause());
         let mut busy = false;
         for (at, transfer) in self.transfers.iter_mut().enumerate() {
             let id = transfer.id();

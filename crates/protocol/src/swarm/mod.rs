@@ -58,6 +58,10 @@ const FLOWING: Duration = Duration::from_millis(300);
 /// It does so for at most this long after its last chunk came, or one peer that kept asking could
 /// hold up all catching up and housekeeping.
 const STRAGGLERS: Duration = Duration::from_millis(1500);
+/// Other work waits this long for a pause between live blocks...
+const PAUSE_PATIENCE: Duration = Duration::from_secs(5);
+/// ...and a pause makes up for this many times its length, so that a mere gap does not count as one.
+const PAUSE_WORTH: u32 = 4;
 /// Stands for this node until it is in a roster.
 const NOBODY: PeerId = PeerId(u32::MAX);
 
@@ -79,8 +83,8 @@ pub struct Swarm {
     next_up: Option<(u16, Turn)>,
     tick_at: Time,
     round_at: Time,
-    /// When no block was last seen flowing.
-    quiet_at: Time,
+    /// For how long live blocks have flowed without the pauses that other work waits for.
+    unrested: Duration,
 }
 
 impl Swarm {
@@ -99,7 +103,7 @@ impl Swarm {
             next_up: None,
             tick_at: now,
             round_at: now,
-            quiet_at: now,
+            unrested: Duration::ZERO,
             config,
         };
         swarm.add_epoch(epoch);
@@ -177,6 +181,12 @@ impl Swarm {
         self.transfers.iter().any(|t| now - t.used_at < FLOWING && t.is_spreading(now, STRAGGLERS))
     }
 
+    /// Whether housekeeping and old blocks should wait. Where blocks follow each other without a
+    /// pause they cannot, and take what the live ones leave.
+    fn awaits_pause(&self) -> bool {
+        self.unrested <= PAUSE_PATIENCE && self.block_flowing()
+    }
+
     fn run_timers(&mut self) {
         let now = self.peers.now;
         if now >= self.round_at {
@@ -203,14 +213,12 @@ impl Swarm {
     }
 
     fn round(&mut self) {
-        let now = self.peers.now;
-        let flowing = self.block_flowing();
-        // Where blocks follow each other without a pause, housekeeping cannot wait for one.
-        if !flowing {
-            self.quiet_at = now;
-        }
-        let quiet = !flowing || now - self.quiet_at > Duration::from_secs(5);
-        let links = self.peers.linked().len();
+        self.unrested = match self.block_flowing() {
+            true => (self.unrested + ROUND).min(2 * PAUSE_PATIENCE),
+            false => self.unrested.saturating_sub(ROUND * PAUSE_WORTH),
+        };
+        let quiet = !self.awaits_pause();
+        let (now, links) = (self.peers.now, self.peers.linked().len());
         let mut own = self.transfers.iter().filter_map(|t| t.publication.as_ref());
         let at_leisure = quiet && !own.any(|own| own.ledger.forbids_housekeeping(now, links));
         let over = self.slot.saturating_sub(self.config.leeway());

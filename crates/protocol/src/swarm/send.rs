@@ -72,7 +72,7 @@ impl Swarm {
         if queue >= QUEUE {
             return None;
         }
-        let (now, flowing) = (self.peers.now, self.block_flowing());
+        let (now, flowing) = (self.peers.now, self.awaits_pause());
         let count = self.transfers.len();
         for urgency in [Urgency::Live, Urgency::Contested, Urgency::Old] {
             // Old blocks take turns, or those who ask for one could starve those who ask for another.
@@ -94,7 +94,7 @@ impl Swarm {
     }
 
     pub(super) fn send_deadline(&self) -> Time {
-        let (now, flowing) = (self.peers.now, self.block_flowing());
+        let (now, flowing) = (self.peers.now, self.awaits_pause());
         let drained_at = self.peers.uplink.drained_at();
         let deadlines = self.transfers.iter().map(|transfer| {
             let seeds = transfer.publication.as_ref().map_or(Time::NEVER, |p| p.deadline());

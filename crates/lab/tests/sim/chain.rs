@@ -1,0 +1,36 @@
+//! What a chain does that Tidewater's calm days do not show: short rounds, and changes of the set.
+
+use swell_lab::plan::{Overrides, Plan};
+use swell_lab::scenario::Scenario;
+use swell_protocol::Purpose;
+
+use crate::harness::{plan, run};
+
+fn shipped(text: &str) -> Plan {
+    Plan::resolve(&Scenario::parse(text).unwrap(), Overrides::default()).unwrap()
+}
+
+#[test]
+fn a_validator_catches_up_though_the_rounds_never_pause() {
+    let plan = shipped(include_str!("../../../../scenarios/faults/short-rounds.toml"));
+    run(plan).holds(&["P2a", "P2c"]).delivers_everything();
+}
+
+#[test]
+fn a_fifth_of_the_set_is_replaced_and_no_block_is_late() {
+    let blocks = "[blocks]\ncount = 4\nsize_mb = 1\nlist = [{ slot = 2, proposer = 23 }]";
+    let change = "[[epochs]]\nslot = 2\njoin = 4\nleave = { count = 4 }";
+    let fetch = "[[events]]\nat_s = 21\ndo = { fetch = { blocks = 3 } }\nwho = { list = [20] }";
+    let outcome = run(plan(24, &[blocks, change, fetch].join("\n"))).holds(&["P2a", "P2c", "P5"]);
+    assert_eq!((outcome.summary.pairs, outcome.summary.late), (4 * 19, 0));
+    assert!(outcome.held_at(20, 0).is_some(), "a newcomer finds the old epoch's block");
+}
+
+#[test]
+fn validators_outside_the_set_take_no_bandwidth() {
+    let rest = "[blocks]\ncount = 2\nsize_mb = 0.5\n[[epochs]]\nslot = 2\njoin = 2";
+    let outcome = run(plan(10, rest)).holds(&["P2a"]);
+    for waiting in 8..10 {
+        assert_eq!(outcome.remains[&waiting].counters.received_bytes.get(Purpose::Relay), 0);
+    }
+}
