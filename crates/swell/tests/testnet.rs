@@ -165,6 +165,32 @@ fn machines_share_a_run_and_check_merges_their_parts() {
 }
 
 #[test]
+fn the_python_client_publishes_and_reads_back_on_a_kept_testnet() {
+    let bench = Bench::new("");
+    let mut harness = bench.start(&["--keep", "--blocks", "1"]);
+    await_line(&mut harness, "still up");
+    let client = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/client.py");
+    let output = Command::new("python3").arg(client).arg(bench.path("out/nodes.json")).output();
+    signal("INT", &harness.id().to_string());
+    harness.wait().unwrap();
+    let output = output.expect("this test needs python3");
+    let text = printed(&output);
+    assert!(output.status.success(), "{text}");
+    for claim in ["is available", "all 6 validators returned the same", "is missing"] {
+        assert!(text.contains(claim), "{text}");
+    }
+    bench.assert_nothing_is_left();
+}
+
+#[test]
+fn running_nodes_take_a_new_validator_set_and_remember_it() {
+    let change = "[[epochs]]\nslot = 1\nnotice_s = 7\njoin = 1\nleave = { list = [0] }\n";
+    let restart = "[[events]]\nat_s = 4.5\ndo = 'stop'\nwho = { list = [1] }\nfor_s = 0.5\n";
+    let summary = delivered(Bench::new(&[change, restart].concat()).start(&[]));
+    assert!(summary["pairs"].as_u64() >= Some(7));
+}
+
+#[test]
 fn ctrl_c_leaves_nothing_and_is_not_a_pass() {
     let bench = Bench::new("");
     let mut harness = bench.start(&[]);

@@ -351,8 +351,9 @@ impl Swarm {
 
     /// Runs each block's timers, and says whether any has work that needs them again soon.
     pub(super) fn tend_transfers(&mut self) -> bool {
+        self.demote_overtaken();
         self.pursue_fetches();
-        let now = self.peers.now;
+        let (now, queued) = (self.peers.now, self.queued_gathers());
         let receiving = |t: &Transfer| {
             t.urgency == Urgency::Live
                 && t.watch.is_some()
@@ -375,7 +376,7 @@ impl Swarm {
                     // Providers send an earlier block first, so it is no fault if this one waits.
                     Urgency::Live => arriving.is_some_and(|first| first < at),
                     Urgency::Contested => arriving.is_some(),
-                    Urgency::Old => flowing,
+                    Urgency::Old => flowing || queued.contains(&id),
                 };
                 let wanted = self.catch_up.is_fetching(id.root);
                 transfer.gather(paused, wanted, overlay, peers);

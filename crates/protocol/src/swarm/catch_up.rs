@@ -10,10 +10,10 @@ use rand::seq::IteratorRandom;
 use swell_codec::Root;
 
 use super::catalog::Outcome;
-use super::transfer::{Depth, Phase, Urgency};
+use super::transfer::{Depth, Phase, Transfer, Urgency};
 use super::{Swarm, overlay_of};
 use crate::wire::Message;
-use crate::{Answer, Config, Dropped, Output, PeerId, Slot, Time};
+use crate::{Answer, BlockId, Config, Dropped, Event, Output, PeerId, Slot, Time};
 
 /// How often the list of slots is compared with a peer's.
 const SYNC_GAP: Duration = Duration::from_millis(1500);
@@ -168,12 +168,46 @@ impl Swarm {
     }
 
     fn has_room_to_gather(&self) -> bool {
-        let moving = self.transfers.iter().filter(|transfer| {
+        self.moving_old().count() < OLD_GATHERS.0
+    }
+
+    fn moving_old(&self) -> impl Iterator<Item = &Transfer> {
+        self.transfers.iter().filter(|transfer| {
             transfer.urgency == Urgency::Old
                 && matches!(transfer.phase, Phase::Gathering | Phase::Rebuilding)
                 && self.peers.now - transfer.gained_at < OLD_GATHERS.1
-        });
-        moving.count() < OLD_GATHERS.0
+        })
+    }
+
+    /// A live block that has been left behind by later ones is caught up on like any old block.
+    /// Otherwise a node that lags shares its downlink among ever more blocks, and finishes none.
+    pub(super) fn demote_overtaken(&mut self) {
+        let live = self.transfers.iter().filter(|transfer| transfer.urgency != Urgency::Old);
+        let newest = live.map(|transfer| transfer.header.slot).max().unwrap_or(0);
+        let first_live = newest.min(self.slot).saturating_sub(self.leeway());
+        for transfer in &mut self.transfers {
+            if transfer.urgency != Urgency::Old
+                && transfer.phase == Phase::Gathering
+                && transfer.header.slot < first_live
+                && let Some(record) = self.catalog.get_mut(transfer.id())
+            {
+                transfer.stop_gathering(&mut self.peers);
+                transfer.urgency = Urgency::Old;
+                transfer.start_repair(None, &mut self.peers);
+                if !std::mem::replace(&mut record.reported_missing, true) {
+                    self.peers.report(Event::Missing(transfer.id()));
+                }
+            }
+        }
+    }
+
+    /// The old blocks that must wait for others to finish. Those that clients want go first, and
+    /// beside a live block only one goes at a time.
+    pub(super) fn queued_gathers(&self) -> Vec<BlockId> {
+        let mut moving: Vec<_> = self.moving_old().collect();
+        moving.sort_by_key(|t| (!self.catch_up.is_fetching(t.id().root), t.opened_at));
+        let at_once = if self.block_flowing() { 1 } else { OLD_GATHERS.0 };
+        moving.into_iter().skip(at_once).map(Transfer::id).collect()
     }
 
     /// One round of looking for what is missing.

@@ -1,0 +1,104 @@
+//! The finalised chain, as one validator has it.
+//!
+//! Simplex reports only some finalisations, and each is final for its ancestors too. So the ledger
+//! walks back from the newest root until it meets its own last block. The same walk is all that a
+//! restarted validator does to catch up: Swell fetches whatever it has missed of the last 100 slots.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use swell_node::{Answer, Node, Root};
+use tokio::sync::watch;
+
+use crate::block::{GENESIS, Place};
+
+/// A finalised block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tip {
+    pub view: u64,
+    pub root: Root,
+}
+
+impl Tip {
+    /// Moves on to a later block, and says whether it was one.
+    pub fn advance(&mut self, to: Self) -> bool {
+        let is_later = to.view > self.view;
+        if is_later {
+            *self = to;
+        }
+        is_later
+    }
+}
+
+/// One line of a validator's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Entry {
+    /// The next block of the chain, with the length and the hash of the bytes that were read.
+    Finalised { view: u64, root: Root, bytes: usize, blake3: String },
+    /// This validator found a proposal invalid, and voted against it.
+    Rejected { view: u64, root: Root },
+    /// This validator is crooked, and has proposed an inconsistent encoding.
+    Poisoned { view: u64, root: Root },
+}
+
+/// A file of entries, in JSON. Each is one write, so a kill tears none.
+#[derive(Clone)]
+pub struct Log(Arc<File>);
+
+impl Log {
+    pub fn open(path: &Path) -> Result<Self> {
+        Ok(Self(Arc::new(File::options().create(true).append(true).open(path)?)))
+    }
+
+    /// What has been written so far.
+    pub fn read(path: &Path) -> Vec<Entry> {
+        let text = fs::read_to_string(path).unwrap_or_default();
+        text.lines().map_while(|line| serde_json::from_str(line).ok()).collect()
+    }
+
+    pub fn write(&self, entry: &Entry) {
+        let line = serde_json::to_string(entry).expect("an entry is plain data") + "\n";
+        (&*self.0).write_all(line.as_bytes()).expect("a validator cannot go on without its log");
+    }
+}
+
+/// The last block that a log has.
+pub fn last_finalised(entries: &[Entry]) -> Tip {
+    let last = entries.iter().rev().find_map(|entry| match *entry {
+        Entry::Finalised { view, root, .. } => Some(Tip { view, root }),
+        _ => None,
+    });
+    last.unwrap_or(Tip { view: 0, root: GENESIS })
+}
+
+/// Writes down every finalised block after `last`, in order, for as long as consensus runs.
+pub async fn follow(
+    node: Node,
+    log: Log,
+    mut last: Tip,
+    mut tips: watch::Receiver<Tip>,
+) -> Result<()> {
+    loop {
+        let tip = *tips.wait_for(|tip| tip.view > last.view).await?;
+        let (mut root, mut newest_first) = (tip.root, Vec::new());
+        while root != last.root {
+            let Answer::Available(block) = node.verdict(root).await? else {
+                bail!("{root} is finalised and invalid, so over a third of the validators lie");
+            };
+            let Place { view, parent } =
+                Place::of(&block).filter(|place| place.view > last.view).with_context(|| {
+                    format!("{root} is finalised and does not extend this chain")
+                })?;
+            let blake3 = blake3::hash(&block).to_string();
+            newest_first.push(Entry::Finalised { view, root, bytes: block.len(), blake3 });
+            root = parent;
+        }
+        newest_first.iter().rev().for_each(|entry| log.write(entry));
+        last = tip;
+    }
+}
