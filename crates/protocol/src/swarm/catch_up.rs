@@ -184,7 +184,7 @@ impl Swarm {
     pub(super) fn demote_overtaken(&mut self) {
         let live = self.transfers.iter().filter(|transfer| transfer.urgency != Urgency::Old);
         let newest = live.map(|transfer| transfer.header.slot).max().unwrap_or(0);
-        let first_live = newest.min(self.slot).saturating_sub(self.leeway());
+        let first_live = newest.min(self.slot).saturating_sub(self.config.leeway());
         for transfer in &mut self.transfers {
             if transfer.urgency != Urgency::Old
                 && transfer.phase == Phase::Gathering
