@@ -269,7 +269,7 @@ def custody_is_pruned(h):
 
 @promise("5d", timing=True)
 def custody_is_restored(h):
-    """A node whose disk was emptied, rolled back or damaged at rest fetches its lane again."""
+    """A node whose disk was emptied, rolled back or damaged fetches its lane again."""
     for e in h.ok("custody"):
         node, root, since = e["node"], e["root"], e["began"] - MEND_S
         if (

@@ -5,7 +5,7 @@ Everything else is left for the checker to work out from the record.
 """
 
 from .crooked import crooked
-from .delivery import chaos, disks, outages, survivors, timed
+from .delivery import chaos, disks, live_damage, outages, survivors, timed
 from .interface import interface
 from .signing import signing, signing_by_clock
 
@@ -19,6 +19,7 @@ TRIALS = {
         survivors,
         outages,
         disks,
+        live_damage,
         interface,
         crooked,
     )

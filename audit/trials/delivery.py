@@ -268,3 +268,31 @@ async def disks(net, quick):
         await net.each(net.read_back, net.live, root, 20)
         await net.each(net.fetch, [full, wiped, rolled, rotten], root)
     await net.statuses()
+
+
+async def live_damage(net, quick):
+    """Disks that rot, or are emptied, under nodes that go on running."""
+    await net.create(12, slot_ms=1000)
+    proposers = {net.roster.proposer(net.slot() + ahead) for ahead in range(1, 8)}
+    rotten, emptied = net.random.sample(sorted(set(net.nodes) - proposers), 2)
+    before = await spread(net, (await net.next_slot())[0], 900_000, dispersed=True)
+    await asyncio.sleep(1)
+    net.drop_archive(rotten)
+    net.flip_bits(rotten, "*.custody", flips=100)
+    net.wipe(emptied)
+    await net.read_back(rotten, before["root"], count=before["n"])
+
+    # Whatever a node acknowledges from here on, it owes.
+    after = await spread(net, (await net.next_slot())[0], 90_000, dispersed=True)
+    await asyncio.sleep(1)
+    await net.custody(emptied, after["root"])
+    peers = net.live - {emptied}
+    await net.each(net.pause, peers)
+    await net.kill(emptied)
+    await net.start(emptied)
+    await net.custody(emptied, after["root"])
+    await net.each(net.resume, peers)
+
+    await asyncio.sleep(32)
+    await net.each(net.read_back, [rotten, emptied], before["root"])
+    await net.statuses()
