@@ -19,6 +19,8 @@
 //!   needs no second encoding.
 //! - Which chunks are missing is the same for every slice, so the [`field`] work is done once.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod field;
 #[cfg(target_arch = "x86_64")]
 mod gfni;
@@ -145,7 +147,7 @@ mod tests {
 
     use super::*;
 
-    /// Both kernels, where the processor has two, against the crate's own encoder.
+    /// Every kernel that the processor can run, against the crate's own encoder.
     #[test]
     fn any_half_completes_to_the_reference_codeword() {
         let mut rng = ChaCha8Rng::seed_from_u64(7);
@@ -161,7 +163,7 @@ mod tests {
             let window =
                 |start| Vec::from_iter((0..2 * k).map(|i| (start..start + k).contains(&i)));
             for (tasks, is_known) in (1..).zip([scattered, window(0), window(1), window(k)]) {
-                for kernel in [kernel::fastest, kernel::portable] {
+                for kernel in [kernel::fastest, kernel::without_gfni, kernel::portable] {
                     let mut chunks = codeword.clone();
                     let rows = chunks.iter_mut().zip(&is_known).map(|(chunk, &is_known)| {
                         if is_known {

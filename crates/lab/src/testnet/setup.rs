@@ -32,16 +32,21 @@ pub struct Tuning {
     /// Each node's threads for coding [default: 1 to 4, by how many nodes share a core].
     #[arg(long, value_name = "N")]
     coding_threads: Option<usize>,
-    /// The least time between two turns of a node's network thread [default: the node's own].
+    /// The least time between two turns of a node's network thread [default: 2 to 8 ms, likewise].
     #[arg(long, value_name = "MICROSECONDS")]
     tick_us: Option<u64>,
 }
 
 impl Tuning {
-    /// Left to itself, every node would start a coding thread for every core.
+    /// Left to itself, every node would start a coding thread for every core, and wake more often
+    /// than a crowded machine can afford.
     pub(super) fn suited_to(self, cores: usize, nodes: usize) -> Self {
         let threads = (8 * cores / nodes).clamp(1, cores.min(4));
-        Self { coding_threads: self.coding_threads.or(Some(threads)), ..self }
+        let tick_us = (1000 * nodes / cores / 2).clamp(2000, 8000) as u64;
+        Self {
+            coding_threads: self.coding_threads.or(Some(threads)),
+            tick_us: self.tick_us.or(Some(tick_us)),
+        }
     }
 }
 

@@ -88,14 +88,16 @@ pub struct Workers {
 
 impl Workers {
     pub fn new(store: Arc<Store>, mailer: Mailer, coding_threads: usize) -> io::Result<Self> {
+        // The protocol bounds the blocks in memory, and so the rebuilds.
+        let coding = Crew::new("coding", coding_threads, 3, usize::MAX)?.pool;
+        coding.spawn_fifo(warm_up);
         Ok(Self {
             store,
             mailer,
-            // The protocol bounds the blocks in memory, and so the rebuilds.
-            coding: Crew::new("coding", coding_threads, 3, usize::MAX)?.pool,
+            coding,
             custody: Crew::new("custody", 1, 0, MAX_DISK_JOBS)?,
             reader: Crew::new("reader", 1, 6, MAX_DISK_JOBS)?,
-            archive: Crew::new("archive", 1, 10, MAX_ARCHIVE_JOBS)?,
+            archive: Crew::new("archive", 1, 19, MAX_ARCHIVE_JOBS)?,
             dropped: QueueDrops::default(),
         })
     }
@@ -145,6 +147,11 @@ impl Workers {
         let store = self.store.clone();
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.prune(before)));
     }
+}
+
+/// The codec builds its tables on first use, which the first block must not wait for.
+fn warm_up() {
+    swell_codec::encode(vec![1].into()).ok();
 }
 
 fn report(mailer: &Mailer, input: Input) {
