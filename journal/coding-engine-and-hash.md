@@ -111,3 +111,5 @@ processor time. The sizes above are kind to 128 MB (k is just under a power of t
 
 ARM. The code for other architectures passes the tests when forced on x86-64, but has not run on NEON,
 and has no prefetch there. On x86-64, prefetching took the portable kernel's 16 MB encode from 35 ms to 23.
+
+A third kernel, for AVX2 without GFNI, came later. [cpu.md](cpu.md) says why.

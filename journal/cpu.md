@@ -1,0 +1,69 @@
+# Where the CPU goes
+
+## The problem
+
+A real validator has cores to spare. A testnet puts 2 to 30 validators on each core, and they all
+rebuild in the same instant, so there CPU turns into time. With `full-blocks` the last chunk came at
+1.66 s, and the block at 2.2 s.
+
+All figures are from real processes, in single runs of 3 to 6 blocks. *Xeon* is a shared 32-core VM
+with GFNI. *EPYC* is a 32-core Zen 3 VM without it, which ran nothing else but had neighbours on its
+host. This prints each block's stages:
+
+    experiments/cpu/stages target/release/swell scenarios/full-blocks.toml --blocks 4
+
+## Rebuilding
+
+On the EPYC, `perf` put 39% of all CPU in `reed-solomon-simd`'s AVX2 loops and the calls to them. Our
+rows are two columns wide, and for each the library fetches 128 bytes from a table of 8 MB. The
+lookups are linear in the multiplier, so our own AVX2 kernel makes them from two tables of 32 KB. On
+one thread of the Xeon, that takes a 16 MB rebuild from 62 ms to 45 (GFNI: 27). With many processes
+sharing a cache it gains more. The same commit also builds the tables at start-up, and lowers the
+archive thread's priority.
+
+| EPYC, before and after | `full-blocks` | `thousand`, unstretched |
+|---|--:|--:|
+| median wait for the rebuild, by block, ms | 324-517 → 141-308 | 510-2,373 → 239-439 |
+| p99 of the first block, s | 2.18 → 2.01 | 5.18 → 3.53 |
+| p99 of the worst later block, s | 2.22 → 1.98 | 2.50 → 2.18 |
+| CPU for a node and a block, ms | 481 → 345 | 168 → 131 |
+| most memory, MB | 103 → 95 | 37 → 30 |
+
+Neither meets its target on that machine. What bounds `full-blocks` is that 64 rebuilds start
+together on 32 cores; the chunks are there at 1.66 to 1.70 s. For `thousand`, the last chunks come at
+1.9 s, and three quarters of the CPU was the network threads', with no function above 3%.
+
+## Waking
+
+On the Xeon a turn of the network thread costs about 50 µs with nothing to do, and a packet about
+7 µs, whether sent or received. The profile is flat, as it is when every turn starts with cold caches.
+So while traffic flows, the thread sleeps a whole tick between turns.
+
+| `scaled`, CPU for a node and a block, ms | 2 ms tick | 4 | 5 | 8 |
+|---|--:|--:|--:|--:|
+| Xeon | 111 | 85 | | 76 |
+| EPYC | 152 | | 115 | |
+
+On the EPYC, later blocks had a p99 of 1.58 s at 2 ms, and 1.56 to 1.59 s at 5 ms. A node's default
+stays at 2 ms. The testnet lengthens it to 8 ms as nodes crowd a core; the protocol queues 12 ms of
+packets, so a longer one would idle the link.
+
+Some 35 ms of the Xeon's figures was the time between blocks, before heartbeats were thinned. Two in
+five of those wake-ups are the emulated link's: it wakes to read a packet, and again when it is due.
+
+## What did not help
+
+| tried | result |
+|---|---|
+| Getting a rebuild's memory when its header arrives (`experiments/cpu/early-memory.patch`) | We guessed that page faults were the wait. Clearing pages was 2.5% of the CPU. Later blocks waited 423 and 297 ms without it, and 414 and 307 ms with it, for up to 24 MB more. |
+| One coding thread, not four, for `full-blocks` | Rebuilds waited as long, and encoding took 58-100 ms, not 36-65. |
+| mimalloc | 93 ms a block against 94 and 102, side by side at 64 nodes, and 50 MB against 23. |
+| Fat LTO, one codegen unit | 89 ms against the same 94 and 102: too close to the noise for a build of minutes. |
+
+## Open
+
+The first block of a run is still much slower on the EPYC, now mostly in the hand-over to clients: a
+median of 0.6 s in `scaled`, against 1 ms later. One block in twenty is enough to set the p99. In those
+runs the VM waited long for its host, so we suspect that the host was backing memory on first touch.
+We have not shown it. Our one run of `scaled` after the new kernel was hit hardest: its first block
+had a p99 of 3.24 s, against 2.06 s before, and its later ones 1.55 to 1.62 s. Touching a few gigabytes before the run would tell.
