@@ -75,7 +75,7 @@ Two hops are not bad. At 100 validators on mixed links they tie, and at 1,000 x 
 
 ## Why √N
 
-The optimum is flat. Half as many lanes cost 50-100 ms in `brief`, where each member then carries a
-coarser share. Twice as many cost links and bytes, and gain nothing that shows above the noise. At
+The optimum is flat. Half as many lanes cost 50-100 ms in `brief`.
+Twice as many cost links and bytes, and gain nothing that shows above the noise. At
 1,000, 16 lanes are as fast as 32 and 1-3% cheaper in bytes, but double what each validator must
 keep in custody.
