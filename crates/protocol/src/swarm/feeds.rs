@@ -25,6 +25,9 @@ const SILENT_REST: Duration = Duration::from_millis(100);
 /// In this long a peer is sent by name what rebuilds a block, and a quarter more for losses.
 /// Only a leech wants more.
 const QUOTA_PERIOD: Duration = Duration::from_secs(4);
+/// A feed keeps its rank while it has been sent, again or by name, no more than one and a half times
+/// its log and this many pieces. Or one lane-mate could take the whole uplink, by asking for it.
+const FREE_EXTRAS: usize = 32;
 
 /// The order in which feeds get the uplink.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,6 +53,8 @@ struct Feed {
     /// How many more pieces it may be sent by name.
     quota: u32,
     quota_renews_at: Time,
+    /// How many pieces it has been sent again or by name.
+    extras: usize,
     /// No longer than the link's packets in flight.
     lost: VecDeque<(PieceId, Hop)>,
     /// Whether it is in a queue of turns, or resting.
@@ -117,6 +122,7 @@ impl Feeds {
             wanted_chunks: IndexSet::default(),
             quota: 0,
             quota_renews_at: Time::ZERO,
+            extras: 0,
             lost: VecDeque::new(),
             scheduled: false,
             stopped: false,
@@ -251,12 +257,33 @@ impl Feeds {
                 self.sent_in_turn = 0;
                 continue;
             }
-            if self.sent_in_turn >= self.burst {
+            if turn.as_ref().is_some_and(|turn| self.demote_if_greedy(turn)) {
+                self.turns[rank as usize].pop_front();
+                self.turns[Rank::Asker as usize].push_back(peer);
+                self.sent_in_turn = 0;
+            } else if self.sent_in_turn >= self.burst {
                 self.turns[rank as usize].rotate_left(1);
                 self.sent_in_turn = 0;
             }
             return turn;
         }
+    }
+
+    /// Counts a piece against its feed, and says whether that has cost the feed its rank.
+    fn demote_if_greedy(&mut self, turn: &Turn) -> bool {
+        let is_extra = matches!(turn.purpose, Purpose::Resend | Purpose::Repair);
+        let Some(feed) = self.feeds.get_mut(&turn.peer).filter(|_| is_extra) else { return false };
+        let log = match feed.rank {
+            Rank::Mate => &self.seeds,
+            Rank::Subscriber => &self.lane,
+            Rank::Asker => return false,
+        };
+        feed.extras += 1;
+        let is_greedy = feed.extras > log.order.len() * 3 / 2 + FREE_EXTRAS;
+        if is_greedy {
+            feed.rank = Rank::Asker;
+        }
+        is_greedy
     }
 
     /// A feed's next piece: what was lost, then what was asked for, then its log. If there is none
