@@ -156,6 +156,11 @@ impl Gauge {
         self.loss
     }
 
+    /// How many paths have carried pieces since the link was last idle.
+    pub fn paths(&self) -> usize {
+        self.spell.paths.len()
+    }
+
     pub fn declare(&mut self, declared: f64) {
         if declared != self.declared {
             *self = Self::new(declared);

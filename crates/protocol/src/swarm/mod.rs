@@ -201,10 +201,18 @@ impl Swarm {
             let own = self.transfers.iter_mut().filter_map(|t| t.publication.as_mut());
             own.for_each(|own| own.ledger.correct(now, capacity));
         }
-        self.peers.downlink.tick(now, is_live);
+        self.peers.downlink.tick(now, is_live && self.downlink_has_quorum());
         let busy = self.tend_transfers() | self.tend_waiting() | self.block_flowing();
         self.tick_at = if busy { now + TICK } else { Time::NEVER };
         self.collect();
+    }
+
+    /// Whether enough peers are sending for their losses to be the downlink's. A proposer can keep
+    /// a block of its own live, be the only sender, and skip packet numbers.
+    fn downlink_has_quorum(&self) -> bool {
+        let lanes = overlay_of(&self.overlays, self.slot).map_or(1, |o| o.contacts.lane_count());
+        let quorum = (lanes / 2).max(2).min(self.peers.linked().len());
+        self.peers.downlink.gauge.paths() >= quorum
     }
 
     /// Makes sure that timers run, since something has started to move.
