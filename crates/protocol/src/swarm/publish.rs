@@ -53,6 +53,8 @@ const FOSTER_AFTER: Duration = Duration::from_millis(500);
 const MAX_PROOF_REPEATS: u8 = 6;
 /// Once everything is sent, this long is allowed for most contacts' receipts.
 const RECEIPT_PATIENCE: Duration = Duration::from_secs(1);
+/// A third of the contacts that a proposer usually has. Liars can add links, but not take these away.
+const MAX_UNSIGNED: usize = 64;
 
 pub(super) struct Publication {
     header: Header,
@@ -260,7 +262,8 @@ impl Publication {
             PieceId::Proof(_) => feed.lost.push_front(id),
             PieceId::Chunk(index) => {
                 if self.entries.lost_chunk(peer, index) {
-                    feed.sent -= 1;
+                    // A fostered chunk that was withheld is taken off its fosterer's lane.
+                    feed.sent = feed.sent.saturating_sub(1);
                     feed.lost.push_back(id);
                 }
             }
@@ -343,7 +346,8 @@ impl Publication {
     /// Liars can sign for chunks that they never had, and be quick about it. So the margin alone is
     /// not enough while more can be sent: two thirds of the contacts must have signed as well.
     pub fn certify(&mut self, peers: &mut Peers) {
-        let most_signed = 3 * self.receipts.len() > 2 * peers.live().count();
+        let (signed, contacts) = (self.receipts.len(), peers.live().count());
+        let most_signed = 3 * signed > 2 * contacts && signed + MAX_UNSIGNED >= contacts;
         let ripe = most_signed || self.is_short_of_receipts(peers.now);
         if !ripe || !std::mem::take(&mut self.new_receipts) {
             return;
