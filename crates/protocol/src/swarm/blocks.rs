@@ -343,6 +343,10 @@ impl Swarm {
             Some(verdict) => self.rebuilt(id, verdict),
             None if transfer.read == Depth::Archive && transfer.reads_pending == 0 => {
                 (record.archived, record.evidence) = Default::default();
+                if record.outcome == Some(Outcome::Invalid) {
+                    self.catch_up.answered(id.root);
+                    self.peers.outputs.push_back(Output::Answer(id.root, Answer::Invalid(None)));
+                }
             }
             None => {}
         }
