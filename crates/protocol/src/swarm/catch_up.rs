@@ -10,6 +10,7 @@ use rand::seq::IteratorRandom;
 use swell_codec::Root;
 
 use super::catalog::Outcome;
+use super::repair::Repair;
 use super::transfer::{Depth, Phase, Transfer, Urgency};
 use super::{Swarm, overlay_of};
 use crate::wire::Message;
@@ -35,6 +36,8 @@ const SEARCHES_PER_ROUND: usize = 8;
 const FETCH_LINGER: Duration = Duration::from_secs(2);
 /// How many old blocks are gathered at once. One that has stalled for this long does not count.
 const OLD_GATHERS: (usize, Duration) = (3, Duration::from_secs(1));
+/// A block is getting nowhere after this many rounds of queries that found too little.
+const STUCK_ROUNDS: u32 = 3;
 /// Restoring a block's custody is tried again after this long, and twice as long each time.
 const RESTORE_RETRY: Duration = Duration::from_secs(10);
 
@@ -164,6 +167,22 @@ impl Swarm {
             if transfer.reads_pending == 0 || !archived {
                 transfer.start_repair(None, &mut self.peers);
             }
+        }
+    }
+
+    /// A peer holds chunks of `id`. If a client waits for that root, and gathering it under another
+    /// slot is getting nowhere, this one is gathered too.
+    pub(super) fn try_other_slot(&mut self, id: BlockId) {
+        let is_stuck = |other: &Transfer| {
+            let rounds = other.repair.as_ref().map_or(0, Repair::rounds);
+            other.id().root == id.root && other.id() != id && rounds >= STUCK_ROUNDS
+        };
+        if self.catch_up.is_fetching(id.root)
+            && self.transfers.iter().any(is_stuck)
+            && self.catalog.get(id).is_some()
+            && let Some(at) = self.open_transfer(id, Urgency::Old)
+        {
+            self.transfers[at].start_repair(None, &mut self.peers);
         }
     }
 

@@ -1,5 +1,6 @@
 //! Answering peers that ask: what is held of a root, which slots have blocks, and for pieces by name.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -10,15 +11,21 @@ use super::{Swarm, overlay_of};
 use crate::wire::Message;
 use crate::{BlockId, Dropped, IndexSet, Offence, PeerId, Slot};
 
-/// The same bytes may have been published in many slots. A query is answered for this many.
-const SLOTS_PER_ROOT: usize = 2;
 /// About how long the pieces that one request names are on their way.
 const ASKER_FOR: Duration = Duration::from_secs(2);
 
 impl Swarm {
     pub(super) fn on_query(&mut self, peer: PeerId, root: Root) {
         let now = self.peers.now;
-        for record in self.catalog.with_root(root).take(SLOTS_PER_ROOT) {
+        // Any proposer can sign a root again and send nothing, so the newest slot is not enough.
+        let mut records = self.catalog.with_root(root);
+        let newest = records.next();
+        let best_held = records.min_by_key(|record| {
+            let transfer = self.transfers.iter().find(|t| t.alias == record.alias);
+            let in_memory = transfer.map_or(0, |transfer| transfer.stock.count());
+            (!record.archived, Reverse(in_memory.max(record.custody.len())))
+        });
+        for record in newest.into_iter().chain(best_held) {
             let id = record.header.id();
             let mut held = record.custody.clone();
             if record.archived && record.outcome != Some(Outcome::Invalid) {
@@ -43,6 +50,9 @@ impl Swarm {
     }
 
     pub(super) fn on_holding(&mut self, peer: PeerId, id: BlockId, held: IndexSet) {
+        if !held.is_empty() {
+            self.try_other_slot(id);
+        }
         let Some(transfer) = self.transfers.iter_mut().find(|t| t.id() == id) else { return };
         let Some(overlay) = overlay_of(&self.overlays, id.slot) else { return };
         if let Some(own) = &mut transfer.publication {
