@@ -25,6 +25,8 @@ const MAX_BLOCKS_OF_MEMORY: u64 = 6;
 const ASKERS_PART: u64 = 2;
 /// A live block stays in memory for at least this long, for stragglers.
 const LIVE_FOR: Duration = Duration::from_secs(4);
+/// While others wait for its room, an old block is served, or left to stall, for this long.
+const OLD_TURN: Duration = Duration::from_secs(4);
 /// A block that nobody has wanted for this long leaves memory.
 const IDLE: Duration = Duration::from_millis(1500);
 /// A live block that has still not come is given up after this long, unless a client waits.
@@ -201,9 +203,9 @@ impl Swarm {
     }
 
     /// Closes the least useful transfers until there is room for more. A live block always gets it;
-    /// an old one never at the cost of a live one, or of one in use.
+    /// an old one never at the cost of a live one, or of one that has not had its turn.
     pub(super) fn make_room(&mut self, urgency: Urgency) -> bool {
-        let (now, part) = (self.peers.now, if urgency == Urgency::Old { ASKERS_PART } else { 1 });
+        let part = if urgency == Urgency::Old { ASKERS_PART } else { 1 };
         loop {
             let counted = || self.transfers.iter().filter(|t| t.urgency >= urgency);
             let bytes: u64 = counted().map(Transfer::bytes).sum();
@@ -212,12 +214,8 @@ impl Swarm {
             {
                 return true;
             }
-            let spare = self.transfers.iter().enumerate().filter(|(_, t)| match urgency {
-                Urgency::Old => {
-                    t.urgency == urgency && now - t.used_at > FLOWING && !t.is_awaited()
-                }
-                _ => true,
-            });
+            let spare = self.transfers.iter().enumerate();
+            let spare = spare.filter(|(_, t)| urgency != Urgency::Old || self.has_had_its_turn(t));
             let worth = |t: &Transfer| (t.urgency == Urgency::Live, t.is_awaited(), t.used_at);
             let Some((at, _)) = spare.min_by_key(|(_, transfer)| worth(transfer)) else {
                 return false;
@@ -227,6 +225,21 @@ impl Swarm {
             }
             self.close_transfer(at);
         }
+    }
+
+    /// Whether an old block must make way for another. Being in use is no excuse for ever, or a leech
+    /// could keep all the room, and so could headers whose chunks never come.
+    fn has_had_its_turn(&self, transfer: &Transfer) -> bool {
+        let now = self.peers.now;
+        let (age, idle) = (now - transfer.opened_at, now - transfer.used_at);
+        let is_over = match transfer.phase {
+            Phase::Serving | Phase::Settled => idle > FLOWING || age > OLD_TURN,
+            Phase::Gathering => {
+                idle > OLD_TURN || (age > GIVE_UP && !self.catch_up.is_fetching(transfer.id().root))
+            }
+            Phase::Rebuilding => false,
+        };
+        transfer.urgency == Urgency::Old && transfer.reads_pending == 0 && is_over
     }
 
     fn close_transfer(&mut self, at: usize) {

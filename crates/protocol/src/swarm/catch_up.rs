@@ -153,10 +153,12 @@ impl Swarm {
                 continue;
             };
             let (id, archived) = (record.header.id(), record.archived);
-            if under_way || !(archived || self.has_room_to_gather()) {
+            if under_way || !(archived || self.has_room_to_fetch()) {
                 continue;
             }
             let Some(at) = self.open_transfer(id, Urgency::Old) else { continue };
+            // If it stalls and loses its room, the others get theirs before it does again.
+            self.catch_up.fetches.entry(root).and_modify(|fetch| fetch.since = now);
             let Some(record) = self.catalog.get(id) else { continue };
             let transfer = &mut self.transfers[at];
             transfer.read(
@@ -184,6 +186,12 @@ impl Swarm {
         {
             self.transfers[at].start_repair(None, &mut self.peers);
         }
+    }
+
+    /// Only blocks that clients wait for count: the others may be a liar's, dripping in for ever.
+    fn has_room_to_fetch(&self) -> bool {
+        let wanted = self.moving_old().filter(|t| self.catch_up.is_fetching(t.id().root));
+        wanted.count() < OLD_GATHERS.0
     }
 
     fn has_room_to_gather(&self) -> bool {
