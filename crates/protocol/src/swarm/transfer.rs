@@ -165,7 +165,7 @@ impl Transfer {
 
     /// Gives a peer the header and our alias, unless it has them. Says whether it did.
     pub fn announce(&mut self, peer: PeerId, peers: &mut Peers) -> bool {
-        let new = self.announced.insert(peer.0);
+        let new = peers.session(peer).is_some() && self.announced.insert(peer.0);
         if new {
             peers.send(peer, Message::Announce(self.alias, Box::new(self.header)));
         }
