@@ -1,0 +1,206 @@
+//! What fuzzing and review have found: inputs that once upset a swarm.
+
+mod rig;
+
+use std::sync::Arc;
+
+use swell_codec::Encoded;
+use swell_protocol::wire::{Hop, Message, Packet, Stamp};
+use swell_protocol::{Answer, IndexSet, Input, PeerId, Receipt, Time};
+
+use self::rig::{Block, Rig, chain, key, roster, schedule};
+
+const LIAR: PeerId = PeerId(2);
+/// The current slot in most tests. Among eight validators it is the liar's.
+const NOW: u64 = 98;
+
+fn eight() -> Rig {
+    Rig::new(8, 7, NOW)
+}
+
+/// An old block that the peers hold, and that the swarm has not heard of.
+fn missed_block(rig: &mut Rig) -> Block {
+    let block = rig.block(1, 100_000);
+    rig.library.push(block.clone());
+    block
+}
+
+#[test]
+fn a_first_packet_that_claims_to_be_late_is_not_answered_for_ever() {
+    let mut rig = eight();
+    let stamp = Some(Stamp { number: 0xabab, ticks: 0, urgent: true });
+    rig.handle(Input::Packet(LIAR, Packet { stamp, ..Packet::default() }));
+    rig.drain();
+}
+
+#[test]
+fn refusing_a_former_validator_ends_its_old_link_too() {
+    let mut rig = Rig::new(8, 7, 0);
+    let next = rig.epoch.next(4, roster(7), [0; 32], schedule(7));
+    rig.handle(Input::Epoch(Arc::new(next)));
+    rig.handle(Input::Slot(200));
+    rig.connect(PeerId(7));
+    assert!(rig.drain().iter().all(|(peer, _)| *peer != PeerId(7)));
+}
+
+#[test]
+fn a_proposer_that_drips_its_block_does_not_hold_up_old_ones() {
+    let mut rig = eight();
+    let (missed, dripped) = (missed_block(&mut rig), rig.block(NOW, 1_000_000));
+    rig.say(LIAR, missed.announcement());
+    rig.say(LIAR, dripped.announcement());
+    let mut indexes = 0..;
+    let drip = |rig: &mut Rig| rig.give(LIAR, &dripped, indexes.next().unwrap(), Hop::Relay);
+    assert!(rig.fetch(missed.root(), drip).is_some());
+}
+
+#[test]
+fn signing_a_root_again_without_its_chunks_does_not_hide_it_from_a_fetch() {
+    let mut rig = Rig::new(16, 15, NOW);
+    let missed = missed_block(&mut rig);
+    rig.say(LIAR, rig.sign(NOW - 16, missed.encoded.clone()).announcement());
+    assert!(rig.fetch(missed.root(), |_| {}).is_some());
+}
+
+#[test]
+fn signing_a_root_again_without_its_chunks_does_not_hide_it_from_a_query() {
+    let mut rig = eight();
+    let held = missed_block(&mut rig);
+    rig.fetch(held.root(), |_| {}).unwrap();
+    for slot in [NOW - 16, NOW - 8] {
+        rig.say(LIAR, rig.sign(slot, held.encoded.clone()).announcement());
+    }
+    rig.say(PeerId(1), Message::Query(held.root()));
+    let mut said = rig.drain().into_iter().flat_map(|(_, packet)| packet.messages);
+    let holding = Message::Holding(held.header.id(), held.every_chunk());
+    assert!(said.any(|(_, message)| message == holding));
+}
+
+#[test]
+fn headers_without_blocks_do_not_fill_the_room_for_old_ones() {
+    let mut rig = eight();
+    let missed = missed_block(&mut rig);
+    // A client waits for each, as a chain would that had seen their roots.
+    for slot in (2..NOW - 2).filter(|slot| matches!(slot % 8, 2 | 3)) {
+        let withheld = rig.block(slot, 1_000);
+        rig.say(LIAR, withheld.announcement());
+        rig.handle(Input::Fetch(withheld.root(), Time::NEVER));
+    }
+    rig.run(7_000);
+    assert!(rig.fetch(missed.root(), |_| {}).is_some());
+}
+
+#[test]
+fn old_blocks_that_drip_in_do_not_keep_a_client_waiting() {
+    let mut rig = eight();
+    let missed = missed_block(&mut rig);
+    let dripped = [2, 10, 18].map(|slot| rig.block(slot, 1_000_000));
+    dripped.iter().for_each(|block| rig.say(LIAR, block.announcement()));
+    rig.run(500);
+    let mut indexes = 0..;
+    let drip = |rig: &mut Rig| {
+        let index = indexes.next().unwrap();
+        dripped.iter().for_each(|block| rig.give(LIAR, block, index, Hop::Relay));
+    };
+    assert!(rig.fetch(missed.root(), drip).is_some());
+}
+
+#[test]
+fn a_leech_cannot_keep_the_room_for_old_blocks_to_itself() {
+    let mut rig = eight();
+    let pinned: Vec<_> = (10..26).map(|slot| rig.block(slot, 100_000)).collect();
+    for block in &pinned {
+        rig.library = vec![block.clone()];
+        rig.fetch(block.root(), |_| {}).unwrap();
+        pinned.iter().for_each(|block| sip(&mut rig, block));
+    }
+    let missed = missed_block(&mut rig);
+    let sips = |rig: &mut Rig| pinned.iter().for_each(|block| sip(rig, block));
+    assert!(rig.fetch(missed.root(), sips).is_some());
+}
+
+/// Asks for one chunk, which keeps the block in use.
+fn sip(rig: &mut Rig, block: &Block) {
+    let (proofs, chunks) = (IndexSet::default(), (0..1).into());
+    rig.say(LIAR, Message::Want { block: block.header.id(), proofs, chunks });
+}
+
+/// Seeds a lane to the swarm, and says how much of it a subscriber has after a second, if a
+/// lane-mate does `mischief` every 10 ms.
+fn relayed_despite(mischief: impl Fn(&mut Rig, PeerId, &Block)) -> f64 {
+    let mut rig = eight();
+    let (block, lanes) = (rig.block(NOW, 16_000_000), rig.epoch.lanes().clone());
+    let lane = lanes.lane_of(PeerId(0)).unwrap();
+    let other =
+        |lane| *lanes.members(lane).iter().find(|p| ![PeerId(0), LIAR].contains(p)).unwrap();
+    let (mate, subscriber) = (other(lane), other(1 - lane));
+    rig.say(subscriber, Message::Subscribe { epoch: 0, limit: u16::MAX });
+    rig.run(100);
+    rig.say(LIAR, block.announcement());
+    let seeds = lanes.chunks(lane, block.header.commitment.layout());
+    seeds.iter().take(500).for_each(|index| rig.give(LIAR, &block, index, Hop::Seed));
+    for _ in 0..100 {
+        mischief(&mut rig, mate, &block);
+        rig.run(10);
+    }
+    f64::from(rig.delivered.get(&subscriber).map_or(0, IndexSet::len)) / 500.0
+}
+
+#[test]
+fn a_lane_mate_that_claims_to_lose_everything_does_not_starve_subscribers() {
+    assert_eq!(relayed_despite(|rig, mate, _| _ = rig.deniers.insert(mate)), 1.0);
+}
+
+#[test]
+fn a_lane_mate_that_asks_again_and_again_does_not_starve_subscribers() {
+    let greed = |rig: &mut Rig, mate, block: &Block| {
+        let (proofs, chunks) = (IndexSet::default(), block.every_chunk());
+        rig.say(mate, Message::Want { block: block.header.id(), proofs, chunks });
+    };
+    assert_eq!(relayed_despite(greed), 1.0);
+}
+
+#[test]
+fn one_peer_cannot_talk_the_downlink_down() {
+    let mut rig = eight();
+    let dripped = rig.block(NOW, 1_000_000);
+    rig.say(LIAR, dripped.announcement());
+    for index in 0..100 {
+        rig.numbers.get_mut(&LIAR).unwrap().packet += 50;
+        rig.give(LIAR, &dripped, index, Hop::Relay);
+        rig.run(30);
+    }
+    assert_eq!(rig.swarm.status().down_mbps, 100.0);
+}
+
+#[test]
+fn an_invalid_block_stays_invalid_when_the_archive_has_lost_it() {
+    let mut rig = eight();
+    let sound = rig.block(1, 100_000);
+    let mut chunks: Vec<_> = sound
+        .every_chunk()
+        .iter()
+        .map(|index| sound.encoded.chunk(index).bytes().clone())
+        .collect();
+    chunks[0] = vec![9; chunks[0].len()].into();
+    let crooked = rig.sign(1, Arc::new(Encoded::commit_unchecked(100_000, chunks).unwrap()));
+    rig.library.push(crooked.clone());
+    assert!(matches!(rig.fetch(crooked.root(), |_| {}), Some(Answer::Invalid(_))));
+    rig.library.clear();
+    rig.run(10_000);
+    assert!(matches!(rig.fetch(crooked.root(), |_| {}), Some(Answer::Invalid(_))));
+}
+
+#[test]
+fn liars_that_crowd_a_proposer_cannot_end_its_seeding_with_false_receipts() {
+    let (honest, liars) = (80, 300);
+    let mut rig = Rig::new(1_000, honest + liars, 0);
+    let block = rig.block(0, 1_000_000);
+    rig.handle(Input::Publish(0, block.encoded.clone()));
+    for liar in 1..=liars {
+        let id = block.header.id();
+        let receipt = Receipt::sign(&chain(), &key(liar), id, block.every_chunk());
+        rig.say(PeerId(liar), Message::Receipt(id, receipt.chunks, Box::new(receipt.signature)));
+    }
+    assert!(rig.swarm.is_needed());
+}
