@@ -98,6 +98,13 @@ impl CatchUp {
         (slot.abs_diff(self.started.1) <= leeway).then_some(self.started.0)
     }
 
+    /// A question that was put on an earlier connection went with it, and must be put again.
+    pub fn relinked(&mut self, peer: PeerId) {
+        if !self.answered.contains(&peer) {
+            self.asked.remove(&peer);
+        }
+    }
+
     pub fn on_synced(&mut self, peer: PeerId) {
         if self.asked.contains(&peer) {
             self.answered.insert(peer);

@@ -151,6 +151,7 @@ impl Swarm {
         if !accepted {
             return;
         }
+        self.catch_up.relinked(peer);
         for overlay in &mut self.overlays {
             overlay.linked(peer, &mut self.peers);
         }
