@@ -1,0 +1,88 @@
+# The simulator, and what the search found
+
+## The problem
+
+One box cannot carry 1,000 validators with 16 MB blocks in real time: a block is some 13 million
+chunk packets. We wanted to tune the production protocol at that size in seconds, and to replay any
+failure exactly. [docs/simulator.md](../docs/simulator.md) says what was built; this is why.
+
+## Choices
+
+**Ticks, not one queue of events.** A single ordered queue cannot use a second core. Lookahead by path
+delay gives nothing in `brief`, which has none. But the real node wakes on a tick when it is busy, so
+the simulated one wakes only on a 2 ms grid. A datagram then always arrives after the tick that sent it,
+and all nodes of a tick can run at once. Links still keep time to the nanosecond. The price is that an
+idle node answers a millisecond later, on average, than a real one. We built only this design.
+
+**Real bytes everywhere.** We expected to need stand-ins for payloads, and did not. Hashing every chunk
+at every hop is 15% of the CPU time. Only rebuilds and the store are shared in large runs, and a test
+shows that the history is the same either way.
+
+**Threads in proportion to the work.** The first version handed every tick to every thread. Most ticks
+are nearly idle, and `perf` put about a third of the CPU time in stealing, yielding and scheduling. Now a
+tick gets one thread for each 128 due nodes and datagrams.
+
+`swell sim scenarios/NAME.toml --blocks 1`, warm-up included, on a 32-core machine that other work kept
+overloaded throughout. The wall times show that load more than they show the simulator.
+
+| | load average | wall | CPU | memory |
+|---|--:|--:|--:|--:|
+| `tidewater`, every thread on every tick | 31-36 | 13-19 s | 137-150 s | 1.5 GB |
+| `tidewater`, threads by work | 49 | 19 s | 110 s | 1.5 GB |
+| the same, a later commit | 54 | 42 s | 93 s | 1.5 GB |
+| `ten-thousand`, 8 threads at low priority | 45-90 | 261 s | 917 s | 6.1 GB |
+
+**Liars cut pieces out of packets.** Dropping the packet would look like loss, which the protocol
+already survives. To add traffic, a liar renumbers the whole link and translates acknowledgements back.
+
+## Agreement with real processes
+
+Not yet shown. The one comparison at a single commit is [first light](first-light.md), on `brief`:
+p50 1.88 s and p99 1.90 s simulated, against 1.925 s and 2.091 s real on a saturated host. The simulator
+charges nothing for encryption or for sharing cores, so expect it to be the faster of the two.
+
+## What the search and the fault scenarios found
+
+All simulated. No seed has ever shown a wrong answer, lost custody, forwarded poison or a ban of an
+honest peer. Liveness and the upload cap were another matter: 25 of the first 3,000 seeds failed.
+
+| found by | cause | fix |
+|---|---|---|
+| `flood`, `replay`, `inconsistent` (p99 3-5 s) | a peer that asked for more than its own downlink carried drove our estimate of our uplink down, by up to 9 times | the estimate falls only while a block spreads, and askers have no vote: `flood` went from 4.4 s to 1.2 s |
+| seeds 418, 895, 1722, 1735, 2585 | leeches starved the fetching of old blocks | a quota for each asker; old blocks take turns; askers cannot keep a block "flowing" |
+| `withhold` (15 s) | holders that claimed everything ended the search for others | a holder that has failed no longer counts |
+| seeds 1751, 1910, 2429, 2571 | entries that withhold | [withholding.md](withholding.md) |
+| seeds 69, 2778 | a proposer that restarted had forgotten its ledger | it does not serve its own recent block for one window |
+| seed 1726 | the only node that knew a header was not linked, and nobody dialled for headers | dial strangers after 2 s |
+| seeds 1000101, 1000121 | dials and reports of load on 150 links cost more than a small block's whole cap | housekeeping waits while the ledger is low |
+| seed 1803 and 13 more | a first `Sync` was lost with its connection, so the node never published | ask again on a new connection |
+
+The fixes of the first three rows went in together, so we do not know what each was worth alone.
+
+## Where the harness or a test was wrong
+
+- Plans drew proposers whose disks the harness had made unable to sync. Such a node must refuse to sign.
+  They are no longer drawn.
+- The simulated client gave up when told to try again in a moment. It now tries again, on the same clock.
+- The proposer's counters include what its uplink's queue dropped, and the shaper's count does not. The
+  simulator now subtracts those drops from the bytes of other roots before the two are compared.
+- The test of replays counted requests served as chunks forwarded. It now counts only what is sent
+  unasked, with a limit of 1.25 times a calm run's in place of 1.5.
+- Two tests of memory weighed a swarm at one instant, and so measured which blocks happened to be loaded.
+  One now compares peaks over seven instants. The other compares what remains when the flood pauses, and
+  bounds the loaded blocks apart. Their factors are unchanged.
+
+## What still fails
+
+`swell search --seeds 0..20500` at `baf6ae3` ran 20,245 seeds in 216 s on 8 threads. Five fail.
+
+| seeds | promise | why |
+|---|---|---|
+| 19645 | P5c | Three validators, of whom one dies as the block starts. The proposer has declared three times its uplink, and what its own queue drops is charged to its ledger. The cap is spent before k chunks are out, and the rest wait for the next window. |
+| 15458 | P5c | Four validators, a flooder among them, and loss in bursts. The cap appears to be spent likewise. |
+| 13332, 13683 | P4 | A false alarm. The proposer also served an older root, to a node restoring its custody. The checker learns of other roots only from clients' calls. The block's own bytes were about a quarter of the cap. |
+| 14234 | P4 | A false alarm. The same validator equivocates in the next slot, and its swarm does not count what the liar adds. |
+
+Of 300 large seeds (`1000000..1000300`), five failed and three of those now pass. Seed 1000012 is like
+19645, with a small block on 200 links. In seed 1000150 one of nine equivocated roots took a client over
+12 s to fetch; we have not found why. The large seeds have not been run again as a whole.
