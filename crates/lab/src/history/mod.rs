@@ -12,12 +12,15 @@ use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use swell_protocol::Purpose;
 
 use crate::plan::{Action, Plan};
 pub use run_dir::{Error, Recorder};
 
 /// How long after the start of a publish its traffic is counted.
 pub const TRAFFIC_WINDOW_S: f64 = 6.0;
+/// What a node sends that is no piece of any block.
+pub const ROOTLESS: [Purpose; 2] = [Purpose::Control, Purpose::Transport];
 
 /// A whole run.
 #[derive(Clone, Debug, PartialEq)]
@@ -124,8 +127,8 @@ pub enum Event {
     Crashed { detail: String },
     /// What the node's shaper passed, in the [`TRAFFIC_WINDOW_S`] from the start of a publish.
     Traffic { block: usize, egress_bytes: u64, ingress_bytes: u64 },
-    /// The proposer's own count of its egress in that window, split into what it spent on the
-    /// block's root and on everything else.
+    /// The proposer's own count of its egress in that window, split into pieces of other roots
+    /// and all the rest. Control and handshakes belong to no root, and count against this one.
     ProposerBytes { block: usize, root_bytes: u64, other_bytes: u64 },
     /// Since its last such record, probes at the node's peers verified `checked` chunks that it
     /// sent, of which `bad` failed their proofs.

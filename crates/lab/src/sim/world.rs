@@ -6,13 +6,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use swell_codec::{Encoded, Root};
-use swell_protocol::PublishError;
+use swell_protocol::{PublishError, Purpose};
 
 use super::machine::{Machine, Totals};
 use super::wire::{Traffic, tick_at, time_of};
 use super::{Stage, cost};
 use crate::adversary::{self, Checked};
-use crate::history::{Digest, Event, Record, TRAFFIC_WINDOW_S};
+use crate::history::{Digest, Event, ROOTLESS, Record, TRAFFIC_WINDOW_S};
 use crate::plan::{Action, Conduct, DiskState, Step};
 
 /// A tick gets one thread for this many due machines and datagrams: about a third of a millisecond
@@ -250,8 +250,13 @@ impl World {
             - before[proposer].traffic.uplink_overflow_bytes;
         let all_bytes =
             (sent(&machine.totals()) - sent(&before[proposer].totals)).saturating_sub(spilled);
-        if let Some(root_bytes) = self.roots[block].first().and_then(|&root| machine.sent_for(root))
-        {
+        let rootless = |totals: &Totals| -> u64 {
+            let sent = |purpose: Purpose| totals.get(&("sent", purpose.into())).copied();
+            ROOTLESS.into_iter().filter_map(sent).sum()
+        };
+        if let Some(pieces) = self.roots[block].first().and_then(|&root| machine.sent_for(root)) {
+            let root_bytes =
+                pieces + rootless(&machine.totals()) - rootless(&before[proposer].totals);
             let other_bytes = all_bytes.saturating_sub(root_bytes);
             machine.client.record(now, Event::ProposerBytes { block, root_bytes, other_bytes });
         }

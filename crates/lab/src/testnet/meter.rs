@@ -22,7 +22,7 @@ use super::clock::Agreement;
 use super::harness::{Harness, locked};
 use super::operator::{Node, Running};
 use super::process::CpuTimes;
-use crate::history::{Event, TRAFFIC_WINDOW_S};
+use crate::history::{Event, ROOTLESS, TRAFFIC_WINDOW_S};
 use crate::plan::Block;
 
 /// Short enough to see the burst in which every node rebuilds at once, and long enough for the
@@ -47,6 +47,8 @@ struct Counts {
     traffic: Vec<(u64, u64)>,
     /// What the block's proposer itself says that it has sent.
     proposer_bytes: u64,
+    /// The part of that which was no piece of any block.
+    rootless_bytes: u64,
 }
 
 /// When a block's window ends.
@@ -67,9 +69,12 @@ impl Harness {
 
     fn counts(&self, block: usize) -> Result<Counts> {
         let proposer = self.setup.plan.blocks[block].proposer;
-        let own =
-            Purpose::iter().map(|purpose| self.board.sent_bytes(proposer, purpose).load(Relaxed));
-        Ok(Counts { traffic: self.traffic()?, proposer_bytes: own.sum() })
+        let sent = |purpose| self.board.sent_bytes(proposer, purpose).load(Relaxed);
+        Ok(Counts {
+            traffic: self.traffic()?,
+            proposer_bytes: Purpose::iter().map(sent).sum(),
+            rootless_bytes: ROOTLESS.map(sent).iter().sum(),
+        })
     }
 
     /// Starts counting for a block. Windows that have ended are closed first, even if their own
@@ -107,8 +112,8 @@ impl Harness {
             && let Some(own) =
                 status.swarm.blocks.iter().find(|b| (b.slot, b.root) == (planned.slot, root))
         {
-            let (root_bytes, other_bytes) =
-                (own.sent_bytes, counted.saturating_sub(own.sent_bytes));
+            let root_bytes = own.sent_bytes + closed.rootless_bytes - opened.rootless_bytes;
+            let other_bytes = counted.saturating_sub(root_bytes);
             self.record(node.index, Event::ProposerBytes { block, root_bytes, other_bytes });
         }
         Ok(())
