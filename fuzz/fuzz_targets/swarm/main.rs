@@ -22,6 +22,8 @@ use swell_protocol::{
 
 /// More packets or outputs than this at one instant mean a loop.
 const MAX_BURST: usize = 100_000;
+/// A header waits for room only behind this many unacknowledged messages.
+const MESSAGE_WINDOW: usize = 32;
 
 /// The far end of one connection.
 #[derive(Default)]
@@ -31,6 +33,7 @@ struct Link {
     newest_heard: Option<u16>,
     /// The aliases that the swarm has announced here.
     aliases: BTreeSet<(u16, BlockId)>,
+    messages_heard: usize,
     /// Pieces that came before their alias.
     unnamed: Vec<Piece>,
 }
@@ -314,6 +317,7 @@ impl World {
         }
         // A piece may overtake its header, which waits for room among the link's messages. It must
         // be of some signed block at once, and of the right one when its alias is announced.
+        link.messages_heard += packet.messages.len();
         link.unnamed.extend(packet.piece);
         link.unnamed.retain(|piece| {
             let is_of = |block: &Block| piece_bytes(block, piece.id).as_ref() == Some(&piece.bytes);
@@ -323,6 +327,10 @@ impl World {
                 None => BLOCKS.iter().any(|block| block.genuine && is_of(block)),
             };
             assert!(is_genuine, "it sent a piece that is not genuine: {piece:?}");
+            assert!(
+                named.is_some() || link.messages_heard >= MESSAGE_WINDOW,
+                "no header came first"
+            );
             named.is_none()
         });
     }
@@ -383,6 +391,10 @@ libfuzzer_sys::fuzz_target!(|input: (Option<(Which, u8, bool)>, Vec<Step>)| {
     for step in [Step::ConnectAll].into_iter().chain(input.1) {
         world.step(step);
         world.drain();
+    }
+    if world.links.values().any(|link| !link.unnamed.is_empty()) {
+        world.step(Step::Run { rounds: 31 });
+        assert!(world.links.values().all(|link| link.unnamed.is_empty()), "a header never came");
     }
     world.swarm.status();
     world.swarm.next_turn();

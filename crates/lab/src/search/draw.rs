@@ -52,7 +52,7 @@ pub fn scenario(seed: u64) -> Scenario {
     }
     for block in scenario.blocks.list.iter_mut().rev().skip(1) {
         let has_liars = !scenario.adversaries.is_empty();
-        let has_variants = block.size_mb > Some(1e-4);
+        let has_variants = block.size_mb > Some(0.0);
         block.conduct = match rng.random_range(0..12) {
             0 | 1 if liars_left > 0 => Conduct::Inconsistent(draw_flaw(rng)),
             2 if liars_left > 0 && has_variants => {

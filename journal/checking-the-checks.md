@@ -1,0 +1,42 @@
+# Checking the checks
+
+A failing test is answered by fixing the system. Where the test itself was wrong, its replacement must
+be as strict, and somebody who did not write it must agree. This is that second reading, of every
+commit that changed a test, a scenario or the checker after the fact. All figures are simulated.
+
+| commit | change | was the old check wrong? | as strict? |
+|---|---|---|---|
+| ca2afaa | P4 uses the proposer's counters after a node has come back | yes: custody being restored is another root's traffic | **no**, and now it is; see below |
+| 46d85b6 | the fuzzer lets a piece overtake its header | yes: a header can wait behind 32 unacknowledged messages | **no**: a header that never came went unnoticed. Now a piece may go first only behind a window's worth of messages, and its header must follow (70,984 runs) |
+| 1f2bf07 | a flood's memory is weighed in a pause | yes: during the flood the heap is 0.78, 1.43 or 2.09 MB, by how many blocks are being served at that instant | yes. It now notices 35 kB of growth, where it took 190 kB or more. Floods of 19 to 1,100 s leave 134-171 kB, with no trend |
+| bb54843 | no proposer is drawn whose disk cannot sync | yes: it must refuse to sign, which `tests/storage/guard.rs` checks | yes; full and slow disks still propose |
+| d1f6119 | a traffic window is closed before the next publish | yes: a late timer charged one block's bytes to another | yes; no window closes before its 6 s are over |
+| ac4f7c1 | the search equivocates only with blocks over 100 bytes | only for the empty block, which has no variants | **no**; now only the empty block is left out |
+| c236f35 | the simulator's client retries while its node catches up | yes, as a real client does | yes; the block's clock runs on |
+| d2889a2 | the audit demands custody only of live nodes | yes, P5 says so | yes, and a refused connection now counts |
+| aa0a810, e544ba0, 1b2ba33 | tests follow new behaviour | they had not failed on a promise | yes |
+
+## P4 left out control traffic
+
+Whenever the proposer's own counters were used, which is in every run with liars, only pieces of the
+root were counted. Acknowledgements, messages and handshakes were put down to "other roots", so a flood
+that made the proposer answer without limit could not have broken P4. They now count against the
+block. The worst upload rose from 2.53 to 2.62 times the block in `corrupt`, and from 2.01 to 2.50 in
+`strangers`, against a bound of 2.66 for those 1 MB blocks. P4 still holds in every scenario of
+`scenarios/faults`, and in `swell search --seeds 0..1500`.
+
+## Where the checker is more lenient than the promises' words
+
+None of these hides a known failure, and all but the last are in [the guide](../docs/scenarios.md).
+
+- **P2a.** A floor is taken from the slowest that a link was in the 4 s after the publish. Links whose
+  floor is over 1.67 s get 1.25 times that plus 0.3 s. Scenarios with liars or sudden crashes set the
+  2.8 and 2.2 s that the guarantees state. The search sets 12 s, so it tests delivery and not speed.
+- **P2d** is owed only until another validator fails. From then on P2c applies.
+- **P4** is "not judged" in a shared window whose proposer died before its counters were read.
+- **P5** demands nothing of any root of a slot with three or more, where only the third and later may
+  be dropped: a history does not show in which order a node saw them.
+- **P5c** is waived where the links need more than 5 s, or over 35% of validators cannot acknowledge.
+- That n/k is the same at every size is not checked in a history. The codec fixes it at 2.
+
+P1, P2b, P2c, P3 and P6 are as written. A block is excused only for what the harness did.
