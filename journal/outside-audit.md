@@ -1,0 +1,110 @@
+# An audit from outside
+
+`swell check` was written by the people who wrote Swell, and shares their assumptions. So someone who
+had read neither was given the brief, `docs/`, `--help`, `/openapi.json` and a binary, and asked to
+find a broken promise. The result is [`audit/`](../audit). All runs below are real processes on
+loopback, on a 32-core machine that others were using (load average 30 to 70).
+
+## The promises
+
+The numbers are those of the checks in `audit/promises.py`. *T* marks those that a slow machine could
+break, which `--quick` leaves out.
+
+| source | promise | check |
+|---|---|---|
+| brief 1 | available only if the bytes re-encode to R; never other bytes for R | 1b, 3a |
+| commitment | the root, k and n of a block; chunks and proofs | 1a, 1c |
+| brief 2 | every live validator has the block in 2 s at p99, with 30% offline too | 2a *T* |
+| guarantees 2 | the bytes, or *missing*, within the client's timeout | 2b *T* |
+| guarantees 2 | *missing* is not final: 12 s, while k chunks are in reach; a block that has not got out is sent later | 2c *T* |
+| protocol 2 | `wait=dispersed` gives a valid certificate, of the default margin or more | 2d |
+| guarantees 2 | the proposer, and `margin` signers, may then die | 2e *T* |
+| brief 3 | an inconsistent root is invalid everywhere, for latecomers too; no peer makes a good one invalid | 3a, 3b *T* |
+| guarantees 3 | the evidence can be exported and checked | 3c |
+| brief 4 | the proposer sends at most 2.4 B, and 256 kB more under 2 MB | 4 *T* |
+| brief 5 | acknowledged chunks survive restarts, and are served without peers for 100 slots; the same bytes in two slots, for the later | 5a, 5b |
+| guarantees 5 | older data is pruned | 5c *T* |
+| guarantees 5 | after damage a node starts, serves nothing bad, and fetches its custody again | 8b, 1c, 5d *T* |
+| guarantees 5 | a full disk stops acknowledgements, shows in the status, and does not stop delivery | 5e, 2c |
+| guarantees 5 | a chunk is acknowledged only after it is synced | by hand, below |
+| protocol 1, 2 | the schedule, the lanes, and what is signed | 6a, 6b |
+| guarantees | an honest node never signs two roots for a slot; having lost its disk, it asks its peers | 7a, 7b *T* |
+| guarantees | equivocation is reported, with both headers | 7c, 7d *T* |
+| guarantees | an honest peer is never banned | 8a, where nobody lies |
+| operating | on SIGTERM a proposer waits for dispersal, and exits with 0 | 9a, 8b |
+| storage | a data directory is locked, and refuses another key | 9a |
+| OpenAPI, help | statuses, exit codes, the token, publishing again, asking early, epochs kept across restarts | 9a |
+| OpenAPI | every failure has a `Problem` body | 9b |
+| help | `swell verify certificate` accepts just the valid ones | 9c |
+
+**Promised, and not audited:** anything at 100 or 1,000 validators, or on capped links with the 2 s
+deadline; the relaxed deadlines; CPU and memory; real power loss; clock skew; blocks across a change
+of epoch; NAT, IPv6 and small MTUs; that poison stops at the first hop, and the length of bans; the
+bandwidth that equivocation costs; the wire format (sections 3 to 6 of protocol.md); `doctor`, `join`
+and `roster`. HTTP clients on one machine cannot see most of these.
+
+## Method
+
+Each trial starts a network with uneven stakes and declared rates, and records every request, answer,
+event, log line and fault. The checker reads only that record. It re-encodes every body with its own
+Reed-Solomon code, and takes liveness from the faults that were done, never from a node.
+
+| trial | nodes | what happens |
+|---|--:|---|
+| `timed` | 32 | 1 kB to 16 MB every 6 s, each published twice; half-way, 10 nodes are killed |
+| `chaos` | 20 | 200 slots of 0.6 s, heavy-tailed blocks; up to a third at a time killed, stopped, paused, wiped, rolled back or bit-flipped; proposers killed part-way and on dispersal; custody read at every age |
+| `signing`, `signing_by_clock` | 12 | racing publishes, kills in mid-publish, and eleven kinds of restart, each followed by other bytes for the slot |
+| `survivors` | 24 | the proposer and the largest signers die; a blackout in custody's last slot, after which just enough holders return to serve an empty node |
+| `outages` | 16 | blocks published while every peer is paused or down for 8 or 40 s; a dead lane |
+| `disks`, `live_damage` | 12 | full, wiped, rolled-back and rotten disks, at rest and in use |
+| `interface` | 8 | blocks from 0 to 46 MB at the changes of shape; bad requests; forged certificates |
+| `crooked` | 16 | the testnet's nodes, with 5% loss: five liars, five inconsistent blocks, an equivocation, a latecomer |
+
+Every run then plants one forgery for each check in a copy of its own record, and fails if the check
+does not notice.
+
+## Findings
+
+| | what was wrong | state |
+|---|---|---|
+| 1 | **An honest node signed two roots.** Where the chain advances the slots, a node whose disk was wiped or rolled back signed again at once, with all 11 peers up and holding the first root: 11 times in 11. With slots by the clock it refused | fixed in `8449a10`; 7b has held since |
+| 2 | After a wipe, a block that was rightly refused still went into the signing guard. Errors then named a root that was never signed, and the real block could not be published again | fixed in `8449a10` |
+| 3 | A 405 had no `Problem` body | fixed |
+| 4 | **Rot that a running node found was never mended.** It stopped claiming 87 of its 432 chunks, and had not fetched them 25 s later | open: `audit/run live_damage`, check 5d |
+| 5 | **A node whose directory was deleted under it went on signing receipts**, reported no fault, and had none of those chunks after a restart | open: `audit/run live_damage`, check 5b |
+| 6 | OpenAPI leaves out 401, and the 400, 503 and 507 that some routes give | open |
+| 7 | A wiped node whose peers are all silent for 4 s signs a second root. The documents admit this, but it could refuse until one peer answers | open |
+
+At `baf6ae3`, every trial but `timed` (seed 61855, load 32, about 16,000 requests) broke only 5b and
+5d, once each, by findings 4 and 5. `audit/run timed`, a few minutes earlier and at a load of 70, held:
+a p99 of 1.61 s, and an upload of at most 2.12 B for blocks of 2 MB or more. Loopback has no caps or
+delay, so that time says little about a real network. Each of the 28 checks caught its forgery.
+`--quick` passed four times in four with a debug build held to two cores, in about 50 s.
+
+By hand, with `strace` on one node: with `fdatasync` delayed by 3 s, its receipt came after 3.06 s,
+though it had the block at 0.04 s. With `fdatasync` failing it gave none, said so in its status, and
+took its custody once the fault was lifted. Check 4 relies on the proposer's own count of bytes; for a
+4 MB block that was 5,264,656, exactly what `sendmsg` returned plus 42 for each datagram.
+
+### Where the documents were not enough
+
+The second implementation agreed with Swell's roots, proofs, evidence, signatures, schedule and lanes
+on its first run, without the golden vectors. commitment.md needed nothing. These had to be guessed
+or found by trial, and are now written down:
+
+- the value of `version`, and the encoding of the chain's name;
+- how the slot follows from the roster's clock, and for which slots a node will publish;
+- how validators with no region are dealt;
+- the JSON of a header, a receipt and a certificate;
+- that the wire header's "Merkle root" is `tree`, and not the root;
+- the default margin, whose "or 16" could be read as a floor.
+
+### The audit's own mistakes
+
+It first counted three things as broken that were not: the testnet's crooked proposer calling its own
+block available, requests that were sent with a wrong token on purpose, and a 503 from a node that had
+been sent SIGTERM 13 ms before. Each check was corrected to judge only honest, live nodes and real
+requests. The first finding appeared only because the quick mode turns the slots by hand,
+to be independent of the clock. Both ways are now tried.
+
+The documents set no time for mending custody, or slack on a timeout. The audit allows 30 s and 1 s.
