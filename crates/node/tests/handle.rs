@@ -209,6 +209,31 @@ async fn slots_can_follow_the_clock() {
     assert!(matches!(node.advance_slot(1_000_000).await, Err(Error::SlotsFollowClock)));
 }
 
+#[tokio::test]
+async fn a_node_rejoins_when_its_clock_is_put_right() {
+    let (cluster, clock, hour_ms) = (Cluster::new(4), swell_node::Clock::default(), 3_600_000);
+    let start = |index| {
+        let builder = cluster.builder(index).slot_duration(Duration::from_millis(hour_ms));
+        let builder = builder.genesis_unix_ms(swell_node::unix_ms() - hour_ms / 2);
+        if index == 1 { builder.clock(clock.clone()) } else { builder }.start().unwrap()
+    };
+    let nodes: Vec<_> = (0..4).map(start).collect();
+    ready(&nodes).await;
+    let before = block(0, 100_000);
+    let root = nodes[0].publish(0, before.clone()).await.unwrap().root();
+    assert_everywhere(&nodes, root, &before).await;
+
+    for slot in [1000, 0] {
+        clock.set_skew_ms((slot * hour_ms) as i64);
+        eventually(async || nodes[1].status().await.unwrap().swarm.slot == slot).await;
+    }
+    ready(&nodes).await;
+    assert_everywhere(&nodes, root, &before).await;
+    let after = block(1, 100_000);
+    let root = nodes[1].publish(1, after.clone()).await.unwrap().root();
+    assert_everywhere(&nodes, root, &after).await;
+}
+
 /// A proposer that sends out this encoding, whatever it is given.
 struct Swapping(Swarm, Arc<Encoded>);
 

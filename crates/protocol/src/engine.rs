@@ -59,7 +59,8 @@ pub enum Input {
     Malformed(PeerId),
     /// The transport sent this many wire bytes beyond the [`Packet::wire_bytes`] of our packets.
     Overhead(usize),
-    /// A slot has begun. Slots may be skipped; going back is ignored.
+    /// A slot has begun. Slots may be skipped. Going back means that a wrong clock was put right, and
+    /// is ignored if it is by so little that blocks would still be taken.
     Slot(Slot),
     /// The validator set will change. It must come from [`Epoch::next`] of the newest epoch, and
     /// should be given a few slots ahead, so that its links are up in time.

@@ -169,9 +169,21 @@ impl Driver {
         if let Some(timetable) = &self.timetable {
             let slot = timetable.slot();
             pause = pause.min(timetable.until(slot + 1));
-            self.begin_slot(slot);
+            self.follow_clock(slot);
         }
         self.next_chores = self.now.real + pause;
+    }
+
+    /// Unlike a chain, a clock can go back. A node that stayed ahead would take every block for stale.
+    fn follow_clock(&mut self, slot: Slot) {
+        let was = self.swarm().slot();
+        if slot >= was {
+            return self.begin_slot(slot);
+        }
+        self.handle(Input::Slot(slot));
+        if self.swarm().slot() == slot {
+            tracing::warn!(was, slot, "the clock went back; check what sets it");
+        }
     }
 
     fn datagrams(&self) -> u64 {

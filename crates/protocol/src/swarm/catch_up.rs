@@ -81,11 +81,11 @@ impl CatchUp {
     /// Peers' headers are taken only up to the current slot, and an earlier life of this node may have
     /// signed any slot that had begun. So if the slot leaps, or races ahead just after the start, the
     /// peers must be asked again before anything is signed. Says whether they will be.
-    pub fn slot_advanced(&mut self, now: Time, from: Slot, to: Slot, config: &Config) -> bool {
+    pub fn slot_changed(&mut self, now: Time, from: Slot, to: Slot, config: &Config) -> bool {
         let (since, asked_in) = self.asked_since;
         let due = 2.0 * (now - since).div_duration_f64(config.slot_duration) + 1.0;
-        let racing = now - self.started.0 < YOUTH && (to - asked_in) as f64 > due;
-        let again = racing || to - from >= config.leeway();
+        let racing = now - self.started.0 < YOUTH && to.saturating_sub(asked_in) as f64 > due;
+        let again = racing || to.abs_diff(from) >= config.leeway();
         if again {
             (self.asked, self.answered, self.synced) = Default::default();
             self.asked_since = (now, to);

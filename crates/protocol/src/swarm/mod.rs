@@ -131,8 +131,8 @@ impl Swarm {
     }
 
     fn begin_slot(&mut self, slot: Slot) {
-        if slot > self.slot {
-            if self.catch_up.slot_advanced(self.peers.now, self.slot, slot, &self.config) {
+        if slot > self.slot || self.slot - slot >= self.config.leeway() {
+            if self.catch_up.slot_changed(self.peers.now, self.slot, slot, &self.config) {
                 self.round_at = self.peers.now;
             }
             (self.slot, self.slot_began_at) = (slot, self.peers.now);
