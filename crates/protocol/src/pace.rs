@@ -22,7 +22,8 @@ const HISTORY: usize = 6;
 /// A shared delay above this is a standing queue. Senders' own pacing accounts for a quarter of it.
 const STANDING_QUEUE: Duration = Duration::from_millis(50);
 /// A standing queue overflows if it loses this much, or has grown this long instead.
-const OVERFLOW: (f64, Duration) = (0.12, Duration::from_millis(200));
+const OVERFLOW_LOSS: f64 = 0.12;
+const OVERFLOW_QUEUE: Duration = Duration::from_millis(200);
 /// Loss above this, on most paths, is no bad line.
 const SWAMPED: f64 = 0.4;
 /// Under unbroken traffic, losses are counted afresh after this many periods.
@@ -44,7 +45,8 @@ const FIRST_LEVEL: f64 = 1.2;
 /// While some lanes are dry, the others may flow this many times faster than their share.
 const MAX_LEVEL: f64 = 3.0;
 /// The downlink aims at this queue, which keeps it full, and closes a gap to it in this time.
-const TARGET_QUEUE: (Duration, Duration) = (Duration::from_millis(55), Duration::from_millis(500));
+const TARGET_QUEUE: Duration = Duration::from_millis(55);
+const CLOSING_TIME: Duration = Duration::from_millis(500);
 /// A new level takes about this many periods to reach the senders and come back as traffic.
 const LAG: usize = 3;
 
@@ -78,6 +80,7 @@ pub(crate) struct Gauge {
     capacity: f64,
     loss: f64,
     queue: Duration,
+    /// The latest delay on each path, in the open period.
     samples: Vec<(u32, Duration)>,
     spell: Spell,
     /// The periods since traffic began, of which the last is still open.
@@ -96,8 +99,8 @@ struct Period {
 /// All that has happened since the link was last idle, or last found to be slower.
 #[derive(Default)]
 struct Spell {
-    /// The packets that arrived and that were lost, on each path.
-    paths: BTreeMap<u32, (u32, u32)>,
+    /// The packets that arrived and that were lost, on each path. Bytes are not counted here.
+    paths: BTreeMap<u32, Crossed>,
     /// Until then, losses are news of what was sent at an older rate.
     deaf_until: Time,
     longest_queue: Duration,
@@ -110,9 +113,11 @@ impl Spell {
     /// before a queue could be seen to stand, and hears of the queue first and of the loss later.
     /// A policer shows no queue at all, and is told from a burst of loss by lasting.
     fn is_swamped(&self) -> bool {
-        let loss = |&(arrived, lost): &(u32, u32)| f64::from(lost) / f64::from(arrived + lost + 2);
+        let loss = |&Crossed { arrived, lost, .. }: &Crossed| {
+            f64::from(lost) / f64::from(arrived + lost + 2)
+        };
         let lossy = self.paths.values().filter(|path| loss(path) > SWAMPED).count();
-        let lost: u32 = self.paths.values().map(|path| path.1).sum();
+        let lost: u32 = self.paths.values().map(|path| path.lost).sum();
         2 * lossy > self.paths.len()
             && lost > 48
             && (self.longest_queue > STANDING_QUEUE || self.periods > 2 * HISTORY)
@@ -180,12 +185,13 @@ impl Gauge {
         let lost = if now < self.spell.deaf_until { 0 } else { crossed.lost.min(64) };
         period.lost += lost.min(4 * crossed.arrived);
         let path_so_far = self.spell.paths.entry(path).or_default();
-        *path_so_far = (path_so_far.0 + crossed.arrived, path_so_far.1 + lost);
+        path_so_far.arrived += crossed.arrived;
+        path_so_far.lost += lost;
         if crossed.arrived == 0 {
             return;
         }
-        match self.samples.iter().position(|sample| sample.0 == path) {
-            Some(at) => self.samples[at].1 = queue,
+        match self.samples.iter().position(|&(sampled, _)| sampled == path) {
+            Some(at) => self.samples[at] = (path, queue),
             None if self.samples.len() < MAX_SAMPLES => self.samples.push((path, queue)),
             None => {}
         }
@@ -204,7 +210,7 @@ impl Gauge {
             (self.history, self.samples, self.queue, self.spell) = Default::default();
             return Some(Reading::Afresh);
         }
-        self.samples.sort_unstable_by_key(|sample| sample.1);
+        self.samples.sort_unstable_by_key(|&(_, delay)| delay);
         if let Some(&(_, median)) = self.samples.get(self.samples.len().saturating_sub(1) / 2) {
             self.queue = median;
         }
@@ -236,13 +242,13 @@ impl Gauge {
         // A flow that is ending leaves a queue and a low rate, and says nothing of the link.
         let latest = open.bytes as f64 / (now - open.start).as_secs_f64();
         let sustained = latest >= rate && rate < 0.85 * self.capacity;
-        let overflowing = standing && (loss > OVERFLOW.0 || self.queue > OVERFLOW.1);
+        let overflowing = standing && (loss > OVERFLOW_LOSS || self.queue > OVERFLOW_QUEUE);
         self.loss += (loss - self.loss) / HISTORY as f64;
         if self.history.len() == HISTORY {
             self.history.remove(0);
             // Delay alone may be a stalled host, so it lowers the estimate only step by step.
             if is_live && sustained && overflowing {
-                let floor = if loss > OVERFLOW.0 { 0.0 } else { self.capacity * 0.9 };
+                let floor = if loss > OVERFLOW_LOSS { 0.0 } else { self.capacity * 0.9 };
                 return Some(self.lower(now, (rate * 1.05).max(floor)));
             }
             // A link that is well used and does not queue at all may well carry more.
@@ -350,13 +356,12 @@ impl Downlink {
             None => {}
             Some(Reading::Afresh) => self.levels.fill(FIRST_LEVEL),
             Some(Reading::Offered(offered)) => {
-                let (target, closing) =
-                    (TARGET_QUEUE.0.as_secs_f64(), TARGET_QUEUE.1.as_secs_f64());
+                let (target, closing) = (TARGET_QUEUE.as_secs_f64(), CLOSING_TIME.as_secs_f64());
                 let wanted = 1.0 + (target - self.queue().as_secs_f64()) / closing;
                 let cause = self.levels[..HISTORY].iter().sum::<f64>() / HISTORY as f64;
                 let correction = (wanted / offered.max(0.1)).clamp(0.5, 1.3);
                 // An empty queue proves the link to be underused, whatever went before.
-                let floor: f64 = if self.queue() < TARGET_QUEUE.0 / 2 { FIRST_LEVEL } else { 0.0 };
+                let floor: f64 = if self.queue() < TARGET_QUEUE / 2 { FIRST_LEVEL } else { 0.0 };
                 let floor = floor.max(self.levels[HISTORY + LAG - 1].min(1.0) - MAX_YIELD);
                 self.levels.rotate_left(1);
                 self.levels[HISTORY + LAG - 1] =

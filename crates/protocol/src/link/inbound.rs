@@ -25,7 +25,8 @@ pub(super) struct Inbound {
     unreported: u32,
     unreported_bytes: usize,
     /// The last grant given, and when.
-    granted: (f64, Time),
+    granted: f64,
+    granted_at: Time,
     ack_due: Option<Time>,
     baseline: Option<Baseline>,
     queue: Duration,
@@ -78,8 +79,8 @@ impl Inbound {
 
     /// The last grant given, and the rate at which the peer has sent since.
     pub fn grant_in_force(&self, now: Time) -> (f64, f64) {
-        let elapsed = (now - self.granted.1).max(ACK_DELAY / 3);
-        (self.granted.0, self.unreported_bytes as f64 / elapsed.as_secs_f64())
+        let elapsed = (now - self.granted_at).max(ACK_DELAY / 3);
+        (self.granted, self.unreported_bytes as f64 / elapsed.as_secs_f64())
     }
 
     pub fn hurry(&mut self, now: Time) {
@@ -98,7 +99,7 @@ impl Inbound {
             self.reported[REPORTS - 1] = self.end;
         }
         (self.unreported, self.unreported_bytes) = (0, 0);
-        self.granted = (grant, now);
+        (self.granted, self.granted_at) = (grant, now);
         Some(Ack {
             newest: newest as u16,
             held_ticks: ((now - self.newest_at).as_nanos() / TICK.as_nanos()).min(0xffff) as u16,

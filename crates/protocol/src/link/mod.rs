@@ -17,13 +17,11 @@ mod tests;
 use std::time::Duration;
 
 use self::control::Control;
-use self::inbound::Inbound;
+use self::inbound::{Arrival, Inbound};
 use self::outbound::{Outbound, Sent};
 use crate::Time;
 use crate::pace::{Bucket, Crossed};
 use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp};
-
-use self::inbound::Arrival;
 
 /// The unit of time on the wire.
 const TICK: Duration = Duration::from_nanos(1 << 18);
@@ -83,7 +81,8 @@ pub(crate) struct Link {
     heard_at: Time,
     probe_at: Time,
     /// How many probes in a row are unanswered, and since when.
-    unanswered: (u32, Time),
+    unanswered: u32,
+    unanswered_since: Time,
     silent: bool,
 }
 
@@ -97,7 +96,8 @@ impl Link {
             grant: Bucket::new(MIN_GRANT, GRANT_CREDIT),
             heard_at: now,
             probe_at: Time::NEVER,
-            unanswered: (0, now),
+            unanswered: 0,
+            unanswered_since: now,
             silent: false,
         }
     }
@@ -119,12 +119,12 @@ impl Link {
 
     /// How many probes in a row have gone unanswered, the one in flight included.
     pub fn doubts(&self) -> u32 {
-        self.unanswered.0
+        self.unanswered
     }
 
     /// Since when it has not answered, if it has been given up on.
     pub fn silent_since(&self) -> Option<Time> {
-        self.silent.then_some(self.unanswered.1)
+        self.silent.then_some(self.unanswered_since)
     }
 
     /// Queues a control message. `false` means that the queue is full.
@@ -170,8 +170,11 @@ impl Link {
     }
 
     fn count_probe(&mut self, now: Time, lost: &mut Vec<Shipment>) {
-        let (probes, since) = self.unanswered;
-        self.unanswered = (probes + 1, if probes == 0 { now } else { since });
+        let (probes, since) = (self.unanswered, self.unanswered_since);
+        self.unanswered += 1;
+        if probes == 0 {
+            self.unanswered_since = now;
+        }
         self.probe_at = now + (self.outbound.timeout() * (2 + probes) / 2).min(MAX_PROBE_GAP);
         self.control.repeat();
         if !self.silent && probes >= SILENT_PROBES && now - since >= SILENT_AFTER {
@@ -238,7 +241,7 @@ impl Link {
             }
         });
         if progress {
-            (self.unanswered.0, self.silent) = (0, false);
+            (self.unanswered, self.silent) = (0, false);
             self.probe_at = self.outbound.overdue_at().unwrap_or(Time::NEVER);
         }
         settled

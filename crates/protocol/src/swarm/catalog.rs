@@ -40,7 +40,8 @@ pub(super) struct Record {
     pub evidence: IndexSet,
     pub sent_bytes: u64,
     /// How often restoring its custody has been tried, and when it may be tried next.
-    pub restoring: (u32, Time),
+    pub restore_tries: u32,
+    pub restore_at: Time,
 }
 
 #[derive(Default)]
@@ -98,7 +99,8 @@ impl Catalog {
                 archived: false,
                 evidence: IndexSet::default(),
                 sent_bytes: 0,
-                restoring: (0, now),
+                restore_tries: 0,
+                restore_at: now,
             }
         })
     }

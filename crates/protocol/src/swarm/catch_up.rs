@@ -27,33 +27,45 @@ const YOUTH: Duration = Duration::from_secs(30);
 /// The most roots that clients may wait for at once.
 const MAX_FETCHES: usize = 1024;
 /// A root with no known header is asked of this many peers, this often.
-const SEARCH: (usize, Duration) = (8, Duration::from_millis(500));
+const SEARCH_PEERS: usize = 8;
+const SEARCH_GAP: Duration = Duration::from_millis(500);
 /// This many strangers are dialled for it each time, once no link has known of it for this long.
-const WIDER_SEARCH: (usize, Duration) = (4, Duration::from_secs(2));
+const SEARCH_DIALS: usize = 4;
+const SEARCH_DIALS_AFTER: Duration = Duration::from_secs(2);
 /// The most such roots that are asked for in one round.
 const SEARCHES_PER_ROUND: usize = 8;
 /// A client that gave up usually asks again, so its fetch goes on for this long.
 const FETCH_LINGER: Duration = Duration::from_secs(2);
-/// How many old blocks are gathered at once. One that has stalled for this long does not count.
-const OLD_GATHERS: (usize, Duration) = (3, Duration::from_secs(1));
+/// How many old blocks are gathered at once.
+const MAX_OLD_GATHERS: usize = 3;
+/// One that has gained nothing for this long does not count.
+const GATHER_STALL: Duration = Duration::from_secs(1);
 /// A block is getting nowhere after this many rounds of queries that found too little.
 const STUCK_ROUNDS: u32 = 3;
 /// Restoring a block's custody is tried again after this long, and twice as long each time.
 const RESTORE_RETRY: Duration = Duration::from_secs(10);
 
 pub(super) struct CatchUp {
-    started: (Time, Slot),
+    started: Moment,
     /// The peers that were asked for their slots at the start, and those that have answered.
     asked: BTreeSet<PeerId>,
     answered: BTreeSet<PeerId>,
     synced: bool,
-    /// When that asking began, and in which slot.
-    asked_since: (Time, Slot),
+    /// When that asking began.
+    asked_since: Moment,
     sync_at: Time,
     fetches: BTreeMap<Root, Fetch>,
 }
 
+/// A time, and the slot that was current at it.
+#[derive(Clone, Copy)]
+struct Moment {
+    at: Time,
+    slot: Slot,
+}
+
 struct Fetch {
+    /// When it was asked for, or last given its turn.
     since: Time,
     until: Time,
     search_at: Time,
@@ -62,7 +74,7 @@ struct Fetch {
 impl CatchUp {
     pub fn new(now: Time, slot: Slot) -> Self {
         let (asked, answered, fetches) = Default::default();
-        let started = (now, slot);
+        let started = Moment { at: now, slot };
         Self {
             started,
             asked,
@@ -82,20 +94,20 @@ impl CatchUp {
     /// signed any slot that had begun. So if the slot leaps, or races ahead just after the start, the
     /// peers must be asked again before anything is signed. Says whether they will be.
     pub fn slot_changed(&mut self, now: Time, from: Slot, to: Slot, config: &Config) -> bool {
-        let (since, asked_in) = self.asked_since;
+        let Moment { at: since, slot: asked_in } = self.asked_since;
         let due = 2.0 * (now - since).div_duration_f64(config.slot_duration) + 1.0;
-        let racing = now - self.started.0 < YOUTH && to.saturating_sub(asked_in) as f64 > due;
+        let racing = now - self.started.at < YOUTH && to.saturating_sub(asked_in) as f64 > due;
         let again = racing || to.abs_diff(from) >= config.leeway();
         if again {
             (self.asked, self.answered, self.synced) = Default::default();
-            self.asked_since = (now, to);
+            self.asked_since = Moment { at: now, slot: to };
         }
         again
     }
 
     /// When this node started, if an earlier life of it could have published in `slot` just before.
     pub fn started_near(&self, slot: Slot, leeway: Slot) -> Option<Time> {
-        (slot.abs_diff(self.started.1) <= leeway).then_some(self.started.0)
+        (slot.abs_diff(self.started.slot) <= leeway).then_some(self.started.at)
     }
 
     /// A question that was put on an earlier connection went with it, and must be put again.
@@ -198,18 +210,18 @@ impl Swarm {
     /// Only blocks that clients wait for count: the others may be a liar's, dripping in for ever.
     fn has_room_to_fetch(&self) -> bool {
         let wanted = self.moving_old().filter(|t| self.catch_up.is_fetching(t.id().root));
-        wanted.count() < OLD_GATHERS.0
+        wanted.count() < MAX_OLD_GATHERS
     }
 
     fn has_room_to_gather(&self) -> bool {
-        self.moving_old().count() < OLD_GATHERS.0
+        self.moving_old().count() < MAX_OLD_GATHERS
     }
 
     fn moving_old(&self) -> impl Iterator<Item = &Transfer> {
         self.transfers.iter().filter(|transfer| {
             transfer.urgency == Urgency::Old
                 && matches!(transfer.phase, Phase::Gathering | Phase::Rebuilding)
-                && self.peers.now - transfer.gained_at < OLD_GATHERS.1
+                && self.peers.now - transfer.gained_at < GATHER_STALL
         })
     }
 
@@ -240,7 +252,7 @@ impl Swarm {
     pub(super) fn queued_gathers(&self) -> Vec<BlockId> {
         let mut moving: Vec<_> = self.moving_old().collect();
         moving.sort_by_key(|t| (!self.catch_up.is_fetching(t.id().root), t.opened_at));
-        let at_once = if self.block_flowing() { 1 } else { OLD_GATHERS.0 };
+        let at_once = if self.block_flowing() { 1 } else { MAX_OLD_GATHERS };
         moving.into_iter().skip(at_once).map(Transfer::id).collect()
     }
 
@@ -258,7 +270,7 @@ impl Swarm {
         let (now, first) = (self.peers.now, self.oldest_slot());
         let others = self.overlays.last().map_or(0, |o| o.epoch().roster().validators().len() - 1);
         let state = &mut self.catch_up;
-        let is_all_there_is = now - state.asked_since.0 > FIRST_SYNC_PATIENCE
+        let is_all_there_is = now - state.asked_since.at > FIRST_SYNC_PATIENCE
             && (!state.answered.is_empty() || self.peers.live().next().is_none());
         state.synced |= state.answered.len() >= others || is_all_there_is;
         let count = match state.synced {
@@ -285,7 +297,7 @@ impl Swarm {
             now >= fetch.search_at && self.catalog.with_root(**root).next().is_none()
         });
         let mut unknown: Vec<_> = unknown.collect();
-        if unknown.iter().any(|(_, fetch)| now - fetch.since > WIDER_SEARCH.1)
+        if unknown.iter().any(|(_, fetch)| now - fetch.since > SEARCH_DIALS_AFTER)
             // It may be known only to validators that have left.
             && let Some(overlay) = self.overlays.iter().choose(&mut self.peers.rng)
         {
@@ -293,16 +305,15 @@ impl Swarm {
             let everyone = (0..lanes.count()).flat_map(|lane| lanes.members(lane));
             let strangers: Vec<_> =
                 everyone.filter(|&&p| contacts.can_dial(p, &self.peers)).collect();
-            for &peer in strangers.into_iter().choose_multiple(&mut self.peers.rng, WIDER_SEARCH.0)
-            {
+            for &peer in strangers.into_iter().choose_multiple(&mut self.peers.rng, SEARCH_DIALS) {
                 self.peers.need(peer);
             }
         }
         unknown.sort_by_key(|(_, fetch)| fetch.search_at);
         for (&root, fetch) in unknown.into_iter().take(SEARCHES_PER_ROUND) {
-            fetch.search_at = now + SEARCH.1;
+            fetch.search_at = now + SEARCH_GAP;
             let live: Vec<_> = self.peers.live().collect();
-            for peer in live.into_iter().choose_multiple(&mut self.peers.rng, SEARCH.0) {
+            for peer in live.into_iter().choose_multiple(&mut self.peers.rng, SEARCH_PEERS) {
                 self.peers.send(peer, Message::Query(root));
             }
         }
@@ -314,14 +325,14 @@ impl Swarm {
         while self.has_room_to_gather() && self.peers.live().next().is_some() {
             let incomplete = self.catalog.iter_mut().rev().find_map(|record| {
                 let id = record.header.id();
-                if now < record.restoring.1
+                if now < record.restore_at
                     || record.outcome == Some(Outcome::Invalid)
                     || self.transfers.iter().any(|t| t.id() == id && t.phase != Phase::Serving)
                 {
                     return None;
                 }
-                let tries = record.restoring.0;
-                record.restoring = (tries + 1, now + RESTORE_RETRY * (1 << tries.min(8)));
+                record.restore_at = now + RESTORE_RETRY * (1 << record.restore_tries.min(8));
+                record.restore_tries += 1;
                 let overlay = overlay_of(&self.overlays, id.slot)?;
                 let lane = overlay.contacts.my_lane()?;
                 let duty = overlay.epoch().lanes().custody(lane, record.header.commitment.layout());

@@ -16,9 +16,10 @@ use crate::{IndexSet, PeerId, Time};
 
 /// An entry has this long, beyond the time on the wire, to copy a chunk to a lane-mate.
 const COPY_TIME: Duration = Duration::from_millis(70);
-/// A witness accuses an entry if it holds less than the first share of the chunks that it should
-/// have had from it by now, and vouches for it if it holds the second.
-const TESTIMONY: (f64, f64) = (0.2, 0.5);
+/// A witness accuses an entry if it holds less than this share of what it should have had from it...
+const ACCUSE_BELOW: f64 = 0.2;
+/// ...and vouches for it if it holds this share.
+const VOUCH_FROM: f64 = 0.5;
 /// An accusation takes one more missing chunk for each 3% of loss on the uplink.
 const CHUNKS_PER_LOSS: f64 = 33.0;
 
@@ -135,9 +136,9 @@ impl Entries {
             };
             let due: Vec<u16> = entry.chunks.iter().filter(|c| is_due(c)).map(|c| c.1).collect();
             let arrived = due.iter().filter(|&&index| held.contains(index.into())).count() as f64;
-            if arrived > 0.0 && arrived >= TESTIMONY.1 * due.len() as f64 {
+            if arrived > 0.0 && arrived >= VOUCH_FROM * due.len() as f64 {
                 entry.testimony.insert(witness, true);
-            } else if due.len() >= enough && arrived < TESTIMONY.0 * due.len() as f64 {
+            } else if due.len() >= enough && arrived < ACCUSE_BELOW * due.len() as f64 {
                 entry.testimony.insert(witness, false);
                 let accusers = entry.testimony.values().filter(|&&has| !has).count();
                 if 2 * accusers > entry.testimony.len() {

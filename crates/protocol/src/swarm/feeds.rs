@@ -15,9 +15,11 @@ use super::stock::Stock;
 use crate::wire::{Hop, PieceId};
 use crate::{IndexSet, PeerId, Purpose, Time};
 
-/// A feed sends this many pieces before the next has a turn; they leave in one system call. The
-/// first is for where uplink is scarce, and every feed has a backlog for the others to wait behind.
-const BURST: (f64, f64) = (2.0, 12.0);
+/// A feed sends this many pieces before the next has a turn, where uplink is scarce and every feed
+/// has a backlog for the others to wait behind...
+const SCARCE_BURST: f64 = 2.0;
+/// ...and up to this many where it is not. They leave in one system call.
+const MAX_BURST: f64 = 12.0;
 /// A feed that has used up its grant rests for this long beyond it, so that it resumes in a burst.
 const REST: Duration = Duration::from_millis(8);
 /// How often a feed to a silent peer looks again.
@@ -111,7 +113,7 @@ impl Log {
 
 impl Feeds {
     pub fn new(tightness: f64) -> Self {
-        Self { burst: (BURST.0 / tightness).min(BURST.1) as u32, ..Self::default() }
+        Self { burst: (SCARCE_BURST / tightness).min(MAX_BURST) as u32, ..Self::default() }
     }
 
     fn feed(&mut self, peer: PeerId, rank: Rank) -> &mut Feed {
@@ -226,13 +228,13 @@ impl Feeds {
         if self.turns.iter().any(|queue| !queue.is_empty()) {
             return Time::ZERO;
         }
-        self.resting.peek().map_or(Time::NEVER, |rest| rest.0.0)
+        self.resting.peek().map_or(Time::NEVER, |&Reverse((until, _))| until)
     }
 
     /// The next piece for a feed of this rank.
     pub fn next(&mut self, rank: Rank, stock: &Stock, peers: &Peers) -> Option<Turn> {
         while let Some(&Reverse((_, peer))) =
-            self.resting.peek().filter(|rest| rest.0.0 <= peers.now)
+            self.resting.peek().filter(|Reverse((until, _))| *until <= peers.now)
         {
             self.resting.pop();
             if let Some(feed) = self.feeds.get(&peer) {

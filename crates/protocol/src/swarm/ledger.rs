@@ -9,9 +9,12 @@ pub(super) const WINDOW: Duration = Duration::from_millis(6200);
 /// 1.2 x n/k.
 const CAP_IN_BLOCKS: f64 = 2.4;
 /// Fixed costs do not shrink with the block, so a block below the first size gets the second too.
-const SMALL_BLOCK: (u64, u64) = (2_000_000, 256_000);
-/// No more than this share of the allowance is spent in this first time.
-const FIRST_PART: (f64, Duration) = (0.56, Duration::from_millis(600));
+const SMALL_BLOCK_BYTES: u64 = 2_000_000;
+const FIXED_COSTS_BYTES: u64 = 256_000;
+/// No more than this share of the allowance is spent...
+const FIRST_SHARE: f64 = 0.56;
+/// ...until witnesses have had this long to speak.
+const WITNESS_TIME: Duration = Duration::from_millis(600);
 /// What the queue in front of a link is taken to hold.
 const LINK_QUEUE: Duration = Duration::from_millis(100);
 /// Kept back for what must be sent whatever the ledger says, such as heartbeats, on each link.
@@ -28,7 +31,7 @@ pub(super) struct Ledger {
 
 impl Ledger {
     pub fn new(now: Time, block_bytes: u64, links: usize) -> Self {
-        let extra = if block_bytes < SMALL_BLOCK.0 { SMALL_BLOCK.1 } else { 0 };
+        let extra = if block_bytes < SMALL_BLOCK_BYTES { FIXED_COSTS_BYTES } else { 0 };
         let cap = (block_bytes as f64 * CAP_IN_BLOCKS) as u64 + extra;
         let allowance = cap - (RESERVE_PER_LINK * links as u64 + cap / 50).min(cap / 2);
         Self { allowance, spent: 0, opened_at: now, renew_at: now + WINDOW }
@@ -61,8 +64,8 @@ impl Ledger {
     /// When more may be spent. About half of the allowance, enough for k chunks, is kept until the
     /// witnesses have had time to speak, or a fast proposer could spend it all on liars.
     pub fn held_until(&self) -> Time {
-        let held = self.spent as f64 > FIRST_PART.0 * self.allowance as f64;
-        if held { self.opened_at + FIRST_PART.1 } else { Time::ZERO }
+        let held = self.spent as f64 > FIRST_SHARE * self.allowance as f64;
+        if held { self.opened_at + WITNESS_TIME } else { Time::ZERO }
     }
 
     /// Whether so little is left that even acknowledgements must be rationed.

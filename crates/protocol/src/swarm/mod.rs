@@ -9,10 +9,11 @@
 //! | `send` | the uplink is shared out, by priority |
 //! | `receive`, `waiting`, `stock` | a packet arrives, and its piece is checked |
 //! | `transfer`, `feeds` | the piece is offered to lane-mates and subscribers; at k, the rebuild |
-//! | `blocks`, `catalog` | the verdict, custody, and how long things are kept |
+//! | `blocks`, `catalog`, `memory` | the verdict, custody, and how long things are kept |
 //!
-//! Around that path, `overlay`, `contacts`, `cost` and `trust` choose providers between blocks; `watch` moves
-//! a lane that fails during one; and `repair`, `catch_up` and `serve` get what is still missing.
+//! Around that path, `overlay`, `contacts`, `cost` and `trust` choose providers between blocks;
+//! `watch` moves a lane that fails during one; and `repair`, `catch_up` and `serve` get what is
+//! still missing. `peers` holds the links for all of them, and `report` answers the operator.
 
 mod blocks;
 mod catalog;
@@ -22,6 +23,7 @@ mod cost;
 mod entries;
 mod feeds;
 mod ledger;
+mod memory;
 mod overlay;
 mod peers;
 mod publish;

@@ -18,10 +18,12 @@ use crate::{Counters, Dropped, Event, Incident, IndexSet, Offence, Output, PeerI
 
 /// A link on which nothing has been heard for this long is probed.
 const HEARTBEAT: Duration = Duration::from_secs(8);
-/// Each round also probes this many of the links that have been quiet longest, if that is this
-/// long. Waking up for heartbeats is most of an idle node's work, and a sample is enough to notice
-/// the failures that matter, which are those of many peers at once.
-const SAMPLE: (usize, Duration) = (2, Duration::from_secs(1));
+/// Each round also probes this many of the links that have been quiet longest. Waking up for
+/// heartbeats is most of an idle node's work, and a sample is enough to notice the failures that
+/// matter, which are those of many peers at once.
+const SAMPLED_LINKS: usize = 2;
+/// A link that was heard from more lately than this is left out.
+const SAMPLE_AFTER: Duration = Duration::from_secs(1);
 /// When a link falls silent, all are probed; but no more often than this.
 const ROLL_CALL_GAP: Duration = Duration::from_millis(2500);
 /// A link that has been silent for this long is closed.
@@ -29,14 +31,16 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(12);
 /// A link stays wanted for this long after it was last needed.
 const LINGER: Duration = Duration::from_secs(8);
 /// Redialling backs off from the first of these to the second.
-const REDIAL: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(8));
+const FIRST_REDIAL: Duration = Duration::from_millis(500);
+const MAX_REDIAL: Duration = Duration::from_secs(8);
 /// The most handshakes that this node starts at once.
 const MAX_DIALS: usize = 96;
 /// An offender is refused for this long, and twice as long each further time.
 const FIRST_BAN: Duration = Duration::from_secs(30);
 /// What a peer may spend on control messages each second, and for how long it may save that up.
-const MESSAGE_BUDGET: (f64, Duration) = (200.0, Duration::from_secs(2));
-/// The share of the downlink granted to any other peer, such as a proposer.
+const MESSAGES_PER_S: f64 = 200.0;
+const MESSAGE_CREDIT: Duration = Duration::from_secs(2);
+/// The share of the downlink granted to a peer that is no provider or lane-mate, such as a proposer.
 const DEFAULT_SHARE: f64 = 0.5;
 
 /// In bytes a second, for a node that is in no roster yet.
@@ -69,7 +73,8 @@ pub(super) struct Session {
     /// The share of the downlink that it is granted as a provider or a lane-mate.
     pub lane_share: Option<f64>,
     /// A larger share, while it is being asked for pieces.
-    pub boost: (f64, Time),
+    pub boost: f64,
+    pub boost_until: Time,
     /// Until when it counts as an asker, whose word on loss and delay is not taken.
     pub asker_until: Time,
     /// The time of its entry in the heap of timers.
@@ -95,7 +100,8 @@ pub(super) struct Peers {
     timers: BinaryHeap<Reverse<(Time, PeerId)>>,
     pub trust: Trust,
     /// Whether a link has fallen silent since the last roll call, and when the next may be.
-    roll_call: (bool, Time),
+    roll_call_due: bool,
+    roll_call_after: Time,
 }
 
 impl Peers {
@@ -114,7 +120,8 @@ impl Peers {
             dials: 0,
             timers: BinaryHeap::new(),
             trust: Trust::default(),
-            roll_call: (false, now),
+            roll_call_due: false,
+            roll_call_after: now,
         }
     }
 
@@ -228,9 +235,10 @@ impl Peers {
             unwanted: IndexSet::default(),
             refused: None,
             unknown_epochs: None,
-            message_budget: Bucket::new(MESSAGE_BUDGET.0, MESSAGE_BUDGET.1),
+            message_budget: Bucket::new(MESSAGES_PER_S, MESSAGE_CREDIT),
             lane_share: None,
-            boost: (0.0, Time::ZERO),
+            boost: 0.0,
+            boost_until: Time::ZERO,
             asker_until: Time::ZERO,
             armed: Time::NEVER,
             we_keep: true,
@@ -245,7 +253,7 @@ impl Peers {
         self.end_session(id);
         let (now, jitter) = (self.now, self.rng.random_range(0.75..1.25));
         let peer = self.peer_mut(id);
-        let wait = (REDIAL.0 * (1 << peer.failed_dials.min(8))).min(REDIAL.1);
+        let wait = (FIRST_REDIAL * (1 << peer.failed_dials.min(8))).min(MAX_REDIAL);
         peer.dial_after = now + wait.mul_f64(jitter);
         peer.failed_dials += 1;
     }
@@ -323,7 +331,7 @@ impl Peers {
 
     fn intake(&self, id: PeerId) -> Option<Intake> {
         let session = self.session(id)?;
-        let boost = if self.now < session.boost.1 { session.boost.0 } else { 0.0 };
+        let boost = if self.now < session.boost_until { session.boost } else { 0.0 };
         let share = match session.lane_share {
             Some(share) => share.max(boost),
             None if boost > 0.0 => boost,
@@ -372,7 +380,7 @@ impl Peers {
 
     /// Has every link probed soon.
     pub fn call_roll(&mut self) {
-        self.roll_call.0 = true;
+        self.roll_call_due = true;
     }
 
     /// Puts a piece on a link.
@@ -389,14 +397,15 @@ impl Peers {
         let now = self.now;
         self.trust.forgive(now);
         let mut heartbeat = if block_flowing { HEARTBEAT * 3 / 2 } else { HEARTBEAT };
-        if !block_flowing && self.roll_call.0 && now >= self.roll_call.1 {
-            (self.roll_call, heartbeat) = ((false, now + ROLL_CALL_GAP), SAMPLE.1 / 4);
+        if !block_flowing && self.roll_call_due && now >= self.roll_call_after {
+            (self.roll_call_due, self.roll_call_after) = (false, now + ROLL_CALL_GAP);
+            heartbeat = SAMPLE_AFTER / 4;
         } else if !block_flowing {
             let unheard = |id| Some((self.link(id).filter(|l| l.doubts() == 0)?.heard_at(), id));
             let mut quiet: Vec<_> = self.linked.iter().copied().filter_map(unheard).collect();
-            quiet.retain(|&(heard_at, _)| now - heard_at >= SAMPLE.1);
+            quiet.retain(|&(heard_at, _)| now - heard_at >= SAMPLE_AFTER);
             quiet.sort_unstable();
-            quiet.into_iter().take(SAMPLE.0).for_each(|(_, id)| self.probe(id));
+            quiet.into_iter().take(SAMPLED_LINKS).for_each(|(_, id)| self.probe(id));
         }
         for id in self.linked.clone() {
             let keep = now < self.peer_mut(id).needed_until;

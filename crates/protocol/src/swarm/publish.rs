@@ -21,10 +21,11 @@ use crate::receipt::margin;
 use crate::wire::{Hop, Message, PieceId};
 use crate::{Certificate, Event, Header, Incident, IndexSet, PeerId, Purpose, Receipt, Time};
 
-/// The first k chunks go out in about this many rounds of the lanes where uplink is scarce, and in
-/// as few as the second number where it is plentiful. Fewer rounds mean longer bursts, which cost
-/// less CPU at every hop and wait longer at each.
-const ROUNDS: (f64, f64) = (160.0, 32.0);
+/// The first k chunks go out in about this many rounds of the lanes where uplink is scarce...
+const SCARCE_ROUNDS: f64 = 160.0;
+/// ...and in as few as this where it is plentiful. Fewer rounds mean longer bursts, which cost less
+/// CPU at every hop and wait longer at each.
+const MIN_ROUNDS: f64 = 32.0;
 const MAX_BURST: u32 = 12;
 /// An entry that has not answered a probe may be dead, and one that has missed two is left alone.
 const DOUBT_MS: f64 = 300.0;
@@ -101,7 +102,7 @@ impl Publication {
         }
         // A small group goes whole to one entry, or its chunks would mostly wait for its proof.
         let least = if layout.group_size() <= 4 { layout.group_size() } else { 1 };
-        let rounds = (ROUNDS.0 * contacts.yardstick.tightness()).max(ROUNDS.1);
+        let rounds = (SCARCE_ROUNDS * contacts.yardstick.tightness()).max(MIN_ROUNDS);
         Self {
             header,
             started_at: now,

@@ -18,7 +18,8 @@ use crate::wire::Message;
 use crate::{BlockId, IndexSet, PeerId, Time};
 
 /// The time between rounds of queries grows from the first of these to the second.
-const ROUND_GAP: (Duration, Duration) = (Duration::from_millis(300), Duration::from_secs(1));
+const FIRST_ROUND_GAP: Duration = Duration::from_millis(300);
+const MAX_ROUND_GAP: Duration = Duration::from_secs(1);
 /// The most peers that a round queries, and the most that it dials.
 const ROUND_PEERS: usize = 64;
 /// A peer's holding is not asked for again sooner.
@@ -120,7 +121,8 @@ impl Repair {
         let unplaced = self.ask(stock, overlay, peers);
         if unplaced > 0 && peers.now >= self.round_at {
             self.query(urgent, overlay, peers);
-            self.round_at = peers.now + (ROUND_GAP.0 * (1 + self.rounds / 24)).min(ROUND_GAP.1);
+            self.round_at =
+                peers.now + (FIRST_ROUND_GAP * (1 + self.rounds / 24)).min(MAX_ROUND_GAP);
             self.rounds += 1;
         }
     }
@@ -208,7 +210,7 @@ impl Repair {
                     holder.asked_at = now;
                     peers.keep(peer);
                     if let Some(session) = peers.session_mut(peer) {
-                        session.boost = (1.0, now + SILENCE);
+                        (session.boost, session.boost_until) = (1.0, now + SILENCE);
                     }
                     peers.send(peer, stock.want(self.block, chunks));
                 }

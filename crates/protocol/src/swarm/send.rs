@@ -2,6 +2,7 @@
 //!
 //! Control packets go at once. Pieces wait until the link has room, and then go in this order: our
 //! own block's seeds; live blocks to lane-mates, to subscribers, to askers; and last, old blocks.
+//! A feed that takes much more than its share falls to the askers' rank.
 //! Nothing is chosen before it can leave, so a `Stop` or a new block takes effect immediately.
 
 use std::time::Duration;

@@ -18,7 +18,12 @@ pub(super) struct Stock {
 }
 
 enum Content {
-    Partial { proofs: Vec<Option<Proof>>, chunks: Vec<Chunk>, places: Vec<u16> },
+    /// Chunks are in order of arrival; `places` gives each index's position among them.
+    Partial {
+        proofs: Vec<Option<Proof>>,
+        chunks: Vec<Chunk>,
+        places: Vec<u16>,
+    },
     Whole(Arc<Encoded>),
 }
 

@@ -72,8 +72,9 @@ pub(super) struct Transfer {
     /// When a new chunk last came, and when any piece last came or went.
     pub gained_at: Time,
     pub used_at: Time,
-    /// The count of chunks at the last check for a stall.
-    checkpoint: (Time, u32),
+    /// The last check for a stall, and the count of chunks then.
+    checked_at: Time,
+    checked_count: u32,
     /// The peers that know our alias.
     announced: IndexSet,
     /// The peers that are sending pieces, and those that were told to stop.
@@ -115,7 +116,8 @@ impl Transfer {
             first_chunk_at: None,
             gained_at: now,
             used_at: now,
-            checkpoint: (now, 0),
+            checked_at: now,
+            checked_count: 0,
             announced: IndexSet::default(),
             senders: IndexSet::default(),
             stopped: IndexSet::default(),
@@ -313,7 +315,7 @@ impl Transfer {
             return;
         }
         if paused {
-            (self.checkpoint.0, self.gained_at) = (now, now);
+            (self.checked_at, self.gained_at) = (now, now);
             self.watch.iter_mut().for_each(Watch::start_afresh);
             return self.repair.iter_mut().for_each(|repair| repair.pause(peers));
         }
@@ -335,12 +337,12 @@ impl Transfer {
 
     /// Whether the subscriptions have nearly stopped bringing chunks.
     fn has_stalled(&mut self, now: Time) -> bool {
-        let (at, count) = self.checkpoint;
-        if now - at < STALL {
+        if now - self.checked_at < STALL {
             return false;
         }
-        self.checkpoint = (now, self.stock.count());
-        self.stock.count() - count < self.stock.layout().k() / 16
+        let gained = self.stock.count() - self.checked_count;
+        (self.checked_at, self.checked_count) = (now, self.stock.count());
+        gained < self.stock.layout().k() / 16
     }
 
     /// Runs the timers of this node's own block, and says whether it is still being sent.

@@ -13,8 +13,10 @@ use crate::{PeerId, Time};
 
 /// For all peers together.
 const MAX_BYTES: usize = 8 << 20;
-/// For one peer while half of that is free, and when it is not.
-const PEER_BYTES: (usize, usize) = (512 << 10, 12 << 10);
+/// For one peer while half of that is free...
+const PEER_BYTES: usize = 512 << 10;
+/// ...and when it is not.
+const CROWDED_PEER_BYTES: usize = 12 << 10;
 /// An honest sender supplies what is missing within a few round trips.
 const EXPIRY: Duration = Duration::from_secs(2);
 
@@ -51,7 +53,7 @@ impl Waiting {
     }
 
     pub fn has_room(&self, peer: PeerId) -> bool {
-        let limit = if self.bytes < MAX_BYTES / 2 { PEER_BYTES.0 } else { PEER_BYTES.1 };
+        let limit = if self.bytes < MAX_BYTES / 2 { PEER_BYTES } else { CROWDED_PEER_BYTES };
         self.bytes < MAX_BYTES && self.peer_bytes.get(&peer).is_none_or(|&bytes| bytes < limit)
     }
 

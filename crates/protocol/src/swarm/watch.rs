@@ -16,9 +16,10 @@ use crate::{BlockId, Incident, IndexSet, PeerId, Time};
 
 /// A provider that has not been heard from this long into a block is probed.
 const PROBE_AFTER: Duration = Duration::from_millis(50);
-/// A lane is compared with where the others were this long ago, since paths differ in length. Where
-/// uplink is scarce the second is added, because a move there overloads somebody else.
-const GRACE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(150));
+/// A lane is compared with where the others were this long ago, since paths differ in length.
+const GRACE: Duration = Duration::from_millis(100);
+/// This is added where uplink is scarce, because a move there overloads somebody else.
+const SCARCE_GRACE: Duration = Duration::from_millis(150);
 /// It lags if it has brought less than this much of that.
 const LAGGING: f64 = 0.6;
 /// A source that brought less than this much was not merely slow.
@@ -96,7 +97,7 @@ impl Watch {
             block,
             proposer,
             started_at: now,
-            grace: GRACE.0 + GRACE.1.mul_f64(overlay.contacts.yardstick.tightness()),
+            grace: GRACE + SCARCE_GRACE.mul_f64(overlay.contacts.yardstick.tightness()),
             stretch_ends_at,
             own_reach: VecDeque::new(),
             lanes,
@@ -269,7 +270,7 @@ impl Watch {
         peers.count(Incident::LaneMoved);
         peers.keep(peer);
         if let Some(session) = peers.session_mut(peer) {
-            session.boost = (2.0 * share, now + CATCH_UP);
+            (session.boost, session.boost_until) = (2.0 * share, now + CATCH_UP);
         }
         peers.send(peer, stock.want(self.block, missing));
     }
