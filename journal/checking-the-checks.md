@@ -14,7 +14,7 @@ commit that changed a test, a scenario or the checker after the fact. All figure
 | ac4f7c1 | the search equivocates only with blocks over 100 bytes | only for the empty block, which has no variants | **no**; now only the empty block is left out |
 | c236f35 | the simulator's client retries while its node catches up | yes, as a real client does | yes; the block's clock runs on |
 | d2889a2 | the audit demands custody only of live nodes | yes, P5 says so | yes, and a refused connection now counts |
-| aa0a810, e544ba0, 1b2ba33 | tests follow new behaviour | they had not failed on a promise | yes |
+| aa0a810, e544ba0, 1b2ba33 | tests follow new behaviour | it described the old behaviour | yes |
 
 ## P4 left out control traffic
 
@@ -27,7 +27,7 @@ block. The worst upload rose from 2.53 to 2.62 times the block in `corrupt`, and
 
 ## Where the checker is more lenient than the promises' words
 
-None of these hides a known failure, and all but the last are in [the guide](../docs/scenarios.md).
+[The guide](../docs/scenarios.md) says how each predicate is read. These readings give some ground.
 
 - **P2a.** A floor is taken from the slowest that a link was in the 4 s after the publish. Links whose
   floor is over 1.67 s get 1.25 times that plus 0.3 s. Scenarios with liars or sudden crashes set the
