@@ -1,10 +1,11 @@
 //! Zeroed memory for coding in.
 //!
-//! Faulting in a block's worth of 4 KB pages costs as much as coding it. So large buffers are mapped
-//! directly and ask for huge pages. That also hands them back to the system as soon as the block is
-//! dropped, where an allocator would tend to keep them. Every buffer starts on a cache line.
+//! Faulting in a block's worth of pages costs as much as coding it, and on a virtual machine that
+//! gives free memory back to its host, ten times as much. So large buffers are mapped directly, ask
+//! for huge pages, and are kept for the next block. Every buffer starts on a cache line.
 
 use std::ops::{Deref, DerefMut, Range};
+use std::sync::{Mutex, PoisonError};
 
 use bytes::Bytes;
 use memmap2::MmapMut;
@@ -14,7 +15,17 @@ const CACHE_LINE_BYTES: usize = 64;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-pub(crate) struct Buffer {
+/// The halves of two blocks, and a work area for each of a few threads.
+const MAX_SPARES: usize = 8;
+
+/// A spare goes back to the system once it has been passed over this often.
+const SPARE_LIFE: u32 = 64;
+
+static SPARES: Mutex<Vec<Spare>> = Mutex::new(Vec::new());
+
+/// Memory for a block. Filling one of these and [freezing](Self::freeze) it is the cheapest way to
+/// come by a block to encode.
+pub struct Buffer {
     memory: Memory,
     /// The aligned part of `memory`.
     used: Range<usize>,
@@ -22,25 +33,36 @@ pub(crate) struct Buffer {
 
 enum Memory {
     Heap(Vec<u8>),
-    Mapped(MmapMut),
+    Mapped(Spare),
 }
 
-impl Buffer {
-    pub(crate) fn zeroed(len: usize) -> Self {
-        Self::on_huge_pages(len).unwrap_or_else(|| {
-            let heap = vec![0; len + CACHE_LINE_BYTES];
-            let start = heap.as_ptr().align_offset(CACHE_LINE_BYTES);
-            Self { memory: Memory::Heap(heap), used: start..start + len }
-        })
+struct Spare {
+    map: MmapMut,
+    /// Where its first huge page starts.
+    start: usize,
+    /// How many bytes from there on may not be zero.
+    dirty: usize,
+    passed_over: u32,
+}
+
+impl Spare {
+    /// The smallest spare that fits, unless it is far too large.
+    fn take(len: usize) -> Option<Self> {
+        let mut spares = SPARES.lock().unwrap_or_else(PoisonError::into_inner);
+        let room = |spare: &Self| spare.map.len() - spare.start;
+        let fits = |at: &usize| (len..2 * len + 2 * HUGE_PAGE_BYTES).contains(&room(&spares[*at]));
+        let best = (0..spares.len()).filter(fits).min_by_key(|&at| spares[at].map.len());
+        let spare = best.map(|at| spares.remove(at));
+        spares.iter_mut().for_each(|spare| spare.passed_over += 1);
+        spares.retain(|spare| spare.passed_over < SPARE_LIFE);
+        spare
     }
 
     /// Uses a huge page wherever that fills at least half of it.
-    fn on_huge_pages(len: usize) -> Option<Self> {
+    fn map(len: usize) -> Option<Self> {
         let huge_bytes = (len + HUGE_PAGE_BYTES / 2) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-        if huge_bytes == 0 {
-            return None;
-        }
-        let mut map = MmapMut::map_anon(len.max(huge_bytes) + HUGE_PAGE_BYTES).ok()?;
+        let mut map =
+            MmapMut::map_anon(len.next_multiple_of(HUGE_PAGE_BYTES) + HUGE_PAGE_BYTES).ok()?;
         let start = map.as_ptr().align_offset(HUGE_PAGE_BYTES);
         // This is only advice. Without it the buffer is slower, and no less correct.
         #[cfg(target_os = "linux")]
@@ -48,11 +70,42 @@ impl Buffer {
         // Threads that fault on the same huge page at once each clear one, and all but one are
         // thrown away. So each page is first touched by a single thread.
         map[start..start + huge_bytes].par_chunks_mut(HUGE_PAGE_BYTES).for_each(|page| page[0] = 0);
-        Some(Self { memory: Memory::Mapped(map), used: start..start + len })
+        Some(Self { map, start, dirty: 0, passed_over: 0 })
+    }
+}
+
+impl Buffer {
+    /// `len` zero bytes.
+    pub fn zeroed(len: usize) -> Self {
+        let is_large = len >= HUGE_PAGE_BYTES / 2;
+        let spare = is_large.then(|| Spare::take(len).or_else(|| Spare::map(len))).flatten();
+        let Some(mut spare) = spare else {
+            let heap = vec![0; len + CACHE_LINE_BYTES];
+            let start = heap.as_ptr().align_offset(CACHE_LINE_BYTES);
+            return Self { memory: Memory::Heap(heap), used: start..start + len };
+        };
+        let start = spare.start;
+        spare.map[start..start + spare.dirty].fill(0);
+        (spare.dirty, spare.passed_over) = (0, 0);
+        Self { memory: Memory::Mapped(spare), used: start..start + len }
     }
 
-    pub(crate) fn freeze(self) -> Bytes {
+    /// Shares the buffer without copying it.
+    pub fn freeze(self) -> Bytes {
         Bytes::from_owner(self)
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        if let Memory::Mapped(spare) = std::mem::replace(&mut self.memory, Memory::Heap(Vec::new()))
+        {
+            let mut spares = SPARES.lock().unwrap_or_else(PoisonError::into_inner);
+            if spares.len() == MAX_SPARES {
+                spares.remove(0);
+            }
+            spares.push(spare);
+        }
     }
 }
 
@@ -62,7 +115,7 @@ impl Deref for Buffer {
     fn deref(&self) -> &[u8] {
         match &self.memory {
             Memory::Heap(heap) => &heap[self.used.clone()],
-            Memory::Mapped(map) => &map[self.used.clone()],
+            Memory::Mapped(spare) => &spare.map[self.used.clone()],
         }
     }
 }
@@ -71,7 +124,10 @@ impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         match &mut self.memory {
             Memory::Heap(heap) => &mut heap[self.used.clone()],
-            Memory::Mapped(map) => &mut map[self.used.clone()],
+            Memory::Mapped(spare) => {
+                spare.dirty = self.used.len();
+                &mut spare.map[self.used.clone()]
+            }
         }
     }
 }
@@ -79,5 +135,19 @@ impl DerefMut for Buffer {
 impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_is_zero_whatever_its_memory_held_before() {
+        for len in [3_000_000, 2_500_000, 4_000_000, 3_000_000, 1_100_000, 100] {
+            let mut buffer = Buffer::zeroed(len);
+            assert!(buffer.len() == len && buffer.iter().all(|&byte| byte == 0));
+            buffer.fill(0xff);
+        }
     }
 }

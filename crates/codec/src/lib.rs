@@ -45,11 +45,12 @@ mod rebuild;
 mod root;
 mod tree;
 
+pub use buffer::Buffer;
 pub use commitment::{Chunk, Commitment, Pieces, Proof, Rejected};
 pub use encoded::{Encoded, encode};
 pub use evidence::{BadEvidence, Evidence};
 pub use layout::{Layout, MAX_BLOCK_BYTES, PACKET_CHUNK_BYTES, TooLarge};
-pub use rebuild::{TooFew, Verdict, rebuild};
+pub use rebuild::{TooFew, Verdict, prepare, rebuild};
 pub use root::{BadRoot, Root};
 
 /// The least data worth handing to another thread. Splitting a 2 MB block any finer saved a

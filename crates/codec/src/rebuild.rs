@@ -35,6 +35,14 @@ pub struct TooFew {
     pub need: u32,
 }
 
+/// Gets memory ready for rebuilding or encoding a block of this layout on the current rayon pool, so
+/// that neither need wait for the system to find it.
+pub fn prepare(layout: Layout) {
+    let (k, chunk_bytes) = (layout.k() as usize, layout.chunk_bytes());
+    let halves = [(); 2].map(|()| Buffer::zeroed((k + 1) * chunk_bytes));
+    drop((halves, code::work_areas(k, chunk_bytes / crate::layout::COLUMN_BYTES)));
+}
+
 /// Reaches the verdict on a block from `k` or more of its chunks, on the current rayon pool.
 ///
 /// Duplicates, and chunks that were checked against another root, are ignored. Each chunk knows the

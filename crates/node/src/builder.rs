@@ -277,6 +277,7 @@ impl Builder {
             timetable,
             now,
             next_chores: now.real,
+            prepared_for: 0,
         };
         let (alive, running) = watch::channel(());
         let node = Node(Arc::new(Shared {

@@ -195,6 +195,6 @@ pub enum PublishError {
     #[error("slot {0} already has the block {1}; use a later slot for other bytes")]
     AlreadySigned(Slot, Root),
     /// It may have signed for this slot before it lost its disk, and has not yet heard from peers.
-    #[error("this node has only just started and is still catching up; try again in a moment")]
+    #[error("this node has not yet caught up with any peer; start some, or run `swell doctor`")]
     CatchingUp,
 }

@@ -67,7 +67,20 @@ enum Command {
     Search(swell_lab::search::Args),
 }
 
+/// A block's packets are all freed at once, and as many are allocated again a few seconds later. Left
+/// to itself glibc gives that memory back in between, and each page is then faulted in afresh.
+#[allow(unsafe_code)]
+fn keep_freed_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: this only sets two thresholds of the allocator, and no other thread has started.
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 64 << 20);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
+    }
+}
+
 fn main() -> ExitCode {
+    keep_freed_memory();
     let outcome = match Command::parse() {
         Command::Init(args) => init::run(args),
         Command::Join(args) => join::run(args),

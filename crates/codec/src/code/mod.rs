@@ -52,8 +52,23 @@ pub(crate) enum Row<'a> {
 /// all of one length that is a multiple of 64.
 pub(crate) fn complete(rows: Vec<Row<'_>>) {
     let (job, missing) = Job::new(rows);
-    let tasks = 2 * missing.len() * job.columns() * COLUMN_BYTES / MIN_TASK_BYTES;
-    job.run(missing, tasks.min(rayon::current_num_threads()), kernel::fastest);
+    let tasks = tasks(missing.len(), job.columns());
+    job.run(missing, tasks, kernel::fastest);
+}
+
+/// The work areas that decoding `k` chunks of this many columns takes.
+pub(crate) fn work_areas(k: usize, columns: usize) -> Vec<Buffer> {
+    let points = 2 * k.next_power_of_two();
+    let area = |_| Buffer::zeroed(points * slice_columns(points) * COLUMN_BYTES);
+    (0..tasks(k, columns)).map(area).collect()
+}
+
+fn tasks(k: usize, columns: usize) -> usize {
+    (2 * k * columns * COLUMN_BYTES / MIN_TASK_BYTES).clamp(1, rayon::current_num_threads())
+}
+
+fn slice_columns(points: usize) -> usize {
+    (WORK_AREA_BYTES / COLUMN_BYTES / points).max(MIN_SLICE_COLUMNS)
 }
 
 /// What all the slices of one codeword share.
@@ -124,7 +139,7 @@ impl<'a> Job<'a> {
             Method::Decode => (0..2 * m, 0..2 * m),
         };
         let columns = missing[0].columns.len();
-        let width = (WORK_AREA_BYTES / COLUMN_BYTES / to.len()).max(MIN_SLICE_COLUMNS).min(columns);
+        let width = slice_columns(to.len()).min(columns);
         let mut area = Buffer::zeroed(to.len() * width * COLUMN_BYTES);
 
         for start in (0..columns).step_by(width) {

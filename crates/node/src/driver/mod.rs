@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use swell_codec::{Encoded, Root};
+use swell_codec::{Encoded, Layout, Root};
 use swell_protocol::{
     Answer, BlockId, Certificate, Engine, Event, Input, Output, PublishError, Slot, Swarm,
 };
@@ -37,6 +37,9 @@ const READS_PER_TURN: usize = 4;
 /// How often the wall clock is read again, and clients that gave up are forgotten.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A block that takes the proposer longer than this to send once cannot arrive in 2 s.
+const TIME_ON_UPLINK_S: f64 = 1.6;
+
 /// How often a stopping node looks whether the disk's last work is done.
 const STOP_POLL: Duration = Duration::from_millis(2);
 
@@ -53,6 +56,8 @@ pub struct Driver {
     pub tick: Duration,
     pub now: Now,
     pub next_chores: Instant,
+    /// The last of its turns for which memory was got ready.
+    pub prepared_for: Slot,
 }
 
 impl Driver {
@@ -155,7 +160,17 @@ impl Driver {
                     let key = validator.map(|validator| validator.key.to_string());
                     tracing::warn!(key, ?offence, "a validator is banned for a time");
                 }
-                Output::Event(event) => self.clients.tell(self.engine.swarm().slot(), event),
+                Output::Event(event) => {
+                    let slot = self.engine.swarm().slot();
+                    if let Event::Announced(header, _) = &event
+                        && header.slot.saturating_add(1) >= slot
+                        && let Err(PublishError::OutOfTurn(_)) =
+                            self.swarm().may_publish(header.slot, 0, None)
+                    {
+                        self.workers.prepare(header.commitment.layout());
+                    }
+                    self.clients.tell(slot, event);
+                }
             }
             if let Some(input) = refusal {
                 self.engine.handle(self.now.time, input);
@@ -172,6 +187,21 @@ impl Driver {
             self.follow_clock(slot);
         }
         self.next_chores = self.now.real + pause;
+        self.prepare_for_turn();
+    }
+
+    /// Before this node's turn, gets memory ready for the largest block that it could send on time.
+    fn prepare_for_turn(&mut self) {
+        let next = self.swarm().slot().saturating_add(1);
+        if self.prepared_for < next && self.swarm().may_publish(next, 0, None).is_ok() {
+            self.prepared_for = next;
+            let bytes = (self.swarm().status().up_mbps * 125_000.0 * TIME_ON_UPLINK_S) as u64;
+            let allowed = match self.swarm().may_publish(next, bytes, None) {
+                Err(PublishError::TooLarge { max, .. }) => max,
+                _ => bytes,
+            };
+            Layout::of(allowed).into_iter().for_each(|layout| self.workers.prepare(layout));
+        }
     }
 
     /// Unlike a chain, a clock can go back. A node that stayed ahead would take every block for stale.

@@ -2,7 +2,7 @@
 //!
 //! Each kind has threads and a bounded queue of its own, so that none waits for another: a slow
 //! sync does not delay a rebuild, nor a stampede of reads a sync. Threads that compute yield to the
-//! network thread, and those that serve old blocks yield to the live one.
+//! network thread, and those that save or serve blocks yield to the rebuild.
 
 use std::io;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
-use swell_codec::{Commitment, Pieces, Verdict};
+use swell_codec::{Commitment, Layout, Pieces, Verdict};
 use swell_protocol::{BlockId, Header, Input, Slot, Stored};
 use swell_store::Store;
 
@@ -95,7 +95,7 @@ impl Workers {
             store,
             mailer,
             coding,
-            custody: Crew::new("custody", 1, 0, MAX_DISK_JOBS)?,
+            custody: Crew::new("custody", 1, 6, MAX_DISK_JOBS)?,
             reader: Crew::new("reader", 1, 6, MAX_DISK_JOBS)?,
             archive: Crew::new("archive", 1, 19, MAX_ARCHIVE_JOBS)?,
             dropped: QueueDrops::default(),
@@ -108,6 +108,11 @@ impl Workers {
 
     pub fn coding_pool(&self) -> Arc<ThreadPool> {
         self.coding.clone()
+    }
+
+    /// Gets memory ready for a block that is on its way, or that this node is about to publish.
+    pub fn prepare(&self, layout: Layout) {
+        self.coding.spawn_fifo(move || swell_codec::prepare(layout));
     }
 
     pub fn rebuild(&self, block: BlockId, commitment: Commitment, pieces: Pieces) {

@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
-use swell_codec::Root;
+use swell_codec::{Buffer, Root};
 use swell_protocol::{Header, PublishError};
 use utoipa::{IntoParams, ToSchema};
 
@@ -102,15 +102,20 @@ async fn read_block(body: Body, max: u64) -> Reply<Bytes> {
         true => Err(Error::from(PublishError::TooLarge { bytes, max })),
         false => Ok(bytes as usize),
     };
-    let mut block = Vec::with_capacity(check(body.size_hint().lower())?);
+    // A body of unknown length goes to the heap, and one of known length where it will be coded.
+    let expected = check(body.size_hint().exact().unwrap_or(0))?;
+    let (mut block, mut filled, mut rest) = (Buffer::zeroed(expected), 0, Vec::new());
     let mut parts = body.into_data_stream();
     while let Some(part) = parts.next().await {
         let part =
             part.map_err(|_| Failure::bad_request("the block was cut short; send it again"))?;
-        check((block.len() + part.len()) as u64)?;
-        block.extend_from_slice(&part);
+        match block.get_mut(filled..filled + part.len()) {
+            Some(place) => place.copy_from_slice(&part),
+            None => rest.extend_from_slice(&part),
+        }
+        filled = check((filled + part.len()) as u64)?;
     }
-    Ok(block.into())
+    Ok(if expected == 0 { rest.into() } else { block.freeze() })
 }
 
 /// Begin a slot

@@ -20,7 +20,7 @@ use crate::{Answer, BlockId, Config, Dropped, Event, Output, PeerId, Slot, Time}
 const SYNC_GAP: Duration = Duration::from_millis(1500);
 /// A starting node hears from this many peers before it trusts its list, since one may be lying...
 const FIRST_SYNCS: usize = 3;
-/// ...or waits this long, since it may have fewer, or none.
+/// ...or makes do with fewer after this long. With none it signs nothing; nobody would hear it.
 const FIRST_SYNC_PATIENCE: Duration = Duration::from_secs(3);
 /// For this long after the start, a chain may still be telling the node of slots that are long over.
 const YOUTH: Duration = Duration::from_secs(30);
@@ -270,8 +270,8 @@ impl Swarm {
         let (now, first) = (self.peers.now, self.oldest_slot());
         let others = self.overlays.last().map_or(0, |o| o.epoch().roster().validators().len() - 1);
         let state = &mut self.catch_up;
-        let is_all_there_is = now - state.asked_since.at > FIRST_SYNC_PATIENCE
-            && (!state.answered.is_empty() || self.peers.live().next().is_none());
+        let is_all_there_is =
+            now - state.asked_since.at > FIRST_SYNC_PATIENCE && !state.answered.is_empty();
         state.synced |= state.answered.len() >= others || is_all_there_is;
         let count = match state.synced {
             false => FIRST_SYNCS - state.answered.len(),

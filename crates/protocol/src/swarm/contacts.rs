@@ -121,7 +121,7 @@ impl Contacts {
         let claims = self.live(lane, peers).filter_map(|peer| self.load(peer));
         let mut claims: Vec<f64> = claims.map(|load| f64::from(load.lane_kb_per_s) * 1e3).collect();
         claims.sort_by(f64::total_cmp);
-        let claim = claims.get(claims.len().saturating_sub(1) / 2).copied().unwrap_or(f64::MAX);
+        let claim = claims.get(claims.len() / 2).copied().unwrap_or(f64::MAX);
         claim.clamp(self.declared[lane] / 10.0, self.declared[lane])
     }
 

@@ -53,6 +53,11 @@ impl Entries {
         self.entries.get(&peer).map_or(0, |entry| entry.chunks.len() as u32)
     }
 
+    /// How many chunks were given to entries, and are not known to be lost.
+    pub fn placed(&self) -> u32 {
+        self.given - self.lost
+    }
+
     pub fn gave_chunk(&mut self, now: Time, peer: PeerId, index: u16) {
         self.given += 1;
         self.entries.entry(peer).or_default().chunks.push((now, index));

@@ -17,7 +17,7 @@ use crate::{IndexSet, PeerId, Purpose, Time};
 
 /// A feed sends this many pieces before the next has a turn, where uplink is scarce and every feed
 /// has a backlog for the others to wait behind...
-const SCARCE_BURST: f64 = 2.0;
+const SCARCE_BURST: f64 = 1.0;
 /// ...and up to this many where it is not. They leave in one system call.
 const MAX_BURST: f64 = 12.0;
 /// A feed that has used up its grant rests for this long beyond it, so that it resumes in a burst.
@@ -113,7 +113,7 @@ impl Log {
 
 impl Feeds {
     pub fn new(tightness: f64) -> Self {
-        Self { burst: (SCARCE_BURST / tightness).min(MAX_BURST) as u32, ..Self::default() }
+        Self { burst: (SCARCE_BURST / tightness.powi(2)).min(MAX_BURST) as u32, ..Self::default() }
     }
 
     fn feed(&mut self, peer: PeerId, rank: Rank) -> &mut Feed {

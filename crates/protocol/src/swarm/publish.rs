@@ -46,6 +46,8 @@ const INQUIRY_GAP: Duration = Duration::from_millis(200);
 /// Seeds go no faster than this many times the mean uplink. The swarm could not spread them, and
 /// the allowance would be gone before there was any news of the entries.
 const MAX_PACE: f64 = 1.2;
+/// With this many times k chunks placed, stragglers on the way hold nobody up.
+const ENOUGH: f64 = 1.15;
 /// A member outside the core cannot reach all of its lane.
 const NOT_CORE_MS: f64 = 2000.0;
 /// A lane with no entry is given this long to find one before others foster its chunks.
@@ -144,9 +146,15 @@ impl Publication {
         !self.ledger.is_spent() && (is_needed || !self.ledger.in_first_window(now))
     }
 
+    /// The ledger's hold never keeps back the chunks that an honest swarm needs.
+    fn held_until(&self) -> Time {
+        let enough = f64::from(self.entries.placed()) >= ENOUGH * f64::from(self.layout().k());
+        if enough { self.ledger.held_until() } else { Time::ZERO }
+    }
+
     pub fn deadline(&self) -> Time {
         if self.is_seeding() {
-            self.blocked_until.max(self.pace.free_at()).max(self.ledger.held_until())
+            self.blocked_until.max(self.pace.free_at()).max(self.held_until())
         } else {
             Time::NEVER
         }
@@ -336,7 +344,7 @@ impl Publication {
     pub fn tick(&mut self, contacts: &Contacts, peers: &mut Peers) {
         self.ledger.tick(peers.now);
         self.certify(peers);
-        let hold_left = self.ledger.held_until() - peers.now;
+        let hold_left = self.held_until() - peers.now;
         if self.is_seeding() && !hold_left.is_zero() && hold_left < INQUIRY_GAP {
             (0..self.lanes.len()).for_each(|lane| self.inquire(lane, contacts, peers));
         }

@@ -66,6 +66,8 @@ struct Lane {
     marks: [Mark; 3],
     trouble: Option<Trouble>,
     query_at: Time,
+    /// The members that were last asked. A volunteer is most likely a liar.
+    queried: Vec<PeerId>,
     rounds: u32,
     /// Earlier sources, and whether each seemed to withhold.
     left: Vec<(PeerId, bool)>,
@@ -173,6 +175,7 @@ impl Watch {
             if members.is_empty() || (lane.rounds > 0 && lane.trouble == Some(Trouble::NoSource)) {
                 contacts.widen(at, lane.left.len() + 2 + QUERIED_MEMBERS, false, peers);
             }
+            lane.queried = members;
             lane.rounds += 1;
             lane.query_at = now + QUERY_GAP * lane.rounds.div_ceil(3);
         }
@@ -249,7 +252,8 @@ impl Watch {
         let Some(at) = lanes.lane_of(peer).filter(|&at| !self.lanes[at].has_tried(peer)) else {
             return;
         };
-        let Some(trouble) = self.lanes[at].trouble else { return };
+        let was_asked = self.lanes[at].queried.contains(&peer);
+        let Some(trouble) = self.lanes[at].trouble.filter(|_| was_asked) else { return };
         let missing = lanes.chunks(at, layout).without(stock.chunks());
         let (healthy, share) = (self.healthy_at(now), overlay.contacts.share(at));
         let in_transit = (healthy - self.healthy_at(now.before(self.grace))) * share;
