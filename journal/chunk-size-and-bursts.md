@@ -33,7 +33,7 @@ took 16 KB chunks from 2.34 s to 2.09 in `brief`. Simulated p99, seed 0, 3 or 4 
 Much of that is our transport's fault: a datagram that loses one fragment is lost whole, which at 5%
 loss is 14% of 4 KB chunks and 43% of 16 KB ones. So we also ran long chunks on
 [streams](streams-or-datagrams.md), which resend only the lost packet. Real processes, 28 validators,
-seeds 0 to 2, side by side on a host that was saturated in about half of the runs:
+seeds 0 to 2, side by side on a host that was saturated in most runs:
 
 | | calm p99 | CPU, ms a block | uneven storm: first block | all four |
 |---|---|---|---|---|

@@ -46,9 +46,9 @@ runs: compare the sides, and do not quote the times. Runs have 3 blocks. *Uneven
 
 ## Why datagrams
 
-- **Streams cost 30-50% more CPU**, in every run, and CPU is what bounds a large testnet.
+- **Streams cost 28-55% more CPU**, in every run, and CPU is what bounds a large testnet.
 - **They cost 1-3% more bytes and 20-50 ms at the median** on equal links.
-- **They do worst where a downlink overflows**, under a fast proposer or overlapping blocks: 9-22%
+- **They do worst where a downlink overflows**, under a fast proposer or overlapping blocks: 8-22%
   more upload on mixed links, and 0.1-0.6 s at p99 in the uneven runs. Our reading is that QUIC
   resends at once, outside the grant, into the queue that dropped the packet, and goes on after the
   receiver has said stop. With datagrams a lost piece waits its turn, goes to another entry, or is
@@ -57,7 +57,7 @@ runs: compare the sides, and do not quote the times. Runs have 3 blocks. *Uneven
 
 In `brief` and `brief-storm` the pooled p99 favours streams in five runs of six, by 20-60 ms. That
 p99 is the tail of each run's first block, which was slow on both sides. The third block's favours
-datagrams in five runs, by 40-70 ms, and ties in the other.
+datagrams in five runs, by 30-70 ms, and ties in the other.
 
 Streams do win at one thing. They repair a long chunk packet by packet, where a split datagram is
 lost whole: see [chunk-size-and-bursts.md](chunk-size-and-bursts.md).

@@ -171,7 +171,7 @@ def run(args, out):
     arriving = {
         (blocks[r["root"]], r["node"]): (zero + r["first_chunk_s"], zero + r["k_chunks_s"])
         for r in records
-        if r["event"] == "timing" and r["first_chunk_s"] and r["k_chunks_s"]
+        if r["event"] == "timing" and 0 < (r["first_chunk_s"] or 0) < (r["k_chunks_s"] or 0)
     }
     with (out / "tcp.csv").open("w") as file:
         rows = [(f.kind, f.validator, end - zero, bps) for f in flows for _, end, bps in f.samples]

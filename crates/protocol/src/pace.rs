@@ -38,6 +38,8 @@ const RECOVERY_PER_S: f64 = 0.005;
 const PROBING: f64 = 1.04;
 /// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
 const MIN_LEVEL: f64 = 0.6;
+/// The factor by which an uplink's estimate grows in a period, while the queue is another flow's.
+const RECLAIMING: f64 = 1.3;
 /// Below 1, a level falls by at most this much in a period.
 const MAX_YIELD: f64 = 0.02;
 /// Grants add up to this many times the downlink when a block starts.
@@ -271,6 +273,12 @@ impl Gauge {
         Reading::Afresh
     }
 
+    /// Whether a queue stands, does not shrink, and does not overflow.
+    fn has_steady_queue(&self) -> bool {
+        let earlier = self.history.first().map_or(Duration::MAX, |period| period.queue_at_start);
+        self.queue > STANDING_QUEUE && self.queue >= earlier && self.loss < OVERFLOW_LOSS
+    }
+
     /// Lets a lowered estimate creep back.
     pub fn recover(&mut self, elapsed: Duration) {
         let grown = self.capacity * (1.0 + RECOVERY_PER_S * elapsed.as_secs_f64());
@@ -317,6 +325,12 @@ impl Uplink {
         self.level = match self.gauge.read(now, is_live) {
             None => self.level,
             Some(Reading::Afresh) => 1.0,
+            // Yielding has not drained it, so it is another flow's. If the estimate was cut on its
+            // account, that must be undone here: such a queue never empties to show room.
+            Some(_) if self.level <= MIN_LEVEL && self.gauge.has_steady_queue() => {
+                self.gauge.capacity = (self.gauge.capacity * RECLAIMING).min(self.gauge.declared);
+                self.level
+            }
             Some(_) if self.gauge.queue > STANDING_QUEUE => self.level - MAX_YIELD,
             Some(_) => self.level * 1.1,
         }
@@ -368,5 +382,36 @@ impl Downlink {
                     (cause * correction).max(floor).clamp(MIN_LEVEL, MAX_LEVEL);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DECLARED: f64 = 1e6;
+
+    /// The estimate after two seconds of sending without loss, from a cut to a fifth.
+    fn estimate_behind(queue_ms: impl Fn(u32) -> u64) -> f64 {
+        let mut uplink = Uplink::new(DECLARED);
+        uplink.gauge.lower(Time::ZERO, DECLARED / 5.0);
+        for period in 1..=40 {
+            let now = Time::ZERO + PERIOD * period;
+            let bytes = uplink.gauge.capacity() * uplink.level * PERIOD.as_secs_f64();
+            let crossed = Crossed { bytes: bytes as usize, arrived: 8, lost: 0 };
+            uplink.gauge.observe(now, 0, crossed, Duration::from_millis(queue_ms(period)));
+            uplink.tick(now, true);
+        }
+        uplink.gauge.capacity()
+    }
+
+    #[test]
+    fn a_cut_is_undone_if_the_queue_proves_to_be_another_flows() {
+        assert_eq!(estimate_behind(|_| 90), DECLARED);
+    }
+
+    #[test]
+    fn a_cut_stands_while_yielding_drains_the_queue() {
+        assert!(estimate_behind(|period| 180 - 3 * u64::from(period)) <= DECLARED / 5.0);
     }
 }
