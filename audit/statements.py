@@ -30,7 +30,8 @@ class Roster:
         self.validators = epoch["validators"]
         self.keys = [validator["key"] for validator in self.validators]
         count = len(self.keys)
-        self.lane_count = max(1, min(round(math.sqrt(count)), count // 4, 32))
+        root = round(math.sqrt(count))
+        self.lane_count = max(1, min(root, max(16, root // 2), count // 4, 32))
         self.lane = self._deal()
 
     def proposer(self, slot):

@@ -16,6 +16,7 @@ use super::board::{Board, monotonic};
 use super::client::Publication;
 use super::clock::{Agreement, RunClock};
 use super::kernel::Fabric;
+use super::memory;
 use super::meter::Window;
 use super::operator::Node;
 use super::setup::{Setup, any_address};
@@ -93,6 +94,8 @@ impl Harness {
     pub async fn run(self: &Arc<Self>, start_at: Option<f64>) -> Result<()> {
         let agreement = start_at.map(|start_at| self.agree_on_time(start_at)).transpose()?;
         self.introduce();
+        let (nodes, block_bytes) = (self.nodes().count(), self.setup.plan.max_block_bytes());
+        let _warmed = tokio::task::spawn_blocking(move || memory::warm(nodes, block_bytes)).await?;
         let began = Instant::now();
         // A spawned task is on one of the runtime's own threads, which last as long as it does.
         let starts = stream::iter(self.setup.local()).map(|index| {

@@ -19,6 +19,7 @@ mod emulated;
 mod harness;
 mod kernel;
 pub mod lend;
+mod memory;
 mod meter;
 mod noise;
 mod operator;

@@ -190,12 +190,15 @@ impl Driver {
         self.prepare_for_turn();
     }
 
-    /// Before this node's turn, gets memory ready for the largest block that it could send on time.
+    /// Before this node's turn, gets memory ready for a block like the last, or else for the largest
+    /// that it could send on time.
     fn prepare_for_turn(&mut self) {
         let next = self.swarm().slot().saturating_add(1);
         if self.prepared_for < next && self.swarm().may_publish(next, 0, None).is_ok() {
             self.prepared_for = next;
-            let bytes = (self.swarm().status().up_mbps * 125_000.0 * TIME_ON_UPLINK_S) as u64;
+            let status = self.swarm().status();
+            let on_time = (status.up_mbps * 125_000.0 * TIME_ON_UPLINK_S) as u64;
+            let bytes = status.blocks.last().map_or(on_time, |block| block.block_bytes);
             let allowed = match self.swarm().may_publish(next, bytes, None) {
                 Err(PublishError::TooLarge { max, .. }) => max,
                 _ => bytes,

@@ -13,6 +13,8 @@ use super::{PeerId, Validator};
 use crate::IndexSet;
 
 /// More lanes mean more links for every node, and a thinner trickle on each.
+const USUAL_LANES: usize = 16;
+/// Beyond a thousand validators there are more all the same, or entries would have too many mates.
 const MAX_LANES: usize = 32;
 /// A lane with fewer members is too easily lost whole.
 const MIN_MEMBERS: usize = 4;
@@ -135,5 +137,6 @@ impl Lanes {
 
 fn lane_count(validators: usize) -> usize {
     let rounded_root = (4 * validators).isqrt().div_ceil(2);
-    rounded_root.min(validators / MIN_MEMBERS).clamp(1, MAX_LANES)
+    let lanes = rounded_root.min(USUAL_LANES.max(rounded_root / 2));
+    lanes.min(validators / MIN_MEMBERS).clamp(1, MAX_LANES)
 }

@@ -116,7 +116,8 @@ impl Contacts {
         self.epoch.lanes().members(lane).len() as f64 * self.uplinks[lane] / self.declared[lane]
     }
 
-    /// The middle one of its members' claims, so that one liar among three moves nothing.
+    /// The middle one of its members' claims, so that one liar among three moves nothing. Of two it
+    /// is the greater, which the roster bounds.
     fn lane_uplink(&self, lane: usize, peers: &Peers) -> f64 {
         let claims = self.live(lane, peers).filter_map(|peer| self.load(peer));
         let mut claims: Vec<f64> = claims.map(|load| f64::from(load.lane_kb_per_s) * 1e3).collect();
