@@ -332,7 +332,7 @@ fn encode_and_reserve(
     let mut encoded = None;
     coding.in_place_scope(|scope| {
         scope.spawn(|_| encoded = Some(swell_codec::encode(block)));
-        store.guard().reserve(slot)
+        store.reserve(slot)
     })?;
     Ok(encoded.expect("a scope waits for its work")?)
 }

@@ -165,6 +165,10 @@ fn every_documented_path_exists_and_only_probes_are_open() {
     assert!(paths.contains_key("/v1/blocks/{root}/chunks/{index}"));
     for (path, methods) in paths {
         let method = methods.as_object().unwrap().keys().next().unwrap().to_uppercase();
+        let responses = &methods[method.to_lowercase()]["responses"];
+        let schema = &responses["default"]["content"]["application/json"]["schema"];
+        assert_eq!(schema["$ref"], "#/components/schemas/Problem", "{path}");
+        assert_eq!(responses["401"].is_object(), path.starts_with("/v1/"), "{path}");
         let path = path.replace(['{', '}'], "");
         let expected = if path.starts_with("/v1/") { 401 } else { 200 };
         assert_eq!(stranger.call(&method, &path, b"").0, expected, "{path}");

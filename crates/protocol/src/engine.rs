@@ -78,6 +78,8 @@ pub enum Input {
     Saved(BlockId, bool),
     /// The answer to [`Output::Load`]. What is absent or damaged is left out.
     Loaded(BlockId, Stored),
+    /// These chunks were in custody, and have been found damaged or gone. They will be fetched again.
+    Lost(BlockId, IndexSet),
     /// At start-up, before any connection: a block of which the disk holds something.
     Restored {
         /// The block.

@@ -8,7 +8,7 @@
 //! The writer's lock is held across a sync. The index's lock is never held across any I/O, so
 //! readers do not wait for the writer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex};
 
@@ -56,6 +56,8 @@ struct Index {
     blocks: BTreeMap<BlockId, Vec<Entry>>,
     segments: BTreeMap<u64, Segment>,
     damaged_chunks: u64,
+    /// The chunks that have been found damaged or gone, and not yet been reported.
+    lost: BTreeMap<BlockId, IndexSet>,
 }
 
 #[derive(Clone)]
@@ -202,6 +204,7 @@ impl Custody {
         let expired: Vec<u64> = {
             let mut index = locked(&self.index);
             index.blocks.retain(|block, _| block.slot >= before);
+            index.lost.retain(|block, _| block.slot >= before);
             let expired = index.segments.iter().filter(|(_, of)| of.last_slot < Some(before));
             expired.map(|(&number, _)| number).collect()
         };
@@ -214,6 +217,35 @@ impl Custody {
                 _ => drop(locked(&self.index).segments.remove(&number)),
             }
         }
+    }
+
+    /// Stops claiming whatever was in segments that have been deleted behind our back.
+    pub fn forget_deleted(&self) -> io::Result<()> {
+        let mut writer = locked(&self.writer);
+        let names = match self.disk.list() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            names => names?,
+        };
+        let present: BTreeSet<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
+        writer.tail.take_if(|tail| !present.contains(&tail.number));
+        writer.next_segment = writer.next_segment.max(present.last().map_or(0, |last| last + 1));
+        let Index { blocks, segments, damaged_chunks, lost } = &mut *locked(&self.index);
+        segments.retain(|number, _| present.contains(number));
+        blocks.retain(|&block, entries| {
+            for entry in entries.extract_if(.., |entry| !present.contains(&entry.segment)) {
+                *damaged_chunks += u64::from(entry.intact.len());
+                lost.entry(block).or_default().add_all(&entry.intact);
+            }
+            !entries.is_empty()
+        });
+        Ok(())
+    }
+
+    pub fn take_lost(&self) -> Vec<(BlockId, IndexSet)> {
+        let mut index = locked(&self.index);
+        let lost = std::mem::take(&mut index.lost).into_iter();
+        let held = |block| union(index.blocks.get(&block).into_iter().flatten());
+        lost.map(|(block, chunks)| (block, chunks.without(&held(block)))).collect()
     }
 
     pub fn usage(&self) -> Usage {
@@ -244,6 +276,7 @@ impl Custody {
         let mut entries = index.blocks.get_mut(&block).into_iter().flatten();
         if let Some(listed) = entries.find(|listed| Arc::ptr_eq(&listed.batch, &entry.batch)) {
             listed.intact = listed.intact.without(damaged);
+            index.lost.entry(block).or_default().add_all(damaged);
         }
     }
 }

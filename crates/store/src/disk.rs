@@ -5,8 +5,8 @@
 use std::fmt::Debug;
 use std::fs::{self, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
 /// The unit in which a disk writes, tears and goes bad.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -16,7 +16,8 @@ pub type Lock = Box<dyn Debug + Send + Sync>;
 
 /// One directory.
 pub trait Disk: Debug + Send + Sync {
-    /// Claims the directory. It fails with [`io::ErrorKind::WouldBlock`] if another has it.
+    /// Claims the directory, which is made again if it has been deleted. It fails with
+    /// [`io::ErrorKind::WouldBlock`] if another has it.
     fn lock(&self) -> io::Result<Lock>;
 
     /// The names of its files.
@@ -54,7 +55,8 @@ pub trait File: Debug + Send + Sync {
     fn truncate(&self, bytes: u64) -> io::Result<()>;
 
     /// Makes earlier writes durable. If it fails, those writes may still be read back and yet never
-    /// reach the disk, whatever later syncs say.
+    /// reach the disk, whatever later syncs say. It fails with [`io::ErrorKind::NotFound`] if the
+    /// file has lost its name, since a restart would not find it.
     fn sync(&self) -> io::Result<()>;
 }
 
@@ -66,23 +68,30 @@ impl Directory {
     /// The directory at `path`, which is made if it is missing.
     pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
-        let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        fs::create_dir_all(&path)?;
-        // A synced file is only as durable as every name on the way to it.
-        for parent in path.ancestors().skip(1).take(missing) {
-            fs::File::open(parent)?.sync_all()?;
-        }
+        make_directory(&path)?;
         Ok(Self(path))
     }
 
     fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
-        let mut options = OpenOptions::new();
-        Ok(Box::new(options.read(true).write(true).create(create).open(self.0.join(name))?))
+        let path = self.0.join(name);
+        let file = OpenOptions::new().read(true).write(true).create(create).open(&path)?;
+        Ok(Box::new(Named { file, path }))
     }
+}
+
+fn make_directory(path: &Path) -> io::Result<()> {
+    let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(path)?;
+    // A synced file is only as durable as every name on the way to it.
+    for parent in path.ancestors().skip(1).take(missing) {
+        fs::File::open(parent)?.sync_all()?;
+    }
+    Ok(())
 }
 
 impl Disk for Directory {
     fn lock(&self) -> io::Result<Lock> {
+        make_directory(&self.0)?;
         // Locking the directory itself needs no space, and leaves no file for anyone to delete.
         let directory = fs::File::open(&self.0)?;
         directory.try_lock()?;
@@ -116,25 +125,36 @@ impl Disk for Directory {
     }
 }
 
-impl File for fs::File {
+/// An open file, and where a restart would look for it.
+#[derive(Debug)]
+struct Named {
+    file: fs::File,
+    path: PathBuf,
+}
+
+impl File for Named {
     fn bytes(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, bytes: u64) -> io::Result<()> {
-        self.set_len(bytes)
+        self.file.set_len(bytes)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()?;
+        // A file that has been deleted, moved or replaced syncs without complaint.
+        let (open, named) = (self.file.metadata()?, fs::metadata(&self.path)?);
+        let same = (open.dev(), open.ino()) == (named.dev(), named.ino());
+        if same { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
     }
 }
 

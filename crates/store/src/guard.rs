@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use swell_codec::Root;
 use swell_protocol::Slot;
@@ -20,7 +20,7 @@ use crate::disk::{Disk, File, PAGE_BYTES};
 use crate::frame::Seal;
 use crate::locked;
 
-const NAME: &str = "guard";
+pub(crate) const NAME: &str = "guard";
 const RESERVATIONS: [u64; 2] = [0, PAGE_BYTES as u64];
 const ROOTS: u64 = 2 * PAGE_BYTES as u64;
 
@@ -53,7 +53,7 @@ pub enum GuardError {
 
 /// Says whether a header may be signed. It shares no lock and no file with custody.
 pub struct Guard {
-    file: Box<dyn File>,
+    file: Mutex<Arc<dyn File>>,
     seal: Seal,
     state: Mutex<State>,
 }
@@ -79,16 +79,17 @@ enum Claim {
 impl Guard {
     /// `used` says that a node has run here, so that a missing guard is a lost one.
     pub(crate) fn open(disk: &dyn Disk, seal: Seal, used: bool) -> io::Result<Self> {
-        let guard = Self { file: disk.create(NAME)?, seal, state: Mutex::default() };
+        let file = Mutex::new(disk.create(NAME)?.into());
+        let guard = Self { file, seal, state: Mutex::default() };
         let mut state = guard.read();
         if state.floor.is_none() && !used {
             state.floor = Some(0);
-            guard.file.write_at(0, &[0; 3 * PAGE_BYTES])?;
+            guard.file().write_at(0, &[0; 3 * PAGE_BYTES])?;
             guard.write_reservations(&mut state, 0, &BTreeSet::new())?;
             disk.sync_names()?;
         } else if state.floor.is_none() {
             tracing::warn!("the signing guard is damaged; this node will skip its next turn");
-        } else if let Err(error) = guard.file.sync() {
+        } else if let Err(error) = guard.file().sync() {
             // The last process may have died with one copy written and not yet synced.
             tracing::warn!(%error, "cannot sync the signing guard; check the disk");
         }
@@ -131,16 +132,44 @@ impl Guard {
             Some(Claim::Unknown) => return Err(GuardError::MayHaveSigned(slot)),
             None => return Err(GuardError::NotReserved(slot)),
         };
+        if let Err(error) = self.write_roots(&state) {
+            tracing::warn!(slot, %error, "cannot record a signed root; check the disk");
+        }
+        Ok(())
+    }
+
+    /// Writes what this process remembers to a new file, after the old one was deleted. Whatever
+    /// a file that has taken its place refuses is refused too.
+    pub(crate) fn rewrite(&self, disk: &dyn Disk) -> io::Result<()> {
+        let mut state = locked(&self.state);
+        *locked(&self.file) = disk.create(NAME)?.into();
+        let found = self.read();
+        // With no floor every slot is in doubt, which is what an empty file says too.
+        let Some(floor) = state.floor.map(|ours| ours.max(found.floor.unwrap_or(0))) else {
+            return Ok(());
+        };
+        for (slot, claim) in found.slots {
+            state.slots.entry(slot).or_insert(claim);
+        }
+        (state.floor, state.weaker_copy) = (Some(floor), found.weaker_copy);
+        let slots = state.slots.keys().copied().collect();
+        self.write_roots(&state)?;
+        self.write_reservations(&mut state, floor, &slots)?;
+        disk.sync_names()
+    }
+
+    fn file(&self) -> Arc<dyn File> {
+        locked(&self.file).clone()
+    }
+
+    fn write_roots(&self, state: &State) -> io::Result<()> {
         let mut payload = Vec::new();
         for (slot, claim) in &state.slots {
             if let Claim::Signed(root) = claim {
                 payload.extend(slot.to_le_bytes().iter().chain(root.as_bytes()));
             }
         }
-        if let Err(error) = self.file.write_at(ROOTS, &self.seal.frame(NAME, ROOTS, &payload)) {
-            tracing::warn!(slot, %error, "cannot record a signed root; check the disk");
-        }
-        Ok(())
+        self.file().write_at(ROOTS, &self.seal.frame(NAME, ROOTS, &payload))
     }
 
     /// Every attempt writes both copies whole, so a sync that failed earlier taints nothing.
@@ -154,8 +183,8 @@ impl Guard {
             [&floor].into_iter().chain(slots).flat_map(|n| n.to_le_bytes()).collect();
         for _ in RESERVATIONS {
             let at = RESERVATIONS[state.weaker_copy];
-            self.file.write_at(at, &self.seal.frame(NAME, at, &payload))?;
-            self.file.sync()?;
+            self.file().write_at(at, &self.seal.frame(NAME, at, &payload))?;
+            self.file().sync()?;
             state.weaker_copy ^= 1;
         }
         Ok(())
@@ -163,7 +192,7 @@ impl Guard {
 
     /// The copies differ if a reservation was cut short. Whatever either refuses is refused.
     fn read(&self) -> State {
-        let read = |at| self.seal.read(&*self.file, NAME, at);
+        let read = |at| self.seal.read(&*self.file(), NAME, at);
         let copies = RESERVATIONS.map(read);
         let mut state = State { weaker_copy: copies[1].is_none().into(), ..State::default() };
         for payload in copies.into_iter().flatten() {

@@ -91,6 +91,12 @@ pub enum Fault {
     /// There is no space, even with the archive emptied.
     #[error("the disk is full, so this node takes no custody; free some space")]
     Full,
+    /// Its files went away under the running node.
+    #[error(
+        "the data directory was deleted or moved, and its custody is lost; this node will make it \
+         again and fetch what it owes, but give it the chain's validator sets again"
+    )]
+    Deleted,
     /// A write or a sync failed.
     #[error("the disk failed ({0}), so this node takes no custody; check or replace it")]
     Failed(String),
@@ -148,7 +154,10 @@ pub struct Store {
     guard: Guard,
     epochs: Epochs,
     health: Mutex<Health>,
-    _lock: Lock,
+    disk: Arc<dyn Disk>,
+    owner: (ChainId, PublicKey),
+    /// Absent from when the directory is found deleted until it has been made again.
+    lock: Mutex<Option<Lock>>,
 }
 
 #[derive(Default)]
@@ -167,10 +176,7 @@ impl Store {
         key: &SecretKey,
         options: Options,
     ) -> Result<Self, OpenError> {
-        let lock = disk.lock().map_err(|error| match error.kind() {
-            io::ErrorKind::WouldBlock => OpenError::InUse,
-            _ => error.into(),
-        })?;
+        let lock = claim(&*disk)?;
         let names = disk.list()?;
         let used = names.iter().any(|name| name == identity::NAME);
         let marked = used && identity::check(&*disk, chain, &key.public())?;
@@ -189,8 +195,9 @@ impl Store {
         }
         let custody = Custody::open(disk.clone(), seal.clone(), &names)?;
         let epochs = Epochs::new(disk.clone(), seal.clone());
-        let archive = Archive::open(disk, seal, options, &names);
-        Ok(Self { custody, archive, guard, epochs, health: Mutex::default(), _lock: lock })
+        let archive = Archive::open(disk.clone(), seal, options, &names);
+        let (owner, lock) = ((*chain, key.public()), Mutex::new(Some(lock)));
+        Ok(Self { custody, archive, guard, epochs, health: Mutex::default(), disk, owner, lock })
     }
 
     /// Every block of which something is held, oldest first. Slots that were pruned may come back
@@ -213,12 +220,19 @@ impl Store {
         let ours = pieces.chunks.iter().filter(|c| c.proof().root() == header.commitment.root());
         let pieces: Pieces = ours.cloned().collect();
         let outcome = loop {
+            if let Err(fault) = self.reclaim() {
+                break Err(fault);
+            }
             let Err(error) = self.custody.save(header, &pieces) else { break Ok(()) };
             match error.kind() {
                 io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
                     if !self.archive.shed() {
                         break Err(Fault::Full);
                     }
+                }
+                io::ErrorKind::NotFound => {
+                    self.note_deletion();
+                    break Err(Fault::Deleted);
                 }
                 _ => break Err(Fault::Failed(error.to_string())),
             }
@@ -233,6 +247,68 @@ impl Store {
             _ => {}
         }
         outcome
+    }
+
+    /// Looks for files that have been deleted under the running node. What they held of custody is
+    /// [lost](Self::take_lost); the guard is written again from memory. It lists the directory.
+    pub fn inspect(&self) {
+        let deleted = match self.disk.list() {
+            Ok(names) => [identity::NAME, guard::NAME].iter().any(|&n| !names.contains(&n.into())),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        if deleted {
+            self.note_deletion();
+        } else if let Err(error) = self.custody.forget_deleted() {
+            tracing::warn!(%error, "cannot list the data directory; check the disk");
+        }
+        if let Err(fault) = self.reclaim() {
+            locked(&self.health).fault = Some(fault);
+        }
+    }
+
+    /// The chunks that have been found damaged or gone since the last call, and are still not in
+    /// custody. It does not touch the disk.
+    pub fn take_lost(&self) -> Vec<(BlockId, IndexSet)> {
+        self.custody.take_lost()
+    }
+
+    /// [`Guard::reserve`], in a new directory if the old one has been deleted.
+    pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
+        self.reclaim().map_err(io::Error::other)?;
+        match self.guard.reserve(slot) {
+            Err(GuardError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
+                self.note_deletion();
+                self.reclaim().map_err(io::Error::other)?;
+                self.guard.reserve(slot)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn note_deletion(&self) {
+        if locked(&self.lock).take().is_some() {
+            tracing::error!("{}", Fault::Deleted);
+            locked(&self.health).fault = Some(Fault::Deleted);
+        }
+        // If the directory cannot be listed now, the next inspection does this.
+        self.custody.forget_deleted().ok();
+    }
+
+    /// Makes a deleted directory again, unless another node has taken its place.
+    fn reclaim(&self) -> Result<(), Fault> {
+        let mut lock = locked(&self.lock);
+        if lock.is_none() {
+            let (disk, (chain, key)) = (&*self.disk, &self.owner);
+            let make = || -> Result<Lock, OpenError> {
+                let lock = claim(disk)?;
+                check(disk, chain, key)?;
+                self.guard.rewrite(disk)?;
+                identity::write(disk, chain, key)?;
+                Ok(lock)
+            };
+            *lock = Some(make().map_err(|error| Fault::Failed(error.to_string()))?);
+        }
+        Ok(())
     }
 
     /// Keeps a whole block, or the evidence against it, if there is room; and says whether it did.
@@ -291,6 +367,13 @@ impl Store {
         let Health { failed_saves, unarchived, .. } = *locked(&self.health);
         Usage { archive_blocks, archive_bytes, failed_saves, unarchived, ..self.custody.usage() }
     }
+}
+
+fn claim(disk: &dyn Disk) -> Result<Lock, OpenError> {
+    disk.lock().map_err(|error| match error.kind() {
+        io::ErrorKind::WouldBlock => OpenError::InUse,
+        _ => error.into(),
+    })
 }
 
 /// State changes only after the disk has, so a panic under a lock leaves it true.

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use swell_protocol::{Epoch, PeerId, PublicKey, RETAINED_SLOTS, Slot};
 
@@ -19,6 +20,9 @@ const MAX_FUTURE_EPOCHS: usize = 16;
 
 /// One slow name server must not hold up every dial.
 const LOOKUP_THREADS: usize = 4;
+
+/// A lookup cannot be cancelled, but after this long its dial goes on without it.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Directory {
     /// Oldest first, and never empty.
@@ -39,6 +43,19 @@ struct Name {
     dials: usize,
     /// There is one lookup for each peer at most, which bounds their queue.
     looking: bool,
+    /// The key of the dial that waits for the lookup, and until when.
+    waiting: Option<(PublicKey, Instant)>,
+}
+
+impl Name {
+    /// Lets the waiting dial go on. When the name server is down, the last answer is the best guess.
+    fn release(&mut self, peer: PeerId, transport: &mut Transport) {
+        match (self.waiting.take(), self.address) {
+            (Some((key, _)), Some(address)) => transport.dial(peer, key, address),
+            (Some(_), None) => transport.fail_dial(peer),
+            (None, _) => {}
+        }
+    }
 }
 
 impl Directory {
@@ -105,6 +122,15 @@ impl Directory {
         Some((newest.key, address.clone()))
     }
 
+    /// Stops waiting for the lookups that are overdue.
+    pub fn expire_lookups(&mut self, now: Instant, transport: &mut Transport) {
+        for (&peer, name) in &mut self.names {
+            if name.waiting.is_some_and(|(_, until)| now >= until) {
+                name.release(peer, transport);
+            }
+        }
+    }
+
     pub fn dial(&mut self, slot: Slot, peer: PeerId, transport: &mut Transport) {
         let Some((key, address)) = self.locate(slot, peer) else {
             return transport.fail_dial(peer);
@@ -117,6 +143,7 @@ impl Directory {
         }
         let name = self.names.entry(peer).or_default();
         let Some(lookups) = &self.lookups else { return transport.fail_dial(peer) };
+        name.waiting.get_or_insert((key, Instant::now() + LOOKUP_PATIENCE));
         if std::mem::replace(&mut name.looking, true) {
             return;
         }
@@ -131,13 +158,9 @@ impl Directory {
                 if found.is_none() && name.dials == 0 {
                     tracing::warn!(address, "cannot resolve a validator's name; check the roster");
                 }
-                // When the name server is down, the last answer is the best guess.
-                let address = found.or(name.address);
-                *name = Name { address, dials: turn + 1, looking: false };
-                match address {
-                    Some(address) => transport.dial(peer, key, address),
-                    None => transport.fail_dial(peer),
-                }
+                (name.address, name.dials, name.looking) =
+                    (found.or(name.address), turn + 1, false);
+                name.release(peer, transport);
                 if changed {
                     directory.brief(transport);
                 }
@@ -151,4 +174,40 @@ fn look_up(name: &str, dual_stack: bool, turn: usize) -> Option<SocketAddr> {
         name.to_socket_addrs().ok()?.filter(|address| dual_stack || address.is_ipv4()).collect();
     found.sort();
     Some(found[turn.checked_rem(found.len())?])
+}
+
+#[cfg(test)]
+mod tests {
+    use swell_protocol::{ChainId, Input, Roster, SecretKey, Validator};
+
+    use super::*;
+    use crate::UdpSocket;
+    use crate::driver::inbox;
+
+    #[test]
+    fn a_hung_resolver_does_not_hold_a_dial() {
+        let validator = Validator {
+            key: SecretKey::from_bytes([1; 32]).public(),
+            address: Some("localhost:7400".into()),
+            stake: 1,
+            up_mbps: 10.0,
+            down_mbps: 10.0,
+            region: None,
+        };
+        let set = ValidatorSet::new(0, Roster::new(vec![validator]).unwrap(), [0; 32]);
+        // Nobody reads the inbox, so no answer ever comes.
+        let (mailer, _inbox) = inbox::channel().unwrap();
+        let mut directory = Directory::new(set, mailer);
+        let socket = UdpSocket::adopt(std::net::UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
+        let key = SecretKey::from_bytes([2; 32]);
+        let mut transport = Transport::new(&ChainId::named("test"), &key, Box::new(socket));
+        for _ in 0..2 {
+            let before = Instant::now();
+            directory.dial(0, PeerId(0), &mut transport);
+            directory.expire_lookups(before, &mut transport);
+            assert!(transport.poll_input().is_none());
+            directory.expire_lookups(Instant::now() + LOOKUP_PATIENCE, &mut transport);
+            assert!(matches!(transport.poll_input(), Some(Input::Disconnected(PeerId(0)))));
+        }
+    }
 }

@@ -34,7 +34,7 @@ const MAX_BATCH_PACKETS: usize = 128;
 /// before its timers judge a peer.
 const READS_PER_TURN: usize = 4;
 
-/// How often the wall clock is read again, and clients that gave up are forgotten.
+/// How often the wall clock is read again, damage is reported, and waits that are over are ended.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A block that takes the proposer longer than this to send once cannot arrive in 2 s.
@@ -178,8 +178,17 @@ impl Driver {
         }
     }
 
+    /// Tells the protocol of the damage that any reader of the disk has come across.
+    fn report_losses(&mut self) {
+        for (block, chunks) in self.workers.store().take_lost() {
+            self.handle(Input::Lost(block, chunks));
+        }
+    }
+
     fn chores(&mut self) {
         self.clients.sweep();
+        self.report_losses();
+        self.directory.expire_lookups(self.now.real, &mut self.transport);
         let mut pause = CHORE_INTERVAL;
         if let Some(timetable) = &self.timetable {
             let slot = timetable.slot();
@@ -255,6 +264,7 @@ impl Driver {
     pub fn begin_slot(&mut self, slot: Slot) {
         if slot > self.swarm().slot() {
             self.handle(Input::Slot(slot));
+            self.workers.inspect();
             if self.directory.retire(slot) {
                 self.directory.brief(&mut self.transport);
             }

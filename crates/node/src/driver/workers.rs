@@ -148,6 +148,12 @@ impl Workers {
         self.dropped.archive += u64::from(!queued);
     }
 
+    /// If the queue is full, the next slot's inspection makes up for this one.
+    pub fn inspect(&mut self) {
+        let store = self.store.clone();
+        self.dropped.custody += u64::from(!self.custody.spawn(move || store.inspect()));
+    }
+
     pub fn prune(&mut self, before: Slot) {
         let store = self.store.clone();
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.prune(before)));
@@ -160,5 +166,9 @@ fn warm_up() {
 }
 
 fn report(mailer: &Mailer, input: Input) {
-    mailer.send_blocking(|driver| driver.handle(input));
+    mailer.send_blocking(|driver| {
+        // A receipt covers all of a block's custody, so it must not come before news of a loss.
+        driver.report_losses();
+        driver.handle(input);
+    });
 }

@@ -21,6 +21,7 @@ use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use crate::{Node, StartError};
 use failure::Failure;
@@ -58,6 +59,21 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
     let mut document = Api::openapi();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", token);
+    let problem = |description| {
+        let body = Content::new(Some(Ref::from_schema_name("Problem")));
+        ResponseBuilder::new().description(description).content("application/json", body).build()
+    };
+    for (path, item) in &mut document.paths.paths {
+        for operation in [&mut item.get, &mut item.post].into_iter().flatten() {
+            let responses = &mut operation.responses.responses;
+            if path.starts_with("/v1/") {
+                responses.insert("401".into(), problem("The token is missing or wrong").into());
+            }
+            let other = "Any other failure: a malformed request (400), too many waiting (429), \
+                         a node that is stopping (503), or a disk that has failed (507)";
+            responses.insert("default".into(), problem(other).into());
+        }
+    }
     document
 }
 

@@ -89,7 +89,7 @@ impl Transport {
                     }
                 }
             }
-            Admission::Retry => match self.endpoint.retry(incoming, buffer) {
+            Admission::Retry => match self.settings.retry(&mut self.endpoint, incoming, buffer) {
                 Ok(reply) => {
                     self.wire.counters.retries += 1;
                     self.wire.send(now.real, &reply);

@@ -11,13 +11,15 @@
 use std::any::Any;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig,
-    RandomConnectionIdGenerator, ServerConfig, TransportConfig,
+    AckFrequencyConfig, ClientConfig, Connection, ConnectionId, ConnectionIdGenerator, Endpoint,
+    EndpointConfig, Incoming, RandomConnectionIdGenerator, RetryError, ServerConfig, Transmit,
+    TransportConfig,
 };
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring as provider};
@@ -46,6 +48,10 @@ const DATAGRAM_BUFFER_BYTES: usize = 256 << 10;
 
 /// Every byte of it is in every packet. Two bytes name enough for some 9,000 connections.
 const CONNECTION_ID_BYTES: usize = 2;
+
+/// A Retry names an identifier for the dialler to come back with, and quinn does not check that it is
+/// free. A short one is often a connection's, which then swallows the dial. This one cannot be.
+const RETRY_ID_BYTES: usize = 8;
 
 /// The link layer's payload on nearly every path. `path` deals with the others.
 const MTU: u16 = 1500;
@@ -82,11 +88,31 @@ impl SlowClock {
     }
 }
 
+/// Makes short identifiers, except while the flag says that a Retry is being written.
+struct Identifiers(Arc<AtomicBool>);
+
+impl ConnectionIdGenerator for Identifiers {
+    fn generate_cid(&mut self) -> ConnectionId {
+        let retrying = self.0.load(Ordering::Relaxed);
+        let bytes = if retrying { RETRY_ID_BYTES } else { CONNECTION_ID_BYTES };
+        RandomConnectionIdGenerator::new(bytes).generate_cid()
+    }
+
+    fn cid_len(&self) -> usize {
+        CONNECTION_ID_BYTES
+    }
+
+    fn cid_lifetime(&self) -> Option<Duration> {
+        None
+    }
+}
+
 /// What one node's connections have in common, for tools that speak to a node as a peer would.
 pub struct QuicSettings {
     key: SecretKey,
     client: Arc<QuicClientConfig>,
     server: ServerConfig,
+    retrying: Arc<AtomicBool>,
 }
 
 impl QuicSettings {
@@ -95,7 +121,7 @@ impl QuicSettings {
         let (client, server) = tls(chain, key).expect("the key and the TLS options are valid");
         let mut server = ServerConfig::with_crypto(Arc::new(server));
         server.validation_token.sent(0);
-        Self { key: key.clone(), client: Arc::new(client), server }
+        Self { key: key.clone(), client: Arc::new(client), server, retrying: Arc::default() }
     }
 
     pub(super) fn endpoint(&self) -> Endpoint {
@@ -103,10 +129,24 @@ impl QuicSettings {
         let reset_key = blake3::derive_key("swell 1 stateless reset", &self.key.to_bytes());
         let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &reset_key);
         let mut config = EndpointConfig::new(Arc::new(reset_key));
+        let retrying = self.retrying.clone();
         config
-            .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)))
+            .cid_generator(move || Box::new(Identifiers(retrying.clone())))
             .min_reset_interval(Duration::ZERO);
         Endpoint::new(Arc::new(config), Some(Arc::new(self.server.clone())), false, None)
+    }
+
+    /// Has an [`endpoint`](Self::endpoint) of these settings ask a dialler to prove its address.
+    pub(super) fn retry(
+        &self,
+        endpoint: &mut Endpoint,
+        incoming: Incoming,
+        buffer: &mut Vec<u8>,
+    ) -> Result<Transmit, RetryError> {
+        self.retrying.store(true, Ordering::Relaxed);
+        let reply = endpoint.retry(incoming, buffer);
+        self.retrying.store(false, Ordering::Relaxed);
+        reply
     }
 
     /// How to dial `remote`.

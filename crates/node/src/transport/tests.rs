@@ -304,3 +304,17 @@ fn a_flood_of_handshakes_and_junk_does_not_shut_a_validator_out() {
     network.run(ms(5000));
     assert_eq!(network.transport(0).sessions.iter().flatten().count(), 1);
 }
+
+#[test]
+fn a_retry_never_names_an_identifier_that_a_connection_could_have() {
+    let mut network = Network::new(1);
+    let source = address(1000, false);
+    // The second handshake from one address is asked for proof.
+    (0..2).for_each(|_| network.inject(source, 0, network.first_packet()));
+    network.run(ms(25));
+    // RFC 9000, 17.2: the type, the version, and then two identifiers, each after its length.
+    let source_id_bytes = |packet: &[u8]| packet[6 + usize::from(packet[5])];
+    let replies = network.flying_to(source);
+    let of_type = |bits| replies.iter().find(|packet| packet[0] & 0xb0 == bits).unwrap();
+    assert_eq!([source_id_bytes(of_type(0x80)), source_id_bytes(of_type(0xb0))], [2, 8]);
+}

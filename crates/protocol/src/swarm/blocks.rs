@@ -208,6 +208,9 @@ impl Swarm {
         if !synced {
             return self.peers.count(Incident::SaveFailed);
         }
+        if chunks.is_empty() {
+            return;
+        }
         record.custody.add_all(&chunks);
         let receipt =
             Receipt::sign(&self.config.chain, &self.config.key, id, record.custody.clone());
@@ -260,6 +263,14 @@ impl Swarm {
         record.reported_missing = archived || header.slot < self.slot;
     }
 
+    pub(super) fn lost(&mut self, id: BlockId, chunks: &IndexSet) {
+        let Some(record) = self.catalog.get_mut(id) else { return };
+        record.lose(self.peers.now, chunks);
+        // The loss may have overtaken the news of the save.
+        record.saving = record.saving.take().map(|saving| saving.without(chunks));
+        self.wake();
+    }
+
     pub(super) fn loaded(&mut self, id: BlockId, stored: Stored) {
         let Some(record) = self.catalog.get_mut(id) else { return };
         let Some(transfer) = self.transfers.iter_mut().find(|t| t.id() == id) else { return };
@@ -269,7 +280,7 @@ impl Swarm {
         transfer.feeds.restocked();
         // What the disk did not give back is damaged, and will be restored.
         let intact = stored.custody.chunks.iter().map(|chunk| chunk.index()).collect();
-        record.custody = record.custody.without(&transfer.expected.without(&intact));
+        record.lose(self.peers.now, &transfer.expected.without(&intact));
         match stored.verdict {
             Some(verdict) => self.rebuilt(id, verdict),
             None if transfer.read == Depth::Archive && transfer.reads_pending == 0 => {

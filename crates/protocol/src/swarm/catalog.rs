@@ -44,6 +44,16 @@ pub(super) struct Record {
     pub restore_at: Time,
 }
 
+impl Record {
+    /// Stops claiming these chunks. If any were claimed, restoring them is due at once.
+    pub fn lose(&mut self, now: Time, chunks: &IndexSet) {
+        if !self.custody.shared_with(chunks).is_empty() {
+            self.custody = self.custody.without(chunks);
+            (self.restore_tries, self.restore_at) = (0, now);
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Catalog {
     records: BTreeMap<BlockId, Record>,

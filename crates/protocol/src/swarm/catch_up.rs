@@ -332,11 +332,13 @@ impl Swarm {
                     return None;
                 }
                 record.restore_at = now + RESTORE_RETRY * (1 << record.restore_tries.min(8));
-                record.restore_tries += 1;
                 let overlay = overlay_of(&self.overlays, id.slot)?;
                 let lane = overlay.contacts.my_lane()?;
                 let duty = overlay.epoch().lanes().custody(lane, record.header.commitment.layout());
-                Some((id, duty.without(&record.custody))).filter(|(_, missing)| !missing.is_empty())
+                let missing = duty.without(&record.custody);
+                record.restore_tries =
+                    if missing.is_empty() { 0 } else { record.restore_tries + 1 };
+                (!missing.is_empty()).then_some((id, missing))
             });
             let Some((id, missing)) = incomplete else { return };
             let Some(at) = self.open_transfer(id, Urgency::Old) else { return };

@@ -288,6 +288,7 @@ impl Engine for Swarm {
             Input::Rebuilt(block, verdict) => self.rebuilt(block, verdict),
             Input::Saved(block, synced) => self.saved(block, synced),
             Input::Loaded(block, stored) => self.loaded(block, stored),
+            Input::Lost(id, chunks) => self.lost(id, &chunks),
             Input::Restored { header, chunks, archived } => {
                 self.restored(*header, chunks, archived)
             }

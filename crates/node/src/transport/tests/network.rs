@@ -154,6 +154,13 @@ impl Network {
         conditions.flying.push_back((due, from, address(to, self.ipv6), bytes));
     }
 
+    /// The datagrams that are on their way to this address.
+    pub fn flying_to(&self, address: SocketAddr) -> Vec<Vec<u8>> {
+        let conditions = self.conditions();
+        let theirs = conditions.flying.iter().filter(|(_, _, to, _)| *to == address);
+        theirs.map(|(.., bytes)| bytes.clone()).collect()
+    }
+
     pub fn run(&mut self, span: Duration) {
         for _ in 0..span.as_millis() {
             for (transport, heard) in &mut self.nodes {

@@ -1,0 +1,112 @@
+//! Disks that rot, or are emptied, under nodes that go on running.
+
+mod common;
+
+use std::fs;
+use std::sync::Arc;
+
+use common::{Cluster, PATIENCE, block, eventually, next_named};
+use swell_codec::Root;
+use swell_node::Node;
+use swell_protocol::{ChainId, IndexSet};
+use swell_store::{Directory, Fault, GuardError, OpenError, Options, Store};
+
+/// Publishes in slot 0, and gives what node 1 keeps once it has its whole lane.
+async fn spread(nodes: &[Node]) -> (Root, IndexSet) {
+    let mut events = nodes[1].events();
+    let publication = nodes[0].publish(0, block(1, 300_000)).await.unwrap();
+    let root = publication.root();
+    publication.dispersed(PATIENCE).await.unwrap();
+    next_named(&mut events, "custody").await;
+    (root, nodes[1].custody(root).unwrap())
+}
+
+async fn unreadable(node: &Node, root: Root, chunks: &IndexSet) -> usize {
+    let mut count = 0;
+    for index in chunks.iter() {
+        count += usize::from(node.chunk(root, index).await.unwrap().is_none());
+    }
+    count
+}
+
+fn open(cluster: &Cluster, index: usize) -> Result<Store, OpenError> {
+    let disk = Arc::new(Directory::new(cluster.data_dir(index)).unwrap());
+    Store::open(disk, &ChainId::named("test"), &common::key(index), Options::default())
+}
+
+#[tokio::test]
+async fn rot_that_a_reader_finds_is_mended_without_a_restart() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let (root, owed) = spread(&nodes).await;
+    let segment = cluster.data_dir(1).join("000000000000.custody");
+    let file = fs::OpenOptions::new().write(true).open(segment).unwrap();
+    let zeros = vec![0; file.metadata().unwrap().len() as usize];
+    std::os::unix::fs::FileExt::write_all_at(&file, &zeros, 0).unwrap();
+    assert!(unreadable(&nodes[1], root, &owed).await > 0);
+    eventually(async || unreadable(&nodes[1], root, &owed).await == 0).await;
+    assert!(nodes[1].status().await.unwrap().store.damaged_chunks > 0);
+}
+
+#[tokio::test]
+async fn a_deleted_directory_is_made_again_with_all_that_was_acknowledged() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let (root, owed) = spread(&nodes).await;
+    fs::rename(cluster.data_dir(1), cluster.data_dir(9)).unwrap();
+    for node in &nodes {
+        node.advance_slot(2).await.unwrap();
+    }
+    let later = nodes[2].publish(2, block(2, 90_000)).await.unwrap().root();
+    eventually(async || !nodes[1].custody(later).unwrap().is_empty()).await;
+    let acknowledged = nodes[1].custody(later).unwrap();
+    eventually(async || unreadable(&nodes[1], root, &owed).await == 0).await;
+    nodes[1].shutdown().await;
+    let store = open(&cluster, 1).unwrap();
+    assert!(owed.without(&store.indexes(root)).is_empty());
+    assert!(acknowledged.without(&store.indexes(later)).is_empty());
+}
+
+#[tokio::test]
+async fn a_save_into_a_deleted_file_fails_and_the_next_succeeds() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let (root, _) = spread(&nodes).await;
+    let header = nodes[1].header(root).await.unwrap().unwrap();
+    nodes[1].shutdown().await;
+    let store = open(&cluster, 1).unwrap();
+    let pieces = store.load(header.id(), false).custody;
+    store.save(&header, &pieces).unwrap();
+    let held = store.indexes(root);
+
+    fs::remove_dir_all(cluster.data_dir(1)).unwrap();
+    assert_eq!(store.save(&header, &pieces), Err(Fault::Deleted));
+    assert_eq!(store.health(), Err(Fault::Deleted));
+    assert!(store.indexes(root).is_empty());
+    assert_eq!(store.take_lost(), [(header.id(), held.clone())]);
+
+    let usurper = open(&cluster, 1).unwrap();
+    assert!(store.save(&header, &pieces).is_err() && store.reserve(1).is_err());
+    drop(usurper);
+    store.save(&header, &pieces).unwrap();
+    assert_eq!((store.health(), store.indexes(root)), (Ok(()), held));
+}
+
+#[test]
+fn the_guard_outlives_its_directory() {
+    let cluster = Cluster::new(1);
+    let store = open(&cluster, 0).unwrap();
+    let (first, second) = (Root::from_bytes([1; 32]), Root::from_bytes([2; 32]));
+    store.reserve(3).unwrap();
+    store.guard().record(3, first).unwrap();
+    fs::remove_dir_all(cluster.data_dir(0)).unwrap();
+    assert!(matches!(store.guard().reserve(4), Err(GuardError::Io(_))));
+    store.reserve(4).unwrap();
+    assert!(matches!(open(&cluster, 0), Err(OpenError::InUse)));
+    drop(store);
+
+    let store = open(&cluster, 0).unwrap();
+    assert!(matches!(store.guard().record(3, second), Err(GuardError::AlreadySigned(3, _))));
+    assert!(matches!(store.reserve(4), Err(GuardError::MayHaveSigned(4))));
+    store.reserve(5).unwrap();
+}
