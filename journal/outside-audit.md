@@ -70,9 +70,9 @@ does not notice.
 | 1 | **An honest node signed two roots.** Where the chain advances the slots, a node whose disk was wiped or rolled back signed again at once, with all 11 peers up and holding the first root: 11 times in 11. With slots by the clock it refused | fixed in `8449a10`; 7b has held since |
 | 2 | After a wipe, a block that was rightly refused still went into the signing guard. Errors then named a root that was never signed, and the real block could not be published again | fixed in `8449a10` |
 | 3 | A 405 had no `Problem` body | fixed |
-| 4 | **Rot that a running node found was never mended.** It stopped claiming 87 of its 432 chunks, and had not fetched them 25 s later | open: `audit/run live_damage`, check 5d |
-| 5 | **A node whose directory was deleted under it went on signing receipts**, reported no fault, and had none of those chunks after a restart | open: `audit/run live_damage`, check 5b |
-| 6 | OpenAPI leaves out 401, and the 400, 503 and 507 that some routes give | open |
+| 4 | **Rot that a running node found was never mended.** It stopped claiming 87 of its 432 chunks, and had not fetched them 25 s later | fixed: the store reports losses to the protocol; 5d holds in `audit/run live_damage` |
+| 5 | **A node whose directory was deleted under it went on signing receipts**, reported no fault, and had none of those chunks after a restart | fixed: a sync checks the file's name, and the directory is made again; 5b holds in `audit/run live_damage` |
+| 6 | OpenAPI leaves out 401, and the 400, 503 and 507 that some routes give | fixed |
 | 7 | A wiped node whose peers are all silent for 4 s signs a second root. The documents admit this, but it could refuse until one peer answers | open |
 
 At `baf6ae3`, every trial but `timed` (seed 61855, load 32, about 16,000 requests) broke only 5b and

@@ -73,3 +73,7 @@ its first 500 chunks. We did not build the other way.
   nothing else was sent. The test of crossed dials under loss found it.
 - **A path that narrowed later was not noticed in time**, because the receiver answered from
   datagrams that were a minute old. It now answers from the last second.
+- **One dial in a hundred was lost in a flood.** The flood test failed 3 times in 400 runs (real QUIC,
+  virtual time). quinn gives a Retry a random identifier without checking that it is free. Ours have
+  two bytes, so it was sometimes a live connection's, which then swallowed the dial. A Retry's now
+  has eight, and the same test, unchanged, passed 1,000 times in 1,000.
