@@ -48,7 +48,12 @@ follow the number of blocks. It looks like buffers and the allocator reaching th
 but we took no heap profile, and twelve minutes cannot rule out a leak of 2 kB a second, or of 15 kB
 for each peer that fails. A soak of days has not been run.
 
-**That second run failed P4**, the bound on the proposer's upload, for 3,992 of its 4,000 blocks. Each
-6 s window held 48 blocks, so the link's count was mostly relaying, and the checker could not match the
-proposer's own counts to it. The bound is therefore unproven at such slots. For the same reason, the
-summary's bytes for each validator are too high whenever slots are shorter than 6 s.
+**That second run failed P4**, the bound on the proposer's upload, for 3,992 of its 4,000 blocks, and
+this is not fixed. Each 6 s window held 48 blocks, so the link's count is mostly relaying. The checker
+then takes the proposer's own count for the root, if its counts add up to the link's within 2%. In a
+repeat with 40 blocks they were 2 to 5% too high, perhaps because small packets share a datagram and
+are each charged for one. Its own count was 85 to 89 kB, against a bound of 328 kB. So the bound
+seems kept, but the node's byte counters are not accurate enough to prove it for such small blocks.
+
+The summary's bytes for each validator are counted over the same 6 s, so they are too high whenever
+slots are shorter than that.
