@@ -180,15 +180,20 @@ impl Publication {
             self.blocked_until = peers.now + Duration::from_millis(5);
             return None;
         };
-        let (peer, feed, layout) = (*peer, &mut self.lanes[*lane], self.header.commitment.layout());
+        let (peer, lane, layout) = (*peer, *lane, self.header.commitment.layout());
+        let (feed, entries) = (&mut self.lanes[lane], &self.entries);
         let purpose = if feed.lost.is_empty() { Purpose::Seed } else { Purpose::Resend };
         let mut id = *feed.lost.front().or(feed.queue.front())?;
+        // No entry is left to wait for a proof from one that is dead or accused, or from any other
+        // in a lane with a liar. By the time that it asked, the allowance could be gone.
+        let can_check = |group: u32| {
+            let will_copy =
+                |mate| entries.has_proof(mate, group) && entries.repute(mate) != Repute::Accused;
+            entries.has_proof(peer, group)
+                || (!feed.has_liar && contacts.live(lane, peers).any(will_copy))
+        };
         match id {
-            // In a lane with a liar, no entry is left to wait for another's copy of a proof.
-            PieceId::Chunk(index)
-                if feed.has_liar
-                    && !self.entries.has_proof(peer, layout.group_of(index.into())) =>
-            {
+            PieceId::Chunk(index) if !can_check(layout.group_of(index.into())) => {
                 id = PieceId::Proof(layout.group_of(index.into()) as u16);
                 *left = (*left).max(layout.group_size() / 4);
             }
