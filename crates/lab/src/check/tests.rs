@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{Status, check};
 use crate::history::{Answer, Digest, Event, Found, History, Record, Run, Runner};
-use crate::plan::{Action, Direction, DiskState, Overrides, Plan};
+use crate::plan::{Action, Conduct, Direction, DiskFault, DiskState, Overrides, Plan};
 use crate::scenario::Scenario;
 use crate::summary::Summary;
 
@@ -310,6 +310,43 @@ fn p4_takes_the_proposers_counters_while_a_node_restores_its_custody() {
         let other_bytes = 1_000_000 - root_bytes;
         script.traffic(0, 1_000_000).bounce(down_s, 3, DiskState::Emptied);
         script.add(T0 + 6.0, 0, Event::ProposerBytes { block: 0, root_bytes, other_bytes });
+        assert_eq!(script.status("P4"), status);
+    }
+}
+
+#[test]
+fn p4_takes_the_proposers_counters_once_a_failed_disk_works_again() {
+    for (root_bytes, mended_s, status) in [
+        (400_000, T0 + 1.0, Status::Held),
+        (600_000, T0 + 1.0, Status::Broken),
+        (400_000, T0 + 7.0, Status::Broken),
+    ] {
+        let mut script = Script::calm();
+        let other_bytes = 1_000_000 - root_bytes;
+        script.apply(1.0, 3, Action::SetDiskFault(Some(DiskFault::FailedSync)));
+        script.apply(mended_s, 3, Action::SetDiskFault(None)).traffic(0, 1_000_000);
+        script.add(T0 + 6.0, 0, Event::ProposerBytes { block: 0, root_bytes, other_bytes });
+        assert_eq!(script.status("P4"), status);
+    }
+}
+
+#[test]
+fn p4_lets_counters_fall_short_only_if_that_proposer_equivocated_before_the_window_closed() {
+    for (root_bytes, equivocator, at_s, status) in [
+        (400_000, 0, T0 + 4.0, Status::Held),
+        (600_000, 0, T0 + 4.0, Status::Broken),
+        (400_000, 1, T0 + 4.0, Status::Broken),
+        (400_000, 0, T0 + 7.0, Status::Broken),
+    ] {
+        let mut script = Script::calm();
+        let mut next = script.run.plan.blocks[0].clone();
+        (next.slot, next.proposer) = (next.slot + 1, equivocator);
+        next.conduct = Conduct::Equivocate(2);
+        script.run.plan.blocks.push(next);
+        script.add(at_s, equivocator, Event::PubStart { block: 1 }).traffic(0, 1_000_000);
+        script.add(T0 + 6.0, 0, Event::ProposerBytes { block: 0, root_bytes, other_bytes: 0 });
+        script.root = Digest([2; 32]);
+        script.ask(3, T0, T0 + 1.0, Answer::Missing);
         assert_eq!(script.status("P4"), status);
     }
 }

@@ -2,13 +2,13 @@
 
 use super::Facts;
 use crate::history::TRAFFIC_WINDOW_S;
-use crate::plan::Condition;
+use crate::plan::{Condition, DiskFault};
 
 /// How far the proposer's own counters may be from the shaper's.
 const COUNTER_TOLERANCE: f64 = 0.02;
 /// The next block is due just as the window closes, and may start a little early by comparison.
 const WINDOW_EDGE_S: f64 = 0.05;
-/// How long a node that has come back may take to fetch the custody that it missed.
+/// How long a node whose process or disk has come back may take to fetch the custody that it missed.
 const RESTORE_S: f64 = 12.0;
 
 /// Whether a count of the proposer's bytes is of its own block alone.
@@ -29,19 +29,37 @@ impl Facts<'_> {
         let &(egress, _) = publish.traffic.get(&self.plan.blocks[block].proposer)?;
         // Liars, and nodes that restore their custody, read old roots with no call in the history.
         let recent = publish.start_s - RESTORE_S..publish.start_s + TRAFFIC_WINDOW_S;
-        let mut returns = self.lives.iter().flat_map(|life| life.spans(Condition::is_live));
+        let mut returns = self.lives.iter().flat_map(|life| life.spans(can_keep_custody));
         let restoring = returns.any(|live| recent.contains(&live.start));
         let has_liars = self.plan.validators.iter().any(|v| v.adversary.is_some());
         Some(match (publish.counters, shares_window(self, block)) {
             (Some((own, other)), shared) if shared || has_liars || restoring => {
                 let agree =
                     (own + other).abs_diff(egress) as f64 <= COUNTER_TOLERANCE * egress as f64;
-                if agree { (own, Attribution::Sound) } else { (egress, Attribution::Miscounted) }
+                // An equivocator's further roots are sent from outside its node, and not counted.
+                if agree || (own + other < egress && has_equivocated(self, block)) {
+                    (own, Attribution::Sound)
+                } else {
+                    (egress, Attribution::Miscounted)
+                }
             }
             (None, true) => (egress, Attribution::Unknown),
             _ => (egress, Attribution::Sound),
         })
     }
+}
+
+fn can_keep_custody(state: &Condition) -> bool {
+    state.is_live() && !matches!(state.disk_fault, Some(DiskFault::Full | DiskFault::FailedSync))
+}
+
+/// Whether a block's proposer signed several roots for some slot, before the block's window closed.
+fn has_equivocated(facts: &Facts, block: usize) -> bool {
+    let proposer = facts.plan.blocks[block].proposer;
+    let end_s = facts.publishes[block].start_s + TRAFFIC_WINDOW_S;
+    facts.plan.blocks.iter().zip(&facts.publishes).any(|(other, publish)| {
+        other.proposer == proposer && other.variants() > 1 && publish.start_s < end_s
+    })
 }
 
 /// Whether a live node was asked for another root during a block's window.
