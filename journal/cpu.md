@@ -60,10 +60,40 @@ five of those wake-ups are the emulated link's: it wakes to read a packet, and a
 | mimalloc | 93 ms a block against 94 and 102, side by side at 64 nodes, and 50 MB against 23. |
 | Fat LTO, one codegen unit | 89 ms against the same 94 and 102: too close to the noise for a build of minutes. |
 
-## Open
+## The first block was the slowest, and it was memory after all
 
-The first block of a run is still much slower on the EPYC, now mostly in the hand-over to clients: a
-median of 0.6 s in `scaled`, against 1 ms later. One block in twenty is enough to set the p99. In those
-runs the VM waited long for its host, so we suspect that the host was backing memory on first touch.
-We have not shown it. Our one run of `scaled` after the new kernel was hit hardest: its first block
-had a p99 of 3.24 s, against 2.06 s before, and its later ones 1.55 to 1.62 s. Touching a few gigabytes before the run would tell.
+One block in twenty is enough to set the p99, and the first of every run was 100 to 1,500 ms slower
+than the rest. The table above says that page faults were not the wait. That was measured on later
+blocks, and was the wrong conclusion for the first.
+
+These virtual machines give free memory back to their host within seconds. Touching a gigabyte took
+106 ms straight after freeing it, and 615 to 2,335 ms a few seconds later. In the first block of
+`full-blocks`, `perf` put 5.3 CPU-seconds in clearing pages, and 2.3 in coding.
+
+| `full-blocks` on the Xeon, 3 blocks, beside other work | first block: wait for the rebuild, median | p99 | most memory |
+|---|--:|--:|--:|
+| before | 469 ms | 2.13 s | 96 MB |
+| keep the block's buffers, and get them when its header comes | 454 ms | 2.22 s | 152 MB |
+| **and the decoder's work areas too; saves yield to rebuilds** | **133 ms** | **1.84 s** | 166 MB |
+
+The middle row looked like a second refutation. But each thread's 4 MB work area was still fresh, and
+a gigabyte of those was enough to hide the gain. glibc is now also told to keep freed packets' memory.
+
+What remained was the hand-over, through a thousand fresh sets of socket buffers at once. That is the
+testnet's doing, so the testnet touches that memory before its clock starts (`testnet/memory.rs`).
+In `thousand`, the first block's p99 went from 2.35 s to 2.13 s (single runs, beside other work). On
+such a machine, a harness that does not do this will see a slower first block.
+
+## Fewer lanes
+
+At 1,000 validators, 16 lanes are as fast as 32 in the simulator
+([two-hops-or-three.md](two-hops-or-three.md)), and each link carries twice as much at a time. In
+`thousand` that took CPU from 95 to 85 ms a node and a block, and packets from 12.3 to 9.9 million. It
+doubles what a node keeps on disk, to an eighth of each block. We took it.
+
+## What bounds a thousand on one box
+
+700 live nodes move 2 MB each way in the same 1.6 s, and then all rebuild and hand over at once.
+At about 90 ms a node that is 63 CPU-seconds, and 32 cores have 64 in 2 s. No function holds more than
+a few per cent: it is QUIC, system calls and cold caches. The next step would be bare UDP under a
+lighter cipher, which the transport's seam allows.

@@ -56,6 +56,6 @@ All figures are simulated, from `swell sim scenarios/NAME.toml --diagnose`.
 
 ## Left as it is
 
-Above 1,280 validators, lanes outgrow their core of 40, and core members have more links than the
+Above 640 validators, lanes outgrow their core of 40, and core members have more links than the
 rest: at 10,000 the median node has 110-140 links and the busiest 500. A fourth hop would fix that,
 at the cost of its delay.
