@@ -24,6 +24,8 @@ const HOUSEKEEPING_PER_LINK: u64 = 2000;
 
 pub(super) struct Ledger {
     allowance: u64,
+    /// The rest of the cap, for control traffic alone.
+    reserve: u64,
     spent: u64,
     opened_at: Time,
     renew_at: Time,
@@ -33,8 +35,8 @@ impl Ledger {
     pub fn new(now: Time, block_bytes: u64, links: usize) -> Self {
         let extra = if block_bytes < SMALL_BLOCK_BYTES { FIXED_COSTS_BYTES } else { 0 };
         let cap = (block_bytes as f64 * CAP_IN_BLOCKS) as u64 + extra;
-        let allowance = cap - (RESERVE_PER_LINK * links as u64 + cap / 50).min(cap / 2);
-        Self { allowance, spent: 0, opened_at: now, renew_at: now + WINDOW }
+        let reserve = (RESERVE_PER_LINK * links as u64 + cap / 50).min(cap / 2);
+        Self { allowance: cap - reserve, reserve, spent: 0, opened_at: now, renew_at: now + WINDOW }
     }
 
     /// Everything that the node sends is charged, except pieces of other blocks.
@@ -71,6 +73,14 @@ impl Ledger {
     /// Whether so little is left that even acknowledgements must be rationed.
     pub fn is_tight(&self) -> bool {
         self.spent >= self.allowance / 4 * 3
+    }
+
+    /// When control packets may go again. Rations do not hold a small block's cap against dozens of
+    /// chattering peers, so with half of the reserve gone too, even answers wait for the window to
+    /// end. The other half is for the transport's own packets, which cannot be held back.
+    pub fn mute_until(&self) -> Time {
+        let is_overdrawn = self.spent >= self.allowance + self.reserve / 2;
+        if is_overdrawn { self.opened_at + WINDOW } else { Time::ZERO }
     }
 
     /// Whether what is left would not pay for ordinary housekeeping on this many links. That is so

@@ -307,7 +307,8 @@ impl Engine for Swarm {
     }
 
     fn deadline(&self) -> Time {
-        self.tick_at.min(self.round_at).min(self.peers.deadline()).min(self.send_deadline())
+        let control_at = self.peers.deadline().max(self.mute_until());
+        self.tick_at.min(self.round_at).min(control_at).min(self.send_deadline())
     }
 
     fn swarm(&self) -> &Swarm {

@@ -23,7 +23,8 @@ const PROPOSER_QUEUE: Duration = Duration::from_millis(24);
 impl Swarm {
     pub(super) fn transmit(&mut self) -> Option<(PeerId, Packet)> {
         loop {
-            let control = self.peers.poll_control();
+            let is_mute = self.peers.now < self.mute_until();
+            let control = if is_mute { None } else { self.peers.poll_control() };
             self.collect();
             if let Some((peer, packet)) = control {
                 self.charge(Purpose::Control, None, packet.wire_bytes());
@@ -92,6 +93,12 @@ impl Swarm {
             }
         }
         None
+    }
+
+    /// When control packets may next go, as far as the cap on this node's own blocks is concerned.
+    pub(super) fn mute_until(&self) -> Time {
+        let own = self.transfers.iter().filter_map(|transfer| transfer.publication.as_ref());
+        own.map(|own| own.ledger.mute_until()).max().unwrap_or(Time::ZERO)
     }
 
     pub(super) fn send_deadline(&self) -> Time {
