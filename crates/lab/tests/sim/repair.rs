@@ -65,6 +65,20 @@ fn fewer_than_k_is_missing_until_another_keeper_returns() {
     assert!(outcome.held_at(asker, 0).unwrap() > 30.0);
 }
 
+/// Search seed 1000150, cut down: the last few chunks were asked of one liar after another.
+#[test]
+fn holders_that_drip_are_not_waited_out_one_by_one() {
+    let rest = "[node]\narchive_mb = 0\n[blocks]\ncount = 1\nsize_mb = 0.002
+        [expect]\ndeadline_s = 2.8
+        [[adversaries]]\nwho = { count = 13 }\ndo = [{ drip = 0.33 }]
+        [[events]]\nat_s = 13\ndo = { fetch = { blocks = 1, skew = 1.0 } }\nwho = {}";
+    let outcome = run(plan(40, rest)).holds(&["P2c"]);
+    for &validator in outcome.remains.keys() {
+        let answers = outcome.answers(validator, 0);
+        assert!(answers.iter().all(|(_, answer)| *answer != Answer::Missing), "{answers:?}");
+    }
+}
+
 #[test]
 fn a_block_is_on_time_with_a_whole_lane_dead() {
     let (mut plan, lanes) = four_lanes();

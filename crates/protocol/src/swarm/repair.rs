@@ -3,7 +3,7 @@
 //! Peers are asked what they hold, in widening circles: first this node's own providers, so that a
 //! stampede spreads over all holders; then every link; then, if a client waits, the whole roster.
 //! Only the deficit is asked for, each chunk of one holder, a short window at a time. So exactly k
-//! chunks anywhere are enough, and a holder that lies costs one timeout.
+//! chunks anywhere are enough. A holder that lies costs one timeout, and after it more is asked for.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -176,7 +176,11 @@ impl Repair {
         }
         let window = peers.downlink.gauge.capacity() * WINDOW.as_secs_f64();
         let window = ((window / layout.chunk_bytes() as f64) as u32).max(4 * MIN_BATCH);
-        let mut room = window.min(deficit).saturating_sub(in_flight);
+        // Each holder that has failed adds a batch, or the last few chunks would be asked of one
+        // holder at a time, and wait out the timeout of every liar in turn.
+        let failed = self.holders.values().filter(|holder| holder.failures > 0).count() as u32;
+        let sought = window.min(deficit + failed * MIN_BATCH);
+        let mut room = sought.saturating_sub(in_flight);
 
         // First what holders keep anyway; the rest only when a round has passed without it.
         let lanes = overlay.epoch().lanes();
@@ -193,7 +197,7 @@ impl Repair {
                 Some((peer, offer)).filter(|(_, offer)| !offer.is_empty())
             });
             let offers: Vec<_> = offers.take(most).collect();
-            let batch = (window.min(deficit).div_ceil(offers.len().max(1) as u32)).max(MIN_BATCH);
+            let batch = sought.div_ceil(offers.len().max(1) as u32).max(MIN_BATCH);
             let mut left_over = IndexSet::default();
             for (peer, offer) in offers {
                 let Some(holder) = self.holders.get_mut(&peer) else { continue };
