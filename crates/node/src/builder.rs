@@ -278,6 +278,7 @@ impl Builder {
             now,
             next_chores: now.real,
             prepared_for: 0,
+            expected: None,
         };
         let (alive, running) = watch::channel(());
         let node = Node(Arc::new(Shared {

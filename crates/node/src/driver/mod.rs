@@ -58,6 +58,8 @@ pub struct Driver {
     pub next_chores: Instant,
     /// The last of its turns for which memory was got ready.
     pub prepared_for: Slot,
+    /// When to get memory ready for the block that is arriving.
+    pub expected: Option<(Instant, Layout)>,
 }
 
 impl Driver {
@@ -167,7 +169,7 @@ impl Driver {
                         && let Err(PublishError::OutOfTurn(_)) =
                             self.swarm().may_publish(header.slot, 0, None)
                     {
-                        self.workers.prepare(header.commitment.layout());
+                        self.expect(header.commitment.layout());
                     }
                     self.clients.tell(slot, event);
                 }
@@ -196,7 +198,20 @@ impl Driver {
             self.follow_clock(slot);
         }
         self.next_chores = self.now.real + pause;
+        match self.expected {
+            Some((at, _)) if at > self.now.real => self.next_chores = self.next_chores.min(at),
+            _ => self.expected.take().into_iter().for_each(|(_, due)| self.workers.prepare(due)),
+        }
         self.prepare_for_turn();
+    }
+
+    /// Arranges to get memory ready for a block that has begun to arrive. Not now, when its first
+    /// chunks are awaited downstream, and not at the same moment as other nodes on this host.
+    fn expect(&mut self, layout: Layout) {
+        let least_s = layout.block_bytes() as f64 / (self.swarm().status().down_mbps * 125_000.0);
+        let part = 0.2 + 0.6 * f64::from(crate::config::random_bytes()[0]) / 255.0;
+        let at = self.now.real + self.clock.real(Duration::from_secs_f64(least_s * part));
+        (self.expected, self.next_chores) = (Some((at, layout)), self.next_chores.min(at));
     }
 
     /// Before this node's turn, gets memory ready for a block like the last, or else for the largest
