@@ -31,7 +31,7 @@ PARTS = {
     "faults": (
         "sim",
         "burst-loss region-loss fastest-lost hotspots thin-uplinks skewed-stake overstated-links"
-        " halved-link small-blocks uneven-blocks",
+        " halved-link small-blocks thousand-leeches",
     ),
     "scaling": ("sim", "scaled-storm@100 scaled-storm@300 scaled-storm@1000 scaled-storm@10000"),
 }

@@ -74,7 +74,7 @@ impl Swarm {
         if queue >= QUEUE {
             return None;
         }
-        let (now, flowing) = (self.peers.now, self.awaits_pause());
+        let (now, flowing) = (self.peers.now, self.old_blocks_wait());
         let count = self.transfers.len();
         for urgency in [Urgency::Live, Urgency::Contested, Urgency::Old] {
             // Old blocks take turns, or those who ask for one could starve those who ask for another.
@@ -101,8 +101,16 @@ impl Swarm {
         own.map(|own| own.ledger.mute_until()).max().unwrap_or(Time::ZERO)
     }
 
+    /// Old blocks also wait while this node's allowance as a proposer is spent: serving them brings
+    /// acknowledgements and probes, which the ledger must pay for.
+    fn old_blocks_wait(&self) -> bool {
+        let mut own = self.transfers.iter().filter_map(|transfer| transfer.publication.as_ref());
+        self.awaits_pause()
+            || own.any(|own| own.ledger.is_spent() && own.ledger.in_first_window(self.peers.now))
+    }
+
     pub(super) fn send_deadline(&self) -> Time {
-        let (now, flowing) = (self.peers.now, self.awaits_pause());
+        let (now, flowing) = (self.peers.now, self.old_blocks_wait());
         let drained_at = self.peers.uplink.drained_at();
         let deadlines = self.transfers.iter().map(|transfer| {
             let seeds = transfer.publication.as_ref().map_or(Time::NEVER, |p| p.deadline());
