@@ -95,6 +95,17 @@ fn request_floods_and_leeches_starve_no_block() {
     assert!(outcome.total(|all| all.dropped.get(Dropped::FloodMessage)) > 0);
 }
 
+/// Search seed 1000150, cut down: answers on 150 links cost more than a small block's whole cap.
+/// The network cannot be much smaller, and the liars must pester everyone, or there are too few.
+#[test]
+fn chattering_peers_do_not_take_a_proposer_over_its_cap() {
+    let rest = "[blocks]\ncount = 1\nsize_mb = 0.016
+        [[adversaries]]\nwho = { count = 53 }\ndo = ['stale-slots']";
+    let mut plan = plan(160, rest);
+    plan.end = plan.blocks[0].at + Duration::from_secs(7);
+    run(plan).holds(&["P2a", "P4"]);
+}
+
 #[test]
 fn a_longer_flood_takes_no_more_memory() {
     // Blocks that are read back to serve a flood come and go, so they are bounded apart. What is
