@@ -2,12 +2,14 @@
 //! names the system in which it happened.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use swell_lab::history::{Answer, Event};
 use swell_lab::plan::{Action, DiskState, Plan};
-use swell_protocol::wire::{Hop, Packet};
-use swell_protocol::{Dropped, Engine, Incident, Input, Offence, Purpose, Time};
+use swell_protocol::wire::{Hop, Packet, PieceId};
+use swell_protocol::{Dropped, Engine, Incident, Input, Offence, PeerId, Purpose, Time};
 
 use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled};
 
@@ -35,6 +37,45 @@ fn replays_are_not_forwarded_again() {
     let calm = run(plan(24, THREE_BLOCKS));
     let replayed = run(with_liars(7, "'replay'")).holds(&["P2a", "P6"]);
     assert!(sent(&replayed, &FORWARDED) < 1.25 * sent(&calm, &FORWARDED));
+}
+
+/// Counts the pieces that an honest validator sends to an honest peer for a second time.
+struct Repeats {
+    me: usize,
+    honest: Vec<bool>,
+    sent: BTreeSet<(PeerId, u16, bool, u16)>,
+    count: Arc<AtomicU64>,
+}
+
+impl Meddler for Repeats {
+    fn packet(&mut self, to: PeerId, packet: Packet) -> Vec<Packet> {
+        let is_watched = self.honest[self.me] && self.honest[to.index()];
+        if let Some(piece) = packet.piece.as_ref().filter(|_| is_watched) {
+            let key = match piece.id {
+                PieceId::Proof(group) => (to, piece.alias, true, group),
+                PieceId::Chunk(index) => (to, piece.alias, false, index),
+            };
+            self.count.fetch_add((!self.sent.insert(key)).into(), Relaxed);
+        }
+        vec![packet]
+    }
+}
+
+/// Totals hide a few repeats among the chunks that are due anyway, so this counts each piece.
+#[test]
+fn replays_make_no_piece_go_to_an_honest_peer_twice() {
+    let plan = with_liars(7, "'replay'");
+    let (honest, repeats) = (plan.honest(), Arc::new(AtomicU64::new(0)));
+    let count = repeats.clone();
+    let outcome = run_meddled(plan, move |me| Repeats {
+        me,
+        honest: honest.clone(),
+        sent: BTreeSet::new(),
+        count: count.clone(),
+    });
+    let lost = outcome.total(|all| all.incidents.get(Incident::PacketLost));
+    let repeats = repeats.load(Relaxed);
+    assert!(repeats <= lost, "{repeats} pieces were repeated, and only {lost} lost");
 }
 
 /// Solana: a block on an old parent overflowed filters. Monad: a timestamp overflowed.
