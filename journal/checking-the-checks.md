@@ -16,6 +16,14 @@ commit that changed a test, a scenario or the checker after the fact. All figure
 | d2889a2 | the audit demands custody only of live nodes | yes, P5 says so | yes, and a refused connection now counts |
 | aa0a810, e544ba0, 1b2ba33 | tests follow new behaviour | it described the old behaviour | yes |
 
+Three more changes were read by another hand, who planted a bug to see whether each test could fail.
+
+| change | was the old check wrong? | as strict? |
+|---|---|---|
+| the simulator takes its uplink's drops off the proposer's counters | yes: they never reach the shaper's count | yes. They come off other roots' bytes only, so the block's own count can only be too high, and if that exceeds the shaper's by 2% the shaper's is used |
+| the test of replays counts only chunks sent unasked | yes: a replayed request is a request | **no**: it passed a swarm that forwarded every repeat (1.52 blocks against a calm run's 1.54). A new test counts pieces sent twice to an honest peer: none, and 13,111 with that bug. Serving without a quota passes both, and is caught by the 300 seeds |
+| the test of many roots compares peaks over seven instants | yes: one instant shows which blocks happen to be loaded | yes, narrowly: 64 roots cost 1.00 times what 4 do, and 2.11 times with no limit on roots, against a bound of 2 |
+
 ## P4 left out control traffic
 
 Whenever the proposer's own counters were used, which is in every run with liars, only pieces of the

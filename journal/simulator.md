@@ -72,17 +72,45 @@ The fixes of the first three rows went in together, so we do not know what each 
   One now compares peaks over seven instants. The other compares what remains when the flood pauses, and
   bounds the loaded blocks apart. Their factors are unchanged.
 
-## What still fails
+## The last seven seeds
 
-`swell search --seeds 0..20500` at `baf6ae3` ran 20,245 seeds in 216 s on 8 threads. Five fail.
+At `baf6ae3`, five of `0..20500` failed, and two of the large seeds. They had three causes in the
+protocol and two in the checker.
 
-| seeds | promise | why |
-|---|---|---|
-| 19645 | P5c | Three validators, of whom one dies as the block starts. The proposer has declared three times its uplink, and what its own queue drops is charged to its ledger. The cap is spent before k chunks are out, and the rest wait for the next window. |
-| 15458 | P5c | Four validators, a flooder among them, and loss in bursts. The cap appears to be spent likewise. |
-| 13332, 13683 | P4 | A false alarm. The proposer also served an older root, to a node restoring its custody. The checker learns of other roots only from clients' calls. The block's own bytes were about a quarter of the cap. |
-| 14234 | P4 | A false alarm. The same validator equivocates in the next slot, and its swarm does not count what the liar adds. |
+**Chunks moved to a new entry without their proofs** (15458 and 19645, P5c). We had blamed the
+allowance, for being charged with what our own queue dropped. The traces showed otherwise: enough
+chunks got out, and could not be checked (424 and 110 were dropped as uncheckable). Their proofs were
+with an entry that had died or was withholding, and by the time that the new entry asked for them the
+allowance was gone. A proof now goes again whenever every entry that has it is dead or accused.
+Seed 1000012 had stopped failing before this change; we did not find which commit cured it.
 
-Of 300 large seeds (`1000000..1000300`), five failed and three of those now pass. Seed 1000012 is like
-19645, with a small block on 200 links. In seed 1000150 one of nine equivocated roots took a client over
-12 s to fetch; we have not found why. The large seeds have not been run again as a whole.
+**Answers alone broke a small block's cap** (1000150, P4). This showed only once P4 counted control
+traffic. With 285 validators, 88 of them lying, the proposer of a 16 kB block sent 472 kB against a
+bound of 295 kB. On a cut-down copy with one block, whose bound is 294 kB:
+
+| once half of the ledger's reserve has gone | upload |
+|---|--:|
+| go on rationing each peer's messages, as before | 629 kB |
+| ignore peers' messages | 367 kB |
+| take them in, and send no control packet until the window ends | 238 kB |
+
+We chose the last. Its price is that such a proposer looks dead for the rest of its 6 s, and may be
+late for a block that overlaps its own.
+
+**The last chunks were asked of one liar after another** (1000150, P2c). A client's node lacked four
+chunks for over 12 s. It asked for just those, of one holder at a time, and each failure cost 0.8 s. It now
+asks for 16 more chunks for each holder that has failed. With 40 validators, 13 of them dripping, the
+slowest fetch of four runs fell from 5.1 s to 2.5 s.
+
+Seed 1000150 takes minutes, so the tests keep a cut-down copy of each half; both fail without their fix.
+`swell sim --blocks 6` gave the same p99 before and after all three changes on `brief-storm` (1.946 s),
+and 1.738 s before and 1.708 s after on `scaled-storm`.
+
+**The checker was wrong about three** (P4). The promise judges a proposer that also carried another
+root by its per-root counters.
+
+- In 13332 and 13683 it served an old root to a node whose *disk* had recovered. The checker allowed
+  for that only after a restart. The blocks' own bytes were 104 and 91 kB, against bounds of about 340 kB.
+- In 14234 the same validator equivocated inside the window. The lab sends the further roots from
+  outside the node, so its counters fell short of the link's count. For such a proposer alone they now
+  may, and its own count is still held to the bound. That count is then not checked against the link.
