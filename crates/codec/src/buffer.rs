@@ -13,7 +13,12 @@ use rayon::prelude::*;
 
 const CACHE_LINE_BYTES: usize = 64;
 
+const PAGE_BYTES: usize = 4096;
+
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// Smaller buffers gain little from huge pages, which are the ones that a host takes back first.
+const MIN_HUGE_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 
 /// The halves of two blocks, and a work area for each of a few threads.
 const MAX_SPARES: usize = 8;
@@ -58,9 +63,9 @@ impl Spare {
         spare
     }
 
-    /// Uses a huge page wherever that fills at least half of it.
     fn map(len: usize) -> Option<Self> {
-        let huge_bytes = (len + HUGE_PAGE_BYTES / 2) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        let huge_bytes =
+            if len < MIN_HUGE_BYTES { 0 } else { len / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES };
         let mut map =
             MmapMut::map_anon(len.next_multiple_of(HUGE_PAGE_BYTES) + HUGE_PAGE_BYTES).ok()?;
         let start = map.as_ptr().align_offset(HUGE_PAGE_BYTES);
@@ -70,6 +75,10 @@ impl Spare {
         // Threads that fault on the same huge page at once each clear one, and all but one are
         // thrown away. So each page is first touched by a single thread.
         map[start..start + huge_bytes].par_chunks_mut(HUGE_PAGE_BYTES).for_each(|page| page[0] = 0);
+        map[start + huge_bytes..start + len]
+            .iter_mut()
+            .step_by(PAGE_BYTES)
+            .for_each(|byte| *byte = 0);
         Some(Self { map, start, dirty: 0, passed_over: 0 })
     }
 }

@@ -32,6 +32,8 @@ const MAX_SPELL: usize = 60;
 const MAX_SAMPLES: usize = 64;
 /// How far below its declared rate a link can be found to be.
 const MIN_CAPACITY: f64 = 1.0 / 200.0;
+/// A proposer starts at no less than this share of its declared rate.
+const PROPOSER_CAPACITY: f64 = 0.25;
 /// The share by which a lowered estimate creeps back each second, in case the cause has gone.
 const RECOVERY_PER_S: f64 = 0.005;
 /// While it is in use, it grows by this factor in each period.
@@ -317,6 +319,12 @@ impl Uplink {
     pub fn spend(&mut self, now: Time, wire_bytes: usize) {
         self.mirror.rate = self.gauge.capacity() * self.level;
         self.mirror.spend(now, wire_bytes);
+    }
+
+    /// Everybody is about to wait for this link. An estimate that is too high is soon cut again, and
+    /// one that is far too low would take seconds to grow back.
+    pub fn give_benefit_of_doubt(&mut self) {
+        self.gauge.capacity = self.gauge.capacity.max(self.gauge.declared * PROPOSER_CAPACITY);
     }
 
     /// Says whether the link has just been found to carry less than was thought.

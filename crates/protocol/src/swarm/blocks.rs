@@ -84,6 +84,7 @@ impl Swarm {
         let usual = (others / 8).clamp(u32::from(others >= 3), MAX_DEFAULT_MARGIN);
         let margin = self.config.dispersal_margin.unwrap_or(usual);
         let publication = Publication::new(header, margin, &overlay.contacts, &self.peers);
+        self.peers.uplink.give_benefit_of_doubt();
         self.transfers[at].publication = Some(Box::new(publication));
         self.transfers[at].urgency = Urgency::Live;
         self.rebuilt(id, Verdict::Available(block));

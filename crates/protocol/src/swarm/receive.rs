@@ -14,6 +14,8 @@ use crate::{Dropped, Header, Incident, Offence, PeerId, Purpose, Slot};
 /// A chunk's sender is asked for its proof after this long, plus a round trip. Usually the proof is
 /// only a little behind, on a path of its own.
 const PROOF_PATIENCE: Duration = Duration::from_millis(25);
+/// For this long after a silence, a peer's losses are taken to be its own.
+const RETURNING: Duration = Duration::from_secs(3);
 /// While this node's own upload is capped, a peer's packets cost it this many times as much of its
 /// budget, because each must be acknowledged.
 const PROPOSER_SURCHARGE: usize = 40;
@@ -63,11 +65,15 @@ impl Swarm {
     fn on_ack(&mut self, peer: PeerId, ack: &Ack) {
         let (now, mut lost) = (self.peers.now, Vec::new());
         let Some(session) = self.peers.session_mut(peer) else { return };
+        // A peer that comes back is sent all that it missed by everybody at once.
+        if session.link.silent_since().is_some() {
+            session.asker_until = session.asker_until.max(now + RETURNING);
+        }
         let mut settled = session.link.acknowledged(now, ack, &mut lost);
         let mut queue = Duration::from_millis(ack.queue_ms.into());
         // Anybody can ask for more than its own downlink carries, and blame our uplink.
         if now < session.asker_until {
-            (settled.lost, queue) = (0, self.peers.uplink.gauge.queue());
+            (settled.lost, queue) = (0, queue.min(self.peers.uplink.gauge.queue()));
         }
         self.peers.arm(peer);
         if settled.arrived + settled.lost > 0 {
