@@ -12,6 +12,8 @@ from history import CUSTODY_SLOTS
 
 # docs/guarantees.md: a client that keeps asking has its answer within this long.
 OWED_S = 12
+# docs/guarantees.md: publishing waits this long for a node that is catching up.
+CATCH_UP_S = 4
 # The documents give no figure for these. They are the audit's reading of "within" and "again".
 TIMEOUT_SLACK_S = 1
 MEND_S = 30
@@ -91,19 +93,18 @@ def on_time(h):
         yield p99(times) <= h.facts["deadline_s"], {"p99_s": p99(times), "pairs": len(times)}
 
 
+def answer_due(get):
+    timeout_s = int(re.search(r"timeout_ms=(\d+)", get["path"])[1]) / 1000
+    return get["began"] + timeout_s + TIMEOUT_SLACK_S
+
+
 @promise("2b", timing=True)
 def answers_in_time(h):
     """A live node gives the bytes, invalid, or missing within the client's timeout."""
     for e in h.all("get"):
-        if h.live(e["node"], e["began"], e["t"]) and "expect" not in e:
-            timeout_s = int(re.search(r"timeout_ms=(\d+)", e["path"])[1]) / 1000
-            yield (
-                (
-                    e["status"] in (200, 404, 422)
-                    and e["t"] - e["began"] <= timeout_s + TIMEOUT_SLACK_S
-                ),
-                e,
-            )
+        # A fault that comes when the answer is already overdue is no excuse.
+        if "expect" not in e and h.live(e["node"], e["began"], min(e["t"], answer_due(e))):
+            yield e["status"] in (200, 404, 422) and e["t"] <= answer_due(e), e
 
 
 def _answered(run, status):
@@ -378,6 +379,31 @@ def equivocations_are_reported(h):
         for node in h.nodes:
             if h.live(node, start, start + OWED_S):
                 yield (node, slot) in reports, {"node": node, "slot": slot}
+
+
+@promise("7e")
+def signs_nothing_alone(h):
+    """A node that has lost its disk signs nothing until a peer has answered."""
+    for e in h.all("publish"):
+        node = e["node"]
+        starts = [up for up, _ in h.lives[node] if up <= e["began"]]
+        stops = [down for _, down in h.lives[node] if down <= e["began"]]
+        if not (stops and h.live(node, e["began"], e["t"])):
+            continue
+        lost = any(d["how"] != "flipped" for d in h.damage(node, stops[-1], starts[-1]))
+        peer_lives = [life for peer in h.nodes if peer != node for life in h.lives[peer]]
+        if lost and not any(up <= e["t"] and starts[-1] <= down for up, down in peer_lives):
+            yield e["status"] != 200, e
+
+
+@promise("7f", timing=True)
+def waits_to_catch_up(h):
+    """Publishing waits 4 s for a node that is catching up, and no longer, before it refuses."""
+    for e in h.all("publish"):
+        if e.get("json", {}).get("error") == "catching_up" and h.live(
+            e["node"], e["began"], e["t"]
+        ):
+            yield CATCH_UP_S <= e["t"] - e["began"] <= CATCH_UP_S + TIMEOUT_SLACK_S, e
 
 
 @promise("8a")

@@ -6,7 +6,7 @@ A forgery takes a history and one case in which the promise held, and spoils tha
 import json
 
 from history import History
-from promises import PROMISES
+from promises import PROMISES, answer_due
 
 # Cases to try before giving up. The first nearly always does.
 TRIES = 8
@@ -32,8 +32,13 @@ def _find(h, case):
     return next(e for e in h.all(case["kind"]) if e["t"] == case["t"])
 
 
-def _late(h, case):
-    _find(h, case)["t"] += 13
+def _late(h, e):
+    """An answer that is just overdue. The node's later faults are put off too, or they excuse it."""
+    delay_s = answer_due(e) + 0.01 - e["t"]
+    for change in h.all("down") + h.all("up"):
+        if change["node"] == e["node"] and change["t"] >= e["t"]:
+            change["t"] += delay_s
+    e["t"] += delay_s
 
 
 def _never(h, case):
@@ -60,6 +65,10 @@ def _second_root(h, case):
     t = max([case["t"]] + [e["t"] for e in h.all("publish") if e["slot"] == block["slot"]])
     event = {**block, "type": "announced", "root": _flipped(block["root"])}
     return [{"kind": "event", "t": t, "node": 0, "event": event}]
+
+
+def _signed_alone(h, e):
+    e.update(status=200, json=h.ok("publish")[0]["json"])
 
 
 def _silence(h, case):
@@ -98,6 +107,8 @@ FORGERIES = {
     "7b": _second_root,
     "7c": lambda h, e: _flip(e["event"]["headers"][1], "signature"),
     "7d": _silence,
+    "7e": _signed_alone,
+    "7f": lambda h, e: e.update(t=e["began"]),
     "8a": _offence,
     "8b": lambda h, e: [{"kind": "exit", "t": 0, "node": 0, "status": 101}],
     "9a": lambda h, e: e.update(status=418),

@@ -24,6 +24,19 @@ Three more changes were read by another hand, who planted a bug to see whether e
 | the test of replays counts only chunks sent unasked | yes: a replayed request is a request | **no**: it passed a swarm that forwarded every repeat (1.52 blocks against a calm run's 1.54). A new test counts pieces sent twice to an honest peer: none, and 13,111 with that bug. Serving without a quota passes both, and is caught by the 300 seeds |
 | the test of many roots compares peaks over seven instants | yes: one instant shows which blocks happen to be loaded | yes, narrowly: 64 roots cost 1.00 times what 4 do, and 2.11 times with no limit on roots, against a bound of 2 |
 
+A third reader took the last changes. These were judged by reading, with no bug planted.
+
+| change | was the old check wrong? | as strict? |
+|---|---|---|
+| 27a09f3: P4 uses the proposer's counters after a disk is mended | yes: that node fetches its custody, which is other roots' traffic | yes. The counters must still add up within 2%, and a node that returns with a failed disk no longer counts |
+| 27a09f3: an equivocator's counters may fall short | yes: the lab sends its further roots, and the node cannot count them | for honest nodes, yes. **Not** for the honest blocks of a proposer that has equivocated: its counters may be short by any amount, for the rest of the run. The promises are of honest nodes only. Counting what the lab adds would close the gap |
+| f4891b0: replays are counted piece by piece | it adds a test, and the old one stays | yes. It allows a repeat for each packet lost anywhere, and does not assert that it saw any piece |
+| on separate machines, a loop keeps the full disk full | yes: the node frees its archive, as [storage.md](../docs/storage.md) says, so the disk was not full | yes: the fault is harsher. The loop is not in the repository |
+| M1, delivery on separate machines | new | **less than P2a.** It leaves out a block unless its proposer was live from 6 s before to 4 s after. P2a excuses only a proposer stopped before dispersal. 2c and 2e still demand those blocks within 12 s |
+| M2, a live proposer publishes | new | it adds to the promises. A call that hangs until 4 s before its node's next fault is excused |
+| M3, custody after power loss | new | stricter than P5a: every owed chunk, with no peer and no retry |
+| M4, a full disk | new | it allows 10 s for the fault to show and for receipts to stop, where the audit's 5e allows receipts no time. Its forgery tests the status, and not the two clauses on receipts |
+
 ## P4 left out control traffic
 
 Whenever the proposer's own counters were used, which is in every run with liars, only pieces of the

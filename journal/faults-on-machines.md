@@ -77,6 +77,9 @@ The second run had the fix, and the same schedule. Each ran for about 225 slots.
 | signs of a full disk that were missing | **64** of 66 | 0 of 66 |
 | slots signed twice; offences charged | 0; 0 | 0; 0 |
 
+A pair counts only if the proposer too was live from 6 s before the publish to 4 s after, which is
+[less than P2a asks](checking-the-checks.md).
+
 But for the full disk, every failure of the first run was at the two nodes whose clock had leapt.
 
 So is the one in the second, for which `check` still exits with 1. Promise 5 does not cover a clock

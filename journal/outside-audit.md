@@ -29,6 +29,7 @@ break, which `--quick` leaves out.
 | guarantees 5 | a chunk is acknowledged only after it is synced | by hand, below |
 | protocol 1, 2 | the schedule, the lanes, and what is signed | 6a, 6b |
 | guarantees | an honest node never signs two roots for a slot; having lost its disk, it asks its peers | 7a, 7b *T* |
+| guarantees | it then signs nothing until a peer has answered; publishing waits 4 s for that | 7e, 7f *T* |
 | guarantees | equivocation is reported, with both headers | 7c, 7d *T* |
 | guarantees | an honest peer is never banned | 8a, where nobody lies |
 | operating | on SIGTERM a proposer waits for dispersal, and exits with 0 | 9a, 8b |
@@ -106,5 +107,11 @@ block available, requests that were sent with a wrong token on purpose, and a 50
 been sent SIGTERM 13 ms before. Each check was corrected to judge only honest, live nodes and real
 requests. The first finding appeared only because the quick mode turns the slots by hand,
 to be independent of the clock. Both ways are now tried.
+
+A later reader found two more. Alone, `live_damage` failed its own self-check: the forgery for 2b made
+an answer 13 s late, and every node of that trial is stopped within 3 s of its answers, so the check
+dropped the case as not live. The forgery is now only 10 ms overdue, and puts off that node's faults
+with it. It had also shown a real gap: a request that hung until its node was killed was excused. 2b now
+asks only that the node was live until the answer was due.
 
 The documents set no time for mending custody, or slack on a timeout. The audit allows 30 s and 1 s.
