@@ -114,3 +114,23 @@ root by its per-root counters.
 - In 14234 the same validator equivocated inside the window. The lab sends the further roots from
   outside the node, so its counters fell short of the link's count. For such a proposer alone they now
   may, and its own count is still held to the bound. That count is then not checked against the link.
+
+## What still fails
+
+`swell search --seeds 0..20500 --threads 6` at `42e3980` ran 20,245 seeds in 224 s, and **none failed**.
+The other 255 leave nobody to propose.
+
+`swell search --seeds 1000000..1000300` at `f4891b0` ran 300 large seeds, and **four break P4**. Each is
+a block under 50 kB among over 200 validators. All four fail without the silence at the cap too.
+
+| seed | sent | bound | of which the transport's own packets |
+|---|--:|--:|--:|
+| 1000136 | 959 kB | 274 kB | 682 kB |
+| 1000182 | 555 kB | 256 kB | 363 kB |
+| 1000253, two blocks | 310 and 289 kB | 302 and 278 kB | 154 and 158 kB |
+| 1000278 | 519 kB | 362 kB | 403 kB |
+
+The ledger is charged for the transport's packets and cannot hold them back. They are probably
+handshakes, at about 3 kB each: these runs have mass kills, partitions or bans. We have not traced them.
+In 1000136 control traffic alone passed the bound and the proposer did not fall silent; we do not know
+why. In 1000278 nobody had that block within 6 s, though it came within the search's 12 s.
