@@ -84,6 +84,12 @@ testnet's doing, so the testnet touches that memory before its clock starts (`te
 In `thousand`, the first block's p99 went from 2.35 s to 2.13 s (single runs, beside other work). On
 such a machine, a harness that does not do this will see a slower first block.
 
+Getting the memory the moment that a header came then delayed the first chunks instead, on a host with
+few cores, so it is now got at a random moment in mid-flight. Three more guesses at the first block's
+hand-over in `thousand` (163-195 ms, against 15-25 later) changed nothing: small pages for small
+buffers, a large receive buffer in the client, and Reno instead of BBR on the API's sockets. We do not
+know what is left, and it is what keeps that scenario's p99 at 2.13 s.
+
 ## Fewer lanes
 
 At 1,000 validators, 16 lanes are as fast as 32 in the simulator

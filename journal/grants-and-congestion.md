@@ -65,3 +65,18 @@ At twice the true rate, p99 is 2.00 s against 1.83 s.
 
 We did not use slow start. It would make every validator's first block late, to help those who
 misconfigure.
+
+## A collapse that took fifteen blocks to show
+
+Every short run of `tidewater-crash` passed. At its full twenty blocks, both seeds had one block that
+nobody got within its slot (simulated). Its proposer sent 0.7 to 0.9 times the block in 6 s.
+
+A validator that comes back from a silence is sent all that it missed by everybody at once, and its
+downlink overflows. Between blocks such peers are the only paths that a provider has, so their losses
+were a majority, and the provider blamed its own uplink. The worst estimate in the network fell block
+by block, to a tenth of the truth, until one such node's turn came. A copy of the scenario with 200
+validators did not show it.
+
+Now a peer's word on loss is not taken for 3 s after a silence, and a proposer starts at a quarter of
+its declared rate at least. No estimate falls in three seeds of twenty blocks, and p99 is 1.82-1.93 s.
+State that is remembered needs runs long enough for it to drift.

@@ -56,3 +56,13 @@ entry, until the allowance was gone: 6.5 s in `flood`. Loss now counts against a
 version of that compared it with a fixed 20%, and so upset the balance whenever the proposer's own
 uplink was what dropped packets (2.36 s against 2.00 s with every rate overstated twofold). It is now
 compared with the other entries' loss: 1.2 s in `flood`, and 1.99 s in the other.
+
+## Leeches at a thousand
+
+With 1,000 validators in a storm and a tenth of them leeches (`thousand-leeches`, simulated), one
+proposer sent 2.41 times its block. Its own pieces had stopped in time. But it went on serving *older*
+blocks to the leeches, and the acknowledgements and probes for those are charged to the ledger and
+cannot be held back. Old blocks now wait while the allowance is spent: 2.33.
+
+That scenario's first block still takes 2.09 s, and later ones 1.72 s. The leeches lose the seeds that
+they are given, and the slowest proposer has nothing to spare while it finds that out.

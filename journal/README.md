@@ -1,0 +1,29 @@
+# The journal
+
+One file for each decision: the problem, what was tried, the numbers, and what we got wrong. Figures
+are those of their day; the latest are in [docs/performance.md](../docs/performance.md). Designs that
+lost can be run from [experiments/](../experiments).
+
+**The design**
+
+- [Topology](topology.md): lanes, and how subscriptions settle with no coordinator.
+- [Two hops or three](two-hops-or-three.md), and how many lanes.
+- [Chunks and proofs](chunks-and-proofs.md), and [chunk size and bursts](chunk-size-and-bursts.md).
+- [The coding engine and the hash](coding-engine-and-hash.md).
+- [The transport](transport.md), and [streams or datagrams](streams-or-datagrams.md).
+- [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
+- [Liars that withhold](withholding.md).
+- [Custody on disk](custody-on-disk.md).
+- [What a real chain needed](chain-api.md), and [NAT, IPv6 and small MTUs](awkward-networks.md).
+
+**Speed**
+
+- [First light](first-light.md), which later versions are measured against.
+- [Where the CPU goes](cpu.md).
+- [Beside gossipsub and BitTorrent](peers.md).
+
+**How we know**
+
+- [Emulated links](emulated-links.md), and [the simulator](simulator.md).
+- [An audit from outside](outside-audit.md), and [checking the checks](checking-the-checks.md).
+- [Faults on separate machines](faults-on-machines.md), and [the soak](soak.md).
