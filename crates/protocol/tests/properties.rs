@@ -105,9 +105,9 @@ fn spread(values: impl Iterator<Item = f64> + Clone) -> f64 {
 }
 
 #[test]
-fn lanes_number_about_the_square_root_up_to_32() {
+fn lanes_number_the_square_root_up_to_16_and_then_half_of_it_up_to_32() {
     for (validators, lanes) in
-        [(1, 1), (2, 1), (7, 1), (8, 2), (16, 4), (100, 10), (1_000, 32), (10_000, 32)]
+        [(1, 1), (2, 1), (7, 1), (8, 2), (16, 4), (100, 10), (1_000, 16), (2_500, 25), (10_000, 32)]
     {
         assert_eq!(deal(&vec![(100.0, 0); validators], 0).len(), lanes, "{validators} validators");
     }

@@ -30,7 +30,7 @@ impl Swarm {
         self.slot.saturating_sub(RETAINED_SLOTS + RETENTION_SLACK)
     }
 
-    fn proposer(&self, slot: Slot) -> Option<PeerId> {
+    pub(super) fn proposer(&self, slot: Slot) -> Option<PeerId> {
         overlay_of(&self.overlays, slot)?.epoch().proposer(slot)
     }
 

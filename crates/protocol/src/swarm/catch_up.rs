@@ -304,7 +304,7 @@ impl Swarm {
             let (lanes, contacts) = (overlay.epoch().lanes(), &overlay.contacts);
             let everyone = (0..lanes.count()).flat_map(|lane| lanes.members(lane));
             let strangers: Vec<_> =
-                everyone.filter(|&&p| contacts.can_dial(p, &self.peers)).collect();
+                everyone.filter(|&&p| contacts.can_try(p, &self.peers)).collect();
             for &peer in strangers.into_iter().choose_multiple(&mut self.peers.rng, SEARCH_DIALS) {
                 self.peers.need(peer);
             }

@@ -15,6 +15,8 @@ use crate::{Epoch, PeerId};
 const UNKNOWN_REGION_MS: f64 = 60.0;
 /// Members whose distances differ by about this much are equally good to dial.
 const SAME_DISTANCE_MS: f64 = 10.0;
+/// So many validators' handshakes would take half of what a small block's proposer may send.
+const MANY_HANDSHAKES: usize = 64;
 
 pub(super) struct Contacts {
     pub epoch: Arc<Epoch>,
@@ -158,7 +160,7 @@ impl Contacts {
         let mut best: Option<(f64, PeerId)> = None;
         for &peer in self.epoch.lanes().members(lane) {
             let seat = self.seat(peer).filter(|seat| seat.core || !core_only);
-            let Some(seat) = seat.filter(|_| self.can_dial(peer, peers)) else { continue };
+            let Some(seat) = seat.filter(|_| self.can_try(peer, peers)) else { continue };
             let draw = (-peers.rng.random::<f64>().ln() / seat.uplink).ln() * SAME_DISTANCE_MS;
             let doubt = if peers.seems_down(peer) { 1000.0 } else { 0.0 };
             let ms = self.one_way_ms(peer, peers) + peers.trust.risk_ms(peer) + doubt + draw;
@@ -167,6 +169,13 @@ impl Contacts {
             }
         }
         best.map(|(_, peer)| peer)
+    }
+
+    /// Whether a peer can be dialled when any other might do as well. A proposer's upload is capped,
+    /// and in a large network it could not answer everybody's handshakes as well as publish.
+    pub fn can_try(&self, peer: PeerId, peers: &Peers) -> bool {
+        let is_large = self.epoch.roster().validators().len() > MANY_HANDSHAKES;
+        self.can_dial(peer, peers) && !(is_large && peers.proposers.contains(&peer))
     }
 
     pub fn can_dial(&self, peer: PeerId, peers: &Peers) -> bool {

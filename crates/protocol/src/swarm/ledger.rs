@@ -21,6 +21,8 @@ const LINK_QUEUE: Duration = Duration::from_millis(100);
 const RESERVE_PER_LINK: u64 = 1500;
 /// What a window's dials and reports of load can cost for each link, when many peers have died.
 const HOUSEKEEPING_PER_LINK: u64 = 2000;
+/// What a dial costs when nobody answers.
+const DIAL_BYTES: u64 = 6500;
 
 pub(super) struct Ledger {
     allowance: u64,
@@ -88,6 +90,12 @@ impl Ledger {
     pub fn forbids_housekeeping(&self, now: Time, links: usize) -> bool {
         let left = self.allowance.saturating_sub(self.spent);
         self.in_first_window(now) && left < HOUSEKEEPING_PER_LINK * links as u64
+    }
+
+    /// How many dials may be under way. Their cost is known only afterwards, when it is too late.
+    pub fn affordable_dials(&self, now: Time) -> Option<usize> {
+        let left = self.allowance.saturating_sub(self.spent);
+        self.in_first_window(now).then_some((left / DIAL_BYTES) as usize)
     }
 
     pub fn in_first_window(&self, now: Time) -> bool {

@@ -192,11 +192,14 @@ impl Swarm {
 
     fn run_timers(&mut self) {
         let now = self.peers.now;
+        if now < self.round_at.min(self.tick_at) {
+            return;
+        }
+        let own = self.transfers.iter().filter_map(|transfer| transfer.publication.as_ref());
+        self.peers.affordable_dials = own.filter_map(|own| own.ledger.affordable_dials(now)).min();
         if now >= self.round_at {
             self.round_at = now + ROUND;
             self.round();
-        } else if now < self.tick_at {
-            return;
         }
         let is_live = self.transfers.iter().any(|transfer| transfer.is_spreading(now, FLOWING));
         if self.peers.uplink.tick(now, is_live) {
@@ -228,6 +231,8 @@ impl Swarm {
             true => (self.unrested + ROUND).min(2 * PAUSE_PATIENCE),
             false => self.unrested.saturating_sub(ROUND * PAUSE_WORTH),
         };
+        let around = self.slot.saturating_sub(1)..=self.slot.saturating_add(1);
+        self.peers.proposers = around.filter_map(|slot| self.proposer(slot)).collect();
         let quiet = !self.awaits_pause();
         let (now, links) = (self.peers.now, self.peers.linked().len());
         let mut own = self.transfers.iter().filter_map(|t| t.publication.as_ref());

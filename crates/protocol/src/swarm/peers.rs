@@ -99,6 +99,10 @@ pub(super) struct Peers {
     dials: usize,
     timers: BinaryHeap<Reverse<(Time, PeerId)>>,
     pub trust: Trust,
+    /// The proposers of the last slot, this one and the next.
+    pub proposers: Vec<PeerId>,
+    /// A limit on dials under way, while this node's own upload is capped.
+    pub affordable_dials: Option<usize>,
     /// Whether a link has fallen silent since the last roll call, and when the next may be.
     roll_call_due: bool,
     roll_call_after: Time,
@@ -120,6 +124,8 @@ impl Peers {
             dials: 0,
             timers: BinaryHeap::new(),
             trust: Trust::default(),
+            proposers: Vec::new(),
+            affordable_dials: None,
             roll_call_due: false,
             roll_call_after: now,
         }
@@ -183,7 +189,7 @@ impl Peers {
     }
 
     pub fn has_room_to_dial(&self) -> bool {
-        self.dials < MAX_DIALS
+        self.dials < self.affordable_dials.unwrap_or(MAX_DIALS).min(MAX_DIALS)
     }
 
     /// Whether it is unconnected, and a dial would go out now.

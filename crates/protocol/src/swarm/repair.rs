@@ -261,7 +261,7 @@ impl Repair {
             }
             *place = (*place + 1) % roster.len();
             let peer = epoch.find(&roster[*place].key);
-            if let Some(peer) = peer.filter(|&peer| overlay.contacts.can_dial(peer, peers)) {
+            if let Some(peer) = peer.filter(|&peer| overlay.contacts.can_try(peer, peers)) {
                 peers.need(peer);
                 dialled += 1;
             }
