@@ -3,7 +3,7 @@
 `swell check` was written by the people who wrote Swell, and shares their assumptions. So someone who
 had read neither was given the brief, `docs/`, `--help`, `/openapi.json` and a binary, and asked to
 find a broken promise. The result is [`audit/`](../audit). All runs below are real processes on
-loopback, on a 32-core machine that others were using (load average 30 to 70).
+loopback, on a 32-core machine that, but for the last run, others were using (load average 30 to 70).
 
 ## The promises
 
@@ -42,7 +42,7 @@ break, which `--quick` leaves out.
 deadline; the relaxed deadlines; CPU and memory; real power loss; clock skew; blocks across a change
 of epoch; NAT, IPv6 and small MTUs; that poison stops at the first hop, and the length of bans; the
 bandwidth that equivocation costs; the wire format (sections 3 to 6 of protocol.md); `doctor`, `join`
-and `roster`. HTTP clients on one machine cannot see most of these.
+and `roster`; the figures in the README and performance.md, such as a download of 1.2 B. HTTP clients on one machine cannot see most of these.
 
 ## Method
 
@@ -68,18 +68,28 @@ does not notice.
 
 | | what was wrong | state |
 |---|---|---|
-| 1 | **An honest node signed two roots.** Where the chain advances the slots, a node whose disk was wiped or rolled back signed again at once, with all 11 peers up and holding the first root: 11 times in 11. With slots by the clock it refused | fixed in `8449a10`; 7b has held since |
+| 1 | **An honest node signed two roots.** Where the chain advances the slots, a node whose disk was wiped or rolled back signed again at once, with all 11 peers up and holding the first root: 11 times in 11. With slots by the clock it refused | fixed in `8449a10`; 7b has held since, but for finding 8 |
 | 2 | After a wipe, a block that was rightly refused still went into the signing guard. Errors then named a root that was never signed, and the real block could not be published again | fixed in `8449a10` |
 | 3 | A 405 had no `Problem` body | fixed |
 | 4 | **Rot that a running node found was never mended.** It stopped claiming 87 of its 432 chunks, and had not fetched them 25 s later | fixed: the store reports losses to the protocol; 5d holds in `audit/run live_damage` |
 | 5 | **A node whose directory was deleted under it went on signing receipts**, reported no fault, and had none of those chunks after a restart | fixed: a sync checks the file's name, and the directory is made again; 5b holds in `audit/run live_damage` |
 | 6 | OpenAPI leaves out 401, and the 400, 503 and 507 that some routes give | fixed |
-| 7 | A wiped node whose peers are all silent for 4 s signs a second root. The documents admit this, but it could refuse until one peer answers | open |
+| 7 | A wiped node whose peers are all silent for 4 s signs a second root. The documents admit this, but it could refuse until one peer answers | fixed: 7e finds it twice in the records of `baf6ae3`, and holds now |
+| 8 | **A wiped node signed a second root, when 10 of its 11 peers were wiped with it.** Three empty peers' answers were enough for it; it signed 1 ms before it learned of the first root, which the eleventh still held | **open**: 7b is broken |
 
-At `baf6ae3`, every trial but `timed` (seed 61855, load 32, about 16,000 requests) broke only 5b and
-5d, once each, by findings 4 and 5. `audit/run timed`, a few minutes earlier and at a load of 70, held:
-a p99 of 1.61 s, and an upload of at most 2.12 B for blocks of 2 MB or more. Loopback has no caps or
-delay, so that time says little about a real network. Each of the 28 checks caught its forgery.
+**The last run failed.** It was one `audit/run` of `2d36d4a`, on a quiet machine: seed 563090, all ten
+trials, 16,836 requests. 29 of the 30 checks held, and each of the 30 caught its forgery. 7b was broken
+in 1 case of 16, by finding 8. `timed` had a p99 of 1.25 s, and an upload of at most 2.17 B for blocks
+of 2 MB or more. Loopback has no caps or delay, so that time says little about a real network. No
+*missing* came more than 6 ms after its timeout.
+
+Finding 8 is a race, in the step "wipe, all peers but one too" of `audit/run signing --seed 563090`;
+the same step held in `signing_by_clock`. The guarantees promise only that three peers are asked, so
+7b demands more than they do. It is left as it is, since the node could do better: it could wait, for
+up to its 3 s, for every peer that it is linked to, or count only peers that have caught up themselves.
+Neither was tried.
+
+Earlier, at `baf6ae3` and a load of 32 to 70, only 5b and 5d were broken, by findings 4 and 5, and
 `--quick` passed four times in four with a debug build held to two cores, in about 50 s.
 
 By hand, with `strace` on one node: with `fdatasync` delayed by 3 s, its receipt came after 3.06 s,
