@@ -10,45 +10,43 @@ links, for any system.
 ## The result
 
 Real, on one 32-core machine, from `peers/run compare --record --links L --systems S`: seed 1, one
-run of four blocks for each row, so p99 is close to the worst block. The rows were taken over 20
-minutes, some two or three at a time, on a machine that was busy with other work, and Swell's are of
-commit ea8b777. `peers/run table` prints the latest figures.
+run of four blocks for each row, so p99 is close to the worst block. The peers' rows were taken over 20
+minutes, some two or three at a time, on a machine that was busy with other work. Swell's were taken
+later, of commit 2d36d4a, on a quiet one. `peers/run table` prints the latest figures.
 
 | links | system | hosts | blocks | p50 s | p99 s | max s | undelivered | download | proposer up | machine's CPU | Swell's p99 / this |
 |---|---|---|---|---|---|---|---|---|---|---|---|
-| brief | swell | 100 | 4 | 1.87 | 1.95 | 1.95 | 0 | 1.12 | 1.21 | saturated |  |
-| brief | libtorrent-primed | 100 | 4 | 2.35 | 2.43 | 2.47 | 0 | 1.15 | 1.50 | 78% | 0.80 |
-| brief | libtorrent | 100 | 4 | 3.26 | 3.71 | 3.76 | 0 | 1.14 | 2.11 | 51% | 0.53 |
-| brief | gossipsub-pieces | 100 | 4 | 4.53 | 4.99 | 5.00 | 0 | 1.84 | 3.43 | 72% | 0.39 |
+| brief | swell | 100 | 4 | 1.83 | 1.86 | 1.86 | 0 | 1.12 | 1.19 | not saturated |  |
+| brief | libtorrent-primed | 100 | 4 | 2.35 | 2.43 | 2.47 | 0 | 1.15 | 1.50 | 78% | 0.77 |
+| brief | libtorrent | 100 | 4 | 3.26 | 3.71 | 3.76 | 0 | 1.14 | 2.11 | 51% | 0.50 |
+| brief | gossipsub-pieces | 100 | 4 | 4.53 | 4.99 | 5.00 | 0 | 1.84 | 3.43 | 72% | 0.37 |
 | brief | gossipsub-whole | 100 | 4 | 18.08 | 26.07 | 27.10 | 0 | 2.30 | 4.19 | 65% | 0.07 |
-| brief-loss | swell | 100 | 4 | 2.01 | 2.08 | 2.08 | 0 | 1.14 | 1.31 | not saturated |  |
-| brief-loss | libtorrent-primed | 100 | 4 | 2.54 | 2.64 | 2.66 | 0 | 1.16 | 1.61 | 85% | 0.79 |
-| brief-loss | libtorrent | 100 | 4 | 3.31 | 3.95 | 4.81 | 0 | 1.14 | 2.01 | 85% | 0.53 |
-| brief-loss | gossipsub-pieces | 100 | 4 | 4.52 | 4.96 | 4.98 | 0 | 1.82 | 3.41 | 98% | 0.42 |
+| brief-loss | swell | 100 | 4 | 1.96 | 2.00 | 2.00 | 0 | 1.13 | 1.27 | not saturated |  |
+| brief-loss | libtorrent-primed | 100 | 4 | 2.54 | 2.64 | 2.66 | 0 | 1.16 | 1.61 | 85% | 0.76 |
+| brief-loss | libtorrent | 100 | 4 | 3.31 | 3.95 | 4.81 | 0 | 1.14 | 2.01 | 85% | 0.51 |
+| brief-loss | gossipsub-pieces | 100 | 4 | 4.52 | 4.96 | 4.98 | 0 | 1.82 | 3.41 | 98% | 0.40 |
 | brief-loss | gossipsub-whole | 100 | 4 | 20.87 | 29.87 | 30.71 | 0 | 2.26 | 4.43 | 65% | 0.07 |
-| full-blocks | swell | 64 | 4 | 1.70 | 2.08 | 2.08 | 0 | 1.18 | 2.26 | saturated |  |
-| full-blocks | libtorrent-primed | 64 | 4 | 1.42 | 1.55 | 1.57 | 0 | 1.08 | 1.24 | 92% | 1.34 |
-| full-blocks | libtorrent | 64 | 4 | 1.42 | 1.80 | 1.85 | 0 | 1.08 | 1.65 | 76% | 1.16 |
-| full-blocks | gossipsub-pieces | 64 | 4 | 3.25 | 3.47 | 3.74 | 0 | 1.62 | 3.90 | 77% | 0.60 |
-| full-blocks | gossipsub-whole | 64 | 4 | 7.22 | 12.90 | 13.44 | 0 | 2.16 | 4.29 | 61% | 0.16 |
-| full-blocks-loss | swell | 64 | 4 | 1.70 | 2.06 | 2.07 | 0 | 1.17 | 2.35 | saturated |  |
-| full-blocks-loss | libtorrent-primed | 64 | 4 | 1.51 | 1.65 | 1.66 | 0 | 1.08 | 1.43 | 95% | 1.25 |
-| full-blocks-loss | libtorrent | 64 | 4 | 1.54 | 1.97 | 2.00 | 0 | 1.08 | 1.74 | 98% | 1.05 |
-| full-blocks-loss | gossipsub-pieces | 64 | 4 | 2.56 | 4.61 | 4.61 | 0 | 1.36 | 3.66 | 75% | 0.45 |
-| full-blocks-loss | gossipsub-whole | 64 | 4 | 11.34 | 18.51 | 18.96 | 0 | 2.15 | 4.53 | 71% | 0.11 |
-
-- On brief-loss, Swell's checker counted 253 violations (lateness is one).
-- On full-blocks, Swell's checker counted 49 violations (lateness is one).
-- On full-blocks-loss, Swell's checker counted 78 violations (lateness is one).
+| full-blocks | swell | 64 | 4 | 1.49 | 1.67 | 1.67 | 0 | 1.14 | 2.27 | saturated |  |
+| full-blocks | libtorrent-primed | 64 | 4 | 1.42 | 1.55 | 1.57 | 0 | 1.08 | 1.24 | 92% | 1.08 |
+| full-blocks | libtorrent | 64 | 4 | 1.42 | 1.80 | 1.85 | 0 | 1.08 | 1.65 | 76% | 0.93 |
+| full-blocks | gossipsub-pieces | 64 | 4 | 3.25 | 3.47 | 3.74 | 0 | 1.62 | 3.90 | 77% | 0.48 |
+| full-blocks | gossipsub-whole | 64 | 4 | 7.22 | 12.90 | 13.44 | 0 | 2.16 | 4.29 | 61% | 0.13 |
+| full-blocks-loss | swell | 64 | 4 | 1.50 | 1.74 | 1.75 | 0 | 1.15 | 2.35 | not saturated |  |
+| full-blocks-loss | libtorrent-primed | 64 | 4 | 1.51 | 1.65 | 1.66 | 0 | 1.08 | 1.43 | 95% | 1.06 |
+| full-blocks-loss | libtorrent | 64 | 4 | 1.54 | 1.97 | 2.00 | 0 | 1.08 | 1.74 | 98% | 0.88 |
+| full-blocks-loss | gossipsub-pieces | 64 | 4 | 2.56 | 4.61 | 4.61 | 0 | 1.36 | 3.66 | 75% | 0.38 |
+| full-blocks-loss | gossipsub-whole | 64 | 4 | 11.34 | 18.51 | 18.96 | 0 | 2.15 | 4.53 | 71% | 0.09 |
 
 What it shows:
 
-- On brief's links Swell takes 0.53 of the time of the best peer that a chain could run, and meets
-  its target of 0.6. Against primed BitTorrent it takes 0.8, and nothing could take 0.6: that would
+- On brief's links Swell takes half the time of the best peer that a chain could run, and meets
+  its target of 0.6. Against primed BitTorrent it takes 0.77, and nothing could take 0.6: that would
   be 1.46 s, and the block needs 1.6 s to cross one link.
-- **On full-blocks' links, BitTorrent is faster than Swell**, primed or not. Its proposer sends at most 1.2
-  to 1.7 blocks, and Swell's 2.3. Swell's time also includes coding and HTTP on a saturated machine,
+- **On full-blocks' links, primed BitTorrent is faster than Swell**, and the ordinary one is close. Its
+  proposer sends at most 1.2 to 1.7 blocks, and Swell's 2.3. Swell's time also includes coding and HTTP,
   and with no delay BitTorrent's requests cost nothing. We have not separated these causes.
+- Beside the peers, on the busy machine, commit ea8b777 took 1.95, 2.08, 2.08 and 2.06 s, and lost to both
+  BitTorrents on full-blocks. Some of Swell's gain since is the quiet machine, which the peers did not get.
 - 5% loss costs BitTorrent 6 to 9%. With round trips this short, TCP mends a loss almost for nothing.
 - Gossipsub is bound by its duplicates, and as one message also by storing and forwarding.
 

@@ -37,9 +37,10 @@ already survives. To add traffic, a liar renumbers the whole link and translates
 
 ## Agreement with real processes
 
-Not yet shown. The one comparison at a single commit is [first light](first-light.md), on `brief`:
-p50 1.88 s and p99 1.90 s simulated, against 1.925 s and 2.091 s real on a saturated host. The simulator
-charges nothing for encryption or for sharing cores, so expect it to be the faster of the two.
+p50 agrees within 2%, and p99 within 4%, except in `full-blocks` on one machine, where it is 10.6%
+([the table](../docs/performance.md#how-far-to-trust-it)). The simulator charges nothing for sharing
+cores, and there 64 rebuilds start together on 32. We did not add a model of that: it would describe the
+testnet, and not a network.
 
 ## What the search and the fault scenarios found
 
@@ -134,3 +135,9 @@ The ledger is charged for the transport's packets and cannot hold them back. The
 handshakes, at about 3 kB each: these runs have mass kills, partitions or bans. We have not traced them.
 In 1000136 control traffic alone passed the bound and the proposer did not fall silent; we do not know
 why. In 1000278 nobody had that block within 6 s, though it came within the search's 12 s.
+
+They were handshakes. When a block goes missing, every waiting node dials the whole roster, the next
+proposer included; and a proposer that is cut off from some peers pays 6 kB for each dial of its own.
+Since `2d36d4a` such searches leave out the proposers of the moment, and a proposer starts only the dials
+that its allowance can pay for. The last three seeds now pass, and `0..20500` still does. **1000136 still
+fails**, at 824 kB, and we have not found why. The other large seeds were not run again.
