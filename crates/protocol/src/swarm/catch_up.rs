@@ -18,8 +18,11 @@ use crate::{Answer, BlockId, Config, Dropped, Event, Output, PeerId, Slot, Time}
 
 /// How often the list of slots is compared with a peer's.
 const SYNC_GAP: Duration = Duration::from_millis(1500);
-/// A starting node hears from this many peers before it trusts its list, since one may be lying...
+/// A starting node trusts its list once this many peers that know of blocks have answered, since one
+/// may be lying...
 const FIRST_SYNCS: usize = 3;
+/// ...or this many of any kind, since those that tell of nothing may have lost their disks too...
+const FIRST_SYNCS_OF_ANY: usize = 16;
 /// ...or makes do with fewer after this long. With none it signs nothing; nobody would hear it.
 const FIRST_SYNC_PATIENCE: Duration = Duration::from_secs(3);
 /// For this long after the start, a chain may still be telling the node of slots that are long over.
@@ -50,6 +53,8 @@ pub(super) struct CatchUp {
     /// The peers that were asked for their slots at the start, and those that have answered.
     asked: BTreeSet<PeerId>,
     answered: BTreeSet<PeerId>,
+    /// How many of those had told us of a block.
+    informed: usize,
     synced: bool,
     /// When that asking began.
     asked_since: Moment,
@@ -79,6 +84,7 @@ impl CatchUp {
             started,
             asked,
             answered,
+            informed: 0,
             synced: false,
             asked_since: started,
             sync_at: now,
@@ -99,7 +105,7 @@ impl CatchUp {
         let racing = now - self.started.at < YOUTH && to.saturating_sub(asked_in) as f64 > due;
         let again = racing || to.abs_diff(from) >= config.leeway();
         if again {
-            (self.asked, self.answered, self.synced) = Default::default();
+            (self.asked, self.answered, self.informed, self.synced) = Default::default();
             self.asked_since = Moment { at: now, slot: to };
         }
         again
@@ -117,10 +123,11 @@ impl CatchUp {
         }
     }
 
-    pub fn on_synced(&mut self, peer: PeerId) {
-        if self.asked.contains(&peer) {
-            self.answered.insert(peer);
-            self.synced |= self.answered.len() >= FIRST_SYNCS;
+    pub fn on_synced(&mut self, peer: PeerId, knows_of_blocks: bool) {
+        if self.asked.contains(&peer) && self.answered.insert(peer) {
+            self.informed += usize::from(knows_of_blocks);
+            self.synced |=
+                self.informed >= FIRST_SYNCS || self.answered.len() >= FIRST_SYNCS_OF_ANY;
         }
     }
 
@@ -274,7 +281,10 @@ impl Swarm {
             now - state.asked_since.at > FIRST_SYNC_PATIENCE && !state.answered.is_empty();
         state.synced |= state.answered.len() >= others || is_all_there_is;
         let count = match state.synced {
-            false => FIRST_SYNCS - state.answered.len(),
+            false if state.answered.len() > state.informed => {
+                FIRST_SYNCS_OF_ANY - state.answered.len()
+            }
+            false => FIRST_SYNCS - state.informed,
             true => usize::from(quiet && now >= state.sync_at),
         };
         let unasked = self.peers.live().filter(|peer| state.synced || !state.asked.contains(peer));

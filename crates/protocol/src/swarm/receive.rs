@@ -142,7 +142,10 @@ impl Swarm {
             Message::Query(root) => self.on_query(peer, root),
             Message::Holding(block, chunks) => self.on_holding(peer, block, chunks),
             Message::Sync { first, known } => self.on_sync(peer, first, &known),
-            Message::Synced => self.catch_up.on_synced(peer),
+            Message::Synced => {
+                let told = self.peers.session_mut(peer).is_some_and(|s| !s.aliases.is_empty());
+                self.catch_up.on_synced(peer, told);
+            }
             Message::Receipt(block, chunks, signature) => {
                 self.on_receipt(peer, block, chunks, *signature);
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use swell_codec::Encoded;
 use swell_protocol::wire::{Hop, Message, Packet, Stamp};
-use swell_protocol::{Answer, IndexSet, Input, PeerId, Receipt, Time};
+use swell_protocol::{Answer, IndexSet, Input, PeerId, PublishError, Receipt, Time};
 
 use self::rig::{Block, Rig, chain, key, roster, schedule};
 
@@ -41,6 +41,22 @@ fn refusing_a_former_validator_ends_its_old_link_too() {
     rig.handle(Input::Slot(200));
     rig.connect(PeerId(7));
     assert!(rig.drain().iter().all(|(peer, _)| *peer != PeerId(7)));
+}
+
+#[test]
+fn peers_that_lost_their_disks_too_do_not_clear_a_node_to_sign() {
+    let (mut rig, slot) = (Rig::new(12, 11, 96), 96);
+    let (signed, other) = (rig.block(slot, 1_000), rig.block(slot, 2_000));
+    let may_sign = |rig: &Rig| rig.swarm.may_publish(slot, 2_000, Some(other.root()));
+    rig.run(1_000);
+    (1..=10).for_each(|peer| rig.say(PeerId(peer), Message::Synced));
+    rig.run(1_000);
+    assert_eq!(may_sign(&rig), Err(PublishError::CatchingUp));
+    rig.say(PeerId(11), signed.announcement());
+    rig.say(PeerId(11), Message::Synced);
+    rig.run(100);
+    assert_eq!(may_sign(&rig), Err(PublishError::AlreadySigned(slot, signed.root())));
+    assert_eq!(rig.swarm.may_publish(slot, 1_000, Some(signed.root())), Ok(()));
 }
 
 #[test]
