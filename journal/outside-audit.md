@@ -3,7 +3,7 @@
 `swell check` was written by the people who wrote Swell, and shares their assumptions. So someone who
 had read neither was given the brief, `docs/`, `--help`, `/openapi.json` and a binary, and asked to
 find a broken promise. The result is [`audit/`](../audit). All runs below are real processes on
-loopback, on a 32-core machine that, but for the last run, others were using (load average 30 to 70).
+loopback, on a 32-core machine that, but for the last two runs, others were using (load average 30 to 70).
 
 ## The promises
 
@@ -75,19 +75,26 @@ does not notice.
 | 5 | **A node whose directory was deleted under it went on signing receipts**, reported no fault, and had none of those chunks after a restart | fixed: a sync checks the file's name, and the directory is made again; 5b holds in `audit/run live_damage` |
 | 6 | OpenAPI leaves out 401, and the 400, 503 and 507 that some routes give | fixed |
 | 7 | A wiped node whose peers are all silent for 4 s signs a second root. The documents admit this, but it could refuse until one peer answers | fixed: 7e finds it twice in the records of `baf6ae3`, and holds now |
-| 8 | **A wiped node signed a second root, when 10 of its 11 peers were wiped with it.** Three empty peers' answers were enough for it; it signed 1 ms before it learned of the first root, which the eleventh still held | **open**: 7b is broken |
+| 8 | **A wiped node signed a second root, when 10 of its 11 peers were wiped with it.** Three empty peers' answers were enough for it; it signed 1 ms before it learned of the first root, which the eleventh still held | fixed in `f1eedc2`; 7b holds with the same seed |
 
-**The last run failed.** It was one `audit/run` of `2d36d4a`, on a quiet machine: seed 563090, all ten
+**The last run passed**: one `audit/run --seed 563090` of `f1eedc2`, with the audit unchanged, at a load
+of 7 to 10. All 30 checks held over 18,770 requests, and each caught its forgery. `timed` had a p99 of
+1.33 s and an upload of at most 2.34 B.
+
+**The run before it failed.** It was one `audit/run` of `2d36d4a`, on a quiet machine: seed 563090, all ten
 trials, 16,836 requests. 29 of the 30 checks held, and each of the 30 caught its forgery. 7b was broken
 in 1 case of 16, by finding 8. `timed` had a p99 of 1.25 s, and an upload of at most 2.17 B for blocks
 of 2 MB or more. Loopback has no caps or delay, so that time says little about a real network. No
 *missing* came more than 6 ms after its timeout.
 
 Finding 8 is a race, in the step "wipe, all peers but one too" of `audit/run signing --seed 563090`;
-the same step held in `signing_by_clock`. The guarantees promise only that three peers are asked, so
-7b demands more than they do. It is left as it is, since the node could do better: it could wait, for
-up to its 3 s, for every peer that it is linked to, or count only peers that have caught up themselves.
-Neither was tried.
+the same step held in `signing_by_clock`. We had thought three answers enough against a liar, and had
+not thought of honest peers that know nothing. To wait for every link would cost 3 s after each start
+at which one is dead. So only peers that have told us of a block count towards the three; failing that it
+takes 16 answers, or everyone's, or the 3 s. The price is that a node restarted in a small network with a
+dead member, having missed nothing, may wait those 3 s before it signs. One passing run does not disprove a
+race, so `peers_that_lost_their_disks_too_do_not_clear_a_node_to_sign` forces the order; it fails without
+the fix. Peers that are all rolled back together can still mislead a node.
 
 Earlier, at `baf6ae3` and a load of 32 to 70, only 5b and 5d were broken, by findings 4 and 5, and
 `--quick` passed four times in four with a debug build held to two cores, in about 50 s.
