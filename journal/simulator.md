@@ -141,3 +141,13 @@ proposer included; and a proposer that is cut off from some peers pays 6 kB for 
 Since `2d36d4a` such searches leave out the proposers of the moment, and a proposer starts only the dials
 that its allowance can pay for. The last three seeds now pass, and `0..20500` still does. **1000136 still
 fails**, at 824 kB, and we have not found why. The other large seeds were not run again.
+
+At `f1eedc2`, which changed whom a starting node asks and so every random draw after it, **two of the
+20,245 fail**. Both are open. A clean search had been partly luck.
+
+- **10472 breaks P2c.** The archive is off, a proposer signs three roots, and five of the six validators
+  that fetched one of them lose their disks. The sixth had said *available* and stayed up, so the block is
+  owed; but it has kept only its lane, and 32 chunks survive of the 33 needed. With the archive on, the
+  same scenario holds. A node would have to keep the whole block until it knows that k chunks are safe.
+- **18725 breaks P4**, by 0.5%: 376,106 bytes against 374,104, for a 49 kB block among ten leeches. We
+  suspect the transport's own acknowledgements, which go on after the proposer falls silent.
