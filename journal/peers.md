@@ -47,6 +47,8 @@ What it shows:
   and with no delay BitTorrent's requests cost nothing. We have not separated these causes.
 - Beside the peers, on the busy machine, commit ea8b777 took 1.95, 2.08, 2.08 and 2.06 s, and lost to both
   BitTorrents on full-blocks. Some of Swell's gain since is the quiet machine, which the peers did not get.
+- On brief's links that matters little. In one later run of all four on a quiet machine, at f1eedc2, Swell
+  took 1.87 s, libtorrent 3.67, primed 2.46 and gossipsub in pieces 4.76.
 - 5% loss costs BitTorrent 6 to 9%. With round trips this short, TCP mends a loss almost for nothing.
 - Gossipsub is bound by its duplicates, and as one message also by storing and forwarding.
 
