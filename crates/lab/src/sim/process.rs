@@ -159,6 +159,7 @@ impl Process {
             self.tell(now, Input::Fetch(root, self.clock_origin + (now + timeout)));
         }
         self.transport.run_timers(now);
+        self.transport.affordable_handshakes = self.engine.swarm().affordable_handshakes();
 
         let (mut packets, mut checked_bytes) = (0, 0);
         loop {

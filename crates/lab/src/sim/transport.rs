@@ -122,6 +122,8 @@ pub(super) struct Transport {
     pub inputs: VecDeque<Input>,
     /// Wire bytes that the engine has not been told of.
     pub overhead_bytes: usize,
+    /// How many of others' handshakes may be under way. At zero, no stranger gets any answer.
+    pub affordable_handshakes: Option<usize>,
 }
 
 impl Transport {
@@ -136,6 +138,7 @@ impl Transport {
             outgoing: Vec::new(),
             inputs: VecDeque::new(),
             overhead_bytes: 0,
+            affordable_handshakes: None,
         }
     }
 
@@ -213,6 +216,8 @@ impl Transport {
     fn receive_unconnected(&mut self, now: Duration, peer: u32, id: ConnectionId, kind: Kind) {
         let is_welcomed = self.is_shaking(peer, Phase::Welcome, id);
         match kind {
+            Kind::Hello | Kind::Stranger if !self.may_welcome() => {}
+            Kind::Whole(_) if self.affordable_handshakes == Some(0) => {}
             Kind::Hello if !is_welcomed => self.begin(now, peer, Phase::Welcome, id),
             Kind::Welcome if self.conclude(peer, Phase::Hello, id) => {
                 self.establish(now, peer, id);
@@ -228,6 +233,11 @@ impl Transport {
             Kind::Stranger => self.signal(peer, id, Kind::Welcome),
             _ => {}
         }
+    }
+
+    fn may_welcome(&self) -> bool {
+        let pending = self.handshakes.keys().filter(|(_, phase)| *phase == Phase::Welcome);
+        self.affordable_handshakes.is_none_or(|affordable| pending.count() < affordable)
     }
 
     /// Sends a datagram that belongs to no connection: a stranger's first flight, or plain junk.

@@ -8,3 +8,4 @@ mod repair;
 mod seeds;
 mod shapes;
 mod simulator;
+mod upload;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use swell_lab::chain::Chain;
 use swell_lab::history::{Answer, Event};
-use swell_lab::plan::{Action, DiskState, Plan};
+use swell_lab::plan::{Action, DiskFault, DiskState, Plan};
 
 use crate::harness::{Outcome, add_step, plan, run};
 
@@ -63,6 +63,32 @@ fn fewer_than_k_is_missing_until_another_keeper_returns() {
     let meanwhile: Vec<_> = meanwhile.map(|(_, answer)| answer).collect();
     assert_eq!(meanwhile, [Answer::Missing; 5]);
     assert!(outcome.held_at(asker, 0).unwrap() > 30.0);
+}
+
+/// Everybody but the keeper loses power and disk, long after the block, and one of them then asks.
+fn outlive_the_rest(plan: &mut Plan, keeper: usize, asker: usize) {
+    (0..16).filter(|&v| v != keeper).for_each(|v| add_step(plan, 30.0, v, Action::PowerLoss));
+    add_step(plan, 31.0, asker, Action::Restart(DiskState::Emptied));
+    add_step(plan, 31.0, asker, Action::Fetch { block: 0 });
+}
+
+#[test]
+fn a_block_that_a_failing_disk_did_not_take_stays_in_memory() {
+    let (mut plan, lanes) = four_lanes();
+    let (keeper, asker) = (lanes[1][0], lanes[0][0]);
+    add_step(&mut plan, 0.0, keeper, Action::SetDiskFault(Some(DiskFault::Full)));
+    outlive_the_rest(&mut plan, keeper, asker);
+    assert!(run(plan).holds(&["P2c"]).held_at(asker, 0).unwrap() > 31.0);
+}
+
+#[test]
+fn a_root_that_has_a_rival_is_kept_whole() {
+    let blocks =
+        "list = [{ slot = 0, proposer = 0, size_mb = 0.04, conduct = { equivocate = 2 } }]";
+    let mut plan = plan(16, &format!("[node]\narchive_mb = 0\n[blocks]\n{blocks}"));
+    add_step(&mut plan, 7.0, 1, Action::Fetch { block: 0 });
+    outlive_the_rest(&mut plan, 1, 2);
+    assert!(run(plan).holds(&["P2c"]).held_at(2, 0).unwrap() > 31.0);
 }
 
 /// Search seed 1000150, cut down: the last few chunks were asked of one liar after another.

@@ -99,6 +99,7 @@ impl Driver {
             errand(self);
             errands += 1;
         }
+        self.transport.limit_handshakes(self.engine.swarm().affordable_handshakes());
         let more = (0..READS_PER_TURN).all(|_| self.transport.receive(self.now));
         loop {
             self.take_inputs();

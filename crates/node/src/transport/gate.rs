@@ -37,6 +37,8 @@ pub struct Gate {
     listed: HashSet<SocketAddr>,
     /// Where the handshakes that are under way come from.
     pending: Vec<SocketAddr>,
+    /// A lower limit on those, while the node's upload is capped.
+    affordable: Option<usize>,
     unproven: Budget,
     proven_unlisted: Budget,
     proven_listed: Budget,
@@ -50,6 +52,7 @@ impl Default for Gate {
         Self {
             listed: HashSet::new(),
             pending: Vec::new(),
+            affordable: None,
             unproven: Budget::new(50, 256),
             proven_unlisted: Budget::new(50, 64),
             proven_listed: Budget::new(200, 512),
@@ -64,9 +67,16 @@ impl Gate {
         self.listed = listed;
     }
 
+    pub fn set_affordable(&mut self, affordable: Option<usize>) {
+        self.affordable = affordable;
+    }
+
     /// `proven` says that the packet echoes our token. An accepted handshake must be `finished`.
     pub fn admit(&mut self, now: Time, remote: SocketAddr, proven: bool) -> Admission {
         let pending = self.pending.len();
+        if self.affordable.is_some_and(|affordable| pending >= affordable) {
+            return Admission::Ignore;
+        }
         let from_address = self.pending.iter().filter(|&&other| other == remote).count();
         let accepted = if !proven {
             pending < MAX_PENDING_UNPROVEN && from_address == 0 && self.unproven.spend(now)
@@ -99,7 +109,8 @@ impl Gate {
     /// Whether to spend uplink on an answer to someone with no connection.
     pub fn may_reply(&mut self, now: Time, remote: SocketAddr) -> bool {
         let listed = self.listed.contains(&remote);
-        if listed { &mut self.replies_listed } else { &mut self.replies_unlisted }.spend(now)
+        let budget = if listed { &mut self.replies_listed } else { &mut self.replies_unlisted };
+        self.affordable != Some(0) && budget.spend(now)
     }
 }
 

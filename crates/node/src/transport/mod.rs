@@ -124,6 +124,11 @@ impl Transport {
         self.gate.set_listed(addresses);
     }
 
+    /// Limits the handshakes of others that may be under way. At zero, no stranger gets any answer.
+    pub fn limit_handshakes(&mut self, affordable: Option<usize>) {
+        self.gate.set_affordable(affordable);
+    }
+
     pub fn fd(&self) -> BorrowedFd<'_> {
         self.wire.fd()
     }

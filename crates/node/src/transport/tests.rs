@@ -306,6 +306,20 @@ fn a_flood_of_handshakes_and_junk_does_not_shut_a_validator_out() {
 }
 
 #[test]
+fn a_node_that_can_afford_no_handshake_answers_nobody_until_it_can() {
+    let mut network = Network::new(2);
+    network.transport(0).limit_handshakes(Some(0));
+    network.inject(address(1000, false), 0, vec![0x40; 1200]);
+    network.dial(1, 0);
+    network.run(ms(500));
+    assert_eq!(network.counters(0).sent_bytes, 0);
+
+    network.transport(0).limit_handshakes(None);
+    network.run(ms(1400));
+    assert_eq!(network.take_heard(0), [Heard::Connected(1)]);
+}
+
+#[test]
 fn a_retry_never_names_an_identifier_that_a_connection_could_have() {
     let mut network = Network::new(1);
     let source = address(1000, false);

@@ -85,6 +85,8 @@ impl Swarm {
         let margin = self.config.dispersal_margin.unwrap_or(usual);
         let publication = Publication::new(header, margin, &overlay.contacts, &self.peers);
         self.peers.uplink.give_benefit_of_doubt();
+        // A block on time matters more than the last one's cap.
+        self.inherited = None;
         self.transfers[at].publication = Some(Box::new(publication));
         self.transfers[at].urgency = Urgency::Live;
         self.rebuilt(id, Verdict::Available(block));
@@ -126,6 +128,9 @@ impl Swarm {
             self.catalog.in_slots(slot..=slot).map(|r| (r.alias, r.header)).collect();
         let alias = self.catalog.insert(self.peers.now, header, proposer).alias;
         self.peers.report(Event::Announced(Box::new(header), line.key));
+        if proposer == self.me {
+            self.inherit(&header);
+        }
         self.start_if_live(id);
         if let [first] = rivals[..] {
             self.expose(first, (alias, header));
@@ -133,6 +138,7 @@ impl Swarm {
         for transfer in self.transfers.iter_mut().filter(|t| t.header.slot == slot) {
             if !rivals.is_empty() {
                 transfer.urgency = transfer.urgency.max(Urgency::Contested);
+                transfer.keep_whole();
             }
         }
         self.wake();
@@ -172,6 +178,7 @@ impl Swarm {
 
     pub(super) fn rebuilt(&mut self, id: BlockId, verdict: Verdict) {
         let now = self.peers.now;
+        let has_rivals = self.catalog.in_slots(id.slot..=id.slot).count() > 1;
         let Some(record) = self.catalog.get_mut(id) else { return };
         let (outcome, answer) = match &verdict {
             Verdict::Available(block) => (Outcome::Available, Answer::Available(block.block())),
@@ -192,6 +199,9 @@ impl Swarm {
         match &verdict {
             Verdict::Available(block) => transfer.stock.complete(block.clone()),
             Verdict::Invalid(evidence) => transfer.stock.condemn(evidence.clone()),
+        }
+        if has_rivals {
+            transfer.keep_whole();
         }
         transfer.settle(&mut self.peers);
         transfer.save(record, &mut self.peers);
@@ -262,6 +272,9 @@ impl Swarm {
         let record = self.catalog.insert(self.peers.now, header, proposer);
         (record.custody, record.archived) = (chunks, archived);
         record.reported_missing = archived || header.slot < self.slot;
+        if proposer == self.me {
+            self.inherit(&header);
+        }
     }
 
     pub(super) fn lost(&mut self, id: BlockId, chunks: &IndexSet) {
@@ -343,7 +356,10 @@ impl Swarm {
             busy |= transfer.tend_publication(overlay, peers);
             transfer.save(record, peers);
             // The archive is written when the network and the disk have nothing better to do.
-            if (!flowing || now - transfer.opened_at > LIVE_FOR) && record.saving.is_none() {
+            if transfer.to_archive.is_some()
+                && (!flowing || now - transfer.opened_at > LIVE_FOR)
+                && transfer.unsaved(record).is_empty()
+            {
                 transfer.archive(record, peers);
             }
         }

@@ -1,8 +1,13 @@
 //! The proposer's account of its upload, which the brief caps at 1.2 x (n/k) x the block.
+//!
+//! As the cap nears, things stop in order of how little they matter: pieces for askers, seeds,
+//! handshakes in either direction, and at last control packets. A proposer that restarts has lost
+//! its account, and rejoins on what its earlier life is likely to have left.
 
 use std::time::Duration;
 
-use crate::Time;
+use super::Swarm;
+use crate::{Header, Purpose, Time};
 
 /// The cap applies to the wire bytes of this long a time from the start of publishing.
 pub(super) const WINDOW: Duration = Duration::from_millis(6200);
@@ -21,13 +26,19 @@ const LINK_QUEUE: Duration = Duration::from_millis(100);
 const RESERVE_PER_LINK: u64 = 1500;
 /// What a window's dials and reports of load can cost for each link, when many peers have died.
 const HOUSEKEEPING_PER_LINK: u64 = 2000;
-/// What a dial costs when nobody answers.
-const DIAL_BYTES: u64 = 6500;
+/// What a handshake costs when the other end does not answer.
+const HANDSHAKE_BYTES: u64 = 6500;
+/// Askers get none of this much of a small block's cap, and a proposer that restarts may use it.
+const REJOINING_BYTES: u64 = FIXED_COSTS_BYTES / 2;
 
 pub(super) struct Ledger {
     allowance: u64,
     /// The rest of the cap, for control traffic alone.
     reserve: u64,
+    /// Askers are served until this much is spent.
+    for_askers: u64,
+    /// What was taken off the account because it cannot have left this host.
+    forgiven: u64,
     spent: u64,
     opened_at: Time,
     renew_at: Time,
@@ -38,7 +49,20 @@ impl Ledger {
         let extra = if block_bytes < SMALL_BLOCK_BYTES { FIXED_COSTS_BYTES } else { 0 };
         let cap = (block_bytes as f64 * CAP_IN_BLOCKS) as u64 + extra;
         let reserve = (RESERVE_PER_LINK * links as u64 + cap / 50).min(cap / 2);
-        Self { allowance: cap - reserve, reserve, spent: 0, opened_at: now, renew_at: now + WINDOW }
+        let ledger = Self::with_cap(now, cap, reserve);
+        Self { for_askers: ledger.allowance.min(cap - extra.min(REJOINING_BYTES)), ..ledger }
+    }
+
+    /// For a block that this node published before it started again, and has since `spent` so much.
+    /// A hundredth of the cap is within the half of the reserve that the earlier life left.
+    fn inherited(started_at: Time, block_bytes: u64, spent: u64) -> Self {
+        let cap = (block_bytes as f64 * CAP_IN_BLOCKS) as u64 / 100 + REJOINING_BYTES;
+        Self { spent, ..Self::with_cap(started_at, cap, cap / 2) }
+    }
+
+    fn with_cap(opened_at: Time, cap: u64, reserve: u64) -> Self {
+        let (allowance, renew_at) = (cap - reserve, opened_at + WINDOW);
+        Self { allowance, reserve, for_askers: 0, forgiven: 0, spent: 0, opened_at, renew_at }
     }
 
     /// Everything that the node sends is charged, except pieces of other blocks.
@@ -50,19 +74,26 @@ impl Ledger {
     /// what it can have carried stays on the account, since `capacity` is an estimate.
     pub fn correct(&mut self, now: Time, capacity: f64) {
         let open_for = now - self.renew_at.before(WINDOW) + LINK_QUEUE;
-        self.spent = self.spent.min((2.0 * capacity * open_for.as_secs_f64()) as u64);
+        let excess = self.spent.saturating_sub((2.0 * capacity * open_for.as_secs_f64()) as u64);
+        (self.spent, self.forgiven) = (self.spent - excess, self.forgiven + excess);
     }
 
     /// A block that has still not got out when the window ends, after a partition say, gets a new
     /// allowance: a late block is better than a lost one.
     pub fn tick(&mut self, now: Time) {
         if now >= self.renew_at {
-            (self.spent, self.renew_at) = (0, now + WINDOW);
+            (self.spent, self.forgiven, self.renew_at) = (0, 0, now + WINDOW);
         }
     }
 
     pub fn is_spent(&self) -> bool {
         self.spent >= self.allowance
+    }
+
+    /// Whether it would pay for pieces that peers ask for, which leeches do without end. They gain
+    /// nothing by making the uplink seem slow.
+    pub fn pays_for_askers(&self) -> bool {
+        self.spent + self.forgiven < self.for_askers
     }
 
     /// When more may be spent. About half of the allowance, enough for k chunks, is kept until the
@@ -92,13 +123,39 @@ impl Ledger {
         self.in_first_window(now) && left < HOUSEKEEPING_PER_LINK * links as u64
     }
 
-    /// How many dials may be under way. Their cost is known only afterwards, when it is too late.
-    pub fn affordable_dials(&self, now: Time) -> Option<usize> {
-        let left = self.allowance.saturating_sub(self.spent);
-        self.in_first_window(now).then_some((left / DIAL_BYTES) as usize)
+    /// How many handshakes may be under way. Their cost is known only afterwards, when it is too late.
+    fn affordable_handshakes(&self, now: Time) -> Option<usize> {
+        let left = (self.allowance + self.reserve / 4).saturating_sub(self.spent);
+        self.in_first_window(now).then_some((left / HANDSHAKE_BYTES) as usize)
     }
 
     pub fn in_first_window(&self, now: Time) -> bool {
         now - self.opened_at < WINDOW
+    }
+}
+
+impl Swarm {
+    /// The accounts of this node's own blocks.
+    pub(super) fn ledgers(&self) -> impl Iterator<Item = &Ledger> {
+        let own = self.transfers.iter().filter_map(|transfer| transfer.publication.as_ref());
+        own.map(|own| &own.ledger).chain(&self.inherited)
+    }
+
+    /// Takes note of a header of this node's own, that it did not sign in this life.
+    pub(super) fn inherit(&mut self, header: &Header) {
+        if let Some(started_at) = self.catch_up.started_near(header.slot, self.config.leeway())
+            && self.peers.now - started_at < WINDOW
+        {
+            let sent = &self.peers.counters.sent_bytes;
+            let spent = sent.get(Purpose::Control) + sent.get(Purpose::Transport);
+            let block_bytes = header.commitment.layout().block_bytes();
+            self.inherited = Some(Ledger::inherited(started_at, block_bytes, spent));
+        }
+    }
+
+    /// How many of its peers' handshakes the driver may have under way, if this node's upload is
+    /// capped at present. Further ones must get no answer; the peers will try again.
+    pub fn affordable_handshakes(&self) -> Option<usize> {
+        self.ledgers().filter_map(|ledger| ledger.affordable_handshakes(self.peers.now)).min()
     }
 }

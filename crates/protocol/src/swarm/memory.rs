@@ -112,7 +112,10 @@ impl Swarm {
             if transfer.urgency != Urgency::Old && age > self.config.slot_duration.max(stay) {
                 transfer.urgency = Urgency::Old;
             }
-            if now - transfer.used_at > IDLE {
+            // What a failing disk has not taken may be the last copy. It stays until its room is needed.
+            let is_saved = |record| transfer.unsaved(record).is_empty();
+            if now - transfer.used_at > IDLE && self.catalog.get(transfer.id()).is_none_or(is_saved)
+            {
                 self.close_transfer(at);
             }
         }

@@ -44,6 +44,7 @@ use std::time::Duration;
 use self::catalog::Catalog;
 use self::catch_up::CatchUp;
 use self::feeds::{Rank, Turn};
+use self::ledger::Ledger;
 use self::overlay::{Mood, Overlay};
 use self::peers::Peers;
 use self::transfer::Transfer;
@@ -81,6 +82,8 @@ pub struct Swarm {
     transfers: Vec<Transfer>,
     waiting: Waiting,
     catch_up: CatchUp,
+    /// The account of a block that an earlier life of this node published just before it ended.
+    inherited: Option<Ledger>,
     /// A piece, with its alias, that was chosen and then had to let its header go first.
     next_up: Option<(u16, Turn)>,
     tick_at: Time,
@@ -102,6 +105,7 @@ impl Swarm {
             transfers: Vec::new(),
             waiting: Waiting::default(),
             catch_up: CatchUp::new(now, slot),
+            inherited: None,
             next_up: None,
             tick_at: now,
             round_at: now,
@@ -195,8 +199,8 @@ impl Swarm {
         if now < self.round_at.min(self.tick_at) {
             return;
         }
-        let own = self.transfers.iter().filter_map(|transfer| transfer.publication.as_ref());
-        self.peers.affordable_dials = own.filter_map(|own| own.ledger.affordable_dials(now)).min();
+        self.inherited.take_if(|ledger| !ledger.in_first_window(now));
+        self.peers.affordable_dials = self.affordable_handshakes();
         if now >= self.round_at {
             self.round_at = now + ROUND;
             self.round();
@@ -235,8 +239,7 @@ impl Swarm {
         self.peers.proposers = around.filter_map(|slot| self.proposer(slot)).collect();
         let quiet = !self.awaits_pause();
         let (now, links) = (self.peers.now, self.peers.linked().len());
-        let mut own = self.transfers.iter().filter_map(|t| t.publication.as_ref());
-        let at_leisure = quiet && !own.any(|own| own.ledger.forbids_housekeeping(now, links));
+        let at_leisure = quiet && !self.ledgers().any(|own| own.forbids_housekeeping(now, links));
         let over = self.slot.saturating_sub(self.config.leeway());
         // Only the next epoch gets its links ahead of time, however many are known.
         let near = self.slot.saturating_add(self.config.leeway());

@@ -143,7 +143,7 @@ impl Publication {
     /// can serve as soon as the block is dispersed.
     pub fn serves_askers(&self, now: Time) -> bool {
         let is_needed = self.certificate.is_none() && !self.is_seeding();
-        !self.ledger.is_spent() && (is_needed || !self.ledger.in_first_window(now))
+        self.ledger.pays_for_askers() && (is_needed || !self.ledger.in_first_window(now))
     }
 
     /// The ledger's hold never keeps back the chunks that an honest swarm needs.

@@ -92,8 +92,7 @@ impl Swarm {
             _ => 1,
         };
         let price: usize = messages.iter().map(price).sum::<usize>().max(1);
-        let mut own = self.transfers.iter().filter_map(|t| t.publication.as_ref());
-        let capped = own.any(|own| own.ledger.in_first_window(now) && own.ledger.is_tight());
+        let capped = self.ledgers().any(|own| own.in_first_window(now) && own.is_tight());
         let Some(session) = self.peers.session_mut(peer) else { return false };
         let solvent = session.message_budget.free_at() <= now;
         if solvent {

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use super::feeds::{Rank, Turn};
+use super::ledger::Ledger;
 use super::transfer::{Transfer, Urgency};
 use super::{Swarm, TICK, overlay_of};
 use crate::link::Shipment;
@@ -97,16 +98,14 @@ impl Swarm {
 
     /// When control packets may next go, as far as the cap on this node's own blocks is concerned.
     pub(super) fn mute_until(&self) -> Time {
-        let own = self.transfers.iter().filter_map(|transfer| transfer.publication.as_ref());
-        own.map(|own| own.ledger.mute_until()).max().unwrap_or(Time::ZERO)
+        self.ledgers().map(Ledger::mute_until).max().unwrap_or(Time::ZERO)
     }
 
     /// Old blocks also wait while this node's allowance as a proposer is spent: serving them brings
     /// acknowledgements and probes, which the ledger must pay for.
     fn old_blocks_wait(&self) -> bool {
-        let mut own = self.transfers.iter().filter_map(|transfer| transfer.publication.as_ref());
         self.awaits_pause()
-            || own.any(|own| own.ledger.is_spent() && own.ledger.in_first_window(self.peers.now))
+            || self.ledgers().any(|own| own.is_spent() && own.in_first_window(self.peers.now))
     }
 
     pub(super) fn send_deadline(&self) -> Time {
@@ -128,6 +127,9 @@ impl Swarm {
         self.peers.uplink.spend(self.peers.now, wire_bytes);
         for transfer in self.transfers.iter_mut().filter(|t| alias.is_none_or(|a| a == t.alias)) {
             transfer.publication.iter_mut().for_each(|own| own.ledger.charge(wire_bytes));
+        }
+        if let (Some(ledger), None) = (&mut self.inherited, alias) {
+            ledger.charge(wire_bytes);
         }
     }
 

@@ -1,0 +1,23 @@
+//! A small block's cap is mostly its fixed 256 kB, which anything but the block itself can use up.
+
+use swell_lab::plan::{Action, DiskState};
+
+use crate::harness::{add_step, plan, run};
+
+const SMALL_BLOCK: &str = "[blocks]\nlist = [{ slot = 0, proposer = 0, size_mb = 0.007 }]";
+
+/// Search seed 1000136, cut down: it linked to everybody again, with no ledger.
+#[test]
+fn a_proposer_that_restarts_rejoins_within_its_cap() {
+    let mut plan = plan(120, SMALL_BLOCK);
+    add_step(&mut plan, 0.3, 0, Action::Kill);
+    add_step(&mut plan, 1.0, 0, Action::Restart(DiskState::Kept));
+    let outcome = run(plan).holds(&["P4"]);
+    assert!(outcome.remains[&0].status.peers.len() > 100, "it has all its links back in the end");
+}
+
+#[test]
+fn handshakes_cannot_take_a_proposer_over_its_cap() {
+    let flood = "[[adversaries]]\nwho = { list = [1, 2, 3] }\ndo = ['stranger-handshakes']";
+    run(plan(12, &format!("{SMALL_BLOCK}\n{flood}"))).holds(&["P2a", "P4"]);
+}
