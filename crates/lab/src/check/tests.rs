@@ -300,6 +300,20 @@ fn p4_takes_the_proposers_counters_only_for_a_shared_window_and_if_they_add_up()
 }
 
 #[test]
+fn p4_takes_the_proposers_counters_if_the_next_block_was_due_within_the_window() {
+    for (root_bytes, early_ms, status) in
+        [(400_000, 0, Status::Broken), (400_000, 20, Status::Held), (600_000, 20, Status::Broken)]
+    {
+        let mut script = Script::published("[[blocks.list]]\nslot = 1");
+        script.run.plan.blocks[1].at -= std::time::Duration::from_millis(early_ms);
+        let other_bytes = 1_000_000 - root_bytes;
+        script.traffic(0, 1_000_000);
+        script.add(T0 + 6.0, 0, Event::ProposerBytes { block: 0, root_bytes, other_bytes });
+        assert_eq!(script.status("P4"), status);
+    }
+}
+
+#[test]
 fn p4_takes_the_proposers_counters_while_a_node_restores_its_custody() {
     for (root_bytes, down_s, status) in [
         (400_000, T0 + 1.0, Status::Held),

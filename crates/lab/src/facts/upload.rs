@@ -1,5 +1,7 @@
 //! What a proposer sent for its block, when its link may have carried other roots too.
 
+use std::time::Duration;
+
 use super::Facts;
 use crate::history::TRAFFIC_WINDOW_S;
 use crate::plan::{Condition, DiskFault};
@@ -62,8 +64,14 @@ fn has_equivocated(facts: &Facts, block: usize) -> bool {
     })
 }
 
-/// Whether a live node was asked for another root during a block's window.
+/// Whether another block was planned for a block's window, or a live node was asked for another
+/// root during it.
 fn shares_window(facts: &Facts, block: usize) -> bool {
+    let at = facts.plan.blocks[block].at;
+    let window = at..at + Duration::from_secs_f64(TRAFFIC_WINDOW_S);
+    if facts.plan.blocks[block + 1..].iter().any(|later| window.contains(&later.at)) {
+        return true;
+    }
     let publish = &facts.publishes[block];
     let (from_s, to_s) = (publish.start_s, publish.start_s + TRAFFIC_WINDOW_S - WINDOW_EDGE_S);
     let others = facts.roots.iter().filter(|&(&root, _)| Some(root) != publish.root);

@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swell_codec::{Encoded, Root};
-use swell_protocol::{Counters, Engine, Swarm, Time};
+use swell_protocol::{BlockId, Counters, Engine, Swarm, Time};
 
 use super::Stage;
 use super::client::Client;
@@ -37,6 +37,7 @@ pub(super) struct Machine {
     pub probe: Probe,
     /// What its dead processes had counted.
     retired: Totals,
+    retired_blocks: BTreeMap<BlockId, u64>,
     /// The next tick at which its process has something to do.
     pub wakes: u64,
 }
@@ -55,6 +56,7 @@ impl Machine {
             process: None,
             probe: Probe::new(if stage.is_exact { 1 } else { PROBE_ONE_IN }),
             retired: Totals::new(),
+            retired_blocks: BTreeMap::new(),
             wakes: u64::MAX,
         }
     }
@@ -143,7 +145,7 @@ impl Machine {
     }
 
     fn die(&mut self) {
-        self.retired = self.totals();
+        (self.retired, self.retired_blocks) = (self.totals(), self.sent_by_block());
         self.process = None;
         self.disk.halt();
         self.wire.close_socket();
@@ -201,9 +203,13 @@ impl Machine {
         totals
     }
 
-    /// The wire bytes that its process says it has spent on one root.
-    pub fn sent_for(&self, root: Root) -> Option<u64> {
-        let blocks = self.process.as_ref()?.engine.swarm().status().blocks;
-        Some(blocks.iter().filter(|block| block.root == root).map(|block| block.sent_bytes).sum())
+    /// The wire bytes that all its processes say they have spent on the pieces of each block.
+    pub fn sent_by_block(&self) -> BTreeMap<BlockId, u64> {
+        let mut sent = self.retired_blocks.clone();
+        for block in self.process.iter().flat_map(|p| p.engine.swarm().status().blocks) {
+            let id = BlockId { slot: block.slot, root: block.root };
+            *sent.entry(id).or_default() += block.sent_bytes;
+        }
+        sent
     }
 }

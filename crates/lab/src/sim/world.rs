@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use swell_codec::{Encoded, Root};
-use swell_protocol::{PublishError, Purpose};
+use swell_protocol::{BlockId, PublishError, Purpose};
 
 use super::machine::{Machine, Totals};
 use super::wire::{Traffic, tick_at, time_of};
@@ -254,7 +254,9 @@ impl World {
             let sent = |purpose: Purpose| totals.get(&("sent", purpose.into())).copied();
             ROOTLESS.into_iter().filter_map(sent).sum()
         };
-        if let Some(pieces) = self.roots[block].first().and_then(|&root| machine.sent_for(root)) {
+        if let Some(&root) = self.roots[block].first() {
+            let id = BlockId { slot: self.stage.plan.blocks[block].slot, root };
+            let pieces = machine.sent_by_block().get(&id).copied().unwrap_or(0);
             let root_bytes =
                 pieces + rootless(&machine.totals()) - rootless(&before[proposer].totals);
             let other_bytes = all_bytes.saturating_sub(root_bytes);

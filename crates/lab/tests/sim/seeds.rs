@@ -15,7 +15,7 @@ fn three_hundred_seeds_break_no_promise_and_test_them_all() {
 }
 
 /// Seeds that once broke a promise, with what they found.
-const REGRESSIONS: [(&[u64], &str); 8] = [
+const REGRESSIONS: [(&[u64], &str); 12] = [
     (&[1803, 2973, 8733], "a first Sync was lost with its connection, so the node never published"),
     (&[3271, 6897, 7134], "the simulated client did not try again while its node caught up"),
     (&[1751, 1910, 2429, 2571], "entries that withheld kept most of a block from getting out"),
@@ -24,6 +24,10 @@ const REGRESSIONS: [(&[u64], &str); 8] = [
     (&[69, 2778], "a proposer that restarted forgot what it had uploaded"),
     (&[15458, 19645], "chunks went to a new entry, and their proofs stayed with the failed one"),
     (&[13332, 13683, 14234], "the checker charged other roots' pieces to the proposer's block"),
+    (&[32423, 40573, 52368], "the same, for a dead proposer, a late block and two equal blocks"),
+    (&[10472, 39244], "a root that other lanes had refused was kept only lane by lane"),
+    (&[24887, 41221, 46254], "a block that a failing disk had not taken left memory"),
+    (&[18725, 37022], "leeches and handshakes took a proposer over its cap"),
 ];
 
 #[test]
