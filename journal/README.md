@@ -13,7 +13,7 @@ lost can be run from [experiments/](../experiments).
 - [The transport](transport.md), and [streams or datagrams](streams-or-datagrams.md).
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
 - [Liars that withhold](withholding.md).
-- [Custody on disk](custody-on-disk.md).
+- [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).
 - [What a real chain needed](chain-api.md), and [NAT, IPv6 and small MTUs](awkward-networks.md).
 
 **Speed**

@@ -96,8 +96,7 @@ their blocks.
 
 ## What is still so
 
-- A clock that leaps ahead prunes custody at once. If most validators' clocks leapt together, from one
-  bad time source, the old blocks would be gone. Pruning could wait for peers to agree on the slot.
-- A leap past an epoch that has yet to begin retires the current one. Going back does not restore it.
+- In these runs a clock that leapt ahead pruned custody at once, and could retire the current epoch.
+  That has [since been fixed](clocks-that-leap.md), but not tried again on separate machines.
 - The proposer's upload, and liars, were not tested here. The testnet and the audit's trials do both.
 - The power loss is that of a virtual disk, which tears no page.

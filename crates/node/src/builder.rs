@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use swell_protocol::{ChainId, Config, Engine, Input, SecretKey, Slot, Swarm};
+use swell_protocol::{ChainId, Config, Engine, Input, RETAINED_SLOTS, SecretKey, Slot, Swarm};
 use swell_store::{Disk, OpenError, Options, Store};
 use tokio::sync::{Semaphore, watch};
 
@@ -224,7 +224,8 @@ impl Builder {
 
     /// Opens the data directory and the socket, and starts the node's threads. It blocks briefly.
     pub fn start(self) -> Result<Node, StartError> {
-        let Self { config, clock, .. } = self;
+        let Self { mut config, clock, .. } = self;
+        config.slots_follow_clock = self.genesis_unix_ms.is_some();
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
             .map_err(|cause| StartError::Store { path: self.data_dir, cause })?;
         let socket =
@@ -251,7 +252,7 @@ impl Builder {
         for set in later {
             directory.push(slot, set)?;
         }
-        directory.retire(slot);
+        directory.expire(slot.saturating_sub(RETAINED_SLOTS));
         let epochs = directory.epochs().to_vec();
         let mut transport = Transport::new(&config.chain, &config.key, socket);
         directory.brief(&mut transport);

@@ -234,6 +234,56 @@ async fn a_node_rejoins_when_its_clock_is_put_right() {
     assert_everywhere(&nodes, root, &after).await;
 }
 
+#[tokio::test]
+async fn custody_and_the_epoch_outlast_clocks_that_leap_together_and_a_restart() {
+    const HOUR_MS: u64 = 3_600_000;
+    let (cluster, clock) = (Cluster::new(4), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms() - HOUR_MS / 2;
+    let start = |index| {
+        let builder = cluster.builder(index).slot_duration(Duration::from_millis(HOUR_MS));
+        let builder = builder.then(Cluster::set(10, &cluster.validators)).archive_bytes(0);
+        builder.genesis_unix_ms(genesis).clock(clock.clone()).start().unwrap()
+    };
+    let show = async |nodes: &[Node], slot: u64| {
+        clock.set_skew_ms((slot * HOUR_MS) as i64);
+        for node in nodes {
+            eventually(async || node.status().await.unwrap().swarm.slot == slot).await;
+        }
+    };
+    let mut nodes: Vec<_> = (0..4).map(start).collect();
+    ready(&nodes).await;
+    let (bytes, mut events) = (block(0, 100_000), nodes[1].events());
+    let root = nodes[0].publish(0, bytes.clone()).await.unwrap().root();
+    let Event::Custody { receipt, .. } = next_named(&mut events, "custody").await else { panic!() };
+
+    // The false future has signed blocks too, and a node that boots into it.
+    show(&nodes, 1001).await;
+    ready(&nodes).await;
+    let early = nodes[1].publish(1001, block(1, 1000)).await.unwrap();
+    early.dispersed(PATIENCE).await.unwrap();
+    for node in nodes.drain(..) {
+        node.shutdown().await;
+    }
+    let alone = [start(1)];
+    show(&alone, 1002).await;
+    assert!(alone[0].custody(root).unwrap().is_empty());
+
+    show(&alone, 1).await;
+    assert_eq!(alone[0].status().await.unwrap().swarm.epoch, 0);
+    assert!(receipt.chunks.without(&alone[0].custody(root).unwrap()).is_empty());
+    for index in receipt.chunks.iter() {
+        assert!(alone[0].chunk(root, index).await.unwrap().is_some());
+    }
+
+    nodes.extend(alone.into_iter().chain([0, 2, 3].map(start)));
+    ready(&nodes).await;
+    let root = nodes[0].publish(1, bytes.clone()).await.unwrap().root();
+    assert_everywhere(&nodes, root, &bytes).await;
+    show(&nodes, 1001).await;
+    let again = nodes[0].publish(1001, block(2, 1000)).await;
+    assert!(matches!(again, Err(Error::Refused(PublishError::AlreadySigned(1001, _)))));
+}
+
 /// A proposer that sends out this encoding, whatever it is given.
 struct Swapping(Swarm, Arc<Encoded>);
 

@@ -18,6 +18,8 @@ pub struct Config {
     pub max_block_bytes: u64,
     /// How long a slot usually lasts. A chain that drives slots itself gives an estimate.
     pub slot_duration: Duration,
+    /// Whether slots are read off a wall clock, which may be wrong. A chain's own word is trusted.
+    pub slots_follow_clock: bool,
     /// How many signers of a [`Certificate`](crate::Certificate) may fail with the block still
     /// safe. `None` means an eighth of the other validators, and 16 at most.
     pub dispersal_margin: Option<u32>,
@@ -33,6 +35,7 @@ impl Config {
             key,
             max_block_bytes: 32_000_000,
             slot_duration: Duration::from_secs(6),
+            slots_follow_clock: true,
             dispersal_margin: None,
             seed,
         }

@@ -122,6 +122,9 @@ pub enum Output {
         /// Whether to read the archive as well as custody.
         archive: bool,
     },
+    /// Show clients no custody of the slots before this one, but keep it: if the clock is put right,
+    /// an earlier slot follows.
+    Expire(Slot),
     /// Delete everything of the slots before this one.
     Prune(Slot),
     /// The verdict on a root, for whichever clients are waiting. It also comes unasked.

@@ -13,7 +13,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use swell_codec::{Chunk, Pieces, Root};
-use swell_protocol::{BlockId, Header, IndexSet, Slot};
+use swell_protocol::{BlockId, Header, IndexSet, RETAINED_SLOTS, Slot};
 
 use crate::batch::Batch;
 use crate::disk::{Disk, File};
@@ -23,6 +23,9 @@ use crate::{Held, Usage, locked};
 /// A new segment costs a second sync, for its name. This many slots share that cost, and are also
 /// about how long data can outstay its retention.
 const SEGMENT_SLOTS: u64 = 16;
+/// No restored block is this much older than its segment. The clock has gone back, and a block of the
+/// false future must not keep today's on the disk until its own slot is over.
+const WENT_BACK_SLOTS: u64 = 2 * RETAINED_SLOTS;
 /// A node that restores its custody writes a hundred slots at once; they should not go as one.
 const SEGMENT_BYTES: u64 = 256 << 20;
 /// So much of the newest custody is checked at the start, so that the node neither signs for damage
@@ -55,6 +58,8 @@ struct Tail {
 struct Index {
     blocks: BTreeMap<BlockId, Vec<Entry>>,
     segments: BTreeMap<u64, Segment>,
+    /// Earlier slots are not found by root.
+    oldest: Slot,
     damaged_chunks: u64,
     /// The chunks that have been found damaged or gone, and not yet been reported.
     lost: BTreeMap<BlockId, IndexSet>,
@@ -117,6 +122,7 @@ impl Custody {
         let has_room = |tail: &Tail| {
             tail.bytes < SEGMENT_BYTES
                 && header.slot.saturating_sub(tail.first_slot) < SEGMENT_SLOTS
+                && tail.first_slot.saturating_sub(header.slot) < WENT_BACK_SLOTS
         };
         let mut tail = match writer.tail.take().filter(has_room) {
             Some(tail) => tail,
@@ -199,6 +205,10 @@ impl Custody {
         index.blocks.iter().filter_map(|(&block, entries)| Some((block, held(entries)?))).collect()
     }
 
+    pub fn expire(&self, before: Slot) {
+        locked(&self.index).oldest = before;
+    }
+
     pub fn prune(&self, before: Slot) {
         let mut writer = locked(&self.writer);
         let expired: Vec<u64> = {
@@ -229,7 +239,7 @@ impl Custody {
         let present: BTreeSet<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
         writer.tail.take_if(|tail| !present.contains(&tail.number));
         writer.next_segment = writer.next_segment.max(present.last().map_or(0, |last| last + 1));
-        let Index { blocks, segments, damaged_chunks, lost } = &mut *locked(&self.index);
+        let Index { blocks, segments, damaged_chunks, lost, .. } = &mut *locked(&self.index);
         segments.retain(|number, _| present.contains(number));
         blocks.retain(|&block, entries| {
             for entry in entries.extract_if(.., |entry| !present.contains(&entry.segment)) {
@@ -290,9 +300,10 @@ impl Index {
         entries.push(Entry { segment: number, batch: Arc::new(batch), intact });
     }
 
-    /// The batches of every slot that has this root.
+    /// The batches of every slot that has this root, and has not expired.
     fn entries_of(&self, root: Root) -> impl Iterator<Item = &Entry> {
-        self.blocks.iter().filter(move |(block, _)| block.root == root).flat_map(|(_, all)| all)
+        let listed = self.blocks.iter().filter(|(block, _)| block.slot >= self.oldest);
+        listed.filter(move |(block, _)| block.root == root).flat_map(|(_, all)| all)
     }
 }
 

@@ -8,9 +8,13 @@
 //! The file has three pages, overwritten in place so that a full disk does not matter: two copies
 //! of the reservations, and the roots. The copies are synced one after the other, so that a power
 //! cut tears one at most, and a flipped bit cannot take a reservation back.
+//!
+//! Reservations that no longer fit are merged into a few spans of refused slots. One floor would do
+//! for a clock that is right, but turns taken in a false future would raise it above the present.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use swell_codec::Root;
@@ -24,9 +28,14 @@ pub(crate) const NAME: &str = "guard";
 const RESERVATIONS: [u64; 2] = [0, PAGE_BYTES as u64];
 const ROOTS: u64 = 2 * PAGE_BYTES as u64;
 
-/// How many of the latest reservations are listed, so that their roots fit one page. Older slots
-/// are refused.
+/// How many reservations are listed, so that their roots fit one page. The others are refused.
 const REMEMBERED: usize = 48;
+
+/// Beyond so many spans, the two that are closest become one.
+const MAX_SPANS: usize = 8;
+
+/// On disk, what follows this is spans.
+const SPANS_FOLLOW: Slot = Slot::MAX;
 
 /// If both copies are lost, the next slot asked for and so many after it are refused. A node
 /// publishes only within a few slots of its clock, so it cannot have signed for a later one.
@@ -62,6 +71,8 @@ pub struct Guard {
 struct State {
     /// Earlier slots are refused. `None` means that the file was lost, and any slot is in doubt.
     floor: Option<Slot>,
+    /// So are these.
+    spans: Vec<Range<Slot>>,
     slots: BTreeMap<Slot, Claim>,
     /// The copy that may be damaged. It is overwritten first, while the other stands.
     weaker_copy: usize,
@@ -85,7 +96,7 @@ impl Guard {
         if state.floor.is_none() && !used {
             state.floor = Some(0);
             guard.file().write_at(0, &[0; 3 * PAGE_BYTES])?;
-            guard.write_reservations(&mut state, 0, &BTreeSet::new())?;
+            guard.write_reservations(&mut state, 0, &[], &BTreeSet::new())?;
             disk.sync_names()?;
         } else if state.floor.is_none() {
             tracing::warn!("the signing guard is damaged; this node will skip its next turn");
@@ -101,22 +112,28 @@ impl Guard {
     /// Repeating it is harmless.
     pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
         let mut state = locked(&self.state);
-        let Some(mut floor) = state.floor else {
+        let Some(floor) = state.floor else {
             state.floor = Some(slot.saturating_add(DOUBTED_SLOTS + 1));
             return Err(GuardError::MayHaveSigned(slot));
         };
         match state.slots.get(&slot) {
             Some(Claim::Reserved | Claim::Signed(_)) => return Ok(()),
-            None if slot >= floor => {}
+            None if (floor..SPANS_FOLLOW).contains(&slot)
+                && !state.spans.iter().any(|span| span.contains(&slot)) => {}
             _ => return Err(GuardError::MayHaveSigned(slot)),
         }
         let mut slots: BTreeSet<Slot> = state.slots.keys().copied().collect();
-        while slots.len() >= REMEMBERED {
-            floor = slots.pop_first().map_or(floor, |oldest| floor.max(oldest + 1));
+        let mut spans = state.spans.clone();
+        while slots.len() >= REMEMBERED
+            && let Some(&farthest) = slots.iter().max_by_key(|other| other.abs_diff(slot))
+        {
+            slots.remove(&farthest);
+            spans.push(farthest..farthest + 1);
         }
         slots.insert(slot);
-        self.write_reservations(&mut state, floor, &slots)?;
-        state.floor = Some(floor);
+        let (floor, spans) = merge(floor, spans);
+        self.write_reservations(&mut state, floor, &spans, &slots)?;
+        (state.floor, state.spans) = (Some(floor), spans);
         state.slots.retain(|slot, _| slots.contains(slot));
         state.slots.insert(slot, Claim::Reserved);
         Ok(())
@@ -151,10 +168,12 @@ impl Guard {
         for (slot, claim) in found.slots {
             state.slots.entry(slot).or_insert(claim);
         }
-        (state.floor, state.weaker_copy) = (Some(floor), found.weaker_copy);
+        let (floor, spans) = merge(floor, [state.spans.clone(), found.spans].concat());
+        (state.floor, state.spans) = (Some(floor), spans.clone());
+        state.weaker_copy = found.weaker_copy;
         let slots = state.slots.keys().copied().collect();
         self.write_roots(&state)?;
-        self.write_reservations(&mut state, floor, &slots)?;
+        self.write_reservations(&mut state, floor, &spans, &slots)?;
         disk.sync_names()
     }
 
@@ -177,10 +196,12 @@ impl Guard {
         &self,
         state: &mut State,
         floor: Slot,
+        spans: &[Range<Slot>],
         slots: &BTreeSet<Slot>,
     ) -> io::Result<()> {
-        let payload: Vec<u8> =
-            [&floor].into_iter().chain(slots).flat_map(|n| n.to_le_bytes()).collect();
+        let ends = spans.iter().flat_map(|span| [&span.start, &span.end]);
+        let numbers = [&floor].into_iter().chain(slots).chain([&SPANS_FOLLOW]).chain(ends);
+        let payload: Vec<u8> = numbers.flat_map(|n| n.to_le_bytes()).collect();
         for _ in RESERVATIONS {
             let at = RESERVATIONS[state.weaker_copy];
             self.file().write_at(at, &self.seal.frame(NAME, at, &payload))?;
@@ -198,7 +219,9 @@ impl Guard {
         for payload in copies.into_iter().flatten() {
             let mut numbers = payload.as_chunks().0.iter().copied().map(Slot::from_le_bytes);
             state.floor = state.floor.max(numbers.next());
-            state.slots.extend(numbers.map(|slot| (slot, Claim::Unknown)));
+            let slots = numbers.by_ref().take_while(|&slot| slot != SPANS_FOLLOW);
+            state.slots.extend(slots.map(|slot| (slot, Claim::Unknown)));
+            state.spans.extend(std::iter::from_fn(|| Some(numbers.next()?..numbers.next()?)));
         }
         let mut roots = &read(ROOTS).unwrap_or_default()[..];
         while let Some((slot, rest)) = roots.split_first_chunk()
@@ -210,4 +233,18 @@ impl Guard {
         }
         state
     }
+}
+
+/// A floor and at most [`MAX_SPANS`] spans that refuse all that these do, and as little else as can be.
+fn merge(floor: Slot, mut spans: Vec<Range<Slot>>) -> (Slot, Vec<Range<Slot>>) {
+    spans.sort_by_key(|span| span.start);
+    spans.insert(0, 0..floor);
+    while let Some((gap, at)) =
+        (1..spans.len()).map(|at| (spans[at].start.saturating_sub(spans[at - 1].end), at)).min()
+        && (gap == 0 || spans.len() > 1 + MAX_SPANS)
+    {
+        let end = spans.remove(at).end;
+        spans[at - 1].end = spans[at - 1].end.max(end);
+    }
+    (spans.remove(0).end, spans)
 }

@@ -340,6 +340,12 @@ impl Store {
         self.custody.chunk(root, index)
     }
 
+    /// Leaves the slots before this one out of reads by root, until it is called with an earlier one.
+    /// It does not touch the disk.
+    pub fn expire(&self, before: Slot) {
+        self.custody.expire(before);
+    }
+
     /// Drops everything of the slots before this one. It waits for a save that is under way.
     pub fn prune(&self, before: Slot) {
         self.archive.prune(before);

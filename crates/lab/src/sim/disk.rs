@@ -130,6 +130,13 @@ impl Disk {
         }
     }
 
+    pub fn expire(&mut self, before: Slot) {
+        match self {
+            Self::Real(real) => real.store().expire(before),
+            Self::Sketched(sketch) => sketch.oldest = before,
+        }
+    }
+
     pub fn prune(&mut self, before: Slot) {
         match self {
             Self::Real(real) => real.store().prune(before),

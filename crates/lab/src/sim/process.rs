@@ -146,7 +146,7 @@ impl Process {
     /// One turn of the network loop.
     pub fn turn(&mut self, now: Duration, host: &mut Host) {
         let slot = host.stage.slot_at(self.me, now);
-        if slot > self.slot {
+        if slot != self.slot {
             self.slot = slot;
             self.tell(now, Input::Slot(slot));
         }
@@ -229,6 +229,7 @@ impl Process {
             Output::Load { block, archive } => {
                 self.use_disk(now, Duration::ZERO, Job::Load { block, archive });
             }
+            Output::Expire(before) => host.disk.expire(before),
             Output::Prune(before) => self.use_disk(now, Duration::ZERO, Job::Prune(before)),
             Output::Answer(root, answer) => self.answer(now, root, answer, host),
             Output::Event(event) => self.note(now, event, host),

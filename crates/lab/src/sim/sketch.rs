@@ -23,11 +23,14 @@ pub(super) struct Sketch {
     snapshot: BTreeMap<BlockId, Kept>,
     archive_bytes: u64,
     pub fault: Option<DiskFault>,
+    /// Earlier slots are not found by root.
+    pub oldest: Slot,
 }
 
 impl Sketch {
     pub fn new(archive_bytes: u64) -> Self {
-        Self { blocks: BTreeMap::new(), snapshot: BTreeMap::new(), archive_bytes, fault: None }
+        let (blocks, snapshot) = Default::default();
+        Self { blocks, snapshot, archive_bytes, fault: None, oldest: 0 }
     }
 
     pub fn snapshot(&mut self) {
@@ -36,6 +39,7 @@ impl Sketch {
 
     /// Leaves the disk in this state, and says what a starting node finds on it.
     pub fn restore(&mut self, state: DiskState) -> Vec<Input> {
+        self.oldest = 0;
         match state {
             DiskState::Kept => {}
             DiskState::Emptied => self.blocks.clear(),
@@ -89,7 +93,8 @@ impl Sketch {
     }
 
     pub fn chunk(&self, root: Root, index: u32) -> Option<Chunk> {
-        let mut blocks = self.blocks.iter().filter(|(block, _)| block.root == root);
+        let mut blocks =
+            self.blocks.iter().filter(|(b, _)| b.root == root && b.slot >= self.oldest);
         blocks.find_map(|(_, kept)| kept.chunks.get(&index).cloned())
     }
 

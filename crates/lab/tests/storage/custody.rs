@@ -88,6 +88,18 @@ fn pruning_keeps_a_hundred_slots_and_bounds_the_disk() {
 }
 
 #[test]
+fn a_block_of_a_false_future_keeps_no_other_on_the_disk() {
+    let disk = MemoryDisk::default();
+    let store = open(&disk);
+    let [early, due] = [10_000, 5].map(|slot| Block::new(slot, 3_000));
+    store.save(&early.header, &early.pieces(0..8)).unwrap();
+    let one_save = store.usage().custody_bytes;
+    store.save(&due.header, &due.pieces(0..8)).unwrap();
+    store.prune(6);
+    assert_eq!(store.usage().custody_bytes, one_save);
+}
+
+#[test]
 fn the_same_bytes_in_two_slots_are_kept_for_the_later() {
     let store = open(&MemoryDisk::default());
     let early = Block::new(1, 3_000);

@@ -55,6 +55,23 @@ fn slots_too_old_to_remember_are_refused() {
 }
 
 #[test]
+fn turns_taken_in_a_false_future_lock_out_nothing_else() {
+    let disk = MemoryDisk::default();
+    let turns = |first: Slot| (0..100).map(move |turn| first + 3 * turn);
+    // The clock leaps, and is put right with a restart.
+    let store = open(&disk);
+    turns(0).chain(turns(10_000)).for_each(|slot| sign(&store, slot, A).unwrap());
+    drop(store);
+    let store = open(&disk);
+    turns(600).for_each(|slot| sign(&store, slot, A).unwrap());
+    drop(store);
+
+    let store = open(&disk);
+    assert!([0, 600, 10_000].into_iter().flat_map(turns).all(|s| sign(&store, s, B).is_err()));
+    [900, 9_999, 10_300].into_iter().for_each(|slot| sign(&store, slot, B).unwrap());
+}
+
+#[test]
 fn it_works_on_a_full_disk_and_refuses_when_it_cannot_sync() {
     let below = MemoryDisk::default();
     let disk = FaultyDisk::new(Arc::new(below.clone()), Unsynced::Lost);

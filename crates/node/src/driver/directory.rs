@@ -8,7 +8,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use swell_protocol::{Epoch, PeerId, PublicKey, RETAINED_SLOTS, Slot};
+use swell_protocol::{Epoch, PeerId, PublicKey, Slot};
 
 use super::inbox::Mailer;
 use super::workers::Crew;
@@ -27,6 +27,8 @@ const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Directory {
     /// Oldest first, and never empty.
     epochs: Vec<Arc<Epoch>>,
+    /// How many of them have expired.
+    expired: usize,
     /// What each of them was made from.
     sets: Vec<ValidatorSet>,
     /// How often each validator that is about to move has been dialled.
@@ -62,7 +64,7 @@ impl Directory {
     pub fn new(first: ValidatorSet, mailer: Mailer) -> Self {
         let epochs = vec![Arc::new(first.clone().into_epoch(None))];
         let (movers, names) = Default::default();
-        Self { epochs, sets: vec![first], movers, names, lookups: None, mailer }
+        Self { epochs, expired: 0, sets: vec![first], movers, names, lookups: None, mailer }
     }
 
     pub fn epochs(&self) -> &[Arc<Epoch>] {
@@ -87,22 +89,33 @@ impl Directory {
         Ok(Some(epoch))
     }
 
-    /// Forgets the epochs of which no slot is retained, and says whether there were any.
-    pub fn retire(&mut self, slot: Slot) -> bool {
-        let oldest = slot.saturating_sub(RETAINED_SLOTS);
-        let over = self.epochs[1..].partition_point(|next| next.first_slot() <= oldest);
+    /// Stops welcoming the epochs that have no slot from `oldest` on, until the clock goes back. Says
+    /// whether that is a change.
+    pub fn expire(&mut self, oldest: Slot) -> bool {
+        let expired = self.over_by(oldest);
+        std::mem::replace(&mut self.expired, expired) != expired
+    }
+
+    /// Forgets those epochs for good.
+    pub fn prune(&mut self, oldest: Slot) {
+        let over = self.over_by(oldest);
         self.epochs.drain(..over);
         self.sets.drain(..over);
-        over > 0
+        self.expired = self.expired.saturating_sub(over);
+    }
+
+    fn over_by(&self, slot: Slot) -> usize {
+        self.epochs[1..].partition_point(|next| next.first_slot() <= slot)
     }
 
     /// Tells the transport who is welcome.
     pub fn brief(&self, transport: &mut Transport) {
-        let validators = self.epochs.iter().flat_map(|epoch| epoch.roster().validators());
+        let epochs = &self.epochs[self.expired..];
+        let validators = epochs.iter().flat_map(|epoch| epoch.roster().validators());
         let mut addresses: HashSet<_> =
             validators.filter_map(|validator| validator.address.as_ref()?.parse().ok()).collect();
         addresses.extend(self.names.values().filter_map(|name| name.address));
-        transport.admit(self.epochs.clone(), addresses);
+        transport.admit(epochs.to_vec(), addresses);
     }
 
     /// Where to dial a validator. If a future epoch gives it another address, it may or may not have

@@ -156,7 +156,16 @@ impl Driver {
                 Output::Save(header, pieces) => refusal = self.workers.save(header, pieces),
                 Output::Archive(header, verdict) => self.workers.archive(header, verdict),
                 Output::Load { block, archive } => refusal = self.workers.load(block, archive),
-                Output::Prune(before) => self.workers.prune(before),
+                Output::Expire(before) => {
+                    self.workers.store().expire(before);
+                    if self.directory.expire(before) {
+                        self.directory.brief(&mut self.transport);
+                    }
+                }
+                Output::Prune(before) => {
+                    self.workers.prune(before);
+                    self.directory.prune(before);
+                }
                 Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
                 Output::Event(Event::Banned(peer, offence)) => {
                     let validator = self.directory.epochs().iter().find_map(|e| e.validator(peer));
@@ -281,9 +290,6 @@ impl Driver {
         if slot > self.swarm().slot() {
             self.handle(Input::Slot(slot));
             self.workers.inspect();
-            if self.directory.retire(slot) {
-                self.directory.brief(&mut self.transport);
-            }
         }
     }
 

@@ -13,21 +13,15 @@ use super::{FLOWING, Swarm, overlay_of};
 use crate::wire::Message;
 use crate::{
     Answer, BlockId, Dropped, Event, Header, Incident, IndexSet, Offence, Output, PeerId,
-    PublishError, RETAINED_SLOTS, Receipt, Signature, Slot, Stored,
+    PublishError, Receipt, Signature, Slot, Stored,
 };
 
-/// Slots are kept for this many more than promised, because clocks differ.
-const RETENTION_SLACK: Slot = 4;
 /// The largest default for [`Config::dispersal_margin`](crate::Config::dispersal_margin).
 const MAX_DEFAULT_MARGIN: u32 = 16;
 
 impl Swarm {
     pub(super) fn transfer_mut(&mut self, block: BlockId) -> Option<&mut Transfer> {
         self.transfers.iter_mut().find(|transfer| transfer.id() == block)
-    }
-
-    pub(super) fn oldest_slot(&self) -> Slot {
-        self.slot.saturating_sub(RETAINED_SLOTS + RETENTION_SLACK)
     }
 
     pub(super) fn proposer(&self, slot: Slot) -> Option<PeerId> {

@@ -1,7 +1,8 @@
 //! Every block of the retained slots that this node has a checked header for.
 //!
 //! A record is a few hundred bytes and outlives the block's chunks, which are in a
-//! [`Transfer`](super::transfer::Transfer) only while they move.
+//! [`Transfer`](super::transfer::Transfer) only while they move. One that has expired, and has yet to
+//! be deleted, is left out of the lists, and is found only by its slot.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -58,6 +59,12 @@ impl Record {
 pub(super) struct Catalog {
     records: BTreeMap<BlockId, Record>,
     next_alias: u16,
+    /// Earlier slots have expired.
+    oldest: Slot,
+}
+
+fn first_in(slot: Slot) -> BlockId {
+    BlockId { slot, root: Root::from_bytes([0; 32]) }
 }
 
 impl Catalog {
@@ -71,22 +78,25 @@ impl Catalog {
 
     /// Oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Record> {
-        self.records.values()
+        self.records.range(first_in(self.oldest)..).map(|(_, record)| record)
     }
 
     pub fn iter_mut(&mut self) -> impl DoubleEndedIterator<Item = &mut Record> {
-        self.records.values_mut()
+        self.records.range_mut(first_in(self.oldest)..).map(|(_, record)| record)
     }
 
     pub fn in_slots(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = &Record> {
-        let first = BlockId { slot: *slots.start(), root: Root::from_bytes([0; 32]) };
-        let from_first = self.records.range(first..).map(|(_, record)| record);
+        let from_first = self.records.range(first_in(*slots.start())..).map(|(_, record)| record);
         from_first.take_while(move |record| record.header.slot <= *slots.end())
     }
 
     /// The blocks with this root, newest first. There are several if its bytes were published again.
     pub fn with_root(&self, root: Root) -> impl Iterator<Item = &Record> {
-        self.records.iter().rev().filter(move |(id, _)| id.root == root).map(|(_, record)| record)
+        self.records
+            .range(first_in(self.oldest)..)
+            .rev()
+            .filter(move |(id, _)| id.root == root)
+            .map(|(_, record)| record)
     }
 
     pub fn has_room(&self, slot: Slot, asked_for: bool) -> bool {
@@ -113,6 +123,11 @@ impl Catalog {
                 restore_at: now,
             }
         })
+    }
+
+    /// Lists only the slots from `oldest` on.
+    pub fn expire(&mut self, oldest: Slot) {
+        self.oldest = oldest;
     }
 
     /// Forgets the slots before `slot`, and returns the aliases that they had.

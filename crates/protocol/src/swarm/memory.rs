@@ -121,12 +121,13 @@ impl Swarm {
         }
     }
 
-    /// Forgets the slots that have left the retained window, and the epochs that have no other.
+    /// Forgets the slots that may be deleted, and the epochs that have no other.
     pub(super) fn prune(&mut self) {
-        let oldest = self.oldest_slot();
-        while let Some(at) = self.transfers.iter().position(|t| t.header.slot < oldest) {
+        while let Some(at) = self.transfers.iter().position(|t| t.header.slot < self.oldest_slot())
+        {
             self.close_transfer(at);
         }
+        let oldest = self.expire();
         let aliases = self.catalog.prune(oldest);
         if !aliases.is_empty() {
             self.peers.forget_aliases(&aliases);

@@ -9,7 +9,7 @@
 //! | `send` | the uplink is shared out, by priority |
 //! | `receive`, `waiting`, `stock` | a packet arrives, and its piece is checked |
 //! | `transfer`, `feeds` | the piece is offered to lane-mates and subscribers; at k, the rebuild |
-//! | `blocks`, `catalog`, `memory` | the verdict, custody, and how long things are kept |
+//! | `blocks`, `catalog`, `memory`, `retention` | the verdict, custody, and how long things are kept |
 //!
 //! Around that path, `overlay`, `contacts`, `cost` and `trust` choose providers between blocks;
 //! `watch` moves a lane that fails during one; and `repair`, `catch_up` and `serve` get what is
@@ -30,6 +30,7 @@ mod publish;
 mod receive;
 mod repair;
 mod report;
+mod retention;
 mod send;
 mod serve;
 mod stock;
@@ -47,6 +48,7 @@ use self::feeds::{Rank, Turn};
 use self::ledger::Ledger;
 use self::overlay::{Mood, Overlay};
 use self::peers::Peers;
+use self::retention::Readings;
 use self::transfer::Transfer;
 use self::waiting::{Awaited, Waiting};
 use crate::wire::{Hop, Packet};
@@ -74,6 +76,7 @@ pub struct Swarm {
     me: PeerId,
     slot: Slot,
     slot_began_at: Time,
+    readings: Readings,
     peers: Peers,
     /// One for each epoch that has retained or future slots, oldest first; never empty.
     overlays: Vec<Overlay>,
@@ -99,6 +102,7 @@ impl Swarm {
             me: NOBODY,
             slot,
             slot_began_at: now,
+            readings: Readings::new(now, slot),
             peers: Peers::new(now, config.seed),
             overlays: Vec::new(),
             catalog: Catalog::default(),
@@ -141,6 +145,11 @@ impl Swarm {
             if self.catch_up.slot_changed(self.peers.now, self.slot, slot, &self.config) {
                 self.round_at = self.peers.now;
             }
+            let epoch = |slot| overlay_of(&self.overlays, slot).map(|o| o.epoch().first_slot());
+            if epoch(slot) < epoch(self.slot) {
+                // This epoch was given up, and its subscribers were not told. New links start afresh.
+                self.peers.linked().to_vec().into_iter().for_each(|peer| self.peers.close(peer));
+            }
             (self.slot, self.slot_began_at) = (slot, self.peers.now);
             self.declare_rates();
             self.prune();
@@ -148,7 +157,9 @@ impl Swarm {
     }
 
     fn connected(&mut self, peer: PeerId, packet_bytes: usize) {
-        let known = self.overlays.iter().any(|overlay| overlay.contacts.seat(peer).is_some());
+        let expired =
+            self.overlays[1..].partition_point(|o| o.epoch().first_slot() <= self.oldest_slot());
+        let known = self.overlays[expired..].iter().any(|o| o.contacts.seat(peer).is_some());
         if !known || peer == self.me {
             return self.peers.close(peer);
         }

@@ -1,0 +1,99 @@
+//! Wall clocks that leap, and absences that look the same.
+
+use std::sync::{Arc, Mutex};
+
+use swell_lab::history::{Event, Found};
+use swell_lab::plan::{Action, DiskState, Overrides, Plan};
+use swell_lab::scenario::Scenario;
+use swell_protocol::{Engine, Output, Slot, Time};
+
+use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled};
+
+const LEAP: Action = Action::SetClockSkew { ahead_ms: 3_600_000 };
+const PUT_RIGHT: Action = Action::SetClockSkew { ahead_ms: 0 };
+const RESTART: Action = Action::Restart(DiskState::Kept);
+const AUDIT: Action = Action::Audit { chunks_per_root: 64 };
+
+/// Six validators and slots of 1 s. All of them take these steps, so that none can help another.
+fn together(blocks: usize, steps: &[(f64, Action)]) -> Plan {
+    let mut plan =
+        plan(6, &format!("[node]\nslot_s = 1\n[blocks]\nsize_mb = 0.02\ncount = {blocks}"));
+    for &(after_s, action) in steps {
+        (0..6).for_each(|validator| add_step(&mut plan, after_s, validator, action));
+    }
+    plan
+}
+
+fn chunks_found(outcome: &Outcome) -> usize {
+    let found = |event: &Event| matches!(event, Event::ChunkRead { found: Found::Valid, .. });
+    outcome.history.records.iter().filter(|record| found(&record.event)).count()
+}
+
+#[test]
+fn custody_outlasts_a_leap_of_every_clock() {
+    // In the second the nodes have run for long enough to go by their monotonic clocks.
+    for blocks in [5, 110] {
+        let at_s = blocks as f64 + 10.0;
+        let steps = [(at_s, LEAP), (at_s + 20.0, PUT_RIGHT), (at_s + 21.0, AUDIT)];
+        let mut plan = together(blocks, &steps);
+        add_step(&mut plan, at_s + 22.0, 0, Action::Kill);
+        add_step(&mut plan, at_s + 23.0, 0, Action::Restart(DiskState::Emptied));
+        add_step(&mut plan, at_s + 30.0, 0, Action::Fetch { block: blocks - 1 });
+        let outcome = run(plan).holds(&["P2c", "P5"]);
+        assert!(outcome.held_at(0, blocks - 1).unwrap() > at_s + 30.0);
+    }
+}
+
+#[test]
+fn custody_outlasts_booting_with_a_clock_that_is_ahead() {
+    let down = [(15.0, Action::PowerLoss), (15.5, LEAP), (16.0, RESTART)];
+    let again = [(25.0, Action::Kill), (26.0, RESTART)];
+    let steps = [&down[..], &again, &[(36.0, PUT_RIGHT), (37.0, AUDIT)]].concat();
+    assert!(chunks_found(&run(together(5, &steps)).holds(&["P5a"])) > 0);
+}
+
+#[test]
+fn a_leap_past_the_next_epoch_does_not_end_this_one() {
+    let scenario = Scenario::parse(include_str!("../../../../scenarios/faults/clock-leap.toml"));
+    let plan = Plan::resolve(&scenario.unwrap(), Overrides::default()).unwrap();
+    let outcome = run(plan).holds(&["P2a", "P5", "P5a"]);
+    assert_eq!(outcome.summary.late, 0);
+}
+
+/// At each deletion, the current slot and how many slots back the disk is kept.
+type Seen = Vec<(Slot, Slot)>;
+
+struct Deletions(Option<Arc<Mutex<Seen>>>);
+
+impl Meddler for Deletions {
+    fn output(&mut self, _: Time, output: Output, swarm: &mut dyn Engine) -> Option<Output> {
+        if let (Output::Prune(before), Some(seen)) = (&output, &self.0) {
+            seen.lock().unwrap().push((swarm.swarm().slot(), swarm.swarm().slot() - before));
+        }
+        Some(output)
+    }
+}
+
+#[test]
+fn deleting_is_prompt_after_an_absence_a_pause_or_many_restarts() {
+    let away = vec![(20.0, Action::Kill), (150.0, RESTART)];
+    let paused = vec![(20.0, Action::Pause), (150.0, Action::Resume)];
+    let restarts =
+        [40.0, 80.0, 120.0, 149.0].map(|t_s| [(t_s, Action::Kill), (t_s + 1.0, RESTART)]);
+    for steps in [Vec::new(), away, paused, restarts.concat()] {
+        let mut plan = together(170, &[]);
+        plan.blocks.iter_mut().for_each(|block| block.proposer = 1);
+        plan.schedule.fill(1);
+        steps.iter().for_each(|&(after_s, action)| add_step(&mut plan, after_s, 0, action));
+        let (back, seen) = (plan.first_slot + 155, Arc::new(Mutex::new(Vec::new())));
+        let shared = seen.clone();
+        run_meddled(plan, move |validator| Deletions((validator == 0).then(|| shared.clone())));
+        let seen = seen.lock().unwrap();
+        let kept: Vec<_> =
+            seen.iter().filter(|(slot, _)| (back..back + 10).contains(slot)).collect();
+        assert!(
+            kept.len() == 10 && kept.iter().all(|(_, kept)| *kept == 104),
+            "{steps:?}: {kept:?}"
+        );
+    }
+}
