@@ -76,6 +76,8 @@ pub enum Input {
     Rebuilt(BlockId, Verdict),
     /// The answer to [`Output::Save`]: whether all of it is now synced to disk.
     Saved(BlockId, bool),
+    /// The answer to [`Output::Archive`]: whether it was kept.
+    Archived(BlockId, bool),
     /// The answer to [`Output::Load`]. What is absent or damaged is left out.
     Loaded(BlockId, Stored),
     /// These chunks were in custody, and have been found damaged or gone. They will be fetched again.
@@ -112,8 +114,8 @@ pub enum Output {
     /// Add these to custody, sync, and answer with [`Input::Saved`]. There is at most one at a time
     /// for each block.
     Save(Box<Header>, Pieces),
-    /// Keep the whole block, or the evidence against it, if there is room. It needs no sync and no
-    /// answer.
+    /// Keep the whole block, or the evidence against it, if there is room, and answer with
+    /// [`Input::Archived`]. It needs no sync.
     Archive(Box<Header>, Verdict),
     /// Read a block back, and answer with [`Input::Loaded`].
     Load {

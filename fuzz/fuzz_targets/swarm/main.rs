@@ -259,6 +259,7 @@ impl World {
                 }
                 self.give(Input::Saved(header.id(), succeeds));
             }
+            Output::Archive(header, _) => self.give(Input::Archived(header.id(), succeeds)),
             Output::Load { block, archive } => {
                 let saved = self.saved.get(&block).into_iter().flat_map(IndexSet::iter);
                 let custody =
@@ -358,7 +359,10 @@ impl World {
                 self.jobs.push(output);
             }
             Output::Dial(_) | Output::Load { .. } => self.jobs.push(output),
-            Output::Archive(header, verdict) => genuine(header.id()).confirm(verdict),
+            Output::Archive(header, verdict) => {
+                genuine(header.id()).confirm(verdict);
+                self.jobs.push(output);
+            }
             Output::Answer(root, answer) => {
                 let block = BLOCKS.iter().find(|block| block.header.id().root == *root).unwrap();
                 match answer {

@@ -19,7 +19,10 @@ const AWKWARD_BYTES: [usize; 7] = [0, 1, 2047, 2048, 2049, 45_056, 45_057];
 /// liars, or faults in the midst of a block, is held to the time promised for repair.
 const REPAIR_DEADLINE_S: f64 = 12.0;
 const SLOT_S: f64 = 6.0;
-/// Seeds from here on have too many validators for all to be linked, and each costs some seconds.
+/// The faulty seeds from here on end with every validator restarting, with no archive, and fetching the blocks.
+/// Nothing but custody is left to serve them from.
+const FIRST_CUSTODY_SEED: u64 = 500_000;
+/// Seeds from here on, instead, have too many validators for all to be linked, and each costs some seconds.
 const FIRST_LARGE_SEED: u64 = 1_000_000;
 
 /// The scenario of one seed. It is the same on every machine, until this function changes.
@@ -75,6 +78,12 @@ pub fn scenario(seed: u64) -> Scenario {
     if rng.random() {
         let fetch = Effect::Fetch { blocks: 3, skew: 1.0 };
         scenario.events.push(event(fetch, Group::default(), healed_s + 1.0));
+    }
+    if (FIRST_CUSTODY_SEED..FIRST_LARGE_SEED).contains(&seed) {
+        let (at_s, fetch) = (healed_s + 2.0 * SLOT_S, Effect::Fetch { blocks: 4, skew: 0.0 });
+        let restart = Event { for_s: Some(0.5), ..event(Effect::Kill, Group::default(), at_s) };
+        scenario.events.extend([restart, event(fetch, Group::default(), at_s + 1.0)]);
+        scenario.node.archive_mb = Some(0);
     }
     scenario
 }

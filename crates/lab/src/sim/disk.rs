@@ -109,9 +109,9 @@ impl Disk {
         }
     }
 
-    pub fn archive(&mut self, header: Header, verdict: Verdict) {
+    pub fn archive(&mut self, header: Header, verdict: Verdict) -> bool {
         match self {
-            Self::Real(real) => _ = real.store().archive(&header, &verdict),
+            Self::Real(real) => real.store().archive(&header, &verdict),
             Self::Sketched(sketch) => sketch.archive(header, verdict),
         }
     }

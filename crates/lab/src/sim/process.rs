@@ -295,7 +295,10 @@ impl Process {
                 let is_synced = host.disk.save(*header, pieces);
                 self.tell(now, Input::Saved(header.id(), is_synced));
             }
-            Job::Archive(header, verdict) => host.disk.archive(*header, verdict),
+            Job::Archive(header, verdict) => {
+                let is_kept = host.disk.archive(*header, verdict);
+                self.tell(now, Input::Archived(header.id(), is_kept));
+            }
             Job::Load { block, archive } => {
                 let stored = host.disk.load(block, archive);
                 let coded = stored.verdict.as_ref().map_or(0, |verdict| match verdict {

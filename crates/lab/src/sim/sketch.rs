@@ -73,9 +73,9 @@ impl Sketch {
         true
     }
 
-    pub fn archive(&mut self, header: Header, verdict: Verdict) {
+    pub fn archive(&mut self, header: Header, verdict: Verdict) -> bool {
         if self.fault == Some(DiskFault::Full) {
-            return;
+            return false;
         }
         self.entry(header).archived = Some(verdict);
         let mut used = 0;
@@ -83,6 +83,7 @@ impl Sketch {
             used += kept.header.commitment.layout().block_bytes();
             kept.archived.take_if(|_| used > self.archive_bytes);
         }
+        self.entry(header).archived.is_some()
     }
 
     pub fn load(&self, block: BlockId, archive: bool) -> Stored {

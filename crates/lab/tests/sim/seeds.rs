@@ -14,8 +14,16 @@ fn three_hundred_seeds_break_no_promise_and_test_them_all() {
     }
 }
 
+#[test]
+fn a_hundred_seeds_that_leave_nothing_but_custody_break_no_promise() {
+    let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
+    let findings = search(500_000..500_100, rayon::current_num_threads().min(8), report);
+    assert_eq!(findings.failed, [0; 0]);
+    assert!(findings.ran >= 90, "only {} seeds could be run", findings.ran);
+}
+
 /// Seeds that once broke a promise, with what they found.
-const REGRESSIONS: [(&[u64], &str); 12] = [
+const REGRESSIONS: [(&[u64], &str); 11] = [
     (&[1803, 2973, 8733], "a first Sync was lost with its connection, so the node never published"),
     (&[3271, 6897, 7134], "the simulated client did not try again while its node caught up"),
     (&[1751, 1910, 2429, 2571], "entries that withheld kept most of a block from getting out"),
@@ -25,9 +33,8 @@ const REGRESSIONS: [(&[u64], &str); 12] = [
     (&[15458, 19645], "chunks went to a new entry, and their proofs stayed with the failed one"),
     (&[13332, 13683, 14234], "the checker charged other roots' pieces to the proposer's block"),
     (&[32423, 40573, 52368], "the same, for a dead proposer, a late block and two equal blocks"),
-    (&[10472, 39244], "a root that other lanes had refused was kept only lane by lane"),
-    (&[24887, 41221, 46254], "a block that a failing disk had not taken left memory"),
-    (&[18725, 37022], "leeches and handshakes took a proposer over its cap"),
+    (&[10472, 24887, 39244, 41221, 46254, 80436], "a block that was not archived left memory"),
+    (&[18725, 37022, 85289], "leeches and handshakes took a proposer over its cap"),
 ];
 
 #[test]

@@ -154,7 +154,7 @@ impl Driver {
                     self.workers.rebuild(block, commitment, pieces);
                 }
                 Output::Save(header, pieces) => refusal = self.workers.save(header, pieces),
-                Output::Archive(header, verdict) => self.workers.archive(header, verdict),
+                Output::Archive(header, verdict) => refusal = self.workers.archive(header, verdict),
                 Output::Load { block, archive } => refusal = self.workers.load(block, archive),
                 Output::Expire(before) => {
                     self.workers.store().expire(before);

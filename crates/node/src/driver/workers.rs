@@ -142,10 +142,13 @@ impl Workers {
         full.then(|| Input::Loaded(block, Stored::default()))
     }
 
-    pub fn archive(&mut self, header: Box<Header>, verdict: Verdict) {
-        let store = self.store.clone();
-        let queued = self.archive.spawn(move || _ = store.archive(&header, &verdict));
-        self.dropped.archive += u64::from(!queued);
+    /// Gives the answer at once if the job could not be queued.
+    pub fn archive(&mut self, header: Box<Header>, verdict: Verdict) -> Option<Input> {
+        let (store, mailer, block) = (self.store.clone(), self.mailer.clone(), header.id());
+        let job = move || report(&mailer, Input::Archived(block, store.archive(&header, &verdict)));
+        let full = !self.archive.spawn(job);
+        self.dropped.archive += u64::from(full);
+        full.then_some(Input::Archived(block, false))
     }
 
     /// If the queue is full, the next slot's inspection makes up for this one.

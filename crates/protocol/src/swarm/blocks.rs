@@ -132,7 +132,6 @@ impl Swarm {
         for transfer in self.transfers.iter_mut().filter(|t| t.header.slot == slot) {
             if !rivals.is_empty() {
                 transfer.urgency = transfer.urgency.max(Urgency::Contested);
-                transfer.keep_whole();
             }
         }
         self.wake();
@@ -172,7 +171,6 @@ impl Swarm {
 
     pub(super) fn rebuilt(&mut self, id: BlockId, verdict: Verdict) {
         let now = self.peers.now;
-        let has_rivals = self.catalog.in_slots(id.slot..=id.slot).count() > 1;
         let Some(record) = self.catalog.get_mut(id) else { return };
         let (outcome, answer) = match &verdict {
             Verdict::Available(block) => (Outcome::Available, Answer::Available(block.block())),
@@ -193,9 +191,6 @@ impl Swarm {
         match &verdict {
             Verdict::Available(block) => transfer.stock.complete(block.clone()),
             Verdict::Invalid(evidence) => transfer.stock.condemn(evidence.clone()),
-        }
-        if has_rivals {
-            transfer.keep_whole();
         }
         transfer.settle(&mut self.peers);
         transfer.save(record, &mut self.peers);
@@ -224,6 +219,14 @@ impl Swarm {
             self.peers.send(record.proposer, message);
         }
         self.peers.report(Event::Custody(id, Box::new(receipt)));
+    }
+
+    pub(super) fn archived(&mut self, id: BlockId, kept: bool) {
+        let Some(record) = self.catalog.get_mut(id) else { return };
+        record.archived = kept;
+        if !kept {
+            record.evidence = IndexSet::default();
+        }
     }
 
     /// A proposer that announces a block which we already keep has missed our receipt.
@@ -350,10 +353,7 @@ impl Swarm {
             busy |= transfer.tend_publication(overlay, peers);
             transfer.save(record, peers);
             // The archive is written when the network and the disk have nothing better to do.
-            if transfer.to_archive.is_some()
-                && (!flowing || now - transfer.opened_at > LIVE_FOR)
-                && transfer.unsaved(record).is_empty()
-            {
+            if (!flowing || now - transfer.opened_at > LIVE_FOR) && record.saving.is_none() {
                 transfer.archive(record, peers);
             }
         }

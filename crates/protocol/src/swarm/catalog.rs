@@ -35,7 +35,7 @@ pub(super) struct Record {
     pub custody: IndexSet,
     /// Those that are on their way there.
     pub saving: Option<IndexSet>,
-    /// Whether the whole block, or the evidence against it, was given to the archive.
+    /// Whether the whole block, or the evidence against it, is in the archive, as far as is known.
     pub archived: bool,
     /// The chunks of that evidence.
     pub evidence: IndexSet,

@@ -2,6 +2,8 @@
 //!
 //! A live block always gets room. Old ones, whether a peer or a client asks for them, share a part
 //! of it and take turns. A block leaves when it is idle, and its record when its slot is pruned.
+//! A verdict that the archive has not taken, because it is off or the disk is full, stays until its
+//! room is needed: the other lanes may lose their chunks, or never have taken them.
 
 use std::time::Duration;
 
@@ -112,10 +114,9 @@ impl Swarm {
             if transfer.urgency != Urgency::Old && age > self.config.slot_duration.max(stay) {
                 transfer.urgency = Urgency::Old;
             }
-            // What a failing disk has not taken may be the last copy. It stays until its room is needed.
-            let is_saved = |record| transfer.unsaved(record).is_empty();
-            if now - transfer.used_at > IDLE && self.catalog.get(transfer.id()).is_none_or(is_saved)
-            {
+            let is_archived = self.catalog.get(transfer.id()).is_none_or(|record| record.archived);
+            let may_be_last_copy = transfer.phase == Phase::Settled && !is_archived;
+            if now - transfer.used_at > IDLE && !may_be_last_copy {
                 self.close_transfer(at);
             }
         }

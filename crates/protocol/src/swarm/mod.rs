@@ -306,6 +306,7 @@ impl Engine for Swarm {
             Input::Fetch(root, until) => self.fetch(root, until),
             Input::Rebuilt(block, verdict) => self.rebuilt(block, verdict),
             Input::Saved(block, synced) => self.saved(block, synced),
+            Input::Archived(block, kept) => self.archived(block, kept),
             Input::Loaded(block, stored) => self.loaded(block, stored),
             Input::Lost(id, chunks) => self.lost(id, &chunks),
             Input::Restored { header, chunks, archived } => {

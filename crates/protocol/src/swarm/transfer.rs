@@ -14,7 +14,7 @@ use super::repair::Repair;
 use super::stock::{Checked, Stock};
 use super::watch::Watch;
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{Answer, BlockId, Epoch, Header, Incident, IndexSet, Offence, Output, PeerId, Time};
+use crate::{BlockId, Epoch, Header, Incident, IndexSet, Offence, Output, PeerId, Time};
 
 /// A live block has stalled if this long brings less than a sixteenth of it.
 const STALL: Duration = Duration::from_millis(600);
@@ -293,14 +293,6 @@ impl Transfer {
         }
     }
 
-    /// Makes it this node's duty to keep k chunks, if it has rebuilt the block. Its lane is not enough
-    /// where a slot has several roots, since the other lanes may have refused this one.
-    pub fn keep_whole(&mut self) {
-        if let Some(Answer::Available(_)) = self.stock.answer() {
-            self.duty.add_all(&(0..self.stock.layout().k()).into());
-        }
-    }
-
     /// Starts asking for chunks by name: these, or any k.
     pub fn start_repair(&mut self, goal: Option<IndexSet>, peers: &mut Peers) {
         match &mut self.repair {
@@ -382,17 +374,12 @@ impl Transfer {
             return;
         }
         self.save_at = peers.now + PARTIAL_SAVE_GAP / 5;
-        let unsaved = self.unsaved(record);
+        let unsaved = self.duty.shared_with(self.stock.chunks()).without(&record.custody);
         if !unsaved.is_empty() {
             let pieces = self.stock.pieces(&unsaved);
             peers.outputs.push_back(Output::Save(Box::new(self.header), pieces));
             record.saving = Some(unsaved);
         }
-    }
-
-    /// The chunks that are owed to custody, and are so far only in memory.
-    pub fn unsaved(&self, record: &Record) -> IndexSet {
-        self.duty.shared_with(self.stock.chunks()).without(&record.custody)
     }
 
     /// Gives the verdict to the archive, if that is still to do.
@@ -401,7 +388,6 @@ impl Transfer {
         if let Verdict::Invalid(evidence) = &verdict {
             record.evidence = evidence.pieces().chunks.iter().map(|chunk| chunk.index()).collect();
         }
-        record.archived = true;
         peers.outputs.push_back(Output::Archive(Box::new(self.header), verdict));
     }
 

@@ -221,6 +221,7 @@ impl Rig {
                 self.handle(Input::Rebuilt(id, rebuild(&commitment, pieces).unwrap()));
             }
             Output::Save(header, _) => self.handle(Input::Saved(header.id(), true)),
+            Output::Archive(header, _) => self.handle(Input::Archived(header.id(), true)),
             Output::Load { block, .. } => self.handle(Input::Loaded(block, Stored::default())),
             Output::Dial(peer) => self.handle(Input::Disconnected(peer)),
             Output::Answer(root, answer) => _ = self.answers.insert(root, answer),
