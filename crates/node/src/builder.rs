@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use swell_protocol::{ChainId, Config, Engine, Input, RETAINED_SLOTS, SecretKey, Slot, Swarm};
+use swell_protocol::{
+    ChainId, Config, Engine, Epoch, Input, RETAINED_SLOTS, SecretKey, Slot, Swarm,
+};
 use swell_store::{Disk, OpenError, Options, Store};
 use tokio::sync::{Semaphore, watch};
 
@@ -14,8 +16,9 @@ use crate::clock::Timetable;
 use crate::config::{self, ConfigFile, FileError, RosterFile};
 use crate::driver::{Clients, Directory, Driver, Workers, inbox};
 use crate::handle::{MAX_PUBLISHING, Shared};
+use crate::prints::settings_print;
 use crate::transport::Transport;
-use crate::{Clock, EpochFile, Node, Socket, UdpSocket, ValidatorSet};
+use crate::{BadMargin, Clock, EpochFile, Node, Socket, UdpSocket, ValidatorSet, check_margin};
 
 /// A chunk makes three hops, so a tick adds some three times this to a block's time.
 const DEFAULT_TICK: Duration = Duration::from_millis(2);
@@ -53,7 +56,10 @@ pub enum StartError {
         /// What is wrong with it.
         cause: OpenError,
     },
-    /// The validator sets are out of order, or too many.
+    /// The dispersal margin is out of reach.
+    #[error(transparent)]
+    Margin(#[from] BadMargin),
+    /// The validator sets are wrong, out of order, or too many.
     #[error(transparent)]
     Epochs(#[from] crate::Error),
     /// The system had no threads or descriptors to give.
@@ -170,7 +176,7 @@ impl Builder {
     }
 
     /// How many signers of a certificate may fail with the block still safe. The default is an
-    /// eighth of the other validators, and 16 at most.
+    /// eighth of the other validators, and 16 at most. More than they can give is refused.
     pub fn dispersal_margin(mut self, signers: u32) -> Self {
         self.config.dispersal_margin = Some(signers);
         self
@@ -228,14 +234,12 @@ impl Builder {
         config.slots_follow_clock = self.genesis_unix_ms.is_some();
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
             .map_err(|cause| StartError::Store { path: self.data_dir, cause })?;
-        let socket =
-            match self.socket {
-                Some(socket) => socket,
-                None => Box::new(UdpSocket::bind(self.listen).map_err(|cause| {
-                    StartError::Bind { address: self.listen, setting: "listen", cause }
-                })?),
-            };
+        let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
+        let slot_ms = config.slot_duration.as_millis() as u64;
+        let settings_print =
+            settings_print(&config.chain, self.genesis_unix_ms, slot_ms, max_block_bytes);
+        let clients = Clients::new(config.leeway());
 
         let held = store.inventory();
         let timetable = self
@@ -248,22 +252,15 @@ impl Builder {
 
         let (mailer, inbox) = inbox::channel()?;
         let later = with_kept_sets(&self.first, self.later, &store)?;
-        let mut directory = Directory::new(self.first, mailer.clone());
-        for set in later {
-            directory.push(slot, set)?;
-        }
-        directory.expire(slot.saturating_sub(RETAINED_SLOTS));
-        let epochs = directory.epochs().to_vec();
+        let directory = list_epochs(self.first, later, slot, mailer.clone())?;
+        let epochs = directory.epochs();
+        check_place(&config, epochs, slot)?;
         let mut transport = Transport::new(&config.chain, &config.key, socket);
         directory.brief(&mut transport);
-        let key = config.key.public();
-        if epochs.iter().all(|epoch| epoch.find(&key).is_none()) {
-            tracing::warn!(%key, "this key is not in the roster; the node will wait until it is");
-        }
 
         let now = clock.now();
         let mut engine = (self.wrapper)(Swarm::new(config, epochs[0].clone(), slot, now.time));
-        let later = epochs.into_iter().skip(1).map(Input::Epoch);
+        let later = epochs[1..].iter().cloned().map(Input::Epoch);
         for input in later.chain(held.into_iter().map(Input::from)) {
             engine.handle(now.time, input);
         }
@@ -272,7 +269,7 @@ impl Builder {
             transport,
             directory,
             workers: Workers::new(Arc::new(store), mailer.clone(), self.coding_threads.max(1))?,
-            clients: Clients::new(),
+            clients,
             tick: clock.real(self.tick),
             clock,
             timetable,
@@ -291,6 +288,7 @@ impl Builder {
             running,
             local_addr,
             max_block_bytes,
+            settings_print,
         }));
         std::thread::Builder::new().name("swell-network".into()).spawn(move || {
             driver.run(inbox);
@@ -300,16 +298,56 @@ impl Builder {
     }
 }
 
+fn bind(address: SocketAddr) -> Result<Box<dyn Socket>, StartError> {
+    let refused = |cause| StartError::Bind { address, setting: "listen", cause };
+    Ok(Box::new(UdpSocket::bind(address).map_err(refused)?))
+}
+
+fn list_epochs(
+    first: ValidatorSet,
+    later: Vec<ValidatorSet>,
+    slot: Slot,
+    mailer: inbox::Mailer,
+) -> Result<Directory, crate::Error> {
+    first.check()?;
+    let mut directory = Directory::new(first, mailer);
+    for set in later {
+        directory.push(slot, set)?;
+    }
+    directory.expire(slot.saturating_sub(RETAINED_SLOTS));
+    Ok(directory)
+}
+
+/// Checks that the node has a place among the validators, and that they can give its margin.
+fn check_place(config: &Config, epochs: &[Arc<Epoch>], slot: Slot) -> Result<(), BadMargin> {
+    let key = config.key.public();
+    if epochs.iter().all(|epoch| epoch.find(&key).is_none()) {
+        tracing::warn!(%key, "this key is not in the roster; the node will wait until it is");
+    }
+    match (config.dispersal_margin, epochs.iter().rfind(|epoch| epoch.first_slot() <= slot)) {
+        (Some(wanted), Some(epoch)) => check_margin(wanted, epoch, &key, config.max_block_bytes),
+        _ => Ok(()),
+    }
+}
+
 /// Adds the sets that an earlier process was given, if they follow the builder's own.
 fn with_kept_sets(
     first: &ValidatorSet,
     mut later: Vec<ValidatorSet>,
     store: &Store,
 ) -> io::Result<Vec<ValidatorSet>> {
-    let parse = |json: Vec<u8>| serde_json::from_slice::<EpochFile>(&json).ok()?.try_into().ok();
+    let parse = |json: &[u8]| serde_json::from_slice::<EpochFile>(json).ok()?.try_into().ok();
     let newest = later.last().unwrap_or(first).first_slot;
-    let kept = store.epochs().list()?.into_iter().map_while(parse);
-    later.extend(kept.filter(|set: &ValidatorSet| set.first_slot > newest));
+    for json in store.epochs().list()? {
+        let Some::<ValidatorSet>(set) = parse(&json) else {
+            tracing::warn!("a kept validator set cannot be used; give it and later ones again");
+            break;
+        };
+        if set.first_slot > newest {
+            tracing::info!(slot = set.first_slot, "using a validator set from the data directory");
+            later.push(set);
+        }
+    }
     Ok(later)
 }
 
@@ -317,8 +355,10 @@ fn open_store(
     disk: Option<Arc<dyn Disk>>,
     path: &std::path::Path,
     config: &Config,
-    options: Options,
+    mut options: Options,
 ) -> Result<Store, OpenError> {
+    // The next slot that is asked for may be as late as a signed one was early.
+    options.doubted_slots = options.doubted_slots.max(2 * (config.leeway() - 1));
     let disk = match disk {
         Some(disk) => disk,
         None => Arc::new(swell_store::Directory::new(path)?),

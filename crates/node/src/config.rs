@@ -140,8 +140,7 @@ impl RosterFile {
 
     /// A few digits by which operators can tell whether they hold the same roster.
     pub fn fingerprint(&self) -> String {
-        let canonical = serde_json::to_vec(self).expect("a roster is plain data");
-        blake3::hash(&canonical).to_hex()[..12].into()
+        crate::prints::fingerprint(self)
     }
 
     /// The epoch to which `slot` belongs, for checking what was signed in it.

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::config::{self, ConfigFile, RosterFile};
 use crate::http::Server;
-use crate::{Builder, Node, StartError};
+use crate::{Builder, Mismatch, Node, StartError};
 
 /// Reads from the disk on behalf of clients, at once.
 const MAX_BLOCKING_THREADS: usize = 8;
@@ -99,21 +99,27 @@ async fn drain(node: &Node) {
     }
 }
 
-/// Gives the node the roster's epochs that follow its current one.
+/// Gives the node the roster's epochs that follow its current one. It fails if that does not make
+/// the two agree, so that the log has no fingerprint but of what the node runs with.
 async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Error>> {
-    let roster = RosterFile::load(path)?;
-    let (fingerprint, current) = (roster.fingerprint(), node.status().await?.swarm.epoch);
-    for epoch in roster.epochs.into_iter().filter(|epoch| epoch.first_slot >= current) {
-        node.set_validators(epoch.try_into()?).await?;
+    let (roster, status) = (RosterFile::load(path)?, node.status().await?);
+    if let Err(mismatch @ (Mismatch::Settings | Mismatch::Differs(_))) =
+        status.roster.compare(&roster)
+    {
+        return Err(mismatch.into());
     }
-    tracing::info!(fingerprint, "reloaded the roster");
+    for epoch in roster.epochs.iter().filter(|epoch| epoch.first_slot >= status.swarm.epoch) {
+        node.set_validators(epoch.clone().try_into()?).await?;
+    }
+    node.status().await?.roster.compare(&roster)?;
+    tracing::info!(fingerprint = roster.fingerprint(), "reloaded the roster");
     Ok(())
 }
 
 /// Logs the first readiness, and every long loss of it with its end. It returns if the node stops.
 async fn log_readiness(node: &Node) {
     let (mut last_ready, mut said_ready, mut said_unready) = (Instant::now(), false, false);
-    while let Ok(ready) = node.ask(|driver| driver.swarm().is_ready()).await {
+    while let Ok(ready) = node.is_ready().await {
         if ready {
             if !said_ready {
                 tracing::info!("ready");

@@ -15,7 +15,7 @@ use tokio::time::timeout_at;
 use crate::driver::Driver;
 use crate::driver::inbox::Mailer;
 use crate::metrics::SocketId;
-use crate::{Event, Events, Status, ValidatorSet};
+use crate::{BadEpoch, Event, Events, MAX_FUTURE_EPOCHS, Status, ValidatorSet};
 
 /// Even a caller who will not wait gives the network thread this long to look.
 const MIN_PATIENCE: Duration = Duration::from_millis(300);
@@ -55,6 +55,14 @@ pub enum Error {
     /// A validator set came out of order.
     #[error("another validator set already begins at slot {0}; give a later first slot")]
     EpochOrder(Slot),
+    /// A validator set came too far ahead of its time.
+    #[error(
+        "a node takes {MAX_FUTURE_EPOCHS} future epochs at most; add more once some have begun"
+    )]
+    TooManyEpochs,
+    /// A validator set is wrong in itself.
+    #[error(transparent)]
+    BadEpoch(#[from] BadEpoch),
     /// A validator set is in use, and is not on disk.
     #[error("a restart would lose this validator set ({0}); check the disk, and give it again")]
     EpochNotKept(std::io::Error),
@@ -123,6 +131,7 @@ pub(crate) struct Shared {
     pub running: watch::Receiver<()>,
     pub local_addr: SocketAddr,
     pub max_block_bytes: u64,
+    pub settings_print: String,
 }
 
 impl Drop for Shared {
@@ -267,8 +276,8 @@ impl Node {
 
     /// What the node knows and is doing.
     pub async fn status(&self) -> Result<Status, Error> {
-        let max_block_bytes = self.max_block_bytes();
-        self.ask(move |driver| Status::of(driver, max_block_bytes)).await
+        let (max_block_bytes, settings) = (self.max_block_bytes(), self.0.settings_print.clone());
+        self.ask(move |driver| Status::of(driver, max_block_bytes, settings)).await
     }
 
     /// The node's metrics, in the text format that Prometheus scrapes.

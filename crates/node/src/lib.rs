@@ -37,7 +37,7 @@
 //! | `driver` | the network thread, and the workers that code and use the disk |
 //! | `transport` | authenticated datagrams, over QUIC |
 //! | `socket`, `clock` | the world outside, which can be replaced |
-//! | [`config`], [`http`], `metrics`, [`daemon`] | a node as a process of its own |
+//! | [`config`], `prints`, [`http`], `metrics`, [`daemon`] | a node as a process of its own |
 
 mod builder;
 mod clock;
@@ -48,6 +48,7 @@ mod event;
 mod handle;
 pub mod http;
 mod metrics;
+mod prints;
 mod socket;
 mod status;
 mod transport;
@@ -59,6 +60,7 @@ pub use config::{ConfigFile, RosterFile};
 pub use driver::QueueDrops;
 pub use event::{Event, Events};
 pub use handle::{Error, Node, Outcome, Publication};
+pub use prints::{EpochPrint, Mismatch, RosterPrints};
 pub use socket::{Burst, Route, SOCKET_BUFFER_BYTES, Socket, UdpSocket};
 pub use status::{Counters, Counts, Status, StoreStatus};
 pub use swell_codec::{Evidence, Root};
@@ -67,4 +69,6 @@ pub use swell_protocol::{
     Validator,
 };
 pub use transport::{Probed, QuicSettings, TransportCounters, TransportDrops, probe};
-pub use validators::{BadEpoch, EpochFile, Turns, ValidatorSet};
+pub use validators::{
+    BadEpoch, BadMargin, EpochFile, MAX_FUTURE_EPOCHS, Turns, ValidatorSet, check_margin,
+};

@@ -22,9 +22,6 @@ const BYTES_PER_MBIT: f64 = 125_000.0;
 const DELIVERY_BUCKETS_S: [f64; 14] =
     [0.1, 0.25, 0.5, 0.75, 1.0, 1.25, 1.5, 1.75, 2.0, 2.5, 3.0, 4.0, 6.0, 12.0];
 
-/// A block that is more slots old than this was fetched, not delivered, and its time means nothing.
-const LIVE_SLOTS: Slot = 2;
-
 const BLOCK_EVENTS: [&str; 6] =
     ["announced", "available", "invalid", "missing", "published", "dispersed"];
 
@@ -35,10 +32,12 @@ const WELL_FORMED: &str = "metrics have valid names, each its own";
 pub struct Metrics {
     delivery_seconds: Histogram,
     blocks: IntCounterVec,
+    /// A block that is more slots old than this was fetched, not delivered, and its time means nothing.
+    live_slots: Slot,
 }
 
 impl Metrics {
-    pub fn new() -> Self {
+    pub fn new(live_slots: Slot) -> Self {
         let help = "Time from the first sight of a live block's header to its bytes";
         let delivery = HistogramOpts::from(options("delivery_seconds", help));
         let delivery = delivery.buckets(DELIVERY_BUCKETS_S.into());
@@ -46,12 +45,13 @@ impl Metrics {
         Self {
             delivery_seconds: Histogram::with_opts(delivery).expect(WELL_FORMED),
             blocks: family("blocks", "Blocks, by what became of them here", "event", counts),
+            live_slots,
         }
     }
 
     /// Counts something that happened during `slot`.
     pub fn observe(&self, slot: Slot, news: &News) {
-        let is_live = |block: &BlockId| slot.saturating_sub(block.slot) <= LIVE_SLOTS;
+        let is_live = |block: &BlockId| slot.saturating_sub(block.slot) <= self.live_slots;
         let event = match news {
             News::Announced(..) => "announced",
             News::Available(_, timing) if timing.verdict.is_zero() => "published",

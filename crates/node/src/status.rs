@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::driver::Driver;
-use crate::{QueueDrops, TransportCounters};
+use crate::{QueueDrops, RosterPrints, TransportCounters};
 
 /// Counts by name.
 pub type Counts = BTreeMap<String, u64>;
@@ -24,6 +24,8 @@ pub struct Status {
     pub next_turn_in_ms: Option<u64>,
     /// The longest block that the network takes.
     pub max_block_bytes: u64,
+    /// What it runs with, to compare with a roster file or another node.
+    pub roster: RosterPrints,
     /// Connections that are up.
     pub connections: usize,
     /// Those of them whose path cannot carry a chunk in one piece.
@@ -80,7 +82,7 @@ pub struct Counters {
 }
 
 impl Status {
-    pub(crate) fn of(driver: &Driver, max_block_bytes: u64) -> Self {
+    pub(crate) fn of(driver: &Driver, max_block_bytes: u64, settings: String) -> Self {
         let (swarm, store) = (driver.swarm(), driver.workers.store());
         let (counters, usage) = (swarm.counters(), store.usage());
         let next_turn = swarm.next_turn();
@@ -91,6 +93,7 @@ impl Status {
             next_turn,
             next_turn_in_ms: until_turn.map(|span| span.as_millis() as u64),
             max_block_bytes,
+            roster: RosterPrints { settings, epochs: driver.directory.prints() },
             connections,
             narrow_paths,
             store: StoreStatus {

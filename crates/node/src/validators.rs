@@ -3,9 +3,14 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use swell_codec::Layout;
 use swell_protocol::{
-    Epoch, Listed, Roster, RosterError, Schedule, Slot, StakeWeighted, Validator,
+    Certificate, Epoch, Listed, PublicKey, Roster, RosterError, Schedule, Slot, StakeWeighted,
+    Validator,
 };
+
+/// A node takes so many sets ahead of their time. A chain knows its next, or perhaps the next few.
+pub const MAX_FUTURE_EPOCHS: usize = 16;
 
 /// Who validates from some slot on, and in what order they propose.
 #[derive(Clone, Debug)]
@@ -42,6 +47,17 @@ impl ValidatorSet {
     #[must_use]
     pub fn taking(self, turns: Turns) -> Self {
         Self { turns, ..self }
+    }
+
+    /// Checks that listed turns name validators.
+    pub(crate) fn check(&self) -> Result<(), BadEpoch> {
+        let last = self.roster.validators().len() - 1;
+        match &self.turns {
+            Turns::Listed(turns) if turns.iter().max().is_none_or(|&position| position > last) => {
+                Err(BadEpoch::Schedule(last))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// How it is written, if it can be.
@@ -95,7 +111,7 @@ pub struct EpochFile {
     pub validators: Vec<Validator>,
 }
 
-/// Why an [`EpochFile`] is not a [`ValidatorSet`].
+/// What is wrong with a validator set.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadEpoch {
     /// The list of validators is wrong.
@@ -110,14 +126,35 @@ impl TryFrom<EpochFile> for ValidatorSet {
     type Error = BadEpoch;
 
     fn try_from(file: EpochFile) -> Result<Self, BadEpoch> {
-        let mut set = Self::new(file.first_slot, Roster::new(file.validators)?, file.seed);
-        if let Some(turns) = file.schedule {
-            let last = set.roster.validators().len() - 1;
-            if turns.iter().max().is_none_or(|&position| position > last) {
-                return Err(BadEpoch::Schedule(last));
-            }
-            set.turns = Turns::Listed(turns);
-        }
+        let turns = file.schedule.map_or(Turns::ByStake, Turns::Listed);
+        let set =
+            Self::new(file.first_slot, Roster::new(file.validators)?, file.seed).taking(turns);
+        set.check()?;
         Ok(set)
     }
+}
+
+/// A dispersal margin that the validators could not give even if all of them signed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "this roster cannot give a dispersal margin of {wanted}, so no block would count as dispersed; \
+     set `dispersal_margin` to {best} at most, or leave it out"
+)]
+pub struct BadMargin {
+    wanted: u32,
+    best: u32,
+}
+
+/// Checks the margin that the validator with `key` wants, for the longest block.
+pub fn check_margin(
+    wanted: u32,
+    epoch: &Epoch,
+    key: &PublicKey,
+    max_block_bytes: u64,
+) -> Result<(), BadMargin> {
+    let (Some(me), Ok(layout)) = (epoch.find(key), Layout::of(max_block_bytes)) else {
+        return Ok(());
+    };
+    let best = Certificate::best_margin(epoch, me, layout).unwrap_or(0);
+    if wanted <= best { Ok(()) } else { Err(BadMargin { wanted, best }) }
 }

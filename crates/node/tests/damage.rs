@@ -110,3 +110,27 @@ fn the_guard_outlives_its_directory() {
     assert!(matches!(store.reserve(4), Err(GuardError::MayHaveSigned(4))));
     store.reserve(5).unwrap();
 }
+
+#[tokio::test]
+async fn a_lost_guard_doubts_every_slot_that_may_have_been_signed() {
+    let cluster = Cluster::new(1);
+    let slot_duration = std::time::Duration::from_millis(100);
+    let start = || cluster.builder(0).slot_duration(slot_duration).slot(50).start().unwrap();
+    let node = start();
+    node.publish(79, "as early as can be").await.unwrap();
+    node.shutdown().await;
+    for file in fs::read_dir(cluster.data_dir(0)).unwrap().map(Result::unwrap) {
+        if file.file_name() != "identity" {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+
+    let node = start();
+    for slot in [21, 79] {
+        let refusal = node.publish(slot, "another block").await;
+        assert!(
+            matches!(refusal, Err(swell_node::Error::Guard(GuardError::MayHaveSigned(_)))),
+            "{slot}"
+        );
+    }
+}

@@ -28,7 +28,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// The settings of Tidewater: 6 s slots, and room for twice its 16 MB blocks.
+    /// The defaults: 6 s slots, and room for twice a block of 16 MB.
     pub fn new(chain: ChainId, key: SecretKey, seed: [u8; 32]) -> Self {
         Self {
             chain,
@@ -42,8 +42,9 @@ impl Config {
     }
 
     /// How many slots a block may be early or late and still be relayed as live: two, or more where
-    /// slots are so short that nodes disagree by more.
-    pub(crate) fn leeway(&self) -> u64 {
+    /// slots are so short that nodes disagree by more. A node itself publishes one slot less early or
+    /// late than this.
+    pub fn leeway(&self) -> u64 {
         (3000 / self.slot_duration.as_millis().max(100) as u64).max(2)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use swell_codec::Layout;
 
-use crate::{BlockId, ChainId, Epoch, Header, IndexSet, PublicKey, SecretKey, Signature};
+use crate::{BlockId, ChainId, Epoch, Header, IndexSet, PeerId, PublicKey, SecretKey, Signature};
 
 /// A validator's word that these chunks are synced to its disk, and will be served for 100 slots.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +83,16 @@ impl Certificate {
         let holdings: Vec<_> = self.receipts.iter().map(|receipt| &receipt.chunks).collect();
         let proven = margin(self.header.commitment.layout(), &holdings);
         if proven >= Some(self.margin) { Ok(()) } else { Err(BadCertificate::Margin) }
+    }
+
+    /// The margin that a block of `proposer` would have if every other validator signed for it.
+    pub fn best_margin(epoch: &Epoch, proposer: PeerId, layout: Layout) -> Option<u32> {
+        let lanes = epoch.lanes();
+        let custody: Vec<_> = (0..lanes.count()).map(|lane| lanes.custody(lane, layout)).collect();
+        let holdings = custody.iter().enumerate().flat_map(|(lane, chunks)| {
+            lanes.members(lane).iter().filter(|&&peer| peer != proposer).map(move |_| chunks)
+        });
+        margin(layout, &holdings.collect::<Vec<_>>())
     }
 }
 

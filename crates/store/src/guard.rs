@@ -37,10 +37,6 @@ const MAX_SPANS: usize = 8;
 /// On disk, what follows this is spans.
 const SPANS_FOLLOW: Slot = Slot::MAX;
 
-/// If both copies are lost, the next slot asked for and so many after it are refused. A node
-/// publishes only within a few slots of its clock, so it cannot have signed for a later one.
-const DOUBTED_SLOTS: u64 = 8;
-
 /// Why this node must not sign.
 #[derive(Debug, thiserror::Error)]
 pub enum GuardError {
@@ -64,6 +60,8 @@ pub enum GuardError {
 pub struct Guard {
     file: Mutex<Arc<dyn File>>,
     seal: Seal,
+    /// See [`Options::doubted_slots`](crate::Options::doubted_slots).
+    doubted_slots: u64,
     state: Mutex<State>,
 }
 
@@ -89,9 +87,14 @@ enum Claim {
 
 impl Guard {
     /// `used` says that a node has run here, so that a missing guard is a lost one.
-    pub(crate) fn open(disk: &dyn Disk, seal: Seal, used: bool) -> io::Result<Self> {
+    pub(crate) fn open(
+        disk: &dyn Disk,
+        seal: Seal,
+        used: bool,
+        doubted_slots: u64,
+    ) -> io::Result<Self> {
         let file = Mutex::new(disk.create(NAME)?.into());
-        let guard = Self { file, seal, state: Mutex::default() };
+        let guard = Self { file, seal, doubted_slots, state: Mutex::default() };
         let mut state = guard.read();
         if state.floor.is_none() && !used {
             state.floor = Some(0);
@@ -113,7 +116,7 @@ impl Guard {
     pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
         let mut state = locked(&self.state);
         let Some(floor) = state.floor else {
-            state.floor = Some(slot.saturating_add(DOUBTED_SLOTS + 1));
+            state.floor = Some(slot.saturating_add(self.doubted_slots).saturating_add(1));
             return Err(GuardError::MayHaveSigned(slot));
         };
         match state.slots.get(&slot) {

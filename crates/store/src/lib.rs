@@ -37,7 +37,7 @@ use frame::Seal;
 pub use guard::{Guard, GuardError};
 pub use identity::FORMAT_VERSION;
 
-/// How much of the disk the archive may take. Custody takes what it needs.
+/// The store's settings. Only the archive has a budget: custody takes what it needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
     /// The budget for whole blocks. Zero keeps none.
@@ -46,6 +46,9 @@ pub struct Options {
     pub evidence_bytes: u64,
     /// The archive always leaves this much of the disk free, for custody.
     pub reserve_bytes: u64,
+    /// If the signing guard is lost, the next slot asked for and so many after it are refused. They
+    /// must span all that the node may publish for at one moment.
+    pub doubted_slots: u64,
 }
 
 impl Default for Options {
@@ -55,6 +58,7 @@ impl Default for Options {
             archive_bytes: 2_000_000_000,
             evidence_bytes: 150_000_000,
             reserve_bytes: 1_000_000_000,
+            doubted_slots: 8,
         }
     }
 }
@@ -182,7 +186,7 @@ impl Store {
         let marked = used && identity::check(&*disk, chain, &key.public())?;
         let seal = Seal::new(chain, key);
         // The guard comes first, so that a marked directory has always had one.
-        let guard = Guard::open(&*disk, seal.clone(), used)?;
+        let guard = Guard::open(&*disk, seal.clone(), used, options.doubted_slots)?;
         if used {
             // The last process may have died with names unsynced. A failing disk does not stop us.
             let mended =

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use swell_node::http::model::Published;
 use swell_protocol::{PublishError, Slot};
 
-use crate::client::{Client, Target, refusal};
+use crate::client::{Client, Reply, Target, refusal};
 
 /// How often to ask again while the chain has yet to reach our turn, or the node is catching up.
 const POLL: Duration = Duration::from_millis(100);
@@ -52,16 +52,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         false => String::new(),
     };
 
-    let start = Instant::now();
-    let answer = loop {
+    let answer = insist(timeout, || {
         let slot = args.slot.map_or_else(|| await_turn(&client), Ok)?;
-        match client.post(&format!("/v1/slots/{slot}/block{query}"), &block)? {
-            Err(problem) if problem.error == "catching_up" && start.elapsed() < timeout => {
-                sleep(POLL);
-            }
-            reply => break reply.map_err(refusal)?,
-        }
-    };
+        client.post(&format!("/v1/slots/{slot}/block{query}"), &block)
+    })?;
     let published: Published = serde_json::from_slice(&answer)?;
     if args.json {
         println!("{}", serde_json::to_string(&published)?);
@@ -74,6 +68,22 @@ pub fn run(args: Args) -> Result<ExitCode> {
             .with_context(|| format!("cannot write {}; choose another path", path.display()))?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Repeats `attempt` while the node is catching up, for `patience` from its first refusal.
+fn insist(patience: Duration, mut attempt: impl FnMut() -> Result<Reply>) -> Result<Vec<u8>> {
+    let mut refused_at = None;
+    loop {
+        match attempt()? {
+            Err(problem)
+                if problem.error == "catching_up"
+                    && refused_at.get_or_insert_with(Instant::now).elapsed() < patience =>
+            {
+                sleep(POLL);
+            }
+            reply => return reply.map_err(refusal),
+        }
+    }
 }
 
 fn await_turn(client: &Client) -> Result<Slot> {
@@ -92,5 +102,20 @@ fn await_turn(client: &Client) -> Result<Slot> {
             eprintln!("waiting for this validator's turn: slot {turn}{}", when.unwrap_or_default());
         }
         sleep(wait.unwrap_or(POLL).max(Duration::from_millis(1)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swell_node::http::model::Problem;
+
+    use super::*;
+
+    #[test]
+    fn a_long_wait_for_the_turn_uses_up_no_patience() {
+        let patience = Duration::from_secs(1);
+        let mut refusal = Some(Problem { error: "catching_up".into(), message: String::new() });
+        let attempt = || Ok(refusal.take().inspect(|_| sleep(patience)).map_or(Ok(vec![7]), Err));
+        assert_eq!(insist(patience, attempt).unwrap(), [7]);
     }
 }

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use swell_node::config::random_bytes;
-use swell_node::{EpochFile, RosterFile, ValidatorSet, unix_ms};
+use swell_node::{EpochFile, Error, MAX_FUTURE_EPOCHS, RosterFile, ValidatorSet, unix_ms};
 use swell_protocol::{PublicKey, Slot, Validator};
 
 /// Ten minutes of 6 s slots, for the new file to reach every validator.
@@ -106,6 +106,10 @@ fn next_epoch(
     let first_slot = (at_slot.or(now.map(|now| (now + NOTICE_SLOTS).max(taken + 1))))
         .context("this chain advances its own slots; give --at-slot")?;
     ensure!(first_slot > taken, "slot {first_slot} is too early; give one after {taken}");
+    if let Some(now) = now {
+        let waiting = roster.epochs.iter().filter(|epoch| epoch.first_slot > now).count();
+        ensure!(waiting < MAX_FUTURE_EPOCHS, Error::TooManyEpochs);
+    }
 
     if last.schedule.is_some() {
         eprintln!(

@@ -178,6 +178,70 @@ fn a_node_of_another_chain_is_alive_but_not_ready_and_both_ends_say_why() {
 }
 
 #[test]
+fn the_doctor_sees_a_node_that_does_not_run_by_its_roster() {
+    let network = Network::init(1, "");
+    let path = network.path("net/roster.toml");
+    let original = fs::read(&path).unwrap();
+    let node = network.start(0..1).remove(0);
+    network.succeeds("roster change net/roster.toml --at-slot 900");
+    assert_says(&doctor(&network, "@0"), &["fail roster: the node lacks the roster's epoch"]);
+    node.signal(Signal::HUP);
+    eventually("the reload", || network.path("net/validator-0/data/900.epoch").exists());
+    assert!(!doctor(&network, "@0").contains(" roster: the node"));
+    network.edit_roster(|roster| roster.epochs[1].validators[0].stake += 1);
+    assert_says(&doctor(&network, "@0"), &["fail roster: the node's epoch of slot 900 is not"]);
+    node.terminate();
+
+    // The change is withdrawn, and the data directory remembers it.
+    fs::write(&path, original).unwrap();
+    let node = network.start(0..1).remove(0);
+    assert_says(&doctor(&network, "@0"), &["warn roster: the node was given", "delete 900.epoch"]);
+    assert_says(&node.terminate(), &["from the data directory"]);
+    fs::remove_file(network.path("net/validator-0/data/900.epoch")).unwrap();
+    let _node = network.start(0..1);
+    assert!(!doctor(&network, "@0").contains(" roster: the node"));
+}
+
+#[test]
+fn a_reload_does_not_claim_settings_that_only_a_start_reads() {
+    let network = Network::init(1, "");
+    let log = network.path("log");
+    let node = Running::logging_to(&log, &mut network.command("run @0"));
+    network.succeeds("status --wait-ready 60 @0");
+    network.edit_roster(|roster| roster.max_block_bytes = 1000);
+    node.signal(Signal::HUP);
+    let logged = || fs::read_to_string(&log).unwrap();
+    eventually("the reload", || logged().contains("reloaded"));
+    eventually("its reason", || logged().contains("restart it"));
+    assert_says(&doctor(&network, "@0"), &["fail roster: the node runs with another"]);
+}
+
+#[test]
+fn a_margin_or_an_epoch_that_no_node_could_take_is_refused() {
+    let network = Network::init(4, "");
+    assert_says(&doctor(&network, "--dispersal-margin 3 @0"), &["fail config: this roster cannot"]);
+    assert!(!doctor(&network, "--dispersal-margin 1 @0").contains("fail config"));
+    let log = network.path("log");
+    let _node = Running::logging_to(&log, &mut network.command("run --dispersal-margin 3 @0"));
+    eventually("a refusal", || fs::read_to_string(&log).unwrap().contains("`dispersal_margin`"));
+
+    for first_slot in 1000..1016 {
+        network.succeeds(&format!("roster change net/roster.toml --at-slot {first_slot}"));
+    }
+    network.fails("roster change net/roster.toml --at-slot 2000", "16 future epochs at most");
+}
+
+#[test]
+fn a_lone_validator_waits_for_nobody_when_it_stops() {
+    let network = Network::init(1, "--slot-ms 3600000");
+    let node = network.start(0..1).remove(0);
+    fs::write(network.path("block"), block(0, 1000)).unwrap();
+    network.succeeds("publish block @0");
+    let log = node.terminate();
+    assert!(!log.contains("dispersed"), "{log}");
+}
+
+#[test]
 fn flags_override_the_environment_which_overrides_the_file() {
     let network = Network::init(1, "");
     let [by_env, by_flag, monitor] = [1, 2, 3].map(|offset| network.port + offset);

@@ -11,6 +11,8 @@ mod upload;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
+use swell_protocol::RETAINED_SLOTS;
+
 use crate::history::{Answer, Digest, Event, History, Record};
 use crate::plan::{Conduct, Plan};
 pub(crate) use life::Life;
@@ -193,7 +195,7 @@ impl<'a> Facts<'a> {
 
     /// When nodes may forget a block.
     pub fn expiry_s(&self, block: usize) -> f64 {
-        let slot = self.plan.blocks[block].slot + self.plan.node.custody_slots;
+        let slot = self.plan.blocks[block].slot + RETAINED_SLOTS;
         self.plan.slot_start(slot).as_secs_f64()
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use swell_protocol::RETAINED_SLOTS;
 
 use super::{
     Action, Adversary, Conduct, Direction, DiskFault, DiskState, Epoch, Link, Plan, Step, millis,
@@ -198,7 +199,7 @@ impl<'a> Resolver<'a> {
     /// Draws from the blocks that are at least a slot old, and will be in custody for a while yet.
     fn fetches(&mut self, count: usize, skew: f64, at: Duration, plan: &Plan) -> Vec<Action> {
         let old = plan.blocks.iter().enumerate().filter(|(_, block)| {
-            let expiry = plan.slot_start(block.slot + plan.node.custody_slots);
+            let expiry = plan.slot_start(block.slot + RETAINED_SLOTS);
             block.at + plan.slot_length() <= at && at + REPAIR_WINDOW < expiry
         });
         let ranked: Vec<_> = old.map(|(index, _)| index).enumerate().collect();

@@ -225,8 +225,6 @@ pub struct Block {
 pub struct NodeSettings {
     /// The length of a slot.
     pub slot_s: f64,
-    /// How many slots acknowledged chunks are served for.
-    pub custody_slots: u64,
     /// Room for whole recent blocks, in MB. The default is the node's own.
     pub archive_mb: Option<u64>,
     /// The timeout of each `get`. A client that is told "missing" asks again.
@@ -235,7 +233,7 @@ pub struct NodeSettings {
 
 impl Default for NodeSettings {
     fn default() -> Self {
-        Self { slot_s: 6.0, custody_slots: 100, archive_mb: None, get_timeout_s: 4.0 }
+        Self { slot_s: 6.0, archive_mb: None, get_timeout_s: 4.0 }
     }
 }
 

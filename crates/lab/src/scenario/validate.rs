@@ -53,7 +53,6 @@ impl Scenario {
         within("warm_up_s", self.warm_up_s, SECONDS)?;
         within("tail_s", self.tail_s, SECONDS)?;
         within("node.slot_s", self.node.slot_s, 0.1..=3_600.0)?;
-        within("node.custody_slots", self.node.custody_slots as f64, 1.0..=100_000.0)?;
         within("node.get_timeout_s", self.node.get_timeout_s, 0.1..=60.0)?;
         within("expect.deadline_s", self.expect.deadline_s, SECONDS)?;
         within("expect.target_p99_s", self.expect.target_p99_s, SECONDS)?;

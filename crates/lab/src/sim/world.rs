@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use swell_codec::{Encoded, Root};
-use swell_protocol::{BlockId, PublishError, Purpose};
+use swell_protocol::{BlockId, PublishError, Purpose, RETAINED_SLOTS};
 
 use super::machine::{Machine, Totals};
 use super::wire::{Traffic, tick_at, time_of};
@@ -229,7 +229,7 @@ impl World {
         let block = &plan.blocks[index];
         let root = self.roots[index].get(block.variant_for(validator) as usize);
         if let Some(&root) = root.filter(|_| self.honest[validator]) {
-            let expires = plan.slot_start(block.slot + plan.node.custody_slots);
+            let expires = plan.slot_start(block.slot + RETAINED_SLOTS);
             self.machines[validator].wish(now, root, expires);
         }
     }

@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use swell_codec::Commitment;
+use swell_protocol::RETAINED_SLOTS;
 use tokio::time::{sleep, timeout};
 
 use super::harness::{Harness, locked};
@@ -46,7 +47,7 @@ impl Harness {
         rng.set_stream(node.index as u64);
         let acknowledged = locked(&node.acknowledged);
         let blocks = plan.blocks.iter().zip(&self.publications);
-        let kept = blocks.filter(|(b, _)| now < plan.slot_start(b.slot + plan.node.custody_slots));
+        let kept = blocks.filter(|(b, _)| now < plan.slot_start(b.slot + RETAINED_SLOTS));
         let mut chosen = Vec::new();
         for commitment in kept.flat_map(|(_, publication)| publication.commitments()) {
             let chunks = acknowledged.get(&commitment.root()).into_iter().flat_map(|c| c.iter());

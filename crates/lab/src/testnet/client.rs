@@ -12,6 +12,7 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use swell_codec::{Commitment, Root};
 use swell_node::Event as Notice;
+use swell_protocol::RETAINED_SLOTS;
 use tokio::sync::OnceCell;
 
 use super::api::{Events, Expected};
@@ -181,7 +182,7 @@ impl Harness {
         let (plan, node) = (&self.setup.plan, self.node(index)?);
         let variant = plan.blocks[block].variant_for(index);
         let root = self.variants(block).await[variant as usize].commitment.root();
-        let expires = plan.slot_start(plan.blocks[block].slot + plan.node.custody_slots);
+        let expires = plan.slot_start(plan.blocks[block].slot + RETAINED_SLOTS);
         let (timeout_s, timeout) = (plan.node.get_timeout_s, self.clock.real(plan.get_timeout()));
         loop {
             node.up().await;

@@ -9,7 +9,7 @@ use crate::{Block, open_with};
 
 /// Room for three of the tests' blocks, and for the evidence against one.
 const OPTIONS: Options =
-    Options { archive_bytes: 350_000, evidence_bytes: 200_000, reserve_bytes: 0 };
+    Options { archive_bytes: 350_000, evidence_bytes: 200_000, reserve_bytes: 0, doubted_slots: 8 };
 
 fn keep(store: &Store, block: Block) -> bool {
     store.archive(&block.header, &block.verdict())

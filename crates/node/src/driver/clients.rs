@@ -62,12 +62,12 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new() -> Self {
+    pub fn new(live_slots: Slot) -> Self {
         Self {
             verdicts: Waiting::new(),
             certificates: Waiting::new(),
             events: broadcast::Sender::new(EVENT_CAPACITY),
-            metrics: Metrics::new(),
+            metrics: Metrics::new(live_slots),
         }
     }
 

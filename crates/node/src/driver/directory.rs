@@ -13,10 +13,7 @@ use swell_protocol::{Epoch, PeerId, PublicKey, Slot};
 use super::inbox::Mailer;
 use super::workers::Crew;
 use crate::transport::Transport;
-use crate::{Error, ValidatorSet};
-
-/// A chain knows its next validator set, or perhaps the next few.
-const MAX_FUTURE_EPOCHS: usize = 16;
+use crate::{EpochPrint, Error, MAX_FUTURE_EPOCHS, ValidatorSet};
 
 /// One slow name server must not hold up every dial.
 const LOOKUP_THREADS: usize = 4;
@@ -30,7 +27,7 @@ pub struct Directory {
     /// How many of them have expired.
     expired: usize,
     /// What each of them was made from.
-    sets: Vec<ValidatorSet>,
+    sets: Vec<(ValidatorSet, EpochPrint)>,
     /// How often each validator that is about to move has been dialled.
     movers: BTreeMap<PeerId, usize>,
     names: BTreeMap<PeerId, Name>,
@@ -64,16 +61,30 @@ impl Directory {
     pub fn new(first: ValidatorSet, mailer: Mailer) -> Self {
         let epochs = vec![Arc::new(first.clone().into_epoch(None))];
         let (movers, names) = Default::default();
-        Self { epochs, expired: 0, sets: vec![first], movers, names, lookups: None, mailer }
+        let print = EpochPrint::of(&first);
+        Self {
+            epochs,
+            expired: 0,
+            sets: vec![(first, print)],
+            movers,
+            names,
+            lookups: None,
+            mailer,
+        }
     }
 
     pub fn epochs(&self) -> &[Arc<Epoch>] {
         &self.epochs
     }
 
+    pub fn prints(&self) -> Vec<EpochPrint> {
+        self.sets.iter().map(|(_, print)| print.clone()).collect()
+    }
+
     /// Adds the next epoch. It gives none if this one is already known.
     pub fn push(&mut self, slot: Slot, set: ValidatorSet) -> Result<Option<Arc<Epoch>>, Error> {
-        if self.sets.iter().any(|known| known.matches(&set)) {
+        set.check()?;
+        if self.sets.iter().any(|(known, _)| known.matches(&set)) {
             return Ok(None);
         }
         let newest = &self.epochs[self.epochs.len() - 1];
@@ -81,10 +92,11 @@ impl Directory {
             return Err(Error::EpochOrder(newest.first_slot()));
         }
         if self.epochs.iter().filter(|e| e.first_slot() > slot).count() >= MAX_FUTURE_EPOCHS {
-            return Err(Error::Busy);
+            return Err(Error::TooManyEpochs);
         }
         let epoch = Arc::new(set.clone().into_epoch(Some(newest)));
-        self.sets.push(set);
+        let print = EpochPrint::of(&set);
+        self.sets.push((set, print));
         self.epochs.push(epoch.clone());
         Ok(Some(epoch))
     }

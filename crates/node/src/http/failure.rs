@@ -52,6 +52,8 @@ impl From<Error> for Failure {
             Error::NotDispersed => (StatusCode::GATEWAY_TIMEOUT, "not_dispersed"),
             Error::SlotsFollowClock => (StatusCode::CONFLICT, "slots_follow_clock"),
             Error::EpochOrder(_) => (StatusCode::CONFLICT, "epoch_order"),
+            Error::TooManyEpochs => (StatusCode::CONFLICT, "too_many_epochs"),
+            Error::BadEpoch(_) => return Self::bad_request(error),
             Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Error::Stopped => (StatusCode::SERVICE_UNAVAILABLE, "stopped"),
         };

@@ -145,7 +145,7 @@ pub async fn advance_slot(State(node): State<Node>, slot: InPath<u64>) -> Reply<
     responses(
         (status = 204),
         (status = 400, body = Problem, description = "The set is malformed"),
-        (status = 409, body = Problem, description = "It does not follow the newest set"),
+        (status = 409, body = Problem, description = "It does not follow the newest set, or 16 are waiting"),
         (status = 507, body = Problem, description = "It is in use, but could not be saved"),
     )
 )]

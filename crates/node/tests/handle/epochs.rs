@@ -1,6 +1,9 @@
 //! Changes of the validator set.
 
-use swell_node::{Answer, Error, Node, PublishError, Roster, Slot, ValidatorSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use swell_node::{Answer, Error, Node, PublishError, Roster, Schedule, Slot, Turns, ValidatorSet};
 
 use crate::common::{Cluster, PATIENCE, block, eventually, ready};
 use crate::{advance, assert_everywhere};
@@ -158,4 +161,48 @@ async fn a_node_that_is_told_late_blames_nobody_and_catches_up() {
 
     late.set_validators(set).await.unwrap();
     assert_everywhere(&nodes, root, &bytes).await;
+}
+
+/// Validator 1 has every turn. It counts the questions about slot 1,000 and later.
+#[derive(Debug, Default)]
+struct Counting(AtomicU64);
+
+impl Schedule for Counting {
+    fn proposer(&self, slot: Slot) -> Option<usize> {
+        self.0.fetch_add(u64::from(slot >= 1000), Relaxed);
+        Some(1)
+    }
+}
+
+#[tokio::test]
+async fn scrapes_do_not_repeat_the_search_for_a_turn() {
+    let (cluster, schedule) = (Cluster::new(2), Arc::new(Counting::default()));
+    let set = Cluster::set(1, &cluster.validators).taking(Turns::Computed(schedule.clone()));
+    let node = cluster.builder(0).then(set).slot(1).start().unwrap();
+    assert_eq!(node.status().await.unwrap().next_turn, None);
+    let asked = schedule.0.load(Relaxed);
+    for _ in 0..100 {
+        node.metrics().await.unwrap();
+    }
+    assert_eq!(schedule.0.load(Relaxed), asked);
+
+    node.set_validators(Cluster::set(500, &cluster.validators)).await.unwrap();
+    assert_eq!(node.status().await.unwrap().next_turn, Some(500));
+    node.advance_slot(501).await.unwrap();
+    assert_eq!(node.status().await.unwrap().next_turn, Some(502));
+}
+
+#[tokio::test]
+async fn a_set_is_refused_with_its_reason() {
+    let cluster = Cluster::new(1);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    let node = cluster.builder(0).start().unwrap();
+    let refusal = async |set| node.set_validators(set).await.unwrap_err().to_string();
+    for turns in [vec![], vec![0, 1]] {
+        assert!(refusal(set(1).taking(Turns::Listed(turns))).await.contains("from 0 to 0"));
+    }
+    for first_slot in 1..=16 {
+        node.set_validators(set(first_slot)).await.unwrap();
+    }
+    assert!(refusal(set(17)).await.contains("16 future epochs"));
 }

@@ -7,7 +7,8 @@ use crate::Slot;
 
 /// Names each slot's proposer. Every node must get the same answers.
 ///
-/// Nodes ask up to two slots ahead, so that a proposer can meet its entries before its turn.
+/// Nodes ask up to two slots ahead, so that a proposer can meet its entries before its turn. A node
+/// that is asked for its status looks further for its next turn: up to 10,000 slots, once in a slot.
 pub trait Schedule: Debug + Send + Sync {
     /// The proposer's position in the roster, or `None` if the slot has none, or none yet.
     fn proposer(&self, slot: Slot) -> Option<usize>;

@@ -39,6 +39,7 @@ mod trust;
 mod waiting;
 mod watch;
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -76,6 +77,8 @@ pub struct Swarm {
     me: PeerId,
     slot: Slot,
     slot_began_at: Time,
+    /// What the search for a distant turn found, if it has been made in this slot with these epochs.
+    far_turn: OnceCell<Option<Slot>>,
     readings: Readings,
     peers: Peers,
     /// One for each epoch that has retained or future slots, oldest first; never empty.
@@ -102,6 +105,7 @@ impl Swarm {
             me: NOBODY,
             slot,
             slot_began_at: now,
+            far_turn: OnceCell::new(),
             readings: Readings::new(now, slot),
             peers: Peers::new(now, config.seed),
             overlays: Vec::new(),
@@ -127,6 +131,7 @@ impl Swarm {
         }
         self.me = epoch.find(&self.config.key.public()).unwrap_or(self.me);
         self.overlays.push(Overlay::new(epoch, self.me, &mut self.peers));
+        self.far_turn.take();
         self.declare_rates();
     }
 
@@ -151,6 +156,7 @@ impl Swarm {
                 self.peers.linked().to_vec().into_iter().for_each(|peer| self.peers.close(peer));
             }
             (self.slot, self.slot_began_at) = (slot, self.peers.now);
+            self.far_turn.take();
             self.declare_rates();
             self.prune();
         }

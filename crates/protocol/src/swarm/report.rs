@@ -1,5 +1,7 @@
 //! Questions that change nothing.
 
+use std::ops::Range;
+
 use swell_codec::Root;
 
 use super::catalog::{Outcome, Record};
@@ -9,8 +11,12 @@ use crate::{
     BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId, PeerStatus, Slot, Status,
 };
 
-/// How many slots ahead [`Swarm::next_turn`] looks.
-const LOOKAHEAD: Slot = 100_000;
+/// How many slots ahead [`Swarm::next_turn`] looks. One of 1,000 equal validators has no turn in so
+/// many once in 20,000 times, and drawing them all takes about one tick of the network thread.
+const LOOKAHEAD: Slot = 10_000;
+
+/// A chain may decide the proposers of so many slots, from the current one on, at any moment.
+const NEAR: Slot = 3;
 
 impl Swarm {
     /// The current slot.
@@ -18,9 +24,16 @@ impl Swarm {
         self.slot
     }
 
-    /// The first slot from the current one on, within the next 100,000, in which it may still publish.
+    /// The first slot from the current one on, within the next 10,000, in which it may still publish.
+    ///
+    /// Anyone who can ask for metrics can cause this call, so it looks far only once in a slot.
     pub fn next_turn(&self) -> Option<Slot> {
-        (self.slot..self.slot.saturating_add(LOOKAHEAD)).find(|&slot| self.is_unused_turn(slot))
+        let [near, far] = [NEAR, LOOKAHEAD].map(|slots| self.slot.saturating_add(slots));
+        let first_in = |mut slots: Range<Slot>| slots.find(|&slot| self.is_unused_turn(slot));
+        first_in(self.slot..near).or_else(|| {
+            // It may have been used since it was found.
+            first_in((*self.far_turn.get_or_init(|| first_in(near..far)))?..far)
+        })
     }
 
     /// The header of the latest retained block with this root.
@@ -40,9 +53,10 @@ impl Swarm {
         self.catch_up.is_synced() && in_touch && 2 * supplied >= lanes
     }
 
-    /// Whether a block that it is publishing could be lost if it stopped now.
+    /// Whether a block that it is publishing could be lost if it stopped now, and saved if it stayed.
     pub fn is_needed(&self) -> bool {
-        let mut own = self.transfers.iter().filter_map(|transfer| transfer.publication.as_ref());
+        let shared = self.transfers.iter().filter(|t| t.epoch.roster().validators().len() > 1);
+        let mut own = shared.filter_map(|transfer| transfer.publication.as_ref());
         own.any(|publication| publication.certificate().is_none())
     }
 

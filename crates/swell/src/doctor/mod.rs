@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde::Serialize;
-use swell_node::{ConfigFile, EpochFile, RosterFile, Status, config};
+use swell_node::{ConfigFile, EpochFile, Mismatch, RosterFile, Status, check_margin, config};
 use swell_protocol::{PublicKey, Slot, Validator};
 
 use crate::client::Client;
@@ -76,13 +76,16 @@ impl Findings {
         self.0.push(Finding { check, level, found: found.to_string(), fix: Some(fix.to_string()) });
     }
 
-    /// Records an error as a failure. The node's errors end in their advice, after a semicolon.
+    /// The node's errors end in their advice, after a semicolon.
+    fn error(&mut self, level: Level, check: &'static str, error: impl Display) {
+        let error = error.to_string();
+        let (found, fix) = error.rsplit_once("; ").unwrap_or((&error, "correct the file"));
+        self.trouble(level, check, found, fix);
+    }
+
+    /// Records an error as a failure.
     fn require<T>(&mut self, check: &'static str, result: Result<T, impl Display>) -> Option<T> {
-        let record = |error: String| {
-            let (found, fix) = error.rsplit_once("; ").unwrap_or((&error, "correct the file"));
-            self.fail(check, found, fix);
-        };
-        result.map_err(|error| error.to_string()).map_err(record).ok()
+        result.map_err(|error| self.error(Level::Fail, check, error)).ok()
     }
 }
 
@@ -132,9 +135,15 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
         let (chain, count) = (&roster.chain, epoch_at(roster, slot).validators.len());
         let found = format!("chain {chain:?}, {count} validators");
         findings.ok("roster", format!("{found}, fingerprint {}", roster.fingerprint()));
-        if let Some(status) = status.filter(|s| s.swarm.epoch < epoch_at(roster, slot).first_slot) {
-            let found = format!("the node still uses the epoch of slot {}", status.swarm.epoch);
-            findings.fail("roster", found, "send it SIGHUP (systemctl reload swell)");
+        match status.map_or(Ok(()), |status| status.roster.compare(roster)) {
+            Ok(()) => {}
+            Err(extra @ Mismatch::Extra(_)) => findings.error(Level::Warn, "roster", extra),
+            Err(mismatch) => findings.error(Level::Fail, "roster", mismatch),
+        }
+        if let (Some(wanted), Some(key), Some(epoch)) =
+            (config.dispersal_margin, key, roster.epoch_at(slot))
+        {
+            findings.require("config", check_margin(wanted, &epoch, &key, roster.max_block_bytes));
         }
         own = key.and_then(|key| check_entry(findings, config, roster, slot, key));
     }

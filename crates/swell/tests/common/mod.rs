@@ -117,6 +117,11 @@ impl Running {
         Self(Some(command.stderr(Stdio::piped()).spawn().unwrap()))
     }
 
+    /// For a test that reads the log while the process runs.
+    pub fn logging_to(log: &Path, command: &mut Command) -> Self {
+        Self(Some(command.stderr(std::fs::File::create(log).unwrap()).spawn().unwrap()))
+    }
+
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(self.0.as_ref().unwrap()), signal).unwrap();
     }
