@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::clock::Timetable;
 use crate::config::{self, ConfigFile, FileError, RosterFile};
-use crate::driver::{Clients, Directory, Driver, Workers, inbox};
+use crate::driver::{AddressBook, Clients, Driver, Preparation, Workers, inbox};
 use crate::handle::{MAX_PUBLISHING, Shared};
 use crate::prints::settings_print;
 use crate::transport::Transport;
@@ -252,11 +252,11 @@ impl Builder {
 
         let (mailer, inbox) = inbox::channel()?;
         let later = with_kept_sets(&self.first, self.later, &store)?;
-        let directory = list_epochs(self.first, later, slot, mailer.clone())?;
-        let epochs = directory.epochs();
+        let addresses = list_epochs(self.first, later, slot, mailer.clone())?;
+        let epochs = addresses.epochs();
         check_place(&config, epochs, slot)?;
         let mut transport = Transport::new(&config.chain, &config.key, socket);
-        directory.brief(&mut transport);
+        addresses.brief(&mut transport);
 
         let now = clock.now();
         let mut engine = (self.wrapper)(Swarm::new(config, epochs[0].clone(), slot, now.time));
@@ -267,7 +267,7 @@ impl Builder {
         let driver = Driver {
             engine,
             transport,
-            directory,
+            addresses,
             workers: Workers::new(Arc::new(store), mailer.clone(), self.coding_threads.max(1))?,
             clients,
             tick: clock.real(self.tick),
@@ -275,8 +275,7 @@ impl Builder {
             timetable,
             now,
             next_chores: now.real,
-            prepared_for: 0,
-            expected: None,
+            preparation: Preparation::new(max_block_bytes),
         };
         let (alive, running) = watch::channel(());
         let node = Node(Arc::new(Shared {
@@ -308,14 +307,14 @@ fn list_epochs(
     later: Vec<ValidatorSet>,
     slot: Slot,
     mailer: inbox::Mailer,
-) -> Result<Directory, crate::Error> {
+) -> Result<AddressBook, crate::Error> {
     first.check()?;
-    let mut directory = Directory::new(first, mailer);
+    let mut addresses = AddressBook::new(first, mailer);
     for set in later {
-        directory.push(slot, set)?;
+        addresses.push(slot, set)?;
     }
-    directory.expire(slot.saturating_sub(RETAINED_SLOTS));
-    Ok(directory)
+    addresses.expire(slot.saturating_sub(RETAINED_SLOTS));
+    Ok(addresses)
 }
 
 /// Checks that the node has a place among the validators, and that they can give its margin.

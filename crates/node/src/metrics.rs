@@ -10,13 +10,11 @@ use prometheus::{
 };
 use serde::Serialize;
 use swell_protocol::wire::VERSION;
-use swell_protocol::{BlockId, Event as News, Slot};
+use swell_protocol::{BYTES_PER_MBIT, BlockId, Event as News, Slot};
 use swell_store::FORMAT_VERSION;
 
 use crate::Status;
 use crate::status::Counts;
-
-const BYTES_PER_MBIT: f64 = 125_000.0;
 
 /// Finest around the deadline of two seconds.
 const DELIVERY_BUCKETS_S: [f64; 14] =

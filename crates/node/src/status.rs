@@ -93,7 +93,7 @@ impl Status {
             next_turn,
             next_turn_in_ms: until_turn.map(|span| span.as_millis() as u64),
             max_block_bytes,
-            roster: RosterPrints { settings, epochs: driver.directory.prints() },
+            roster: RosterPrints { settings, epochs: driver.addresses.prints() },
             connections,
             narrow_paths,
             store: StoreStatus {

@@ -31,8 +31,8 @@ pub use counters::{Counters, Dropped, Incident, Offence, Purpose, Tally};
 pub use engine::{Answer, Engine, Event, Input, Output, PublishError, Stored, Timing};
 pub use header::{BlockId, ChainId, Header, Slot};
 pub use network::{
-    Epoch, Lanes, Listed, PeerId, PublicKey, Roster, RosterError, Schedule, SecretKey, Signature,
-    StakeWeighted, Validator,
+    BYTES_PER_MBIT, Epoch, Lanes, Listed, PeerId, PublicKey, Roster, RosterError, Schedule,
+    SecretKey, Signature, StakeWeighted, Validator,
 };
 pub use receipt::{BadCertificate, Certificate, Receipt};
 pub use set::IndexSet;

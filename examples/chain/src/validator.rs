@@ -115,8 +115,8 @@ pub fn run(args: Args) -> Result<()> {
 /// A node with no genesis time, so that the application advances its slots.
 fn start_swell(args: &Args, wiring: &Wiring, participants: &Set<PublicKey>) -> Result<Node> {
     let (plan, index) = (wiring.plan(), args.index);
-    let line = |v| Chain::validator(plan, v, wiring.address(v).to_string());
-    let roster = Roster::new(in_turn(wiring).into_iter().map(line).collect())?;
+    let entry = |v| Chain::validator(plan, v, wiring.address(v).to_string());
+    let roster = Roster::new(in_turn(wiring).into_iter().map(entry).collect())?;
     let leaders = Leaders(Elector::default().build(participants));
     let validators = ValidatorSet::new(0, roster, Chain::lane_seed(plan))
         .taking(Turns::Computed(Arc::new(leaders)));

@@ -1,4 +1,4 @@
-//! What a chain does that Tidewater's calm days do not show: short rounds, and changes of the set.
+//! What a chain does that the standard scenarios do not show: short rounds, and changes of the set.
 
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;

@@ -4,16 +4,17 @@
 //! to the workers. Waking costs more than a packet does, so while traffic flows the thread sleeps a
 //! whole tick between turns and finds a batch waiting. When it is idle, a packet wakes it at once.
 
+mod addresses;
 mod clients;
-mod directory;
 pub mod inbox;
+mod prepare;
 mod workers;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use swell_codec::{Encoded, Layout, Root};
+use swell_codec::{Encoded, Root};
 use swell_protocol::{
     Answer, BlockId, Certificate, Engine, Event, Input, Output, PublishError, Slot, Swarm,
 };
@@ -22,9 +23,10 @@ use tokio::sync::oneshot;
 use crate::clock::{Now, Timetable};
 use crate::transport::Transport;
 use crate::{Clock, Error, ValidatorSet};
+pub use addresses::AddressBook;
 pub use clients::Clients;
-pub use directory::Directory;
 use inbox::Inbox;
+pub use prepare::Preparation;
 pub use workers::{QueueDrops, Workers};
 
 /// The protocol must be polled after so many packets, or its acknowledgements fall behind.
@@ -37,16 +39,13 @@ const READS_PER_TURN: usize = 4;
 /// How often the wall clock is read again, damage is reported, and waits that are over are ended.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A block that takes the proposer longer than this to send once cannot arrive in 2 s.
-const TIME_ON_UPLINK_S: f64 = 1.6;
-
 /// How often a stopping node looks whether the disk's last work is done.
 const STOP_POLL: Duration = Duration::from_millis(2);
 
 pub struct Driver {
     pub engine: Box<dyn Engine>,
     pub transport: Transport,
-    pub directory: Directory,
+    pub addresses: AddressBook,
     pub workers: Workers,
     pub clients: Clients,
     pub clock: Clock,
@@ -56,10 +55,7 @@ pub struct Driver {
     pub tick: Duration,
     pub now: Now,
     pub next_chores: Instant,
-    /// The last of its turns for which memory was got ready.
-    pub prepared_for: Slot,
-    /// When to get memory ready for the block that is arriving.
-    pub expected: Option<(Instant, Layout)>,
+    pub preparation: Preparation,
 }
 
 impl Driver {
@@ -147,7 +143,7 @@ impl Driver {
             match output {
                 Output::Dial(peer) => {
                     let slot = self.engine.swarm().slot();
-                    self.directory.dial(slot, peer, &mut self.transport);
+                    self.addresses.dial(slot, peer, &mut self.transport);
                 }
                 Output::Close(peer) => self.transport.close(self.now, peer),
                 Output::Rebuild(block, commitment, pieces) => {
@@ -158,30 +154,25 @@ impl Driver {
                 Output::Load { block, archive } => refusal = self.workers.load(block, archive),
                 Output::Expire(before) => {
                     self.workers.store().expire(before);
-                    if self.directory.expire(before) {
-                        self.directory.brief(&mut self.transport);
+                    if self.addresses.expire(before) {
+                        self.addresses.brief(&mut self.transport);
                     }
                 }
                 Output::Prune(before) => {
                     self.workers.prune(before);
-                    self.directory.prune(before);
+                    self.addresses.prune(before);
                 }
                 Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
                 Output::Event(Event::Banned(peer, offence)) => {
-                    let validator = self.directory.epochs().iter().find_map(|e| e.validator(peer));
+                    let validator = self.addresses.epochs().iter().find_map(|e| e.validator(peer));
                     let key = validator.map(|validator| validator.key.to_string());
                     tracing::warn!(key, ?offence, "a validator is banned for a time");
                 }
                 Output::Event(event) => {
-                    let slot = self.engine.swarm().slot();
-                    if let Event::Announced(header, _) = &event
-                        && header.slot.saturating_add(1) >= slot
-                        && let Err(PublishError::OutOfTurn(_)) =
-                            self.swarm().may_publish(header.slot, 0, None)
-                    {
-                        self.expect(header.commitment.layout());
+                    if let Event::Announced(header, _) = &event {
+                        self.expect(header);
                     }
-                    self.clients.tell(slot, event);
+                    self.clients.tell(self.engine.swarm().slot(), event);
                 }
             }
             if let Some(input) = refusal {
@@ -200,7 +191,7 @@ impl Driver {
     fn chores(&mut self) {
         self.clients.sweep();
         self.report_losses();
-        self.directory.expire_lookups(self.now.real, &mut self.transport);
+        self.addresses.expire_lookups(self.now.real, &mut self.transport);
         let mut pause = CHORE_INTERVAL;
         if let Some(timetable) = &self.timetable {
             let slot = timetable.slot();
@@ -208,37 +199,7 @@ impl Driver {
             self.follow_clock(slot);
         }
         self.next_chores = self.now.real + pause;
-        match self.expected {
-            Some((at, _)) if at > self.now.real => self.next_chores = self.next_chores.min(at),
-            _ => self.expected.take().into_iter().for_each(|(_, due)| self.workers.prepare(due)),
-        }
-        self.prepare_for_turn();
-    }
-
-    /// Arranges to get memory ready for a block that has begun to arrive. Not now, when its first
-    /// chunks are awaited downstream, and not at the same moment as other nodes on this host.
-    fn expect(&mut self, layout: Layout) {
-        let least_s = layout.block_bytes() as f64 / (self.swarm().status().down_mbps * 125_000.0);
-        let part = 0.2 + 0.6 * f64::from(crate::config::random_bytes()[0]) / 255.0;
-        let at = self.now.real + self.clock.real(Duration::from_secs_f64(least_s * part));
-        (self.expected, self.next_chores) = (Some((at, layout)), self.next_chores.min(at));
-    }
-
-    /// Before this node's turn, gets memory ready for a block like the last, or else for the largest
-    /// that it could send on time.
-    fn prepare_for_turn(&mut self) {
-        let next = self.swarm().slot().saturating_add(1);
-        if self.prepared_for < next && self.swarm().may_publish(next, 0, None).is_ok() {
-            self.prepared_for = next;
-            let status = self.swarm().status();
-            let on_time = (status.up_mbps * 125_000.0 * TIME_ON_UPLINK_S) as u64;
-            let bytes = status.blocks.last().map_or(on_time, |block| block.block_bytes);
-            let allowed = match self.swarm().may_publish(next, bytes, None) {
-                Err(PublishError::TooLarge { max, .. }) => max,
-                _ => bytes,
-            };
-            Layout::of(allowed).into_iter().for_each(|layout| self.workers.prepare(layout));
-        }
+        self.prepare();
     }
 
     /// Unlike a chain, a clock can go back. A node that stayed ahead would take every block for stale.
@@ -295,11 +256,11 @@ impl Driver {
 
     /// Gives the first slot of the oldest epoch that is still needed.
     pub fn set_validators(&mut self, set: ValidatorSet) -> Result<Slot, Error> {
-        if let Some(epoch) = self.directory.push(self.engine.swarm().slot(), set)? {
-            self.directory.brief(&mut self.transport);
+        if let Some(epoch) = self.addresses.push(self.engine.swarm().slot(), set)? {
+            self.addresses.brief(&mut self.transport);
             self.handle(Input::Epoch(epoch));
         }
-        Ok(self.directory.epochs()[0].first_slot())
+        Ok(self.addresses.epochs()[0].first_slot())
     }
 
     pub fn may_publish(

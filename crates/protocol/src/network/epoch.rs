@@ -95,7 +95,7 @@ impl Epoch {
         self.ids.get(key).copied().filter(|&peer| self.validator(peer).is_some())
     }
 
-    /// A peer's line of this epoch's roster.
+    /// A peer's roster entry in this epoch.
     pub fn validator(&self, peer: PeerId) -> Option<&Validator> {
         Some(&self.roster.validators()[(*self.positions.get(peer.index())?)?])
     }

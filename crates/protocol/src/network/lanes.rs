@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use swell_codec::Layout;
 
-use super::{PeerId, Validator};
+use super::{BYTES_PER_MBIT, PeerId, Validator};
 use crate::IndexSet;
 
 /// More lanes mean more links for every node, and a thinner trickle on each.
@@ -50,7 +50,7 @@ pub(crate) struct Seat {
 impl Lanes {
     pub(super) fn deal(validators: &[(PeerId, &Validator)], seed: &[u8; 32]) -> Self {
         let count = lane_count(validators.len());
-        let bytes_per_s = |mbps: f64| (mbps * 125_000.0) as u64;
+        let bytes_per_s = |mbps: f64| (mbps * BYTES_PER_MBIT) as u64;
         let mut declared: Vec<u64> = validators.iter().map(|v| bytes_per_s(v.1.up_mbps)).collect();
         declared.sort_unstable();
         let cap = declared[declared.len() / 2] * MAX_WEIGHT;

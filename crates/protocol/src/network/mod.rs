@@ -10,5 +10,5 @@ pub use epoch::{Epoch, PeerId};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use lanes::Lanes;
 pub(crate) use lanes::Seat;
-pub use roster::{Roster, RosterError, Validator};
+pub use roster::{BYTES_PER_MBIT, Roster, RosterError, Validator};
 pub use schedule::{Listed, Schedule, StakeWeighted};

@@ -9,7 +9,10 @@ use super::PublicKey;
 /// Rates outside this range, in Mbit/s, are taken for mistakes.
 const PLAUSIBLE_MBPS: std::ops::RangeInclusive<f64> = 0.1..=1e6;
 
-/// One line of the roster.
+/// Turns a rate in Mbit/s, as a roster has it, into bytes a second.
+pub const BYTES_PER_MBIT: f64 = 125_000.0;
+
+/// One roster entry.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Validator {
@@ -39,7 +42,7 @@ pub enum RosterError {
     /// Nobody could ever propose.
     #[error("the roster has no stake; list at least one validator with a stake above 0")]
     NoStake,
-    /// Two lines share a key.
+    /// Two roster entries share a key.
     #[error("validator {0} repeats an earlier key; give each validator a key of its own")]
     RepeatedKey(usize),
     /// A link rate is missing its unit, or is not a number.

@@ -28,9 +28,14 @@ impl Swarm {
         overlay_of(&self.overlays, slot)?.epoch().proposer(slot)
     }
 
+    /// Whether `slot` is this node's.
+    pub fn is_proposer(&self, slot: Slot) -> bool {
+        self.proposer(slot) == Some(self.me)
+    }
+
     /// Whether `slot` is this node's, and has no block yet.
     pub(super) fn is_unused_turn(&self, slot: Slot) -> bool {
-        self.proposer(slot) == Some(self.me) && self.catalog.in_slots(slot..=slot).next().is_none()
+        self.is_proposer(slot) && self.catalog.in_slots(slot..=slot).next().is_none()
     }
 
     /// Whether this node would publish a block of this length, and with this root if it is known.
@@ -44,7 +49,7 @@ impl Swarm {
         let mut signed = self.catalog.in_slots(slot..=slot).map(|record| record.header.id().root);
         if bytes > max {
             Err(PublishError::TooLarge { bytes, max })
-        } else if self.proposer(slot) != Some(self.me) {
+        } else if !self.is_proposer(slot) {
             Err(PublishError::OutOfTurn(slot))
         } else if let Some(other) = signed.find(|&signed| root.is_some_and(|root| root != signed)) {
             Err(PublishError::AlreadySigned(slot, other))
@@ -65,7 +70,7 @@ impl Swarm {
             let certificate = own.certificate().cloned();
             return certificate.into_iter().for_each(|c| self.peers.report(Event::Dispersed(c)));
         }
-        if self.proposer(slot) != Some(self.me) {
+        if !self.is_proposer(slot) {
             return;
         }
         if self.catalog.get(id).is_none() {
@@ -101,11 +106,12 @@ impl Swarm {
         };
         let proposer =
             epoch.proposer(slot).filter(|_| slot.saturating_sub(self.slot) <= self.config.leeway());
-        let Some((proposer, line)) = proposer.and_then(|peer| Some((peer, epoch.validator(peer)?)))
+        let Some((proposer, validator)) =
+            proposer.and_then(|peer| Some((peer, epoch.validator(peer)?)))
         else {
             return unwanted(Dropped::FutureHeader);
         };
-        if !header.is_signed_by(&self.config.chain, &line.key) {
+        if !header.is_signed_by(&self.config.chain, &validator.key) {
             return Err(Refusal::Forged);
         }
         if let Some((alias, _)) = known {
@@ -121,7 +127,7 @@ impl Swarm {
         let rivals: Vec<_> =
             self.catalog.in_slots(slot..=slot).map(|r| (r.alias, r.header)).collect();
         let alias = self.catalog.insert(self.peers.now, header, proposer).alias;
-        self.peers.report(Event::Announced(Box::new(header), line.key));
+        self.peers.report(Event::Announced(Box::new(header), validator.key));
         if proposer == self.me {
             self.inherit(&header);
         }
@@ -249,12 +255,12 @@ impl Swarm {
         signature: Signature,
     ) {
         let Some(transfer) = self.transfers.iter_mut().find(|t| t.id() == id) else { return };
-        let Some(line) = transfer.epoch.validator(peer) else { return };
+        let Some(validator) = transfer.epoch.validator(peer) else { return };
         let Some(own) = transfer.publication.as_mut().filter(|own| own.certificate().is_none())
         else {
             return;
         };
-        let receipt = Receipt { signer: line.key, chunks, signature };
+        let receipt = Receipt { signer: validator.key, chunks, signature };
         if receipt.is_valid(&self.config.chain, &transfer.header) {
             own.add_receipt(peer, receipt);
             own.certify(&mut self.peers);

@@ -179,7 +179,8 @@ impl Contacts {
     }
 
     pub fn can_dial(&self, peer: PeerId, peers: &Peers) -> bool {
-        let listens = self.epoch.validator(peer).is_some_and(|line| line.address.is_some());
+        let listens =
+            self.epoch.validator(peer).is_some_and(|validator| validator.address.is_some());
         peer != self.me && listens && peers.may_dial(peer)
     }
 

@@ -1,4 +1,4 @@
-//! The proposer's account of its upload, which the brief caps at 1.2 x (n/k) x the block.
+//! The proposer's account of its upload, which promise 4 caps at 1.2 x (n/k) x the block.
 //!
 //! As the cap nears, things stop in order of how little they matter: pieces for askers, seeds,
 //! handshakes in either direction, and at last control packets. A proposer that restarts has lost

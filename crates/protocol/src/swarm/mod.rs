@@ -53,7 +53,9 @@ use self::retention::Readings;
 use self::transfer::Transfer;
 use self::waiting::{Awaited, Waiting};
 use crate::wire::{Hop, Packet};
-use crate::{Config, Engine, Epoch, Input, Offence, Output, PeerId, Purpose, Slot, Time};
+use crate::{
+    BYTES_PER_MBIT, Config, Engine, Epoch, Input, Offence, Output, PeerId, Purpose, Slot, Time,
+};
 
 /// Timers of moving blocks run this often, and only while there are any.
 const TICK: Duration = Duration::from_millis(25);
@@ -139,9 +141,9 @@ impl Swarm {
     fn declare_rates(&mut self) {
         let current = overlay_of(&self.overlays, self.slot).into_iter();
         let mut epochs = current.chain(self.overlays.iter().rev()).map(Overlay::epoch);
-        if let Some(line) = epochs.find_map(|epoch| epoch.validator(self.me)) {
-            self.peers.uplink.gauge.declare(line.up_mbps * 125_000.0);
-            self.peers.downlink.gauge.declare(line.down_mbps * 125_000.0);
+        if let Some(validator) = epochs.find_map(|epoch| epoch.validator(self.me)) {
+            self.peers.uplink.gauge.declare(validator.up_mbps * BYTES_PER_MBIT);
+            self.peers.downlink.gauge.declare(validator.down_mbps * BYTES_PER_MBIT);
         }
     }
 

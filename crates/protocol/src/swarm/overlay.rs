@@ -214,7 +214,7 @@ impl Overlay {
 
     fn meet_mates(&self, lane: usize, mood: Mood, peers: &mut Peers) {
         let contacts = &self.contacts;
-        let line = |peer| self.epoch().validator(peer);
+        let validator = |peer| self.epoch().validator(peer);
         let is_core = |peer| contacts.seat(peer).is_some_and(|seat| seat.core);
         let patient = peers.now - self.created_at < MATE_PATIENCE;
         for &mate in self.epoch().lanes().members(lane) {
@@ -222,9 +222,10 @@ impl Overlay {
                 continue;
             }
             peers.keep(mate);
-            let my_move = line(contacts.me).zip(line(mate)).is_some_and(|(mine, theirs)| {
-                !patient || mine.address.is_none() || mine.key < theirs.key
-            });
+            let my_move =
+                validator(contacts.me).zip(validator(mate)).is_some_and(|(mine, theirs)| {
+                    !patient || mine.address.is_none() || mine.key < theirs.key
+                });
             if my_move && (mood.quiet || !peers.seems_down(mate)) && contacts.can_dial(mate, peers)
             {
                 peers.need(mate);

@@ -35,6 +35,10 @@ const BATCH_TIME: Duration = Duration::from_secs(2);
 const PASSED_OVER: Duration = Duration::from_secs(3);
 /// Chunks outside a holder's custody cost it a re-encoding, so few holders are asked for those.
 const FOREIGN_HOLDERS: usize = 3;
+/// Those are asked for only once so many rounds of queries have had their time.
+const ROUNDS_BEFORE_FOREIGN: u32 = 1;
+/// The proposer's upload is capped, so it is asked only after so many rounds have found nobody else.
+const ROUNDS_BEFORE_PROPOSER: u32 = 4;
 
 pub(super) struct Repair {
     block: BlockId,
@@ -58,6 +62,16 @@ struct Holder {
     delivered_at: Time,
     failures: u32,
     passed_over_until: Time,
+}
+
+/// What one filling of the window has yet to ask for.
+struct Demand {
+    /// The chunks that would do, and are asked of nobody.
+    open: IndexSet,
+    /// How many chunks should be on their way...
+    sought: u32,
+    /// ...and how many more that allows.
+    room: u32,
 }
 
 impl Repair {
@@ -145,15 +159,44 @@ impl Repair {
 
     /// Fills the window. Returns how much of the deficit no usable holder is known to have.
     fn ask(&mut self, stock: &Stock, overlay: &Overlay, peers: &mut Peers) -> u32 {
-        let (now, layout) = (peers.now, stock.layout());
+        let layout = stock.layout();
         let everything = || (0..layout.n()).into();
-        let mut open = self.goal.clone().unwrap_or_else(everything).without(stock.chunks());
-        // The proposer's upload is capped, so it is the last resort.
+        let lacking = self.goal.clone().unwrap_or_else(everything).without(stock.chunks());
+        let ranked = self.ranked_holders(peers);
+        // A holder that has failed may be claiming everything, which must not end the search.
+        let reliable = ranked.iter().map(|peer| &self.holders[peer]).filter(|h| h.failures == 0);
+        let mut offered = IndexSet::default();
+        reliable.for_each(|holder| offered.add_all(&holder.held));
+        let unplaced = self.deficit(stock).saturating_sub(offered.shared_with(&lacking).len());
+
+        // First what holders keep anyway; the rest only when a round has passed without it.
+        let mut demand = self.demand(lacking, stock, peers);
+        let lanes = overlay.epoch().lanes();
+        let too_soon = peers.now < self.round_at && self.rounds <= ROUNDS_BEFORE_FOREIGN;
+        for foreign in [false, true] {
+            if demand.room == 0 || (foreign && too_soon) {
+                break;
+            }
+            let offers = ranked.iter().filter_map(|&peer| {
+                let mut offer = self.holders[&peer].held.shared_with(&demand.open);
+                if !foreign {
+                    offer = offer.shared_with(&lanes.chunks(lanes.lane_of(peer)?, layout));
+                }
+                Some((peer, offer)).filter(|(_, offer)| !offer.is_empty())
+            });
+            let offers = offers.take(if foreign { FOREIGN_HOLDERS } else { ROUND_PEERS }).collect();
+            self.deal(offers, &mut demand, stock, peers);
+        }
+        unplaced
+    }
+
+    /// The holders that may be asked now: the most trusted first, and among equals the nearest.
+    fn ranked_holders(&self, peers: &Peers) -> Vec<PeerId> {
         let usable = |(peer, holder): &(&PeerId, &Holder)| {
-            now >= holder.passed_over_until
+            peers.now >= holder.passed_over_until
                 && !holder.held.is_empty()
                 && peers.is_live(**peer)
-                && (**peer != self.proposer || self.rounds > 3)
+                && (**peer != self.proposer || self.rounds >= ROUNDS_BEFORE_PROPOSER)
         };
         let mut order: Vec<_> = (self.holders.iter().filter(usable))
             .map(|(&peer, holder)| {
@@ -162,66 +205,55 @@ impl Repair {
             })
             .collect();
         order.sort_unstable();
-        let mut offered = IndexSet::default();
-        // A holder that has failed may be claiming everything, which must not end the search.
-        let reliable = order.iter().filter(|(failures, ..)| *failures == 0);
-        reliable.for_each(|(.., peer)| offered.add_all(&self.holders[peer].held));
-        let deficit = self.deficit(stock);
-        let unplaced = deficit.saturating_sub(offered.shared_with(&open).len());
+        order.into_iter().map(|(.., peer)| peer).collect()
+    }
 
-        let mut in_flight = 0;
+    /// Sizes the window, and takes out of it and of `lacking` what is already asked for.
+    fn demand(&self, lacking: IndexSet, stock: &Stock, peers: &Peers) -> Demand {
+        let (mut open, mut in_flight) = (lacking, 0);
         for holder in self.holders.values().filter(|holder| !holder.asked.is_empty()) {
             open = open.without(&holder.asked);
             in_flight += holder.asked.len();
         }
         let window = peers.downlink.gauge.capacity() * WINDOW.as_secs_f64();
-        let window = ((window / layout.chunk_bytes() as f64) as u32).max(4 * MIN_BATCH);
+        let window = ((window / stock.layout().chunk_bytes() as f64) as u32).max(4 * MIN_BATCH);
         // Each holder that has failed adds a batch, or the last few chunks would be asked of one
         // holder at a time, and wait out the timeout of every liar in turn.
         let failed = self.holders.values().filter(|holder| holder.failures > 0).count() as u32;
-        let sought = window.min(deficit + failed * MIN_BATCH);
-        let mut room = sought.saturating_sub(in_flight);
+        let sought = window.min(self.deficit(stock) + failed * MIN_BATCH);
+        Demand { open, sought, room: sought.saturating_sub(in_flight) }
+    }
 
-        // First what holders keep anyway; the rest only when a round has passed without it.
-        let lanes = overlay.epoch().lanes();
-        for foreign in [false, true] {
-            let most = if foreign { FOREIGN_HOLDERS } else { ROUND_PEERS };
-            if room == 0 || (foreign && now < self.round_at && self.rounds <= 1) {
-                break;
+    /// Asks each holder for a batch of its offer. Room is kept for what reliable ones have left.
+    fn deal(
+        &mut self,
+        offers: Vec<(PeerId, IndexSet)>,
+        Demand { open, sought, room }: &mut Demand,
+        stock: &Stock,
+        peers: &mut Peers,
+    ) {
+        let (now, batch) = (peers.now, sought.div_ceil(offers.len().max(1) as u32).max(MIN_BATCH));
+        let mut left_over = IndexSet::default();
+        for (peer, offer) in offers {
+            let Some(holder) = self.holders.get_mut(&peer) else { continue };
+            let asked = holder.asked.len();
+            let count = if asked > batch / 2 { 0 } else { (batch - asked).min(*room) };
+            let chunks: IndexSet = offer.shared_with(open).iter().take(count as usize).collect();
+            if holder.failures == 0 {
+                left_over.add_all(&offer);
             }
-            let offers = order.iter().filter_map(|&(.., peer)| {
-                let mut offer = self.holders[&peer].held.shared_with(&open);
-                if !foreign {
-                    offer = offer.shared_with(&lanes.chunks(lanes.lane_of(peer)?, layout));
+            if !chunks.is_empty() {
+                (*room, *open) = (*room - chunks.len(), open.without(&chunks));
+                holder.asked.add_all(&chunks);
+                holder.asked_at = now;
+                peers.keep(peer);
+                if let Some(session) = peers.session_mut(peer) {
+                    (session.boost, session.boost_until) = (1.0, now + SILENCE);
                 }
-                Some((peer, offer)).filter(|(_, offer)| !offer.is_empty())
-            });
-            let offers: Vec<_> = offers.take(most).collect();
-            let batch = sought.div_ceil(offers.len().max(1) as u32).max(MIN_BATCH);
-            let mut left_over = IndexSet::default();
-            for (peer, offer) in offers {
-                let Some(holder) = self.holders.get_mut(&peer) else { continue };
-                let asked = holder.asked.len();
-                let count = if asked > batch / 2 { 0 } else { (batch - asked).min(room) };
-                let chunks: IndexSet =
-                    offer.shared_with(&open).iter().take(count as usize).collect();
-                if holder.failures == 0 {
-                    left_over.add_all(&offer);
-                }
-                if !chunks.is_empty() {
-                    (room, open) = (room - chunks.len(), open.without(&chunks));
-                    holder.asked.add_all(&chunks);
-                    holder.asked_at = now;
-                    peers.keep(peer);
-                    if let Some(session) = peers.session_mut(peer) {
-                        (session.boost, session.boost_until) = (1.0, now + SILENCE);
-                    }
-                    peers.send(peer, stock.want(self.block, chunks));
-                }
+                peers.send(peer, stock.want(self.block, chunks));
             }
-            room = room.saturating_sub(left_over.shared_with(&open).len());
         }
-        unplaced
+        *room = room.saturating_sub(left_over.shared_with(open).len());
     }
 
     fn query(&mut self, urgent: bool, overlay: &Overlay, peers: &mut Peers) {

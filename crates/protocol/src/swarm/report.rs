@@ -8,7 +8,8 @@ use super::catalog::{Outcome, Record};
 use super::transfer::Phase;
 use super::{Swarm, overlay_of};
 use crate::{
-    BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId, PeerStatus, Slot, Status,
+    BYTES_PER_MBIT, BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId, PeerStatus,
+    Slot, Status,
 };
 
 /// How many slots ahead [`Swarm::next_turn`] looks. One of 1,000 equal validators has no turn in so
@@ -70,7 +71,10 @@ impl Swarm {
         let overlay = overlay_of(&self.overlays, self.slot).unwrap_or(&self.overlays[0]);
         let (epoch, contacts, peers) = (overlay.epoch(), &overlay.contacts, &self.peers);
         let key = |peer: PeerId| {
-            self.overlays.iter().find_map(|o| o.epoch().validator(peer)).map(|line| line.key)
+            self.overlays
+                .iter()
+                .find_map(|o| o.epoch().validator(peer))
+                .map(|validator| validator.key)
         };
         let lanes: Vec<_> = (0..contacts.lane_count())
             .map(|lane| LaneStatus {
@@ -95,8 +99,8 @@ impl Swarm {
             lane: contacts.my_lane(),
             ready: self.is_ready(),
             subscribers: overlay.subscribers().count(),
-            up_mbps: peers.uplink.gauge.capacity() / 125_000.0,
-            down_mbps: peers.downlink.gauge.capacity() / 125_000.0,
+            up_mbps: peers.uplink.gauge.capacity() / BYTES_PER_MBIT,
+            down_mbps: peers.downlink.gauge.capacity() / BYTES_PER_MBIT,
             lanes,
             peers: peers.linked().iter().filter_map(peer_status).collect(),
             blocks: self.catalog.iter().map(|record| self.block_status(record)).collect(),

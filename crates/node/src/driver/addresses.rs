@@ -21,7 +21,7 @@ const LOOKUP_THREADS: usize = 4;
 /// A lookup cannot be cancelled, but after this long its dial goes on without it.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 
-pub struct Directory {
+pub struct AddressBook {
     /// Oldest first, and never empty.
     epochs: Vec<Arc<Epoch>>,
     /// How many of them have expired.
@@ -57,7 +57,7 @@ impl Name {
     }
 }
 
-impl Directory {
+impl AddressBook {
     pub fn new(first: ValidatorSet, mailer: Mailer) -> Self {
         let epochs = vec![Arc::new(first.clone().into_epoch(None))];
         let (movers, names) = Default::default();
@@ -177,8 +177,8 @@ impl Directory {
         lookups.spawn(move || {
             let found = look_up(&address, dual_stack, turn);
             mailer.send_blocking(move |driver| {
-                let (directory, transport) = (&mut driver.directory, &mut driver.transport);
-                let name = directory.names.entry(peer).or_default();
+                let (addresses, transport) = (&mut driver.addresses, &mut driver.transport);
+                let name = addresses.names.entry(peer).or_default();
                 let changed = found.is_some() && found != name.address;
                 if found.is_none() && name.dials == 0 {
                     tracing::warn!(address, "cannot resolve a validator's name; check the roster");
@@ -187,7 +187,7 @@ impl Directory {
                     (found.or(name.address), turn + 1, false);
                 name.release(peer, transport);
                 if changed {
-                    directory.brief(transport);
+                    addresses.brief(transport);
                 }
             });
         });
@@ -222,16 +222,16 @@ mod tests {
         let set = ValidatorSet::new(0, Roster::new(vec![validator]).unwrap(), [0; 32]);
         // Nobody reads the inbox, so no answer ever comes.
         let (mailer, _inbox) = inbox::channel().unwrap();
-        let mut directory = Directory::new(set, mailer);
+        let mut addresses = AddressBook::new(set, mailer);
         let socket = UdpSocket::adopt(std::net::UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
         let key = SecretKey::from_bytes([2; 32]);
         let mut transport = Transport::new(&ChainId::named("test"), &key, Box::new(socket));
         for _ in 0..2 {
             let before = Instant::now();
-            directory.dial(0, PeerId(0), &mut transport);
-            directory.expire_lookups(before, &mut transport);
+            addresses.dial(0, PeerId(0), &mut transport);
+            addresses.expire_lookups(before, &mut transport);
             assert!(transport.poll_input().is_none());
-            directory.expire_lookups(Instant::now() + LOOKUP_PATIENCE, &mut transport);
+            addresses.expire_lookups(Instant::now() + LOOKUP_PATIENCE, &mut transport);
             assert!(matches!(transport.poll_input(), Some(Input::Disconnected(PeerId(0)))));
         }
     }
