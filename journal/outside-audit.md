@@ -1,7 +1,7 @@
 # An audit from outside
 
 `swell check` was written by the people who wrote Swell, and shares their assumptions. So someone who
-had read neither was given the brief, `docs/`, `--help`, `/openapi.json` and a binary, and asked to
+had read neither was given the project's requirements, `docs/`, `--help`, `/openapi.json` and a binary, and asked to
 find a broken promise. The result is [`audit/`](../audit). All runs below are real processes on
 loopback, on a 32-core machine that, but for the last two runs, others were using (load average 30 to 70).
 

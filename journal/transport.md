@@ -12,7 +12,8 @@ delayed acknowledgements.
 ## Options
 
 Real QUIC in virtual time: 2,000 packets of 1,417 bytes one way, and a small answer to every eighth.
-Each cell is the wire bytes beyond 67 of framing for each packet, and the UDP datagrams beyond our own
+Each cell is the wire bytes beyond 67 of framing for each packet (the protocol and the simulator
+charge 66), and the UDP datagrams beyond our own
 2,250. The last column has a 100 ms round trip, and the others 2 ms.
 
     git checkout 7645249 && git apply experiments/transport/options.patch
