@@ -210,6 +210,25 @@ async fn slots_can_follow_the_clock() {
 }
 
 #[tokio::test]
+async fn the_bytes_by_purpose_add_up_to_the_sockets_even_for_tiny_blocks() {
+    let nodes = Cluster::new(4).start().await;
+    for slot in 0..200 {
+        advance(&nodes, slot).await;
+        let bytes = block(slot as u8, 300);
+        let root = nodes[slot as usize % 4].publish(slot, bytes.clone()).await.unwrap().root();
+        assert_everywhere(&nodes, root, &bytes).await;
+    }
+    for node in &nodes {
+        let status = node.status().await.unwrap();
+        let (counted, sent) = (
+            status.counters.sent_bytes.values().sum::<u64>(),
+            status.counters.transport.sent_bytes,
+        );
+        assert!(counted.abs_diff(sent) < sent / 100, "{counted} counted, and {sent} sent");
+    }
+}
+
+#[tokio::test]
 async fn a_node_rejoins_when_its_clock_is_put_right() {
     let (cluster, clock, hour_ms) = (Cluster::new(4), swell_node::Clock::default(), 3_600_000);
     let start = |index| {

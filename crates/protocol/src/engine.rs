@@ -59,6 +59,8 @@ pub enum Input {
     Malformed(PeerId),
     /// The transport sent this many wire bytes beyond the [`Packet::wire_bytes`] of our packets.
     Overhead(usize),
+    /// It sent this many fewer for the packets of the last poll, since some shared a datagram.
+    Rebate(usize),
     /// A slot has begun. Slots may be skipped. Going back means that a wrong clock was put right, and
     /// is ignored if it is by so little that blocks would still be taken.
     Slot(Slot),

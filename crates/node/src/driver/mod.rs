@@ -100,9 +100,7 @@ impl Driver {
         loop {
             self.take_inputs();
             self.transmit();
-            // What the transport has to say now is rare, or is only its overhead.
             match self.transport.poll_input() {
-                Some(input @ Input::Overhead(_)) => break self.handle(input),
                 Some(input) => self.handle(input),
                 None => break,
             }
@@ -129,6 +127,9 @@ impl Driver {
         }
         self.take_outputs();
         self.transport.flush(self.now);
+        if let Some(correction) = self.transport.take_correction() {
+            self.engine.handle(self.now.time, correction);
+        }
     }
 
     /// Tells the protocol something, and does what it asks in return.

@@ -183,7 +183,7 @@ impl Transport {
         });
         let Some((handle, session)) = open else {
             self.wire.counters.dropped.unsendable += 1;
-            return;
+            return self.wire.charged(packet.wire_bytes());
         };
         if self.scratch.capacity() < MAX_PACKET_BYTES {
             self.scratch.reserve(SCRATCH_BYTES);
@@ -209,10 +209,12 @@ impl Transport {
             session.flush(now, &mut self.wire);
             self.deadline = self.deadline.min(session.deadline());
         }
-        match self.wire.take_overhead() {
-            0 => {}
-            bytes => self.inputs.push_back(Input::Overhead(bytes)),
-        }
+    }
+
+    /// How the bytes sent differ from the protocol's count. It must hear this after each
+    /// [`flush`](Self::flush), before it gives more packets.
+    pub fn take_correction(&mut self) -> Option<Input> {
+        self.wire.take_correction()
     }
 
     /// Takes in one batch from the socket, and says whether more may be waiting.

@@ -91,8 +91,20 @@ fn quic_adds_next_to_nothing_at_any_rate_and_the_protocol_is_told_of_it() {
         assert!(arrived as f64 >= 2000.0 * (1.0 - 1.5 * loss));
         assert_eq!(network.counters(0).split_packets, 0);
         let told = network.accounted_bytes - told_before;
-        assert!((bytes..bytes + 8192).contains(&told), "{bytes} sent, {told} accounted for");
+        assert_eq!(told, bytes);
     }
+}
+
+#[test]
+fn the_protocol_is_told_what_packets_save_by_sharing_a_datagram() {
+    let mut network = connected_pair(Network::new(2));
+    for _ in 0..100 {
+        (0..10).for_each(|number| network.send(0, 1, &chunk(number, 50)));
+        network.run(ms(5));
+    }
+    assert!(network.counters(0).sent_datagrams < 200);
+    let sent = network.counters(0).sent_bytes + network.counters(1).sent_bytes;
+    assert_eq!(network.accounted_bytes, sent);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::time::Instant;
 use bytes::BytesMut;
 use quinn_proto::{Connection, Transmit};
 use serde::{Deserialize, Serialize};
+use swell_protocol::Input;
 
 use super::quic;
 use crate::{Burst, Route, Socket};
@@ -14,9 +15,6 @@ const ETHERNET_BYTES: usize = 14;
 
 /// So many full datagrams make the largest burst that the kernel takes.
 pub const MAX_SEGMENTS: usize = 44;
-
-/// Packets that share a datagram cost less than they were charged. So much of that is remembered.
-const MAX_CREDIT_BYTES: i64 = 4096;
 
 /// The transport's totals since the start. Bytes include Ethernet, IP and UDP headers.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
@@ -67,7 +65,7 @@ pub struct Wire {
     /// Where QUIC writes what is to be sent.
     pub buffer: Vec<u8>,
     pub counters: TransportCounters,
-    /// Bytes sent that the protocol does not know of yet.
+    /// Bytes sent, less those that the protocol has counted.
     unreported_bytes: i64,
 }
 
@@ -124,11 +122,13 @@ impl Wire {
         self.unreported_bytes -= bytes as i64;
     }
 
-    /// What has been sent beyond that, since the last call.
-    pub fn take_overhead(&mut self) -> usize {
-        let overhead = self.unreported_bytes.max(0);
-        self.unreported_bytes = self.unreported_bytes.clamp(-MAX_CREDIT_BYTES, 0);
-        overhead as usize
+    /// What brings the protocol's count level with what has really been sent.
+    pub fn take_correction(&mut self) -> Option<Input> {
+        match std::mem::take(&mut self.unreported_bytes) {
+            0 => None,
+            more @ 1.. => Some(Input::Overhead(more as usize)),
+            fewer => Some(Input::Rebate(fewer.unsigned_abs() as usize)),
+        }
     }
 }
 

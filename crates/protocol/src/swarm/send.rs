@@ -123,7 +123,7 @@ impl Swarm {
 
     /// Accounts for bytes that were sent, as a piece of the block with this alias or otherwise.
     pub(super) fn charge(&mut self, purpose: Purpose, alias: Option<u16>, wire_bytes: usize) {
-        self.peers.counters.sent_bytes.add(purpose, wire_bytes);
+        self.peers.counters.sent_bytes.add(purpose, self.rebates.count(purpose, alias, wire_bytes));
         self.peers.uplink.spend(self.peers.now, wire_bytes);
         for transfer in self.transfers.iter_mut().filter(|t| alias.is_none_or(|a| a == t.alias)) {
             transfer.publication.iter_mut().for_each(|own| own.ledger.charge(wire_bytes));

@@ -166,7 +166,9 @@ impl Network {
             for (transport, heard) in &mut self.nodes {
                 transport.receive(self.now);
                 transport.flush(self.now);
-                while let Some(input) = transport.poll_input() {
+                while let Some(input) =
+                    transport.take_correction().or_else(|| transport.poll_input())
+                {
                     match input {
                         Input::Connected { peer, .. } => heard.push(Heard::Connected(peer.index())),
                         Input::Disconnected(peer) => heard.push(Heard::Disconnected(peer.index())),
@@ -174,6 +176,7 @@ impl Network {
                             heard.push(Heard::Packet(peer.index(), packet))
                         }
                         Input::Overhead(bytes) => self.accounted_bytes += bytes as u64,
+                        Input::Rebate(bytes) => self.accounted_bytes -= bytes as u64,
                         other => panic!("unexpected {other:?}"),
                     }
                 }
