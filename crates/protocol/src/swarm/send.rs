@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::feeds::{Rank, Turn};
-use super::ledger::Ledger;
+use super::ledger::{Ledger, WINDOW};
 use super::transfer::{Transfer, Urgency};
 use super::{Swarm, TICK, overlay_of};
 use crate::link::Shipment;
@@ -20,6 +20,9 @@ use crate::{PeerId, Purpose, Time};
 const QUEUE: Duration = Duration::from_millis(12);
 /// The proposer's link is the one that everybody waits for, so it is insured against longer stalls.
 const PROPOSER_QUEUE: Duration = Duration::from_millis(24);
+/// With more blocks than this in a ledger's window, it is their control traffic that takes a proposer
+/// to its cap. It is not muted then, or every proposer would fall silent in turn.
+const CROWD_BLOCKS: usize = 8;
 
 impl Swarm {
     pub(super) fn transmit(&mut self) -> Option<(PeerId, Packet)> {
@@ -98,7 +101,16 @@ impl Swarm {
 
     /// When control packets may next go, as far as the cap on this node's own blocks is concerned.
     pub(super) fn mute_until(&self) -> Time {
-        self.ledgers().map(Ledger::mute_until).max().unwrap_or(Time::ZERO)
+        let until = self.ledgers().map(Ledger::mute_until).max().unwrap_or(Time::ZERO);
+        if until > self.peers.now && self.window_is_crowded() { Time::ZERO } else { until }
+    }
+
+    fn window_is_crowded(&self) -> bool {
+        let slots = WINDOW.div_duration_f64(self.config.slot_duration) as u64;
+        self.catalog
+            .in_slots(self.slot.saturating_sub(slots)..=self.slot)
+            .nth(CROWD_BLOCKS)
+            .is_some()
     }
 
     /// Old blocks also wait while this node's allowance as a proposer is spent: serving them brings
