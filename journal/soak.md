@@ -48,12 +48,48 @@ follow the number of blocks. It looks like buffers and the allocator reaching th
 but we took no heap profile, and twelve minutes cannot rule out a leak of 2 kB a second, or of 15 kB
 for each peer that fails. A soak of days has not been run.
 
-**That second run failed P4**, the bound on the proposer's upload, for 3,992 of its 4,000 blocks, and
-this is not fixed. Each 6 s window held 48 blocks, so the link's count is mostly relaying. The checker
-then takes the proposer's own count for the root, if its counts add up to the link's within 2%. In a
-repeat with 40 blocks they were 2 to 5% too high, perhaps because small packets share a datagram and
-are each charged for one. Its own count was 85 to 89 kB, against a bound of 328 kB. So the bound
-seems kept, but the node's byte counters are not accurate enough to prove it for such small blocks.
+## Why that run failed P4
+
+It failed the bound on the proposer's upload for 3,992 of its 4,000 blocks. Each 6 s window held 48
+blocks, so the link's count is mostly relaying. The checker then takes the proposer's own counts, if they
+add up to the link's within 2%. They did not. Looking into that found three things, of which two are fixed.
+
+    sed 's/^slot_s = 1/slot_s = 0.125/; s/^size_mb = 0.3/size_mb = 0.03/; s/^count = 700/count = 4000/
+         s/^archive_mb = 15/archive_mb = 2/; s/stagger_s = 35/stagger_s = 24/' scenarios/soak.toml >short.toml
+    swell testnet short.toml
+
+**The counters were 5% too high.** Each packet was counted with a datagram's 66 bytes of framing, but
+QUIC packs short packets together. The transport knew what that saved, and could only report extra bytes:
+it kept 4 kB of credit against those, and threw the rest away.
+
+| option | |
+|---|---|
+| keep all the credit | it is never spent, since the savings outweigh the extras |
+| one packet to a datagram | exact, and 5% more real bytes |
+| take the saving off whatever is sent next | control would get what chunks had saved |
+| **give it back to the packets of the same batch** | chosen. A total never falls, so a purpose's part comes off its next packets |
+
+**Proposers fell silent, and the network collapsed.** This was new since the run above. A proposer that
+reaches its cap holds back its control traffic, and here the other 47 blocks' control traffic took it
+there. From about block 200 on hardly any block arrived, with the CPU idle, and exact counters did not
+help. A proposer is no longer muted if its window holds more than 8 blocks.
+
+| real processes | before | after |
+|---|---|---|
+| the counters' error, median | +3.6% | 0.00% |
+| least and greatest | 0.0%, +5.3% | -2.5%, +0.9% |
+| windows over 2% out | 1,105 of 1,195 | 1 of 4,000 |
+| the same, in 100 blocks with no faults | 99 of 100 | 0 of 100 |
+| delivery | collapsed; stopped after 1,200 blocks | 0 of 101,614 pairs late; p99 0.71 s |
+
+The host was shared, and at times saturated by other work. In one such spell 13 of 111,777 gets came back
+late, which broke P2b, and one publish call of the run timed out. We did not trace those, or the one window.
+
+**P4 still fails, for 3,803 of the 4,000.** With counters that add up, the checker takes the block's own
+pieces plus *all* control traffic of the window, which belongs to no root. The median was 435 kB against
+a bound of 328 kB, and a node's control traffic alone averaged 376 kB in 6 s, or 8 kB a block. To pass, that
+would have to shrink a good deal, or be counted against the blocks that cause it. We have not loosened the
+check.
 
 The summary's bytes for each validator are counted over the same 6 s, so they are too high whenever
 slots are shorter than that.
