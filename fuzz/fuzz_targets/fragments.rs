@@ -60,8 +60,9 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 match receiver.receive(now, datagram).expect("an honest peer would be blamed") {
                     Received::Packet(packet) => assert!(sent.contains(&packet)),
                     Received::Reply(reply) => {
-                        assert_eq!(sender.receive(now, reply), Ok(Received::Noted))
+                        assert!(matches!(sender.receive(now, reply), Ok(Received::Answer { .. })))
                     }
+                    Received::Answer { .. } => panic!("the receiver asked nothing"),
                     Received::Displaced | Received::Noted => {}
                 }
             }
