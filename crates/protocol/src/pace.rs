@@ -26,6 +26,8 @@ const OVERFLOW_LOSS: f64 = 0.12;
 const OVERFLOW_QUEUE: Duration = Duration::from_millis(200);
 /// Loss above this, on most paths, is no bad line.
 const SWAMPED: f64 = 0.4;
+/// A path that loses less than this has not been through a link that is swamped.
+const SPARED: f64 = 0.1;
 /// Under unbroken traffic, losses are counted afresh after this many periods.
 const MAX_SPELL: usize = 60;
 /// The most delay samples that one period keeps.
@@ -115,16 +117,19 @@ struct Spell {
 impl Spell {
     /// Whether the link carries only a fraction of what it is given. Such a sender is done long
     /// before a queue could be seen to stand, and hears of the queue first and of the loss later.
-    /// A policer shows no queue at all, and is told from a burst of loss by lasting.
+    /// A policer shows no queue at all, and is told from a burst of loss by lasting, and from slow
+    /// peers by sparing no path.
     fn is_swamped(&self) -> bool {
         let loss = |&Crossed { arrived, lost, .. }: &Crossed| {
             f64::from(lost) / f64::from(arrived + lost + 2)
         };
         let lossy = self.paths.values().filter(|path| loss(path) > SWAMPED).count();
         let lost: u32 = self.paths.values().map(|path| path.lost).sum();
+        let spared = self.paths.values().filter(|path| path.arrived >= 8 && loss(path) < SPARED);
+        let is_policed = self.periods > 2 * HISTORY && 8 * spared.count() < self.paths.len();
         2 * lossy > self.paths.len()
             && lost > 48
-            && (self.longest_queue > STANDING_QUEUE || self.periods > 2 * HISTORY)
+            && (self.longest_queue > STANDING_QUEUE || is_policed)
     }
 }
 
@@ -411,6 +416,27 @@ mod tests {
             uplink.tick(now, true);
         }
         uplink.gauge.capacity()
+    }
+
+    /// The estimate after a second in which six paths of nine lose half, and no queue shows.
+    fn estimate_when_the_rest_lose(lost: u32) -> f64 {
+        let mut uplink = Uplink::new(DECLARED);
+        for period in 1..=20 {
+            let now = Time::ZERO + PERIOD * period;
+            for path in 0..9 {
+                let crossed =
+                    Crossed { bytes: 1500, arrived: 1, lost: if path < 6 { 1 } else { lost } };
+                uplink.gauge.observe(now, path, crossed, Duration::ZERO);
+            }
+            uplink.tick(now, true);
+        }
+        uplink.gauge.capacity()
+    }
+
+    #[test]
+    fn slow_peers_are_not_taken_for_a_policer() {
+        assert_eq!(estimate_when_the_rest_lose(0), DECLARED);
+        assert!(estimate_when_the_rest_lose(1) < DECLARED / 2.0);
     }
 
     #[test]
