@@ -22,8 +22,10 @@ pub enum Purpose {
     Surplus,
     /// Groups' proofs.
     Proof,
-    /// Acknowledgements, probes and control messages.
+    /// Acknowledgements and messages about a block. A receiver counts upkeep here too.
     Control,
+    /// Those about no block in memory: probes, subscriptions, and comparing lists of slots.
+    Upkeep,
     /// The transport's own handshakes and acknowledgements, as sent.
     Transport,
 }

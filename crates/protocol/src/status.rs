@@ -89,6 +89,6 @@ pub struct BlockStatus {
     pub verdict_ms: Option<f64>,
     /// How many of its chunks this node has acknowledged.
     pub custody_chunks: u32,
-    /// Wire bytes of its chunks and proofs that this node has sent.
+    /// Wire bytes that this node has sent for it: chunks, proofs and control.
     pub sent_bytes: u64,
 }

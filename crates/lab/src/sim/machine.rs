@@ -203,7 +203,7 @@ impl Machine {
         totals
     }
 
-    /// The wire bytes that all its processes say they have spent on the pieces of each block.
+    /// The wire bytes that all its processes say they have spent on each block.
     pub fn sent_by_block(&self) -> BTreeMap<BlockId, u64> {
         let mut sent = self.retired_blocks.clone();
         for block in self.process.iter().flat_map(|p| p.engine.swarm().status().blocks) {

@@ -47,7 +47,7 @@ struct Counts {
     traffic: Vec<(u64, u64)>,
     /// What the block's proposer itself says that it has sent.
     proposer_bytes: u64,
-    /// The part of that which was no piece of any block.
+    /// The part of that which belongs to no block.
     rootless_bytes: u64,
 }
 

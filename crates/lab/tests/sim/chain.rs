@@ -16,12 +16,12 @@ fn a_validator_catches_up_though_the_rounds_never_pause() {
     run(plan).holds(&["P2a", "P2c"]).delivers_everything();
 }
 
-/// P4 is not asserted: it charges each block with the control traffic of all 48 in its window.
+/// Each proposer was charged for the control traffic of all 48 blocks in its window.
 #[test]
 fn proposers_do_not_fall_silent_where_slots_are_very_short() {
     let rest =
         "loss = { rate = 0.01 }\n[node]\nslot_s = 0.125\n[blocks]\ncount = 300\nsize_mb = 0.03";
-    let summary = run(plan(40, rest)).summary;
+    let summary = run(plan(40, rest)).holds(&["P4"]).summary;
     assert_eq!((summary.pairs, summary.late, summary.undelivered), (300 * 39, 0, 0));
 }
 

@@ -1,6 +1,8 @@
-//! A small block's cap is mostly its fixed 256 kB, which anything but the block itself can use up.
+//! The proposer's cap must hold, and must go on the block. A small block's is mostly its fixed
+//! 256 kB, which anything else can use up.
 
-use swell_lab::plan::{Action, DiskState};
+use swell_lab::plan::{Action, DiskState, Overrides, Plan};
+use swell_lab::scenario::Scenario;
 
 use crate::harness::{add_step, plan, run};
 
@@ -20,4 +22,14 @@ fn a_proposer_that_restarts_rejoins_within_its_cap() {
 fn handshakes_cannot_take_a_proposer_over_its_cap() {
     let flood = "[[adversaries]]\nwho = { list = [1, 2, 3] }\ndo = ['stranger-handshakes']";
     run(plan(12, &format!("{SMALL_BLOCK}\n{flood}"))).holds(&["P2a", "P4"]);
+}
+
+/// With these seeds, the entries that were tried after the first liars lied too.
+#[test]
+fn a_fast_proposer_does_not_spend_its_cap_on_one_liar_after_another() {
+    let scenario = Scenario::parse(include_str!("../../../../scenarios/faults/withhold.toml"));
+    for seed in [10, 65] {
+        let overrides = Overrides { seed: Some(seed), blocks: None };
+        run(Plan::resolve(scenario.as_ref().unwrap(), overrides).unwrap()).holds(&["P2a", "P5c"]);
+    }
 }

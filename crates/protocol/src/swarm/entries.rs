@@ -53,6 +53,12 @@ impl Entries {
         self.entries.get(&peer).map_or(0, |entry| entry.chunks.len() as u32)
     }
 
+    /// How many of its chunks were given since then.
+    pub fn count_since(&self, peer: PeerId, since: Time) -> u32 {
+        let given = self.entries.get(&peer).map_or(&[][..], |entry| &entry.chunks);
+        (given.len() - given.partition_point(|&(at, _)| at < since)) as u32
+    }
+
     /// How many chunks were given to entries, and are not known to be lost.
     pub fn placed(&self) -> u32 {
         self.given - self.lost

@@ -30,6 +30,8 @@ const HOUSEKEEPING_PER_LINK: u64 = 2000;
 const HANDSHAKE_BYTES: u64 = 6500;
 /// Askers get none of this much of a small block's cap, and a proposer that restarts may use it.
 const REJOINING_BYTES: u64 = FIXED_COSTS_BYTES / 2;
+/// What carries no piece.
+const OVERHEADS: [Purpose; 3] = [Purpose::Control, Purpose::Upkeep, Purpose::Transport];
 
 pub(super) struct Ledger {
     allowance: u64,
@@ -40,6 +42,8 @@ pub(super) struct Ledger {
     /// What was taken off the account because it cannot have left this host.
     forgiven: u64,
     spent: u64,
+    /// The part of that which went on the block's own pieces.
+    on_pieces: u64,
     opened_at: Time,
     renew_at: Time,
 }
@@ -62,12 +66,16 @@ impl Ledger {
 
     fn with_cap(opened_at: Time, cap: u64, reserve: u64) -> Self {
         let (allowance, renew_at) = (cap - reserve, opened_at + WINDOW);
-        Self { allowance, reserve, for_askers: 0, forgiven: 0, spent: 0, opened_at, renew_at }
+        let (for_askers, forgiven, spent, on_pieces) = Default::default();
+        Self { allowance, reserve, for_askers, forgiven, spent, on_pieces, opened_at, renew_at }
     }
 
-    /// Everything that the node sends is charged, except pieces of other blocks.
-    pub fn charge(&mut self, wire_bytes: usize) {
+    /// Everything that the node sends is charged, except what belongs to other blocks.
+    pub fn charge(&mut self, purpose: Purpose, wire_bytes: usize) {
         self.spent += wire_bytes as u64;
+        if !OVERHEADS.contains(&purpose) {
+            self.on_pieces += wire_bytes as u64;
+        }
     }
 
     /// The uplink carries only `capacity`, so much of what was charged never left this host. Twice
@@ -82,12 +90,19 @@ impl Ledger {
     /// allowance: a late block is better than a lost one.
     pub fn tick(&mut self, now: Time) {
         if now >= self.renew_at {
-            (self.spent, self.forgiven, self.renew_at) = (0, 0, now + WINDOW);
+            (self.spent, self.on_pieces, self.forgiven) = (0, 0, 0);
+            self.renew_at = now + WINDOW;
         }
     }
 
     pub fn is_spent(&self) -> bool {
         self.spent >= self.allowance
+    }
+
+    /// Seeds may draw on the reserve if it was mostly other traffic that used the allowance up. A
+    /// small block could otherwise be crowded out by its proposer's own handshakes and answers.
+    pub fn pays_for_seeds(&self) -> bool {
+        !self.is_spent() || (2 * self.on_pieces < self.spent && !self.is_overdrawn())
     }
 
     /// Whether it would pay for pieces that peers ask for, which leeches do without end. They gain
@@ -112,8 +127,11 @@ impl Ledger {
     /// chattering peers, so with half of the reserve gone too, even answers wait for the window to
     /// end. The other half is for the transport's own packets, which cannot be held back.
     pub fn mute_until(&self) -> Time {
-        let is_overdrawn = self.spent >= self.allowance + self.reserve / 2;
-        if is_overdrawn { self.opened_at + WINDOW } else { Time::ZERO }
+        if self.is_overdrawn() { self.opened_at + WINDOW } else { Time::ZERO }
+    }
+
+    fn is_overdrawn(&self) -> bool {
+        self.spent >= self.allowance + self.reserve / 2
     }
 
     /// Whether what is left would not pay for ordinary housekeeping on this many links. That is so
@@ -147,7 +165,7 @@ impl Swarm {
             && self.peers.now - started_at < WINDOW
         {
             let sent = &self.peers.counters.sent_bytes;
-            let spent = sent.get(Purpose::Control) + sent.get(Purpose::Transport);
+            let spent = OVERHEADS.iter().map(|&purpose| sent.get(purpose)).sum();
             let block_bytes = header.commitment.layout().block_bytes();
             self.inherited = Some(Ledger::inherited(started_at, block_bytes, spent));
         }
@@ -157,5 +175,30 @@ impl Swarm {
     /// capped at present. Further ones must get no answer; the peers will try again.
     pub fn affordable_handshakes(&self) -> Option<usize> {
         self.ledgers().filter_map(|ledger| ledger.affordable_handshakes(self.peers.now)).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn used_up_by(purpose: Purpose) -> Ledger {
+        let mut ledger = Ledger::new(Time::ZERO, 3_000, 150);
+        while !ledger.is_spent() {
+            ledger.charge(purpose, 1500);
+        }
+        ledger
+    }
+
+    #[test]
+    fn seeds_go_on_if_handshakes_took_the_allowance_but_not_beyond_the_cap() {
+        assert!(!used_up_by(Purpose::Seed).pays_for_seeds());
+        let mut ledger = used_up_by(Purpose::Transport);
+        let mut seeds = 0;
+        while ledger.pays_for_seeds() {
+            ledger.charge(Purpose::Seed, 500);
+            seeds += 1;
+        }
+        assert!(seeds >= 100 && ledger.spent < FIXED_COSTS_BYTES);
     }
 }

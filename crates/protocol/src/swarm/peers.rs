@@ -69,6 +69,8 @@ pub(super) struct Session {
     pub refused: Option<u16>,
     /// The first and last epochs that the peer spoke of while they were newer than all of ours.
     pub unknown_epochs: Option<(Slot, Slot)>,
+    /// Our alias for the block that its last packet was about, which pays for the acknowledgement.
+    pub topic: Option<u16>,
     pub message_budget: Bucket,
     /// The share of the downlink that it is granted as a provider or a lane-mate.
     pub lane_share: Option<f64>,
@@ -241,6 +243,7 @@ impl Peers {
             unwanted: IndexSet::default(),
             refused: None,
             unknown_epochs: None,
+            topic: None,
             message_budget: Bucket::new(MESSAGES_PER_S, MESSAGE_CREDIT),
             lane_share: None,
             boost: 0.0,

@@ -43,6 +43,10 @@ const LOSS_MS: f64 = 3000.0;
 const USUAL_LOSS: f64 = 0.2;
 /// How often a lane's witnesses may be asked.
 const INQUIRY_GAP: Duration = Duration::from_millis(200);
+/// Once a liar has been found, an entry that nobody vouches for gets only this share of k chunks...
+const TRIAL_SHARE: f64 = 0.03;
+/// ...in this long, which is time enough for witnesses to speak.
+const TRIAL: Duration = Duration::from_millis(400);
 /// Seeds go no faster than this many times the mean uplink. The swarm could not spread them, and
 /// the allowance would be gone before there was any news of the entries.
 const MAX_PACE: f64 = 1.2;
@@ -136,7 +140,7 @@ impl Publication {
     /// Whether there are pieces still to be placed.
     pub fn is_seeding(&self) -> bool {
         let unsent = self.lanes.iter().any(|lane| !lane.is_empty()) || !self.owed_proofs.is_empty();
-        unsent && self.certificate.is_none() && !self.ledger.is_spent()
+        unsent && self.certificate.is_none() && self.ledger.pays_for_seeds()
     }
 
     /// Whether to serve those who ask for pieces. Seeds are a better use of the allowance, and others
@@ -257,11 +261,25 @@ impl Publication {
                 + peers.link(peer).map_or(0.0, |link| f64::from(link.doubts()) * DOUBT_MS)
                 + if is_core { 0.0 } else { NOT_CORE_MS }
         };
-        let ready = contacts.live(lane, peers).filter(|&peer| is_ready(peer, peers));
-        ready
+        // Waiting for a trial to end is better than going back to an accused entry.
+        let is_accused = |peer| self.entries.repute(peer) == Repute::Accused;
+        let on_trial = |peer| self.is_on_trial(peer, peers.now);
+        let has_hope = contacts.live(lane, peers).any(|peer| on_trial(peer) && !is_accused(peer));
+        (contacts.live(lane, peers))
+            .filter(|&peer| is_ready(peer, peers) && !on_trial(peer))
+            .filter(|&peer| !(has_hope && is_accused(peer)))
             .map(|peer| (cost_ms(peer), peer))
             .min_by(|a, b| a.0.total_cmp(&b.0))
             .map(|best| best.1)
+    }
+
+    /// Whether an entry must wait to be vouched for. The ones that are tried after a liar may lie
+    /// too, and a fast proposer would spend the rest of its allowance before it heard of that.
+    fn is_on_trial(&self, peer: PeerId, now: Time) -> bool {
+        let most = (TRIAL_SHARE * f64::from(self.layout().k())) as u32;
+        self.lanes.iter().any(|lane| lane.has_liar)
+            && self.entries.repute(peer) != Repute::Vouched
+            && self.entries.count_since(peer, now.before(TRIAL)) >= most.max(MAX_BURST)
     }
 
     /// Puts a piece that did not arrive back in its lane.
@@ -350,8 +368,12 @@ impl Publication {
         self.ledger.tick(peers.now);
         self.certify(peers);
         let hold_left = self.held_until() - peers.now;
-        if self.is_seeding() && !hold_left.is_zero() && hold_left < INQUIRY_GAP {
-            (0..self.lanes.len()).for_each(|lane| self.inquire(lane, contacts, peers));
+        let hold_is_ending = !hold_left.is_zero() && hold_left < INQUIRY_GAP;
+        for lane in 0..if self.is_seeding() { self.lanes.len() } else { 0 } {
+            let on_trial = |entry| self.is_on_trial(entry, peers.now);
+            if hold_is_ending || contacts.live(lane, peers).any(on_trial) {
+                self.inquire(lane, contacts, peers);
+            }
         }
     }
 

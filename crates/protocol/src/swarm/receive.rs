@@ -11,8 +11,8 @@ use crate::pace::Crossed;
 use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId};
 use crate::{Dropped, Header, Incident, Offence, PeerId, Purpose, Slot};
 
-/// A chunk's sender is asked for its proof after this long, plus a round trip. Usually the proof is
-/// only a little behind, on a path of its own.
+/// A chunk's sender is asked for its proof after this long, plus a round trip with its queues.
+/// Usually the proof is only a little behind, on a path of its own.
 const PROOF_PATIENCE: Duration = Duration::from_millis(25);
 /// For this long after a silence, a peer's losses are taken to be its own.
 const RETURNING: Duration = Duration::from_secs(3);
@@ -40,7 +40,12 @@ impl Swarm {
         if (stamp.urgent || !messages.is_empty()) && !self.afford(peer, &messages) {
             return self.peers.count_drop(Dropped::FloodMessage);
         }
+        let topic = match &piece {
+            Some(piece) => self.translate(peer, piece.alias),
+            None => self.topic_of(&messages),
+        };
         let Some(session) = self.peers.session_mut(peer) else { return };
+        session.topic = topic;
         let Some((arrival, messages)) = session.link.receive(now, stamp, wire_bytes, messages)
         else {
             return self.peers.count_drop(Dropped::EarlyMessage);
@@ -274,7 +279,8 @@ impl Swarm {
             return false;
         }
         self.expire_waiting(|_| false);
-        let patience = |peer| PROOF_PATIENCE + self.peers.rtt(peer).unwrap_or_default();
+        let rtt = |peer| self.peers.link(peer).and_then(|link| link.recent_rtt());
+        let patience = |peer| PROOF_PATIENCE + rtt(peer).unwrap_or_default();
         for (peer, alias, group) in self.waiting.overdue_proofs(self.peers.now, patience) {
             let transfer = self.transfers.iter().find(|transfer| transfer.alias == alias);
             if let Some(transfer) = transfer.filter(|transfer| transfer.phase == Phase::Gathering) {

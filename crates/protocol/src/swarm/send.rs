@@ -8,11 +8,11 @@
 use std::time::Duration;
 
 use super::feeds::{Rank, Turn};
-use super::ledger::{Ledger, WINDOW};
+use super::ledger::Ledger;
 use super::transfer::{Transfer, Urgency};
 use super::{Swarm, TICK, overlay_of};
 use crate::link::Shipment;
-use crate::wire::{Hop, Packet, Piece, PieceId};
+use crate::wire::{Hop, Message, Packet, Piece, PieceId};
 use crate::{PeerId, Purpose, Time};
 
 /// Pieces are sent until this much waits in front of the uplink, and again when half of it has gone.
@@ -20,9 +20,6 @@ use crate::{PeerId, Purpose, Time};
 const QUEUE: Duration = Duration::from_millis(12);
 /// The proposer's link is the one that everybody waits for, so it is insured against longer stalls.
 const PROPOSER_QUEUE: Duration = Duration::from_millis(24);
-/// With more blocks than this in a ledger's window, it is their control traffic that takes a proposer
-/// to its cap. It is not muted then, or every proposer would fall silent in turn.
-const CROWD_BLOCKS: usize = 8;
 
 impl Swarm {
     pub(super) fn transmit(&mut self) -> Option<(PeerId, Packet)> {
@@ -31,7 +28,7 @@ impl Swarm {
             let control = if is_mute { None } else { self.peers.poll_control() };
             self.collect();
             if let Some((peer, packet)) = control {
-                self.charge(Purpose::Control, None, packet.wire_bytes());
+                self.charge_control(peer, &packet);
                 return Some((peer, packet));
             }
             let (at, Turn { peer, id, hop, purpose }) = match self.next_up.take() {
@@ -52,7 +49,6 @@ impl Swarm {
                 continue;
             };
             let wire_bytes = packet.wire_bytes();
-            transfer.sent_bytes += wire_bytes as u64;
             transfer.used_at = self.peers.now;
             let purpose = if matches!(id, PieceId::Proof(_)) { Purpose::Proof } else { purpose };
             self.charge(purpose, Some(alias), wire_bytes);
@@ -101,16 +97,7 @@ impl Swarm {
 
     /// When control packets may next go, as far as the cap on this node's own blocks is concerned.
     pub(super) fn mute_until(&self) -> Time {
-        let until = self.ledgers().map(Ledger::mute_until).max().unwrap_or(Time::ZERO);
-        if until > self.peers.now && self.window_is_crowded() { Time::ZERO } else { until }
-    }
-
-    fn window_is_crowded(&self) -> bool {
-        let slots = WINDOW.div_duration_f64(self.config.slot_duration) as u64;
-        self.catalog
-            .in_slots(self.slot.saturating_sub(slots)..=self.slot)
-            .nth(CROWD_BLOCKS)
-            .is_some()
+        self.ledgers().map(Ledger::mute_until).max().unwrap_or(Time::ZERO)
     }
 
     /// Old blocks also wait while this node's allowance as a proposer is spent: serving them brings
@@ -133,15 +120,41 @@ impl Swarm {
         deadlines.min().unwrap_or(Time::NEVER)
     }
 
-    /// Accounts for bytes that were sent, as a piece of the block with this alias or otherwise.
+    /// Our alias for the block that these messages are about, if each is about one that is in memory.
+    /// Of several, this node's own is taken, since its cap must err high.
+    pub(super) fn topic_of(&self, messages: &[(u16, Message)]) -> Option<u16> {
+        let topic = |(_, message): &(u16, Message)| {
+            let transfer = self.transfers.iter().find(|t| message.concerns(t.id()))?;
+            Some((transfer.proposer == self.me, transfer.alias))
+        };
+        let mut topics = messages.iter().map(topic);
+        topics.try_fold(None, |most, topic| Some(most.max(Some(topic?))))?.map(|(_, alias)| alias)
+    }
+
+    /// A bare acknowledgement belongs to the block that it answers.
+    fn charge_control(&mut self, peer: PeerId, packet: &Packet) {
+        let topic = match packet.stamp {
+            Some(_) => self.topic_of(&packet.messages),
+            None => self.peers.session(peer).and_then(|session| session.topic),
+        };
+        let alias = topic.filter(|&alias| self.transfers.iter().any(|t| t.alias == alias));
+        let purpose = if alias.is_some() { Purpose::Control } else { Purpose::Upkeep };
+        self.charge(purpose, alias, packet.wire_bytes());
+    }
+
+    /// Accounts for bytes that were sent for the block with this alias. Those that belong to no block
+    /// count against every cap.
     pub(super) fn charge(&mut self, purpose: Purpose, alias: Option<u16>, wire_bytes: usize) {
         self.peers.counters.sent_bytes.add(purpose, self.rebates.count(purpose, alias, wire_bytes));
         self.peers.uplink.spend(self.peers.now, wire_bytes);
+        let mut is_ours = alias.is_none();
         for transfer in self.transfers.iter_mut().filter(|t| alias.is_none_or(|a| a == t.alias)) {
-            transfer.publication.iter_mut().for_each(|own| own.ledger.charge(wire_bytes));
+            transfer.sent_bytes += alias.map_or(0, |_| wire_bytes as u64);
+            transfer.publication.iter_mut().for_each(|own| own.ledger.charge(purpose, wire_bytes));
+            is_ours |= transfer.proposer == self.me;
         }
-        if let (Some(ledger), None) = (&mut self.inherited, alias) {
-            ledger.charge(wire_bytes);
+        if let Some(ledger) = self.inherited.as_mut().filter(|_| is_ours) {
+            ledger.charge(purpose, wire_bytes);
         }
     }
 

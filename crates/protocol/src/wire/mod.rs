@@ -151,6 +151,22 @@ pub enum Message {
     Receipt(BlockId, IndexSet, Box<Signature>),
 }
 
+impl Message {
+    /// Whether it is about this block.
+    pub(crate) fn concerns(&self, id: BlockId) -> bool {
+        match self {
+            Self::Announce(_, header) => header.id() == id,
+            Self::Query(root) => *root == id.root,
+            Self::Stop(block)
+            | Self::Want { block, .. }
+            | Self::NeedProof(block, _)
+            | Self::Holding(block, _)
+            | Self::Receipt(block, ..) => *block == id,
+            _ => false,
+        }
+    }
+}
+
 /// What a subscriber needs to know to choose among a lane's members, and a proposer among entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
