@@ -12,7 +12,7 @@ lost can be run from [experiments/](../experiments).
 - [The coding engine and the hash](coding-engine-and-hash.md).
 - [The transport](transport.md), and [streams or datagrams](streams-or-datagrams.md).
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
-- [Liars that withhold](withholding.md).
+- [Liars that withhold](withholding.md), and [keeping the proposer under its cap](the-upload-cap.md).
 - [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).
 - [What a real chain needed](chain-api.md), and [NAT, IPv6 and small MTUs](awkward-networks.md).
 
@@ -20,6 +20,7 @@ lost can be run from [experiments/](../experiments).
 
 - [First light](first-light.md), which later versions are measured against.
 - [Where the CPU goes](cpu.md).
+- [The full size, on 125 machines](full-size.md).
 - [Beside gossipsub and BitTorrent](peers.md).
 
 **How we know**

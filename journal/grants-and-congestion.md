@@ -80,3 +80,27 @@ validators did not show it.
 Now a peer's word on loss is not taken for 3 s after a silence, and a proposer starts at a quarter of
 its declared rate at least. No estimate falls in three seeds of twenty blocks, and p99 is 1.82-1.93 s.
 State that is remembered needs runs long enough for it to drift.
+
+## A fifth of the rates overstated
+
+`overstated-links` broke the deadline with its own seed: 6 of 312 pairs took 2.00 to 2.07 s. Its
+proposer has 10.1 Mbps, so headers and proofs alone take 1.72 s, and three hops round the world about
+0.2 s more. We tried each change on many seeds, so as not to fit that one (simulated).
+
+| change | seeds | runs that fail | mean p99, s | |
+|---|--:|--:|--:|---|
+| yield faster to a queue | 24 | 4 → 3 | 2.064 → 2.075 | no |
+| take 8% loss for an overflow, not 12% | 24 | 4 → 3 | 2.064 → 2.021 | one seed's difference, and too near the storms' 5% |
+| fewer repeats of a proof | 24 | 4 → 4 | unchanged | no |
+| fewer entries for each lane | 96 | 9 → 11 | 2.058 → 2.047 | no |
+| **wait for a proof for a round trip with its queues** | 96 | 10 → 9 | 2.066 → 2.058 | kept; `brief-storm` 1.950 → 1.952 |
+| **do not take slow peers for a policer** | 192 | 18 → 15 | 2.055 → 2.044 | kept; the worst run 3.16 → 2.53 s |
+
+The last was a bug. A validator with a true rate, most of whose subscribers had overstated theirs, saw
+heavy loss on most paths, and cut its own estimate to a third; its next block took everybody 2.7 s. A
+policer spares no path, and three of its nine had lost nothing.
+
+The scenario's own seed now holds, with no pair to spare, and that is mostly luck: one seed in 13 still
+fails. In most, a link has a floor of 1.55 to 1.67 s, and is held to 2 s across the world. In the others
+a 3.1 Mbps link needs the whole slot for each block, and falls behind. With every rate declared truly,
+3 of 96 fail too.

@@ -66,3 +66,19 @@ cannot be held back. Old blocks now wait while the allowance is spent: 2.33.
 
 That scenario's first block still takes 2.09 s, and later ones 1.72 s. The leeches lose the seeds that
 they are given, and the slowest proposer has nothing to spare while it finds that out.
+
+## One liar after another
+
+Running `withhold` with hundreds of seeds, and not the usual three, showed blocks that took 8 s. In those
+the fastest validators were the liars, so three quarters of the first seeds went to them. The rest of
+the allowance was released at 0.6 s, went to the lanes' untested entries, some of which lied too, and
+was gone in 0.2 s, before any witness could speak. Honest nodes had 653 chunks of the 711 needed.
+
+| `withhold`, simulated | runs that break a promise | mean p99 | worst |
+|---|--:|--:|--:|
+| before | 3 of 500 | 1.39 s | 8.0 s |
+| once a liar is found, an entry that nobody vouches for gets 3% of k in 0.4 s | 1 of 200 | | never, within the run |
+| **and while one is on trial, the lane waits, and does not go back to the accused** | 0 of 500 | 1.31 s | 2.5 s |
+
+The second row failed because the accused were then the only entries that were ready. A trial of 1.5%
+was no better than 3%.

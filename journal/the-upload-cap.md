@@ -1,0 +1,43 @@
+# Keeping the proposer under its cap
+
+## The problem
+
+For a 16 MB block the cap is easy: the seeds are nearly all of it, and a ledger stops them. A small
+block's cap is mostly its fixed 256 kB, and that is about 90 handshakes. Anything that the node does in
+those 6 s can use it up, and then either promise 4 breaks or the block is starved. The
+[search over seeds](simulator.md) kept finding new ways. All figures here are simulated.
+
+## What spent it
+
+| found by | what it was | sent, against the bound | what we did |
+|---|---|--:|---|
+| seed 1000136 | the proposer was killed, restarted, and linked to 200 peers with no ledger | 830 kB, 274 kB | a node that finds a recent header of its own rejoins on 128 kB |
+| seed 18725 | banned liars dialled again and again, and each got a handshake | 376 kB, 374 kB | the ledger limits incoming handshakes too; at the cap, strangers get no answer |
+| seed 85289 | a cut-off proposer took its link for slow, forgave itself those bytes, and spent them on askers | 464 kB, 365 kB | askers get nothing from forgiveness, nor the last 128 kB of a small block's cap |
+| seed 1000260 | handshakes, and answers about an earlier slot's equivocation, took the allowance before the seeds | no block | seeds may draw on the reserve if they were not what spent the rest |
+| slots of 0.125 s | each block paid for the control traffic of all 48 in its window | [see the soak](soak.md#why-that-run-failed-p4) | control is counted against the block that it is about |
+
+**Wrong guesses.** We blamed 18725 on QUIC's acknowledgements, and 1000136 on searches for a missing
+block. Both guesses were made from totals. The scenario of 1000136 says in its second block that the
+proposer dies and is back in 3 s.
+
+## A proposer that restarts
+
+| option | |
+|---|---|
+| write the ledger to disk ahead of spending | exact, but puts syncs on the seeds' path, and an emptied disk forgets anyway |
+| stay away until the window is over | adds 6 s to nearly every restart in a small network with short slots |
+| keep half of the 256 kB back from every block | exact, but in a large network every small block's proposer would be muted, for a rare crash |
+| **assume that the first life left half** | chosen |
+
+So the bound can still be passed by a proposer that has spent more than half of the fixed costs on
+control, and restarts at once; or whose disk lost its header, so that it dials before it knows. Seeds
+have shown neither.
+
+## Whose control traffic is it?
+
+At first all of it counted against every open ledger, which seemed the safe side. It was not: a
+proposer at its cap falls silent, and with 48 blocks in the window every proposer did, until the network
+stopped. Exempting crowded windows cured that and left the cap broken (`c0ee424`). Now a packet of
+messages belongs to the block that they name, and a bare acknowledgement to the block of the packet
+that it answers. What names no block in memory is *upkeep*, and still counts against every cap.
