@@ -3,6 +3,7 @@
 #![no_main]
 
 // The module is private to the node, and depends on nothing else in it.
+#[allow(dead_code, reason = "trials of a path are not fuzzed")]
 #[path = "../../crates/node/src/transport/path.rs"]
 mod path;
 

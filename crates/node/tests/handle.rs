@@ -212,7 +212,7 @@ async fn slots_can_follow_the_clock() {
 #[tokio::test]
 async fn the_bytes_by_purpose_add_up_to_the_sockets_even_for_tiny_blocks() {
     let nodes = Cluster::new(4).start().await;
-    for slot in 0..80 {
+    for slot in 0..200 {
         advance(&nodes, slot).await;
         let bytes = block(slot as u8, 300);
         let root = nodes[slot as usize % 4].publish(slot, bytes.clone()).await.unwrap().root();
@@ -224,7 +224,7 @@ async fn the_bytes_by_purpose_add_up_to_the_sockets_even_for_tiny_blocks() {
             status.counters.sent_bytes.values().sum::<u64>(),
             status.counters.transport.sent_bytes,
         );
-        assert!(counted.abs_diff(sent) < sent / 50, "{counted} counted, and {sent} sent");
+        assert!(counted.abs_diff(sent) < sent / 100, "{counted} counted, and {sent} sent");
     }
 }
 

@@ -1,4 +1,4 @@
-//! A peer-side check that nobody sends poison, made apart from the node's own checks.
+//! Checks made apart from the node's own: that nobody sends it poison, and what it sends for a block.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use rustc_hash::FxHashMap;
 use swell_codec::{Commitment, Proof, Root};
 use swell_protocol::wire::{Message, Packet, Piece, PieceId};
-use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::{BlockId, Engine, Input, Output, PeerId, Swarm, Time};
 
 /// The roots whose proofs are remembered, and the aliases that are for each peer.
 const RECENT: usize = 8;
@@ -25,18 +25,25 @@ pub struct Checked {
 pub struct Probe {
     one_in: u32,
     findings: Arc<Mutex<BTreeMap<usize, Checked>>>,
+    /// For each of the validator's own blocks, the wire bytes of the packets that name it.
+    sent: Arc<Mutex<BTreeMap<BlockId, u64>>>,
 }
 
 impl Probe {
     /// A probe that checks every proof, and one chunk in `one_in`.
     pub fn new(one_in: u32) -> Self {
-        Self { one_in, findings: Arc::default() }
+        Self { one_in, findings: Arc::default(), sent: Arc::default() }
     }
 
     /// Watches what arrives at this engine, and changes nothing.
     pub fn wrap(&self, inner: Box<dyn Engine>) -> Box<dyn Engine> {
-        let (aliases, proofs) = Default::default();
-        Box::new(Probed { inner, probe: self.clone(), chunks_seen: 0, aliases, proofs })
+        let (aliases, proofs, own) = Default::default();
+        Box::new(Probed { inner, probe: self.clone(), chunks_seen: 0, aliases, proofs, own })
+    }
+
+    /// The wire bytes of the packets that named one of the validator's own blocks.
+    pub fn sent_for(&self, block: BlockId) -> u64 {
+        self.sent.lock().unwrap_or_else(PoisonError::into_inner).get(&block).copied().unwrap_or(0)
     }
 
     /// What has been found since the last call, by sender.
@@ -55,6 +62,8 @@ struct Probed {
     chunks_seen: u32,
     aliases: FxHashMap<PeerId, VecDeque<(u16, Commitment)>>,
     proofs: VecDeque<(Root, FxHashMap<u32, Proof>)>,
+    /// The last blocks that it was given to publish, and its aliases once it has announced them.
+    own: VecDeque<(BlockId, Option<u16>)>,
 }
 
 impl Probed {
@@ -71,6 +80,23 @@ impl Probed {
             let found = findings.entry(peer.index()).or_default();
             found.checked += 1;
             found.bad += u64::from(!is_good);
+        }
+    }
+
+    fn count(&mut self, packet: &Packet) {
+        for (block, alias) in &mut self.own {
+            let mut is_named =
+                packet.piece.as_ref().is_some_and(|piece| Some(piece.alias) == *alias);
+            for (_, message) in packet.messages.iter().filter(|(_, m)| m.concerns(*block)) {
+                if let Message::Announce(announced, _) = message {
+                    alias.get_or_insert(*announced);
+                }
+                is_named = true;
+            }
+            if is_named {
+                let mut sent = self.probe.sent.lock().unwrap_or_else(PoisonError::into_inner);
+                *sent.entry(*block).or_default() += packet.wire_bytes() as u64;
+            }
         }
     }
 
@@ -113,13 +139,18 @@ impl Engine for Probed {
             Input::Connected { peer, .. } | Input::Disconnected(peer) => {
                 self.aliases.remove(peer);
             }
+            Input::Publish(slot, block) => {
+                let id = BlockId { slot: *slot, root: block.commitment().root() };
+                self.own.truncate(RECENT - 1);
+                self.own.push_front((id, None));
+            }
             _ => {}
         }
         self.inner.handle(now, input);
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
-        self.inner.poll_transmit(now)
+        self.inner.poll_transmit(now).inspect(|(_, packet)| self.count(packet))
     }
 
     fn poll_output(&mut self) -> Option<Output> {

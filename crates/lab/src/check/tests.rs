@@ -300,12 +300,21 @@ fn p4_takes_the_proposers_counters_only_for_a_shared_window_and_if_they_add_up()
 }
 
 #[test]
-fn p4_takes_the_proposers_counters_if_the_next_block_was_due_within_the_window() {
-    for (root_bytes, early_ms, status) in
-        [(400_000, 0, Status::Broken), (400_000, 20, Status::Held), (600_000, 20, Status::Broken)]
-    {
-        let mut script = Script::published("[[blocks.list]]\nslot = 1");
+fn p4_takes_the_proposers_counters_if_the_next_block_began_within_the_window() {
+    for (root_bytes, early_ms, is_published, status) in [
+        (400_000, 20, true, Status::Held),
+        (400_000, 0, true, Status::Broken),
+        (400_000, 20, false, Status::Broken),
+        (600_000, 20, true, Status::Broken),
+    ] {
+        let mut script = Script::published("[[blocks.list]]\nslot = 1\nproposer = 1");
         script.run.plan.blocks[1].at -= std::time::Duration::from_millis(early_ms);
+        let (start_s, root) = (script.run.plan.blocks[1].at.as_secs_f64(), Digest([2; 32]));
+        if is_published {
+            script.add(start_s, 1, Event::PubStart { block: 1 });
+            let (variant, n, k, digest) = (0, 2, 1, root);
+            script.add(start_s, 1, Event::PubRoot { block: 1, variant, root, n, k, digest });
+        }
         let other_bytes = 1_000_000 - root_bytes;
         script.traffic(0, 1_000_000);
         script.add(T0 + 6.0, 0, Event::ProposerBytes { block: 0, root_bytes, other_bytes });

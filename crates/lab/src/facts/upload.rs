@@ -64,15 +64,18 @@ fn has_equivocated(facts: &Facts, block: usize) -> bool {
     })
 }
 
-/// Whether another block was planned for a block's window, or a live node was asked for another
-/// root during it.
+/// Whether another block was published during a block's window, or a live node was asked for another
+/// root.
 fn shares_window(facts: &Facts, block: usize) -> bool {
-    let at = facts.plan.blocks[block].at;
-    let window = at..at + Duration::from_secs_f64(TRAFFIC_WINDOW_S);
-    if facts.plan.blocks[block + 1..].iter().any(|later| window.contains(&later.at)) {
+    let (at, publish) = (facts.plan.blocks[block].at, &facts.publishes[block]);
+    let planned = at..at + Duration::from_secs_f64(TRAFFIC_WINDOW_S);
+    let real = publish.start_s..publish.start_s + TRAFFIC_WINDOW_S;
+    let mut later = facts.plan.blocks.iter().zip(&facts.publishes).skip(block + 1);
+    if later
+        .any(|(due, p)| planned.contains(&due.at) && p.root.is_some() && real.contains(&p.start_s))
+    {
         return true;
     }
-    let publish = &facts.publishes[block];
     let (from_s, to_s) = (publish.start_s, publish.start_s + TRAFFIC_WINDOW_S - WINDOW_EDGE_S);
     let others = facts.roots.iter().filter(|&(&root, _)| Some(root) != publish.root);
     others.flat_map(|(_, said)| &said.dialogues).any(|(&node, dialogue)| {

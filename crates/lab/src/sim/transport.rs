@@ -34,6 +34,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(330);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that has heard nothing for this long is over.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// While the upload is capped, the last few handshakes are not for strangers.
+const KEPT_FOR_VALIDATORS: usize = 4;
 /// How often silent connections are looked for.
 const SWEEP: Duration = Duration::from_secs(1);
 /// QUIC acknowledges this many datagrams with one of its own. The protocol makes no use of it.
@@ -216,7 +218,8 @@ impl Transport {
     fn receive_unconnected(&mut self, now: Duration, peer: u32, id: ConnectionId, kind: Kind) {
         let is_welcomed = self.is_shaking(peer, Phase::Welcome, id);
         match kind {
-            Kind::Hello | Kind::Stranger if !self.may_welcome() => {}
+            Kind::Hello if !self.may_welcome(0) => {}
+            Kind::Stranger if !self.may_welcome(KEPT_FOR_VALIDATORS) => {}
             Kind::Whole(_) if self.affordable_handshakes == Some(0) => {}
             Kind::Hello if !is_welcomed => self.begin(now, peer, Phase::Welcome, id),
             Kind::Welcome if self.conclude(peer, Phase::Hello, id) => {
@@ -235,9 +238,9 @@ impl Transport {
         }
     }
 
-    fn may_welcome(&self) -> bool {
+    fn may_welcome(&self, kept: usize) -> bool {
         let pending = self.handshakes.keys().filter(|(_, phase)| *phase == Phase::Welcome);
-        self.affordable_handshakes.is_none_or(|affordable| pending.count() < affordable)
+        self.affordable_handshakes.is_none_or(|affordable| pending.count() + kept < affordable)
     }
 
     /// Sends a datagram that belongs to no connection: a stranger's first flight, or plain junk.

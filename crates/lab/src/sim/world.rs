@@ -254,11 +254,13 @@ impl World {
             let sent = |purpose: Purpose| totals.get(&("sent", purpose.into())).copied();
             ROOTLESS.into_iter().filter_map(sent).sum()
         };
-        if let Some(&root) = self.roots[block].first() {
-            let id = BlockId { slot: self.stage.plan.blocks[block].slot, root };
-            let pieces = machine.sent_by_block().get(&id).copied().unwrap_or(0);
-            let root_bytes =
-                pieces + rootless(&machine.totals()) - rootless(&before[proposer].totals);
+        let slot = self.stage.plan.blocks[block].slot;
+        if let Some(id) = self.roots[block].first().map(|&root| BlockId { slot, root })
+            && let Some(&claimed) = machine.sent_by_block().get(&id)
+        {
+            // The node's word on which block a packet was for is not taken where the packet says.
+            let own = claimed.max(machine.probe.sent_for(id));
+            let root_bytes = own + rootless(&machine.totals()) - rootless(&before[proposer].totals);
             let other_bytes = all_bytes.saturating_sub(root_bytes);
             machine.client.record(now, Event::ProposerBytes { block, root_bytes, other_bytes });
         }

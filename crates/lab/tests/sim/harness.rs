@@ -52,6 +52,18 @@ pub trait Meddler: Send + 'static {
 
 impl Meddler for () {}
 
+/// An archive that takes every block and has lost it when asked, as one that evicts does.
+pub struct Evicting;
+
+impl Meddler for Evicting {
+    fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
+        match input {
+            Input::Archived(block, _) => swarm.handle(now, Input::Archived(block, true)),
+            input => swarm.handle(now, input),
+        }
+    }
+}
+
 /// A process as it was when it ended.
 pub struct Remains {
     pub counters: Counters,

@@ -5,9 +5,8 @@ use std::collections::BTreeSet;
 use swell_lab::chain::Chain;
 use swell_lab::history::{Answer, Event};
 use swell_lab::plan::{Action, DiskFault, DiskState, Plan};
-use swell_protocol::{Engine, Input, Time};
 
-use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled};
+use crate::harness::{Evicting, Outcome, add_step, plan, run, run_meddled};
 
 /// Four lanes, and a block of 64 chunks of which each lane keeps 16. No node keeps whole blocks.
 fn four_lanes() -> (Plan, Vec<Vec<usize>>) {
@@ -66,6 +65,13 @@ fn fewer_than_k_is_missing_until_another_keeper_returns() {
     assert!(outcome.held_at(asker, 0).unwrap() > 30.0);
 }
 
+/// Everybody but the keeper loses power, long after the block. The asker comes back with no disk.
+fn outlive_the_rest(plan: &mut Plan, keeper: usize, asker: usize) {
+    (0..16).filter(|&v| v != keeper).for_each(|v| add_step(plan, 30.0, v, Action::PowerLoss));
+    add_step(plan, 31.0, asker, Action::Restart(DiskState::Emptied));
+    add_step(plan, 31.0, asker, Action::Fetch { block: 0 });
+}
+
 #[test]
 fn a_block_that_the_archive_did_not_take_stays_in_memory() {
     for (archive_mb, fault) in [(0, None), (100, Some(DiskFault::Full))] {
@@ -73,25 +79,19 @@ fn a_block_that_the_archive_did_not_take_stays_in_memory() {
         let (keeper, asker) = (lanes[1][0], lanes[0][0]);
         plan.node.archive_mb = Some(archive_mb);
         add_step(&mut plan, 0.0, keeper, Action::SetDiskFault(fault));
-        for other in (0..16).filter(|&other| other != keeper) {
-            add_step(&mut plan, 30.0, other, Action::PowerLoss);
-        }
-        add_step(&mut plan, 31.0, asker, Action::Restart(DiskState::Emptied));
-        add_step(&mut plan, 31.0, asker, Action::Fetch { block: 0 });
+        outlive_the_rest(&mut plan, keeper, asker);
         assert!(run(plan).holds(&["P2c"]).held_at(asker, 0).unwrap() > 31.0);
     }
 }
 
-/// An archive that takes every block and has lost it when asked, as one that evicts does.
-struct Evicting;
-
-impl Meddler for Evicting {
-    fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
-        match input {
-            Input::Archived(block, _) => swarm.handle(now, Input::Archived(block, true)),
-            input => swarm.handle(now, input),
-        }
-    }
+#[test]
+fn a_root_that_has_a_rival_is_kept_whole() {
+    let blocks =
+        "list = [{ slot = 0, proposer = 0, size_mb = 0.04, conduct = { equivocate = 2 } }]";
+    let mut plan = plan(16, &format!("[node]\narchive_mb = 0\n[blocks]\n{blocks}"));
+    add_step(&mut plan, 7.0, 1, Action::Fetch { block: 0 });
+    outlive_the_rest(&mut plan, 1, 2);
+    assert!(run_meddled(plan, |_| Evicting).holds(&["P2c"]).held_at(2, 0).unwrap() > 31.0);
 }
 
 /// Search seed 1000150, cut down: the last few chunks were asked of one liar after another.
@@ -149,7 +149,7 @@ fn a_node_with_an_empty_disk_restores_its_custody_unasked() {
     let forgetful = lanes[0][0];
     add_step(&mut plan, 7.0, forgetful, Action::Kill);
     add_step(&mut plan, 20.0, forgetful, Action::Restart(DiskState::Emptied));
-    let outcome = run(plan).holds(&[]);
+    let outcome = run_meddled(plan, |_| Evicting).holds(&[]);
     let blocks = &outcome.remains[&forgetful].status.blocks;
     assert_eq!(blocks.iter().map(|block| block.custody_chunks).collect::<Vec<_>>(), [16]);
 }

@@ -19,6 +19,14 @@ fn a_proposer_that_restarts_rejoins_within_its_cap() {
 }
 
 #[test]
+fn so_does_one_that_comes_back_several_short_slots_later() {
+    let mut plan = plan(120, &format!("[node]\nslot_s = 1\n{SMALL_BLOCK}"));
+    add_step(&mut plan, 0.3, 0, Action::Kill);
+    add_step(&mut plan, 4.1, 0, Action::Restart(DiskState::Kept));
+    run(plan).holds(&["P4"]);
+}
+
+#[test]
 fn handshakes_cannot_take_a_proposer_over_its_cap() {
     let flood = "[[adversaries]]\nwho = { list = [1, 2, 3] }\ndo = ['stranger-handshakes']";
     run(plan(12, &format!("{SMALL_BLOCK}\n{flood}"))).holds(&["P2a", "P4"]);

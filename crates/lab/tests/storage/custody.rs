@@ -56,11 +56,11 @@ fn a_directory_refuses_another_chain_key_or_format() {
     assert!(matches!(refused, Err(OpenError::OtherKey(owner)) if owner == key().public()));
 
     // The identity of a future format, framed as docs/storage.md says.
-    let payload = 2u32.to_le_bytes();
+    let payload = 99u32.to_le_bytes();
     let tag = blake3::keyed_hash(&[0; 32], &[&b"identity\0"[..], &[0; 8], &payload].concat());
     let frame = [&b"swl1"[..], &4u32.to_le_bytes(), &payload, tag.as_bytes()].concat();
     disk.open("identity").unwrap().write_at(0, &frame).unwrap();
-    assert!(matches!(open(chain(), key()), Err(OpenError::Version { found: 2 })));
+    assert!(matches!(open(chain(), key()), Err(OpenError::Version { found: 99 })));
 }
 
 #[test]

@@ -25,6 +25,9 @@ const MAX_PENDING_PER_ADDRESS: usize = 2;
 /// Several validators may share one NAT.
 const MAX_PENDING_PER_UNLISTED_HOST: usize = 8;
 
+/// While the node's upload is capped, the last few handshakes are for the roster's proven addresses.
+const KEPT_FOR_LISTED: usize = 4;
+
 /// What to do with a first packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
@@ -74,13 +77,13 @@ impl Gate {
     /// `proven` says that the packet echoes our token. An accepted handshake must be `finished`.
     pub fn admit(&mut self, now: Time, remote: SocketAddr, proven: bool) -> Admission {
         let pending = self.pending.len();
-        if self.affordable.is_some_and(|affordable| pending >= affordable) {
-            return Admission::Ignore;
-        }
+        let is_known = proven && self.listed.contains(&remote);
         let from_address = self.pending.iter().filter(|&&other| other == remote).count();
-        let accepted = if !proven {
+        let accepted = if !self.can_afford(pending, is_known) {
+            false
+        } else if !proven {
             pending < MAX_PENDING_UNPROVEN && from_address == 0 && self.unproven.spend(now)
-        } else if self.listed.contains(&remote) {
+        } else if is_known {
             pending < MAX_PENDING
                 && from_address < MAX_PENDING_PER_ADDRESS
                 && self.proven_listed.spend(now)
@@ -109,8 +112,14 @@ impl Gate {
     /// Whether to spend uplink on an answer to someone with no connection.
     pub fn may_reply(&mut self, now: Time, remote: SocketAddr) -> bool {
         let listed = self.listed.contains(&remote);
+        let affordable = self.can_afford(0, listed);
         let budget = if listed { &mut self.replies_listed } else { &mut self.replies_unlisted };
-        self.affordable != Some(0) && budget.spend(now)
+        affordable && budget.spend(now)
+    }
+
+    fn can_afford(&self, pending: usize, is_known: bool) -> bool {
+        let kept = if is_known { 0 } else { KEPT_FOR_LISTED };
+        self.affordable.is_none_or(|affordable| pending + kept < affordable)
     }
 }
 

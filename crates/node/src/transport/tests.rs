@@ -332,6 +332,17 @@ fn a_node_that_can_afford_no_handshake_answers_nobody_until_it_can() {
 }
 
 #[test]
+fn strangers_cannot_take_the_last_handshakes_that_a_node_can_afford() {
+    let mut network = Network::new(2);
+    network.transport(0).limit_handshakes(Some(6));
+    (1000..1020).for_each(|n| network.inject(address(n, false), 0, network.first_packet()));
+    network.run(ms(10));
+    network.dial(1, 0);
+    network.run(ms(200));
+    assert_eq!(network.take_heard(0), [Heard::Connected(1)]);
+}
+
+#[test]
 fn a_retry_never_names_an_identifier_that_a_connection_could_have() {
     let mut network = Network::new(1);
     let source = address(1000, false);

@@ -138,6 +138,7 @@ impl Swarm {
         for transfer in self.transfers.iter_mut().filter(|t| t.header.slot == slot) {
             if !rivals.is_empty() {
                 transfer.urgency = transfer.urgency.max(Urgency::Contested);
+                transfer.keep_whole();
             }
         }
         self.wake();
@@ -177,6 +178,7 @@ impl Swarm {
 
     pub(super) fn rebuilt(&mut self, id: BlockId, verdict: Verdict) {
         let now = self.peers.now;
+        let has_rivals = self.catalog.in_slots(id.slot..=id.slot).count() > 1;
         let Some(record) = self.catalog.get_mut(id) else { return };
         let (outcome, answer) = match &verdict {
             Verdict::Available(block) => (Outcome::Available, Answer::Available(block.block())),
@@ -197,6 +199,9 @@ impl Swarm {
         match &verdict {
             Verdict::Available(block) => transfer.stock.complete(block.clone()),
             Verdict::Invalid(evidence) => transfer.stock.condemn(evidence.clone()),
+        }
+        if has_rivals {
+            transfer.keep_whole();
         }
         transfer.settle(&mut self.peers);
         transfer.save(record, &mut self.peers);

@@ -10,6 +10,7 @@ use rand::seq::IteratorRandom;
 use swell_codec::Root;
 
 use super::catalog::Outcome;
+use super::ledger::WINDOW;
 use super::repair::Repair;
 use super::transfer::{Depth, Phase, Transfer, Urgency};
 use super::{Swarm, overlay_of};
@@ -111,9 +112,12 @@ impl CatchUp {
         again
     }
 
-    /// When this node started, if an earlier life of it could have published in `slot` just before.
-    pub fn started_near(&self, slot: Slot, leeway: Slot) -> Option<Time> {
-        (slot.abs_diff(self.started.slot) <= leeway).then_some(self.started.at)
+    /// The latest time at which an earlier life of this node could have published in `slot`.
+    pub fn last_chance_before_start(&self, slot: Slot, config: &Config) -> Option<Time> {
+        let Moment { at, slot: started_in } = self.started;
+        let slots_ago = started_in.saturating_sub(slot.saturating_add(config.leeway()));
+        let ago = config.slot_duration.checked_mul(slots_ago.try_into().ok()?)?;
+        (slot <= started_in.saturating_add(config.leeway()) && ago < WINDOW).then(|| at.before(ago))
     }
 
     /// A question that was put on an earlier connection went with it, and must be put again.

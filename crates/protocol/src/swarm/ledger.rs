@@ -59,9 +59,9 @@ impl Ledger {
 
     /// For a block that this node published before it started again, and has since `spent` so much.
     /// A hundredth of the cap is within the half of the reserve that the earlier life left.
-    fn inherited(started_at: Time, block_bytes: u64, spent: u64) -> Self {
+    fn inherited(published_by: Time, block_bytes: u64, spent: u64) -> Self {
         let cap = (block_bytes as f64 * CAP_IN_BLOCKS) as u64 / 100 + REJOINING_BYTES;
-        Self { spent, ..Self::with_cap(started_at, cap, cap / 2) }
+        Self { spent, ..Self::with_cap(published_by, cap, cap / 2) }
     }
 
     fn with_cap(opened_at: Time, cap: u64, reserve: u64) -> Self {
@@ -161,13 +161,15 @@ impl Swarm {
 
     /// Takes note of a header of this node's own, that it did not sign in this life.
     pub(super) fn inherit(&mut self, header: &Header) {
-        if let Some(started_at) = self.catch_up.started_near(header.slot, self.config.leeway())
-            && self.peers.now - started_at < WINDOW
+        if let Some(published_by) =
+            self.catch_up.last_chance_before_start(header.slot, &self.config)
+            && self.peers.now - published_by < WINDOW
+            && self.inherited.as_ref().is_none_or(|other| other.opened_at < published_by)
         {
             let sent = &self.peers.counters.sent_bytes;
             let spent = OVERHEADS.iter().map(|&purpose| sent.get(purpose)).sum();
             let block_bytes = header.commitment.layout().block_bytes();
-            self.inherited = Some(Ledger::inherited(started_at, block_bytes, spent));
+            self.inherited = Some(Ledger::inherited(published_by, block_bytes, spent));
         }
     }
 

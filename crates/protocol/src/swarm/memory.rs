@@ -37,9 +37,10 @@ impl Swarm {
         let overlay = overlay_of(&self.overlays, id.slot)?;
         let mut transfer = Transfer::new(self.peers.now, self.catalog.get(id)?, overlay);
         if transfer.proposer == self.me
-            && let Some(started_at) = self.catch_up.started_near(id.slot, self.config.leeway())
+            && let Some(published_by) =
+                self.catch_up.last_chance_before_start(id.slot, &self.config)
         {
-            transfer.withheld_until = started_at + ledger::WINDOW;
+            transfer.withheld_until = published_by + ledger::WINDOW;
         }
         self.transfers.push(transfer);
         self.wake();

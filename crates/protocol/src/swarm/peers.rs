@@ -69,7 +69,8 @@ pub(super) struct Session {
     pub refused: Option<u16>,
     /// The first and last epochs that the peer spoke of while they were newer than all of ours.
     pub unknown_epochs: Option<(Slot, Slot)>,
-    /// Our alias for the block that its last packet was about, which pays for the acknowledgement.
+    /// Our alias for the block that pays for the next acknowledgement: that of the peer's last packet,
+    /// unless an earlier one was about a block of our own.
     pub topic: Option<u16>,
     pub message_budget: Bucket,
     /// The share of the downlink that it is granted as a provider or a lane-mate.

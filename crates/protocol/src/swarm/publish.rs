@@ -261,13 +261,12 @@ impl Publication {
                 + peers.link(peer).map_or(0.0, |link| f64::from(link.doubts()) * DOUBT_MS)
                 + if is_core { 0.0 } else { NOT_CORE_MS }
         };
-        // Waiting for a trial to end is better than going back to an accused entry.
-        let is_accused = |peer| self.entries.repute(peer) == Repute::Accused;
-        let on_trial = |peer| self.is_on_trial(peer, peers.now);
-        let has_hope = contacts.live(lane, peers).any(|peer| on_trial(peer) && !is_accused(peer));
+        // Waiting for a busy entry, or for a trial to end, is better than going back to a liar.
+        let is_liar = |peer| self.entries.repute(peer) == Repute::Accused;
+        let has_hope = contacts.live(lane, peers).any(|p| !is_liar(p) && answers(p, peers));
         (contacts.live(lane, peers))
-            .filter(|&peer| is_ready(peer, peers) && !on_trial(peer))
-            .filter(|&peer| !(has_hope && is_accused(peer)))
+            .filter(|&peer| is_ready(peer, peers) && !self.is_on_trial(peer, peers.now))
+            .filter(|&peer| !(has_hope && is_liar(peer)))
             .map(|peer| (cost_ms(peer), peer))
             .min_by(|a, b| a.0.total_cmp(&b.0))
             .map(|best| best.1)
@@ -405,7 +404,11 @@ impl LaneFeed {
     }
 }
 
+fn answers(peer: PeerId, peers: &Peers) -> bool {
+    peers.link(peer).is_some_and(|link| link.doubts() < 2)
+}
+
 fn is_ready(peer: PeerId, peers: &Peers) -> bool {
-    let link = peers.link(peer).filter(|link| link.doubts() < 2);
-    link.and_then(|link| link.ready_at()).is_some_and(|at| at <= peers.now)
+    let ready_at = peers.link(peer).and_then(|link| link.ready_at());
+    answers(peer, peers) && ready_at.is_some_and(|at| at <= peers.now)
 }

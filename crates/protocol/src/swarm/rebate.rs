@@ -1,12 +1,13 @@
 //! Keeping the counts of bytes true when packets share a datagram.
 //!
 //! Each packet is counted with a datagram's framing, and only afterwards does the transport know how
-//! many it needed. What it saved is given back to the packets of that batch in equal parts. A total
+//! many it needed. What it saved is given back to the packets of that batch, shortest first. A total
 //! never falls, so a purpose's part comes off its next packets. The pacer and the proposer's ledger
 //! get nothing back: they are safe for erring high.
 
 use super::Swarm;
 use crate::Purpose;
+use crate::wire::FRAMING_BYTES;
 
 /// A driver polls until there is nothing more, which pacing brings about long before this.
 const MAX_BATCH_PACKETS: usize = 4096;
@@ -43,10 +44,10 @@ impl Rebates {
 impl Swarm {
     pub(super) fn rebate(&mut self, mut saved_bytes: usize) {
         let Rebates { batch, owed, .. } = &mut self.rebates;
-        // Shortest first, so that the others make up for one that is shorter than its part.
+        // The shortest are the likeliest to have shared.
         batch.sort_unstable_by_key(|&(wire_bytes, ..)| wire_bytes);
-        for (left, (wire_bytes, purpose, alias)) in (1..=batch.len()).rev().zip(batch.drain(..)) {
-            let part = wire_bytes.min(saved_bytes / left);
+        for (_, purpose, alias) in batch.drain(..) {
+            let part = saved_bytes.min(FRAMING_BYTES);
             saved_bytes -= part;
             owed[purpose as usize] += part;
             if let Some(transfer) = self.transfers.iter_mut().find(|t| Some(t.alias) == alias) {

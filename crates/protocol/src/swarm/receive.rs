@@ -40,7 +40,9 @@ impl Swarm {
         if (stamp.urgent || !messages.is_empty()) && !self.afford(peer, &messages) {
             return self.peers.count_drop(Dropped::FloodMessage);
         }
+        let unanswered = self.peers.session(peer).and_then(|session| session.topic);
         let topic = match &piece {
+            _ if unanswered.is_some_and(|alias| self.is_own(alias)) => unanswered,
             Some(piece) => self.translate(peer, piece.alias),
             None => self.topic_of(&messages),
         };

@@ -120,23 +120,25 @@ impl Swarm {
         deadlines.min().unwrap_or(Time::NEVER)
     }
 
-    /// Our alias for the block that these messages are about, if each is about one that is in memory.
-    /// Of several, this node's own is taken, since its cap must err high.
+    /// Our alias for a block that these messages are about, if each is about one that is in memory.
+    /// If they mix a block of our own with another there is none, so that every cap is charged.
     pub(super) fn topic_of(&self, messages: &[(u16, Message)]) -> Option<u16> {
-        let topic = |(_, message): &(u16, Message)| {
-            let transfer = self.transfers.iter().find(|t| message.concerns(t.id()))?;
-            Some((transfer.proposer == self.me, transfer.alias))
-        };
-        let mut topics = messages.iter().map(topic);
-        topics.try_fold(None, |most, topic| Some(most.max(Some(topic?))))?.map(|(_, alias)| alias)
+        let mut topics = messages.iter().map(|(_, message)| {
+            self.transfers.iter().find(|t| message.concerns(t.id())).map(|t| t.alias)
+        });
+        let first = topics.next()??;
+        let agrees = |other| other == first || !(self.is_own(first) || self.is_own(other));
+        topics.all(|topic| topic.is_some_and(agrees)).then_some(first)
+    }
+
+    pub(super) fn is_own(&self, alias: u16) -> bool {
+        self.transfers.iter().any(|t| t.alias == alias && t.proposer == self.me)
     }
 
     /// A bare acknowledgement belongs to the block that it answers.
     fn charge_control(&mut self, peer: PeerId, packet: &Packet) {
-        let topic = match packet.stamp {
-            Some(_) => self.topic_of(&packet.messages),
-            None => self.peers.session(peer).and_then(|session| session.topic),
-        };
+        let answered = self.peers.session_mut(peer).and_then(|session| session.topic.take());
+        let topic = if packet.stamp.is_some() { self.topic_of(&packet.messages) } else { answered };
         let alias = topic.filter(|&alias| self.transfers.iter().any(|t| t.alias == alias));
         let purpose = if alias.is_some() { Purpose::Control } else { Purpose::Upkeep };
         self.charge(purpose, alias, packet.wire_bytes());

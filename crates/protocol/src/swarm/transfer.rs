@@ -14,7 +14,7 @@ use super::repair::Repair;
 use super::stock::{Checked, Stock};
 use super::watch::Watch;
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{BlockId, Epoch, Header, Incident, IndexSet, Offence, Output, PeerId, Time};
+use crate::{Answer, BlockId, Epoch, Header, Incident, IndexSet, Offence, Output, PeerId, Time};
 
 /// A live block has stalled if this long brings less than a sixteenth of it.
 const STALL: Duration = Duration::from_millis(600);
@@ -290,6 +290,14 @@ impl Transfer {
         {
             self.feeds.add_to_lane(PieceId::Proof(layout.group_of(index) as u16));
             self.feeds.add_to_lane(PieceId::Chunk(index as u16));
+        }
+    }
+
+    /// Makes it this node's duty to keep k chunks, if it has rebuilt the block. Its lane is not enough
+    /// where a slot has several roots, since the other lanes may have refused this one.
+    pub fn keep_whole(&mut self) {
+        if let Some(Answer::Available(_)) = self.stock.answer() {
+            self.duty.add_all(&(0..self.stock.layout().k()).into());
         }
     }
 

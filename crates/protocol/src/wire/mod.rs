@@ -153,7 +153,7 @@ pub enum Message {
 
 impl Message {
     /// Whether it is about this block.
-    pub(crate) fn concerns(&self, id: BlockId) -> bool {
+    pub fn concerns(&self, id: BlockId) -> bool {
         match self {
             Self::Announce(_, header) => header.id() == id,
             Self::Query(root) => *root == id.root,
