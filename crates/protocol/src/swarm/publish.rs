@@ -41,6 +41,8 @@ const ACCUSED_MS: f64 = 10_000.0;
 /// all of them, and the share of them that an entry may lose beyond the others for nothing.
 const LOSS_MS: f64 = 3000.0;
 const USUAL_LOSS: f64 = 0.2;
+/// A peer that is asking us for pieces is filling its downlink, as a leech or to catch up.
+const ASKER_MS: f64 = 300.0;
 /// How often a lane's witnesses may be asked.
 const INQUIRY_GAP: Duration = Duration::from_millis(200);
 /// Once a liar has been found, an entry that nobody vouches for gets only this share of k chunks...
@@ -251,11 +253,13 @@ impl Publication {
             let usual = USUAL_LOAD * contacts.uplink(peer) / yardstick.mean_uplink;
             let relayed = f64::from(contacts.subscribers(peer)) * contacts.share(lane);
             let blocks = relayed.max(usual) + copies * contacts.share(lane);
+            let is_asking = peers.session(peer).is_some_and(|s| peers.now < s.asker_until);
             let is_core = contacts.seat(peer).is_some_and(|seat| seat.core);
             contacts.one_way_ms(peer, peers)
                 + yardstick.load_ms(blocks, contacts.uplink(peer))
                 + peers.trust.risk_ms(peer)
                 + repute_ms
+                + if is_asking { ASKER_MS } else { 0.0 }
                 + LOSS_MS * (self.entries.excess_loss(peer) - USUAL_LOSS).max(0.0)
                 + CONCENTRATION_MS * part
                 + peers.link(peer).map_or(0.0, |link| f64::from(link.doubts()) * DOUBT_MS)

@@ -120,15 +120,17 @@ impl Swarm {
         deadlines.min().unwrap_or(Time::NEVER)
     }
 
-    /// Our alias for a block that these messages are about, if each is about one that is in memory.
-    /// If they mix a block of our own with another there is none, so that every cap is charged.
+    /// Our alias for the block that pays for these messages. A block of our own does if any is about
+    /// it, and another only if all are about blocks in memory. With none, every cap is charged.
     pub(super) fn topic_of(&self, messages: &[(u16, Message)]) -> Option<u16> {
-        let mut topics = messages.iter().map(|(_, message)| {
-            self.transfers.iter().find(|t| message.concerns(t.id())).map(|t| t.alias)
-        });
-        let first = topics.next()??;
-        let agrees = |other| other == first || !(self.is_own(first) || self.is_own(other));
-        topics.all(|topic| topic.is_some_and(agrees)).then_some(first)
+        let is_named = |t: &&Transfer| messages.iter().any(|(_, message)| message.concerns(t.id()));
+        let named = || self.transfers.iter().filter(is_named);
+        let mut own = named().filter(|transfer| transfer.proposer == self.me);
+        if let Some(transfer) = own.next() {
+            return own.next().is_none().then_some(transfer.alias);
+        }
+        let all_named = messages.iter().all(|(_, m)| named().any(|t| m.concerns(t.id())));
+        named().next().filter(|_| all_named).map(|transfer| transfer.alias)
     }
 
     pub(super) fn is_own(&self, alias: u16) -> bool {
