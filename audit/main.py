@@ -23,7 +23,15 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 # No trial should come near this. It turns a hang into a failure.
 TRIAL_LIMIT_S = 280
 # These are there for the checks that depend on timing.
-FULL_ONLY = ("timed", "signing_by_clock", "outages", "live_damage")
+FULL_ONLY = (
+    "timed",
+    "signing_by_clock",
+    "outages",
+    "live_damage",
+    "last_copy",
+    "restarted_proposer",
+    "clock_leap",
+)
 
 
 def run_trial(name, options):

@@ -182,6 +182,18 @@ def proposer_may_die(h):
                 yield _answered(run, 200), {**run[-1], "asking_since": start}
 
 
+@promise("2f", timing=True)
+def available_counts_as_k(h):
+    """A node that has said available supplies the block alone, even if its archive refused it."""
+    keepers = {root: note for note in h.all("last copy") for root in note["roots"]}
+    said = {(e["node"], e["root"]): e["t"] for e in reversed(h.ok("get"))}
+    for run, root, start, end in _judged_askings(h):
+        if note := keepers.get(root):
+            since = said.get((note["node"], root), math.inf)
+            if since <= note["t"] <= start and h.live(note["node"], since, end):
+                yield _answered(run, 200), {**run[-1], "archive": note["archive"]}
+
+
 @promise("3a")
 def verdicts_are_right(h):
     """No honest node calls an inconsistent root available, or any other invalid."""
@@ -236,6 +248,28 @@ def upload_is_bounded(h):
     """The proposer sends at most 2.4 B, and 256 kB more for a block under 2 MB."""
     for e, length, sent in uploads(h):
         yield sent <= 2.4 * length + 256_000 * (length < 2_000_000), {**e, "sent_bytes": sent}
+
+
+@promise("4b", timing=True)
+def upload_is_bounded_across_a_restart(h):
+    """So does one that restarts within the 6 s, counting both of its processes."""
+    for e, _ in h.certificates():
+        node, length, ends = e["node"], e["json"]["block_bytes"], e["began"] + 6
+        counts = [
+            (s["t"], s["json"]["counters"]["transport"]["sent_bytes"])
+            for s in h.ok("status")
+            if s["node"] == node and s["t"] <= ends
+        ]
+        stops = [down for _, down in h.lives[node] if e["t"] < down < ends]
+        # Elsewhere the count includes other blocks, which the promise does not cover.
+        if "own_uploads" in h.facts and len(stops) == 1 and counts[-1][0] > stops[0]:
+            before = [count for t, count in counts if t <= e["began"]][-1]
+            first = [count for t, count in counts if t <= stops[0]][-1] - before
+            second = counts[-1][1]
+            yield (
+                first + second <= 2.4 * length + 256_000 * (length < 2_000_000),
+                {**e, "sent_bytes": [first, second]},
+            )
 
 
 @promise("5a")

@@ -60,6 +60,15 @@ def _inflate(h, case):
             e["json"]["counters"]["transport"]["sent_bytes"] += case["json"]["block_bytes"]
 
 
+def _inflate_twice(h, case):
+    """Both of a restarted proposer's counts grow, so a small block's 256 kB is passed too."""
+    for e in h.ok("status"):
+        if e["t"] > case["t"]:
+            e["json"]["counters"]["transport"]["sent_bytes"] += (
+                case["json"]["block_bytes"] + 128_000
+            )
+
+
 def _second_root(h, case):
     block = case.get("json") or case["event"]
     t = max([case["t"]] + [e["t"] for e in h.all("publish") if e["slot"] == block["slot"]])
@@ -90,10 +99,12 @@ FORGERIES = {
     "2c": _never,
     "2d": lambda h, e: e["json"]["certificate"].update(margin=len(h.nodes)),
     "2e": _never,
+    "2f": _never,
     "3a": _wrong_verdict,
     "3b": _never,
     "3c": _other_body,
     "4": _inflate,
+    "4b": _inflate_twice,
     "5a": lambda h, e: e.update(status=404),
     "5b": lambda h, e: _find(h, e)["json"].update(chunks=[]),
     "5c": lambda h, e: e["json"].update(chunks=[0], slot=0),

@@ -6,6 +6,7 @@ Everything else is left for the checker to work out from the record.
 
 from .crooked import crooked
 from .delivery import chaos, disks, live_damage, outages, survivors, timed
+from .edges import clock_leap, last_copy, restarted_proposer
 from .interface import interface
 from .signing import signing, signing_by_clock
 
@@ -22,5 +23,8 @@ TRIALS = {
         live_damage,
         interface,
         crooked,
+        last_copy,
+        restarted_proposer,
+        clock_leap,
     )
 }
