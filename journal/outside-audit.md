@@ -3,7 +3,7 @@
 `swell check` was written by the people who wrote Swell, and shares their assumptions. So someone who
 had read neither was given the project's requirements, `docs/`, `--help`, `/openapi.json` and a binary, and asked to
 find a broken promise. The result is [`audit/`](../audit). All runs below are real processes on
-loopback, on a 32-core machine that, but for the last two runs, others were using (load average 30 to 70).
+loopback, on a 32-core machine that, but for the last four runs, others were using (load average 30 to 70).
 
 ## The promises
 
@@ -19,10 +19,13 @@ break, which `--quick` leaves out.
 | guarantees 2 | *missing* is not final: 12 s, while k chunks are in reach; a block that has not got out is sent later | 2c *T* |
 | protocol 2 | `wait=dispersed` gives a valid certificate, of the default margin or more | 2d |
 | guarantees 2 | the proposer, and `margin` signers, may then die | 2e *T* |
+| guarantees 2 | a node that has said *available* counts as k chunks, for 16 blocks even with its archive off or its disk full | 2f *T* |
 | brief 3 | an inconsistent root is invalid everywhere, for latecomers too; no peer makes a good one invalid | 3a, 3b *T* |
 | guarantees 3 | the evidence can be exported and checked | 3c |
 | brief 4 | the proposer sends at most 2.4 B, and 256 kB more under 2 MB | 4 *T* |
+| guarantees 4 | so does one that restarts within the 6 s | 4b *T*, **broken**: finding 9 |
 | brief 5 | acknowledged chunks survive restarts, and are served without peers for 100 slots; the same bytes in two slots, for the later | 5a, 5b |
+| guarantees 5 | booting with every clock far ahead deletes no custody | 5a, 5b |
 | guarantees 5 | older data is pruned | 5c *T* |
 | guarantees 5 | after damage a node starts, serves nothing bad, and fetches its custody again | 8b, 1c, 5d *T* |
 | guarantees 5 | a full disk stops acknowledgements, shows in the status, and does not stop delivery | 5e, 2c |
@@ -44,6 +47,11 @@ of epoch; NAT, IPv6 and small MTUs; that poison stops at the first hop, and the 
 bandwidth that equivocation costs; the wire format (sections 3 to 6 of protocol.md); `doctor`, `join`
 and `roster`; the figures in the README and performance.md, such as a download of 1.2 B. HTTP clients on one machine cannot see most of these.
 
+Nor are these newer promises: that a proposer near its cap answers no handshake; the 96 MB limit on
+blocks kept in memory; a clock that leaps under a running node, or is believed after 100 slots; turns
+signed in a false future; the leeway at short slots; the limit of 16 future epochs. Both roots of an
+equivocation are fetched (2c), but not once all their other holders have lost their disks.
+
 ## Method
 
 Each trial starts a network with uneven stakes and declared rates, and records every request, answer,
@@ -60,6 +68,9 @@ Reed-Solomon code, and takes liveness from the faults that were done, never from
 | `disks`, `live_damage` | 12 | full, wiped, rolled-back and rotten disks, at rest and in use |
 | `interface` | 8 | blocks from 0 to 46 MB at the changes of shape; bad requests; forged certificates |
 | `crooked` | 16 | the testnet's nodes, with 5% loss: five liars, five inconsistent blocks, an equivocation, a latecomer |
+| `last_copy` | 12 | one node has 16 blocks, with its archive on, off or on a full disk; all others are wiped, and ask for them |
+| `restarted_proposer` | 16 | 7 kB to 4 MB; the proposer is killed once all have the block, restarts at once, and is given the same bytes |
+| `clock_leap` | 8 | all boot 10,000 slots ahead, by a moved genesis time; then each boots alone at the right time |
 
 Every run then plants one forgery for each check in a copy of its own record, and fails if the check
 does not notice.
@@ -76,8 +87,22 @@ does not notice.
 | 6 | OpenAPI leaves out 401, and the 400, 503 and 507 that some routes give | fixed |
 | 7 | A wiped node whose peers are all silent for 4 s signs a second root. The documents admit this, but it could refuse until one peer answers | fixed: 7e finds it twice in the records of `baf6ae3`, and holds now |
 | 8 | **A wiped node signed a second root, when 10 of its 11 peers were wiped with it.** Three empty peers' answers were enough for it; it signed 1 ms before it learned of the first root, which the eleventh still held | fixed in `f1eedc2`; 7b holds with the same seed |
+| 9 | **A proposer that restarts and is given the same bytes seeds them again, and passes its cap.** For 300 kB it sent 1,109 kB in the 6 s, against a bound of 976 kB | open: 4b fails in `audit/run restarted_proposer` |
 
-**The last run passed**: one `audit/run --seed 563090` of `f1eedc2`, with the audit unchanged, at a load
+**The last two runs failed, by finding 9 alone.** They were of `99c5454`, with seeds 563090 and 817243,
+once each, on a machine otherwise idle. The ten earlier trials and 30 checks were unchanged, and held;
+the last three trials above, and checks 2f and 4b, were new. 31 of the 32 checks held in each, over
+23,075 and 22,347 requests, and all 32 caught their forgeries. `timed` had a p99 of 1.20 s and 1.34 s,
+and an upload of at most 2.34 B.
+
+Finding 9 came in both, and in the new trial's first run: each time with the 300 kB block, and with
+none of the other three sizes. All 15 peers had the block, and the proposer had acknowledged its own
+custody, so its disk had the header. It had sent 525 kB, nearly all seeds and proofs, when it was
+killed. Within about 3 s it accepted the same bytes, and its second process sent 579 to 584 kB, of which
+about 486 kB were the seeds over again. Neither assumption in guarantees.md excuses that, and embedding.md calls
+publishing again harmless. Check 4 holds a proposer that does not restart to one allowance in the same way.
+
+**An earlier run passed**: one `audit/run --seed 563090` of `f1eedc2`, with the audit unchanged, at a load
 of 7 to 10. All 30 checks held over 18,770 requests, and each caught its forgery. `timed` had a p99 of
 1.33 s and an upload of at most 2.34 B.
 
