@@ -5,7 +5,7 @@
 For a 16 MB block the cap is easy: the seeds are nearly all of it, and a ledger stops them. A small
 block's cap is mostly its fixed 256 kB, and that is about 90 handshakes. Anything that the node does in
 those 6 s can use it up, and then either promise 4 breaks or the block is starved. The
-[search over seeds](simulator.md) kept finding new ways. All figures here are simulated.
+[search over seeds](simulator.md) kept finding new ways. Figures are simulated unless it says otherwise.
 
 ## What spent it
 
@@ -15,6 +15,8 @@ those 6 s can use it up, and then either promise 4 breaks or the block is starve
 | seed 18725 | banned liars dialled again and again, and each got a handshake | 376 kB, 374 kB | the ledger limits incoming handshakes too; at the cap, strangers get no answer |
 | seed 85289 | a cut-off proposer took its link for slow, forgave itself those bytes, and spent them on askers | 464 kB, 365 kB | askers get nothing from forgiveness, nor the last 128 kB of a small block's cap |
 | seed 1000260 | handshakes, and answers about an earlier slot's equivocation, took the allowance before the seeds | no block | seeds may draw on the reserve if they were not what spent the rest |
+| seed 1000196 | with 270 links, the reserve for them was half of the cap, and liars took much of the rest | no block | seeds may draw on the reserve until every piece could have gone once |
+| [the outside audit](outside-audit.md), on real processes | a restarted proposer was given the same bytes again, and seeded them again | 1,109 kB, 976 kB | it seeks receipts, and holds its seeds until the window is over |
 | slots of 0.125 s | each block paid for the control traffic of all 48 in its window | [see the soak](soak.md#why-that-run-failed-p4) | control is counted against the block that it is about |
 
 **Wrong guesses.** We blamed 18725 on QUIC's acknowledgements, and 1000136 on searches for a missing
@@ -32,7 +34,8 @@ proposer dies and is back in 3 s.
 
 So the bound can still be passed by a proposer that has spent more than half of the fixed costs on
 control, and restarts at once; or whose disk lost its header, so that it dials before it knows. Seeds
-have shown neither.
+have shown neither. The price is that a block which is published again after a crash is up to 6 s late,
+even if none of it had got out.
 
 ## Whose control traffic is it?
 

@@ -81,4 +81,10 @@ was gone in 0.2 s, before any witness could speak. Honest nodes had 653 chunks o
 | **and while one is on trial, the lane waits, and does not go back to the accused** | 0 of 500 | 1.31 s | 2.5 s |
 
 The second row failed because the accused were then the only entries that were ready. A trial of 1.5%
-was no better than 3%.
+was no better than 3%. Search seed 516445 then showed the same with honest entries that were merely
+busy, so now an accused entry gets nothing while any other answers: 0 of 500 again, and 1.30 s. Waiting
+has a cost: `tidewater-liars` went from 1.85 to 1.89 s, with one seed.
+
+A leech is a poor entry too, as its downlink is full. Counting 300 ms against any peer that is asking the
+proposer for pieces took `flood` from 1.16 to 1.11 s over 24 seeds, and `thousand-leeches` from 2.02 to
+1.86 s with its own seed. With the next seed that scenario takes 2.48 s either way.

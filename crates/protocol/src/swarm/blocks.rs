@@ -73,7 +73,8 @@ impl Swarm {
         if !self.is_proposer(slot) {
             return;
         }
-        if self.catalog.get(id).is_none() {
+        let is_repeat = self.catalog.get(id).is_some();
+        if !is_repeat {
             self.catalog.insert(self.peers.now, header, self.me);
             self.peers.report(Event::Announced(Box::new(header), self.config.key.public()));
         }
@@ -82,10 +83,15 @@ impl Swarm {
         let others = overlay.epoch().roster().validators().len() as u32 - 1;
         let usual = (others / 8).clamp(u32::from(others >= 3), MAX_DEFAULT_MARGIN);
         let margin = self.config.dispersal_margin.unwrap_or(usual);
-        let publication = Publication::new(header, margin, &overlay.contacts, &self.peers);
+        let mut publication = Publication::new(header, margin, &overlay.contacts, &self.peers);
         self.peers.uplink.give_benefit_of_doubt();
-        // A block on time matters more than the last one's cap.
-        self.inherited = None;
+        if is_repeat {
+            // An earlier life may have spent this block's allowance.
+            publication.postpone(self.transfers[at].withheld_until);
+        } else {
+            // A block on time matters more than the last one's cap.
+            self.inherited = None;
+        }
         self.transfers[at].publication = Some(Box::new(publication));
         self.transfers[at].urgency = Urgency::Live;
         self.rebuilt(id, Verdict::Available(block));

@@ -13,6 +13,8 @@ use crate::{Header, Purpose, Time};
 pub(super) const WINDOW: Duration = Duration::from_millis(6200);
 /// 1.2 x n/k.
 const CAP_IN_BLOCKS: f64 = 2.4;
+/// What it takes to send every piece once.
+const SEEDS_IN_BLOCKS: f64 = 2.2;
 /// Fixed costs do not shrink with the block, so a block below the first size gets the second too.
 const SMALL_BLOCK_BYTES: u64 = 2_000_000;
 const FIXED_COSTS_BYTES: u64 = 256_000;
@@ -39,6 +41,8 @@ pub(super) struct Ledger {
     reserve: u64,
     /// Askers are served until this much is spent.
     for_askers: u64,
+    /// Seeds may draw on the reserve until pieces have had this much.
+    for_seeds: u64,
     /// What was taken off the account because it cannot have left this host.
     forgiven: u64,
     spent: u64,
@@ -54,7 +58,9 @@ impl Ledger {
         let cap = (block_bytes as f64 * CAP_IN_BLOCKS) as u64 + extra;
         let reserve = (RESERVE_PER_LINK * links as u64 + cap / 50).min(cap / 2);
         let ledger = Self::with_cap(now, cap, reserve);
-        Self { for_askers: ledger.allowance.min(cap - extra.min(REJOINING_BYTES)), ..ledger }
+        let for_askers = ledger.allowance.min(cap - extra.min(REJOINING_BYTES));
+        let for_seeds = ((block_bytes as f64 * SEEDS_IN_BLOCKS) as u64).max(ledger.allowance / 2);
+        Self { for_askers, for_seeds, ..ledger }
     }
 
     /// For a block that this node published before it started again, and has since `spent` so much.
@@ -66,8 +72,18 @@ impl Ledger {
 
     fn with_cap(opened_at: Time, cap: u64, reserve: u64) -> Self {
         let (allowance, renew_at) = (cap - reserve, opened_at + WINDOW);
-        let (for_askers, forgiven, spent, on_pieces) = Default::default();
-        Self { allowance, reserve, for_askers, forgiven, spent, on_pieces, opened_at, renew_at }
+        let (for_askers, for_seeds, forgiven, spent, on_pieces) = Default::default();
+        Self {
+            allowance,
+            reserve,
+            for_askers,
+            for_seeds,
+            forgiven,
+            spent,
+            on_pieces,
+            opened_at,
+            renew_at,
+        }
     }
 
     /// Everything that the node sends is charged, except what belongs to other blocks.
@@ -99,10 +115,10 @@ impl Ledger {
         self.spent >= self.allowance
     }
 
-    /// Seeds may draw on the reserve if it was mostly other traffic that used the allowance up. A
-    /// small block could otherwise be crowded out by its proposer's own handshakes and answers.
+    /// Seeds may draw on the reserve until they have had their due. A small block could otherwise be
+    /// crowded out by its proposer's own handshakes and answers, or by the reserve for its many links.
     pub fn pays_for_seeds(&self) -> bool {
-        !self.is_spent() || (2 * self.on_pieces < self.spent && !self.is_overdrawn())
+        !self.is_spent() || (self.on_pieces < self.for_seeds && !self.is_overdrawn())
     }
 
     /// Whether it would pay for pieces that peers ask for, which leeches do without end. They gain
@@ -190,6 +206,13 @@ mod tests {
             ledger.charge(purpose, 1500);
         }
         ledger
+    }
+
+    #[test]
+    fn the_reserve_for_many_links_does_not_keep_a_piece_from_being_sent_once() {
+        let mut ledger = Ledger::new(Time::ZERO, 236_000, 270);
+        ledger.charge(Purpose::Seed, 2 * 236_000);
+        assert!(ledger.is_spent() && ledger.pays_for_seeds());
     }
 
     #[test]

@@ -135,6 +135,11 @@ impl Publication {
         self.header.commitment.layout()
     }
 
+    /// Sends no seeds until then. Receipts are sought meanwhile, and may show that none are needed.
+    pub fn postpone(&mut self, until: Time) {
+        self.blocked_until = until;
+    }
+
     pub fn certificate(&self) -> Option<&Arc<Certificate>> {
         self.certificate.as_ref()
     }

@@ -220,3 +220,16 @@ fn liars_that_crowd_a_proposer_cannot_end_its_seeding_with_false_receipts() {
     }
     assert!(rig.swarm.is_needed());
 }
+
+#[test]
+fn a_block_that_is_published_again_after_a_restart_waits_for_a_new_allowance() {
+    let mut rig = Rig::new(8, 7, 8);
+    let block = rig.block(8, 300_000);
+    let (header, chunks) = (Box::new(block.header), Default::default());
+    rig.handle(Input::Restored { header, chunks, archived: false });
+    rig.handle(Input::Publish(8, block.encoded));
+    rig.run(6000);
+    assert!(rig.delivered.is_empty());
+    rig.run(1000);
+    assert!(!rig.delivered.is_empty());
+}
