@@ -98,5 +98,8 @@ their blocks.
 
 - In these runs a clock that leapt ahead pruned custody at once, and could retire the current epoch.
   That has [since been fixed](clocks-that-leap.md), but not tried again on separate machines.
+- As written, `check` would probably fail such a run. It wants acknowledged chunks listed even by a
+  node that is noted `down`, and a node whose clock is ahead hides them by design.
+- Both runs are older than the changes to [the proposer's cap](the-upload-cap.md).
 - The proposer's upload, and liars, were not tested here. The testnet and the audit's trials do both.
 - The power loss is that of a virtual disk, which tears no page.

@@ -52,7 +52,7 @@ for each peer that fails. A soak of days has not been run.
 
 It failed the bound on the proposer's upload for 3,992 of its 4,000 blocks. Each 6 s window held 48
 blocks, so the link's count is mostly relaying. The checker then takes the proposer's own counts, if they
-add up to the link's within 2%. They did not. Looking into that found three things, of which two are fixed.
+add up to the link's within 2%. They did not. Looking into that found three things.
 
     sed 's/^slot_s = 1/slot_s = 0.125/; s/^size_mb = 0.3/size_mb = 0.03/; s/^count = 700/count = 4000/
          s/^archive_mb = 15/archive_mb = 2/; s/stagger_s = 35/stagger_s = 24/' scenarios/soak.toml >short.toml
@@ -72,7 +72,8 @@ it kept 4 kB of credit against those, and threw the rest away.
 **Proposers fell silent, and the network collapsed.** This was new since the run above. A proposer that
 reaches its cap holds back its control traffic, and here the other 47 blocks' control traffic took it
 there. From about block 200 on hardly any block arrived, with the CPU idle, and exact counters did not
-help. A proposer is no longer muted if its window holds more than 8 blocks.
+help. As a stopgap, a proposer was not muted if its window held more than 8 blocks. The table has that
+and the exact counters.
 
 | real processes | before | after |
 |---|---|---|
@@ -85,11 +86,14 @@ help. A proposer is no longer muted if its window holds more than 8 blocks.
 The host was shared, and at times saturated by other work. In one such spell 13 of 111,777 gets came back
 late, which broke P2b, and one publish call of the run timed out. We did not trace those, or the one window.
 
-**P4 still fails, for 3,803 of the 4,000.** With counters that add up, the checker takes the block's own
-pieces plus *all* control traffic of the window, which belongs to no root. The median was 435 kB against
-a bound of 328 kB, and a node's control traffic alone averaged 376 kB in 6 s, or 8 kB a block. To pass, that
-would have to shrink a good deal, or be counted against the blocks that cause it. We have not loosened the
-check.
+**Each block paid for the control traffic of all the others.** With counters that added up, P4 still failed
+for 3,803 of the 4,000: the checker took the block's own pieces plus *all* control traffic of the window.
+The median was 435 kB against a bound of 328 kB, and a node's control traffic alone averaged 376 kB in 6 s,
+or 8 kB a block. Node and checker now [count it against the block that causes it](the-upload-cap.md#whose-control-traffic-is-it),
+and the exemption for more than 8 blocks is gone. The bound itself is the same.
+
+**Neither soak has been repeated on real processes since that change**, so every figure here is from
+before it. In virtual time, `proposers_do_not_fall_silent_where_slots_are_very_short` covers 300 such slots.
 
 The summary's bytes for each validator are counted over the same 6 s, so they are too high whenever
 slots are shorter than that.
