@@ -3,7 +3,7 @@
 `swell check` was written by the people who wrote Swell, and shares their assumptions. So someone who
 had read neither was given the project's requirements, `docs/`, `--help`, `/openapi.json` and a binary, and asked to
 find a broken promise. The result is [`audit/`](../audit). All runs below are real processes on
-loopback, on a 32-core machine that, but for the last four runs, others were using (load average 30 to 70).
+loopback, on a 32-core machine that, but for the last five runs, others were using (load average 30 to 70).
 
 ## The promises
 
@@ -23,7 +23,7 @@ break, which `--quick` leaves out.
 | brief 3 | an inconsistent root is invalid everywhere, for latecomers too; no peer makes a good one invalid | 3a, 3b *T* |
 | guarantees 3 | the evidence can be exported and checked | 3c |
 | brief 4 | the proposer sends at most 2.4 B, and 256 kB more under 2 MB | 4 *T* |
-| guarantees 4 | so does one that restarts within the 6 s | 4b *T*, **broken**: finding 9 |
+| guarantees 4 | so does one that restarts within the 6 s | 4b *T* |
 | brief 5 | acknowledged chunks survive restarts, and are served without peers for 100 slots; the same bytes in two slots, for the later | 5a, 5b |
 | guarantees 5 | booting with every clock far ahead deletes no custody | 5a, 5b |
 | guarantees 5 | older data is pruned | 5c *T* |
@@ -49,8 +49,11 @@ and `roster`; the figures in the README and performance.md, such as a download o
 
 Nor are these newer promises: that a proposer near its cap answers no handshake; the 96 MB limit on
 blocks kept in memory; a clock that leaps under a running node, or is believed after 100 slots; turns
-signed in a false future; the leeway at short slots; the limit of 16 future epochs. Both roots of an
-equivocation are fetched (2c), but not once all their other holders have lost their disks.
+signed in a false future; the leeway at short slots; the limit of 16 future epochs; that a restarted
+proposer, given the same bytes, collects receipts and seeds once its 6 s are over; that a node which rebuilds
+a root of an equivocation keeps k chunks of it in custody. Both such roots are fetched (2c), but not once all
+their other holders have lost their disks. Check 4 sends no flood of handshakes; guarantees.md now admits
+that one can pass the bound while `publish` waits for a node to catch up, which the brief does not allow for.
 
 ## Method
 
@@ -87,9 +90,27 @@ does not notice.
 | 6 | OpenAPI leaves out 401, and the 400, 503 and 507 that some routes give | fixed |
 | 7 | A wiped node whose peers are all silent for 4 s signs a second root. The documents admit this, but it could refuse until one peer answers | fixed: 7e finds it twice in the records of `baf6ae3`, and holds now |
 | 8 | **A wiped node signed a second root, when 10 of its 11 peers were wiped with it.** Three empty peers' answers were enough for it; it signed 1 ms before it learned of the first root, which the eleventh still held | fixed in `f1eedc2`; 7b holds with the same seed |
-| 9 | **A proposer that restarts and is given the same bytes seeds them again, and passes its cap.** For 300 kB it sent 1,109 kB in the 6 s, against a bound of 976 kB | open: 4b fails in `audit/run restarted_proposer` |
+| 9 | **A proposer that restarts and is given the same bytes seeds them again, and passes its cap.** For 300 kB it sent 1,109 kB in the 6 s, against a bound of 976 kB | fixed in `5d2cde8`; 4b holds with both seeds |
 
-**The last two runs failed, by finding 9 alone.** They were of `99c5454`, with seeds 563090 and 817243,
+**The last two runs passed.** They were of `5d2cde8`, with the audit unchanged and the two seeds that had
+failed, 563090 and 817243, once each. The first began at a load of 26, the second at 2. All 32 checks held in
+each, over 22,915 and 22,669 requests, and each caught its forgery. `timed` had a p99 of 1.23 s and 1.27 s, and
+an upload of at most 2.18 B. The restarted proposer of the 300 kB block sent 590 kB and 550 kB in all, against
+976 kB. At every size its second process accepted the same bytes, and sent 58 to 69 kB.
+
+A second auditor read the three newest trials, and these records. Each can fail, but has limits:
+
+- `restarted_proposer` did fail, by finding 9. All peers have the block before the kill, so it would not notice
+  seeds that are held for ever. It counts 5.7 s of the 6. It would also pass if the second publish were refused, and
+  4b drops a case whose last status comes late; neither happened here.
+- `last_copy` shows that one node supplies all 16 blocks: 528 cases a run. It shows less about the archive.
+  At the end, that node's status counted only 3 blocks as archived, or 3 or 4 as refused, while its peers had
+  archived 15 or 16. The rest presumably came from working memory; the documents do not say when a block is
+  archived. A longer wait before the wipe would be a stricter test.
+- `clock_leap` does leap, to slot 10,012, and each node then serves its custody alone. It has three blocks and stays
+  8 s in the false future, so it tests the boot, and not the limit of 104 slots.
+
+**The two runs before them failed, by finding 9 alone.** They were of `99c5454`, with seeds 563090 and 817243,
 once each, on a machine otherwise idle. The ten earlier trials and 30 checks were unchanged, and held;
 the last three trials above, and checks 2f and 4b, were new. 31 of the 32 checks held in each, over
 23,075 and 22,347 requests, and all 32 caught their forgeries. `timed` had a p99 of 1.20 s and 1.34 s,
@@ -99,7 +120,7 @@ Finding 9 came in both, and in the new trial's first run: each time with the 300
 none of the other three sizes. All 15 peers had the block, and the proposer had acknowledged its own
 custody, so its disk had the header. It had sent 525 kB, nearly all seeds and proofs, when it was
 killed. Within about 3 s it accepted the same bytes, and its second process sent 579 to 584 kB, of which
-about 486 kB were the seeds over again. Neither assumption in guarantees.md excuses that, and embedding.md calls
+about 486 kB were the seeds over again. Neither assumption in guarantees.md excused that, and embedding.md calls
 publishing again harmless. Check 4 holds a proposer that does not restart to one allowance in the same way.
 
 **An earlier run passed**: one `audit/run --seed 563090` of `f1eedc2`, with the audit unchanged, at a load
