@@ -3,7 +3,7 @@
 `swell check` was written by the people who wrote Swell, and shares their assumptions. So someone who
 had read neither was given the project's requirements, `docs/`, `--help`, `/openapi.json` and a binary, and asked to
 find a broken promise. The result is [`audit/`](../audit). All runs below are real processes on
-loopback, on a 32-core machine that, but for the last five runs, others were using (load average 30 to 70).
+loopback, on a 32-core machine that, until the last six runs, others were using (load average 30 to 70).
 
 ## The promises
 
@@ -104,7 +104,7 @@ A second auditor read the three newest trials, and these records. Each can fail,
   seeds that are held for ever. It counts 5.7 s of the 6. It would also pass if the second publish were refused, and
   4b drops a case whose last status comes late; neither happened here.
 - `last_copy` shows that one node supplies all 16 blocks: 528 cases a run. It shows less about the archive.
-  At the end, that node's status counted only 3 blocks as archived, or 3 or 4 as refused, while its peers had
+  At the end, that node's status counted only 3 blocks as archived, or 3 or 4 as refused, while most peers had
   archived 15 or 16. The rest presumably came from working memory; the documents do not say when a block is
   archived. A longer wait before the wipe would be a stricter test.
 - `clock_leap` does leap, to slot 10,012, and each node then serves its custody alone. It has three blocks and stays
