@@ -116,7 +116,7 @@ root by its per-root counters.
   outside the node, so its counters fell short of the link's count. For such a proposer alone they now
   may, and its own count is still held to the bound. That count is then not checked against the link.
 
-## What still fails
+## A clean search is partly luck
 
 `swell search --seeds 0..20500 --threads 6` at `42e3980` ran 20,245 seeds in 224 s, and **none failed**.
 The other 255 leave nobody to propose.
@@ -139,15 +139,35 @@ why. In 1000278 nobody had that block within 6 s, though it came within the sear
 They were handshakes. When a block goes missing, every waiting node dials the whole roster, the next
 proposer included; and a proposer that is cut off from some peers pays 6 kB for each dial of its own.
 Since `2d36d4a` such searches leave out the proposers of the moment, and a proposer starts only the dials
-that its allowance can pay for. The last three seeds now pass, and `0..20500` still does. **1000136 still
-fails**, at 824 kB, and we have not found why. The other large seeds were not run again.
+that its allowance can pay for.
 
-At `f1eedc2`, which changed whom a starting node asks and so every random draw after it, **two of the
-20,245 fail**. Both are open. A clean search had been partly luck.
+Then `f1eedc2` changed whom a starting node asks, and so every random draw after it, and two of the
+20,245 failed. So we searched five times as many, and found a failure in about every 5,000. Those about
+the upload cap have [their own page](the-upload-cap.md).
 
-- **10472 breaks P2c.** The archive is off, a proposer signs three roots, and five of the six validators
-  that fetched one of them lose their disks. The sixth had said *available* and stayed up, so the block is
-  owed; but it has kept only its lane, and 32 chunks survive of the 33 needed. With the archive on, the
-  same scenario holds. A node would have to keep the whole block until it knows that k chunks are safe.
-- **18725 breaks P4**, by 0.5%: 376,106 bytes against 374,104, for a 49 kB block among ten leeches. We
-  suspect the transport's own acknowledgements, which go on after the proposer falls silent.
+**A node that had said *available* no longer had the block** (10472, 24887, 41221, 80436). The promise
+counts it as holding k chunks. With the archive off or the disk full it kept only its lane, or nothing,
+and still told peers that it had everything. When enough others lost their disks, the block was gone.
+
+| option | |
+|---|---|
+| have the checker ignore *available* when the archive is off | a weaker check, and it would have hidden the full disk |
+| keep a block in memory while its custody is unsaved | cured two seeds; 80436 failed |
+| **keep k chunks of a root that has a rival** | kept: there the protocol itself lets other lanes refuse it |
+| **the archive answers, and what it refuses stays in memory until its room is needed** | kept |
+
+Memory holds 16 such blocks, or 96 MB. The search's blocks are few and small, so it cannot see past
+that; [the guarantee](../docs/guarantees.md) says so. This also made the search easier, as fewer fetches
+came from custody. So seeds from 500,000 on restart everybody before they fetch, and the tests run the
+seeds again with an archive that loses what it takes.
+
+**The harness was wrong about three**, all P4: it added up two equal blocks' counters (52368), had none
+for a dead proposer (32423), and overlooked a next block that began in the window's last 50 ms (40573).
+An independent review of these corrections, and of counting control by block, found two of them less
+strict than before. So the next block must really have been published, and the simulator now counts the
+packets that name a block for itself. With the node's own count disabled, that finds 95% or more of it.
+The review also found a test whose limit had been loosened from 1% to 2%, which is undone.
+
+## What still fails
+
+SEARCH
