@@ -353,3 +353,17 @@ async fn an_inconsistent_block_is_invalid_with_evidence() {
         assert_eq!(Evidence::verify(evidence.to_bytes()).unwrap().commitment().root(), root);
     }
 }
+
+#[tokio::test]
+async fn every_block_of_a_burst_reaches_the_archive() {
+    let nodes = Cluster::new(4).start().await;
+    for slot in 0..12 {
+        advance(&nodes, slot).await;
+        let bytes = block(slot as u8, 100_000);
+        let root = nodes[slot as usize % 4].publish(slot, bytes.clone()).await.unwrap().root();
+        assert_everywhere(&nodes, root, &bytes).await;
+    }
+    for node in &nodes {
+        eventually(async || node.status().await.unwrap().store.archive_blocks == 12).await;
+    }
+}

@@ -16,6 +16,8 @@ use crate::{
     PublishError, Receipt, Signature, Slot, Stored,
 };
 
+/// Blocks that come due together go to the archive so many at a time, since a driver's queue is short.
+const MAX_ARCHIVING: usize = 2;
 /// The largest default for [`Config::dispersal_margin`](crate::Config::dispersal_margin).
 const MAX_DEFAULT_MARGIN: u32 = 16;
 
@@ -239,6 +241,8 @@ impl Swarm {
     }
 
     pub(super) fn archived(&mut self, id: BlockId, kept: bool) {
+        self.archiving = self.archiving.saturating_sub(1);
+        self.wake();
         let Some(record) = self.catalog.get_mut(id) else { return };
         record.archived = kept;
         if !kept {
@@ -370,8 +374,9 @@ impl Swarm {
             busy |= transfer.tend_publication(overlay, peers);
             transfer.save(record, peers);
             // The archive is written when the network and the disk have nothing better to do.
-            if (!flowing || now - transfer.opened_at > LIVE_FOR) && record.saving.is_none() {
-                transfer.archive(record, peers);
+            let is_due = !flowing || now - transfer.opened_at > LIVE_FOR;
+            if is_due && record.saving.is_none() && self.archiving < MAX_ARCHIVING {
+                self.archiving += usize::from(transfer.archive(record, peers));
             }
         }
         busy

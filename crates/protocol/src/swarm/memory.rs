@@ -92,7 +92,7 @@ impl Swarm {
         transfer.stop_senders(None, &mut self.peers);
         if let Some(record) = self.catalog.get_mut(transfer.id()) {
             record.sent_bytes = transfer.sent_bytes;
-            transfer.archive(record, &mut self.peers);
+            self.archiving += usize::from(transfer.archive(record, &mut self.peers));
         }
     }
 

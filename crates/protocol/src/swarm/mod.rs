@@ -94,6 +94,8 @@ pub struct Swarm {
     catch_up: CatchUp,
     /// The account of a block that an earlier life of this node published just before it ended.
     inherited: Option<Ledger>,
+    /// How many verdicts the archive has yet to answer for.
+    archiving: usize,
     /// A piece, with its alias, that was chosen and then had to let its header go first.
     next_up: Option<(u16, Turn)>,
     rebates: Rebates,
@@ -119,6 +121,7 @@ impl Swarm {
             waiting: Waiting::default(),
             catch_up: CatchUp::new(now, slot),
             inherited: None,
+            archiving: 0,
             next_up: None,
             rebates: Rebates::default(),
             tick_at: now,

@@ -390,13 +390,14 @@ impl Transfer {
         }
     }
 
-    /// Gives the verdict to the archive, if that is still to do.
-    pub fn archive(&mut self, record: &mut Record, peers: &mut Peers) {
-        let Some(verdict) = self.to_archive.take() else { return };
+    /// Gives the verdict to the archive, if that is still to do. Says whether it was.
+    pub fn archive(&mut self, record: &mut Record, peers: &mut Peers) -> bool {
+        let Some(verdict) = self.to_archive.take() else { return false };
         if let Verdict::Invalid(evidence) = &verdict {
             record.evidence = evidence.pieces().chunks.iter().map(|chunk| chunk.index()).collect();
         }
         peers.outputs.push_back(Output::Archive(Box::new(self.header), verdict));
+        true
     }
 
     pub fn would_read(&self, depth: Depth) -> bool {
