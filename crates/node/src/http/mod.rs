@@ -26,6 +26,10 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use crate::{Node, StartError};
 use failure::Failure;
 
+/// Connections that may wait to be accepted. The usual 128 are too few for a client that asks for a
+/// backlog of blocks at once, and each one beyond them is retried only after a second.
+const BACKLOG: i32 = 1024;
+
 /// Once the node has stopped, answers that are still being written get this long.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -108,6 +112,7 @@ impl Server {
             setting,
             cause,
         })?;
+        socket2::SockRef::from(&listener).listen(BACKLOG)?;
         listener.set_nonblocking(true)?;
         Ok(Self { listener, token })
     }
@@ -184,4 +189,17 @@ async fn authorise(
         return Err(Failure::new(StatusCode::UNAUTHORIZED, "unauthorized", advice));
     }
     Ok(next.run(request).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_of_connections_waits_to_be_accepted() {
+        let server = Server::bind_monitor(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = server.listener.local_addr().unwrap();
+        let connect = |_| std::net::TcpStream::connect_timeout(&address, Duration::from_secs(5));
+        (0..300).map(connect).collect::<Result<Vec<_>, _>>().unwrap();
+    }
 }
