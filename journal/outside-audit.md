@@ -3,7 +3,7 @@
 `swell check` was written by the people who wrote Swell, and shares their assumptions. So someone who
 had read neither was given the project's requirements, `docs/`, `--help`, `/openapi.json` and a binary, and asked to
 find a broken promise. The result is [`audit/`](../audit). All runs below are real processes on
-loopback, on a 32-core machine that, until the last seven runs, others were using (load average 30 to 70).
+loopback, on a 32-core machine that, until the last eight runs, others were using (load average 30 to 70).
 
 ## The promises
 
@@ -93,14 +93,17 @@ does not notice.
 | 9 | **A proposer that restarts and is given the same bytes seeds them again, and passes its cap.** For 300 kB it sent 1,109 kB in the 6 s, against a bound of 976 kB | fixed in `5d2cde8`; 4b holds with both seeds |
 | 10 | In `last_copy`, the supplying node archived only 3 of 16 blocks: blocks that came due together overflowed a queue. No check failed; it was seen in the record | fixed in `c6a22cd`; 16 of 16 with seed 563090 |
 
-**The last run passed**: one `audit/run --seed 563090` of `c6a22cd`, with the audit unchanged, at a load of 1.
+**The last run passed**: one `audit/run --seed 563090` of `bc4c678`, with the audit unchanged, at a load of 2 to 4.
+All 32 checks held over 22,353 requests, and each caught its forgery. `timed` had a p99 of 1.28 s and an upload of at most 2.34 B.
+
+**The run before it passed**: one `audit/run --seed 563090` of `c6a22cd`, with the audit unchanged, at a load of 1.
 All 32 checks held over 22,405 requests, and each caught its forgery. `timed` had a p99 of 1.21 s and an
 upload of at most 2.18 B. In `last_copy` the supplying node had archived all 16 blocks; with its archive off,
 or its disk full, it archived none and counted 16 as refused. No node's archive queue overflowed. These counts
 were read by hand, from statuses taken after the fetches: no check asserts them, and they do not show whether
 the blocks were served from the archive or from memory.
 
-**The two runs before it passed.** They were of `5d2cde8`, with the audit unchanged and the two seeds that had
+**The two runs before that passed.** They were of `5d2cde8`, with the audit unchanged and the two seeds that had
 failed, 563090 and 817243, once each. The first began at a load of 26, the second at 2. All 32 checks held in
 each, over 22,915 and 22,669 requests, and each caught its forgery. `timed` had a p99 of 1.23 s and 1.27 s, and
 an upload of at most 2.18 B. The restarted proposer of the 300 kB block sent 590 kB and 550 kB in all, against
