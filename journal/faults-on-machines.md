@@ -94,12 +94,19 @@ exercised. An unsynced file, written just before each power loss, was empty afte
 third run, two nodes had `fsync` and `fdatasync` replaced by nothing: the read-back failed for all 14 of
 their blocks.
 
+## A third run, after the store had changed
+
+Pruning and the signing guard were then [reworked](clocks-that-leap.md), so `c6a22cd` was tried again. Only
+three machines could be had: six validators, with the clients beside the two that no fault touched. In 200
+slots it had a slow disk, three power losses, a full disk, partitions both ways and one way, a pause, and a
+clock an hour ahead for 15 s, followed at once by one of those power losses. No machine was replaced.
+
+Every check that it exercised held. With no peer, the nodes gave back **all 205,814 chunks** that they were
+asked for, which were all that they owed, and this time the disks whose clock had leapt were not excused. The 694 pairs had a p99 of 0.25 s.
+
 ## What is still so
 
-- In these runs a clock that leapt ahead pruned custody at once, and could retire the current epoch.
-  That has [since been fixed](clocks-that-leap.md), but not tried again on separate machines.
-- As written, `check` would probably fail such a run. It wants acknowledged chunks listed even by a
-  node that is noted `down`, and a node whose clock is ahead hides them by design.
-- Both runs are older than the changes to [the proposer's cap](the-upload-cap.md).
+- That machine was cut off while its clock was ahead. `check` wants acknowledged chunks listed even by a
+  node that is noted `down`, and such a node hides them by design, so it would probably have failed.
 - The proposer's upload, and liars, were not tested here. The testnet and the audit's trials do both.
 - The power loss is that of a virtual disk, which tears no page.

@@ -170,4 +170,14 @@ The review also found a test whose limit had been loosened from 1% to 2%, which 
 
 ## What still fails
 
-SEARCH
+Nothing in the search, at `bc4c678`:
+
+| `swell search --seeds` | ran | failed |
+|---|--:|--:|
+| `0..100000` | 98,661 | 0 |
+| `500000..520000` | 19,754 | 0 |
+| `1000000..1000300`, the large ones | 300 | 0 |
+
+The rest leave nobody to propose. The large seeds turned up one or two new failures after each of several
+changes, so more of them would probably find more. Some fault scenarios
+[miss their deadline with other seeds](../docs/performance.md#the-hard-cases).

@@ -92,8 +92,22 @@ The median was 435 kB against a bound of 328 kB, and a node's control traffic al
 or 8 kB a block. Node and checker now [count it against the block that causes it](the-upload-cap.md#whose-control-traffic-is-it),
 and the exemption for more than 8 blocks is gone. The bound itself is the same.
 
-**Neither soak has been repeated on real processes since that change**, so every figure here is from
-before it. In virtual time, `proposers_do_not_fall_silent_where_slots_are_very_short` covers 300 such slots.
+## Both soaks again
+
+Real processes, of `5d2cde8`, on a 32-core machine that also ran other testnets and a compiler.
+
+The 700 slots broke no promise, and no pair was late. From slot 100 to the end, memory went from 39.2 to 42.0 MB,
+ever more slowly, and descriptors and disk were flat. Each hundred slots had a p99 of 0.29 to 0.37 s, but for one of
+1.54 s, while the compiler ran.
+
+In the 4,000 short slots, P4 failed once: that proposer's counters were 2.6% over the link's count, so the
+checker took the link's. And 6 of 111,834 gets broke P2b, at a node that had just been paused; those
+that we looked at were late by exactly a second. That is TCP's first retry. The API's listener queued only 128
+connections, and now queues 1,024. The late gets above were probably the same.
+
+With that fix (`bc4c678`), on an 8-core machine of its own, the short slots **broke no promise**: no pair of
+101,616 was late, and p99 was 0.22 s. Memory was flat, at 57 to 58 MB from slot 600 on. That level is
+three times the first soak's, and we have not traced why. The one P4 window was not traced either.
 
 The summary's bytes for each validator are counted over the same 6 s, so they are too high whenever
 slots are shorter than that.
