@@ -85,7 +85,8 @@ State that is remembered needs runs long enough for it to drift.
 
 `overstated-links` broke the deadline with its own seed: 6 of 312 pairs took 2.00 to 2.07 s. Its
 proposer has 10.1 Mbps, so headers and proofs alone take 1.72 s, and three hops round the world about
-0.2 s more. We tried each change on many seeds, so as not to fit that one (simulated).
+0.2 s more. We tried each change on many seeds, so as not to fit that one (simulated:
+`swell sim scenarios/faults/overstated-links.toml --seed S`, with S counting from 0).
 
 | change | seeds | runs that fail | mean p99, s | |
 |---|--:|--:|--:|---|

@@ -73,6 +73,7 @@ Running `withhold` with hundreds of seeds, and not the usual three, showed block
 the fastest validators were the liars, so three quarters of the first seeds went to them. The rest of
 the allowance was released at 0.6 s, went to the lanes' untested entries, some of which lied too, and
 was gone in 0.2 s, before any witness could speak. Honest nodes had 653 chunks of the 711 needed.
+Each run is `swell sim scenarios/faults/withhold.toml --seed S`, with S counting from 0.
 
 | `withhold`, simulated | runs that break a promise | mean p99 | worst |
 |---|--:|--:|--:|
