@@ -2,7 +2,7 @@
 
 One file for each decision: the problem, what was tried, the numbers, and what we got wrong. Figures
 are those of their day; the latest are in [docs/performance.md](../docs/performance.md). Designs that
-lost can be run from [experiments/](../experiments).
+lost can be run from [bench/experiments/](../bench/experiments).
 
 **The design**
 
@@ -26,5 +26,5 @@ lost can be run from [experiments/](../experiments).
 **How we know**
 
 - [Emulated links](emulated-links.md), and [the simulator](simulator.md).
-- [An audit from outside](outside-audit.md), and [checking the checks](checking-the-checks.md).
+- [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
 - [Faults on separate machines](faults-on-machines.md), and [the soak](soak.md).

@@ -13,7 +13,7 @@ commit that changed a test, a scenario or the checker after the fact. All figure
 | d1f6119 | a traffic window is closed before the next publish | yes: a late timer charged one block's bytes to another | yes; no window closes before its 6 s are over |
 | ac4f7c1 | the search equivocates only with blocks over 100 bytes | only for the empty block, which has no variants | **no**; now only the empty block is left out |
 | c236f35 | the simulator's client retries while its node catches up | yes, as a real client does | yes; the block's clock runs on |
-| d2889a2 | the audit demands custody only of live nodes | yes, P5 says so | yes, and a refused connection now counts |
+| d2889a2 | the suite demands custody only of live nodes | yes, P5 says so | yes, and a refused connection now counts |
 | aa0a810, e544ba0, 1b2ba33 | tests follow new behaviour | it described the old behaviour | yes |
 
 Three more changes were read by another hand, who planted a bug to see whether each test could fail.
@@ -35,7 +35,7 @@ A third reader took the last changes. These were judged by reading, with no bug 
 | M1, delivery on separate machines | new | **less than P2a.** It leaves out a block unless its proposer was live from 6 s before to 4 s after. P2a excuses only a proposer stopped before dispersal. 2c and 2e still demand those blocks within 12 s |
 | M2, a live proposer publishes | new | it adds to the promises. A call that hangs until 4 s before its node's next fault is excused |
 | M3, custody after power loss | new | stricter than P5a: every owed chunk, with no peer and no retry |
-| M4, a full disk | new | it allows 10 s for the fault to show and for receipts to stop, where the audit's 5e allows receipts no time. Its forgery tests the status, and not the two clauses on receipts |
+| M4, a full disk | new | it allows 10 s for the fault to show and for receipts to stop, where the suite's 5e allows receipts no time. Its forgery tests the status, and not the two clauses on receipts |
 
 ## P4 left out control traffic
 

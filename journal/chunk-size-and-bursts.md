@@ -7,7 +7,7 @@ and long bursts should save CPU, in hashes and system calls, and cost time at ev
 benchmark of QUIC alone had bursts of 12 at a third of the CPU of single packets, so we expected a
 hard choice.
 
-All figures are from `d66b44b` with [experiments/variants](../experiments/variants). Mixed links are
+All figures are from `d66b44b` with [bench/experiments/variants](../bench/experiments/variants). Mixed links are
 100-500 Mbps for 16 MB and an eighth of that for 2 MB. *Uneven* is 2, 0.1, 0.67 and 2 MB, the last
 two overlapping. A dash means that over 1% never got a block.
 
@@ -27,7 +27,7 @@ took 16 KB chunks from 2.34 s to 2.09 in `brief`. Simulated p99, seed 0, 3 or 4 
 | 100, uneven | **2.03** | 2.42 | 3.13 |
 | the same, storm | **2.01** | 2.51 | - |
 
-    experiments/variants/compare sim brief,brief-storm - CHUNK_BYTES=4224,FEED_BURST=4 \
+    bench/experiments/variants/compare sim brief,brief-storm - CHUNK_BYTES=4224,FEED_BURST=4 \
         CHUNK_BYTES=15680,FEED_BURST=1,SEED_BURST=1
 
 Much of that is our transport's fault: a datagram that loses one fragment is lost whole, which at 5%

@@ -13,7 +13,7 @@ slowest links, where the tail is.
 ## The options
 
 Wire bytes to receive one block, as a multiple of its length. These are **computed**, not measured
-(`experiments/coding/overhead.py`): 106 bytes of headers a packet, and no loss.
+(`bench/experiments/coding/overhead.py`): 106 bytes of headers a packet, and no loss.
 
 | | 100 KB | 2 MB | 16 MB |
 |---|--:|--:|--:|

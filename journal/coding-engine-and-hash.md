@@ -18,7 +18,7 @@ instant on shared cores. The first version (650ec73) called the library's `encod
 
 Milliseconds on one thread to compute the missing half, as encode / decode, with no hashing. Decoding
 starts from a random half of the groups and must yield the parity too, since the verdict needs it.
-"Sliced" is the best of four widths. (`cargo run --release` in `experiments/coding`.)
+"Sliced" is the best of four widths. (`cargo run --release` in `bench/experiments/coding`.)
 
 | | 100 KB | 2 MB | 16 MB | 128 MB |
 |---|--:|--:|--:|--:|

@@ -10,7 +10,7 @@ All figures are from real processes, in single runs of 3 to 6 blocks. *Xeon* is 
 with GFNI. *EPYC* is a 32-core Zen 3 VM without it, which ran nothing else but had neighbours on its
 host. This prints each block's stages:
 
-    experiments/cpu/stages target/release/swell scenarios/full-blocks.toml --blocks 4
+    bench/experiments/cpu/stages target/release/swell scenarios/full-blocks.toml --blocks 4
 
 ## Rebuilding
 
@@ -55,7 +55,7 @@ five of those wake-ups are the emulated link's: it wakes to read a packet, and a
 
 | tried | result |
 |---|---|
-| Getting a rebuild's memory when its header arrives (`experiments/cpu/early-memory.patch`, on `cd7bacd`; a later form is in `driver/prepare.rs`) | We guessed that page faults were the wait. Clearing pages was 2.5% of the CPU. Later blocks waited 423 and 297 ms without it, and 414 and 307 ms with it, for up to 24 MB more. |
+| Getting a rebuild's memory when its header arrives (`bench/experiments/cpu/early-memory.patch`, on `cd7bacd`; a later form is in `driver/prepare.rs`) | We guessed that page faults were the wait. Clearing pages was 2.5% of the CPU. Later blocks waited 423 and 297 ms without it, and 414 and 307 ms with it, for up to 24 MB more. |
 | One coding thread, not four, for `full-blocks` | Rebuilds waited as long, and encoding took 58-100 ms, not 36-65. |
 | mimalloc | 93 ms a block against 94 and 102, side by side at 64 nodes, and 50 MB against 23. |
 | Fat LTO, one codegen unit | 89 ms against the same 94 and 102: too close to the noise for a build of minutes. |

@@ -11,7 +11,7 @@ root, so it needs no checksums of ours.
 
 Real: ext4 on a virtual disk, in a 32-core machine that was compiling too (load 7 to 11). All processes
 save at one instant. Milliseconds for one save, p50 / p99, from
-`experiments/custody-sync/bench.py DIRECTORY PROCESSES SAVE_KB ROUNDS`:
+`bench/experiments/custody-sync/bench.py DIRECTORY PROCESSES SAVE_KB ROUNDS`:
 
 | | 1 x 1 MiB | 1,000 x 128 KiB | 1,000 x 1 MiB |
 |---|---|---|---|

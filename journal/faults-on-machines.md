@@ -5,7 +5,7 @@
 The testnet imitates its faults. Its power loss is a disk that we wrote, its partition a filter in the
 process, and its wrong clock an offset. A mistake that the imitation shares with the node would pass.
 So production `swell run` processes met the same faults from outside, and the
-[outside audit's checker](../audit/README.md#on-separate-machines) judged what their clients saw.
+[conformance suite's checker](../conformance/README.md#on-separate-machines) judged what their clients saw.
 
 ## The set-up
 
@@ -13,7 +13,7 @@ All figures are real. 20 validators ran on 10 separate virtual machines of 8 cor
 1,500 and round trips of about 3 ms. Each declared 100 Mbps; nothing else capped it. Slots were 2 s,
 and the archive 10 MB, so that old blocks had to come from custody.
 
-An eleventh machine ran `audit/run machines load`. It offered a block of 50 kB to 1.5 MB in every
+An eleventh machine ran `conformance/run machines load`. It offered a block of 50 kB to 1.5 MB in every
 slot, fetched it from every node, fetched old blocks, and sampled custody at ages up to 122 slots.
 Times include the hop to that machine. These are small blocks on a short network: the run tests
 promises, not speed.
@@ -108,5 +108,5 @@ asked for, which were all that they owed, and this time the disks whose clock ha
 
 - That machine was cut off while its clock was ahead. `check` wants acknowledged chunks listed even by a
   node that is noted `down`, and such a node hides them by design, so it would probably have failed.
-- The proposer's upload, and liars, were not tested here. The testnet and the audit's trials do both.
+- The proposer's upload, and liars, were not tested here. The testnet and the suite's trials do both.
 - The power loss is that of a virtual disk, which tears no page.

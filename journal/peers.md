@@ -4,15 +4,15 @@
 
 A win over a peer on its default settings says nothing. So each peer got the best settings that we
 could find for each scenario, on the links that Swell's testnet uses, and every doubt in the measure
-went its way. [peers/README.md](../peers/README.md) describes the method. There is no delay on these
+went its way. [bench/peers/README.md](../bench/peers/README.md) describes the method. There is no delay on these
 links, for any system.
 
 ## The result
 
-Real, on one 32-core machine, from `peers/run compare --record --links L --systems S`: seed 1, one
+Real, on one 32-core machine, from `bench/peers/run compare --record --links L --systems S`: seed 1, one
 run of four blocks for each row, so p99 is close to the worst block. The peers' rows were taken over 20
 minutes, some two or three at a time, on a machine that was busy with other work. Swell's were taken
-later, of commit 2d36d4a, on a quiet one. `peers/run table` prints the latest figures.
+later, of commit 2d36d4a, on a quiet one. `bench/peers/run table` prints the latest figures.
 
 | links | system | hosts | blocks | p50 s | p99 s | max s | undelivered | download | proposer up | machine's CPU | Swell's p99 / this |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -57,7 +57,7 @@ loss), gossipsub in pieces at 12.4 s and whole at 72.6 s.
 
 ## How libtorrent was tuned
 
-All real, from `peers/run tune SYSTEM LINKS --hosts N VARIATION...`, with two blocks. Figures are p99
+All real, from `bench/peers/run tune SYSTEM LINKS --hosts N VARIATION...`, with two blocks. Figures are p99
 in seconds. The machine was shared and often saturated: the same settings gave 2.4, 2.7 and 5.0 s in
 three batches. So compare only within a row, and take differences under 15% as noise. Each row
 is one batch, with what was best so far as its base.

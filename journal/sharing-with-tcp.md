@@ -6,7 +6,7 @@ Swell ignores random loss and wants a whole link for a second and a half. That c
 flow. It also [yields to a queue](grants-and-congestion.md), and Cubic always builds one, so Swell
 could be starved instead. The simulator has no TCP, so this needed the kernel.
 
-    sudo scripts/share-with-tcp.py scenarios/brief.toml --blocks 3 [--proposers]
+    sudo bench/share-with-tcp.py scenarios/brief.toml --blocks 3 [--proposers]
 
 The script puts endless Cubic flows through some validators' caps, each a 100 ms drop-tail queue.
 It fails if TCP has under a tenth of the link during any one block, or Swell is slower than a quarter

@@ -8,7 +8,7 @@ dead peer, would show only after days.
 ## The run
 
     swell testnet scenarios/soak.toml --out runs/soak     # 12 minutes
-    scripts/soak.py runs/soak
+    bench/soak.py runs/soak
 
 28 validators, 700 slots of 1 s, a 300 kB block in each, world delays and 1% loss. Twenty validators
 take turns to fail: 20 kills, 20 power losses, 20 emptied disks and 20 pauses, one every 9 s, with 84

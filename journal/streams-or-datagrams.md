@@ -41,7 +41,7 @@ runs: compare the sides, and do not quote the times. Runs have 3 blocks. *Uneven
 | 28, uneven, storm | datagrams | 0.70 0.68 0.69 | 1.94 1.94 1.96 | | 68-74 |
 | | streams | 0.78 0.73 0.68 | 2.33 2.56 2.04 | | 92-104 |
 
-    experiments/variants/compare testnet brief-storm,mixed-64-2-storm - STREAMS=100,MTU=1492 \
+    bench/experiments/variants/compare testnet brief-storm,mixed-64-2-storm - STREAMS=100,MTU=1492 \
         --blocks 3 --seeds 0,1,2 --jobs 4
 
 ## Why datagrams

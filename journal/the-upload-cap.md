@@ -16,7 +16,7 @@ those 6 s can use it up, and then either promise 4 breaks or the block is starve
 | seed 85289 | a cut-off proposer took its link for slow, forgave itself those bytes, and spent them on askers | 464 kB, 365 kB | askers get nothing from forgiveness, nor the last 128 kB of a small block's cap |
 | seed 1000260 | handshakes, and answers about an earlier slot's equivocation, took the allowance before the seeds | no block | seeds may draw on the reserve if they were not what spent the rest |
 | seed 1000196 | with 270 links, the reserve for them was half of the cap, and liars took much of the rest | no block | seeds may draw on the reserve until every piece could have gone once |
-| [the outside audit](outside-audit.md), on real processes | a restarted proposer was given the same bytes again, and seeded them again | 1,109 kB, 976 kB | it seeks receipts, and holds its seeds until the window is over |
+| [the conformance suite](conformance.md), on real processes | a restarted proposer was given the same bytes again, and seeded them again | 1,109 kB, 976 kB | it seeks receipts, and holds its seeds until the window is over |
 | slots of 0.125 s | each block paid for the control traffic of all 48 in its window | [see the soak](soak.md#why-that-run-failed-p4) | control is counted against the block that it is about |
 
 **Wrong guesses.** We blamed 18725 on QUIC's acknowledgements, and 1000136 on searches for a missing

@@ -43,7 +43,7 @@ compulsory padding. A connection at rest takes 19 KB (`memory_per_connection`, i
 ## CPU, at its best
 
 Two real nodes on loopback with 16 MB blocks, on a shared Xeon, one run each. This is both network
-threads, with the protocol and its hashing: `experiments/transport/pair target/release/swell 100 2000`.
+threads, with the protocol and its hashing: `bench/experiments/transport/pair target/release/swell 100 2000`.
 
 | link | tick | ms for each MB sent and received | datagrams a system call |
 |---|--:|--:|--:|

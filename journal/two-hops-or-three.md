@@ -57,7 +57,7 @@ a share of the block. Links are the median's.
 With one seed, differences under about 50 ms in a storm or an uneven run are noise. Up to 128
 validators everybody stays linked to everybody anyway.
 
-    experiments/variants/compare sim mixed-250-2,mixed-250-2-storm-uneven - LANES=8 LANES=32 \
+    bench/experiments/variants/compare sim mixed-250-2,mixed-250-2-storm-uneven - LANES=8 LANES=32 \
         LANES=1,SEED_BURST=1,SEED_PACE=97,PROOFS_AHEAD=15
 
 Proofs go 10, 15 and 30 groups ahead at 100, 250 and 1,000; 63 lanes need `MIN_GROUPS=126`.

@@ -1,0 +1,61 @@
+"""The harness is not fooled by a host that only claims to have the block. Needs root.
+
+After `bench/peers/run table`, which builds everything: `bench/peers/.venv/bin/python bench/peers/test_harness.py`.
+"""
+
+import argparse
+import asyncio
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+from unittest import mock
+
+import compare
+import harness
+
+# Moves no bytes. With an argument, it says that it has the block all the same.
+IDLE_HOST = """
+import json, pathlib, sys
+reports = {"connect": "connected", "prepare": "prepared", "publish": "have", "close": "closed"}
+for line in sys.stdin:
+    order = json.loads(line)
+    do = order.get("do")
+    if do == "close":
+        pathlib.Path(order["copy"]).write_bytes(bytes(2_000_000))
+    if do != "publish" or sys.argv[1:]:
+        print(json.dumps(reports.get(do, "listening")), flush=True)
+"""
+
+
+def measure(settings, give_up_s):
+    with tempfile.TemporaryDirectory() as directory:
+        args = argparse.Namespace(hosts=6, blocks=1, seed=1)
+        scenario = compare.scenario_args("brief", args, Path(directory))
+        return asyncio.run(harness.measure(scenario, settings, give_up_s))
+
+
+def measure_idle(*arguments):
+    with mock.patch.dict(harness.PROGRAMS, idle=[sys.executable, "-c", IDLE_HOST, *arguments]):
+        return measure({"program": "idle", "neighbours": 2}, give_up_s=2)
+
+
+class HarnessTest(unittest.TestCase):
+    def test_other_bytes_end_the_run(self):
+        with self.assertRaisesRegex(RuntimeError, "has other bytes"):
+            measure_idle("claim")
+
+    def test_a_block_that_never_comes_is_infinitely_late(self):
+        row = measure_idle()
+        self.assertEqual((row["undelivered"], row["p50_s"]), (5, None))
+
+    def test_the_peers_deliver_through_the_caps(self):
+        for system in ["libtorrent", "gossipsub-pieces"]:
+            with self.subTest(system):
+                row = measure(compare.settings_for(system, "brief"), give_up_s=60)
+                self.assertEqual(row["undelivered"], 0)
+                self.assertGreater(row["p50_s"], 1.6, "2 MB cannot pass 10 Mbps any sooner")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,487 @@
+"""One check for each promise. A check yields (held, entry) for every case that the record has.
+
+A check marked `timing` can be broken by a slow machine as well as by Swell. The others cannot.
+"""
+
+import math
+import re
+from collections import defaultdict
+
+from commitment import Layout, chunk_is_proven, root_shown_invalid
+from history import CUSTODY_SLOTS
+
+# docs/guarantees.md: a client that keeps asking has its answer within this long.
+OWED_S = 12
+# docs/guarantees.md: publishing waits this long for a node that is catching up.
+CATCH_UP_S = 4
+# The documents give no figure for these. They are the suite's reading of "within" and "again".
+TIMEOUT_SLACK_S = 1
+MEND_S = 30
+# docs/storage.md: a block's file goes up to 16 slots after its custody ends.
+PRUNED_SLOTS = CUSTODY_SLOTS + 16 + 4
+
+PROMISES = {}
+
+
+def promise(name, timing=False):
+    def register(check):
+        check.timing = timing
+        PROMISES[name] = check
+        return check
+
+    return register
+
+
+@promise("1a")
+def roots(h):
+    """Publishing answers with the root, k and n that the documents define."""
+    for e in h.ok("publish"):
+        layout, answer = Layout(len(h.body(e["sent"]))), e["json"]
+        yield (
+            (
+                (answer["root"], answer["k"], answer["n"], answer["slot"])
+                == (h.root_of(e["sent"]), layout.k, layout.n, e["slot"])
+            ),
+            e,
+        )
+
+
+@promise("1b")
+def never_wrong(h):
+    """Bytes returned for a root re-encode to that root."""
+    for e in h.ok("get"):
+        yield h.root_of(e["body"]) == e["root"], e
+
+
+@promise("1c")
+def chunks_are_proven(h):
+    """Every chunk served is the one asked for, and its proof leads to the root."""
+    for e in h.ok("chunk"):
+        layout = Layout(e["json"]["block_bytes"])
+        tree, chunk, proof = (bytes.fromhex(e["json"][part]) for part in ("tree", "chunk", "proof"))
+        yield (
+            (
+                layout.root(tree) == e["root"]
+                and chunk_is_proven(layout, tree, e["index"], chunk, proof)
+            ),
+            e,
+        )
+
+
+def delivery_times(h):
+    """Seconds from the start of publishing, for each live validator and block."""
+    arrived = defaultdict(lambda: math.inf)
+    for e in h.ok("get"):
+        arrived[e["node"], e["root"]] = min(e["t"], arrived[e["node"], e["root"]])
+    firsts = {e["json"]["root"]: e for e in reversed(h.ok("publish"))}
+    return sorted(
+        arrived[node, root] - e["began"]
+        for root, e in firsts.items()
+        for node in h.nodes
+        if node != e["node"] and h.live(node, e["began"], e["began"] + 4)
+    )
+
+
+def p99(times):
+    return times[math.ceil(0.99 * len(times)) - 1]
+
+
+@promise("2a", timing=True)
+def on_time(h):
+    """Live validators have the block within 2 s, at p99."""
+    if "deadline_s" in h.facts and (times := delivery_times(h)):
+        yield p99(times) <= h.facts["deadline_s"], {"p99_s": p99(times), "pairs": len(times)}
+
+
+def answer_due(get):
+    timeout_s = int(re.search(r"timeout_ms=(\d+)", get["path"])[1]) / 1000
+    return get["began"] + timeout_s + TIMEOUT_SLACK_S
+
+
+@promise("2b", timing=True)
+def answers_in_time(h):
+    """A live node gives the bytes, invalid, or missing within the client's timeout."""
+    for e in h.all("get"):
+        # A fault that comes when the answer is already overdue is no excuse.
+        if "expect" not in e and h.live(e["node"], e["began"], min(e["t"], answer_due(e))):
+            yield e["status"] in (200, 404, 422) and e["t"] <= answer_due(e), e
+
+
+def _answered(run, status):
+    return run[-1]["status"] == status and run[-1]["t"] <= run[0]["began"] + OWED_S
+
+
+def _judged_askings(h):
+    """Runs of requests that reached a verdict, or went on at a live node for the full time."""
+    for run in h.askings():
+        start = run[0]["began"]
+        end = min(run[-1]["t"], start + OWED_S)
+        if h.live(run[0]["node"], start, end) and (run[-1]["status"] != 404 or end < run[-1]["t"]):
+            yield run, run[0]["root"], start, end
+
+
+@promise("2c", timing=True)
+def missing_is_not_final(h):
+    """While live nodes hold k chunks, or the proposer lives, asking for 12 s gets the block."""
+    published = {e["json"]["root"]: e for e in h.ok("publish")}
+    for run, root, start, end in _judged_askings(h):
+        if root not in h.length or h.proposer_is("inconsistent", root):
+            continue
+        held = set().union(
+            *(h.owed(node, root, start + 1, end) for node in h.nodes if h.live(node, start, end))
+        )
+        source = published.get(root)
+        if (
+            len(held) >= Layout(h.length[root]).k
+            or "liars" in h.facts
+            or source
+            and h.live(source["node"], source["began"], end)
+            and h.slot_at(end) < source["slot"] + CUSTODY_SLOTS
+        ):
+            yield _answered(run, 200), {**run[-1], "asking_since": start, "chunks_held": len(held)}
+
+
+@promise("2d")
+def certificates(h):
+    """wait=dispersed returns a valid certificate for the block, with the default margin."""
+    margin = min(16, (len(h.nodes) - 1) // 8)
+    for e in h.ok("publish"):
+        if "wait=dispersed" in e["path"]:
+            certificate = e["json"].get("certificate")
+            yield (
+                (
+                    bool(certificate)
+                    and h.roster.certificate_is_valid(certificate)
+                    and certificate["margin"] >= margin
+                    and certificate["header"]["slot"] == e["slot"]
+                    and certificate["header"]["root"] == e["json"]["root"]
+                ),
+                e,
+            )
+
+
+@promise("2e", timing=True)
+def proposer_may_die(h):
+    """After dispersal the block outlives its proposer and as many signers as the margin."""
+    dispersed = {e["json"]["root"]: (e, certificate) for e, certificate in h.certificates()}
+    for run, root, start, end in _judged_askings(h):
+        if root in dispersed:
+            e, certificate = dispersed[root]
+            signers = [
+                h.roster.keys.index(receipt["signer"]) for receipt in certificate["receipts"]
+            ]
+            failed = sum(
+                not (h.live(node, start, end) and h.owed(node, root, start, end))
+                for node in signers
+            )
+            if (
+                e["t"] <= start
+                and not h.live(e["node"], start, start)
+                and failed <= certificate["margin"]
+            ):
+                yield _answered(run, 200), {**run[-1], "asking_since": start}
+
+
+@promise("2f", timing=True)
+def available_counts_as_k(h):
+    """A node that has said available supplies the block alone, even if its archive refused it."""
+    keepers = {root: note for note in h.all("last copy") for root in note["roots"]}
+    said = {(e["node"], e["root"]): e["t"] for e in reversed(h.ok("get"))}
+    for run, root, start, end in _judged_askings(h):
+        if note := keepers.get(root):
+            since = said.get((note["node"], root), math.inf)
+            if since <= note["t"] <= start and h.live(note["node"], since, end):
+                yield _answered(run, 200), {**run[-1], "archive": note["archive"]}
+
+
+@promise("3a")
+def verdicts_are_right(h):
+    """No honest node calls an inconsistent root available, or any other invalid."""
+    verdicts = [
+        (e, e["root"], e["status"] == 422) for e in h.all("get") if e["status"] in (200, 422)
+    ]
+    verdicts += [
+        (e, e["event"]["root"], kind == "invalid")
+        for kind in ("available", "invalid")
+        for e in h.all(f"{kind} event")
+    ]
+    for e, root, invalid in verdicts:
+        if root not in h.slot and "liars" in h.facts:
+            # It was announced before our clients joined, so its proposer is unknown.
+            continue
+        inconsistent = h.proposer_is("inconsistent", root)
+        if not (inconsistent and e["node"] == h.roster.proposer(h.slot[root])):
+            yield invalid == inconsistent, e
+
+
+@promise("3b", timing=True)
+def invalid_everywhere(h):
+    """Every honest node that is asked for an inconsistent root says invalid within 12 s."""
+    for run, root, _, _ in _judged_askings(h):
+        if h.proposer_is("inconsistent", root):
+            yield _answered(run, 422), run[-1]
+
+
+@promise("3c")
+def evidence(h):
+    """Exported evidence shows, to another implementation, that its root is invalid."""
+    for e in h.ok("evidence"):
+        yield root_shown_invalid(h.body(e["body"])) == e["root"], e
+
+
+def uploads(h):
+    """Each timed block's length, and what its proposer's transport counted while it was alone."""
+    for e in h.ok("publish") if "deadline_s" in h.facts else ():
+        counts = [
+            (s["t"], s["json"]["counters"]["transport"]["sent_bytes"])
+            for s in h.ok("status")
+            if s["node"] == e["node"]
+        ]
+        before = [count for t, count in counts if t <= e["began"]]
+        after = [count for t, count in counts if e["t"] < t <= e["began"] + 6]
+        if before and after:
+            yield e, e["json"]["block_bytes"], after[0] - before[-1]
+
+
+@promise("4", timing=True)
+def upload_is_bounded(h):
+    """The proposer sends at most 2.4 B, and 256 kB more for a block under 2 MB."""
+    for e, length, sent in uploads(h):
+        yield sent <= 2.4 * length + 256_000 * (length < 2_000_000), {**e, "sent_bytes": sent}
+
+
+@promise("4b", timing=True)
+def upload_is_bounded_across_a_restart(h):
+    """So does one that restarts within the 6 s, counting both of its processes."""
+    for e, _ in h.certificates():
+        node, length, ends = e["node"], e["json"]["block_bytes"], e["began"] + 6
+        counts = [
+            (s["t"], s["json"]["counters"]["transport"]["sent_bytes"])
+            for s in h.ok("status")
+            if s["node"] == node and s["t"] <= ends
+        ]
+        stops = [down for _, down in h.lives[node] if e["t"] < down < ends]
+        # Elsewhere the count includes other blocks, which the promise does not cover.
+        if "own_uploads" in h.facts and len(stops) == 1 and counts[-1][0] > stops[0]:
+            before = [count for t, count in counts if t <= e["began"]][-1]
+            first = [count for t, count in counts if t <= stops[0]][-1] - before
+            second = counts[-1][1]
+            yield (
+                first + second <= 2.4 * length + 256_000 * (length < 2_000_000),
+                {**e, "sent_bytes": [first, second]},
+            )
+
+
+@promise("5a")
+def custody_is_served(h):
+    """An acknowledged chunk is served for 100 slots, across kills."""
+    for e in h.all("chunk"):
+        node, span = e["node"], (e["began"], e["t"])
+        if h.live(node, *span) and e["index"] in h.owed(node, e["root"], *span):
+            yield e["status"] == 200, e
+
+
+@promise("5b")
+def custody_is_listed(h):
+    """A node goes on listing every chunk that it has acknowledged or signed for."""
+    for e in h.ok("custody"):
+        if owed := h.owed(e["node"], e["root"], e["began"], e["t"]):
+            yield (
+                owed <= set(e["json"]["chunks"]),
+                {**e, "lost": len(owed - set(e["json"]["chunks"]))},
+            )
+
+
+@promise("5c", timing=True)
+def custody_is_pruned(h):
+    """Older data is pruned."""
+    for e in h.ok("custody"):
+        if h.slot_at(e["began"]) > h.slot.get(e["root"], math.inf) + PRUNED_SLOTS and h.live(
+            e["node"], e["began"] - 2, e["t"]
+        ):
+            yield not e["json"]["chunks"], e
+
+
+@promise("5d", timing=True)
+def custody_is_restored(h):
+    """A node whose disk was emptied, rolled back or damaged fetches its lane again."""
+    for e in h.ok("custody"):
+        node, root, since = e["node"], e["root"], e["began"] - MEND_S
+        if (
+            root in h.length
+            and h.damage(node, h.born[root], since)
+            and not h.damage(node, since, e["t"])
+            and all(h.live(peer, since, e["t"]) for peer in h.nodes)
+            and h.slot_at(e["t"]) < h.slot[root] + CUSTODY_SLOTS
+        ):
+            lacking = h.roster.lane_chunks(node, Layout(h.length[root])) - set(e["json"]["chunks"])
+            yield not lacking, {"lacking": len(lacking), **e}
+
+
+@promise("5e")
+def full_disk(h):
+    """A full disk stops acknowledgements, and shows in the status once a save has failed."""
+    for filled, mended in zip(h.all("disk")[::2], h.all("disk")[1::2]):
+        for e in h.ok("custody") + h.ok("status"):
+            if e["node"] == filled["node"] and filled["t"] < e["began"] and e["t"] < mended["t"]:
+                if e["route"] == "custody":
+                    yield not e["json"]["chunks"], e
+                elif e["json"]["store"]["failed_saves"]:
+                    yield bool(e["json"]["store"]["fault"]), e
+
+
+@promise("6a")
+def signatures(h):
+    """Headers and receipts are signed as documented, by the scheduled proposer or the holder."""
+    for e in h.ok("header"):
+        yield h.roster.header_is_valid(e["json"]) and e["json"]["root"] == e["root"], e
+    for e, slot, root, receipt in h.receipts():
+        yield h.roster.receipt_is_valid(slot, root, receipt), e
+    for e in h.all("announced event"):
+        yield e["event"]["proposer"] == h.roster.keys[h.roster.proposer(e["event"]["slot"])], e
+
+
+@promise("6b")
+def lanes(h):
+    """Lanes are dealt as documented."""
+    for e in h.ok("status"):
+        yield (
+            (e["json"]["lane"], len(e["json"]["lanes"]))
+            == (h.roster.lane[e["node"]], h.roster.lane_count),
+            e,
+        )
+
+
+def _signings(h):
+    """For each honest slot, the first sign of each root that was signed, in order."""
+    slots = defaultdict(dict)
+    seen = [(e, e["json"]) for e in h.ok("publish")] + [
+        (e, e["event"]) for e in h.all("announced event")
+    ]
+    for e, block in sorted(seen, key=lambda pair: pair[0]["t"]):
+        if not h.proposer_is("equivocators", block["root"]):
+            slots[block["slot"]].setdefault(block["root"], e)
+    for slot, signed in slots.items():
+        offers = [e for e in h.all("publish") if e["slot"] == slot]
+        proposer = h.roster.proposer(slot)
+        losses = offers and [
+            entry
+            for entry in h.damage(proposer, min(e["began"] for e in offers), offers[-1]["t"])
+            if entry["how"] != "flipped"
+        ]
+        yield proposer, signed, offers, losses
+
+
+@promise("7a")
+def signs_once(h):
+    """A node that still has its disk never signs two roots for a slot."""
+    for _, signed, _, losses in _signings(h):
+        if not losses:
+            yield len(signed) == 1, list(signed.values())[-1]
+
+
+@promise("7b", timing=True)
+def asks_its_peers(h):
+    """Nor does one that has lost its disk, while a live peer holds custody of the first root."""
+    for proposer, signed, offers, losses in _signings(h):
+        if losses:
+            first, lost, last = next(iter(signed)), losses[0]["t"], list(signed.values())[-1]
+            back = min((up for up, _ in h.lives[proposer] if up > lost), default=math.inf)
+            end = last["t"] if len(signed) > 1 else offers[-1]["t"]
+            witnesses = [
+                node
+                for node in h.nodes
+                if node != proposer and h.live(node, back, end) and h.owed(node, first, lost, end)
+            ]
+            if witnesses:
+                yield len(signed) == 1, {"witnesses": witnesses, **last}
+
+
+@promise("7c")
+def equivocations_are_proven(h):
+    """An equivocation event carries two headers that prove it."""
+    for e in h.all("equivocation event"):
+        yield h.roster.is_equivocation(e["event"]["headers"]), e
+
+
+@promise("7d", timing=True)
+def equivocations_are_reported(h):
+    """Every honest node reports a proposer that signs two roots."""
+    reports = {(e["node"], e["event"]["slot"]) for e in h.all("equivocation event")}
+    for slot in {slot for root, slot in h.slot.items() if h.proposer_is("equivocators", root)}:
+        start = min(h.born[root] for root in h.slot if h.slot[root] == slot)
+        for node in h.nodes:
+            if h.live(node, start, start + OWED_S):
+                yield (node, slot) in reports, {"node": node, "slot": slot}
+
+
+@promise("7e")
+def signs_nothing_alone(h):
+    """A node that has lost its disk signs nothing until a peer has answered."""
+    for e in h.all("publish"):
+        node = e["node"]
+        starts = [up for up, _ in h.lives[node] if up <= e["began"]]
+        stops = [down for _, down in h.lives[node] if down <= e["began"]]
+        if not (stops and h.live(node, e["began"], e["t"])):
+            continue
+        lost = any(d["how"] != "flipped" for d in h.damage(node, stops[-1], starts[-1]))
+        peer_lives = [life for peer in h.nodes if peer != node for life in h.lives[peer]]
+        if lost and not any(up <= e["t"] and starts[-1] <= down for up, down in peer_lives):
+            yield e["status"] != 200, e
+
+
+@promise("7f", timing=True)
+def waits_to_catch_up(h):
+    """Publishing waits 4 s for a node that is catching up, and no longer, before it refuses."""
+    for e in h.all("publish"):
+        if e.get("json", {}).get("error") == "catching_up" and h.live(
+            e["node"], e["began"], e["t"]
+        ):
+            yield CATCH_UP_S <= e["t"] - e["began"] <= CATCH_UP_S + TIMEOUT_SLACK_S, e
+
+
+@promise("8a")
+def no_honest_offence(h):
+    """Where nobody lies, nobody is charged with an offence, whatever happens to disks."""
+    for e in h.ok("status") if "liars" not in h.facts else ():
+        offences = e["json"]["counters"]["offences"]
+        yield not any(offences.values()), {"node": e["node"], "t": e["t"], **offences}
+
+
+@promise("8b")
+def stays_up(h):
+    """No node panics or ends unasked, and each starts again on whatever disk it is left."""
+    for e in h.all("exit"):
+        asked = [d["how"] for d in h.all("down") if d["node"] == e["node"] and d["t"] <= e["t"]]
+        # A node that is told to stop as it starts may not yet be listening for the signal.
+        yield (
+            e["status"]
+            in {"SIGKILL": [-9], "SIGTERM": [0, -15]}.get(asked and asked[-1] or "", []),
+            e,
+        )
+    for e in h.all("log"):
+        yield "panicked" not in e["line"], e
+
+
+@promise("9a")
+def documented_answers(h):
+    """Requests and commands get the status that the documents give."""
+    for e in h.all("http") + h.all("command"):
+        if "expect" in e:
+            yield e["status"] in e["expect"], e
+
+
+@promise("9b")
+def problems(h):
+    """Every answer that is not a success has an `error` and a `message`, and none is a 500."""
+    for e in h.all("http"):
+        if e["status"] and e["status"] >= 300:
+            yield e["status"] != 500 and {"error", "message"} <= set(e.get("json", ())), e
+
+
+@promise("9c")
+def verifiers_agree(h):
+    """`swell verify` accepts exactly the certificates that the documents call valid."""
+    for e in h.all("command"):
+        if "certificate" in e:
+            yield (e["status"] == 0) == h.roster.certificate_is_valid(e["certificate"]), e

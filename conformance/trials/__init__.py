@@ -1,0 +1,30 @@
+"""What the suite does to a network. Each trial has its own nodes and its own record.
+
+A request with `expect` names the answers that the documents allow, and `why` quotes the claim.
+Everything else is left for the checker to work out from the record.
+"""
+
+from .crooked import crooked
+from .delivery import chaos, disks, live_damage, outages, survivors, timed
+from .edges import clock_leap, last_copy, restarted_proposer
+from .interface import interface
+from .signing import signing, signing_by_clock
+
+TRIALS = {
+    trial.__name__: trial
+    for trial in (
+        timed,
+        chaos,
+        signing,
+        signing_by_clock,
+        survivors,
+        outages,
+        disks,
+        live_damage,
+        interface,
+        crooked,
+        last_copy,
+        restarted_proposer,
+        clock_leap,
+    )
+}
