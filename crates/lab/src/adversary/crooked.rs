@@ -8,7 +8,7 @@ use swell_codec::{Encoded, Layout, encode};
 use swell_protocol::wire::{Hop, Message, Piece, PieceId};
 use swell_protocol::{Header, PeerId};
 
-use super::liar::{FIRST_OWN_ALIAS, Role};
+use super::role::{FIRST_OWN_ALIAS, Role};
 use super::tap::Tap;
 use crate::plan::{Block, Conduct, Flaw};
 

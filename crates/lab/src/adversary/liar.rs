@@ -10,62 +10,21 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use swell_codec::Commitment;
 use swell_protocol::wire::{Load, Message, Packet, Piece, PieceId};
-use swell_protocol::{Engine, Event, Header, Input, Output, PeerId, SecretKey, Swarm, Time};
+use swell_protocol::{Engine, Event, Input, Output, PeerId, Swarm, Time};
 
 use super::crooked::{Equivocation, encoding, spoil};
-use super::pester::Pest;
+use super::pester::{Pest, forge};
+use super::role::Role;
 use super::tap::Tap;
-use crate::chain::Chain;
-use crate::plan::{Adversary, Behaviour, Block, Conduct, Plan};
+use crate::plan::{Behaviour, Conduct};
 
-/// A liar's own aliases start here, far beyond those that its swarm will reach.
-pub(super) const FIRST_OWN_ALIAS: u16 = 0x8000;
 /// How often a liar adds traffic.
 const ROUND: Duration = Duration::from_millis(10);
 /// What it adds takes at most this share of its uplink, so that its links stay healthy.
 const ADDED_SHARE: f64 = 0.6;
 /// How many delayed pieces it keeps. Beyond that they are withheld for good.
 const MAX_DELAYED: usize = 1 << 16;
-
-/// Who a liar is, and what the plan has it do.
-pub(super) struct Role {
-    pub me: PeerId,
-    pub key: SecretKey,
-    pub chain: Chain,
-    adversary: Option<Adversary>,
-    /// The blocks that it proposes dishonestly.
-    crooked: Vec<Block>,
-    uplink_bytes_per_s: f64,
-}
-
-impl Role {
-    /// `None` for an honest validator.
-    pub fn of(plan: &Plan, index: usize, chain: &Chain) -> Option<Self> {
-        let validator = &plan.validators[index];
-        let is_crooked = |block: &&Block| block.proposer == index && !block.conduct.is_honest();
-        let crooked: Vec<_> = plan.blocks.iter().filter(is_crooked).cloned().collect();
-        (validator.adversary.is_some() || !crooked.is_empty()).then(|| Self {
-            me: PeerId(index as u32),
-            key: SecretKey::from_bytes(validator.key_seed),
-            chain: chain.clone(),
-            adversary: validator.adversary.clone(),
-            crooked,
-            uplink_bytes_per_s: validator.link.up_bps as f64 / 8.0,
-        })
-    }
-
-    /// How it treats this peer, if not honestly.
-    pub fn towards(&self, peer: PeerId) -> Option<Behaviour> {
-        let adversary = self.adversary.as_ref().filter(|liar| liar.attacks(peer.index()));
-        adversary.map(|liar| liar.behaviour)
-    }
-
-    pub fn behaviour(&self) -> Option<Behaviour> {
-        self.adversary.as_ref().map(|liar| liar.behaviour)
-    }
-}
 
 pub(super) struct Liar {
     inner: Box<dyn Engine>,
@@ -203,17 +162,6 @@ impl Liar {
                 | Some(JunkUdp | StrangerHandshakes)
         );
         !only_edits || !self.equivocations.is_empty()
-    }
-}
-
-/// Spoils the signature, or keeps it and puts it under another root.
-pub(super) fn forge(header: &mut Header, rng: &mut impl Rng) {
-    if rng.random() {
-        header.signature.0[0] ^= 1;
-    } else if let Ok(other) =
-        Commitment::new(header.commitment.layout().block_bytes(), rng.random())
-    {
-        header.commitment = other;
     }
 }
 

@@ -9,6 +9,7 @@
 //! | `liar` | the wrapper, and what each behaviour does to the swarm's own packets |
 //! | `pester` | the traffic that some behaviours add |
 //! | `crooked` | proposers: inconsistent encodings, and several roots for one slot |
+//! | `role` | what the plan says of one liar |
 //! | `tap` | renumbers one link, so that added packets and messages look like any others |
 //! | `probe` | no liar: it checks what its peers send |
 //!
@@ -18,6 +19,7 @@ mod crooked;
 mod liar;
 mod pester;
 mod probe;
+mod role;
 mod tap;
 
 use swell_protocol::Engine;
@@ -38,7 +40,7 @@ pub fn wrap(
     validator: usize,
     chain: &Chain,
 ) -> Box<dyn Engine> {
-    match liar::Role::of(plan, validator, chain) {
+    match role::Role::of(plan, validator, chain) {
         Some(role) => Box::new(liar::Liar::new(engine, role)),
         None => engine,
     }

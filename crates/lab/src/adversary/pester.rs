@@ -14,7 +14,7 @@ use swell_protocol::{
     BlockId, Header, IndexSet, PeerId, RETAINED_SLOTS, Receipt, Slot, Swarm, Time,
 };
 
-use super::liar::{FIRST_OWN_ALIAS, Role, forge};
+use super::role::{FIRST_OWN_ALIAS, Role};
 use super::tap::{Content, Tap};
 use crate::plan::Behaviour;
 
@@ -207,4 +207,15 @@ fn every_chunk(header: &Header) -> IndexSet {
 fn want_all(header: &Header) -> Message {
     let proofs = (0..header.commitment.layout().groups()).collect();
     Message::Want { block: header.id(), proofs, chunks: every_chunk(header) }
+}
+
+/// Spoils the signature, or keeps it and puts it under another root.
+pub(super) fn forge(header: &mut Header, rng: &mut impl Rng) {
+    if rng.random() {
+        header.signature.0[0] ^= 1;
+    } else if let Ok(other) =
+        Commitment::new(header.commitment.layout().block_bytes(), rng.random())
+    {
+        header.commitment = other;
+    }
 }
