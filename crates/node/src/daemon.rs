@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use swell_protocol::wire::VERSION;
+use swell_protocol::wire::VERSIONS;
 use swell_store::FORMAT_VERSION;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
@@ -50,7 +50,7 @@ pub fn run(builder: Builder, config: &ConfigFile) -> Result<(), StartError> {
         let node = builder.start()?;
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
-            wire = VERSION,
+            wire = VERSIONS.end(),
             disk = FORMAT_VERSION,
             listen = %node.local_addr(),
             api = %config.api,

@@ -9,7 +9,7 @@ use prometheus::{
     Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
 };
 use serde::Serialize;
-use swell_protocol::wire::VERSION;
+use swell_protocol::wire::VERSIONS;
 use swell_protocol::{BYTES_PER_MBIT, BlockId, Event as News, Slot};
 use swell_store::FORMAT_VERSION;
 
@@ -75,7 +75,7 @@ impl Metrics {
         add(Box::new(self.blocks));
         let build = options("build_info", "The release, and the formats that it speaks")
             .const_label("version", env!("CARGO_PKG_VERSION"))
-            .const_label("wire", VERSION.to_string())
+            .const_label("wire", VERSIONS.end().to_string())
             .const_label("disk", FORMAT_VERSION.to_string());
         let gauges = gauges(status).map(|(name, help, value)| (options(name, help), value));
         for (options, value) in gauges.into_iter().chain([(build, 1.0)]) {

@@ -49,6 +49,8 @@ pub enum Input {
         peer: PeerId,
         /// The longest packet that the path carries whole. Longer ones may still be sent.
         packet_bytes: usize,
+        /// The highest of [`VERSIONS`](crate::wire::VERSIONS) that the peer speaks too.
+        version: u8,
     },
     /// A connection ended, or a dial failed. Every [`Output::Dial`] ends in this or in `Connected`
     /// within a few seconds. It need not follow an [`Output::Close`].
@@ -57,10 +59,14 @@ pub enum Input {
     Packet(PeerId, Packet),
     /// An authenticated peer sent bytes that are not a packet.
     Malformed(PeerId),
-    /// The transport sent this many wire bytes beyond the [`Packet::wire_bytes`] of our packets.
-    Overhead(usize),
-    /// It sent this many fewer for the packets of the last poll, since some shared a datagram.
-    Rebate(usize),
+    /// The transport sent more than the [`Packet::wire_bytes`] of our packets.
+    Overhead {
+        /// The peer whose connection needed them, for fragments, acknowledgements or longer headers.
+        /// It is `None` for handshakes and for replies to strangers.
+        peer: Option<PeerId>,
+        /// How many more bytes, with Ethernet, IP and UDP headers.
+        wire_bytes: usize,
+    },
     /// A slot has begun. Slots may be skipped. Going back means that a wrong clock was put right, and
     /// is ignored if it is by so little that blocks would still be taken.
     Slot(Slot),

@@ -3,8 +3,11 @@
 use serde::{Deserialize, Serialize};
 use swell_codec::{Commitment, Root};
 
-use crate::wire::VERSION;
 use crate::{PublicKey, SecretKey, Signature};
+
+/// The version that every signature binds. Signed statements are relayed and kept on disk, so they
+/// outlive connections and upgrades, and this must not follow the wire's versions.
+const STATEMENT_VERSION: u8 = 1;
 
 /// A slot's number.
 pub type Slot = u64;
@@ -21,7 +24,8 @@ impl ChainId {
 
     /// The start of every signed statement: its kind, the version, the chain and the block.
     pub(crate) fn statement(&self, kind: &[u8], block: BlockId) -> Vec<u8> {
-        [kind, &[0, VERSION], &self.0, &block.slot.to_be_bytes(), block.root.as_bytes()].concat()
+        [kind, &[0, STATEMENT_VERSION], &self.0, &block.slot.to_be_bytes(), block.root.as_bytes()]
+            .concat()
     }
 }
 

@@ -19,7 +19,7 @@ use clap::Parser;
 
 /// Releases work together if their wire versions agree, and share data if their disk formats do.
 static VERSION: LazyLock<String> = LazyLock::new(|| {
-    let (wire, disk) = (swell_protocol::wire::VERSION, swell_store::FORMAT_VERSION);
+    let (wire, disk) = (swell_protocol::wire::VERSIONS.end(), swell_store::FORMAT_VERSION);
     format!("{} (wire version {wire}, disk format {disk})", env!("CARGO_PKG_VERSION"))
 });
 

@@ -105,7 +105,7 @@ impl World {
 
     fn connect(&mut self, peer: PeerId, packet_bytes: usize) {
         self.links.insert(peer, Link::default());
-        self.give(Input::Connected { peer, packet_bytes });
+        self.give(Input::Connected { peer, packet_bytes, version: 1 });
     }
 
     fn deliver(&mut self, peer: PeerId, packet: Packet) {

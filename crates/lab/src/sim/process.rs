@@ -202,9 +202,8 @@ impl Process {
             host.wire.send(host.stage, now, peer, bytes, frame);
         }
         host.wire.flush(host.stage);
-        let overhead_bytes = std::mem::take(&mut self.transport.overhead_bytes);
-        if overhead_bytes > 0 {
-            self.tell(now, Input::Overhead(overhead_bytes));
+        while let Some((peer, wire_bytes)) = self.transport.overhead_bytes.pop_first() {
+            self.tell(now, Input::Overhead { peer, wire_bytes });
         }
     }
 

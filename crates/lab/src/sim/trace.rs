@@ -8,7 +8,7 @@ use swell_protocol::{Event, Input, Output, PeerId};
 pub(super) fn input(now: Duration, input: &Input) {
     match input {
         Input::Packet(peer, packet) => self::packet(now, "from", *peer, packet),
-        Input::Overhead(_) => {}
+        Input::Overhead { .. } => {}
         Input::Loaded(block, stored) => {
             let (chunks, verdict) = (stored.custody.chunks.len(), stored.verdict.is_some());
             line(now, format!("Loaded({block:?}, {chunks} chunks, verdict: {verdict})"));

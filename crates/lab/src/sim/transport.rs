@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use swell_protocol::wire::{FRAMING_BYTES, Packet};
+use swell_protocol::wire::{FRAMING_BYTES, Packet, VERSIONS};
 use swell_protocol::{Input, PeerId};
 
 /// The longest packet that one datagram carries at an MTU of 1,500.
@@ -122,8 +122,8 @@ pub(super) struct Transport {
     pub outgoing: Vec<(usize, usize, Frame)>,
     /// What the engine must be told, in order.
     pub inputs: VecDeque<Input>,
-    /// Wire bytes that the engine has not been told of.
-    pub overhead_bytes: usize,
+    /// Wire bytes that the engine has not been told of, by the peer whose connection needed them.
+    pub overhead_bytes: BTreeMap<Option<PeerId>, usize>,
     /// How many of others' handshakes may be under way. At zero, no stranger gets any answer.
     pub affordable_handshakes: Option<usize>,
 }
@@ -139,7 +139,7 @@ impl Transport {
             next_sweep: now + SWEEP,
             outgoing: Vec::new(),
             inputs: VecDeque::new(),
-            overhead_bytes: 0,
+            overhead_bytes: BTreeMap::new(),
             affordable_handshakes: None,
         }
     }
@@ -182,7 +182,8 @@ impl Transport {
         let room = PACKET_BYTES - FRAGMENT_HEADER_BYTES;
         let count = length.div_ceil(room);
         self.packets_split += 1;
-        self.overhead_bytes += count * (FRAMING_BYTES + FRAGMENT_HEADER_BYTES) - FRAMING_BYTES;
+        *self.overhead_bytes.entry(Some(PeerId(peer))).or_default() +=
+            count * (FRAMING_BYTES + FRAGMENT_HEADER_BYTES) - FRAMING_BYTES;
         for start in (0..length).step_by(room) {
             let bytes = room.min(length - start) + FRAGMENT_HEADER_BYTES + FRAMING_BYTES;
             let (number, packet) = (self.packets_split, packet.take().map(Box::new));
@@ -298,7 +299,11 @@ impl Transport {
         self.close(PeerId(peer));
         let connection = Connection { id, heard: now, received: 0, partial: VecDeque::new() };
         self.connections.insert(peer, connection);
-        self.inputs.push_back(Input::Connected { peer: PeerId(peer), packet_bytes: PACKET_BYTES });
+        self.inputs.push_back(Input::Connected {
+            peer: PeerId(peer),
+            packet_bytes: PACKET_BYTES,
+            version: *VERSIONS.end(),
+        });
     }
 
     fn lose(&mut self, peer: u32) {
@@ -314,7 +319,8 @@ impl Transport {
             Kind::Finish => FINISH_BYTES,
             _ => BARE_BYTES,
         };
-        self.overhead_bytes += bytes;
+        let carrier = matches!(kind, Kind::Ack).then_some(PeerId(peer));
+        *self.overhead_bytes.entry(carrier).or_default() += bytes;
         self.outgoing.push((peer as usize, bytes, Frame { connection, kind }));
     }
 }

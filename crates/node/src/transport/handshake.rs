@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use quinn_proto::{ConnectionError, ConnectionHandle, Incoming, TransportErrorCode};
-use swell_protocol::wire::VERSION;
+use swell_protocol::wire::VERSIONS;
 use swell_protocol::{Input, PeerId, PublicKey};
 
 use super::gate::Admission;
@@ -143,7 +143,7 @@ impl Transport {
         self.by_peer.insert(peer, handle);
         self.dials.retain(|dial| dial.peer != peer);
         self.wire.counters.handshakes += 1;
-        self.inputs.push_back(Input::Connected { peer, packet_bytes });
+        self.inputs.push_back(Input::Connected { peer, packet_bytes, version: *VERSIONS.end() });
     }
 
     /// Tells the operator of the failures that only an operator can mend.
@@ -151,7 +151,7 @@ impl Transport {
         if is_mismatch(error) {
             self.wire.counters.dropped.mismatch += 1;
             let complaint = format!(
-                "the node there runs another chain, or a wire version other than our {VERSION}; \
+                "the node there runs another chain, or a wire version other than our {VERSIONS:?}; \
                  compare the rosters' `chain`, and `swell --version`"
             );
             self.warn(now, remote, &complaint);

@@ -26,7 +26,7 @@ use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring as provider
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{DigitallySignedStruct, DistinguishedName, SignatureScheme};
-use swell_protocol::wire::VERSION;
+use swell_protocol::wire::VERSIONS;
 use swell_protocol::{ChainId, PublicKey, SecretKey, Time};
 
 /// Turns quinn's 25 ms of acknowledgement delay into 0.8 s. Its 1 ms of timer granularity becomes
@@ -202,7 +202,7 @@ fn tls(chain: &ChainId, key: &SecretKey) -> Result<(QuicClientConfig, QuicServer
     let signer = provider::sign::any_eddsa_type(&[SEED_PREFIX, &key.to_bytes()].concat().into())?;
     let shown = [KEY_PREFIX, &key.public().0].concat().into();
     let identity = Arc::new(rustls::sign::CertifiedKey::new(vec![shown], signer));
-    let protocols = vec![[b"swell", &[VERSION][..], &chain.0].concat()];
+    let protocols = vec![[b"swell", &[*VERSIONS.end()][..], &chain.0].concat()];
 
     let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?

@@ -48,6 +48,8 @@ pub struct Session {
     heard: Option<Time>,
     /// Datagrams handed to QUIC since the last flush.
     queued: usize,
+    /// The length of the last of those.
+    last_bytes: usize,
     /// The UDP payload that the handshake agreed on.
     payload_bytes: u16,
 }
@@ -63,6 +65,7 @@ impl Session {
             started: now,
             heard: None,
             queued: 0,
+            last_bytes: 0,
             payload_bytes: 0,
         }
     }
@@ -145,6 +148,11 @@ impl Session {
 
     /// Queues one datagram.
     pub fn queue(&mut self, now: Now, wire: &mut Wire, datagram: Bytes) {
+        // The protocol counts a datagram's framing for each packet, so two must not share one.
+        if self.queued > 0 && self.last_bytes + datagram.len() < self.payload_bytes.into() {
+            self.flush(now, wire);
+        }
+        self.last_bytes = datagram.len();
         if self.connection.datagrams().send(datagram, false).is_err() {
             wire.counters.dropped.unsendable += 1;
         }

@@ -124,11 +124,10 @@ impl Wire {
 
     /// What brings the protocol's count level with what has really been sent.
     pub fn take_correction(&mut self) -> Option<Input> {
-        match std::mem::take(&mut self.unreported_bytes) {
-            0 => None,
-            more @ 1.. => Some(Input::Overhead(more as usize)),
-            fewer => Some(Input::Rebate(fewer.unsigned_abs() as usize)),
-        }
+        (self.unreported_bytes > 0).then(|| {
+            let wire_bytes = std::mem::take(&mut self.unreported_bytes) as usize;
+            Input::Overhead { peer: None, wire_bytes }
+        })
     }
 }
 

@@ -6,7 +6,7 @@
 //! | module | its part |
 //! |---|---|
 //! | `publish`, `entries`, `ledger` | the proposer picks a lane and an entry, within its allowance |
-//! | `send`, `rebate` | the uplink is shared out, by priority, and its bytes are counted |
+//! | `send` | the uplink is shared out, by priority, and its bytes are counted |
 //! | `receive`, `waiting`, `stock` | a packet arrives, and its piece is checked |
 //! | `transfer`, `feeds` | the piece is offered to lane-mates and subscribers; at k, the rebuild |
 //! | `blocks`, `catalog`, `memory`, `retention` | the verdict, custody, and how long things are kept |
@@ -27,7 +27,6 @@ mod memory;
 mod overlay;
 mod peers;
 mod publish;
-mod rebate;
 mod receive;
 mod repair;
 mod report;
@@ -50,7 +49,6 @@ use self::feeds::{Rank, Turn};
 use self::ledger::Ledger;
 use self::overlay::{Mood, Overlay};
 use self::peers::Peers;
-use self::rebate::Rebates;
 use self::retention::Readings;
 use self::transfer::Transfer;
 use self::waiting::{Awaited, Waiting};
@@ -98,7 +96,6 @@ pub struct Swarm {
     archiving: usize,
     /// A piece, with its alias, that was chosen and then had to let its header go first.
     next_up: Option<(u16, Turn)>,
-    rebates: Rebates,
     tick_at: Time,
     round_at: Time,
     /// For how long live blocks have flowed without the pauses that other work waits for.
@@ -123,7 +120,6 @@ impl Swarm {
             inherited: None,
             archiving: 0,
             next_up: None,
-            rebates: Rebates::default(),
             tick_at: now,
             round_at: now,
             unrested: Duration::ZERO,
@@ -312,10 +308,9 @@ impl Engine for Swarm {
         match input {
             Input::Packet(peer, packet) => self.receive(peer, packet),
             Input::Malformed(peer) => self.peers.ban(peer, Offence::Malformed),
-            Input::Connected { peer, packet_bytes } => self.connected(peer, packet_bytes),
+            Input::Connected { peer, packet_bytes, .. } => self.connected(peer, packet_bytes),
             Input::Disconnected(peer) => self.peers.disconnected(peer),
-            Input::Overhead(wire_bytes) => self.charge(Purpose::Transport, None, wire_bytes),
-            Input::Rebate(wire_bytes) => self.rebate(wire_bytes),
+            Input::Overhead { wire_bytes, .. } => self.charge(Purpose::Transport, None, wire_bytes),
             Input::Slot(slot) => self.begin_slot(slot),
             Input::Epoch(epoch) => self.add_epoch(epoch),
             Input::Publish(slot, block) => self.publish(slot, block),
@@ -335,11 +330,7 @@ impl Engine for Swarm {
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
         self.peers.now = now;
         self.run_timers();
-        let next = self.transmit();
-        if next.is_none() {
-            self.rebates.end_batch();
-        }
-        next
+        self.transmit()
     }
 
     fn poll_output(&mut self) -> Option<Output> {

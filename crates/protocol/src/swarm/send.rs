@@ -149,7 +149,7 @@ impl Swarm {
     /// Accounts for bytes that were sent for the block with this alias. Those that belong to no block
     /// count against every cap.
     pub(super) fn charge(&mut self, purpose: Purpose, alias: Option<u16>, wire_bytes: usize) {
-        self.peers.counters.sent_bytes.add(purpose, self.rebates.count(purpose, alias, wire_bytes));
+        self.peers.counters.sent_bytes.add(purpose, wire_bytes);
         self.peers.uplink.spend(self.peers.now, wire_bytes);
         let mut is_ours = alias.is_none();
         for transfer in self.transfers.iter_mut().filter(|t| alias.is_none_or(|a| a == t.alias)) {

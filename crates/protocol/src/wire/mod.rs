@@ -7,6 +7,8 @@
 mod format;
 mod primitives;
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use swell_codec::Root;
 
@@ -14,8 +16,8 @@ use crate::{BlockId, Header, IndexSet, Signature, Slot};
 
 pub use primitives::Malformed;
 
-/// The protocol's version, which the transport's handshake and every signature bind.
-pub const VERSION: u8 = 1;
+/// The wire versions that this build speaks. Each connection uses the highest that both ends do.
+pub const VERSIONS: RangeInclusive<u8> = 1..=1;
 
 /// No packet is longer. The longest chunk and the longest control message both fit.
 pub const MAX_PACKET_BYTES: usize = 16 * 1024;

@@ -109,7 +109,7 @@ impl Rig {
     }
 
     pub fn connect(&mut self, peer: PeerId) {
-        self.handle(Input::Connected { peer, packet_bytes: 1_440 });
+        self.handle(Input::Connected { peer, packet_bytes: 1_440, version: 1 });
     }
 
     pub fn sign(&self, slot: Slot, encoded: Arc<Encoded>) -> Block {

@@ -175,8 +175,9 @@ impl Network {
                         Input::Packet(peer, packet) => {
                             heard.push(Heard::Packet(peer.index(), packet))
                         }
-                        Input::Overhead(bytes) => self.accounted_bytes += bytes as u64,
-                        Input::Rebate(bytes) => self.accounted_bytes -= bytes as u64,
+                        Input::Overhead { wire_bytes, .. } => {
+                            self.accounted_bytes += wire_bytes as u64
+                        }
                         other => panic!("unexpected {other:?}"),
                     }
                 }
