@@ -1,8 +1,13 @@
 //! The search over seeds, as far as every test run can afford it.
 
+use std::path::Path;
+
+use rayon::prelude::*;
+use swell_lab::check::check;
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;
 use swell_lab::search::{scenario, search};
+use swell_lab::sim::Simulation;
 
 use crate::harness::{Evicting, run_meddled};
 
@@ -29,36 +34,31 @@ fn a_hundred_seeds_that_leave_nothing_but_custody_break_no_promise() {
 /// A node that is told that its archive has a block lets go of it, and must then do without.
 #[test]
 fn seeds_with_no_archive_hold_even_if_nothing_stays_in_memory() {
-    let bare = (0..300).chain([10472]).map(scenario).filter(|s| s.node.archive_mb == Some(0));
+    let all = (0..300).map(scenario).chain(regressions("unarchived-block-leaves-memory-10472"));
+    let bare = all.filter(|s| s.node.archive_mb == Some(0));
     let plans: Vec<_> = bare.filter_map(|s| Plan::resolve(&s, Overrides::default()).ok()).collect();
     assert!(plans.len() >= 50);
     plans.into_iter().for_each(|plan| _ = run_meddled(plan, |_| Evicting).holds(&[]));
 }
 
-/// Seeds that once broke a promise, with what they found.
-const REGRESSIONS: [(&[u64], &str); 12] = [
-    (&[1803, 2973, 8733], "a first Sync was lost with its connection, so the node never published"),
-    (&[3271, 6897, 7134], "the simulated client did not try again while its node caught up"),
-    (&[1751, 1910, 2429, 2571], "entries that withheld kept most of a block from getting out"),
-    (&[1726], "the only node that knew a header was not linked, and was never dialled"),
-    (&[418, 895, 1722, 1735, 2585], "leeches starved the fetching of old blocks"),
-    (&[69, 2778], "a proposer that restarted forgot what it had uploaded"),
-    (&[15458, 19645], "chunks went to a new entry, and their proofs stayed with the failed one"),
-    (&[13332, 13683, 14234], "the checker charged other roots' pieces to the proposer's block"),
-    (&[32423, 40573, 52368], "the same, for a dead proposer, a late block and two equal blocks"),
-    (&[10472, 24887, 39244, 41221, 46254, 80436], "a block that was not archived left memory"),
-    (&[18725, 37022, 85289], "leeches and handshakes took a proposer over its cap"),
-    (&[516445], "seeds went back to a convicted entry whenever the honest ones were busy"),
-];
+/// The scenarios in `tests/regressions` whose names begin with this. Each once broke a promise. They
+/// are files, because a seed's number means another scenario whenever the draw changes.
+fn regressions(prefix: &str) -> Vec<Scenario> {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/regressions");
+    let files = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let mut scenarios: Vec<_> = files.map(|path| Scenario::load(&path).unwrap()).collect();
+    scenarios.retain(|scenario| scenario.name.starts_with(prefix));
+    assert!(!scenarios.is_empty(), "no regression is named {prefix}");
+    scenarios
+}
 
 #[test]
-fn seeds_that_once_failed_pass() {
-    for (seeds, finding) in REGRESSIONS {
-        for &seed in seeds {
-            let findings = search(seed..seed + 1, 1, |_, verdicts| eprintln!("{verdicts}"));
-            assert!(findings.ran == 1 && findings.failed.is_empty(), "seed {seed}: {finding}");
-        }
-    }
+fn scenarios_that_once_failed_pass() {
+    regressions("").par_iter().for_each(|scenario| {
+        let plan = Plan::resolve(scenario, Overrides::default()).unwrap();
+        let verdicts = check(&Simulation::new(plan).run());
+        assert!(!verdicts.broken(), "{}: {}\n{verdicts}", scenario.name, scenario.description);
+    });
 }
 
 #[test]
