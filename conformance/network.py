@@ -106,6 +106,7 @@ class Network:
         """Starts uneven validators. Without `slot_ms`, the suite advances the slots itself."""
         await self.command(
             "init",
+            "--mbps=500",
             "--validators",
             count,
             "--out",

@@ -43,7 +43,7 @@ class Roster:
         return next(node for node, total in enumerate(sums) if total > ticket)
 
     def _deal(self):
-        weights = [int(validator["up_mbps"] * 125000) for validator in self.validators]
+        weights = [int(validator.get("up_mbps", 100) * 125000) for validator in self.validators]
         cap = 8 * sorted(weights)[len(weights) // 2]
         weights = [min(weight, cap) for weight in weights]
         regions = [validator.get("region") for validator in self.validators]

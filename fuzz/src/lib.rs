@@ -51,8 +51,8 @@ pub fn roster(members: impl IntoIterator<Item = usize>) -> Roster {
         key: KEYS[n].public(),
         address: Some(format!("127.0.0.1:{}", 1_000 + n)),
         stake: 1,
-        up_mbps: 100.0,
-        down_mbps: 100.0,
+        up_mbps: Some(100.0),
+        down_mbps: Some(100.0),
         region: None,
     };
     Roster::new(members.into_iter().map(validator).collect()).unwrap()

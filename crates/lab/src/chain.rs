@@ -32,8 +32,8 @@ impl Chain {
             key: SecretKey::from_bytes(validator.key_seed).public(),
             address: (!validator.behind_nat).then_some(address),
             stake: validator.stake,
-            up_mbps: validator.declared.up_bps as f64 / 1e6,
-            down_mbps: validator.declared.down_bps as f64 / 1e6,
+            up_mbps: validator.declared.map(|link| link.up_bps as f64 / 1e6),
+            down_mbps: validator.declared.map(|link| link.down_bps as f64 / 1e6),
             region: Some(plan.network.regions[validator.region].clone()),
         }
     }

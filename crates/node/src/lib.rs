@@ -14,8 +14,8 @@
 //!     key: key.public(),
 //!     address: None,
 //!     stake: 1,
-//!     up_mbps: 100.0,
-//!     down_mbps: 100.0,
+//!     up_mbps: None,
+//!     down_mbps: None,
 //!     region: None,
 //! }])?;
 //! let validators = ValidatorSet::new(0, roster, [7; 32]);

@@ -106,7 +106,7 @@ pub struct EpochFile {
     /// repeats. Without it, proposers are drawn by stake.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<Vec<usize>>,
-    /// Each with `key`, `address`, `stake`, `up_mbps`, `down_mbps` and perhaps `region`.
+    /// Each with `key`, `address` and `stake`, and perhaps `region`, `up_mbps` and `down_mbps`.
     #[schema(value_type = Vec<Object>)]
     pub validators: Vec<Validator>,
 }

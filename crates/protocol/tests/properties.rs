@@ -16,7 +16,7 @@ fn key(nth: usize) -> SecretKey {
 
 fn validator(key: PublicKey, up_mbps: f64, region: u8) -> Validator {
     let (address, region) = (Some("host:1".into()), Some(region.to_string()));
-    Validator { key, address, stake: 1, up_mbps, down_mbps: 100.0, region }
+    Validator { key, address, stake: 1, up_mbps: Some(up_mbps), down_mbps: Some(100.0), region }
 }
 
 /// Validator 0 proposes in every slot.

@@ -108,8 +108,8 @@ fn example_roster() -> Roster {
         key: key(n).public(),
         address: (n != 7).then(|| format!("v{n}.example:9000")),
         stake: u64::from(n).pow(2),
-        up_mbps: [100.0, 100.0, 250.0, 500.0, 12.5, 10_000.0][usize::from(n) % 6],
-        down_mbps: 500.0,
+        up_mbps: Some([100.0, 100.0, 250.0, 500.0, 12.5, 10_000.0][usize::from(n) % 6]),
+        down_mbps: Some(500.0),
         region: [Some("east"), Some("west"), Some("east"), None][usize::from(n) % 4]
             .map(String::from),
     };

@@ -22,9 +22,9 @@ pub struct Args {
     /// The first validator's port, for both UDP and its API; the others follow
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
-    /// Every validator's link rate, each way
-    #[arg(long, default_value_t = 500.0)]
-    mbps: f64,
+    /// A link rate to declare for every validator, each way [default: none]
+    #[arg(long)]
+    mbps: Option<f64>,
     #[command(flatten)]
     chain: Chain,
 }

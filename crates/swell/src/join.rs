@@ -24,12 +24,12 @@ pub struct Args {
     /// Nobody can reach this validator; it dials out to everyone that it needs
     #[arg(long, group = "place")]
     behind_nat: bool,
-    /// What its link really carries, upwards
+    /// An uplink rate to declare in the roster [default: none]
     #[arg(long, value_name = "MBPS")]
-    up_mbps: f64,
+    up_mbps: Option<f64>,
     /// The same, downwards
     #[arg(long, value_name = "MBPS")]
-    down_mbps: f64,
+    down_mbps: Option<f64>,
     /// Its weight in the schedule of proposers
     #[arg(long, default_value_t = 1)]
     stake: u64,

@@ -23,10 +23,7 @@ fn join(network: &Network, index: usize, host: Option<&str>) -> String {
         Some(host) => format!("--address {host}:{port}"),
         None => format!("--behind-nat --listen 0.0.0.0:{port}"),
     };
-    network.succeeds(&format!(
-        "join --out net/validator-{index} --roster net/roster.toml {place} \
-         --up-mbps 200 --down-mbps 200"
-    ));
+    network.succeeds(&format!("join --out net/validator-{index} --roster net/roster.toml {place}"));
     format!("net/validator-{index}/entry.toml")
 }
 
@@ -62,6 +59,7 @@ fn operators_make_a_network_from_nothing_and_one_behind_nat_joins_it_later() {
     entries.extend((2..8).map(|index| join(&network, index, Some("127.0.0.1"))));
     let key = network.path("net/validator-0/key");
     assert_eq!(fs::metadata(key).unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(!fs::read_to_string(network.path(&entries[0])).unwrap().contains("mbps"));
     let again = "join --out net/validator-0 --behind-nat --up-mbps 1 --down-mbps 1";
     network.fails(again, "never overwritten");
     network.fails("join --out new --address nowhere --up-mbps 1 --down-mbps 1", "host:port");

@@ -75,8 +75,8 @@ pub struct Validator {
     pub class: String,
     /// What its link carries at the start.
     pub link: Link,
-    /// What the roster says that its link carries.
-    pub declared: Link,
+    /// What the roster says that its link carries, if it says anything.
+    pub declared: Option<Link>,
     /// An index into [`Network::regions`].
     pub region: usize,
     /// One-way delay between it and its region.

@@ -110,7 +110,7 @@ fn explicit_lists_are_taken_as_written() {
         blocks.list = [{ slot = 2, proposer = 1, size_mb = 0.000123, offset_s = 0.5 }]
     "#;
     let plan = Plan::resolve(&Scenario::parse(text).unwrap(), Overrides::default()).unwrap();
-    assert_eq!(plan.validators[0].declared, Link::from_mbps(20.0, 50.0));
+    assert_eq!(plan.validators[0].declared, Some(Link::from_mbps(20.0, 50.0)));
     assert_eq!(plan.delay(0, 1), Duration::from_millis(53));
     let [block] = &plan.blocks[..] else { panic!("{:?}", plan.blocks) };
     assert_eq!((block.proposer, block.size_bytes, block.at.as_secs_f64()), (1, 123, 18.5));

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::{Link, Validator, millis, stream, zipf};
-use crate::scenario::{Rate, Region, Scenario, Stake};
+use crate::scenario::{Declared, Rate, Region, Scenario, Stake};
 
 /// The stake of an ordinary validator: large enough for skewed shares to stay whole numbers.
 const UNIT_STAKE: f64 = 1e6;
@@ -16,6 +16,7 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
     let set = &scenario.validators;
     let mut rng = stream(seed, "validators");
     let mut keys = stream(seed, "keys");
+    let mut claims = stream(seed, "declared");
     let shares: Vec<_> = regions.iter().map(|region| region.share).collect();
     let places = deal(&shares, set.total(), &mut rng);
     let region = |name: &Option<String>, index: usize| {
@@ -29,10 +30,10 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
             stake: listed.stake.unwrap_or(1),
             class: listed.class.clone(),
             link: Link::from_mbps(listed.up_mbps, listed.down_mbps),
-            declared: Link::from_mbps(
+            declared: Some(Link::from_mbps(
                 listed.declared_up_mbps.unwrap_or(listed.up_mbps),
                 listed.declared_down_mbps.unwrap_or(listed.down_mbps),
-            ),
+            )),
             region: region(&listed.region, index),
             access: millis(listed.access_ms),
             behind_nat: false,
@@ -66,7 +67,11 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
             stake: (UNIT_STAKE * weight * class.stake.unwrap_or(1.0)).ceil() as u64,
             class: class.name.clone(),
             link,
-            declared: link.scaled(class.declared.unwrap_or(1.0)),
+            declared: match class.declared {
+                None | Some(Declared::Truly(true)) => Some(link),
+                Some(Declared::Truly(false)) => None,
+                Some(Declared::Times(factor)) => Some(link.scaled(factor.log_uniform(&mut claims))),
+            },
             region: region(&class.region, index),
             access: millis(class.access_ms),
             behind_nat: class.behind_nat,

@@ -17,7 +17,9 @@ use serde::{Deserialize, Serialize};
 pub use faults::{
     Adversary, Behaviour, Conduct, Direction, DiskState, Effect, Event, Flaw, Group, Pick,
 };
-pub use network::{Class, Loss, LossPlace, Network, Rate, Region, Regions, Stake, Validator};
+pub use network::{
+    Class, Declared, Loss, LossPlace, Network, Rate, Region, Regions, Stake, Validator,
+};
 
 /// Why a scenario cannot be used.
 #[derive(Debug, thiserror::Error)]

@@ -1,5 +1,6 @@
 //! The part of the scenario language that describes validators' links and what lies between them.
 
+use rand::Rng;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -17,8 +18,8 @@ pub struct Class {
     pub up_mbps: Option<Rate>,
     /// The true downlink, if it differs from `mbps`.
     pub down_mbps: Option<Rate>,
-    /// The roster's rates as a multiple of the true ones: 4 overstates them fourfold.
-    pub declared: Option<f64>,
+    /// What the roster says of its rates. The default is the truth.
+    pub declared: Option<Declared>,
     /// One-way delay between the validator and its region.
     pub access_ms: f64,
     /// Puts the whole class in one region.
@@ -47,6 +48,22 @@ impl Rate {
             Self::Between(bounds) => bounds,
         }
     }
+
+    /// A draw whose logarithm is uniform, for a range that spans orders of magnitude.
+    pub fn log_uniform(self, rng: &mut impl Rng) -> f64 {
+        let [least, most] = self.bounds();
+        least * (most / least).powf(rng.random())
+    }
+}
+
+/// What the roster says of a class's rates.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(untagged, expecting = "false, a multiple of the true rates, or a range of multiples")]
+pub enum Declared {
+    /// The truth, or with `false` nothing at all.
+    Truly(bool),
+    /// A multiple of the true rates: 4 overstates them fourfold. A range is drawn log-uniformly.
+    Times(Rate),
 }
 
 /// How stake is spread.

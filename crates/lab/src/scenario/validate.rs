@@ -2,7 +2,10 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Behaviour, Conduct, DiskState, Effect, Error, Event, Group, Region, Scenario, Stake};
+use super::{
+    Behaviour, Conduct, Declared, DiskState, Effect, Error, Event, Group, Rate, Region, Scenario,
+    Stake,
+};
 
 type Range = RangeInclusive<f64>;
 
@@ -25,6 +28,12 @@ fn within(field: &str, value: impl Into<Option<f64>>, range: Range) -> Result<()
         )),
         _ => Ok(()),
     }
+}
+
+fn both_within(field: &str, bounds: Rate, range: Range) -> Result<(), Error> {
+    let [least, most] = bounds.bounds();
+    within(field, least, range.clone())?;
+    within(field, most, least..=*range.end())
 }
 
 fn require(field: &str, holds: bool, problem: &str) -> Result<(), Error> {
@@ -123,12 +132,12 @@ impl Scenario {
                     return Err(Error::value(field(name), "is missing; give it, or `mbps`"));
                 };
                 let field = field(if rate.is_some() { name } else { "mbps" });
-                let [low, high] = either.bounds();
-                within(&field, low, MBPS)?;
-                within(&field, high, low..=*MBPS.end())?;
+                both_within(&field, either, MBPS)?;
             }
             within(&field("share"), class.share, SHARE)?;
-            within(&field("declared"), class.declared, FACTOR)?;
+            if let Some(Declared::Times(factor)) = class.declared {
+                both_within(&field("declared"), factor, FACTOR)?;
+            }
             within(&field("stake"), class.stake, FACTOR)?;
             within(&field("access_ms"), class.access_ms, MILLISECONDS)?;
             one_of(&field("region"), &class.region, region_names())?;

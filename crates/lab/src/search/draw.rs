@@ -8,8 +8,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::scenario::{
-    Adversary, Behaviour, Block, Class, Conduct, Direction, DiskState, Effect, Event, Flaw, Group,
-    Loss, LossPlace, Rate, Regions, Scenario, Stake,
+    Adversary, Behaviour, Block, Class, Conduct, Declared, Direction, DiskState, Effect, Event,
+    Flaw, Group, Loss, LossPlace, Rate, Regions, Scenario, Stake,
 };
 
 /// Sizes at which the layout changes shape: nothing, one byte, and either side of the smallest
@@ -100,7 +100,7 @@ fn draw_network(scenario: &mut Scenario, rng: &mut impl Rng) {
     let class = Class { name: "usual".into(), mbps: Some(mbps), ..Class::default() };
     let odd = Class { name: "odd".into(), share: Some(0.25), ..class.clone() };
     scenario.validators.classes = match rng.random_range(0..6) {
-        0 => vec![Class { declared: Some(3.0), ..odd }, class],
+        0 => vec![Class { declared: Some(Declared::Times(Rate::Fixed(3.0))), ..odd }, class],
         1 => vec![Class { up_mbps: Some(Rate::Fixed(slowest_mbps / 2.0)), ..odd }, class],
         2 => vec![Class { mbps: Some(Rate::Fixed(1000.0)), access_ms: 10.0, ..odd }, class],
         _ => vec![class],

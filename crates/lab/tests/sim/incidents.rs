@@ -264,7 +264,7 @@ fn tiny_blocks_on_skewed_links_are_kept_in_full() {
     let mut plan = plan(30, "[blocks]\nlist = [{ slot = 0, proposer = 29, size_mb = 0.0001 }]");
     for (rank, validator) in plan.validators.iter_mut().enumerate() {
         validator.link.up_bps = 2_000_000 + 10_000_000_000 / (rank as u64 + 1).pow(3);
-        validator.declared = validator.link;
+        validator.declared = Some(validator.link);
     }
     let outcome = run(plan).holds(&["P2a", "P5c"]);
     let acknowledged = outcome.history.records.iter().flat_map(|record| match &record.event {

@@ -215,8 +215,8 @@ mod tests {
             key: SecretKey::from_bytes([1; 32]).public(),
             address: Some("localhost:7400".into()),
             stake: 1,
-            up_mbps: 10.0,
-            down_mbps: 10.0,
+            up_mbps: Some(10.0),
+            down_mbps: Some(10.0),
             region: None,
         };
         let set = ValidatorSet::new(0, Roster::new(vec![validator]).unwrap(), [0; 32]);

@@ -42,8 +42,8 @@ impl Cluster {
             key: key(index).public(),
             address: host.map(|h| format!("{h}:{}", sockets[index].local_addr().unwrap().port())),
             stake: 1,
-            up_mbps: 200.0,
-            down_mbps: 200.0,
+            up_mbps: Some(200.0),
+            down_mbps: Some(200.0),
             region: None,
         };
         let validators = places.iter().enumerate().map(validator).collect();

@@ -51,10 +51,11 @@ impl Lanes {
     pub(super) fn deal(validators: &[(PeerId, &Validator)], seed: &[u8; 32]) -> Self {
         let count = lane_count(validators.len());
         let bytes_per_s = |mbps: f64| (mbps * BYTES_PER_MBIT) as u64;
-        let mut declared: Vec<u64> = validators.iter().map(|v| bytes_per_s(v.1.up_mbps)).collect();
+        let mut declared: Vec<u64> =
+            validators.iter().map(|v| bytes_per_s(v.1.assumed_up_mbps())).collect();
         declared.sort_unstable();
         let cap = declared[declared.len() / 2] * MAX_WEIGHT;
-        let weight = |validator: &Validator| bytes_per_s(validator.up_mbps).min(cap);
+        let weight = |validator: &Validator| bytes_per_s(validator.assumed_up_mbps()).min(cap);
 
         // Fastest first, so that the slow ones even out what is left. The seed breaks ties.
         let mut order = validators.to_vec();
@@ -83,7 +84,7 @@ impl Lanes {
                 core: lanes.members[lane].len() < MAX_CORE && validator.address.is_some(),
                 region: *region,
                 uplink: weight(validator) as f64,
-                downlink: bytes_per_s(validator.down_mbps) as f64,
+                downlink: bytes_per_s(validator.assumed_down_mbps()) as f64,
             });
             lanes.members[lane].push(peer);
         }

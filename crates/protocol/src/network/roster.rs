@@ -12,6 +12,9 @@ const PLAUSIBLE_MBPS: std::ops::RangeInclusive<f64> = 0.1..=1e6;
 /// Turns a rate in Mbit/s, as a roster has it, into bytes a second.
 pub const BYTES_PER_MBIT: f64 = 125_000.0;
 
+/// Stands in for a rate that the roster leaves out: the slowest link that Swell is built for.
+const ASSUMED_MBPS: f64 = 100.0;
+
 /// One roster entry.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,13 +26,25 @@ pub struct Validator {
     pub address: Option<String>,
     /// Its weight in the default schedule.
     pub stake: u64,
-    /// The wire rate at which it may send.
-    pub up_mbps: f64,
-    /// The wire rate at which it can receive.
-    pub down_mbps: f64,
+    /// The wire rate of its uplink, if its operator has declared one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub up_mbps: Option<f64>,
+    /// The wire rate of its downlink, if its operator has declared one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub down_mbps: Option<f64>,
     /// Any label. Validators with the same label are assumed to be close to each other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub region: Option<String>,
+}
+
+impl Validator {
+    pub(crate) fn assumed_up_mbps(&self) -> f64 {
+        self.up_mbps.unwrap_or(ASSUMED_MBPS)
+    }
+
+    pub(crate) fn assumed_down_mbps(&self) -> f64 {
+        self.down_mbps.unwrap_or(ASSUMED_MBPS)
+    }
 }
 
 /// A checked list of validators. Every node must hold the same list, in the same order.
@@ -61,8 +76,8 @@ impl Roster {
             if !keys.insert(validator.key) {
                 return Err(RosterError::RepeatedKey(index));
             }
-            if ![validator.up_mbps, validator.down_mbps].iter().all(|r| PLAUSIBLE_MBPS.contains(r))
-            {
+            let rates = [validator.up_mbps, validator.down_mbps];
+            if !rates.iter().flatten().all(|mbps| PLAUSIBLE_MBPS.contains(mbps)) {
                 return Err(RosterError::BadRate(index));
             }
             if !validator.address.as_deref().is_none_or(has_host_and_port) {

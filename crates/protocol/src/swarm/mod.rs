@@ -145,8 +145,8 @@ impl Swarm {
         let current = overlay_of(&self.overlays, self.slot).into_iter();
         let mut epochs = current.chain(self.overlays.iter().rev()).map(Overlay::epoch);
         if let Some(validator) = epochs.find_map(|epoch| epoch.validator(self.me)) {
-            self.peers.uplink.gauge.declare(validator.up_mbps * BYTES_PER_MBIT);
-            self.peers.downlink.gauge.declare(validator.down_mbps * BYTES_PER_MBIT);
+            self.peers.uplink.gauge.declare(validator.assumed_up_mbps() * BYTES_PER_MBIT);
+            self.peers.downlink.gauge.declare(validator.assumed_down_mbps() * BYTES_PER_MBIT);
         }
     }
 

@@ -31,8 +31,8 @@ pub fn roster(size: u32) -> Roster {
         key: key(nth).public(),
         address: Some("host:1".into()),
         stake: 1,
-        up_mbps: 100.0,
-        down_mbps: 100.0,
+        up_mbps: Some(100.0),
+        down_mbps: Some(100.0),
         region: None,
     };
     Roster::new((0..size).map(validator).collect()).unwrap()

@@ -67,8 +67,8 @@ impl Network {
             key: key(node).public(),
             address: None,
             stake: 1,
-            up_mbps: 10.0,
-            down_mbps: 10.0,
+            up_mbps: Some(10.0),
+            down_mbps: Some(10.0),
             region: None,
         };
         let roster = Roster::new((0..nodes).map(validator).collect()).unwrap();
