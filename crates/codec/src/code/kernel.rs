@@ -30,24 +30,6 @@ pub(super) trait Kernel {
     }
 }
 
-/// The fastest kernel that this processor can run.
-pub(super) fn fastest() -> Box<dyn Kernel> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(kernel) = super::gfni::Gfni::detect() {
-        return Box::new(kernel);
-    }
-    without_gfni()
-}
-
-/// The fastest of the others.
-pub(super) fn without_gfni() -> Box<dyn Kernel> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(kernel) = super::avx2::Avx2::detect() {
-        return Box::new(kernel);
-    }
-    portable()
-}
-
 /// The kernel for every processor.
 pub(super) fn portable() -> Box<dyn Kernel> {
     Box::new(Portable(DefaultEngine::new()))

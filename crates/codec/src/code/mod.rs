@@ -21,6 +21,7 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
+mod choice;
 mod field;
 #[cfg(target_arch = "x86_64")]
 mod gfni;
@@ -53,7 +54,7 @@ pub(crate) enum Row<'a> {
 pub(crate) fn complete(rows: Vec<Row<'_>>) {
     let (job, missing) = Job::new(rows);
     let tasks = tasks(missing.len(), job.columns());
-    job.run(missing, tasks, kernel::fastest);
+    job.run(missing, tasks, choice::fastest);
 }
 
 /// The work areas that decoding `k` chunks of this many columns takes.
@@ -178,7 +179,7 @@ mod tests {
             let window =
                 |start| Vec::from_iter((0..2 * k).map(|i| (start..start + k).contains(&i)));
             for (tasks, is_known) in (1..).zip([scattered, window(0), window(1), window(k)]) {
-                for kernel in [kernel::fastest, kernel::without_gfni, kernel::portable] {
+                for kernel in [choice::fastest, choice::without_gfni, kernel::portable] {
                     let mut chunks = codeword.clone();
                     let rows = chunks.iter_mut().zip(&is_known).map(|(chunk, &is_known)| {
                         if is_known {

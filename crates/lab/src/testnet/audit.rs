@@ -12,7 +12,7 @@ use swell_protocol::RETAINED_SLOTS;
 use tokio::time::{sleep, timeout};
 
 use super::harness::{Harness, locked};
-use super::operator::Node;
+use super::node::Node;
 use crate::history::{Event, Found};
 
 /// How long an audit keeps trying for one chunk, as the promise allows.

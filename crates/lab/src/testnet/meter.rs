@@ -20,10 +20,10 @@ use swell_protocol::Purpose;
 use super::board::Count;
 use super::clock::Agreement;
 use super::harness::{Harness, locked};
-use super::operator::{Node, Running};
+use super::node::{Node, Running};
 use super::process::CpuTimes;
-use crate::history::{Event, ROOTLESS, TRAFFIC_WINDOW_S};
-use crate::plan::Block;
+use super::window::{Counts, Window, window_end};
+use crate::history::{Event, ROOTLESS};
 
 /// Short enough to see the burst in which every node rebuilds at once, and long enough for the
 /// kernel's 10 ms ticks to measure two cores.
@@ -34,27 +34,6 @@ const SATURATED: f64 = 0.9;
 const METER_AT: f64 = 0.85;
 /// Descriptors and disks are measured every so many slots.
 const FOOTPRINT_EVERY_SLOTS: u64 = 5;
-
-/// A block's traffic window.
-pub struct Window {
-    block: usize,
-    opened: Counts,
-    /// The counts at its end, once that has come.
-    closed: Option<Counts>,
-}
-
-struct Counts {
-    traffic: Vec<(u64, u64)>,
-    /// What the block's proposer itself says that it has sent.
-    proposer_bytes: u64,
-    /// The part of that which belongs to no block.
-    rootless_bytes: u64,
-}
-
-/// When a block's window ends.
-pub fn window_end(block: &Block) -> Duration {
-    block.at + Duration::from_secs_f64(TRAFFIC_WINDOW_S)
-}
 
 impl Harness {
     /// Every validator's egress and ingress so far.

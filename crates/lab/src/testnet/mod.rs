@@ -7,6 +7,10 @@
 //! (`emulated`, or `kernel`), disk and liar put in at its seams. The two sides share nothing but
 //! HTTP and a few pages of memory (`board`).
 //!
+//! The harness's files form layers, and each calls only those before it: the data (`node`,
+//! `publication`, `window`), what the tasks share (`harness`), the observers (`client`, `audit`,
+//! `meter`), the `operator`, the `publisher`, and the `sequence` of a run.
+//!
 //! Several machines can share a run. Each resolves the same plan, runs its share of the validators
 //! and writes its own part of the history; they exchange nothing but the time (`clock`).
 
@@ -21,11 +25,16 @@ mod kernel;
 pub mod lend;
 mod memory;
 mod meter;
+mod node;
 mod noise;
 mod operator;
 mod process;
+mod publication;
+mod publisher;
+mod sequence;
 mod setup;
 pub mod validator;
+mod window;
 pub mod wiring;
 
 use std::path::{Path, PathBuf};

@@ -4,26 +4,21 @@
 //! a restart, holds up no other validator's. Every machine follows every validator's steps on its
 //! own board, because a receiver must know whether a sender elsewhere is cut off.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
 use nix::sys::signal::Signal;
-use swell_codec::Root;
-use swell_protocol::IndexSet;
 use swell_store::Directory;
-use tokio::sync::watch;
 
-use super::api::Api;
 use super::harness::Harness;
+use super::node::{Node, Running};
 use super::process::Process;
-use super::setup::Setup;
 use crate::disk;
 use crate::history::Event;
-use crate::plan::{Action, Condition, DiskState};
+use crate::plan::{Action, DiskState};
 
 /// Even among a thousand others, a node that takes longer than this to answer is broken.
 const START_WITHIN: Duration = Duration::from_secs(60);
@@ -31,50 +26,6 @@ const START_WITHIN: Duration = Duration::from_secs(60);
 const STOP_WITHIN: Duration = Duration::from_secs(10);
 /// How many bits of each file a [`DiskState::BitFlipped`] disk has lost.
 const FLIPPED_BITS: usize = 4;
-
-/// One of this machine's validators.
-pub struct Node {
-    pub index: usize,
-    pub api: Api,
-    /// What the steps so far have made of it, which its client waits on.
-    pub condition: watch::Sender<Condition>,
-    /// All that it has ever acknowledged, for audits.
-    pub acknowledged: Mutex<BTreeMap<Root, IndexSet>>,
-    /// Its process, from when that answers until it ends.
-    pub running: tokio::sync::Mutex<Option<Running>>,
-    /// How many of the plan's validator sets it has confirmed. It is never told those again, unless
-    /// its disk is tampered with.
-    epochs_known: tokio::sync::Mutex<usize>,
-    /// The run is over, and it is not to be started again.
-    retired: AtomicBool,
-}
-
-/// One life of a validator.
-pub struct Running {
-    pub process: Process,
-    /// How much of its CPU time is in the history, or was spent before the first block.
-    pub accounted_cpu: Duration,
-}
-
-impl Node {
-    /// A validator that has yet to be started.
-    pub fn new(setup: &Setup, index: usize, token: &str) -> Self {
-        Self {
-            index,
-            api: Api::new(setup.api(index), token),
-            condition: watch::Sender::new(Condition::new(setup.plan.validators[index].link)),
-            acknowledged: Mutex::default(),
-            running: tokio::sync::Mutex::default(),
-            epochs_known: tokio::sync::Mutex::new(1),
-            retired: AtomicBool::new(false),
-        }
-    }
-
-    /// Waits until it can answer its client.
-    pub async fn up(&self) {
-        self.condition.subscribe().wait_for(Condition::is_up).await.expect("we hold the sender");
-    }
-}
 
 impl Harness {
     /// Starts a validator's process, waits until it answers, and listens to its events.
@@ -202,27 +153,6 @@ impl Harness {
             _ => return,
         };
         self.record_crash(node, problem);
-    }
-
-    /// Records the end of a process that ended by itself.
-    pub async fn notice_crash(&self, node: &Node) {
-        let mut slot = node.running.lock().await;
-        if let Some(status) = slot.as_mut().and_then(|running| running.process.exit_status()) {
-            *slot = None;
-            self.record_crash(node, format!("{status}: {}", self.last_words(node.index)));
-        }
-    }
-
-    fn record_crash(&self, node: &Node, detail: String) {
-        eprintln!("Validator {} crashed: {detail}", node.index);
-        self.record(node.index, Event::Crashed { detail });
-        node.condition.send_modify(|condition| condition.apply(Action::Kill));
-    }
-
-    fn last_words(&self, index: usize) -> String {
-        let log = std::fs::read_to_string(self.log_file(index)).unwrap_or_default();
-        let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(3)..].join(" | ")
     }
 
     /// Works on a validator's data directory and its snapshot, away from the clients' threads.
