@@ -117,6 +117,15 @@ fn two_testnets_at_once_each_deliver_every_block_and_leave_nothing() {
     }
 }
 
+/// If each block were charged with its whole window, the mean would be over 4.5.
+#[test]
+fn short_slots_do_not_multiply_the_traffic_of_a_block() {
+    let bench = Bench::new("[node]\nslot_s = 0.6");
+    let text = printed(&bench.start(&["--blocks", "8"]).wait_with_output().unwrap());
+    let summary: Value = serde_json::from_str(text.lines().last().unwrap()).expect(&text);
+    assert!((1.0..3.0).contains(&summary["download_mean"].as_f64().unwrap()), "{text}");
+}
+
 #[test]
 fn custody_survives_a_power_cut_and_a_cut_off_node_catches_up() {
     let bench = Bench::new(

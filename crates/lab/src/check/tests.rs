@@ -99,7 +99,8 @@ impl Script {
     }
 
     fn traffic(&mut self, node: usize, egress_bytes: u64) -> &mut Self {
-        self.add(T0 + 6.0, node, Event::Traffic { block: 0, egress_bytes, ingress_bytes: 120_000 })
+        let event = Event::Traffic { block: 0, egress_bytes, ingress_bytes: 120_000, before: None };
+        self.add(T0 + 6.0, node, event)
     }
 
     /// Removes a node's calls, as if it had never been asked.

@@ -6,6 +6,7 @@
 
 mod life;
 mod pairs;
+mod traffic;
 mod upload;
 
 use std::collections::{BTreeMap, HashMap};
@@ -47,6 +48,8 @@ pub(crate) struct Publish {
     pub root: Option<Digest>,
     /// Egress and ingress in its window, by validator.
     pub traffic: HashMap<usize, (u64, u64)>,
+    /// Total egress and ingress when its window opened, by validator.
+    pub traffic_before: HashMap<usize, (u64, u64)>,
     /// The proposer's own counts: for this root, and for everything else.
     pub counters: Option<(u64, u64)>,
 }
@@ -142,7 +145,8 @@ impl<'a> Facts<'a> {
             }
             Event::PubDone { block, error: None } => self.publishes[block].dispersed_s = Some(t_s),
             Event::PubDone { block, ref error } => self.publishes[block].error.clone_from(error),
-            Event::Traffic { block, egress_bytes, ingress_bytes } => {
+            Event::Traffic { block, egress_bytes, ingress_bytes, before } => {
+                self.publishes[block].traffic_before.extend(before.map(|before| (node, before)));
                 self.publishes[block].traffic.insert(node, (egress_bytes, ingress_bytes));
             }
             Event::ProposerBytes { block, root_bytes, other_bytes } => {

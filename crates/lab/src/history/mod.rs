@@ -126,7 +126,9 @@ pub enum Event {
     /// The node's process ended, or its code panicked, and the harness had not asked for it.
     Crashed { detail: String },
     /// What the node's shaper passed, in the [`TRAFFIC_WINDOW_S`] from the start of a publish.
-    Traffic { block: usize, egress_bytes: u64, ingress_bytes: u64 },
+    /// `before` is its total egress and ingress when the window opened, which tells how far the
+    /// windows of two blocks overlap.
+    Traffic { block: usize, egress_bytes: u64, ingress_bytes: u64, before: Option<(u64, u64)> },
     /// The proposer's own count of its egress in that window, split into pieces of other roots
     /// and all the rest. Control and handshakes belong to no root, and count against this one.
     ProposerBytes { block: usize, root_bytes: u64, other_bytes: u64 },

@@ -76,7 +76,7 @@ pub(super) fn upload(facts: &Facts) -> Result<Markup, Error> {
     })?;
     let legend = chart::legend([("a validator", SEA), ("median", SLATE), ("twice that", ALARM)]);
     let note =
-        "Averaged over the 6 s after each publish. A hotspot would stand far above the rest.";
+        "Averaged from each publish to the next, or 6 s. A hotspot would stand far above the rest.";
     Ok(card(title, note, html! { (svg) (legend) }))
 }
 

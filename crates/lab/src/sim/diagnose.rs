@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::machine::Totals;
 use super::world::Window;
-use crate::history::{Answer, Digest, Event, Record};
+use crate::history::{Answer, Digest, Event, Record, TRAFFIC_WINDOW_S};
 
 /// How many of the slowest receivers are listed.
 const SLOWEST: usize = 8;
@@ -71,9 +71,8 @@ fn print_counters(window: &Window, pairs: &[Pair]) {
     let plan = &window.stage.plan;
     let block = &plan.blocks[window.block];
     let receivers = || pairs.iter().map(|pair| pair.validator);
-    let share = |count: usize| {
-        move |bytes| format!("{:.3}", bytes as f64 / (count * block.size_bytes).max(1) as f64)
-    };
+    let published = published_bytes(window);
+    let share = |whole: usize| move |bytes| format!("{:.3}", bytes as f64 / whole.max(1) as f64);
     let (all, own) = (counted(window, receivers()), counted(window, [block.proposer]));
     let believed = |validator: usize| {
         let status = window.machines[validator].process.as_ref()?.engine.swarm().status();
@@ -85,15 +84,15 @@ fn print_counters(window: &Window, pairs: &[Pair]) {
         let ratios = beliefs.iter().map(|belief| 1e-6 / belief[way]);
         eprintln!("  true/believed {name:<4} {}", quantiles(ratios));
     }
-    eprintln!("  proposer sent (B)  {}", listed(&own, "sent", share(1)));
+    eprintln!("  proposer sent (B)  {}", listed(&own, "sent", share(block.size_bytes)));
     eprintln!("  proposer saw       {}", listed(&own, "incidents", |n| n.to_string()));
-    eprintln!("  mean sent (B)      {}", listed(&all, "sent", share(pairs.len())));
-    eprintln!("  mean received (B)  {}", listed(&all, "received", share(pairs.len())));
+    eprintln!("  mean sent (B)      {}", listed(&all, "sent", share(pairs.len() * published)));
+    eprintln!("  mean received (B)  {}", listed(&all, "received", share(pairs.len() * published)));
     for family in ["dropped", "offences", "incidents"] {
         eprintln!("  {family:<18} {}", listed(&all, family, |n| n.to_string()));
     }
     let busy_s = |v: usize| {
-        traffic(window, v).0 * block.size_bytes as f64 * 8.0 / plan.validators[v].link.up_bps as f64
+        traffic(window, v).0 * published as f64 * 8.0 / plan.validators[v].link.up_bps as f64
     };
     eprintln!("  uplink busy (s)    {}", quantiles(receivers().map(busy_s)));
     let processes = receivers().filter_map(|v| window.machines[v].process.as_ref());
@@ -144,9 +143,17 @@ fn pairs(window: &Window) -> Vec<Pair> {
     (0..plan.validators.len()).filter(counts).map(pair).collect()
 }
 
-/// A validator's egress and ingress in the window, as multiples of the block.
+/// The size of all blocks that begin in the window. It holds several when slots are short.
+fn published_bytes(window: &Window) -> usize {
+    let blocks = &window.stage.plan.blocks[window.block..];
+    let end = blocks[0].at + Duration::from_secs_f64(TRAFFIC_WINDOW_S);
+    let within = blocks.iter().take_while(|block| block.at < end);
+    within.map(|block| block.size_bytes).sum::<usize>().max(1)
+}
+
+/// A validator's egress and ingress in the window, as multiples of the blocks in it.
 fn traffic(window: &Window, validator: usize) -> (f64, f64) {
-    let size = window.stage.plan.blocks[window.block].size_bytes.max(1) as f64;
+    let size = published_bytes(window) as f64;
     let (now, before) = (window.machines[validator].wire.traffic, window.before[validator].traffic);
     let egress = (now.egress_bytes - before.egress_bytes) as f64;
     (egress / size, (now.ingress_bytes - before.ingress_bytes) as f64 / size)

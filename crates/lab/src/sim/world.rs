@@ -238,7 +238,9 @@ impl World {
         for (machine, before) in self.machines.iter_mut().zip(before) {
             let egress_bytes = machine.wire.traffic.egress_bytes - before.traffic.egress_bytes;
             let ingress_bytes = machine.wire.traffic.ingress_bytes - before.traffic.ingress_bytes;
-            machine.client.record(now, Event::Traffic { block, egress_bytes, ingress_bytes });
+            let before = Some((before.traffic.egress_bytes, before.traffic.ingress_bytes));
+            let event = Event::Traffic { block, egress_bytes, ingress_bytes, before };
+            machine.client.record(now, event);
         }
         let proposer = self.stage.plan.blocks[block].proposer;
         let machine = &mut self.machines[proposer];

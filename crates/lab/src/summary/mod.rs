@@ -15,7 +15,7 @@ use serde::Serialize;
 pub use self::footprint::Footprint;
 use crate::check::{Status, Verdicts};
 use crate::facts::{Facts, LIVE_AFTER_S, Pair};
-use crate::history::{Event, History, Runner, TRAFFIC_WINDOW_S};
+use crate::history::{Event, History, Runner};
 pub(crate) use table::{seconds, size, times};
 
 /// The figures of a run.
@@ -73,7 +73,8 @@ pub struct Summary {
     pub expansion: Option<f64>,
     /// The most that a proposer sent for its block, as a multiple of the block.
     pub proposer_upload_max: Option<f64>,
-    /// What a receiver sent in a block's window, on average, as a multiple of the block.
+    /// What a receiver sent for a block, on average, as a multiple of the block. A block's bytes
+    /// are those from its publish until the next one, for 6 s at most.
     pub upload_mean: Option<f64>,
     /// What a receiver took in, likewise.
     pub download_mean: Option<f64>,
@@ -135,7 +136,7 @@ pub struct BlockSummary {
     pub two_thirds_stake_s: Option<f64>,
     /// What its proposer sent, as a multiple of it.
     pub proposer_upload: Option<f64>,
-    /// The share of its uplink that the busiest receiver used in the block's window.
+    /// The share of its uplink that the busiest receiver used for the block.
     pub uplink_use_max: Option<f64>,
     /// The same for the median receiver.
     pub uplink_use_median: Option<f64>,
@@ -184,9 +185,9 @@ impl Summary {
 
         let (mut sent, mut received, mut delivered) = (0.0, 0.0, 0.0);
         for (block, pair) in pairs(facts) {
-            if let Some(&(egress, ingress)) = facts.publishes[block].traffic.get(&pair.validator) {
-                sent += egress as f64;
-                received += ingress as f64;
+            if let Some(charged) = facts.charged(block, pair.validator) {
+                sent += charged.egress_bytes as f64;
+                received += charged.ingress_bytes as f64;
                 delivered += plan.blocks[block].size_bytes as f64;
             }
         }
@@ -271,10 +272,10 @@ pub(crate) fn pairs<'a>(facts: &'a Facts) -> impl Iterator<Item = (usize, &'a Pa
     deliveries.flat_map(|(block, delivery)| delivery.pairs.iter().map(move |pair| (block, pair)))
 }
 
-/// The share of its uplink that a receiver used in a block's window.
+/// The share of its uplink that a receiver used for a block.
 fn use_of(facts: &Facts, block: usize, pair: &Pair) -> Option<f64> {
-    let &(egress, _) = facts.publishes[block].traffic.get(&pair.validator)?;
-    Some(egress as f64 * 8.0 / (pair.link.up_bps as f64 * TRAFFIC_WINDOW_S))
+    let charged = facts.charged(block, pair.validator)?;
+    ratio(charged.egress_bytes as f64 * 8.0, pair.link.up_bps as f64 * charged.span_s)
 }
 
 /// By validator: that share, averaged over the blocks that it received.

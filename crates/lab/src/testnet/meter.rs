@@ -83,7 +83,8 @@ impl Harness {
         for index in self.setup.local() {
             let (before, after) = (opened.traffic[index], closed.traffic[index]);
             let (egress_bytes, ingress_bytes) = (after.0 - before.0, after.1 - before.1);
-            self.record(index, Event::Traffic { block, egress_bytes, ingress_bytes });
+            let before = Some(before);
+            self.record(index, Event::Traffic { block, egress_bytes, ingress_bytes, before });
         }
         if let Some(node) =
             self.node(planned.proposer).filter(|node| node.condition.borrow().is_up())

@@ -9,4 +9,5 @@ mod repair;
 mod seeds;
 mod shapes;
 mod simulator;
+mod traffic;
 mod upload;
