@@ -25,7 +25,7 @@ pub(super) fn print(window: &Window, in_detail: bool) {
     let mut pairs = pairs(window);
     pairs.sort_by(|a, b| a.delivered_s.total_cmp(&b.delivered_s));
     let delivered = quantiles(pairs.iter().map(|pair| pair.delivered_s));
-    let (egress, _) = traffic(window, block.proposer);
+    let egress = proposer_upload(window);
     eprintln!(
         "block {:>2}  from {}  {delivered}  late {}/{}  upload {egress:.2} B",
         window.block,
@@ -36,6 +36,21 @@ pub(super) fn print(window: &Window, in_detail: bool) {
     if in_detail {
         print_times(window, &pairs);
         print_counters(window, &pairs);
+    }
+}
+
+/// What the proposer sent, as a multiple of the block. If other blocks share the window, only its
+/// own count can tell them apart.
+fn proposer_upload(window: &Window) -> f64 {
+    let block = &window.stage.plan.blocks[window.block];
+    let last = window.machines[block.proposer].client.records.last();
+    match last.map(|record| &record.event) {
+        Some(&Event::ProposerBytes { root_bytes, .. })
+            if published_bytes(window) > block.size_bytes =>
+        {
+            root_bytes as f64 / block.size_bytes.max(1) as f64
+        }
+        _ => traffic(window, block.proposer).0,
     }
 }
 
