@@ -2,7 +2,7 @@
 
 **Decision.** The code is that of `reed-solomon-simd`, byte for byte, but we drive the transform
 ourselves, with a GFNI kernel where the processor has one and the library's kernels elsewhere. The hash
-is BLAKE3, sixteen chunks at a time when coding. Rebuilding 16 MB fell from 209 ms of processor time to 28.
+is BLAKE3, sixteen chunks at a time when the `swell` program codes. Rebuilding 16 MB fell from 209 ms of processor time to 28.
 
 All figures are **real**: medians on a 32-core Xeon VM with AVX-512, GFNI and SHA extensions. Other work
 was running. Between runs, one-thread figures moved by up to about 25%, and four-thread ones by up to 2x.
@@ -60,9 +60,33 @@ single hashes are spread over the download, while the batches are pure waiting, 
 or 8 ms against 16 at 16 MB. Batched SHA-256 also needs the heavy dependency, and single SHA-256 needs the
 SHA extensions to be this fast. So BLAKE3.
 
-The price is that batching calls an entry point of `blake3` that is public but not stable. We hold the
-crate to one minor version, and a test compares batches with `keyed_hash` at every length in use. If the
-entry point goes, hashing singly gives the same bytes.
+### Who pays for batching
+
+Batching calls `blake3::platform`, which that crate says is for benchmarks only. At first the codec
+always used it, and held `blake3` to version 1.8, which bound every program that embeds Swell. We
+expected it to be worth about 40 ms of processor time at 16 MB, and meant to turn it off.
+
+Milliseconds, one chunk at a time → batched. Each is the median of three alternating runs of
+`cargo bench -p swell-codec [--features batch-hashing] -- 2 16`, at a load of 10 to 13:
+
+| | encode | rebuild from random groups | saved at both ends |
+|---|--:|--:|--:|
+| 2 MB, which stays on one thread | 8.3 → 1.0 | 5.5 → 2.0 | 11 |
+| 16 MB, one thread | 64 → 18 | 48 → 28 | 66 |
+| 16 MB, four threads: waiting | 21 → 8 | 21 → 14 | 20 |
+| 16 MB, four threads: processor time | 71 → 22 | 60 → 36 | 73 |
+
+So it is worth about 70 ms of processor time, and every block waits for all of that work: 1% of the 2 s
+budget with four free cores, and 3% with one.
+
+No public interface keeps the gain. `blake3::hazmat` gives one value for a whole subtree, and we need
+one for each chunk. `Hasher` fills its lanes only from the kilobytes of one input, and a chunk has two.
+A tree that was BLAKE3's own would need chunks of 1,024 or 2,048 bytes, and a new commitment.
+
+**Decision.** The libraries use only the public interface, and accept any `blake3` 1.x. Batching is the
+codec's feature `batch-hashing`, off by default. The `swell` program turns it on and holds the version,
+which binds nobody else. The roots are the same: CI checks the test vectors both ways, and a test
+compares batches with `keyed_hash` at every length in use.
 
 ## Memory
 
@@ -74,12 +98,14 @@ turned off with `prctl(PR_SET_THP_DISABLE)`.
 | ordinary pages | 3.2 (978) | 41 (8,838) | 60 (9,249) |
 | huge pages | 2.4 (2) | 27 (18) | 45 (429) |
 
-We did not build a pool of buffers. With huge pages, clearing them is 7% of the benchmark's profile, and a
-pool would hold two blocks' worth of memory in every idle node.
+At first we built no pool of buffers. With huge pages, clearing them is 7% of the benchmark's profile, and a
+pool holds two blocks' worth of memory in every idle node. [cpu.md](cpu.md) says why one came later. It
+is global to the process, as an allocator is, and changes no result. Passing it explicitly would add a
+parameter to `encode`, `rebuild` and all their callers, so we have not.
 
 ## The result
 
-`cargo bench -p swell-codec`: processor milliseconds on one thread, hashing and allocation included.
+`cargo bench -p swell-codec --features batch-hashing`: processor milliseconds on one thread, hashing and allocation included.
 
 | | 100 KB | 2 MB | 16 MB | 128 MB | first version, 2 MB | first version, 16 MB |
 |---|--:|--:|--:|--:|--:|--:|

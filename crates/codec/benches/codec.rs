@@ -1,4 +1,4 @@
-//! What coding costs: `cargo bench -p swell-codec [-- MEGABYTES...]`.
+//! What coding costs: `cargo bench -p swell-codec --features batch-hashing [-- MEGABYTES...]`.
 //!
 //! Each line is the median of several runs. Processor time and page faults are the whole process's,
 //! and include freeing the result. Set `RAYON_NUM_THREADS` to time one size of pool, not 1 and 4.

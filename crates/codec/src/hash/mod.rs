@@ -3,8 +3,11 @@
 //! All are BLAKE3 in keyed mode, and the key names the domain. So a chunk, a group of leaves, an
 //! inner node and a root can never be passed off as one another, even where their lengths agree.
 
+#[cfg(feature = "batch-hashing")]
 mod batch;
 
+#[cfg(feature = "batch-hashing")]
+use self::batch::keyed_hashes;
 use crate::{Layout, Root};
 
 pub(crate) const HASH_BYTES: usize = 32;
@@ -20,14 +23,19 @@ pub(crate) fn leaf(chunk: &[u8]) -> Hash {
     blake3::keyed_hash(LEAF, chunk).into()
 }
 
-/// The [`leaf`] of each chunk, several times faster than one by one.
+/// The [`leaf`] of each chunk. With `batch-hashing`, that is several times faster than one by one.
 pub(crate) fn leaves(chunks: &[&[u8]]) -> Vec<Hash> {
-    batch::keyed_hashes(LEAF, chunks)
+    keyed_hashes(LEAF, chunks)
 }
 
 /// The [`group`] of each run of `group_size` leaves.
 pub(crate) fn groups(leaves: &[Hash], group_size: usize) -> Vec<Hash> {
-    batch::keyed_hashes(GROUP, &Vec::from_iter(leaves.chunks(group_size).map(<[_]>::as_flattened)))
+    keyed_hashes(GROUP, &Vec::from_iter(leaves.chunks(group_size).map(<[_]>::as_flattened)))
+}
+
+#[cfg(not(feature = "batch-hashing"))]
+fn keyed_hashes(key: &Hash, inputs: &[&[u8]]) -> Vec<Hash> {
+    inputs.iter().map(|input| blake3::keyed_hash(key, input).into()).collect()
 }
 
 pub(crate) fn group(leaves: &[Hash]) -> Hash {
