@@ -22,6 +22,7 @@ from asyncio.subprocess import PIPE, STDOUT
 import aiohttp
 from blake3 import blake3
 
+from commitment import Layout
 from statements import Roster
 
 # How long a crowded machine may take over anything, before the suite gives up on it.
@@ -230,11 +231,17 @@ class Network:
         self.note("damage", node=node, how="wiped")
         shutil.rmtree(self.disk(node))
 
-    def drop_archive(self, node):
-        """The archive is never synced, so a power cut may take it. That voids nothing."""
-        self.note("archive dropped", node=node)
-        for path in self.disk(node).glob("*.block"):
-            path.unlink()
+    def keep_only_lane(self, node, block):
+        """Overwrites, on the disk of a node that is down, the block's own chunks of other lanes."""
+        self.note("damage", node=node, how="left with its lane")
+        layout = Layout(len(block))
+        others = set(range(layout.k)) - self.roster.lane_chunks(node, layout)
+        for path in self.disk(node).glob("*.custody"):
+            contents = path.read_bytes()
+            for index in others:
+                chunk = block[index * layout.chunk_bytes :][: layout.chunk_bytes]
+                contents = contents.replace(chunk, bytes(len(chunk)))
+            path.write_bytes(contents)
 
     def flip_bits(self, node, pattern="*", flips=8):
         self.note("damage", node=node, how="flipped", files=pattern)

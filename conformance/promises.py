@@ -143,8 +143,8 @@ def missing_is_not_final(h):
 
 @promise("2d")
 def certificates(h):
-    """wait=dispersed returns a valid certificate for the block, with the default margin."""
-    margin = min(16, (len(h.nodes) - 1) // 8)
+    """wait=dispersed returns a valid certificate for the block, and says how much stake signed."""
+    stakes = {validator["key"]: validator["stake"] for validator in h.roster.validators}
     for e in h.ok("publish"):
         if "wait=dispersed" in e["path"]:
             certificate = e["json"].get("certificate")
@@ -152,7 +152,10 @@ def certificates(h):
                 (
                     bool(certificate)
                     and h.roster.certificate_is_valid(certificate)
-                    and certificate["margin"] >= margin
+                    and certificate["margin"] == len(certificate["receipts"]) - 1
+                    and e["json"]["total_stake"] == sum(stakes.values())
+                    and e["json"]["signed_stake"]
+                    == sum(stakes[receipt["signer"]] for receipt in certificate["receipts"])
                     and certificate["header"]["slot"] == e["slot"]
                     and certificate["header"]["root"] == e["json"]["root"]
                 ),
@@ -184,14 +187,14 @@ def proposer_may_die(h):
 
 @promise("2f", timing=True)
 def available_counts_as_k(h):
-    """A node that has said available supplies the block alone, even if its archive refused it."""
+    """A node that has said available supplies the block alone, even if its disk refused it."""
     keepers = {root: note for note in h.all("last copy") for root in note["roots"]}
     said = {(e["node"], e["root"]): e["t"] for e in reversed(h.ok("get"))}
     for run, root, start, end in _judged_askings(h):
         if note := keepers.get(root):
             since = said.get((note["node"], root), math.inf)
             if since <= note["t"] <= start and h.live(note["node"], since, end):
-                yield _answered(run, 200), {**run[-1], "archive": note["archive"]}
+                yield _answered(run, 200), {**run[-1], "disk": note["disk"]}
 
 
 @promise("3a")

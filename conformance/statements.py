@@ -3,7 +3,6 @@
 import itertools
 import math
 import struct
-from collections import Counter
 
 from blake3 import blake3
 from nacl.exceptions import BadSignatureError
@@ -12,7 +11,6 @@ from nacl.signing import VerifyKey
 from commitment import Layout
 
 VERSION = 1
-CHARGE = 720720
 
 
 def chunks_of(receipt):
@@ -107,17 +105,15 @@ class Roster:
         slot, layout = header["slot"], Layout(header["block_bytes"])
         signers = {receipt["signer"] for receipt in receipts}
         holdings = [chunks_of(receipt) for receipt in receipts]
-        holders = Counter(index for held in holdings for index in held)
-        charges = sorted(
-            (sum(-(-CHARGE // holders[index]) for index in held) for held in holdings), reverse=True
-        )
+        stakes = [v["stake"] for v in self.validators if v["key"] in signers and v["stake"] > 0]
         return (
             self.header_is_valid(header)
             and len(signers) == len(receipts)
             and self.keys[self.proposer(slot)] not in signers
             and all(self.receipt_is_valid(slot, header["root"], r) for r in receipts)
-            and all(index < layout.n for index in holders)
-            and sum(charges[: certificate["margin"]]) <= CHARGE * (len(holders) - layout.k)
+            and all(len(held) >= layout.k and max(held) < layout.n for held in holdings)
+            and 3 * sum(stakes) > sum(validator["stake"] for validator in self.validators)
+            and certificate["margin"] < len(stakes)
         )
 
     def is_equivocation(self, headers):

@@ -71,7 +71,7 @@ async def chaos(net, quick):
 
     async def harm(node):
         fault = rng.choice(
-            ["kill", "stop", "pause", "archive"]
+            ["kill", "stop", "pause", "kill"]
             + ["wipe", "roll back", "flip", "flip live"] * (node in fragile)
         )
         if fault == "flip live":
@@ -89,7 +89,6 @@ async def chaos(net, quick):
             await asyncio.sleep(3)
             await net.kill(node)
         damage = {
-            "archive": net.drop_archive,
             "wipe": net.wipe,
             "roll back": net.roll_back,
             "flip": net.flip_bits,
@@ -139,9 +138,20 @@ async def survivors(net, quick):
         await net.each(net.ready, net.nodes)
         roots.append(answer["root"])
 
+    # A blackout after which no disk has more than a lane of a block, so it must be pieced together.
+    block = os.urandom(400_000)
+    await net.publish((await net.next_slot())[0], block, dispersed=True)
+    await net.each(net.fetch, net.live, root_of(block))
+    await asyncio.sleep(1)
+    await net.each(net.kill, net.nodes)
+    for node in net.nodes:
+        net.keep_only_lane(node, block)
+    assert await return_one_by_one(net, block) > 1, "one disk had enough chunks"
+    await net.each(net.ready, net.nodes)
+
     # The same bytes in two slots, and then a blackout that leaves nothing but custody.
     block = os.urandom(400_000)
-    root, layout = root_of(block), Layout(len(block))
+    root = root_of(block)
     for step in (1, 30):
         slot, _ = await net.next_slot(step)
         await net.publish(slot, block, dispersed=True)
@@ -149,13 +159,23 @@ async def survivors(net, quick):
     await asyncio.sleep(1)
     for old in roots:
         await net.each(net.read_back, net.live, old)
-    held = dict(zip(net.nodes, await net.each(net.custody, net.nodes, root)))
+    await net.each(net.custody, net.nodes, root)
     await net.next_slot(99)
     await net.each(net.kill, net.nodes)
-    for node in net.nodes:
-        net.drop_archive(node)
+    # That was in the block's last slot.
+    await return_one_by_one(net, block)
+    await net.each(net.read_back, net.live, root)
+    await net.next_slot(30)
+    await asyncio.sleep(3)
+    for old in roots + [root]:
+        await net.each(net.custody, net.live, old)
+    await net.statuses()
 
-    # In its last slot, nodes return one by one until they have k chunks, to serve an empty one.
+
+async def return_one_by_one(net, block):
+    """All nodes are down. They return until they have k chunks between them, to serve an empty one,
+    and then the rest do. Gives the number that it took."""
+    root, layout = root_of(block), Layout(len(block))
     newcomer, *holders = net.random.sample(net.nodes, len(net.nodes))
     net.wipe(newcomer)
     await net.start(newcomer)
@@ -165,20 +185,16 @@ async def survivors(net, quick):
         expect=[404],
         why="with no chunks in reach, a block is missing",
     )
-    reachable = set()
+    reachable, needed = set(), 0
     for node in holders:
-        if len(reachable) < layout.k and not reachable.issuperset(held[node]):
+        if len(reachable) < layout.k:
             await net.start(node)
             await net.read_back(node, root, count=layout.n)
-            reachable.update(held[node])
+            reachable.update(await net.custody(node, root))
+            needed += 1
     await net.fetch(newcomer, root)
     await net.each(net.start, set(net.nodes) - net.live)
-    await net.each(net.read_back, net.live, root)
-    await net.next_slot(30)
-    await asyncio.sleep(3)
-    for old in roots + [root]:
-        await net.each(net.custody, net.live, old)
-    await net.statuses()
+    return needed
 
 
 async def outages(net, quick):
@@ -277,7 +293,6 @@ async def live_damage(net, quick):
     rotten, emptied = net.random.sample(sorted(set(net.nodes) - proposers), 2)
     before = await spread(net, (await net.next_slot())[0], 900_000, dispersed=True)
     await asyncio.sleep(1)
-    net.drop_archive(rotten)
     net.flip_bits(rotten, "*.custody", flips=100)
     net.wipe(emptied)
     await net.read_back(rotten, before["root"], count=before["n"])

@@ -14,15 +14,16 @@ async def last_copy(net, quick):
     """One node has said available to 16 blocks. Then every other loses its disk, and asks for them."""
     await net.create(12)
     assert net.roster.lane_count > 2, "one lane would be k chunks"
-    for keeper, archive in zip(net.random.sample(net.nodes, 3), ("on", "off", "disk full")):
+    for keeper, disk in zip(net.random.sample(net.nodes, 3), ("usual", "no archive", "full")):
         await net.next_slot(FRESH_START_SLOTS)
-        if archive == "off":
+        if disk == "no archive":
+            # The setting is accepted, and must change nothing.
             await net.kill(keeper)
             with net.configs[keeper].open("a") as config:
                 config.write("\narchive_bytes = 0\n")
             await net.start(keeper)
         await net.each(net.ready, net.nodes)
-        if archive == "disk full":
+        if disk == "full":
             net.fill_disk(keeper, True)
         roots = []
         while len(roots) < 16:
@@ -34,12 +35,12 @@ async def last_copy(net, quick):
         await net.each(net.kill, others)
         for node in others:
             net.wipe(node)
-        net.note("last copy", node=keeper, roots=roots, archive=archive)
+        net.note("last copy", node=keeper, roots=roots, disk=disk)
         await net.each(net.start, others)
         for root in roots:
             await net.each(net.fetch, others, root)
         await net.statuses()
-        if archive == "disk full":
+        if disk == "full":
             net.fill_disk(keeper, False)
 
 
@@ -85,7 +86,6 @@ async def clock_leap(net, quick):
 
     # One at a time, so that none can fetch what it deleted.
     for node in net.nodes:
-        net.drop_archive(node)
         await net.start(node)
         for root in roots:
             await net.read_back(node, root, count=10)

@@ -91,7 +91,11 @@ async def interface(net, quick):
 
     file = net.work / "certificate.json"
     margins = [{**certificate, "margin": m} for m in range(len(certificate["receipts"]))]
-    for candidate in [certificate, *margins, *forgeries(certificate)]:
+    fewer = [
+        {**certificate, "margin": 0, "receipts": certificate["receipts"][:count]}
+        for count in range(len(certificate["receipts"]))
+    ]
+    for candidate in [certificate, *margins, *fewer, *forgeries(certificate)]:
         file.write_text(json.dumps(candidate))
         await net.command(
             "verify", "certificate", "--roster", net.roster_path, file, certificate=candidate

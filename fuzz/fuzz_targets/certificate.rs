@@ -1,8 +1,9 @@
-//! A certificate read from JSON verifies only if its margin is true.
+//! A certificate read from JSON verifies only if it has over a third of the stake, and each
+//! signer alone holds enough chunks.
 #![no_main]
 
 use swell_fuzz::{BLOCKS, CHAIN, EPOCH, Edit, KEYS, edited};
-use swell_protocol::{Certificate, IndexSet, Receipt};
+use swell_protocol::{Certificate, Receipt};
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Vec<(u8, u64)>, Vec<Edit>)| {
     let ((margin, holdings, edits), header) = (input, BLOCKS[0].header);
@@ -19,10 +20,14 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<(u8, u64)>, Vec<Edit>)| {
     }
     assert_eq!(read.header, header);
     assert!(read.receipts.iter().all(|receipt| signed.receipts.contains(receipt)));
-    for lost in (0..1u32 << read.receipts.len()).filter(|lost| lost.count_ones() <= read.margin) {
-        let mut left = IndexSet::default();
-        let survivors = read.receipts.iter().enumerate().filter(|(nth, _)| lost >> nth & 1 == 0);
-        survivors.for_each(|(_, receipt)| left.add_all(&receipt.chunks));
-        assert!(left.len() >= header.commitment.layout().k());
-    }
+    let k = header.commitment.layout().k();
+    assert!(read.receipts.iter().all(|receipt| receipt.chunks.len() >= k));
+    let validators = EPOCH.roster().validators();
+    let proposer = EPOCH.validator(EPOCH.proposer(header.slot).unwrap()).unwrap();
+    let signers = validators.iter().filter(|validator| {
+        validator.key != proposer.key && read.receipts.iter().any(|r| r.signer == validator.key)
+    });
+    let stakes: Vec<u64> = signers.map(|signer| signer.stake).filter(|&stake| stake > 0).collect();
+    assert!(3 * stakes.iter().sum::<u64>() > validators.iter().map(|v| v.stake).sum());
+    assert!((read.margin as usize) < stakes.len());
 });

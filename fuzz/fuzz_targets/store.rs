@@ -10,6 +10,7 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 
 use memory::MemoryDisk;
 use swell_fuzz::{BLOCKS, CHAIN, Edit, KEYS, edited};
+use swell_protocol::ToSave;
 use swell_store::{Disk, Options, Store};
 
 #[derive(arbitrary::Arbitrary, Debug)]
@@ -27,9 +28,10 @@ static PRISTINE: LazyLock<MemoryDisk> = LazyLock::new(|| {
     let disk = MemoryDisk::default();
     for block in [&BLOCKS[0], &BLOCKS[2]] {
         let store = open(&disk);
-        store.save(&block.header, &block.pieces([0, 1, 5])).unwrap();
-        store.save(&BLOCKS[1].header, &BLOCKS[1].pieces([2, 3, 143])).unwrap();
-        store.archive(&block.header, &block.verdict);
+        store.save(&block.header, block.pieces([0, 1, 5])).unwrap();
+        store.save(&BLOCKS[1].header, BLOCKS[1].pieces([2, 3, 143])).unwrap();
+        let whole = (0..block.header.commitment.layout().k()).into();
+        store.save(&block.header, ToSave::FromBlock(block.encoded.clone(), whole)).unwrap();
         store.guard().reserve(block.header.slot).unwrap();
         store.guard().record(block.header.slot, block.header.id().root).unwrap();
     }
@@ -88,21 +90,20 @@ libfuzzer_sys::fuzz_target!(|damage: Vec<(u8, Damage)>| {
     let store = open(&disk);
     for held in store.inventory() {
         let (id, first) = (held.header.id(), held.chunks.iter().next().unwrap_or(0));
-        let chunk = store.chunk(id.root, first);
-        let stored = store.load(id, true);
+        let chunk = store.chunk(id.root, first).unwrap();
+        let stored = store.load(id, &held.chunks).unwrap();
         let Some(block) = BLOCKS.iter().find(|block| block.header.id().root == id.root) else {
             continue;
         };
-        stored.verdict.iter().for_each(|verdict| block.confirm(verdict));
-        for chunk in stored.custody.chunks.iter().chain(&chunk) {
+        for chunk in stored.chunks.iter().chain(&chunk) {
             assert_eq!(*chunk, block.encoded.chunk(chunk.index()));
         }
     }
     let new = &BLOCKS[7];
     let _ =
         store.guard().reserve(300).and_then(|()| store.guard().record(300, new.header.id().root));
-    store.save(&new.header, &new.pieces(0..3)).unwrap();
+    store.save(&new.header, new.pieces(0..3)).unwrap();
     store.prune(new.header.slot);
     drop(store);
-    assert_eq!(open(&disk).load(new.header.id(), false).custody, new.pieces(0..3));
+    assert_eq!(open(&disk).load(new.header.id(), &(0..64).into()).unwrap(), new.pieces(0..3));
 });

@@ -135,6 +135,19 @@ impl Proof {
         Ok(self.trust(index, bytes))
     }
 
+    /// Those of these chunks that [`check_chunk`](Self::check_chunk) would accept. They are hashed
+    /// side by side, which is several times faster.
+    pub fn check_chunks(&self, mut chunks: Vec<(u32, Bytes)>) -> impl Iterator<Item = Chunk> {
+        let CheckedProof { layout, group, .. } = *self.0;
+        chunks.retain(|(index, bytes)| {
+            layout.chunks_of(group).contains(index) && bytes.len() == layout.chunk_bytes()
+        });
+        let hashes = hash::leaves(&Vec::from_iter(chunks.iter().map(|(_, bytes)| &bytes[..])));
+        (chunks.into_iter().zip(hashes))
+            .filter(|((index, _), hash)| hash == self.leaf(*index))
+            .map(|((index, bytes), _)| self.trust(index, bytes))
+    }
+
     /// Wraps a chunk that this node has already hashed into this proof.
     pub(crate) fn trust(&self, index: u32, bytes: Bytes) -> Chunk {
         Chunk { index, bytes, proof: self.clone() }

@@ -4,6 +4,7 @@
 //! Chunks and proofs are handed out as views of those buffers, so serving copies nothing.
 
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -84,6 +85,19 @@ impl Encoded {
     pub fn chunk(&self, index: u32) -> Chunk {
         let layout = self.commitment.layout();
         self.proofs[layout.group_of(index) as usize].trust(index, self.chunks.get(layout, index))
+    }
+
+    /// The bytes of a run of chunks, end to end, in two parts of which either may be empty. The run
+    /// must end at or before `n`.
+    pub fn run_bytes(&self, run: Range<u32>) -> [&[u8]; 2] {
+        let chunk_bytes = self.commitment.layout().chunk_bytes();
+        let start = run.start as usize * chunk_bytes;
+        let end = run.end as usize * chunk_bytes;
+        let Chunks { head, tail } = &self.chunks;
+        [
+            &head[start.min(head.len())..end.min(head.len())],
+            &tail[start.saturating_sub(head.len())..end.saturating_sub(head.len())],
+        ]
     }
 
     /// The proof of `group`, which must be below `groups`.

@@ -18,7 +18,7 @@ use crate::driver::{AddressBook, Clients, Driver, Preparation, Workers, inbox};
 use crate::handle::{MAX_PUBLISHING, Shared};
 use crate::prints::settings_print;
 use crate::transport::Transport;
-use crate::{BadMargin, Clock, EpochFile, Node, Socket, UdpSocket, ValidatorSet, check_margin};
+use crate::{Clock, EpochFile, Node, Socket, UdpSocket, ValidatorSet};
 
 /// A chunk makes three hops, so a tick adds some three times this to a block's time.
 const DEFAULT_TICK: Duration = Duration::from_millis(2);
@@ -56,9 +56,6 @@ pub enum StartError {
         /// What is wrong with it.
         cause: OpenError,
     },
-    /// The dispersal margin is out of reach.
-    #[error(transparent)]
-    Margin(#[from] BadMargin),
     /// The validator sets are wrong, out of order, or too many.
     #[error(transparent)]
     Epochs(#[from] crate::Error),
@@ -137,10 +134,11 @@ impl Builder {
             .max_block_bytes(roster.max_block_bytes);
         builder.later = sets.collect();
         builder.genesis_unix_ms = roster.genesis_unix_ms;
-        builder.config.dispersal_margin = file.dispersal_margin;
+        for setting in file.ignored_settings() {
+            tracing::warn!(setting, "this setting no longer has any effect; remove it");
+        }
         builder.coding_threads = file.coding_threads.unwrap_or(builder.coding_threads);
         builder.tick = file.tick_us.map_or(builder.tick, Duration::from_micros);
-        builder.store.archive_bytes = file.archive_bytes.unwrap_or(builder.store.archive_bytes);
         Ok(builder)
     }
 
@@ -172,19 +170,6 @@ impl Builder {
     /// The longest block, on which all validators must agree. The default is 32 MB.
     pub fn max_block_bytes(mut self, max_block_bytes: u64) -> Self {
         self.config.max_block_bytes = max_block_bytes.min(swell_codec::MAX_BLOCK_BYTES);
-        self
-    }
-
-    /// How many signers of a certificate may fail with the block still safe. The default is an
-    /// eighth of the other validators, and 16 at most. More than they can give is refused.
-    pub fn dispersal_margin(mut self, signers: u32) -> Self {
-        self.config.dispersal_margin = Some(signers);
-        self
-    }
-
-    /// How much disk whole blocks may take, on top of custody. The default is 2 GB.
-    pub fn archive_bytes(mut self, archive_bytes: u64) -> Self {
-        self.store.archive_bytes = archive_bytes;
         self
     }
 
@@ -254,7 +239,7 @@ impl Builder {
         let later = with_kept_sets(&self.first, self.later, &store)?;
         let addresses = list_epochs(self.first, later, slot, mailer.clone())?;
         let epochs = addresses.epochs();
-        check_place(&config, epochs, slot)?;
+        check_place(&config, epochs);
         let mut transport = Transport::new(&config.chain, &config.key, socket);
         addresses.brief(&mut transport);
 
@@ -317,15 +302,11 @@ fn list_epochs(
     Ok(addresses)
 }
 
-/// Checks that the node has a place among the validators, and that they can give its margin.
-fn check_place(config: &Config, epochs: &[Arc<Epoch>], slot: Slot) -> Result<(), BadMargin> {
+/// Warns if the node has no place among the validators.
+fn check_place(config: &Config, epochs: &[Arc<Epoch>]) {
     let key = config.key.public();
     if epochs.iter().all(|epoch| epoch.find(&key).is_none()) {
         tracing::warn!(%key, "this key is not in the roster; the node will wait until it is");
-    }
-    match (config.dispersal_margin, epochs.iter().rfind(|epoch| epoch.first_slot() <= slot)) {
-        (Some(wanted), Some(epoch)) => check_margin(wanted, epoch, &key, config.max_block_bytes),
-        _ => Ok(()),
     }
 }
 

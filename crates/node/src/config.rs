@@ -60,15 +60,21 @@ pub struct ConfigFile {
     /// See [`Builder::tick`](crate::Builder::tick).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tick_us: Option<u64>,
-    /// See [`Builder::dispersal_margin`](crate::Builder::dispersal_margin).
+    /// Accepted and ignored: a certificate always takes over a third of the stake.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dispersal_margin: Option<u32>,
-    /// See [`Builder::archive_bytes`](crate::Builder::archive_bytes).
+    /// Accepted and ignored: whole blocks are in custody, and there is no archive.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive_bytes: Option<u64>,
 }
 
 impl ConfigFile {
+    /// The settings that are given, and that only earlier releases used.
+    pub fn ignored_settings(&self) -> impl Iterator<Item = &'static str> {
+        let margin = self.dispersal_margin.map(|_| "dispersal_margin");
+        margin.into_iter().chain(self.archive_bytes.map(|_| "archive_bytes"))
+    }
+
     /// A config with the usual file names, and no tuning.
     pub fn new(roster: impl Into<PathBuf>, listen: SocketAddr, api: SocketAddr) -> Self {
         Self {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rayon::ThreadPool;
 use swell_codec::{Chunk, Commitment, Encoded, Evidence, Root, TooLarge};
-use swell_protocol::{Answer, Certificate, Header, IndexSet, PublishError, Slot};
+use swell_protocol::{Answer, Certificate, Epoch, Header, IndexSet, PublishError, Slot};
 use swell_store::{GuardError, Store};
 use tokio::sync::{Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout_at;
@@ -45,10 +45,27 @@ pub enum Error {
     Guard(#[from] GuardError),
     /// Too few receipts came in time. The node goes on sending.
     #[error(
-        "too few validators have taken custody so far, so this node is still needed; \
-         keep it running, check its peers, and publish the same block again to go on waiting"
+        "validators other than this one with over a third of the stake must hold the block, and \
+         too few have signed for it so far, so this node is still needed; keep it running, check \
+         its peers, and publish the same block again to go on waiting"
     )]
     NotDispersed,
+    /// No certificate can exist for this validator's blocks. The node goes on sending.
+    #[error(
+        "the block is being sent, but cannot be certified: the other validators hold {others} of \
+         the {total} stake, and more than a third is needed; publish without waiting for dispersal"
+    )]
+    CannotDisperse {
+        /// The stake of all other validators.
+        others: u128,
+        /// The epoch's stake.
+        total: u128,
+    },
+    /// The node's custody could not be read. What was asked for may well be there.
+    #[error(
+        "cannot read from the disk ({0}); try again, and check the disk and the descriptor limit"
+    )]
+    ReadFailed(std::io::Error),
     /// Slots were advanced by hand on a node that follows the clock.
     #[error("slots follow the clock here; remove the genesis time to let the chain advance them")]
     SlotsFollowClock,
@@ -97,7 +114,10 @@ pub enum Outcome {
 pub struct Publication {
     /// The block's root, length and layout.
     pub commitment: Commitment,
-    certificate: oneshot::Receiver<Arc<Certificate>>,
+    /// The validator set of its slot, against which its certificate is checked.
+    pub epoch: Arc<Epoch>,
+    pub(crate) slot: Slot,
+    pub(crate) certificate: oneshot::Receiver<Arc<Certificate>>,
 }
 
 impl Publication {
@@ -106,8 +126,16 @@ impl Publication {
         self.commitment.root()
     }
 
-    /// Waits until the others can rebuild the block without this node, and gives the proof.
+    /// Waits until the others can rebuild the block without this node, and gives the proof. That
+    /// takes over a third of the stake, so it fails at once if the others do not have so much.
     pub async fn dispersed(self, timeout: Duration) -> Result<Arc<Certificate>, Error> {
+        if let Some(me) = self.epoch.proposer(self.slot)
+            && !Certificate::is_obtainable(&self.epoch, me)
+        {
+            let total = self.epoch.total_stake();
+            let others = total - u128::from(self.epoch.stake(me));
+            return Err(Error::CannotDisperse { others, total });
+        }
         let certificate = tokio::time::timeout(timeout.min(MAX_TIMEOUT), self.certificate).await;
         certificate.map_err(|_| Error::NotDispersed)?.map_err(|_| Error::Stopped)
     }
@@ -160,8 +188,7 @@ impl Node {
         // Peers may remember a block that our disk does not, and then this one must leave no trace.
         self.may_publish(slot, bytes, Some(commitment.root())).await?;
         self.on_disk(move |store| store.guard().record(slot, commitment.root())).await??;
-        let certificate = self.ask(move |driver| driver.publish(slot, encoded)).await??;
-        Ok(Publication { commitment, certificate })
+        self.ask(move |driver| driver.publish(slot, encoded)).await?
     }
 
     /// Asks the protocol, and gives it a moment if it is catching up.
@@ -238,14 +265,17 @@ impl Node {
     }
 
     /// A chunk in custody, read from this node's disk and checked again, with its proof and the
-    /// commitment that the proof leads to.
+    /// commitment that the proof leads to. A read that fails is an error, and never `None`.
     pub async fn chunk(
         &self,
         root: Root,
         index: u32,
     ) -> Result<Option<(Commitment, Chunk)>, Error> {
-        self.on_disk(move |store| Some((store.header(root)?.commitment, store.chunk(root, index)?)))
-            .await
+        self.on_disk(move |store| {
+            let chunk = store.chunk(root, index).map_err(Error::ReadFailed)?;
+            Ok(store.header(root).map(|header| header.commitment).zip(chunk))
+        })
+        .await?
     }
 
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.

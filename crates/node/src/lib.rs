@@ -69,6 +69,4 @@ pub use swell_protocol::{
     Validator,
 };
 pub use transport::{Probed, QuicSettings, TransportCounters, TransportDrops, probe};
-pub use validators::{
-    BadEpoch, BadMargin, EpochFile, MAX_FUTURE_EPOCHS, Turns, ValidatorSet, check_margin,
-};
+pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, Turns, ValidatorSet};

@@ -155,13 +155,13 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 17] {
         ("store_healthy", "Whether the disk takes custody", store.fault.is_none().into()),
         ("custody_blocks", "Blocks of which chunks are in custody", store.custody_blocks as f64),
         ("custody_bytes", "Disk used by custody", store.custody_bytes as f64),
-        ("archive_blocks", "Whole blocks in the archive", store.archive_blocks as f64),
-        ("archive_bytes", "Disk used by the archive", store.archive_bytes as f64),
+        ("archive_blocks", "Blocks that custody alone can rebuild", store.archive_blocks as f64),
+        ("archive_bytes", "Always zero: whole blocks are in custody", store.archive_bytes as f64),
     ]
 }
 
 #[rustfmt::skip]
-fn totals(status: &Status) -> [(&'static str, &'static str, u64); 12] {
+fn totals(status: &Status) -> [(&'static str, &'static str, u64); 13] {
     let (wire, store) = (&status.counters.transport, &status.store);
     [
         ("transport_sent_bytes", "Wire bytes that left the socket", wire.sent_bytes),
@@ -175,7 +175,8 @@ fn totals(status: &Status) -> [(&'static str, &'static str, u64); 12] {
         ("transport_retries", "Diallers that had to prove their address", wire.retries),
         ("store_damaged_chunks", "Chunks in custody that failed their check", store.damaged_chunks),
         ("store_failed_saves", "Saves that the disk did not take", store.failed_saves),
-        ("store_unarchived_blocks", "Blocks that the archive had no room for", store.unarchived),
+        ("store_failed_reads", "Reads of custody that failed", store.failed_reads),
+        ("store_unarchived_blocks", "Always zero: see store_failed_saves", store.unarchived),
     ]
 }
 

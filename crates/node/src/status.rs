@@ -45,15 +45,17 @@ pub struct StoreStatus {
     pub custody_blocks: u64,
     /// The length of custody's files.
     pub custody_bytes: u64,
-    /// Whole blocks, or evidence against them, in the archive.
+    /// Blocks of which enough is in custody to rebuild them, or to show that they are invalid.
     pub archive_blocks: u64,
-    /// The length of the archive's files.
+    /// Always zero: whole blocks are counted in `custody_bytes`.
     pub archive_bytes: u64,
     /// Chunks in custody that have failed their check.
     pub damaged_chunks: u64,
     /// Saves that have failed.
     pub failed_saves: u64,
-    /// Blocks that the archive has had no room for.
+    /// Reads that have failed.
+    pub failed_reads: u64,
+    /// Always zero: a block that finds no room is counted in `failed_saves`.
     pub unarchived: u64,
 }
 
@@ -100,11 +102,12 @@ impl Status {
                 fault: store.health().err().map(|fault| fault.to_string()),
                 custody_blocks: usage.custody_blocks,
                 custody_bytes: usage.custody_bytes,
-                archive_blocks: usage.archive_blocks,
-                archive_bytes: usage.archive_bytes,
+                archive_blocks: usage.whole_blocks,
+                archive_bytes: 0,
                 damaged_chunks: usage.damaged_chunks,
                 failed_saves: usage.failed_saves,
-                unarchived: usage.unarchived,
+                failed_reads: usage.failed_reads,
+                unarchived: 0,
             },
             counters: Counters {
                 sent_bytes: counts(counters.sent_bytes.iter()),

@@ -3,10 +3,8 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use swell_codec::Layout;
 use swell_protocol::{
-    Certificate, Epoch, Listed, PublicKey, Roster, RosterError, Schedule, Slot, StakeWeighted,
-    Validator,
+    Epoch, Listed, Roster, RosterError, Schedule, Slot, StakeWeighted, Validator,
 };
 
 /// A node takes so many sets ahead of their time. A chain knows its next, or perhaps the next few.
@@ -132,29 +130,4 @@ impl TryFrom<EpochFile> for ValidatorSet {
         set.check()?;
         Ok(set)
     }
-}
-
-/// A dispersal margin that the validators could not give even if all of them signed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "this roster cannot give a dispersal margin of {wanted}, so no block would count as dispersed; \
-     set `dispersal_margin` to {best} at most, or leave it out"
-)]
-pub struct BadMargin {
-    wanted: u32,
-    best: u32,
-}
-
-/// Checks the margin that the validator with `key` wants, for the longest block.
-pub fn check_margin(
-    wanted: u32,
-    epoch: &Epoch,
-    key: &PublicKey,
-    max_block_bytes: u64,
-) -> Result<(), BadMargin> {
-    let (Some(me), Ok(layout)) = (epoch.find(key), Layout::of(max_block_bytes)) else {
-        return Ok(());
-    };
-    let best = Certificate::best_margin(epoch, me, layout).unwrap_or(0);
-    if wanted <= best { Ok(()) } else { Err(BadMargin { wanted, best }) }
 }

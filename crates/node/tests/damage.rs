@@ -11,7 +11,7 @@ use swell_node::Node;
 use swell_protocol::{ChainId, IndexSet};
 use swell_store::{Directory, Fault, GuardError, OpenError, Options, Store};
 
-/// Publishes in slot 0, and gives what node 1 keeps once it has its whole lane.
+/// Publishes in slot 0, and gives what node 1 keeps once it has the whole block.
 async fn spread(nodes: &[Node]) -> (Root, IndexSet) {
     let mut events = nodes[1].events();
     let publication = nodes[0].publish(0, block(1, 300_000)).await.unwrap();
@@ -75,20 +75,20 @@ async fn a_save_into_a_deleted_file_fails_and_the_next_succeeds() {
     let header = nodes[1].header(root).await.unwrap().unwrap();
     nodes[1].shutdown().await;
     let store = open(&cluster, 1).unwrap();
-    let pieces = store.load(header.id(), false).custody;
-    store.save(&header, &pieces).unwrap();
+    let pieces = store.load(header.id(), &store.indexes(root)).unwrap();
+    store.save(&header, pieces.clone()).unwrap();
     let held = store.indexes(root);
 
     fs::remove_dir_all(cluster.data_dir(1)).unwrap();
-    assert_eq!(store.save(&header, &pieces), Err(Fault::Deleted));
+    assert_eq!(store.save(&header, pieces.clone()), Err(Fault::Deleted));
     assert_eq!(store.health(), Err(Fault::Deleted));
     assert!(store.indexes(root).is_empty());
     assert_eq!(store.take_lost(), [(header.id(), held.clone())]);
 
     let usurper = open(&cluster, 1).unwrap();
-    assert!(store.save(&header, &pieces).is_err() && store.reserve(1).is_err());
+    assert!(store.save(&header, pieces.clone()).is_err() && store.reserve(1).is_err());
     drop(usurper);
-    store.save(&header, &pieces).unwrap();
+    store.save(&header, pieces.clone()).unwrap();
     assert_eq!((store.health(), store.indexes(root)), (Ok(()), held));
 }
 

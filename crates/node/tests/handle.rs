@@ -74,7 +74,7 @@ async fn a_dispersed_block_outlives_its_proposer_and_a_restart_of_everyone_else(
         node.shutdown().await;
     }
 
-    let restart = |index| cluster.builder(index).archive_bytes(0).start().unwrap();
+    let restart = |index| cluster.builder(index).start().unwrap();
     let nodes: Vec<_> = (1..5).map(restart).collect();
     for receipt in &certificate.receipts {
         let signer = &nodes[(1..5).position(|i| key(i).public() == receipt.signer).unwrap()];
@@ -260,7 +260,7 @@ async fn custody_and_the_epoch_outlast_clocks_that_leap_together_and_a_restart()
     let genesis = swell_node::unix_ms() - HOUR_MS / 2;
     let start = |index| {
         let builder = cluster.builder(index).slot_duration(Duration::from_millis(HOUR_MS));
-        let builder = builder.then(Cluster::set(10, &cluster.validators)).archive_bytes(0);
+        let builder = builder.then(Cluster::set(10, &cluster.validators));
         builder.genesis_unix_ms(genesis).clock(clock.clone()).start().unwrap()
     };
     let show = async |nodes: &[Node], slot: u64| {
@@ -355,7 +355,7 @@ async fn an_inconsistent_block_is_invalid_with_evidence() {
 }
 
 #[tokio::test]
-async fn every_block_of_a_burst_reaches_the_archive() {
+async fn every_block_of_a_burst_is_kept_whole() {
     let nodes = Cluster::new(4).start().await;
     for slot in 0..12 {
         advance(&nodes, slot).await;

@@ -20,9 +20,6 @@ pub struct Config {
     pub slot_duration: Duration,
     /// Whether slots are read off a wall clock, which may be wrong. A chain's own word is trusted.
     pub slots_follow_clock: bool,
-    /// How many signers of a [`Certificate`](crate::Certificate) may fail with the block still
-    /// safe. `None` means an eighth of the other validators, and 16 at most.
-    pub dispersal_margin: Option<u32>,
     /// Seeds every random choice. Peers should not be able to guess it.
     pub seed: [u8; 32],
 }
@@ -36,7 +33,6 @@ impl Config {
             max_block_bytes: 32_000_000,
             slot_duration: Duration::from_secs(6),
             slots_follow_clock: true,
-            dispersal_margin: None,
             seed,
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use swell_codec::{Commitment, Encoded, Evidence, Pieces, Root, Verdict};
+use swell_codec::{Chunk, Commitment, Encoded, Evidence, Pieces, Root, Verdict};
 
 use crate::wire::Packet;
 use crate::{
@@ -83,11 +83,10 @@ pub enum Input {
     /// The answer to [`Output::Rebuild`].
     Rebuilt(BlockId, Verdict),
     /// The answer to [`Output::Save`]: whether all of it is now synced to disk.
-    Saved(BlockId, bool),
-    /// The answer to [`Output::Archive`]: whether it was kept.
-    Archived(BlockId, bool),
-    /// The answer to [`Output::Load`]. What is absent or damaged is left out.
-    Loaded(BlockId, Stored),
+    Saved(BlockId, Result<(), DiskError>),
+    /// The answer to [`Output::Load`]. A chunk that is left out is damaged or gone. An error proves
+    /// nothing about any chunk.
+    Loaded(BlockId, Result<Pieces, DiskError>),
     /// These chunks were in custody, and have been found damaged or gone. They will be fetched again.
     Lost(BlockId, IndexSet),
     /// At start-up, before any connection: a block of which the disk holds something.
@@ -96,18 +95,36 @@ pub enum Input {
         header: Box<Header>,
         /// The chunks that are in custody.
         chunks: IndexSet,
-        /// Whether the archive has it.
-        archived: bool,
     },
 }
 
-/// What the disk holds of one block.
-#[derive(Clone, Debug, Default)]
-pub struct Stored {
-    /// The chunks in custody, checked again as they were read.
-    pub custody: Pieces,
-    /// The archived verdict, reached afresh by encoding or rebuilding; only if it was asked for.
-    pub verdict: Option<Verdict>,
+/// The disk did not do what it was asked. The driver logs the cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskError;
+
+/// The chunks of one [`Output::Save`].
+#[derive(Clone, Debug)]
+pub enum ToSave {
+    /// Chunks that were checked one by one.
+    Pieces(Pieces),
+    /// These chunks of a whole block, all below its `n`. They are written straight from its buffers.
+    FromBlock(Arc<Encoded>, IndexSet),
+}
+
+impl ToSave {
+    /// Which chunks these are.
+    pub fn indexes(&self) -> IndexSet {
+        match self {
+            Self::Pieces(pieces) => pieces.chunks.iter().map(Chunk::index).collect(),
+            Self::FromBlock(_, indexes) => indexes.clone(),
+        }
+    }
+}
+
+impl From<Pieces> for ToSave {
+    fn from(pieces: Pieces) -> Self {
+        Self::Pieces(pieces)
+    }
 }
 
 /// Something for the driver to do.
@@ -121,17 +138,9 @@ pub enum Output {
     Rebuild(BlockId, Commitment, Pieces),
     /// Add these to custody, sync, and answer with [`Input::Saved`]. There is at most one at a time
     /// for each block.
-    Save(Box<Header>, Pieces),
-    /// Keep the whole block, or the evidence against it, if there is room, and answer with
-    /// [`Input::Archived`]. It needs no sync.
-    Archive(Box<Header>, Verdict),
-    /// Read a block back, and answer with [`Input::Loaded`].
-    Load {
-        /// Which.
-        block: BlockId,
-        /// Whether to read the archive as well as custody.
-        archive: bool,
-    },
+    Save(Box<Header>, ToSave),
+    /// Read these chunks of a block back from custody, and answer with [`Input::Loaded`].
+    Load(BlockId, IndexSet),
     /// Show clients no custody of the slots before this one, but keep it: if the clock is put right,
     /// an earlier slot follows.
     Expire(Slot),
@@ -148,7 +157,7 @@ pub enum Output {
 pub enum Answer {
     /// These bytes re-encode to the root.
     Available(Bytes),
-    /// No bytes do. The evidence is absent if it has left memory and the archive.
+    /// No bytes do. The evidence is absent if it has left memory and is not on disk.
     Invalid(Option<Arc<Evidence>>),
 }
 

@@ -28,7 +28,7 @@ pub mod wire;
 
 pub use config::{Config, RETAINED_SLOTS};
 pub use counters::{Counters, Dropped, Incident, Offence, Purpose, Tally};
-pub use engine::{Answer, Engine, Event, Input, Output, PublishError, Stored, Timing};
+pub use engine::{Answer, DiskError, Engine, Event, Input, Output, PublishError, Timing, ToSave};
 pub use header::{BlockId, ChainId, Header, Slot};
 pub use network::{
     BYTES_PER_MBIT, Epoch, Lanes, Listed, PeerId, PublicKey, Roster, RosterError, Schedule,

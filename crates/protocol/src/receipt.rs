@@ -1,9 +1,12 @@
 //! Signed promises of custody, and the proof that enough of them make the proposer needless.
+//!
+//! A receipt is only a validator's word, and up to a third of the stake may lie. So a certificate
+//! needs more than a third of the stake, and counts only receipts for enough chunks to rebuild the
+//! block alone. Then one signer is honest, and that one is enough. `docs/guarantees.md` has the proof.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use swell_codec::Layout;
 
 use crate::{BlockId, ChainId, Epoch, Header, IndexSet, PeerId, PublicKey, SecretKey, Signature};
 
@@ -45,9 +48,9 @@ fn statement(chain: &ChainId, block: BlockId, chunks: &IndexSet) -> Vec<u8> {
 pub struct Certificate {
     /// The block.
     pub header: Header,
-    /// Any this many signers may fail or lie, and the rest still hold k distinct chunks.
+    /// Any this many signers may fail or lie, because each one alone can rebuild the block.
     pub margin: u32,
-    /// One for each signer. The proposer is not among them.
+    /// One for each signer, of k chunks or more. The proposer is not among them.
     pub receipts: Vec<Receipt>,
 }
 
@@ -60,13 +63,44 @@ pub enum BadCertificate {
     /// A receipt is forged, repeated, a stranger's or the proposer's own.
     #[error("the receipt of {0} is forged, repeated, or not from another validator of the roster")]
     Receipt(PublicKey),
-    /// The receipts cover too little.
+    /// A receipt is for fewer than k chunks.
+    #[error("the receipt of {0} covers too few chunks to rebuild the block")]
+    TooFewChunks(PublicKey),
+    /// All of the signers could be lying.
+    #[error("the signers hold {signed} of the {total} stake, and more than a third is needed")]
+    TooLittleStake {
+        /// The signers' stake.
+        signed: u128,
+        /// The epoch's stake.
+        total: u128,
+    },
+    /// The margin is not less than the number of signers that have stake.
     #[error("the receipts do not give the stated margin")]
     Margin,
 }
 
 impl Certificate {
-    /// Checks every signature, and the stated margin.
+    /// The certificate that these receipts make. Leave out those of validators with no stake.
+    pub fn new(header: Header, receipts: Vec<Receipt>) -> Self {
+        Self { header, margin: receipts.len().saturating_sub(1) as u32, receipts }
+    }
+
+    /// The least stake that is more than a third of the epoch's.
+    pub fn needed_stake(epoch: &Epoch) -> u128 {
+        epoch.total_stake() / 3 + 1
+    }
+
+    /// Whether the other validators have enough stake to certify a block of `proposer`.
+    pub fn is_obtainable(epoch: &Epoch, proposer: PeerId) -> bool {
+        epoch.total_stake() - u128::from(epoch.stake(proposer)) >= Self::needed_stake(epoch)
+    }
+
+    /// The stake of the signers. It means something only if the certificate verifies.
+    pub fn signed_stake(&self, epoch: &Epoch) -> u128 {
+        self.stakes(epoch).map(u128::from).sum()
+    }
+
+    /// Checks every signature, that the signers have enough stake, and the stated margin.
     pub fn verify(&self, chain: &ChainId, epoch: &Epoch) -> Result<(), BadCertificate> {
         let proposer = epoch
             .proposer(self.header.slot)
@@ -79,46 +113,20 @@ impl Certificate {
             if !counts || !receipt.is_valid(chain, &self.header) {
                 return Err(BadCertificate::Receipt(receipt.signer));
             }
+            if receipt.chunks.len() < self.header.commitment.layout().k() {
+                return Err(BadCertificate::TooFewChunks(receipt.signer));
+            }
         }
-        let holdings: Vec<_> = self.receipts.iter().map(|receipt| &receipt.chunks).collect();
-        let proven = margin(self.header.commitment.layout(), &holdings);
-        if proven >= Some(self.margin) { Ok(()) } else { Err(BadCertificate::Margin) }
+        let signed = self.signed_stake(epoch);
+        if signed < Self::needed_stake(epoch) {
+            return Err(BadCertificate::TooLittleStake { signed, total: epoch.total_stake() });
+        }
+        let signers = self.stakes(epoch).filter(|&stake| stake > 0).count();
+        if (self.margin as usize) < signers { Ok(()) } else { Err(BadCertificate::Margin) }
     }
 
-    /// The margin that a block of `proposer` would have if every other validator signed for it.
-    pub fn best_margin(epoch: &Epoch, proposer: PeerId, layout: Layout) -> Option<u32> {
-        let lanes = epoch.lanes();
-        let custody: Vec<_> = (0..lanes.count()).map(|lane| lanes.custody(lane, layout)).collect();
-        let holdings = custody.iter().enumerate().flat_map(|(lane, chunks)| {
-            lanes.members(lane).iter().filter(|&&peer| peer != proposer).map(move |_| chunks)
-        });
-        margin(layout, &holdings.collect::<Vec<_>>())
+    fn stakes(&self, epoch: &Epoch) -> impl Iterator<Item = u64> {
+        let signers = self.receipts.iter().filter_map(|receipt| epoch.find(&receipt.signer));
+        signers.map(|peer| epoch.stake(peer))
     }
-}
-
-/// How many of these holders can surely be lost with k distinct chunks left; `None` if they do not
-/// have k between them.
-///
-/// The exact answer is a covering problem. This bound charges each of a chunk's `c` holders `1/c`
-/// for it. A chunk is lost only with all its holders, so losing some holders loses no more chunks
-/// than they were charged together, and the most heavily charged are the worst case.
-pub(crate) fn margin(layout: Layout, holdings: &[&IndexSet]) -> Option<u32> {
-    /// One chunk, in fixed point. Every small count divides it, so rounding up costs nothing.
-    const WHOLE: u64 = 720_720;
-    let mut holders = vec![0; layout.n() as usize];
-    for index in holdings.iter().flat_map(|chunks| chunks.iter()) {
-        holders[index as usize] += 1;
-    }
-    let distinct = holders.iter().filter(|&&count| count > 0).count() as u64;
-    let mut spare = distinct.checked_sub(layout.k().into())? * WHOLE;
-    let charge = |chunks: &&IndexSet| -> u64 {
-        chunks.iter().map(|index| WHOLE.div_ceil(holders[index as usize])).sum()
-    };
-    let mut charges: Vec<u64> = holdings.iter().map(charge).collect();
-    charges.sort_unstable();
-    let mut lost = 0;
-    while let Some(left) = charges.pop().and_then(|charge| spare.checked_sub(charge)) {
-        (spare, lost) = (left, lost + 1);
-    }
-    Some(lost)
 }

@@ -66,7 +66,7 @@ pub enum BlockState {
     Announced,
     /// Its chunks are being gathered or rebuilt.
     Receiving,
-    /// An earlier process left it whole on disk. It is checked again when it is asked for.
+    /// An earlier process left k chunks of it in custody. It is rebuilt when it is asked for.
     Archived,
     /// It re-encoded to its root.
     Available,

@@ -28,48 +28,49 @@ fn chain() -> ChainId {
     ChainId::named("test")
 }
 
-fn nine_validators() -> Epoch {
-    epoch((0..9).map(|nth| validator(key(nth).public(), 100.0, 0)).collect(), 0)
+fn staked(stakes: &[u64]) -> Epoch {
+    let entry = |(&stake, nth)| Validator { stake, ..validator(key(nth).public(), 100.0, 0) };
+    epoch(stakes.iter().zip(0..).map(entry).collect(), 0)
 }
 
-/// For a block with k = 32 and n = 64. Holder `i` is validator `i + 1`, and its chunks are bits.
-fn certificate(holdings: &[u64], margin: u32) -> Certificate {
+/// For a block with k = 32 and n = 64, of which each signer keeps the first k chunks.
+fn certificate(signers: impl IntoIterator<Item = usize>) -> Certificate {
     let commitment = swell_codec::Commitment::new(100, [0; 32]).unwrap();
     let header = Header::sign(&chain(), &key(0), 5, commitment);
-    let receipts = holdings.iter().zip(1..).map(|(bits, nth)| {
-        let chunks = (0..64).filter(|index| bits >> index & 1 == 1).collect();
-        Receipt::sign(&chain(), &key(nth), header.id(), chunks)
-    });
-    Certificate { header, margin, receipts: receipts.collect() }
-}
-
-fn proven_margin(holdings: &[u64]) -> Option<u32> {
-    let (epoch, signed) = (nine_validators(), certificate(holdings, 0));
-    let verifies =
-        |&margin: &u32| Certificate { margin, ..signed.clone() }.verify(&chain(), &epoch).is_ok();
-    (0..=9).take_while(verifies).last()
-}
-
-/// One less than the fewest holders whose loss leaves under k chunks.
-fn true_margin(holdings: &[u64]) -> Option<u32> {
-    let is_fatal = |lost: &u32| {
-        let survivors = holdings.iter().enumerate().filter(|(nth, _)| lost >> nth & 1 == 0);
-        survivors.fold(0, |left, (_, bits)| left | bits).count_ones() < 32
-    };
-    (0..1 << holdings.len()).filter(is_fatal).map(u32::count_ones).min()?.checked_sub(1)
+    let receipt = |nth| Receipt::sign(&chain(), &key(nth), header.id(), (0..32).into());
+    Certificate::new(header, signers.into_iter().map(receipt).collect())
 }
 
 #[test]
-fn the_margin_is_exact_where_holders_do_not_overlap() {
-    let eighths: Vec<u64> = (0..8).map(|nth| 0xff << (8 * nth)).collect();
-    for holders in 0..=8 {
-        assert_eq!(proven_margin(&eighths[..holders]), true_margin(&eighths[..holders]));
-    }
+fn exactly_a_third_of_the_stake_is_not_enough() {
+    let epoch = staked(&[1; 9]);
+    let too_little = BadCertificate::TooLittleStake { signed: 3, total: 9 };
+    assert_eq!(certificate(1..=3).verify(&chain(), &epoch), Err(too_little));
+    assert_eq!(certificate(1..=4).verify(&chain(), &epoch), Ok(()));
+    assert_eq!(certificate(1..=2).verify(&chain(), &staked(&[u64::MAX; 5])), Ok(()));
+}
+
+#[test]
+fn entries_with_no_stake_add_neither_stake_nor_margin() {
+    let epoch = staked(&[1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+    let too_little = BadCertificate::TooLittleStake { signed: 0, total: 2 };
+    assert_eq!(certificate(2..=10).verify(&chain(), &epoch), Err(too_little));
+    let padded = certificate(1..=10);
+    assert_eq!(padded.verify(&chain(), &epoch), Err(BadCertificate::Margin));
+    assert_eq!(Certificate { margin: 0, ..padded }.verify(&chain(), &epoch), Ok(()));
+}
+
+#[test]
+fn every_signer_must_hold_enough_to_rebuild_the_block_alone() {
+    let mut short = certificate(1..=8);
+    short.receipts[0] = Receipt::sign(&chain(), &key(1), short.header.id(), (33..64).into());
+    let refusal = BadCertificate::TooFewChunks(key(1).public());
+    assert_eq!(short.verify(&chain(), &staked(&[1; 9])), Err(refusal));
 }
 
 #[test]
 fn a_certificate_counts_each_other_validator_once() {
-    let (epoch, good) = (nine_validators(), certificate(&[u64::MAX; 2], 1));
+    let (epoch, good) = (staked(&[1; 4]), certificate(1..=2));
     assert_eq!(good.verify(&chain(), &epoch), Ok(()));
     assert_eq!(good.verify(&ChainId::named("other"), &epoch), Err(BadCertificate::Header));
     let by =
@@ -163,16 +164,19 @@ proptest! {
     }
 
     #[test]
-    fn a_proven_margin_is_never_above_the_true_one(
-        holdings in vec(prop_oneof![
-            any::<u64>(),
-            any::<[u64; 3]>().prop_map(|[a, b, c]| a & b & c),
-            (0..4).prop_map(|lane| 0x1111_1111_1111_1111u64 << lane),
-        ], 0..=8),
+    fn a_certificate_verifies_only_if_its_signers_cannot_all_be_liars(
+        proposer in 1..40u64,
+        others in vec((0..10u64, any::<bool>()), 0..8),
     ) {
-        let (proven, truth) = (proven_margin(&holdings), true_margin(&holdings));
-        prop_assert!(proven <= truth);
-        prop_assert_eq!(proven.is_some(), truth.is_some());
+        let stakes = Vec::from_iter([proposer].into_iter().chain(others.iter().map(|o| o.0)));
+        let (epoch, total) = (staked(&stakes), stakes.iter().sum::<u64>());
+        let signers = (1..stakes.len()).filter(|&nth| others[nth - 1].1 && stakes[nth] > 0);
+        let signed: u64 = signers.clone().map(|nth| stakes[nth]).sum();
+        let certificate = certificate(signers);
+        prop_assert_eq!(certificate.signed_stake(&epoch), signed.into());
+        prop_assert_eq!(certificate.verify(&chain(), &epoch).is_ok(), 3 * signed > total);
+        let is_obtainable = Certificate::is_obtainable(&epoch, PeerId(0));
+        prop_assert_eq!(is_obtainable, 3 * (total - proposer) > total);
     }
 
     #[test]

@@ -4,13 +4,18 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use swell_codec::Pieces;
-use swell_protocol::{ChainId, Header, SecretKey};
+use swell_protocol::{ChainId, Header, IndexSet, SecretKey, ToSave};
 use swell_store::{Directory, Options, Store};
 
 const BLOCK_BYTES: usize = 16_000_000;
-/// One of 10 lanes, as at 100 validators: 3.2 MB of each block.
-const LANES: u32 = 10;
+/// As at 1,000 validators. A node keeps the block, and its lane of the parity.
+const LANES: u32 = 16;
+
+/// The processor time that this process has used, in the kernel too.
+fn cpu_time() -> Duration {
+    let used = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    used.try_into().expect("it is not negative")
+}
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let path = std::env::args().nth(1).ok_or("give a directory to work in")?;
@@ -22,14 +27,17 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Ok(());
     }
 
-    let encoded = swell_codec::encode(vec![7; BLOCK_BYTES].into())?;
+    let encoded = Arc::new(swell_codec::encode(vec![7; BLOCK_BYTES].into())?);
     let layout = encoded.commitment().layout();
     let lane = (0..layout.n()).filter(|&index| layout.group_of(index).is_multiple_of(LANES));
-    let pieces: Pieces = lane.map(|index| encoded.chunk(index)).collect();
+    let lane: IndexSet = lane.collect();
+    let originals = IndexSet::from(0..layout.k());
+    let kept: IndexSet = originals.iter().chain(lane.iter()).collect();
     let header = |slot| Header::sign(&chain, &key, slot, encoded.commitment());
     let headers: Vec<Header> = (0..100).map(header).collect();
     let time = |what: &str, act: &dyn Fn(&Header) -> bool| {
         let mut took: Vec<Duration> = Vec::new();
+        let cpu_before = cpu_time();
         for header in &headers {
             let began = Instant::now();
             assert!(act(header), "{what} failed");
@@ -37,16 +45,22 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         took.sort_unstable();
         println!(
-            "{what:8} median {:.2?}, worst {:.2?}",
+            "{what:8} median {:.2?}, worst {:.2?}, mean CPU {:.2?}",
             took[took.len() / 2],
-            took[took.len() - 1]
+            took[took.len() - 1],
+            (cpu_time() - cpu_before) / took.len() as u32
         );
     };
-    time("save", &|header| store.save(header, &pieces).is_ok());
-    time("load", &|header| !store.load(header.id(), false).custody.chunks.is_empty());
-    time("chunk", &|header| store.chunk(header.id().root, layout.group_size() * LANES).is_some());
+    let load = |header: &Header, chunks: &IndexSet| {
+        store.load(header.id(), chunks).is_ok_and(|read| read.chunks.len() == chunks.len() as usize)
+    };
+    let save = || ToSave::FromBlock(encoded.clone(), kept.clone());
+    time("save", &|header| store.save(header, save()).is_ok());
+    time("load all", &|header| load(header, &originals));
+    time("a lane", &|header| load(header, &lane));
+    time("a chunk", &|header| matches!(store.chunk(header.id().root, 5_000), Ok(Some(_))));
     time("reserve", &|header| store.guard().reserve(header.slot + 100).is_ok());
-    let chunk_bytes = headers.len() * pieces.chunks.len() * layout.chunk_bytes();
+    let chunk_bytes = headers.len() * kept.len() as usize * layout.chunk_bytes();
     println!("{} bytes on disk for {chunk_bytes} of chunks", store.usage().custody_bytes);
     Ok(())
 }

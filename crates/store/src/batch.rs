@@ -8,59 +8,92 @@
 //! Proofs and chunks need no checksum, since they are checked against the root. Whatever more than
 //! one chunk depends on is there twice, so a flipped bit costs one chunk at most. Both manifests
 //! start on a page: recovery knows where to look, and no save rewrites a page of an earlier one.
+//!
+//! A batch is usually a whole block. It is written straight from the block's buffers, and a read
+//! takes only the chunks that it names.
 
-use bytes::{Buf, BufMut, Bytes};
-use swell_codec::{Chunk, Layout, Pieces, Proof};
-use swell_protocol::{Header, IndexSet};
+use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 
-use crate::disk::{File, PAGE_BYTES, salvage};
+use bytes::{Buf, BufMut};
+use swell_codec::{Buffer, Chunk, Layout, Proof};
+use swell_protocol::{Header, IndexSet, ToSave};
+
+use crate::disk::{File, PAGE_BYTES};
 use crate::frame::Seal;
 
-/// What one save wrote, and where.
+/// Small parts are gathered into writes of this size, which stay in the processor's cache.
+const WRITE_BYTES: usize = 256 << 10;
+/// A whole batch is checked this much at a time, so that starting a node takes little memory.
+const CHECK_BYTES: usize = 512 << 10;
+
+/// What one save wrote, and where. It takes one bit of memory for each of the block's chunks.
 #[derive(Debug)]
 pub(crate) struct Batch {
     pub header: Header,
     pub chunks: IndexSet,
     /// The offset of its first manifest.
     start: u64,
-    /// The groups that its chunks are from, in order.
-    groups: Vec<u32>,
+    /// The groups that its chunks are from.
+    groups: IndexSet,
     manifest_bytes: usize,
     proofs_bytes: usize,
 }
 
+/// What came of reading some chunks of a batch. Those in neither set are damaged.
+#[derive(Default)]
+pub(crate) struct Reading {
+    /// The chunks that are still what the root commits to.
+    pub intact: Vec<Chunk>,
+    /// The chunks that the disk failed to read.
+    pub unreadable: IndexSet,
+    /// The last of its errors.
+    pub error: Option<io::Error>,
+}
+
 impl Batch {
-    fn new(header: Header, chunks: IndexSet, start: u64) -> Self {
+    /// The batch that holds these chunks from the offset `start` on.
+    pub fn new(header: Header, chunks: IndexSet, start: u64) -> Self {
         let layout = header.commitment.layout();
-        let mut groups: Vec<u32> = chunks.iter().map(|index| layout.group_of(index)).collect();
-        groups.dedup();
-        groups.shrink_to_fit();
-        let proofs_bytes = groups.iter().map(|&group| layout.proof_bytes_of(group)).sum();
+        let groups = groups_of(layout, &chunks);
+        let proofs_bytes = groups.iter().map(|group| layout.proof_bytes_of(group)).sum();
         let manifest_bytes = Seal::framed_bytes(manifest(&header, &chunks, start).len());
         Self { header, chunks, start, groups, manifest_bytes, proofs_bytes }
     }
 
-    /// The batch that holds `pieces` at `start` of the file `name`, and its bytes. The pieces must
-    /// be of `header`'s block, in order, with exactly the proofs of their groups.
-    pub fn encode(
+    /// Writes the batch to the file `name`, and does not sync it. Loose pieces must be in order,
+    /// with exactly the proofs of their groups.
+    pub fn write(
+        &self,
         seal: &Seal,
+        file: &dyn File,
         name: &str,
-        start: u64,
-        header: &Header,
-        pieces: &Pieces,
-    ) -> (Self, Vec<u8>) {
-        let batch = Self::new(*header, pieces.chunks.iter().map(Chunk::index).collect(), start);
-        let manifest = manifest(header, &batch.chunks, start);
-        let proofs = || pieces.proofs.iter().map(Proof::bytes);
-        let mut bytes = Vec::with_capacity(batch.bytes() as usize);
-        bytes.put_slice(&seal.frame(name, start, &manifest));
-        for piece in proofs().chain(pieces.chunks.iter().map(Chunk::bytes)).chain(proofs()) {
-            bytes.put_slice(piece);
-        }
-        bytes.resize((batch.second_manifest() - start) as usize, 0);
-        bytes.put_slice(&seal.frame(name, batch.second_manifest(), &manifest));
-        bytes.resize(batch.bytes() as usize, 0);
-        (batch, bytes)
+        chunks: &ToSave,
+    ) -> io::Result<()> {
+        let proofs: Vec<Proof> = match chunks {
+            ToSave::Pieces(pieces) => pieces.proofs.clone(),
+            ToSave::FromBlock(block, _) => self.groups.iter().map(|g| block.proof(g)).collect(),
+        };
+        let proofs = || proofs.iter().map(|proof| &proof.bytes()[..]);
+        let chunks: Vec<&[u8]> = match chunks {
+            ToSave::Pieces(pieces) => pieces.chunks.iter().map(|c| &c.bytes()[..]).collect(),
+            ToSave::FromBlock(block, _) => {
+                self.chunks.runs().into_iter().flat_map(|run| block.run_bytes(run)).collect()
+            }
+        };
+        let manifest = manifest(&self.header, &self.chunks, self.start);
+        let padding = |from: u64, to: u64| &[0; PAGE_BYTES][..(to - from) as usize];
+        let second = self.second_manifest();
+
+        let mut out = BufWriter::with_capacity(WRITE_BYTES, Appender { file, at: self.start });
+        out.write_all(&seal.frame(name, self.start, &manifest))?;
+        proofs().chain(chunks).chain(proofs()).try_for_each(|part| out.write_all(part))?;
+        out.write_all(padding(self.body() + self.body_bytes() as u64, second))?;
+        out.write_all(&seal.frame(name, second, &manifest))?;
+        out.write_all(padding(second + self.manifest_bytes as u64, self.end()))?;
+        out.flush()?;
+        assert_eq!(out.get_ref().at, self.end(), "a batch is not as long as its manifest says");
+        Ok(())
     }
 
     /// Every batch of a segment that still has either manifest. It reads one manifest for each
@@ -94,41 +127,78 @@ impl Batch {
         (at == start || at == batch.second_manifest()).then_some(batch)
     }
 
-    /// The chunks that are still what the root commits to. They share one buffer.
-    pub fn read_all(&self, file: &dyn File) -> Vec<Chunk> {
-        let mut body = Bytes::from(salvage(file, self.body(), self.body_bytes()));
-        let mut first = body.split_to(self.proofs_bytes);
-        let mut second = body.split_off(body.len() - self.proofs_bytes);
-        let (commitment, layout) = (self.header.commitment, self.layout());
-        let mut intact = Vec::new();
-        for &group in &self.groups {
-            let len = layout.proof_bytes_of(group);
-            let copies = [first.split_to(len), second.split_to(len)];
-            let proof =
-                copies.into_iter().find_map(|copy| commitment.check_proof(group, copy).ok());
-            for index in layout.chunks_of(group).filter(|&index| self.chunks.contains(index)) {
-                let bytes = body.split_to(layout.chunk_bytes());
-                intact
-                    .extend(proof.as_ref().and_then(|proof| proof.check_chunk(index, bytes).ok()));
+    /// Reads and checks `wanted`, which must all be in this batch. They share one buffer.
+    pub fn read(&self, file: &dyn File, wanted: &IndexSet) -> Reading {
+        let layout = self.layout();
+        let chunk_bytes = layout.chunk_bytes();
+        let mut reading = Reading::default();
+        let mut buffer = Buffer::zeroed(wanted.len() as usize * chunk_bytes);
+        let mut rest = &mut buffer[..];
+        for run in wanted.runs() {
+            let place = rest.split_off_mut(..run.len() * chunk_bytes);
+            self.read_run(file, run, place.expect("the buffer fits every run"), &mut reading);
+        }
+        let mut bytes = buffer.freeze();
+        for group in groups_of(layout, wanted).iter() {
+            let indexes = || layout.chunks_of(group).filter(|&index| wanted.contains(index));
+            let chunks = indexes().map(|index| (index, bytes.split_to(chunk_bytes))).collect();
+            match self.read_proof(file, group) {
+                Ok(Some(proof)) => reading.intact.extend(proof.check_chunks(chunks)),
+                Ok(None) => {}
+                Err(error) => {
+                    reading.unreadable.add_all(&indexes().collect());
+                    reading.error = Some(error);
+                }
             }
         }
-        intact
+        reading
     }
 
-    /// One chunk, if it is here and intact. Only it and its proof are read.
-    pub fn read_one(&self, file: &dyn File, index: u32) -> Option<Chunk> {
+    /// Reads all of the batch, a part at a time, and gives each part with what came of it.
+    pub fn check(&self, file: &dyn File) -> impl Iterator<Item = (IndexSet, Reading)> {
+        let step = CHECK_BYTES / self.layout().chunk_bytes();
+        (0..self.chunks.end()).step_by(step).map(move |first| {
+            let part = self.chunks.shared_with(&(first..first + step as u32).into());
+            let reading = self.read(file, &part);
+            (part, reading)
+        })
+    }
+
+    /// If the run cannot be read at once, each chunk is tried alone, so that a bad page costs only
+    /// what it held.
+    fn read_run(&self, file: &dyn File, run: Range<u32>, place: &mut [u8], reading: &mut Reading) {
+        let chunk_bytes = self.layout().chunk_bytes();
+        let before = rank(&self.chunks, run.start) * chunk_bytes;
+        let start = self.body() + (self.proofs_bytes + before) as u64;
+        if file.read_at(start, place).is_ok() {
+            return;
+        }
+        let offsets = (start..).step_by(chunk_bytes);
+        for ((index, at), place) in run.zip(offsets).zip(place.chunks_mut(chunk_bytes)) {
+            if let Err(error) = read_if_there(file, at, place) {
+                reading.unreadable.insert(index);
+                reading.error = Some(error);
+            }
+        }
+    }
+
+    /// The first intact copy of a group's proof. It is an error only if a copy that could not be
+    /// read may be intact.
+    fn read_proof(&self, file: &dyn File, group: u32) -> io::Result<Option<Proof>> {
         let layout = self.layout();
-        let group = layout.group_of(index);
-        let read = |at: usize, len| Bytes::from(salvage(file, self.body() + at as u64, len));
         // Only a block's last group can have a short proof, and it comes last here too.
-        let proof_at = self.groups.binary_search(&group).ok()? * layout.proof_bytes();
-        let proof = [0, self.body_bytes() - self.proofs_bytes].into_iter().find_map(|copy| {
-            let bytes = read(copy + proof_at, layout.proof_bytes_of(group));
-            self.header.commitment.check_proof(group, bytes).ok()
-        })?;
-        let rank = self.chunks.iter().position(|held| held == index)?;
-        let bytes = read(self.proofs_bytes + rank * layout.chunk_bytes(), layout.chunk_bytes());
-        proof.check_chunk(index, bytes).ok()
+        let place = rank(&self.groups, group) * layout.proof_bytes();
+        let mut outcome = Ok(None);
+        for copy in [0, self.body_bytes() - self.proofs_bytes] {
+            let mut bytes = vec![0; layout.proof_bytes_of(group)];
+            if let Err(error) = read_if_there(file, self.body() + (copy + place) as u64, &mut bytes)
+            {
+                outcome = Err(error);
+            } else if let Ok(proof) = self.header.commitment.check_proof(group, bytes.into()) {
+                return Ok(Some(proof));
+            }
+        }
+        outcome
     }
 
     fn layout(&self) -> Layout {
@@ -156,6 +226,46 @@ impl Batch {
     pub fn end(&self) -> u64 {
         (self.second_manifest() + self.manifest_bytes as u64).next_multiple_of(PAGE_BYTES as u64)
     }
+}
+
+/// Writes to a file from an offset on.
+struct Appender<'a> {
+    file: &'a dyn File,
+    at: u64,
+}
+
+impl Write for Appender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write_at(self.at, bytes)?;
+        self.at += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A file that is cut short or deleted is damage, which the checks will find, and not a failed read.
+fn read_if_there(file: &dyn File, at: u64, buffer: &mut [u8]) -> io::Result<()> {
+    use io::ErrorKind::{NotFound, UnexpectedEof};
+    match file.read_at(at, buffer) {
+        Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// How many members come before `index`.
+fn rank(set: &IndexSet, index: u32) -> usize {
+    set.shared_with(&(0..index).into()).len() as usize
+}
+
+fn groups_of(layout: Layout, chunks: &IndexSet) -> IndexSet {
+    let mut groups = IndexSet::default();
+    for run in chunks.runs() {
+        groups.insert_run(layout.group_of(run.start)..layout.group_of(run.end - 1) + 1);
+    }
+    groups
 }
 
 fn manifest(header: &Header, chunks: &IndexSet, start: u64) -> Vec<u8> {

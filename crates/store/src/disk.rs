@@ -35,9 +35,6 @@ pub trait Disk: Debug + Send + Sync {
 
     /// Makes the list of files durable.
     fn sync_names(&self) -> io::Result<()>;
-
-    /// How much more can be written.
-    fn free_bytes(&self) -> io::Result<u64>;
 }
 
 /// One open file.
@@ -117,11 +114,6 @@ impl Disk for Directory {
 
     fn sync_names(&self) -> io::Result<()> {
         fs::File::open(&self.0)?.sync_all()
-    }
-
-    fn free_bytes(&self) -> io::Result<u64> {
-        let stats = rustix::fs::statvfs(&self.0)?;
-        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 }
 

@@ -13,7 +13,7 @@ use crate::disk::{Disk, PAGE_BYTES};
 use crate::frame::Seal;
 
 /// The version of the format that `docs/storage.md` describes.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 pub(crate) const NAME: &str = "identity";
 const COPIES: [u64; 2] = [0, PAGE_BYTES as u64];

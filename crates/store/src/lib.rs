@@ -1,9 +1,8 @@
-//! What a validator keeps on disk: custody, an archive, the signing guard and the validator sets.
+//! What a validator keeps on disk: custody, the signing guard and the validator sets.
 //!
 //! | part | holds | promise |
 //! |---|---|---|
 //! | `custody` | the chunks that this node signs receipts for | synced before [`Store::save`] returns |
-//! | `archive` | whole blocks, and evidence against invalid ones | none: it is a cache |
 //! | `guard` | the slots that this node has signed for | never two roots for one slot |
 //! | `epochs` | the validator sets given to the running node | synced before they are confirmed |
 //!
@@ -12,7 +11,6 @@
 //! by a slow sync. The disk is as little trusted as a peer: chunks come back only through the
 //! codec's checks. All access goes through [`Disk`]. `docs/storage.md` gives the format.
 
-mod archive;
 mod batch;
 mod custody;
 mod disk;
@@ -20,46 +18,36 @@ mod epochs;
 mod frame;
 mod guard;
 mod identity;
+mod index;
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use swell_codec::{Chunk, Pieces, Root, Verdict};
+use rustix::io::Errno;
+use swell_codec::{Chunk, Pieces, Root};
 use swell_protocol::{
-    BlockId, ChainId, Header, IndexSet, Input, PublicKey, SecretKey, Slot, Stored,
+    BlockId, ChainId, Header, IndexSet, Input, PublicKey, SecretKey, Slot, ToSave,
 };
 
-use archive::Archive;
 use custody::Custody;
+pub use custody::SEGMENT_SLOTS;
 pub use disk::{Directory, Disk, File, Lock};
 pub use epochs::Epochs;
 use frame::Seal;
 pub use guard::{Guard, GuardError};
 pub use identity::FORMAT_VERSION;
 
-/// The store's settings. Only the archive has a budget: custody takes what it needs.
+/// The store's settings. There is no budget: custody takes what it needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// The budget for whole blocks. Zero keeps none.
-    pub archive_bytes: u64,
-    /// The budget for evidence against invalid blocks.
-    pub evidence_bytes: u64,
-    /// The archive always leaves this much of the disk free, for custody.
-    pub reserve_bytes: u64,
     /// If the signing guard is lost, the next slot asked for and so many after it are refused. They
     /// must span all that the node may publish for at one moment.
     pub doubted_slots: u64,
 }
 
 impl Default for Options {
-    /// Room for a hundred slots of 16 MB blocks, and for the evidence against eight.
     fn default() -> Self {
-        Self {
-            archive_bytes: 2_000_000_000,
-            evidence_bytes: 150_000_000,
-            reserve_bytes: 1_000_000_000,
-            doubted_slots: 8,
-        }
+        Self { doubted_slots: 8 }
     }
 }
 
@@ -89,10 +77,10 @@ pub enum OpenError {
     Io(#[from] io::Error),
 }
 
-/// Why the last save failed. Nothing of that save may be acknowledged.
+/// Why a save failed. Nothing of that save may be acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
-    /// There is no space, even with the archive emptied.
+    /// There is no space.
     #[error("the disk is full, so this node takes no custody; free some space")]
     Full,
     /// Its files went away under the running node.
@@ -101,9 +89,30 @@ pub enum Fault {
          again and fetch what it owes, but give it the chain's validator sets again"
     )]
     Deleted,
+    /// A file could not be opened, through no fault of the disk.
+    #[error(
+        "the process has run out of file descriptors, so this node takes no custody; raise its \
+         limit, or find what holds them"
+    )]
+    NoDescriptors,
+    /// One block has been saved in too many small parts. Other blocks are not affected, and neither
+    /// is [`Store::health`].
+    #[error("this block has been saved in too many parts; save enough of it to rebuild it")]
+    TooManyParts,
     /// A write or a sync failed.
     #[error("the disk failed ({0}), so this node takes no custody; check or replace it")]
     Failed(String),
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        match (error.kind(), Errno::from_io_error(&error)) {
+            (io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded, _) => Self::Full,
+            (io::ErrorKind::NotFound, _) => Self::Deleted,
+            (_, Some(Errno::MFILE | Errno::NFILE)) => Self::NoDescriptors,
+            _ => Self::Failed(error.to_string()),
+        }
+    }
 }
 
 /// What the disk holds of one block.
@@ -113,13 +122,11 @@ pub struct Held {
     pub header: Header,
     /// The chunks in custody. In a large store, damage to older ones is found when they are read.
     pub chunks: IndexSet,
-    /// Whether the archive has it.
-    pub archived: bool,
 }
 
 impl From<Held> for Input {
-    fn from(Held { header, chunks, archived }: Held) -> Self {
-        Self::Restored { header: Box::new(header), chunks, archived }
+    fn from(Held { header, chunks }: Held) -> Self {
+        Self::Restored { header: Box::new(header), chunks }
     }
 }
 
@@ -130,16 +137,14 @@ pub struct Usage {
     pub custody_blocks: u64,
     /// The length of custody's files.
     pub custody_bytes: u64,
-    /// Verdicts in the archive.
-    pub archive_blocks: u64,
-    /// The length of the archive's files.
-    pub archive_bytes: u64,
+    /// Blocks of which k chunks or more are in custody.
+    pub whole_blocks: u64,
     /// Chunks in custody that have failed their check since the start.
     pub damaged_chunks: u64,
     /// Saves that have failed since the start.
     pub failed_saves: u64,
-    /// Verdicts that the archive has had no room for since the start.
-    pub unarchived: u64,
+    /// Reads that have failed since the start.
+    pub failed_reads: u64,
 }
 
 /// Says whether [`Store::open`] would refuse the directory as another's, or as another release's.
@@ -154,7 +159,6 @@ pub fn check(disk: &dyn Disk, chain: &ChainId, key: &PublicKey) -> Result<(), Op
 /// One validator's data directory.
 pub struct Store {
     custody: Custody,
-    archive: Archive,
     guard: Guard,
     epochs: Epochs,
     health: Mutex<Health>,
@@ -168,7 +172,6 @@ pub struct Store {
 struct Health {
     fault: Option<Fault>,
     failed_saves: u64,
-    unarchived: u64,
 }
 
 impl Store {
@@ -198,21 +201,15 @@ impl Store {
             identity::write(&*disk, chain, &key.public())?;
         }
         let custody = Custody::open(disk.clone(), seal.clone(), &names)?;
-        let epochs = Epochs::new(disk.clone(), seal.clone());
-        let archive = Archive::open(disk.clone(), seal, options, &names);
+        let epochs = Epochs::new(disk.clone(), seal);
         let (owner, lock) = ((*chain, key.public()), Mutex::new(Some(lock)));
-        Ok(Self { custody, archive, guard, epochs, health: Mutex::default(), disk, owner, lock })
+        Ok(Self { custody, guard, epochs, health: Mutex::default(), disk, owner, lock })
     }
 
     /// Every block of which something is held, oldest first. Slots that were pruned may come back
     /// with a restart, until they are pruned again.
     pub fn inventory(&self) -> Vec<Held> {
-        let mut blocks = self.custody.inventory();
-        for header in self.archive.headers() {
-            let empty = Held { header, chunks: IndexSet::default(), archived: true };
-            blocks.entry(header.id()).or_insert(empty).archived = true;
-        }
-        blocks.into_values().collect()
+        self.custody.index().inventory()
     }
 
     /// Adds the chunks of `header`'s block to custody, with their proofs. If it succeeds they are
@@ -220,27 +217,25 @@ impl Store {
     ///
     /// A failure ends the use of that file. Each later save tries a new one, which owes nothing to
     /// the failed sync, so custody resumes by itself when the disk does.
-    pub fn save(&self, header: &Header, pieces: &Pieces) -> Result<(), Fault> {
-        let ours = pieces.chunks.iter().filter(|c| c.proof().root() == header.commitment.root());
-        let pieces: Pieces = ours.cloned().collect();
-        let outcome = loop {
-            if let Err(fault) = self.reclaim() {
-                break Err(fault);
+    pub fn save(&self, header: &Header, chunks: impl Into<ToSave>) -> Result<(), Fault> {
+        let root = header.commitment.root();
+        let chunks = match chunks.into() {
+            ToSave::Pieces(Pieces { chunks, .. }) => {
+                ToSave::Pieces(chunks.into_iter().filter(|c| c.proof().root() == root).collect())
             }
-            let Err(error) = self.custody.save(header, &pieces) else { break Ok(()) };
-            match error.kind() {
-                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                    if !self.archive.shed() {
-                        break Err(Fault::Full);
-                    }
-                }
-                io::ErrorKind::NotFound => {
-                    self.note_deletion();
-                    break Err(Fault::Deleted);
-                }
-                _ => break Err(Fault::Failed(error.to_string())),
+            ToSave::FromBlock(block, indexes) => {
+                assert_eq!(block.commitment().root(), root, "a save names another block");
+                ToSave::FromBlock(block, indexes)
             }
         };
+        if !self.custody.index().has_room(header, &chunks.indexes()) {
+            locked(&self.health).failed_saves += 1;
+            return Err(Fault::TooManyParts);
+        }
+        let outcome = self.reclaim().and_then(|()| Ok(self.custody.save(header, &chunks)?));
+        if outcome == Err(Fault::Deleted) {
+            self.note_deletion();
+        }
         let mut health = locked(&self.health);
         health.failed_saves += u64::from(outcome.is_err());
         let before = std::mem::replace(&mut health.fault, outcome.clone().err());
@@ -270,10 +265,10 @@ impl Store {
         }
     }
 
-    /// The chunks that have been found damaged or gone since the last call, and are still not in
-    /// custody. It does not touch the disk.
+    /// The chunks that have been found damaged, unreadable or gone since the last call, and have not
+    /// been saved again. It does not touch the disk.
     pub fn take_lost(&self) -> Vec<(BlockId, IndexSet)> {
-        self.custody.take_lost()
+        self.custody.index().take_lost()
     }
 
     /// [`Guard::reserve`], in a new directory if the old one has been deleted.
@@ -315,44 +310,40 @@ impl Store {
         Ok(())
     }
 
-    /// Keeps a whole block, or the evidence against it, if there is room; and says whether it did.
-    pub fn archive(&self, header: &Header, verdict: &Verdict) -> bool {
-        let kept = self.archive.keep(header, verdict);
-        locked(&self.health).unarchived += u64::from(!kept);
-        kept
-    }
-
-    /// Reads a block's custody back, and its verdict too if `archive` is set. Reaching a verdict
-    /// again costs as much as coding the block.
-    pub fn load(&self, block: BlockId, archive: bool) -> Stored {
-        let verdict = if archive { self.archive.verdict(block) } else { None };
-        Stored { custody: self.custody.load(block), verdict }
+    /// Reads these chunks of a block, and checks them. Those that are left out are not in custody,
+    /// or are damaged. An error means that some could not be read, and may well be there.
+    pub fn load(&self, block: BlockId, chunks: &IndexSet) -> io::Result<Pieces> {
+        let entries = self.custody.index().of_block(block).to_vec();
+        Ok(self.custody.read(&entries, chunks.clone())?.into_iter().collect())
     }
 
     /// The chunks of `root` that are in custody, for any slot. It does not touch the disk.
     pub fn indexes(&self, root: Root) -> IndexSet {
-        self.custody.indexes(root)
+        self.custody.index().indexes(root)
     }
 
     /// The latest header with which chunks of `root` are in custody. It does not touch the disk.
     pub fn header(&self, root: Root) -> Option<Header> {
-        self.custody.header(root)
+        self.custody.index().header(root)
     }
 
-    /// One chunk of `root` from custody, with its proof.
-    pub fn chunk(&self, root: Root, index: u32) -> Option<Chunk> {
-        self.custody.chunk(root, index)
+    /// One chunk of `root` from custody, with its proof. An error is as for [`load`](Self::load).
+    pub fn chunk(&self, root: Root, index: u32) -> io::Result<Option<Chunk>> {
+        if index >= IndexSet::LIMIT {
+            return Ok(None);
+        }
+        let entries: Vec<_> = self.custody.index().of_root(root).cloned().collect();
+        Ok(self.custody.read(&entries, (index..index + 1).into())?.pop())
     }
 
     /// Leaves the slots before this one out of reads by root, until it is called with an earlier one.
     /// It does not touch the disk.
     pub fn expire(&self, before: Slot) {
-        self.custody.expire(before);
+        self.custody.index().expire(before);
     }
 
     /// Drops everything of the slots before this one. It waits for a save that is under way.
     pub fn prune(&self, before: Slot) {
-        self.archive.prune(before);
         self.custody.prune(before);
     }
 
@@ -373,9 +364,8 @@ impl Store {
 
     /// Sizes and counts. It does not touch the disk.
     pub fn usage(&self) -> Usage {
-        let (archive_blocks, archive_bytes) = self.archive.usage();
-        let Health { failed_saves, unarchived, .. } = *locked(&self.health);
-        Usage { archive_blocks, archive_bytes, failed_saves, unarchived, ..self.custody.usage() }
+        let failed_saves = locked(&self.health).failed_saves;
+        Usage { failed_saves, ..self.custody.index().usage() }
     }
 }
 

@@ -48,7 +48,7 @@ pub struct Settings {
     /// A second address, for metrics and probes alone
     #[arg(long, env = "SWELL_MONITOR", value_name = "IP:PORT")]
     monitor: Option<SocketAddr>,
-    /// How much disk whole blocks may take
+    /// Ignored: whole blocks are always kept
     #[arg(long, env = "SWELL_ARCHIVE_BYTES", value_name = "BYTES")]
     archive_bytes: Option<u64>,
     /// Threads that encode and rebuild
@@ -57,7 +57,7 @@ pub struct Settings {
     /// How long the network thread sleeps between batches
     #[arg(long, env = "SWELL_TICK_US", value_name = "MICROSECONDS")]
     tick_us: Option<u64>,
-    /// How many signers of a certificate may fail with the block still safe
+    /// Ignored: a certificate always takes over a third of the stake
     #[arg(long, env = "SWELL_DISPERSAL_MARGIN", value_name = "N")]
     dispersal_margin: Option<u32>,
 }

@@ -88,8 +88,8 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         size(wire.sent_bytes),
         size(wire.received_bytes)
     )?;
-    writeln!(out, "custody    {} of {} blocks", size(store.custody_bytes), store.custody_blocks)?;
-    writeln!(out, "archive    {} of {} blocks", size(store.archive_bytes), store.archive_blocks)?;
+    let (bytes, blocks) = (size(store.custody_bytes), store.custody_blocks);
+    writeln!(out, "custody    {bytes} of {blocks} blocks, {} of them whole", store.archive_blocks)?;
     store.fault.iter().try_for_each(|fault| writeln!(out, "DISK       {fault}"))
 }
 

@@ -45,9 +45,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let (chain, epoch) = network_at(&roster, header.slot)?;
             certificate.verify(&chain, &epoch)?;
             let (slot, root, signers) = (header.slot, header.id().root, receipts.len());
+            let (signed, total) = (certificate.signed_stake(&epoch), epoch.total_stake());
             println!(
                 "verified: {signers} validators can rebuild block {root} of slot {slot} \
-                 without its proposer, even if {margin} of them fail"
+                 without its proposer, even if {margin} of them fail; \
+                 they hold {signed} of the {total} stake"
             );
         }
         Args::Evidence { file, root } => {

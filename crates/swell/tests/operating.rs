@@ -215,14 +215,19 @@ fn a_reload_does_not_claim_settings_that_only_a_start_reads() {
 }
 
 #[test]
-fn a_margin_or_an_epoch_that_no_node_could_take_is_refused() {
+fn settings_of_earlier_releases_are_accepted_and_reported() {
     let network = Network::init(4, "");
-    assert_says(&doctor(&network, "--dispersal-margin 3 @0"), &["fail config: this roster cannot"]);
-    assert!(!doctor(&network, "--dispersal-margin 1 @0").contains("fail config"));
+    let findings = doctor(&network, "--dispersal-margin 3 --archive-bytes 0 @0");
+    assert_says(&findings, &["`dispersal_margin` no longer", "`archive_bytes` no longer"]);
+    assert!(!findings.contains("fail config"));
     let log = network.path("log");
     let _node = Running::logging_to(&log, &mut network.command("run --dispersal-margin 3 @0"));
-    eventually("a refusal", || fs::read_to_string(&log).unwrap().contains("`dispersal_margin`"));
+    eventually("a warning", || fs::read_to_string(&log).unwrap().contains("dispersal_margin"));
+}
 
+#[test]
+fn an_epoch_that_no_node_could_take_is_refused() {
+    let network = Network::init(4, "");
     for first_slot in 1000..1016 {
         network.succeeds(&format!("roster change net/roster.toml --at-slot {first_slot}"));
     }

@@ -16,7 +16,7 @@ use swell_codec::Verdict;
 use swell_fuzz::{BLOCKS, Block, CHAIN, EPOCH, KEYS, VALIDATORS, Which, edited, roster};
 use swell_protocol::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp};
 use swell_protocol::{
-    Answer, BlockId, Config, Engine, Event, IndexSet, Input, Listed, Output, PeerId, Stored, Swarm,
+    Answer, BlockId, Config, DiskError, Engine, Event, IndexSet, Input, Listed, Output, PeerId, Swarm, ToSave,
     Time,
 };
 
@@ -71,7 +71,7 @@ fn piece_bytes(block: &Block, id: PieceId) -> Option<Bytes> {
 
 impl World {
     /// Validator 0, in its own slot, with some of a block left on its disk.
-    fn new(restored: Option<(Which, u8, bool)>) -> Self {
+    fn new(restored: Option<(Which, u8)>) -> Self {
         let config = Config::new(*CHAIN, KEYS[0].clone(), [0; 32]);
         let now = Time::ZERO;
         let mut world = Self {
@@ -82,11 +82,11 @@ impl World {
             saved: BTreeMap::new(),
             has_next_epoch: false,
         };
-        if let Some((which, count, archived)) = restored.filter(|(which, ..)| which.block().genuine)
+        if let Some((which, count)) = restored.filter(|(which, ..)| which.block().genuine)
         {
             let (header, chunks) = (which.block().header, IndexSet::from(0..u32::from(count % 65)));
             world.saved.insert(header.id(), chunks.clone());
-            world.give(Input::Restored { header: Box::new(header), chunks, archived });
+            world.give(Input::Restored { header: Box::new(header), chunks });
         }
         world
     }
@@ -252,20 +252,19 @@ impl World {
                 self.give(Input::Disconnected(peer))
             }
             Output::Rebuild(id, ..) => self.give(Input::Rebuilt(id, genuine(id).verdict.clone())),
-            Output::Save(header, pieces) => {
-                if succeeds {
-                    let chunks = pieces.chunks.iter().map(|chunk| chunk.index()).collect();
-                    self.saved.entry(header.id()).or_default().add_all(&chunks);
-                }
-                self.give(Input::Saved(header.id(), succeeds));
+            Output::Save(header, chunks) if succeeds => {
+                self.saved.entry(header.id()).or_default().add_all(&chunks.indexes());
+                self.give(Input::Saved(header.id(), Ok(())));
             }
-            Output::Archive(header, _) => self.give(Input::Archived(header.id(), succeeds)),
-            Output::Load { block, archive } => {
+            Output::Save(header, _) => self.give(Input::Saved(header.id(), Err(DiskError))),
+            // A disk fails in two ways: it gives an error, or it has lost chunks.
+            Output::Load(block, _) if !succeeds && self.jobs.len() % 2 == 1 => {
+                self.give(Input::Loaded(block, Err(DiskError)));
+            }
+            Output::Load(block, chunks) => {
                 let saved = self.saved.get(&block).into_iter().flat_map(IndexSet::iter);
-                let custody =
-                    genuine(block).pieces(saved.filter(|index| succeeds || index % 3 == 0));
-                let verdict = (archive && succeeds).then(|| genuine(block).verdict.clone());
-                self.give(Input::Loaded(block, Stored { custody, verdict }));
+                let read = saved.filter(|&i| chunks.contains(i) && (succeeds || i % 3 == 0));
+                self.give(Input::Loaded(block, Ok(genuine(block).pieces(read))));
             }
             _ => {}
         }
@@ -353,16 +352,19 @@ impl World {
                 );
                 self.jobs.push(output);
             }
-            Output::Save(header, pieces) => {
+            Output::Save(header, chunks) => {
                 assert_eq!(**header, genuine(header.id()).header);
-                assert!(pieces.chunks.iter().all(|chunk| chunk.proof().root() == header.id().root));
+                let commitment = header.commitment;
+                assert!(chunks.indexes().end() <= commitment.layout().n());
+                assert!(match chunks {
+                    ToSave::Pieces(pieces) => {
+                        pieces.chunks.iter().all(|chunk| chunk.proof().root() == commitment.root())
+                    }
+                    ToSave::FromBlock(block, _) => block.commitment() == commitment,
+                });
                 self.jobs.push(output);
             }
-            Output::Dial(_) | Output::Load { .. } => self.jobs.push(output),
-            Output::Archive(header, verdict) => {
-                genuine(header.id()).confirm(verdict);
-                self.jobs.push(output);
-            }
+            Output::Dial(_) | Output::Load(..) => self.jobs.push(output),
             Output::Answer(root, answer) => {
                 let block = BLOCKS.iter().find(|block| block.header.id().root == *root).unwrap();
                 match answer {
@@ -390,7 +392,7 @@ impl World {
     }
 }
 
-libfuzzer_sys::fuzz_target!(|input: (Option<(Which, u8, bool)>, Vec<Step>)| {
+libfuzzer_sys::fuzz_target!(|input: (Option<(Which, u8)>, Vec<Step>)| {
     let mut world = World::new(input.0);
     for step in [Step::ConnectAll].into_iter().chain(input.1) {
         world.step(step);

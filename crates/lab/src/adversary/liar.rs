@@ -220,7 +220,7 @@ impl Engine for Liar {
                 Output::Save(header, _)
                     if self.role.behaviour() == Some(Behaviour::FalseReceipts) =>
                 {
-                    self.inner.handle(self.now, Input::Saved(header.id(), true));
+                    self.inner.handle(self.now, Input::Saved(header.id(), Ok(())));
                     continue;
                 }
                 Output::Event(Event::Announced(header, _)) => {

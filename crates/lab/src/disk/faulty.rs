@@ -299,11 +299,6 @@ impl Disk for FaultyDisk {
         drop(cache);
         below.sync_names()
     }
-
-    fn free_bytes(&self) -> io::Result<u64> {
-        let full = locked(&self.0.cache).fault == Some(DiskFault::Full);
-        if full { Ok(0) } else { self.0.below.free_bytes() }
-    }
 }
 
 impl File for Handle {

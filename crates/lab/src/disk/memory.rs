@@ -90,10 +90,6 @@ impl Disk for MemoryDisk {
     fn sync_names(&self) -> io::Result<()> {
         Ok(())
     }
-
-    fn free_bytes(&self) -> io::Result<u64> {
-        Ok(locked(&self.0).free_bytes())
-    }
 }
 
 impl File for Handle {

@@ -227,7 +227,7 @@ pub struct Block {
 pub struct NodeSettings {
     /// The length of a slot.
     pub slot_s: f64,
-    /// Room for whole recent blocks, in MB. The default is the node's own.
+    /// Accepted and ignored: a node keeps every block whole.
     pub archive_mb: Option<u64>,
     /// The timeout of each `get`. A client that is told "missing" asks again.
     pub get_timeout_s: f64,

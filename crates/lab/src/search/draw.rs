@@ -19,7 +19,7 @@ const AWKWARD_BYTES: [usize; 7] = [0, 1, 2047, 2048, 2049, 45_056, 45_057];
 /// liars, or faults in the midst of a block, is held to the time promised for repair.
 const REPAIR_DEADLINE_S: f64 = 12.0;
 const SLOT_S: f64 = 6.0;
-/// The faulty seeds from here on end with every validator restarting, with no archive, and fetching the blocks.
+/// The faulty seeds from here on end with every validator restarting and fetching the blocks.
 /// Nothing but custody is left to serve them from.
 const FIRST_CUSTODY_SEED: u64 = 500_000;
 /// Seeds from here on, instead, have too many validators for all to be linked, and each costs some seconds.
@@ -36,6 +36,7 @@ pub fn scenario(seed: u64) -> Scenario {
     let count = scenario.validators.count;
     let slots = rng.random_range(2..=4);
     scenario.blocks.list = (0..slots).map(|slot| draw_block(slot, rng)).collect();
+    // The setting does nothing. It marks the seeds that the tests also run on disks that keep less.
     scenario.node.archive_mb = rng.random_bool(0.3).then_some(0);
 
     if rng.random_bool(0.2) {
@@ -83,7 +84,6 @@ pub fn scenario(seed: u64) -> Scenario {
         let (at_s, fetch) = (healed_s + 2.0 * SLOT_S, Effect::Fetch { blocks: 4, skew: 0.0 });
         let restart = Event { for_s: Some(0.5), ..event(Effect::Kill, Group::default(), at_s) };
         scenario.events.extend([restart, event(fetch, Group::default(), at_s + 1.0)]);
-        scenario.node.archive_mb = Some(0);
     }
     scenario
 }

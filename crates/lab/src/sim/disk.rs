@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use swell_codec::{Chunk, Pieces, Root, Verdict};
-use swell_protocol::{BlockId, Config, Header, Input, Slot, Stored};
+use swell_codec::{Chunk, Pieces, Root};
+use swell_protocol::{BlockId, Config, DiskError, Header, IndexSet, Input, Slot, ToSave};
 use swell_store::{GuardError, Options, Store};
 
 use super::Stage;
@@ -23,7 +23,6 @@ pub(super) enum Disk {
 }
 
 pub(super) struct Real {
-    options: Options,
     medium: MemoryDisk,
     snapshot: MemoryDisk,
     fault: Option<DiskFault>,
@@ -33,15 +32,11 @@ pub(super) struct Real {
 
 impl Disk {
     pub fn new(stage: &Stage) -> Self {
-        let mut options = Options::default();
-        if let Some(archive_mb) = stage.plan.node.archive_mb {
-            options.archive_bytes = archive_mb * 1_000_000;
-        }
         if !stage.is_exact {
-            return Self::Sketched(Sketch::new(options.archive_bytes));
+            return Self::Sketched(Sketch::default());
         }
         let (medium, snapshot) = Default::default();
-        Self::Real(Box::new(Real { options, medium, snapshot, fault: None, booted: None }))
+        Self::Real(Box::new(Real { medium, snapshot, fault: None, booted: None }))
     }
 
     /// Leaves the disk in this state, opens it, and says what the node finds. Unsynced writes
@@ -67,8 +62,9 @@ impl Disk {
         damaged.expect(IN_MEMORY);
         let unsynced = if loses_power { Unsynced::Torn(seed) } else { Unsynced::Kept };
         let cache = FaultyDisk::new(Arc::new(real.medium.clone()), unsynced);
-        let store = Store::open(Arc::new(cache.clone()), &config.chain, &config.key, real.options)
-            .expect("no damage stops a store from opening");
+        let store =
+            Store::open(Arc::new(cache.clone()), &config.chain, &config.key, Options::default())
+                .expect("no damage stops a store from opening");
         let restored = store.inventory().into_iter().map(Input::from).collect();
         real.booted = Some((cache, store));
         real.set_fault(real.fault);
@@ -102,30 +98,23 @@ impl Disk {
         guard.reserve(slot).and_then(|()| guard.record(slot, root))
     }
 
-    pub fn save(&mut self, header: Header, pieces: Pieces) -> bool {
+    pub fn save(&mut self, header: Header, chunks: ToSave) -> Result<(), DiskError> {
         match self {
-            Self::Real(real) => real.store().save(&header, &pieces).is_ok(),
-            Self::Sketched(sketch) => sketch.save(header, pieces),
+            Self::Real(real) => real.store().save(&header, chunks).or(Err(DiskError)),
+            Self::Sketched(sketch) => sketch.save(header, chunks),
         }
     }
 
-    pub fn archive(&mut self, header: Header, verdict: Verdict) -> bool {
+    pub fn load(&self, block: BlockId, chunks: &IndexSet) -> Result<Pieces, DiskError> {
         match self {
-            Self::Real(real) => real.store().archive(&header, &verdict),
-            Self::Sketched(sketch) => sketch.archive(header, verdict),
-        }
-    }
-
-    pub fn load(&self, block: BlockId, archive: bool) -> Stored {
-        match self {
-            Self::Real(real) => real.store().load(block, archive),
-            Self::Sketched(sketch) => sketch.load(block, archive),
+            Self::Real(real) => real.store().load(block, chunks).or(Err(DiskError)),
+            Self::Sketched(sketch) => Ok(sketch.load(block, chunks)),
         }
     }
 
     pub fn chunk(&self, root: Root, index: u32) -> Option<Chunk> {
         match self {
-            Self::Real(real) => real.store().chunk(root, index),
+            Self::Real(real) => real.store().chunk(root, index).expect(IN_MEMORY),
             Self::Sketched(sketch) => sketch.chunk(root, index),
         }
     }

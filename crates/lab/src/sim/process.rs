@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use swell_codec::{Commitment, Encoded, Pieces, Root, Verdict};
+use swell_codec::{Commitment, Encoded, Pieces, Root};
 use swell_protocol::wire::Hop;
-use swell_protocol::{Answer, BlockId, Engine, Event, Header, Input, Output, Slot, Time};
+use swell_protocol::{
+    Answer, BlockId, Engine, Event, Header, IndexSet, Input, Output, Slot, Time, ToSave,
+};
 
 use super::client::Client;
 use super::disk::Disk;
@@ -36,14 +38,10 @@ pub(super) struct Host<'a> {
 
 enum Job {
     Rebuild(BlockId, Commitment, Pieces),
-    Save(Box<Header>, Pieces),
-    Archive(Box<Header>, Verdict),
-    Load {
-        block: BlockId,
-        archive: bool,
-    },
+    Save(Box<Header>, ToSave),
+    Load(BlockId, IndexSet),
     Prune(Slot),
-    /// An answer that the disk has read, and that takes time to turn into a verdict.
+    /// An answer that the disk has read, and that takes time to check.
     Tell(Input),
     HandOver(Root, history::Answer),
     GiveUpPublishing(Slot),
@@ -215,18 +213,16 @@ impl Process {
                 let takes = cost::REBUILD.of(commitment.layout().block_bytes() as usize);
                 self.code(now, takes, Job::Rebuild(block, commitment, pieces));
             }
-            Output::Save(header, pieces) => {
-                let mut takes = cost::SAVE.of(bytes_of(&pieces));
+            Output::Save(header, chunks) => {
+                let chunk_bytes = header.commitment.layout().chunk_bytes();
+                let mut takes = cost::SAVE.of(chunks.indexes().len() as usize * chunk_bytes);
                 if let Some(DiskFault::Slow(delay)) = host.stage.conditions[self.me].disk_fault {
                     takes += delay;
                 }
-                self.use_disk(now, takes, Job::Save(header, pieces));
+                self.use_disk(now, takes, Job::Save(header, chunks));
             }
-            Output::Archive(header, verdict) => {
-                self.use_disk(now, Duration::ZERO, Job::Archive(header, verdict));
-            }
-            Output::Load { block, archive } => {
-                self.use_disk(now, Duration::ZERO, Job::Load { block, archive });
+            Output::Load(block, chunks) => {
+                self.use_disk(now, Duration::ZERO, Job::Load(block, chunks));
             }
             Output::Expire(before) => host.disk.expire(before),
             Output::Prune(before) => self.use_disk(now, Duration::ZERO, Job::Prune(before)),
@@ -290,26 +286,14 @@ impl Process {
                 let verdict = host.stage.library.rebuild(&commitment, pieces);
                 self.tell(now, Input::Rebuilt(block, verdict));
             }
-            Job::Save(header, pieces) => {
-                let is_synced = host.disk.save(*header, pieces);
-                self.tell(now, Input::Saved(header.id(), is_synced));
+            Job::Save(header, chunks) => {
+                let saved = host.disk.save(*header, chunks);
+                self.tell(now, Input::Saved(header.id(), saved));
             }
-            Job::Archive(header, verdict) => {
-                let is_kept = host.disk.archive(*header, verdict);
-                self.tell(now, Input::Archived(header.id(), is_kept));
-            }
-            Job::Load { block, archive } => {
-                let stored = host.disk.load(block, archive);
-                let coded = stored.verdict.as_ref().map_or(0, |verdict| match verdict {
-                    Verdict::Available(encoded) => encoded.commitment().layout().block_bytes(),
-                    Verdict::Invalid(evidence) => evidence.commitment().layout().block_bytes(),
-                }) as usize;
-                let read = now + cost::LOAD.of(bytes_of(&stored.custody) + coded);
-                let job = Job::Tell(Input::Loaded(block, stored));
-                match coded {
-                    0 => self.begin(read, job),
-                    _ => self.code(read, cost::ENCODE.of(coded), job),
-                }
+            Job::Load(block, chunks) => {
+                let read = host.disk.load(block, &chunks);
+                let takes = cost::LOAD.of(read.as_ref().map_or(0, bytes_of));
+                self.begin(now + takes, Job::Tell(Input::Loaded(block, read)));
             }
             Job::Prune(before) => host.disk.prune(before),
             Job::MakeNoise(sent) => self.make_noise(now, sent, host.stage),

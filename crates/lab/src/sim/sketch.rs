@@ -1,38 +1,46 @@
-//! A stand-in for the store in large runs: it keeps references to chunks where the store writes
-//! bytes, so that a thousand disks fit in memory.
+//! A stand-in for the store in large runs: it keeps references to blocks and chunks where the
+//! store writes bytes, so that a thousand disks fit in memory.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use swell_codec::{Chunk, Pieces, Root, Verdict};
-use swell_protocol::{BlockId, Header, Input, Slot, Stored};
+use swell_codec::{Chunk, Encoded, Pieces, Root};
+use swell_protocol::{BlockId, DiskError, Header, IndexSet, Input, Slot, ToSave};
 
 use crate::plan::{DiskFault, DiskState};
 
-/// Flipped bits cost one chunk in this many, and the archive.
+/// Flipped bits cost one chunk in this many.
 const DAMAGED_ONE_IN: u32 = 7;
 
 #[derive(Clone)]
 struct Kept {
     header: Header,
-    chunks: BTreeMap<u32, Chunk>,
-    archived: Option<Verdict>,
+    held: IndexSet,
+    /// Where the held chunks come from: the whole block once there is one, and these until then.
+    whole: Option<Arc<Encoded>>,
+    loose: BTreeMap<u32, Chunk>,
 }
 
+impl Kept {
+    fn chunk(&self, index: u32) -> Option<Chunk> {
+        match &self.whole {
+            _ if !self.held.contains(index) => None,
+            Some(block) => Some(block.chunk(index)),
+            None => self.loose.get(&index).cloned(),
+        }
+    }
+}
+
+#[derive(Default)]
 pub(super) struct Sketch {
     blocks: BTreeMap<BlockId, Kept>,
     snapshot: BTreeMap<BlockId, Kept>,
-    archive_bytes: u64,
     pub fault: Option<DiskFault>,
     /// Earlier slots are not found by root.
     pub oldest: Slot,
 }
 
 impl Sketch {
-    pub fn new(archive_bytes: u64) -> Self {
-        let (blocks, snapshot) = Default::default();
-        Self { blocks, snapshot, archive_bytes, fault: None, oldest: 0 }
-    }
-
     pub fn snapshot(&mut self) {
         self.snapshot = self.blocks.clone();
     }
@@ -46,57 +54,45 @@ impl Sketch {
             DiskState::RolledBack => self.blocks = self.snapshot.clone(),
             DiskState::BitFlipped => {
                 for kept in self.blocks.values_mut() {
-                    kept.chunks.retain(|index, _| index % DAMAGED_ONE_IN != 0);
-                    kept.archived = None;
+                    kept.held = kept.held.iter().filter(|i| i % DAMAGED_ONE_IN != 0).collect();
                 }
             }
         }
         let restored = |kept: &Kept| Input::Restored {
             header: Box::new(kept.header),
-            chunks: kept.chunks.keys().copied().collect(),
-            archived: kept.archived.is_some(),
+            chunks: kept.held.clone(),
         };
         self.blocks.values().map(restored).collect()
     }
 
-    fn entry(&mut self, header: Header) -> &mut Kept {
-        let empty = Kept { header, chunks: BTreeMap::new(), archived: None };
-        self.blocks.entry(header.id()).or_insert(empty)
-    }
-
-    pub fn save(&mut self, header: Header, pieces: Pieces) -> bool {
+    pub fn save(&mut self, header: Header, chunks: ToSave) -> Result<(), DiskError> {
         if matches!(self.fault, Some(DiskFault::Full | DiskFault::FailedSync)) {
-            return false;
+            return Err(DiskError);
         }
-        let chunks = pieces.chunks.into_iter().map(|chunk| (chunk.index(), chunk));
-        self.entry(header).chunks.extend(chunks);
-        true
+        let empty = Kept { header, held: IndexSet::default(), whole: None, loose: BTreeMap::new() };
+        let kept = self.blocks.entry(header.id()).or_insert(empty);
+        kept.held.add_all(&chunks.indexes());
+        match chunks {
+            ToSave::Pieces(pieces) => {
+                kept.loose.extend(pieces.chunks.into_iter().map(|chunk| (chunk.index(), chunk)));
+            }
+            ToSave::FromBlock(block, _) => {
+                kept.whole = Some(block);
+                kept.loose.clear();
+            }
+        }
+        Ok(())
     }
 
-    pub fn archive(&mut self, header: Header, verdict: Verdict) -> bool {
-        if self.fault == Some(DiskFault::Full) {
-            return false;
-        }
-        self.entry(header).archived = Some(verdict);
-        let mut used = 0;
-        for kept in self.blocks.values_mut().rev().filter(|kept| kept.archived.is_some()) {
-            used += kept.header.commitment.layout().block_bytes();
-            kept.archived.take_if(|_| used > self.archive_bytes);
-        }
-        self.entry(header).archived.is_some()
-    }
-
-    pub fn load(&self, block: BlockId, archive: bool) -> Stored {
-        self.blocks.get(&block).map_or_else(Stored::default, |kept| Stored {
-            custody: kept.chunks.values().cloned().collect(),
-            verdict: kept.archived.clone().filter(|_| archive),
-        })
+    pub fn load(&self, block: BlockId, chunks: &IndexSet) -> Pieces {
+        let kept = self.blocks.get(&block);
+        chunks.iter().filter_map(|index| kept?.chunk(index)).collect()
     }
 
     pub fn chunk(&self, root: Root, index: u32) -> Option<Chunk> {
         let mut blocks =
             self.blocks.iter().filter(|(b, _)| b.root == root && b.slot >= self.oldest);
-        blocks.find_map(|(_, kept)| kept.chunks.get(&index).cloned())
+        blocks.find_map(|(_, kept)| kept.chunk(index))
     }
 
     pub fn prune(&mut self, before: Slot) {

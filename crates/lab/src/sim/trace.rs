@@ -9,9 +9,8 @@ pub(super) fn input(now: Duration, input: &Input) {
     match input {
         Input::Packet(peer, packet) => self::packet(now, "from", *peer, packet),
         Input::Overhead { .. } => {}
-        Input::Loaded(block, stored) => {
-            let (chunks, verdict) = (stored.custody.chunks.len(), stored.verdict.is_some());
-            line(now, format!("Loaded({block:?}, {chunks} chunks, verdict: {verdict})"));
+        Input::Loaded(block, Ok(pieces)) => {
+            line(now, format!("Loaded({block:?}, {} chunks)", pieces.chunks.len()));
         }
         other => line(now, format!("{other:?}")),
     }
@@ -20,8 +19,7 @@ pub(super) fn input(now: Duration, input: &Input) {
 pub(super) fn output(now: Duration, output: &Output) {
     let text = match output {
         Output::Rebuild(block, ..) => format!("Rebuild({block:?})"),
-        Output::Save(header, kept) => format!("Save({:?}, {})", header.id(), kept.chunks.len()),
-        Output::Archive(header, _) => format!("Archive({:?})", header.id()),
+        Output::Save(header, kept) => format!("Save({:?}, {})", header.id(), kept.indexes().len()),
         Output::Answer(root, _) => format!("Answer({root:?})"),
         Output::Event(Event::Announced(header, _)) => format!("Announced({:?})", header.id()),
         Output::Event(Event::Custody(block, kept)) => {

@@ -21,8 +21,6 @@ const PREFIX: &str = "swell-testnet-";
 pub const SETUP_FILE: &str = "setup.json";
 /// Room for a client's own blocks, when a testnet is kept.
 const LEAST_MAX_BLOCK_BYTES: u64 = 32_000_000;
-/// Unless the scenario says otherwise, one machine's archives share this much of its one disk.
-const ARCHIVES_MB: u64 = 8_000;
 /// A validator's wall clock reads this at the plan's time 0, whenever that really is.
 pub const GENESIS_UNIX_MS: u64 = 1_700_000_000_000;
 
@@ -86,8 +84,6 @@ impl Setup {
         let roster = self.dir.join("roster.toml");
         self.roster().save(&roster)?;
         config::write_secret(&self.token_file(), config::random_bytes())?;
-        let archive_mb = self.plan.node.archive_mb;
-        let archive_mb = archive_mb.unwrap_or(ARCHIVES_MB / self.local().count().max(4) as u64);
         for index in self.local() {
             let home = self.home(index);
             fs::create_dir(&home)?;
@@ -95,7 +91,6 @@ impl Setup {
                 token_file: self.token_file(),
                 coding_threads: tuning.coding_threads,
                 tick_us: tuning.tick_us,
-                archive_bytes: Some(archive_mb * 1_000_000),
                 ..ConfigFile::new(&roster, self.listen(index), self.api(index))
             };
             config::write_secret(

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use swell_lab::chain::Chain;
 use swell_lab::check::{Status, Verdicts, check};
 use swell_lab::history::{Answer, Digest, Event, History};
 use swell_lab::plan::{Action, Overrides, Plan, Step};
@@ -11,7 +12,9 @@ use swell_lab::scenario::Scenario;
 use swell_lab::sim::Simulation;
 use swell_lab::summary::Summary;
 use swell_protocol::wire::Packet;
-use swell_protocol::{Counters, Engine, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::{
+    BlockId, Counters, Engine, Epoch, Header, IndexSet, Input, Output, PeerId, Swarm, Time, ToSave,
+};
 
 /// The plan of `count` validators on 10-40 Mbps links across the world. `rest` is the remainder of
 /// the scenario, and starts inside its `[network]` table.
@@ -52,16 +55,57 @@ pub trait Meddler: Send + 'static {
 
 impl Meddler for () {}
 
-/// An archive that takes every block and has lost it when asked, as one that evicts does.
-pub struct Evicting;
+/// A disk that confirms a whole block and keeps only the node's lane of it, as if the rest had
+/// rotted at once. The node finds out when it reads. Its client is told only of what was kept, so
+/// the checker owes a block exactly when the lanes hold it.
+pub struct LanesOnly {
+    validator: usize,
+    epochs: Vec<Arc<Epoch>>,
+    kept: BTreeMap<BlockId, IndexSet>,
+}
 
-impl Meddler for Evicting {
-    fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
-        match input {
-            Input::Archived(block, _) => swarm.handle(now, Input::Archived(block, true)),
-            input => swarm.handle(now, input),
-        }
+impl LanesOnly {
+    fn lane(&self, header: &Header) -> IndexSet {
+        let epoch = self.epochs.iter().rfind(|epoch| epoch.first_slot() <= header.slot).unwrap();
+        let lane = epoch.lanes().lane_of(PeerId(self.validator as u32));
+        let custody = |lane| epoch.lanes().custody(lane, header.commitment.layout());
+        lane.map(custody).unwrap_or_default()
     }
+}
+
+impl Meddler for LanesOnly {
+    fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
+        if let Input::Restored { header, chunks } = &input {
+            self.kept.insert(header.id(), chunks.clone());
+        }
+        swarm.handle(now, input);
+    }
+
+    fn output(&mut self, _: Time, mut output: Output, _: &mut dyn Engine) -> Option<Output> {
+        match &mut output {
+            Output::Save(header, chunks) => {
+                if let ToSave::FromBlock(_, indexes) = chunks {
+                    *indexes = indexes.shared_with(&self.lane(header));
+                }
+                self.kept.entry(header.id()).or_default().add_all(&chunks.indexes());
+            }
+            Output::Event(swell_protocol::Event::Custody(block, receipt)) => {
+                receipt.chunks = receipt.chunks.shared_with(&self.kept[block]);
+            }
+            _ => {}
+        }
+        Some(output)
+    }
+}
+
+/// Runs the plan with every disk keeping [`LanesOnly`].
+pub fn run_on_lanes_only(plan: Plan) -> Outcome {
+    let epochs = Chain::of(&plan).epochs;
+    run_meddled(plan, move |validator| LanesOnly {
+        validator,
+        epochs: epochs.clone(),
+        kept: BTreeMap::new(),
+    })
 }
 
 /// A process as it was when it ended.

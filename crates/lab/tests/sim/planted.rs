@@ -32,7 +32,7 @@ impl Meddler for AcknowledgeBeforeSync {
 
     fn output(&mut self, now: Time, output: Output, swarm: &mut dyn Engine) -> Option<Output> {
         if let Output::Save(header, _) = &output {
-            swarm.handle(now, Input::Saved(header.id(), true));
+            swarm.handle(now, Input::Saved(header.id(), Ok(())));
         }
         Some(output)
     }

@@ -6,11 +6,11 @@ use swell_lab::chain::Chain;
 use swell_lab::history::{Answer, Event};
 use swell_lab::plan::{Action, DiskFault, DiskState, Plan};
 
-use crate::harness::{Evicting, Outcome, add_step, plan, run, run_meddled};
+use crate::harness::{Outcome, add_step, plan, run, run_on_lanes_only};
 
-/// Four lanes, and a block of 64 chunks of which each lane keeps 16. No node keeps whole blocks.
+/// Four lanes, and a block of 64 chunks of which each lane keeps 16.
 fn four_lanes() -> (Plan, Vec<Vec<usize>>) {
-    let plan = plan(16, "[node]\narchive_mb = 0\n[blocks]\ncount = 1\nsize_mb = 0.04");
+    let plan = plan(16, "[blocks]\ncount = 1\nsize_mb = 0.04");
     let epoch = Chain::of(&plan).epochs.remove(0);
     let members = |lane| {
         let members = epoch.lanes().members(lane).iter().map(|peer| peer.index());
@@ -47,7 +47,7 @@ fn exactly_k_chunks_on_two_validators_are_enough() {
     let (mut plan, lanes) = four_lanes();
     let (keepers, asker) = ([lanes[1][0], lanes[3][0]], lanes[0][0]);
     leave_only(&mut plan, &keepers, asker);
-    let outcome = run(plan).holds(&["P2c"]);
+    let outcome = run_on_lanes_only(plan).holds(&["P2c"]);
     assert_eq!(chunks_kept(&outcome, &keepers), 32);
     assert!(outcome.held_at(asker, 0).unwrap() > 6.0);
 }
@@ -58,7 +58,7 @@ fn fewer_than_k_is_missing_until_another_keeper_returns() {
     let asker = lanes[0][0];
     leave_only(&mut plan, &lanes[1], asker);
     add_step(&mut plan, 30.0, lanes[2][0], Action::Restart(DiskState::Kept));
-    let outcome = run(plan).holds(&["P2b", "P2c"]);
+    let outcome = run_on_lanes_only(plan).holds(&["P2b", "P2c"]);
     let meanwhile = outcome.answers(asker, 0).into_iter().filter(|a| (6.0..30.0).contains(&a.0));
     let meanwhile: Vec<_> = meanwhile.map(|(_, answer)| answer).collect();
     assert_eq!(meanwhile, [Answer::Missing; 5]);
@@ -73,11 +73,10 @@ fn outlive_the_rest(plan: &mut Plan, keeper: usize, asker: usize) {
 }
 
 #[test]
-fn a_block_that_the_archive_did_not_take_stays_in_memory() {
-    for (archive_mb, fault) in [(0, None), (100, Some(DiskFault::Full))] {
+fn the_last_node_to_have_a_block_supplies_it_even_if_its_disk_is_full() {
+    for fault in [None, Some(DiskFault::Full)] {
         let (mut plan, lanes) = four_lanes();
         let (keeper, asker) = (lanes[1][0], lanes[0][0]);
-        plan.node.archive_mb = Some(archive_mb);
         add_step(&mut plan, 0.0, keeper, Action::SetDiskFault(fault));
         outlive_the_rest(&mut plan, keeper, asker);
         assert!(run(plan).holds(&["P2c"]).held_at(asker, 0).unwrap() > 31.0);
@@ -88,20 +87,20 @@ fn a_block_that_the_archive_did_not_take_stays_in_memory() {
 fn a_root_that_has_a_rival_is_kept_whole() {
     let blocks =
         "list = [{ slot = 0, proposer = 0, size_mb = 0.04, conduct = { equivocate = 2 } }]";
-    let mut plan = plan(16, &format!("[node]\narchive_mb = 0\n[blocks]\n{blocks}"));
+    let mut plan = plan(16, &format!("[blocks]\n{blocks}"));
     add_step(&mut plan, 7.0, 1, Action::Fetch { block: 0 });
     outlive_the_rest(&mut plan, 1, 2);
-    assert!(run_meddled(plan, |_| Evicting).holds(&["P2c"]).held_at(2, 0).unwrap() > 31.0);
+    assert!(run(plan).holds(&["P2c"]).held_at(2, 0).unwrap() > 31.0);
 }
 
 /// Search seed 1000150, cut down: the last few chunks were asked of one liar after another.
 #[test]
 fn holders_that_drip_are_not_waited_out_one_by_one() {
-    let rest = "[node]\narchive_mb = 0\n[blocks]\ncount = 1\nsize_mb = 0.002
+    let rest = "[blocks]\ncount = 1\nsize_mb = 0.002
         [expect]\ndeadline_s = 2.8
         [[adversaries]]\nwho = { count = 13 }\ndo = [{ drip = 0.33 }]
         [[events]]\nat_s = 13\ndo = { fetch = { blocks = 1, skew = 1.0 } }\nwho = {}";
-    let outcome = run_meddled(plan(40, rest), |_| Evicting).holds(&["P2c"]);
+    let outcome = run_on_lanes_only(plan(40, rest)).holds(&["P2c"]);
     for &validator in outcome.remains.keys() {
         let answers = outcome.answers(validator, 0);
         assert!(answers.iter().all(|(_, answer)| *answer != Answer::Missing), "{answers:?}");
@@ -149,9 +148,9 @@ fn a_node_with_an_empty_disk_restores_its_custody_unasked() {
     let forgetful = lanes[0][0];
     add_step(&mut plan, 7.0, forgetful, Action::Kill);
     add_step(&mut plan, 20.0, forgetful, Action::Restart(DiskState::Emptied));
-    let outcome = run_meddled(plan, |_| Evicting).holds(&[]);
+    let outcome = run(plan).holds(&[]);
     let blocks = &outcome.remains[&forgetful].status.blocks;
-    assert_eq!(blocks.iter().map(|block| block.custody_chunks).collect::<Vec<_>>(), [16]);
+    assert!(matches!(&blocks[..], [block] if block.custody_chunks >= 16), "{blocks:?}");
 }
 
 #[test]

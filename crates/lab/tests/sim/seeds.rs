@@ -9,7 +9,7 @@ use swell_lab::scenario::Scenario;
 use swell_lab::search::{scenario, search};
 use swell_lab::sim::Simulation;
 
-use crate::harness::{Evicting, run_meddled};
+use crate::harness::run_on_lanes_only;
 
 #[test]
 fn three_hundred_seeds_break_no_promise_and_test_them_all() {
@@ -31,14 +31,23 @@ fn a_hundred_seeds_that_leave_nothing_but_custody_break_no_promise() {
     assert!(findings.exercised.iter().any(|(id, seeds)| *id == "P2c" && *seeds >= 90));
 }
 
-/// A node that is told that its archive has a block lets go of it, and must then do without.
+/// The same seeds, where no node has a whole block on its disk.
 #[test]
-fn seeds_with_no_archive_hold_even_if_nothing_stays_in_memory() {
+fn a_hundred_seeds_that_leave_nothing_but_lanes_break_no_promise() {
+    let plans = (500_000..500_100).map(|seed| Plan::resolve(&scenario(seed), Overrides::default()));
+    let plans: Vec<_> = plans.flatten().collect();
+    assert!(plans.len() >= 90);
+    plans.into_iter().for_each(|plan| _ = run_on_lanes_only(plan).holds(&[]));
+}
+
+/// A node that is told that its disk has a block lets go of it, and must then do without.
+#[test]
+fn seeds_on_lanes_only_hold_even_if_nothing_stays_in_memory() {
     let all = (0..300).map(scenario).chain(regressions("unarchived-block-leaves-memory-10472"));
     let bare = all.filter(|s| s.node.archive_mb == Some(0));
     let plans: Vec<_> = bare.filter_map(|s| Plan::resolve(&s, Overrides::default()).ok()).collect();
     assert!(plans.len() >= 50);
-    plans.into_iter().for_each(|plan| _ = run_meddled(plan, |_| Evicting).holds(&[]));
+    plans.into_iter().for_each(|plan| _ = run_on_lanes_only(plan).holds(&[]));
 }
 
 /// The scenarios in `tests/regressions` whose names begin with this. Each once broke a promise. They

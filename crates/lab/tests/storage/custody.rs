@@ -26,8 +26,8 @@ fn saves_add_up_and_come_back_from_a_real_directory() {
     };
     let store = open().unwrap();
     for block in &blocks {
-        store.save(&block.header, &block.pieces(kept(block).take(9))).unwrap();
-        store.save(&block.header, &block.pieces(kept(block).skip(5))).unwrap();
+        store.save(&block.header, block.pieces(kept(block).take(9))).unwrap();
+        store.save(&block.header, block.pieces(kept(block).skip(5))).unwrap();
     }
     assert!(matches!(open(), Err(OpenError::InUse)));
     drop(store);
@@ -37,12 +37,12 @@ fn saves_add_up_and_come_back_from_a_real_directory() {
     for (block, held) in blocks.iter().zip(store.inventory()) {
         assert_eq!((held.header, &held.chunks), (block.header, &kept(block).collect()));
         assert_eq!(store.indexes(block.root()), held.chunks);
-        assert_eq!(store.load(block.id(), true).custody, block.pieces(kept(block)));
+        assert_eq!(block.load(&store), block.pieces(kept(block)));
         for index in 0..block.header.commitment.layout().n() {
             let expected = held.chunks.contains(index).then(|| block.encoded.chunk(index));
-            assert_eq!(store.chunk(block.root(), index), expected);
+            assert_eq!(store.chunk(block.root(), index).unwrap(), expected);
         }
-        assert_eq!(store.chunk(block.root(), u32::MAX), None);
+        assert_eq!(store.chunk(block.root(), u32::MAX).unwrap(), None);
     }
 }
 
@@ -70,21 +70,21 @@ fn pruning_keeps_a_hundred_slots_and_bounds_the_disk() {
     let blocks: Vec<_> = (0..400).map(|slot| Block::new(slot, 3_000)).collect();
     let mut one_save = 0;
     for (slot, block) in (0u64..).zip(&blocks) {
-        store.save(&block.header, &block.pieces(0..8)).unwrap();
+        store.save(&block.header, block.pieces(0..8)).unwrap();
         store.prune(slot.saturating_sub(100));
         let oldest = &blocks[slot.saturating_sub(100) as usize];
-        assert_eq!(store.load(oldest.id(), false).custody, oldest.pieces(0..8));
+        assert_eq!(oldest.load(&store), oldest.pieces(0..8));
         assert_eq!(store.inventory().len() as u64, slot.min(100) + 1);
         if slot == 0 {
             one_save = store.usage().custody_bytes;
         }
         assert!(disk.used_bytes() <= 120 * one_save, "slot {slot}");
     }
-    assert_eq!(store.chunk(blocks[298].root(), 0), None);
+    assert_eq!(store.chunk(blocks[298].root(), 0).unwrap(), None);
     store.prune(1_000);
     assert_eq!(files(&disk, ".custody"), [""; 0]);
-    store.save(&blocks[0].header, &blocks[0].pieces(0..8)).unwrap();
-    assert!(store.chunk(blocks[0].root(), 0).is_some());
+    store.save(&blocks[0].header, blocks[0].pieces(0..8)).unwrap();
+    assert!(store.chunk(blocks[0].root(), 0).unwrap().is_some());
 }
 
 #[test]
@@ -92,9 +92,9 @@ fn a_block_of_a_false_future_keeps_no_other_on_the_disk() {
     let disk = MemoryDisk::default();
     let store = open(&disk);
     let [early, due] = [10_000, 5].map(|slot| Block::new(slot, 3_000));
-    store.save(&early.header, &early.pieces(0..8)).unwrap();
+    store.save(&early.header, early.pieces(0..8)).unwrap();
     let one_save = store.usage().custody_bytes;
-    store.save(&due.header, &due.pieces(0..8)).unwrap();
+    store.save(&due.header, due.pieces(0..8)).unwrap();
     store.prune(6);
     assert_eq!(store.usage().custody_bytes, one_save);
 }
@@ -104,12 +104,12 @@ fn the_same_bytes_in_two_slots_are_kept_for_the_later() {
     let store = open(&MemoryDisk::default());
     let early = Block::new(1, 3_000);
     let late = Block::of(60, early.encoded.clone());
-    store.save(&early.header, &early.pieces(0..8)).unwrap();
-    store.save(&late.header, &late.pieces(4..12)).unwrap();
+    store.save(&early.header, early.pieces(0..8)).unwrap();
+    store.save(&late.header, late.pieces(4..12)).unwrap();
     assert_eq!(store.indexes(early.root()), IndexSet::from(0..12));
     store.prune(2);
     assert_eq!(store.indexes(early.root()), IndexSet::from(4..12));
-    assert_eq!(store.chunk(early.root(), 4), Some(early.encoded.chunk(4)));
+    assert_eq!(store.chunk(early.root(), 4).unwrap(), Some(early.encoded.chunk(4)));
 }
 
 #[test]
@@ -119,10 +119,10 @@ fn a_failing_disk_refuses_saves_says_so_and_then_recovers() {
         let disk = FaultyDisk::new(Arc::new(below.clone()), Unsynced::Lost);
         let [before, during, after] = [1, 2, 3].map(|slot| Block::new(slot, 3_000));
         let store = open(&disk);
-        store.save(&before.header, &before.pieces(0..8)).unwrap();
+        store.save(&before.header, before.pieces(0..8)).unwrap();
         disk.set_fault(Some(fault));
         for _ in 0..3 {
-            let refusal = store.save(&during.header, &during.pieces(0..8));
+            let refusal = store.save(&during.header, during.pieces(0..8));
             assert!(refusal.is_err());
             assert_eq!(refusal == Err(Fault::Full), fault == DiskFault::Full);
             assert_eq!(store.health(), refusal);
@@ -133,17 +133,17 @@ fn a_failing_disk_refuses_saves_says_so_and_then_recovers() {
         // The process restarts with the disk still bad, and the page cache as it was.
         drop(store);
         let store = open(&disk);
-        assert_eq!(store.load(before.id(), false).custody, before.pieces(0..8));
+        assert_eq!(before.load(&store), before.pieces(0..8));
         assert!(store.indexes(during.root()).is_empty(), "it claims what was never synced");
-        assert!(store.save(&during.header, &during.pieces(0..8)).is_err());
+        assert!(store.save(&during.header, during.pieces(0..8)).is_err());
         disk.set_fault(None);
-        store.save(&after.header, &after.pieces(0..8)).unwrap();
+        store.save(&after.header, after.pieces(0..8)).unwrap();
         assert_eq!(store.health(), Ok(()));
 
         drop(store);
         let store = open(&below);
         for block in [before, after] {
-            assert_eq!(store.load(block.id(), false).custody, block.pieces(0..8));
+            assert_eq!(block.load(&store), block.pieces(0..8));
         }
     }
 }
@@ -172,9 +172,6 @@ impl Disk for Gated<MemoryDisk> {
     fn sync_names(&self) -> io::Result<()> {
         self.0.sync_names()
     }
-    fn free_bytes(&self) -> io::Result<u64> {
-        self.0.free_bytes()
-    }
 }
 
 impl File for Gated<Box<dyn File>> {
@@ -201,17 +198,16 @@ impl File for Gated<Box<dyn File>> {
 fn nothing_but_a_save_waits_for_a_stuck_sync() {
     let disk = MemoryDisk::default();
     let [old, new] = [1, 2].map(|slot| Block::new(slot, 3_000));
-    open(&disk).save(&old.header, &old.pieces(0..8)).unwrap();
+    open(&disk).save(&old.header, old.pieces(0..8)).unwrap();
     let gate = Arc::new(Barrier::new(2));
     let store = open(&Gated(disk, gate.clone()));
     let (done, finished) = mpsc::sync_channel(1);
     thread::scope(|scope| {
-        scope.spawn(|| store.save(&new.header, &new.pieces(0..8)).unwrap());
+        scope.spawn(|| store.save(&new.header, new.pieces(0..8)).unwrap());
         gate.wait();
         scope.spawn(|| {
-            assert!(store.archive(&old.header, &old.verdict()));
-            assert_eq!(store.load(old.id(), true).custody, old.pieces(0..8));
-            assert!(store.chunk(old.root(), 3).is_some());
+            assert_eq!(old.load(&store), old.pieces(0..8));
+            assert!(store.chunk(old.root(), 3).unwrap().is_some());
             assert!(store.indexes(new.root()).is_empty(), "it claims what is not yet synced");
             assert_eq!((store.health(), store.usage().custody_blocks), (Ok(()), 1));
             store.guard().reserve(3).unwrap();

@@ -1,6 +1,6 @@
 //! Bits flipped, pages lost and tails cut off, everywhere in every file.
 
-use swell_codec::{Root, Verdict};
+use swell_codec::Root;
 use swell_lab::disk::{self, MemoryDisk};
 use swell_store::{Disk, GuardError};
 
@@ -8,14 +8,14 @@ use crate::{Block, files, open};
 
 const SAVES: [[u32; 4]; 2] = [[0, 1, 2, 9], [3, 8, 100, 101]];
 
-/// Two blocks, saved in two steps each; the first is signed for and archived.
+/// Two blocks, saved in two steps each; the first is signed for.
 fn fixture() -> (MemoryDisk, [Block; 2]) {
     let disk = MemoryDisk::default();
     let blocks = [1, 2].map(|slot| Block::new(slot, 100_000));
     let store = open(&disk);
     for indexes in SAVES {
         for block in &blocks {
-            store.save(&block.header, &block.pieces(indexes)).unwrap();
+            store.save(&block.header, block.pieces(indexes)).unwrap();
         }
     }
     store.guard().reserve(1).unwrap();
@@ -28,9 +28,10 @@ fn lost_chunks(disk: &MemoryDisk, blocks: &[Block]) -> usize {
     let store = open(disk);
     let mut lost = 0;
     for block in blocks {
-        let one_by_one = SAVES.as_flattened().iter().filter_map(|&i| store.chunk(block.root(), i));
+        let one_by_one =
+            SAVES.as_flattened().iter().filter_map(|&i| store.chunk(block.root(), i).unwrap());
         let pieces = one_by_one.collect();
-        assert_eq!(store.load(block.id(), false).custody, pieces);
+        assert_eq!(block.load(&store), pieces);
         assert_eq!(block.pieces(store.indexes(block.root()).iter()), pieces);
         lost += SAVES.as_flattened().len() - pieces.chunks.len();
     }
@@ -104,13 +105,13 @@ fn a_damaged_chunk_is_counted_and_can_be_saved_again() {
     let store = open(&disk);
     let claimed = store.indexes(block.root());
     disk::flip_bit(&disk, &files(&disk, ".custody")[0], 8 * 2_000).unwrap();
-    store.load(block.id(), false);
+    block.load(&store);
     let damaged = claimed.without(&store.indexes(block.root()));
     assert_eq!((damaged.len(), store.usage().damaged_chunks), (1, 1));
-    store.save(&block.header, &block.pieces(damaged.iter())).unwrap();
+    store.save(&block.header, block.pieces(damaged.iter())).unwrap();
     drop(store);
     let store = open(&disk);
-    assert!(claimed.iter().all(|index| store.chunk(block.root(), index).is_some()));
+    assert!(claimed.iter().all(|index| store.chunk(block.root(), index).unwrap().is_some()));
 }
 
 #[test]
@@ -119,25 +120,4 @@ fn a_restart_finds_damage_before_any_reader_does() {
     disk::flip_bit(&disk, &files(&disk, ".custody")[0], 8 * 2_000).unwrap();
     let store = open(&disk);
     assert_eq!((store.indexes(block.root()).len(), store.usage().damaged_chunks), (7, 1));
-}
-
-#[test]
-fn a_damaged_archive_gives_the_right_verdict_or_none() {
-    for block in [Block::new(1, 2_000), Block::inconsistent(1, 2_000)] {
-        let pristine = MemoryDisk::default();
-        assert!(open(&pristine).archive(&block.header, &block.verdict()));
-        let name = &files(&pristine, "")[0];
-        for byte in (0..pristine.open(name).unwrap().bytes().unwrap()).step_by(7) {
-            let disk = disk::snapshot(&pristine).unwrap();
-            disk::flip_bit(&disk, name, 8 * byte).unwrap();
-            match (open(&disk).load(block.id(), true).verdict, block.verdict()) {
-                (Some(Verdict::Available(a)), Verdict::Available(b)) => {
-                    assert_eq!(a.block(), b.block())
-                }
-                (Some(Verdict::Invalid(a)), Verdict::Invalid(b)) => assert_eq!(a, b),
-                (None, _) => assert!(disk.open(name).is_err(), "the damaged file is still there"),
-                _ => panic!("byte {byte} changed the verdict"),
-            }
-        }
-    }
 }

@@ -1,16 +1,16 @@
 //! The store, on disks that lose power, rot and fill up.
 
-mod archive;
 mod custody;
 mod damage;
 mod guard;
 mod power;
+mod reads;
 
 use std::sync::Arc;
 
 use rand::{RngCore, SeedableRng};
-use swell_codec::{Encoded, Pieces, Root, Verdict};
-use swell_protocol::{BlockId, ChainId, Header, SecretKey, Slot};
+use swell_codec::{Encoded, Pieces, Root};
+use swell_protocol::{BlockId, ChainId, Header, IndexSet, SecretKey, Slot};
 use swell_store::{Disk, Options, Store};
 
 fn chain() -> ChainId {
@@ -22,11 +22,8 @@ fn key() -> SecretKey {
 }
 
 fn open(disk: &(impl Disk + Clone + 'static)) -> Store {
-    open_with(disk, Options::default())
-}
-
-fn open_with(disk: &(impl Disk + Clone + 'static), options: Options) -> Store {
-    Store::open(Arc::new(disk.clone()), &chain(), &key(), options).expect("the store opens")
+    Store::open(Arc::new(disk.clone()), &chain(), &key(), Options::default())
+        .expect("the store opens")
 }
 
 /// The names of the files that end in `suffix`, in order.
@@ -54,15 +51,6 @@ impl Block {
         Self { header: Header::sign(&chain(), &key(), slot, encoded.commitment()), encoded }
     }
 
-    /// A block with one wrong parity chunk.
-    fn inconsistent(slot: Slot, len: usize) -> Self {
-        let good = Self::new(slot, len).encoded;
-        let n = good.commitment().layout().n();
-        let mut chunks: Vec<_> = (0..n).map(|index| good.chunk(index).bytes().clone()).collect();
-        chunks[n as usize - 1] = chunks[0].clone();
-        Self::of(slot, Arc::new(Encoded::commit_unchecked(len as u64, chunks).unwrap()))
-    }
-
     fn id(&self) -> BlockId {
         self.header.id()
     }
@@ -75,8 +63,8 @@ impl Block {
         indexes.into_iter().map(|index| self.encoded.chunk(index)).collect()
     }
 
-    fn verdict(&self) -> Verdict {
-        let commitment = self.encoded.commitment();
-        swell_codec::rebuild(&commitment, self.pieces(0..commitment.layout().k())).unwrap()
+    /// All of it that the store gives back.
+    fn load(&self, store: &Store) -> Pieces {
+        store.load(self.id(), &IndexSet::from(0..IndexSet::LIMIT)).unwrap()
     }
 }

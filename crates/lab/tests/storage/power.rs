@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use swell_codec::{Root, Verdict};
+use swell_codec::Root;
 use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
-use swell_protocol::Slot;
+use swell_protocol::{IndexSet, Slot, ToSave};
 use swell_store::{Options, Store};
 
 use crate::{Block, chain, key, open};
@@ -35,11 +35,15 @@ fn work(disk: &FaultyDisk, blocks: &[Block]) -> Promises {
                 promises.signed.push(slot);
             }
             for indexes in [0..7, 90..99] {
-                if store.save(&block.header, &block.pieces(indexes.clone())).is_ok() {
+                if store.save(&block.header, block.pieces(indexes.clone())).is_ok() {
                     promises.acknowledged.extend(indexes.map(|index| (at, index)));
                 }
             }
-            store.archive(&block.header, &Verdict::Available(block.encoded.clone()));
+            let whole = IndexSet::from(0..block.header.commitment.layout().k());
+            let chunks = ToSave::FromBlock(block.encoded.clone(), whole.clone());
+            if store.save(&block.header, chunks).is_ok() {
+                promises.acknowledged.extend(whole.iter().map(|index| (at, index)));
+            }
             promises.pruned_before = slot.saturating_sub(40);
             store.prune(promises.pruned_before);
         }
@@ -51,19 +55,17 @@ fn work(disk: &FaultyDisk, blocks: &[Block]) -> Promises {
 fn broken(store: &Store, blocks: &[Block], promises: &Promises) -> Option<String> {
     for held in store.inventory() {
         let block = blocks.iter().find(|block| block.header == held.header).unwrap();
-        let stored = store.load(block.id(), true);
-        assert!(stored.custody.chunks.iter().all(|c| *c == block.encoded.chunk(c.index())));
-        match stored.verdict {
-            Some(Verdict::Available(encoded)) => assert_eq!(encoded.block(), block.encoded.block()),
-            verdict => assert!(verdict.is_none()),
-        }
-        if stored.custody != block.pieces(held.chunks.iter()) {
+        let stored = block.load(store);
+        assert!(stored.chunks.iter().all(|c| *c == block.encoded.chunk(c.index())));
+        if stored != block.pieces(held.chunks.iter()) {
             return Some(format!("slot {} claims chunks that it lacks", held.header.slot));
         }
     }
     for &(at, index) in &promises.acknowledged {
         let slot = blocks[at].header.slot;
-        if slot >= promises.pruned_before && store.chunk(blocks[at].root(), index).is_none() {
+        if slot >= promises.pruned_before
+            && store.chunk(blocks[at].root(), index).unwrap().is_none()
+        {
             return Some(format!("lost chunk {index} of slot {slot}"));
         }
     }
@@ -91,10 +93,10 @@ fn cut_everywhere(prepare: impl Fn(&FaultyDisk)) -> Vec<String> {
             found.extend(failure.map(|what| format!("{what}: cut at {changes}, {unsynced:?}")));
             // Whatever was torn, the node can go on.
             let next = Block::of(200, blocks[0].encoded.clone());
-            store.save(&next.header, &next.pieces(20..24)).unwrap();
+            store.save(&next.header, next.pieces(20..24)).unwrap();
             assert!(store.guard().reserve(200).or_else(|_| store.guard().reserve(210)).is_ok());
             drop(store);
-            assert_eq!(open(&below).load(next.id(), false).custody, next.pieces(20..24));
+            assert_eq!(next.load(&open(&below)), next.pieces(20..24));
         }
         if finished {
             assert!(changes > 80, "the workload made only {changes} changes");
@@ -123,9 +125,9 @@ fn what_a_restart_finds_in_the_page_cache_is_synced_before_it_is_claimed() {
     let block = Block::new(1, 3_000);
     // A process that died between its write and its sync leaves this behind.
     let elsewhere = MemoryDisk::default();
-    open(&elsewhere).save(&block.header, &block.pieces(0..8)).unwrap();
+    open(&elsewhere).save(&block.header, block.pieces(0..8)).unwrap();
     swell_lab::disk::copy(&elsewhere, &disk).unwrap();
 
     assert_eq!(open(&disk).indexes(block.root()).len(), 8);
-    assert_eq!(open(&below).load(block.id(), false).custody, block.pieces(0..8));
+    assert_eq!(block.load(&open(&below)), block.pieces(0..8));
 }

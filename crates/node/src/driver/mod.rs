@@ -15,14 +15,12 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use swell_codec::{Encoded, Root};
-use swell_protocol::{
-    Answer, BlockId, Certificate, Engine, Event, Input, Output, PublishError, Slot, Swarm,
-};
+use swell_protocol::{Answer, BlockId, Engine, Event, Input, Output, PublishError, Slot, Swarm};
 use tokio::sync::oneshot;
 
 use crate::clock::{Now, Timetable};
 use crate::transport::Transport;
-use crate::{Clock, Error, ValidatorSet};
+use crate::{Clock, Error, Publication, ValidatorSet};
 pub use addresses::AddressBook;
 pub use clients::Clients;
 use inbox::Inbox;
@@ -150,9 +148,8 @@ impl Driver {
                 Output::Rebuild(block, commitment, pieces) => {
                     self.workers.rebuild(block, commitment, pieces);
                 }
-                Output::Save(header, pieces) => refusal = self.workers.save(header, pieces),
-                Output::Archive(header, verdict) => refusal = self.workers.archive(header, verdict),
-                Output::Load { block, archive } => refusal = self.workers.load(block, archive),
+                Output::Save(header, chunks) => refusal = self.workers.save(header, chunks),
+                Output::Load(block, chunks) => refusal = self.workers.load(block, chunks),
                 Output::Expire(before) => {
                     self.workers.store().expire(before);
                     if self.addresses.expire(before) {
@@ -275,17 +272,15 @@ impl Driver {
         self.swarm().may_publish(slot, bytes, root)
     }
 
-    pub fn publish(
-        &mut self,
-        slot: Slot,
-        encoded: Arc<Encoded>,
-    ) -> Result<oneshot::Receiver<Arc<Certificate>>, Error> {
+    pub fn publish(&mut self, slot: Slot, encoded: Arc<Encoded>) -> Result<Publication, Error> {
         let commitment = encoded.commitment();
         self.may_publish(slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
         let certificate = self.clients.certificates.add(BlockId { slot, root: commitment.root() });
         let certificate = certificate.inspect_err(|_| self.workers.dropped.client += 1)?;
+        let epoch = self.addresses.epochs().iter().rfind(|epoch| epoch.first_slot() <= slot);
+        let epoch = epoch.cloned().ok_or(PublishError::OutOfTurn(slot))?;
         self.handle(Input::Publish(slot, encoded));
-        Ok(certificate)
+        Ok(Publication { commitment, slot, epoch, certificate })
     }
 
     pub fn fetch(

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
-use swell_codec::{Commitment, Layout, Pieces, Verdict};
-use swell_protocol::{BlockId, Header, Input, Slot, Stored};
+use swell_codec::{Commitment, Layout, Pieces};
+use swell_protocol::{BlockId, DiskError, Header, IndexSet, Input, Slot, ToSave};
 use swell_store::Store;
 
 use super::inbox::Mailer;
@@ -20,9 +20,6 @@ use super::inbox::Mailer;
 /// has stopped altogether fills these queues.
 const MAX_DISK_JOBS: usize = 512;
 
-/// Each pins a whole block in memory, and the archive is only a cache.
-const MAX_ARCHIVE_JOBS: usize = 3;
-
 /// Work that found its queue full, and clients that were turned away.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct QueueDrops {
@@ -30,7 +27,7 @@ pub struct QueueDrops {
     pub custody: u64,
     /// Reads from the disk.
     pub load: u64,
-    /// Blocks that were not archived.
+    /// Always zero: whole blocks are in custody, and there is no archive.
     pub archive: u64,
     /// Clients beyond the number that may wait at once.
     pub client: u64,
@@ -82,7 +79,6 @@ pub struct Workers {
     coding: Arc<ThreadPool>,
     custody: Crew,
     reader: Crew,
-    archive: Crew,
     pub dropped: QueueDrops,
 }
 
@@ -97,7 +93,6 @@ impl Workers {
             coding,
             custody: Crew::new("custody", 1, 6, MAX_DISK_JOBS)?,
             reader: Crew::new("reader", 1, 6, MAX_DISK_JOBS)?,
-            archive: Crew::new("archive", 1, 19, MAX_ARCHIVE_JOBS)?,
             dropped: QueueDrops::default(),
         })
     }
@@ -124,31 +119,25 @@ impl Workers {
     }
 
     /// Gives the answer at once if the job could not be queued.
-    pub fn save(&mut self, header: Box<Header>, pieces: Pieces) -> Option<Input> {
+    pub fn save(&mut self, header: Box<Header>, chunks: ToSave) -> Option<Input> {
         let (store, mailer, block) = (self.store.clone(), self.mailer.clone(), header.id());
-        let job =
-            move || report(&mailer, Input::Saved(block, store.save(&header, &pieces).is_ok()));
-        let full = !self.custody.spawn(job);
+        let full = !self.custody.spawn(move || {
+            let saved = store.save(&header, chunks).or(Err(DiskError));
+            report(&mailer, Input::Saved(block, saved));
+        });
         self.dropped.custody += u64::from(full);
-        full.then_some(Input::Saved(block, false))
+        full.then_some(Input::Saved(block, Err(DiskError)))
     }
 
     /// Gives the answer at once if the job could not be queued.
-    pub fn load(&mut self, block: BlockId, archive: bool) -> Option<Input> {
+    pub fn load(&mut self, block: BlockId, chunks: IndexSet) -> Option<Input> {
         let (store, mailer) = (self.store.clone(), self.mailer.clone());
-        let job = move || report(&mailer, Input::Loaded(block, store.load(block, archive)));
-        let full = !self.reader.spawn(job);
+        let full = !self.reader.spawn(move || {
+            let read = store.load(block, &chunks).or(Err(DiskError));
+            report(&mailer, Input::Loaded(block, read));
+        });
         self.dropped.load += u64::from(full);
-        full.then(|| Input::Loaded(block, Stored::default()))
-    }
-
-    /// Gives the answer at once if the job could not be queued.
-    pub fn archive(&mut self, header: Box<Header>, verdict: Verdict) -> Option<Input> {
-        let (store, mailer, block) = (self.store.clone(), self.mailer.clone(), header.id());
-        let job = move || report(&mailer, Input::Archived(block, store.archive(&header, &verdict)));
-        let full = !self.archive.spawn(job);
-        self.dropped.archive += u64::from(full);
-        full.then_some(Input::Archived(block, false))
+        full.then_some(Input::Loaded(block, Err(DiskError)))
     }
 
     /// If the queue is full, the next slot's inspection makes up for this one.

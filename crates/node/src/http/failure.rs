@@ -50,6 +50,8 @@ impl From<Error> for Failure {
                 (StatusCode::INSUFFICIENT_STORAGE, "disk_failed")
             }
             Error::NotDispersed => (StatusCode::GATEWAY_TIMEOUT, "not_dispersed"),
+            Error::CannotDisperse { .. } => (StatusCode::CONFLICT, "cannot_disperse"),
+            Error::ReadFailed(_) => (StatusCode::SERVICE_UNAVAILABLE, "read_failed"),
             Error::SlotsFollowClock => (StatusCode::CONFLICT, "slots_follow_clock"),
             Error::EpochOrder(_) => (StatusCode::CONFLICT, "epoch_order"),
             Error::TooManyEpochs => (StatusCode::CONFLICT, "too_many_epochs"),

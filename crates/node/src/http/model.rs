@@ -23,6 +23,12 @@ pub struct Published {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub certificate: Option<Certificate>,
+    /// With `wait=dispersed`: the stake of the certificate's signers, which is over a third of all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signed_stake: Option<u128>,
+    /// With `wait=dispersed`: the stake of all validators of the slot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub total_stake: Option<u128>,
 }
 
 /// What a node has acknowledged of one root.

@@ -88,12 +88,21 @@ pub async fn publish(
     let publication = node.publish(slot, read_block(body, node.max_block_bytes()).await?).await?;
     let (root, layout) = (publication.root(), publication.commitment.layout());
     let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_DISPERSAL_TIMEOUT_MS));
+    let epoch = publication.epoch.clone();
     let certificate = match query.wait {
         Some(Milestone::Dispersed) => Some((*publication.dispersed(timeout).await?).clone()),
         None => None,
     };
-    let block_bytes = layout.block_bytes();
-    Ok(Json(Published { slot, root, block_bytes, k: layout.k(), n: layout.n(), certificate }))
+    Ok(Json(Published {
+        slot,
+        root,
+        block_bytes: layout.block_bytes(),
+        k: layout.k(),
+        n: layout.n(),
+        signed_stake: certificate.as_ref().map(|certificate| certificate.signed_stake(&epoch)),
+        total_stake: certificate.is_some().then(|| epoch.total_stake()),
+        certificate,
+    }))
 }
 
 /// Copies the body once, into a buffer of its declared length.

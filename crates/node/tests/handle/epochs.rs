@@ -48,7 +48,7 @@ async fn the_validator_set_changes_without_a_restart() {
 async fn the_old_epochs_custody_is_found_when_only_those_who_left_have_it() {
     let cluster = Cluster::new(6);
     let (old, new) = cluster.validators.split_at(4);
-    let start = |index| cluster.builder_for(index, old).archive_bytes(0).start().unwrap();
+    let start = |index| cluster.builder_for(index, old).start().unwrap();
     let leavers: Vec<_> = (0..4).map(start).collect();
     ready(&leavers).await;
     let bytes = block(1, 100_000);

@@ -27,6 +27,7 @@ pub struct Epoch {
     roster: Roster,
     schedule: Arc<dyn Schedule>,
     lanes: Lanes,
+    total_stake: u128,
     /// Every key of this and of earlier epochs.
     ids: BTreeMap<PublicKey, PeerId>,
     /// Positions in the roster, by [`PeerId`].
@@ -72,7 +73,8 @@ impl Epoch {
             positions[peer.index()] = Some(position);
         }
         let lanes = Lanes::deal(&named, &seed);
-        Self { first_slot, roster, schedule, lanes, ids, positions }
+        let total_stake = roster.validators().iter().map(|entry| u128::from(entry.stake)).sum();
+        Self { first_slot, roster, schedule, lanes, total_stake, ids, positions }
     }
 
     /// The slot at which this epoch takes over. It also names the epoch on the wire.
@@ -98,6 +100,16 @@ impl Epoch {
     /// A peer's roster entry in this epoch.
     pub fn validator(&self, peer: PeerId) -> Option<&Validator> {
         Some(&self.roster.validators()[(*self.positions.get(peer.index())?)?])
+    }
+
+    /// A peer's stake in this epoch, which is zero if it is not in the roster.
+    pub fn stake(&self, peer: PeerId) -> u64 {
+        self.validator(peer).map_or(0, |validator| validator.stake)
+    }
+
+    /// The stake of all validators together.
+    pub fn total_stake(&self) -> u128 {
+        self.total_stake
     }
 
     /// Who may publish in `slot`.

@@ -24,7 +24,7 @@ pub struct Validator {
     /// `host:port` of its UDP socket. A validator that can only dial out has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub address: Option<String>,
-    /// Its weight in the default schedule.
+    /// Its weight in certificates, and in the default schedule.
     pub stake: u64,
     /// The wire rate of its uplink, if its operator has declared one.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -2,24 +2,19 @@
 
 use std::sync::Arc;
 
-use swell_codec::{Encoded, Root, Verdict};
+use swell_codec::{Encoded, Pieces, Root, Verdict};
 
 use super::catalog::Outcome;
 use super::memory::{GIVE_UP, IDLE, LIVE_FOR};
 use super::publish::Publication;
 use super::receive::Refusal;
-use super::transfer::{Depth, Phase, Transfer, Urgency};
+use super::transfer::{Phase, Transfer, Urgency};
 use super::{FLOWING, Swarm, overlay_of};
 use crate::wire::Message;
 use crate::{
-    Answer, BlockId, Dropped, Event, Header, Incident, IndexSet, Offence, Output, PeerId,
-    PublishError, Receipt, Signature, Slot, Stored,
+    Answer, BlockId, DiskError, Dropped, Event, Header, Incident, IndexSet, Offence, Output,
+    PeerId, PublishError, Receipt, Signature, Slot,
 };
-
-/// Blocks that come due together go to the archive so many at a time, since a driver's queue is short.
-const MAX_ARCHIVING: usize = 2;
-/// The largest default for [`Config::dispersal_margin`](crate::Config::dispersal_margin).
-const MAX_DEFAULT_MARGIN: u32 = 16;
 
 impl Swarm {
     pub(super) fn transfer_mut(&mut self, block: BlockId) -> Option<&mut Transfer> {
@@ -82,10 +77,7 @@ impl Swarm {
         }
         let Some(at) = self.open_transfer(id, Urgency::Live) else { return };
         let Some(overlay) = overlay_of(&self.overlays, slot) else { return };
-        let others = overlay.epoch().roster().validators().len() as u32 - 1;
-        let usual = (others / 8).clamp(u32::from(others >= 3), MAX_DEFAULT_MARGIN);
-        let margin = self.config.dispersal_margin.unwrap_or(usual);
-        let mut publication = Publication::new(header, margin, &overlay.contacts, &self.peers);
+        let mut publication = Publication::new(header, &overlay.contacts, &self.peers);
         self.peers.uplink.give_benefit_of_doubt();
         if is_repeat {
             // An earlier life may have spent this block's allowance.
@@ -146,7 +138,6 @@ impl Swarm {
         for transfer in self.transfers.iter_mut().filter(|t| t.header.slot == slot) {
             if !rivals.is_empty() {
                 transfer.urgency = transfer.urgency.max(Urgency::Contested);
-                transfer.keep_whole();
             }
         }
         self.wake();
@@ -170,7 +161,7 @@ impl Swarm {
         let lane = overlay_of(&self.overlays, id.slot).and_then(|o| o.contacts.my_lane());
         let fresh = lane.is_some()
             && record.outcome.is_none()
-            && !record.archived
+            && !record.is_whole()
             && !record.reported_missing
             && id.slot.saturating_add(self.config.leeway()) >= self.slot;
         if fresh
@@ -180,13 +171,12 @@ impl Swarm {
             && let Some(record) = self.catalog.get(id)
         {
             self.transfers[at].go_live(overlay, &mut self.peers);
-            self.transfers[at].read(Depth::Custody, record, &mut self.peers);
+            self.transfers[at].read(record, &mut self.peers);
         }
     }
 
     pub(super) fn rebuilt(&mut self, id: BlockId, verdict: Verdict) {
         let now = self.peers.now;
-        let has_rivals = self.catalog.in_slots(id.slot..=id.slot).count() > 1;
         let Some(record) = self.catalog.get_mut(id) else { return };
         let (outcome, answer) = match &verdict {
             Verdict::Available(block) => (Outcome::Available, Answer::Available(block.block())),
@@ -205,17 +195,19 @@ impl Swarm {
         }
         let Some(transfer) = self.transfers.iter_mut().find(|t| t.id() == id) else { return };
         match &verdict {
-            Verdict::Available(block) => transfer.stock.complete(block.clone()),
-            Verdict::Invalid(evidence) => transfer.stock.condemn(evidence.clone()),
-        }
-        if has_rivals {
-            transfer.keep_whole();
+            Verdict::Available(block) => {
+                transfer.stock.complete(block.clone());
+                transfer.duty.insert_run(0..transfer.stock.layout().k());
+            }
+            Verdict::Invalid(evidence) => {
+                transfer.stock.condemn(evidence.clone());
+                transfer
+                    .duty
+                    .add_all(&evidence.pieces().chunks.iter().map(|c| c.index()).collect());
+            }
         }
         transfer.settle(&mut self.peers);
         transfer.save(record, &mut self.peers);
-        if !record.archived {
-            transfer.to_archive = Some(verdict);
-        }
         let alias = transfer.alias;
         self.waiting.discard(alias);
         self.wake();
@@ -238,16 +230,6 @@ impl Swarm {
             self.peers.send(record.proposer, message);
         }
         self.peers.report(Event::Custody(id, Box::new(receipt)));
-    }
-
-    pub(super) fn archived(&mut self, id: BlockId, kept: bool) {
-        self.archiving = self.archiving.saturating_sub(1);
-        self.wake();
-        let Some(record) = self.catalog.get_mut(id) else { return };
-        record.archived = kept;
-        if !kept {
-            record.evidence = IndexSet::default();
-        }
     }
 
     /// A proposer that announces a block which we already keep has missed our receipt.
@@ -277,19 +259,18 @@ impl Swarm {
         };
         let receipt = Receipt { signer: validator.key, chunks, signature };
         if receipt.is_valid(&self.config.chain, &transfer.header) {
-            own.add_receipt(peer, receipt);
-            own.certify(&mut self.peers);
+            own.add_receipt(peer, receipt, &transfer.epoch, &mut self.peers);
         } else {
             self.peers.ban(peer, Offence::BadReceipt);
         }
     }
 
-    pub(super) fn restored(&mut self, header: Header, chunks: IndexSet, archived: bool) {
+    pub(super) fn restored(&mut self, header: Header, chunks: IndexSet) {
         // It was checked when it came. Its proposer is unknown only if its epoch is.
         let proposer = self.proposer(header.slot).unwrap_or(super::NOBODY);
         let record = self.catalog.insert(self.peers.now, header, proposer);
-        (record.custody, record.archived) = (chunks, archived);
-        record.reported_missing = archived || header.slot < self.slot;
+        record.custody = chunks;
+        record.reported_missing = record.is_whole() || header.slot < self.slot;
         if proposer == self.me {
             self.inherit(&header);
         }
@@ -303,26 +284,23 @@ impl Swarm {
         self.wake();
     }
 
-    pub(super) fn loaded(&mut self, id: BlockId, stored: Stored) {
+    pub(super) fn loaded(&mut self, id: BlockId, read: Result<Pieces, DiskError>) {
         let Some(record) = self.catalog.get_mut(id) else { return };
         let Some(transfer) = self.transfers.iter_mut().find(|t| t.id() == id) else { return };
-        transfer.reads_pending = transfer.reads_pending.saturating_sub(1);
+        transfer.is_reading = false;
         transfer.used_at = self.peers.now;
-        transfer.stock.add(&stored.custody);
+        let Ok(pieces) = read else {
+            transfer.was_read = false;
+            return self.wake();
+        };
+        transfer.stock.add(&pieces);
         transfer.feeds.restocked();
         // What the disk did not give back is damaged, and will be restored.
-        let intact = stored.custody.chunks.iter().map(|chunk| chunk.index()).collect();
+        let intact = pieces.chunks.iter().map(|chunk| chunk.index()).collect();
         record.lose(self.peers.now, &transfer.expected.without(&intact));
-        match stored.verdict {
-            Some(verdict) => self.rebuilt(id, verdict),
-            None if transfer.read == Depth::Archive && transfer.reads_pending == 0 => {
-                (record.archived, record.evidence) = Default::default();
-                if record.outcome == Some(Outcome::Invalid) {
-                    self.catch_up.answered(id.root);
-                    self.peers.outputs.push_back(Output::Answer(id.root, Answer::Invalid(None)));
-                }
-            }
-            None => {}
+        if record.outcome == Some(Outcome::Invalid) && !record.is_whole() {
+            self.catch_up.answered(id.root);
+            self.peers.outputs.push_back(Output::Answer(id.root, Answer::Invalid(None)));
         }
         self.wake();
     }
@@ -349,7 +327,7 @@ impl Swarm {
                 continue;
             };
             let peers = &mut self.peers;
-            if transfer.phase == Phase::Gathering && transfer.reads_pending == 0 {
+            if transfer.phase == Phase::Gathering && !transfer.is_reading {
                 let paused = match transfer.urgency {
                     // Providers send an earlier block first, so it is no fault if this one waits.
                     Urgency::Live => arriving.is_some_and(|first| first < at),
@@ -373,11 +351,6 @@ impl Swarm {
             }
             busy |= transfer.tend_publication(overlay, peers);
             transfer.save(record, peers);
-            // The archive is written when the network and the disk have nothing better to do.
-            let is_due = !flowing || now - transfer.opened_at > LIVE_FOR;
-            if is_due && record.saving.is_none() && self.archiving < MAX_ARCHIVING {
-                self.archiving += usize::from(transfer.archive(record, peers));
-            }
         }
         busy
     }

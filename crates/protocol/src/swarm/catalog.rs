@@ -35,10 +35,6 @@ pub(super) struct Record {
     pub custody: IndexSet,
     /// Those that are on their way there.
     pub saving: Option<IndexSet>,
-    /// Whether the whole block, or the evidence against it, is in the archive, as far as is known.
-    pub archived: bool,
-    /// The chunks of that evidence.
-    pub evidence: IndexSet,
     pub sent_bytes: u64,
     /// How often restoring its custody has been tried, and when it may be tried next.
     pub restore_tries: u32,
@@ -46,6 +42,11 @@ pub(super) struct Record {
 }
 
 impl Record {
+    /// Whether custody alone is enough for a verdict.
+    pub fn is_whole(&self) -> bool {
+        self.custody.len() >= self.header.commitment.layout().k()
+    }
+
     /// Stops claiming these chunks. If any were claimed, restoring them is due at once.
     pub fn lose(&mut self, now: Time, chunks: &IndexSet) {
         if !self.custody.shared_with(chunks).is_empty() {
@@ -116,8 +117,6 @@ impl Catalog {
                 reported_missing: false,
                 custody: IndexSet::default(),
                 saving: None,
-                archived: false,
-                evidence: IndexSet::default(),
                 sent_bytes: 0,
                 restore_tries: 0,
                 restore_at: now,

@@ -12,7 +12,7 @@ use swell_codec::Root;
 use super::catalog::Outcome;
 use super::ledger::WINDOW;
 use super::repair::Repair;
-use super::transfer::{Depth, Phase, Transfer, Urgency};
+use super::transfer::{Phase, Transfer, Urgency};
 use super::{Swarm, overlay_of};
 use crate::wire::Message;
 use crate::{Answer, BlockId, Config, Dropped, Event, Output, PeerId, Slot, Time};
@@ -149,7 +149,7 @@ impl Swarm {
         let now = self.peers.now;
         let mut in_memory = self.transfers.iter().filter(|transfer| transfer.id().root == root);
         let condemned = (self.catalog.with_root(root))
-            .any(|record| record.outcome == Some(Outcome::Invalid) && !record.archived);
+            .any(|record| record.outcome == Some(Outcome::Invalid) && !record.is_whole());
         let answer = in_memory.find_map(|transfer| transfer.stock.answer());
         if let Some(answer) = answer.or(condemned.then_some(Answer::Invalid(None))) {
             return self.peers.outputs.push_back(Output::Answer(root, answer));
@@ -178,12 +178,12 @@ impl Swarm {
             // Of the slots that carried these bytes, the one whose chunks are nearest to hand.
             let records = self.catalog.with_root(root).take(8);
             let Some(record) =
-                records.min_by_key(|r| (!r.archived, r.outcome.is_none(), r.custody.is_empty()))
+                records.min_by_key(|r| (!r.is_whole(), r.outcome.is_none(), r.custody.is_empty()))
             else {
                 continue;
             };
-            let (id, archived) = (record.header.id(), record.archived);
-            if under_way || !(archived || self.has_room_to_fetch()) {
+            let id = record.header.id();
+            if under_way || !(record.is_whole() || self.has_room_to_fetch()) {
                 continue;
             }
             let Some(at) = self.open_transfer(id, Urgency::Old) else { continue };
@@ -191,14 +191,8 @@ impl Swarm {
             self.catch_up.fetches.entry(root).and_modify(|fetch| fetch.since = now);
             let Some(record) = self.catalog.get(id) else { continue };
             let transfer = &mut self.transfers[at];
-            transfer.read(
-                if archived { Depth::Archive } else { Depth::Custody },
-                record,
-                &mut self.peers,
-            );
-            if transfer.reads_pending == 0 || !archived {
-                transfer.start_repair(None, &mut self.peers);
-            }
+            transfer.read(record, &mut self.peers);
+            transfer.start_repair(None, &mut self.peers);
         }
     }
 
@@ -358,7 +352,7 @@ impl Swarm {
             let Some(at) = self.open_transfer(id, Urgency::Old) else { return };
             // The next receipt will cover what is on disk already, so that is read back first.
             if let Some(record) = self.catalog.get(id) {
-                self.transfers[at].read(Depth::Custody, record, &mut self.peers);
+                self.transfers[at].read(record, &mut self.peers);
             }
             self.transfers[at].start_repair(Some(missing), &mut self.peers);
         }

@@ -2,7 +2,7 @@
 //!
 //! A live block always gets room. Old ones, whether a peer or a client asks for them, share a part
 //! of it and take turns. A block leaves when it is idle, and its record when its slot is pruned.
-//! A verdict that the archive has not taken, because it is off or the disk is full, stays until its
+//! A verdict that custody has not taken, because the disk is full or has failed, stays until its
 //! room is needed: the other lanes may lose their chunks, or never have taken them.
 
 use std::time::Duration;
@@ -84,7 +84,7 @@ impl Swarm {
             }
             Phase::Rebuilding => false,
         };
-        transfer.urgency == Urgency::Old && transfer.reads_pending == 0 && is_over
+        transfer.urgency == Urgency::Old && !transfer.is_reading && is_over
     }
 
     fn close_transfer(&mut self, at: usize) {
@@ -92,7 +92,6 @@ impl Swarm {
         transfer.stop_senders(None, &mut self.peers);
         if let Some(record) = self.catalog.get_mut(transfer.id()) {
             record.sent_bytes = transfer.sent_bytes;
-            self.archiving += usize::from(transfer.archive(record, &mut self.peers));
         }
     }
 
@@ -115,8 +114,8 @@ impl Swarm {
             if transfer.urgency != Urgency::Old && age > self.config.slot_duration.max(stay) {
                 transfer.urgency = Urgency::Old;
             }
-            let is_archived = self.catalog.get(transfer.id()).is_none_or(|record| record.archived);
-            let may_be_last_copy = transfer.phase == Phase::Settled && !is_archived;
+            let is_saved = self.catalog.get(transfer.id()).is_none_or(|record| record.is_whole());
+            let may_be_last_copy = transfer.phase == Phase::Settled && !is_saved;
             if now - transfer.used_at > IDLE && !may_be_last_copy {
                 self.close_transfer(at);
             }

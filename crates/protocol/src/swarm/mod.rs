@@ -92,8 +92,6 @@ pub struct Swarm {
     catch_up: CatchUp,
     /// The account of a block that an earlier life of this node published just before it ended.
     inherited: Option<Ledger>,
-    /// How many verdicts the archive has yet to answer for.
-    archiving: usize,
     /// A piece, with its alias, that was chosen and then had to let its header go first.
     next_up: Option<(u16, Turn)>,
     tick_at: Time,
@@ -118,7 +116,6 @@ impl Swarm {
             waiting: Waiting::default(),
             catch_up: CatchUp::new(now, slot),
             inherited: None,
-            archiving: 0,
             next_up: None,
             tick_at: now,
             round_at: now,
@@ -316,13 +313,10 @@ impl Engine for Swarm {
             Input::Publish(slot, block) => self.publish(slot, block),
             Input::Fetch(root, until) => self.fetch(root, until),
             Input::Rebuilt(block, verdict) => self.rebuilt(block, verdict),
-            Input::Saved(block, synced) => self.saved(block, synced),
-            Input::Archived(block, kept) => self.archived(block, kept),
-            Input::Loaded(block, stored) => self.loaded(block, stored),
+            Input::Saved(block, synced) => self.saved(block, synced.is_ok()),
+            Input::Loaded(block, read) => self.loaded(block, read),
             Input::Lost(id, chunks) => self.lost(id, &chunks),
-            Input::Restored { header, chunks, archived } => {
-                self.restored(*header, chunks, archived)
-            }
+            Input::Restored { header, chunks } => self.restored(*header, chunks),
         }
         self.collect();
     }

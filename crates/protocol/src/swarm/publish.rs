@@ -17,9 +17,10 @@ use super::feeds::Turn;
 use super::ledger::Ledger;
 use super::peers::Peers;
 use crate::pace::Bucket;
-use crate::receipt::margin;
 use crate::wire::{Hop, Message, PieceId};
-use crate::{Certificate, Event, Header, Incident, IndexSet, PeerId, Purpose, Receipt, Time};
+use crate::{
+    Certificate, Epoch, Event, Header, Incident, IndexSet, PeerId, Purpose, Receipt, Time,
+};
 
 /// The first k chunks go out in about this many rounds of the lanes where uplink is scarce...
 const SCARCE_ROUNDS: f64 = 160.0;
@@ -62,8 +63,6 @@ const FOSTER_AFTER: Duration = Duration::from_millis(500);
 const MAX_PROOF_REPEATS: u8 = 6;
 /// Once everything is sent, this long is allowed for most contacts' receipts.
 const RECEIPT_PATIENCE: Duration = Duration::from_secs(1);
-/// A third of the contacts that a proposer usually has. Liars can add links, but not take these away.
-const MAX_UNSIGNED: usize = 64;
 
 pub(super) struct Publication {
     header: Header,
@@ -82,8 +81,6 @@ pub(super) struct Publication {
     /// When to look for an entry again, if none could be found.
     blocked_until: Time,
     receipts: BTreeMap<PeerId, Receipt>,
-    new_receipts: bool,
-    needed_margin: u32,
     certificate: Option<Arc<Certificate>>,
 }
 
@@ -100,7 +97,7 @@ struct LaneFeed {
 }
 
 impl Publication {
-    pub fn new(header: Header, needed_margin: u32, contacts: &Contacts, peers: &Peers) -> Self {
+    pub fn new(header: Header, contacts: &Contacts, peers: &Peers) -> Self {
         let (now, layout) = (peers.now, header.commitment.layout());
         let mut lanes: Vec<_> = (0..contacts.lane_count()).map(|_| LaneFeed::default()).collect();
         for group in 0..layout.groups() {
@@ -125,8 +122,6 @@ impl Publication {
             last_seed_at: now,
             blocked_until: now,
             receipts: BTreeMap::new(),
-            new_receipts: true,
-            needed_margin,
             certificate: None,
         }
     }
@@ -360,10 +355,24 @@ impl Publication {
         }
     }
 
-    pub fn add_receipt(&mut self, peer: PeerId, receipt: Receipt) {
-        if self.certificate.is_none() {
-            self.receipts.insert(peer, receipt);
-            self.new_receipts = true;
+    /// Declares the block dispersed once the receipts show it.
+    pub fn add_receipt(
+        &mut self,
+        peer: PeerId,
+        receipt: Receipt,
+        epoch: &Epoch,
+        peers: &mut Peers,
+    ) {
+        if receipt.chunks.len() < self.layout().k() || epoch.stake(peer) == 0 {
+            return;
+        }
+        self.receipts.insert(peer, receipt);
+        let signed: u128 = self.receipts.keys().map(|&peer| u128::from(epoch.stake(peer))).sum();
+        if signed >= Certificate::needed_stake(epoch) {
+            let receipts = std::mem::take(&mut self.receipts).into_values().collect();
+            let certificate = Arc::new(Certificate::new(self.header, receipts));
+            peers.report(Event::Dispersed(certificate.clone()));
+            self.certificate = Some(certificate);
         }
     }
 
@@ -374,7 +383,6 @@ impl Publication {
 
     pub fn tick(&mut self, contacts: &Contacts, peers: &mut Peers) {
         self.ledger.tick(peers.now);
-        self.certify(peers);
         let hold_left = self.held_until() - peers.now;
         let hold_is_ending = !hold_left.is_zero() && hold_left < INQUIRY_GAP;
         for lane in 0..if self.is_seeding() { self.lanes.len() } else { 0 } {
@@ -382,27 +390,6 @@ impl Publication {
             if hold_is_ending || contacts.live(lane, peers).any(on_trial) {
                 self.inquire(lane, contacts, peers);
             }
-        }
-    }
-
-    /// Declares the block dispersed once the receipts show it.
-    ///
-    /// Liars can sign for chunks that they never had, and be quick about it. So the margin alone is
-    /// not enough while more can be sent: two thirds of the contacts must have signed as well.
-    pub fn certify(&mut self, peers: &mut Peers) {
-        let (signed, contacts) = (self.receipts.len(), peers.live().count());
-        let most_signed = 3 * signed > 2 * contacts && signed + MAX_UNSIGNED >= contacts;
-        let ripe = most_signed || self.is_short_of_receipts(peers.now);
-        if !ripe || !std::mem::take(&mut self.new_receipts) {
-            return;
-        }
-        let holdings: Vec<_> = self.receipts.values().map(|receipt| &receipt.chunks).collect();
-        if let Some(margin) = margin(self.layout(), &holdings).filter(|&m| m >= self.needed_margin)
-        {
-            let receipts = std::mem::take(&mut self.receipts).into_values().collect();
-            let certificate = Arc::new(Certificate { header: self.header, margin, receipts });
-            peers.report(Event::Dispersed(certificate.clone()));
-            self.certificate = Some(certificate);
         }
     }
 }

@@ -120,7 +120,7 @@ impl Swarm {
                 None if transfer.is_some_and(|t| t.phase != Phase::Serving) => {
                     BlockState::Receiving
                 }
-                None if record.archived => BlockState::Archived,
+                None if record.is_whole() => BlockState::Archived,
                 None => BlockState::Announced,
             },
             verdict_ms: record.outcome.map(|_| record.timing.verdict.as_secs_f64() * 1e3),

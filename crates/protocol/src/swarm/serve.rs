@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use swell_codec::Root;
 
-use super::catalog::Outcome;
-use super::transfer::{Depth, Urgency};
+use super::transfer::Urgency;
 use super::{Swarm, overlay_of};
 use crate::wire::Message;
 use crate::{BlockId, Dropped, IndexSet, Offence, PeerId, Slot};
@@ -23,15 +22,11 @@ impl Swarm {
         let best_held = records.min_by_key(|record| {
             let transfer = self.transfers.iter().find(|t| t.alias == record.alias);
             let in_memory = transfer.map_or(0, |transfer| transfer.stock.count());
-            (!record.archived, Reverse(in_memory.max(record.custody.len())))
+            Reverse(in_memory.max(record.custody.len()))
         });
         for record in newest.into_iter().chain(best_held) {
             let id = record.header.id();
             let mut held = record.custody.clone();
-            if record.archived && record.outcome != Some(Outcome::Invalid) {
-                held = (0..record.header.commitment.layout().n()).into();
-            }
-            held.add_all(&record.evidence);
             let transfer = self.transfers.iter_mut().find(|transfer| transfer.id() == id);
             match transfer {
                 Some(transfer) => {
@@ -80,14 +75,7 @@ impl Swarm {
         }
         let asker_until = self.peers.now + ASKER_FOR;
         self.peers.session_mut(peer).into_iter().for_each(|s| s.asker_until = asker_until);
-        let beyond_custody = record.archived && !chunks.without(&record.custody).is_empty();
-        let depth = if beyond_custody { Depth::Archive } else { Depth::Custody };
-        // Reading the archive takes as much memory as a new block does.
-        let room = |swarm: &mut Self| {
-            swarm.transfer_mut(id).is_some_and(|t| !beyond_custody || !t.would_read(depth))
-                || swarm.make_room(Urgency::Old)
-        };
-        let Some(at) = room(self).then(|| self.open_transfer(id, Urgency::Old)).flatten() else {
+        let Some(at) = self.open_transfer(id, Urgency::Old) else {
             return self.peers.count_drop(Dropped::Request);
         };
         let Some(record) = self.catalog.get(id) else { return };
@@ -95,7 +83,7 @@ impl Swarm {
         if !transfer.may_serve(self.peers.now) {
             return self.peers.count_drop(Dropped::OverAllowance);
         }
-        transfer.read(depth, record, &mut self.peers);
+        transfer.read(record, &mut self.peers);
         // Another member's subscriber, that moves our lane here for this block, counts as ours.
         if chunks.without(&transfer.duty).is_empty()
             && let Some(overlay) = overlay_of(&self.overlays, id.slot)

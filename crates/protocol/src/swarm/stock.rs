@@ -6,7 +6,7 @@ use bytes::Bytes;
 use swell_codec::{Chunk, Commitment, Encoded, Evidence, Layout, Pieces, Proof};
 
 use crate::wire::{Message, PieceId};
-use crate::{Answer, BlockId, IndexSet, Offence};
+use crate::{Answer, BlockId, IndexSet, Offence, ToSave};
 
 pub(super) struct Stock {
     commitment: Commitment,
@@ -180,6 +180,14 @@ impl Stock {
             _ if !self.proofs.contains(group) => None,
             Content::Whole(encoded) => Some(encoded.proof(group)),
             Content::Partial { proofs, .. } => proofs[group as usize].clone(),
+        }
+    }
+
+    /// These chunks, which must be held, for the disk.
+    pub fn to_save(&self, indexes: &IndexSet) -> ToSave {
+        match &self.content {
+            Content::Whole(encoded) => ToSave::FromBlock(encoded.clone(), indexes.clone()),
+            Content::Partial { .. } => ToSave::Pieces(self.pieces(indexes)),
         }
     }
 

@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use swell_codec::Verdict;
-
 use super::catalog::Record;
 use super::feeds::{Feeds, Rank};
 use super::overlay::Overlay;
@@ -14,7 +12,7 @@ use super::repair::Repair;
 use super::stock::{Checked, Stock};
 use super::watch::Watch;
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{Answer, BlockId, Epoch, Header, Incident, IndexSet, Offence, Output, PeerId, Time};
+use crate::{BlockId, Epoch, Header, Incident, IndexSet, Offence, Output, PeerId, Time};
 
 /// A live block has stalled if this long brings less than a sixteenth of it.
 const STALL: Duration = Duration::from_millis(600);
@@ -46,14 +44,6 @@ pub(super) enum Urgency {
     Old,
 }
 
-/// What has been asked of the disk: nothing, custody alone, or the archive too.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Depth {
-    Nothing,
-    Custody,
-    Archive,
-}
-
 pub(super) struct Transfer {
     pub header: Header,
     pub alias: u16,
@@ -82,11 +72,9 @@ pub(super) struct Transfer {
     stopped: IndexSet,
     /// The chunks that this node should keep: its lane's, and any that the proposer fostered here.
     pub duty: IndexSet,
-    /// The verdict, until it has been given to the archive.
-    pub to_archive: Option<Verdict>,
     save_at: Time,
-    pub read: Depth,
-    pub reads_pending: u32,
+    pub was_read: bool,
+    pub is_reading: bool,
     /// The custody that the disk should give back.
     pub expected: IndexSet,
     pub sent_bytes: u64,
@@ -122,10 +110,9 @@ impl Transfer {
             senders: IndexSet::default(),
             stopped: IndexSet::default(),
             duty: duty.unwrap_or_default(),
-            to_archive: None,
             save_at: now + PARTIAL_SAVE_GAP,
-            read: Depth::Nothing,
-            reads_pending: 0,
+            was_read: false,
+            is_reading: false,
             expected: IndexSet::default(),
             sent_bytes: record.sent_bytes,
             withheld_until: Time::ZERO,
@@ -293,14 +280,6 @@ impl Transfer {
         }
     }
 
-    /// Makes it this node's duty to keep k chunks, if it has rebuilt the block. Its lane is not enough
-    /// where a slot has several roots, since the other lanes may have refused this one.
-    pub fn keep_whole(&mut self) {
-        if let Some(Answer::Available(_)) = self.stock.answer() {
-            self.duty.add_all(&(0..self.stock.layout().k()).into());
-        }
-    }
-
     /// Starts asking for chunks by name: these, or any k.
     pub fn start_repair(&mut self, goal: Option<IndexSet>, peers: &mut Peers) {
         match &mut self.repair {
@@ -384,47 +363,30 @@ impl Transfer {
         self.save_at = peers.now + PARTIAL_SAVE_GAP / 5;
         let unsaved = self.duty.shared_with(self.stock.chunks()).without(&record.custody);
         if !unsaved.is_empty() {
-            let pieces = self.stock.pieces(&unsaved);
-            peers.outputs.push_back(Output::Save(Box::new(self.header), pieces));
+            let chunks = self.stock.to_save(&unsaved);
+            peers.outputs.push_back(Output::Save(Box::new(self.header), chunks));
             record.saving = Some(unsaved);
         }
     }
 
-    /// Gives the verdict to the archive, if that is still to do. Says whether it was.
-    pub fn archive(&mut self, record: &mut Record, peers: &mut Peers) -> bool {
-        let Some(verdict) = self.to_archive.take() else { return false };
-        if let Verdict::Invalid(evidence) = &verdict {
-            record.evidence = evidence.pieces().chunks.iter().map(|chunk| chunk.index()).collect();
-        }
-        peers.outputs.push_back(Output::Archive(Box::new(self.header), verdict));
-        true
-    }
-
-    pub fn would_read(&self, depth: Depth) -> bool {
-        depth > self.read && self.phase != Phase::Settled
-    }
-
-    /// Asks the disk for what it has, down to `depth`, unless that has been done.
-    pub fn read(&mut self, depth: Depth, record: &Record, peers: &mut Peers) {
-        if self.would_read(depth) && (depth == Depth::Archive || !record.custody.is_empty()) {
-            if self.reads_pending == 0 {
-                self.expected = record.custody.clone();
-            }
-            (self.read, self.reads_pending) = (depth, self.reads_pending + 1);
-            let archive = depth == Depth::Archive;
-            peers.outputs.push_back(Output::Load { block: self.id(), archive });
+    /// Asks the disk for what it has, unless that has been done.
+    pub fn read(&mut self, record: &Record, peers: &mut Peers) {
+        if !self.was_read && self.phase != Phase::Settled && !record.custody.is_empty() {
+            self.expected = record.custody.clone();
+            self.was_read = true;
+            self.is_reading = true;
+            peers.outputs.push_back(Output::Load(self.id(), record.custody.clone()));
         }
     }
 
     /// Whether something is under way that closing it would waste.
     pub fn is_awaited(&self) -> bool {
-        self.reads_pending > 0 || matches!(self.phase, Phase::Gathering | Phase::Rebuilding)
+        self.is_reading || matches!(self.phase, Phase::Gathering | Phase::Rebuilding)
     }
 
     /// The memory that its chunks take, or will when the disk has answered.
     pub fn bytes(&self) -> u64 {
-        let whole = self.phase == Phase::Rebuilding
-            || (self.read == Depth::Archive && self.reads_pending > 0);
+        let whole = self.phase == Phase::Rebuilding || self.is_reading;
         if whole { 2 * self.stock.layout().block_bytes() } else { self.stock.bytes() }
     }
 }

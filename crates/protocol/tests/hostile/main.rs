@@ -190,7 +190,7 @@ fn one_peer_cannot_talk_the_downlink_down() {
 }
 
 #[test]
-fn an_invalid_block_stays_invalid_when_the_archive_has_lost_it() {
+fn an_invalid_block_stays_invalid_when_the_disk_has_lost_it() {
     let mut rig = eight();
     let sound = rig.block(1, 100_000);
     let mut chunks: Vec<_> = sound
@@ -226,7 +226,7 @@ fn a_block_that_is_published_again_after_a_restart_waits_for_a_new_allowance() {
     let mut rig = Rig::new(8, 7, 8);
     let block = rig.block(8, 300_000);
     let (header, chunks) = (Box::new(block.header), Default::default());
-    rig.handle(Input::Restored { header, chunks, archived: false });
+    rig.handle(Input::Restored { header, chunks });
     rig.handle(Input::Publish(8, block.encoded));
     rig.run(6000);
     assert!(rig.delivered.is_empty());

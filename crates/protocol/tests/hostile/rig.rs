@@ -11,7 +11,7 @@ use swell_codec::{Encoded, Root, rebuild};
 use swell_protocol::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp};
 use swell_protocol::{
     Answer, ChainId, Config, Dropped, Engine, Epoch, Header, IndexSet, Input, Listed, Output,
-    PeerId, Roster, SecretKey, Slot, Stored, Swarm, Time, Validator,
+    PeerId, Roster, SecretKey, Slot, Swarm, Time, Validator,
 };
 
 /// Late enough for every bucket to have filled.
@@ -220,9 +220,8 @@ impl Rig {
             Output::Rebuild(id, commitment, pieces) => {
                 self.handle(Input::Rebuilt(id, rebuild(&commitment, pieces).unwrap()));
             }
-            Output::Save(header, _) => self.handle(Input::Saved(header.id(), true)),
-            Output::Archive(header, _) => self.handle(Input::Archived(header.id(), true)),
-            Output::Load { block, .. } => self.handle(Input::Loaded(block, Stored::default())),
+            Output::Save(header, _) => self.handle(Input::Saved(header.id(), Ok(()))),
+            Output::Load(block, _) => self.handle(Input::Loaded(block, Ok(Default::default()))),
             Output::Dial(peer) => self.handle(Input::Disconnected(peer)),
             Output::Answer(root, answer) => _ = self.answers.insert(root, answer),
             _ => {}

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use swell_node::{ConfigFile, RosterFile, SOCKET_BUFFER_BYTES, Status, UdpSocket, unix_ms};
 use swell_protocol::{ChainId, RETAINED_SLOTS, Slot};
-use swell_store::{Directory, Options};
+use swell_store::{Directory, SEGMENT_SLOTS};
 
 use super::Findings;
 use crate::status::size;
@@ -90,7 +90,7 @@ pub fn check_disk(
     if let Some(fault) = status.and_then(|status| status.store.fault.as_ref()) {
         findings.require("disk", Err::<(), _>(fault));
     }
-    let held = status.map_or(0, |status| status.store.custody_bytes + status.store.archive_bytes);
+    let held = status.map_or(0, |status| status.store.custody_bytes);
     let custody = roster.map_or(0, custody_bytes);
     if free + held < custody {
         let found = format!("{} is free, and custody may need {}", size(free), size(custody));
@@ -101,18 +101,18 @@ pub fn check_disk(
         findings.warn("disk", found, "move `data_dir` to a faster or less busy disk");
     }
     if findings.0.len() == before {
-        let archive = config.archive_bytes.unwrap_or(Options::default().archive_bytes);
-        let need = roster.map(|_| format!(", and about {} is needed", size(custody + archive)));
+        let need = roster.map(|_| format!(", and about {} is needed", size(custody)));
         let (free, need) = (size(free), need.unwrap_or_default());
         findings.ok("disk", format!("{free} is free{need}; a sync takes {sync:.0?}"));
     }
 }
 
-/// One lane of every retained block, if all are of the greatest size. Coding doubles a block, and
-/// proofs add a few percent.
+/// Every block on disk, if all are of the greatest size. A node keeps the block itself and its
+/// lane's share of the parity, and proofs add 6%. Files are deleted up to 16 slots late.
 fn custody_bytes(roster: &RosterFile) -> u64 {
     let lanes = roster.epoch_at(Slot::MAX).map_or(1, |epoch| epoch.lanes().count());
-    (RETAINED_SLOTS + 1) * roster.max_block_bytes * 21 / 10 / lanes as u64
+    let chunk_bytes = roster.max_block_bytes + roster.max_block_bytes / lanes as u64;
+    (RETAINED_SLOTS + 1 + SEGMENT_SLOTS) * chunk_bytes * 106 / 100
 }
 
 /// The free space, and the time for a synced write to a file that has no name.

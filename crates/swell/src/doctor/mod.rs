@@ -13,8 +13,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde::Serialize;
-use swell_node::{ConfigFile, EpochFile, Mismatch, RosterFile, Status, check_margin, config};
-use swell_protocol::{PublicKey, Slot, Validator};
+use swell_node::{ConfigFile, EpochFile, Mismatch, RosterFile, Status, config};
+use swell_protocol::{Certificate, PublicKey, Slot, Validator};
 
 use crate::client::Client;
 use crate::join::port_of;
@@ -140,12 +140,18 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
             Err(extra @ Mismatch::Extra(_)) => findings.error(Level::Warn, "roster", extra),
             Err(mismatch) => findings.error(Level::Fail, "roster", mismatch),
         }
-        if let (Some(wanted), Some(key), Some(epoch)) =
-            (config.dispersal_margin, key, roster.epoch_at(slot))
+        if let (Some(key), Some(epoch)) = (key, roster.epoch_at(slot))
+            && epoch.find(&key).is_some_and(|me| !Certificate::is_obtainable(&epoch, me))
+            && count > 1
         {
-            findings.require("config", check_margin(wanted, &epoch, &key, roster.max_block_bytes));
+            let found = "the other validators hold no more than a third of the stake, so this \
+                         one's blocks cannot be certified";
+            findings.warn("roster", found, "publish without waiting for dispersal");
         }
         own = key.and_then(|key| check_entry(findings, config, roster, slot, key));
+    }
+    for setting in config.ignored_settings() {
+        findings.warn("config", format!("`{setting}` no longer has any effect"), "remove it");
     }
     check_node(findings, config, status);
     host::check_clock(findings, roster.as_ref(), status);

@@ -1,0 +1,213 @@
+//! Whole blocks, reads that fail, and what one block may cost the others.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use swell_lab::disk::MemoryDisk;
+use swell_protocol::{IndexSet, ToSave};
+use swell_store::{Disk, Fault, File, Lock};
+
+use crate::{Block, files, open};
+
+/// Linux's numbers for an input/output error, and for a process with too many open files.
+const EIO: i32 = 5;
+const EMFILE: i32 = 24;
+
+/// A disk that counts what is read, and can have a bad spot or no descriptors to give.
+#[derive(Clone, Debug, Default)]
+struct Watched<T>(T, Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    read_bytes: usize,
+    bad_bytes: Range<u64>,
+    is_out_of_descriptors: bool,
+}
+
+impl<T> Watched<T> {
+    fn state(&self) -> std::sync::MutexGuard<'_, State> {
+        self.1.lock().unwrap()
+    }
+
+    fn descriptor(&self) -> io::Result<()> {
+        match self.state().is_out_of_descriptors {
+            true => Err(io::Error::from_raw_os_error(EMFILE)),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Disk for Watched<MemoryDisk> {
+    fn lock(&self) -> io::Result<Lock> {
+        self.0.lock()
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.descriptor().and_then(|()| self.0.list())
+    }
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.descriptor()?;
+        Ok(Box::new(Watched(self.0.open(name)?, self.1.clone())))
+    }
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.descriptor()?;
+        Ok(Box::new(Watched(self.0.create(name)?, self.1.clone())))
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn sync_names(&self) -> io::Result<()> {
+        self.descriptor()
+    }
+}
+
+impl File for Watched<Box<dyn File>> {
+    fn bytes(&self) -> io::Result<u64> {
+        self.0.bytes()
+    }
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut state = self.state();
+        state.read_bytes += buffer.len();
+        if offset < state.bad_bytes.end && state.bad_bytes.start < offset + buffer.len() as u64 {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
+        self.0.read_at(offset, buffer)
+    }
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+    fn truncate(&self, bytes: u64) -> io::Result<()> {
+        self.0.truncate(bytes)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+fn originals(block: &Block) -> IndexSet {
+    (0..block.header.commitment.layout().k()).into()
+}
+
+fn whole(block: &Block) -> ToSave {
+    ToSave::FromBlock(block.encoded.clone(), originals(block))
+}
+
+#[test]
+fn a_save_from_a_block_writes_what_a_save_of_its_chunks_writes() {
+    for len in [0, 1, 45_056, 1_000_001] {
+        let block = Block::new(1, len);
+        let n = block.header.commitment.layout().n();
+        let kept: IndexSet = (0..n).filter(|&i| i < n / 2 + 3 || i % 7 < 2 || i == n - 1).collect();
+        let written = |chunks: ToSave| {
+            let disk = MemoryDisk::default();
+            open(&disk).save(&block.header, chunks).unwrap();
+            assert_eq!(block.load(&open(&disk)), block.pieces(kept.iter()));
+            let file = disk.open(&files(&disk, ".custody")[0]).unwrap();
+            let mut bytes = vec![0; file.bytes().unwrap() as usize];
+            file.read_at(0, &mut bytes).unwrap();
+            bytes
+        };
+        let from_block = written(ToSave::FromBlock(block.encoded.clone(), kept.clone()));
+        assert!(from_block == written(block.pieces(kept.iter()).into()), "{len} bytes");
+    }
+}
+
+#[test]
+fn a_load_reads_only_the_chunks_that_it_names() {
+    let (disk, block) = (Watched::<MemoryDisk>::default(), Block::new(1, 2_000_000));
+    let store = open(&disk);
+    store.save(&block.header, whole(&block)).unwrap();
+    assert_eq!(store.usage().whole_blocks, 1);
+    disk.state().read_bytes = 0;
+    let wanted = IndexSet::from_iter([3, 4, 5, 700, 1_400, 2_000]);
+    assert_eq!(store.load(block.id(), &wanted).unwrap(), block.pieces([3, 4, 5, 700, 1_400]));
+    assert!(disk.state().read_bytes < 12_000, "five chunks and three proofs");
+}
+
+#[test]
+fn a_read_that_fails_is_an_error_until_the_chunk_has_been_saved_again() {
+    let (disk, block) = (Watched::<MemoryDisk>::default(), Block::new(1, 100_000));
+    let store = open(&disk);
+    store.save(&block.header, whole(&block)).unwrap();
+    disk.state().bad_bytes = 50_000..50_001;
+    assert!(store.load(block.id(), &originals(&block)).is_err());
+    let [(_, bad)] = &store.take_lost()[..] else { panic!("one block should be restored") };
+    let [index] = bad.iter().collect::<Vec<_>>()[..] else { panic!("one byte is in one chunk") };
+
+    let restarted = |store| {
+        drop(store);
+        open(&disk)
+    };
+    let store = restarted(store);
+    assert_eq!(store.inventory()[0].chunks, originals(&block).without(bad));
+    assert!(store.chunk(block.root(), index).is_err());
+    assert!(store.chunk(block.root(), index + 1).unwrap().is_some());
+    assert_eq!(store.indexes(block.root()), originals(&block));
+    assert_eq!((store.usage().failed_reads, store.usage().damaged_chunks), (1, 0));
+
+    store.save(&block.header, block.pieces([index])).unwrap();
+    assert_eq!(block.load(&store), block.pieces(originals(&block).iter()));
+}
+
+#[test]
+fn a_disk_that_reads_again_has_lost_nothing() {
+    let (disk, block) = (Watched::<MemoryDisk>::default(), Block::new(1, 100_000));
+    let store = open(&disk);
+    store.save(&block.header, whole(&block)).unwrap();
+    disk.state().bad_bytes = 0..u64::MAX;
+    assert!(store.load(block.id(), &originals(&block)).is_err());
+    assert!(store.chunk(block.root(), 0).is_err());
+    disk.state().bad_bytes = 0..0;
+    assert_eq!(block.load(&store), block.pieces(originals(&block).iter()));
+    assert!(store.take_lost().iter().all(|(_, chunks)| chunks.is_empty()));
+}
+
+#[test]
+fn custody_goes_on_when_the_process_has_no_descriptors() {
+    let disk = Watched::<MemoryDisk>::default();
+    let blocks = [1, 20, 40, 60].map(|slot| Block::new(slot, 3_000));
+    open(&disk).save(&blocks[0].header, whole(&blocks[0])).unwrap();
+    let store = open(&disk);
+    store.save(&blocks[1].header, whole(&blocks[1])).unwrap();
+    disk.state().is_out_of_descriptors = true;
+    store.inspect();
+    blocks[2..].iter().for_each(|block| store.save(&block.header, whole(block)).unwrap());
+    assert!(blocks.iter().all(|block| block.load(&store) == block.pieces(0..32)));
+    assert_eq!(store.health(), Ok(()));
+}
+
+#[test]
+fn what_needs_a_descriptor_and_gets_none_says_so() {
+    let disk = Watched::<MemoryDisk>::default();
+    // Each life makes a segment, and these are more than are kept open.
+    let blocks: Vec<_> = (0..40).map(|slot| Block::new(slot, 3_000)).collect();
+    blocks.iter().for_each(|block| open(&disk).save(&block.header, whole(block)).unwrap());
+    let store = open(&disk);
+    disk.state().is_out_of_descriptors = true;
+    assert!(store.chunk(blocks[0].root(), 0).is_err());
+    assert!(store.load(blocks[0].id(), &originals(&blocks[0])).is_err());
+    assert_eq!(store.save(&blocks[0].header, whole(&blocks[0])), Err(Fault::NoDescriptors));
+    assert_eq!(store.take_lost(), []);
+    disk.state().is_out_of_descriptors = false;
+    assert!(store.chunk(blocks[0].root(), 0).unwrap().is_some());
+}
+
+#[test]
+fn blocks_that_drip_use_up_only_their_own_room() {
+    let store = open(&MemoryDisk::default());
+    let first = Block::new(0, 500_000);
+    let dripped: Vec<_> = (0..100).map(|slot| Block::of(slot, first.encoded.clone())).collect();
+    for index in 0..200 {
+        for block in &dripped {
+            let saved = store.save(&block.header, block.pieces([index]));
+            assert!(matches!(saved, Ok(()) | Err(Fault::TooManyParts)), "{saved:?}");
+        }
+    }
+    assert_eq!(store.health(), Ok(()));
+    assert!(store.usage().custody_bytes < 100 * 250_000, "{:?}", store.usage());
+    let honest = Block::new(100, 3_000);
+    store.save(&honest.header, honest.pieces(0..8)).unwrap();
+    // The block may be an honest one that liars have held back.
+    store.save(&first.header, whole(&first)).unwrap();
+    assert_eq!(first.load(&store), first.pieces(originals(&first).iter()));
+}
