@@ -5,7 +5,7 @@ use std::sync::Arc;
 use swell_node::{EpochFile, ValidatorSet};
 use swell_protocol::{ChainId, Config, Epoch, SecretKey, Slot, Validator};
 
-use crate::plan::{self, Plan};
+use crate::plan::{self, Plan, Slots};
 
 /// The chain that a plan describes.
 #[derive(Clone, Debug)]
@@ -41,14 +41,16 @@ impl Chain {
     /// One of a plan's validator sets, as a node is told it.
     pub fn epoch_file(plan: &Plan, epoch: usize, address: impl Fn(usize) -> String) -> EpochFile {
         let plan::Epoch { first_slot, members, .. } = &plan.epochs[epoch];
-        // Those who are not in this set have their turns in the slots of another.
-        let position = |proposer| members.binary_search(proposer).unwrap_or(0);
+        let position = |slot| {
+            let proposer = plan.proposer_under(epoch, slot);
+            members.binary_search(&proposer).expect("a schedule names members")
+        };
         let mut seed = Self::lane_seed(plan);
-        seed[0] ^= epoch as u8;
+        seed[0] ^= plan.epochs[1..=epoch].iter().filter(|epoch| !epoch.same_seed).count() as u8;
         EpochFile {
             first_slot: *first_slot,
             seed,
-            schedule: Some(plan.schedule.iter().map(position).collect()),
+            schedule: Some((0..plan.schedule.len() as Slot).map(position).collect()),
             validators: members.iter().map(|&v| Self::validator(plan, v, address(v))).collect(),
         }
     }
@@ -76,6 +78,7 @@ impl Chain {
         Config {
             max_block_bytes: defaults.max_block_bytes.max(plan.max_block_bytes() as u64),
             slot_duration: plan.slot_length(),
+            slots_follow_clock: plan.node.slots == Slots::Clock,
             ..defaults
         }
     }

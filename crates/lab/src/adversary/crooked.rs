@@ -179,6 +179,8 @@ mod tests {
             for size_bytes in [0, 1, 2048, 2049, 45_056, 45_057, 100_000, 140_800] {
                 let conduct = Conduct::Inconsistent(flaw);
                 let block = Block {
+                    superseded: false,
+                    content: Default::default(),
                     slot: 1,
                     at: Duration::ZERO,
                     proposer: 0,

@@ -43,8 +43,11 @@ pub(super) fn reads(facts: &Facts) -> [Verdict; 3] {
             let droppable = !origin.consistent || facts.plan.blocks[origin.block].variants() > 2;
             !droppable && record.t_s <= facts.expiry_s(origin.block)
         });
+        // Custody is owed by a node that lags, too.
+        let steady =
+            life.during(started_s - LIVE_BEFORE_S, record.t_s).all(Condition::is_connected);
         match binding {
-            Some(&(acked_s, _)) if kept && life.live(started_s - LIVE_BEFORE_S, record.t_s) => {
+            Some(&(acked_s, _)) if kept && steady => {
                 let crashed = life.crashes.iter().any(|t_s| (acked_s..started_s).contains(t_s));
                 let verdict = if crashed { &mut survives } else { &mut served };
                 verdict.case(found == Found::Valid, example);

@@ -8,6 +8,7 @@
 
 mod custody;
 mod repair;
+mod signing;
 #[cfg(test)]
 pub(crate) mod tests;
 mod timing;
@@ -52,6 +53,7 @@ pub(crate) fn judge(facts: &Facts) -> Verdicts {
         custody::acknowledged_in_time(facts),
         no_poison(facts),
         no_false_blame(facts),
+        signing::only_in_turn(facts),
         no_crash(facts),
     ];
     Verdicts { complete: facts.complete, predicates }
@@ -70,6 +72,13 @@ impl Verdicts {
     /// Whether any promise was broken.
     pub fn broken(&self) -> bool {
         self.violations() > 0
+    }
+
+    /// The verdicts on a run that a panic ended, and that left no history.
+    pub(crate) fn of_panic(message: String) -> Self {
+        let mut verdict = stays_up();
+        verdict.case(false, || message);
+        Self { complete: false, predicates: vec![verdict] }
     }
 
     /// The result, in a few words.
@@ -210,6 +219,10 @@ fn no_false_blame(facts: &Facts) -> Verdict {
     verdict
 }
 
+fn stays_up() -> Verdict {
+    Verdict::new("Up", "no node stops unless the harness stops it")
+}
+
 fn no_crash(facts: &Facts) -> Verdict {
     let mut crashes = vec![None; facts.lives.len()];
     for record in &facts.history.records {
@@ -217,7 +230,7 @@ fn no_crash(facts: &Facts) -> Verdict {
             crashes[record.node].get_or_insert((record.t_s, detail));
         }
     }
-    let mut verdict = Verdict::new("Up", "no node stops unless the harness stops it");
+    let mut verdict = stays_up();
     for (node, crash) in crashes.into_iter().enumerate() {
         match crash {
             Some((t_s, detail)) => {

@@ -119,11 +119,13 @@ impl<'a> Repair<'a> {
     ) {
         let facts = self.facts;
         let owed = LazyCell::new(owed);
+        let block = facts.roots[&root].origin.expect("only published roots are judged").block;
         for (&node, dialogue) in &facts.roots[&root].dialogues {
             let waits = waits(dialogue, facts.end_s);
             for wait in waits.iter().filter(|wait| chosen(node, &wait.span)) {
                 let long = wait.span.end - wait.span.start > LIMIT_S;
-                match long.then(|| self.starved(node, &wait.span, &owed)).flatten() {
+                let due = || wait.span.start.max(facts.owed_from_s(node, block))..wait.span.end;
+                match long.then(|| self.starved(node, &due(), &owed)).flatten() {
                     Some(Span { start, end }) => verdict.case(false, || {
                         let name = facts.name(root);
                         format!("validator {node} asked for {name} from {start:.1} s to {end:.1} s")
@@ -152,7 +154,10 @@ impl<'a> Repair<'a> {
 
     /// When live honest nodes held k distinct chunks between them.
     fn recoverable(&self, origin: Origin, said: &RootFacts) -> Vec<Span> {
-        let rebuilt = self.verdict_holders(said, |a| matches!(a, Answer::Available { .. }));
+        // A superseded block is owed only if it was taken into custody.
+        let stands = !self.facts.plan.blocks[origin.block].superseded;
+        let rebuilt =
+            self.verdict_holders(said, |a| stands && matches!(a, Answer::Available { .. }));
         let rebuilt = rebuilt.into_iter().map(|span| (span, 0..1)).collect();
         let expiry_s = self.facts.expiry_s(origin.block);
         let whole = covered(rebuilt, 1, expiry_s).into_iter();

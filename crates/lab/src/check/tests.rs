@@ -131,7 +131,7 @@ fn a_calm_run_holds_what_it_tests_and_claims_no_more() {
     let verdicts = check(&Script::calm().history());
     let untested = verdicts.predicates.iter().filter(|v| v.status() == Status::NotExercised);
     let untested: Vec<_> = untested.map(|verdict| verdict.id).collect();
-    assert_eq!(untested, ["P2d", "P3a", "P3c", "P3d", "P3e", "P5a", "P5b", "P6a"]);
+    assert_eq!(untested, ["P2d", "P3a", "P3c", "P3d", "P3e", "P5a", "P5b", "P6a", "Sign"]);
     assert!(verdicts.complete && !verdicts.broken());
 }
 

@@ -89,6 +89,16 @@ pub(super) fn consistent_is_never_invalid(facts: &Facts) -> Verdict {
             });
         }
     }
+    // Nobody can have evidence against a root that a client made up.
+    for (&root, said) in facts.roots.iter().filter(|(_, said)| said.origin.is_none()) {
+        for (node, dialogue) in &said.dialogues {
+            for (_, answer) in dialogue.gets.iter().filter_map(|get| get.end) {
+                verdict.case(answer != Answer::Invalid, || {
+                    format!("validator {node} called {} invalid", facts.name(root))
+                });
+            }
+        }
+    }
     verdict
 }
 

@@ -16,12 +16,20 @@ pub(crate) struct Life {
     pub damage: Vec<f64>,
     /// When it was killed or lost power.
     pub crashes: Vec<f64>,
+    /// When its client abandoned every call.
+    pub give_ups: Vec<f64>,
 }
 
 impl Life {
     pub fn new(link: Link) -> Self {
         let changes = vec![(f64::NEG_INFINITY, Condition::new(link))];
-        Self { changes, starts: Vec::new(), damage: Vec::new(), crashes: Vec::new() }
+        Self {
+            changes,
+            starts: Vec::new(),
+            damage: Vec::new(),
+            crashes: Vec::new(),
+            give_ups: Vec::new(),
+        }
     }
 
     pub fn apply(&mut self, t_s: f64, action: Action) {
@@ -32,6 +40,7 @@ impl Life {
                 self.starts.push(t_s);
                 self.damage.extend((disk != DiskState::Kept).then_some(t_s));
             }
+            Action::GiveUp => self.give_ups.push(t_s),
             _ => {}
         }
         let mut after = before;
@@ -48,7 +57,7 @@ impl Life {
         std::iter::once(&self.changes[first]).chain(rest).map(|(_, condition)| condition)
     }
 
-    /// Whether it was up and connected throughout.
+    /// Whether it was up, connected and in step with the others throughout.
     pub fn live(&self, from_s: f64, to_s: f64) -> bool {
         self.during(from_s, to_s).all(Condition::is_live)
     }

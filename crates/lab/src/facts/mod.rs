@@ -15,7 +15,7 @@ use std::ops::Range;
 use swell_protocol::RETAINED_SLOTS;
 
 use crate::history::{Answer, Digest, Event, History, Record};
-use crate::plan::{Conduct, Plan};
+use crate::plan::{Action, Conduct, Plan};
 pub(crate) use life::Life;
 pub(crate) use pairs::{Delivery, LIVE_AFTER_S, LIVE_BEFORE_S, Pair, floor_deadline_s};
 pub(crate) use upload::Attribution;
@@ -96,8 +96,9 @@ pub(crate) struct Report {
 }
 
 impl Dialogue<'_> {
-    pub fn first_available_s(&self) -> Option<f64> {
-        let mut reports = self.reports.iter();
+    /// When the client first had the bytes, from this time on. An earlier slot may have had the same.
+    pub fn first_available_s(&self, from_s: f64) -> Option<f64> {
+        let mut reports = self.reports.iter().filter(|report| report.t_s >= from_s);
         reports.find(|report| matches!(report.answer, Answer::Available { .. })).map(|r| r.t_s)
     }
 }
@@ -167,6 +168,19 @@ impl<'a> Facts<'a> {
                 });
                 dialogue.reports.push(Report { asked_s, t_s, answer });
             }
+            Event::GetRefused { root } if self.honest[node] => {
+                let open = self.dialogue(root, node).gets.iter_mut().rfind(|get| get.end.is_none());
+                open.into_iter().for_each(|get| get.end = Some((t_s, Answer::Missing)));
+            }
+            Event::Applied { action: Action::GiveUp } => {
+                // Calls of an earlier process ended with it.
+                let born_s = self.lives[node].last_start_s(t_s);
+                let dialogues = self.roots.values_mut().filter_map(|r| r.dialogues.get_mut(&node));
+                let gets = dialogues.flat_map(|dialogue| &mut dialogue.gets);
+                for get in gets.filter(|get| get.start_s >= born_s) {
+                    get.end.get_or_insert((t_s, Answer::Missing));
+                }
+            }
             Event::Report { root, answer } if self.honest[node] => {
                 self.dialogue(root, node).reports.push(Report { asked_s: t_s, t_s, answer });
             }
@@ -195,6 +209,12 @@ impl<'a> Facts<'a> {
     pub fn is_honest_block(&self, block: usize) -> bool {
         let block = &self.plan.blocks[block];
         block.conduct.is_honest() && self.plan.validators[block.proposer].adversary.is_none()
+    }
+
+    /// From when a validator can be expected to get a block. It is infinite for an outsider.
+    pub fn owed_from_s(&self, validator: usize, block: usize) -> f64 {
+        let from = self.plan.owed_from(validator, &self.plan.blocks[block]);
+        from.map_or(f64::INFINITY, |from| from.as_secs_f64())
     }
 
     /// When nodes may forget a block.

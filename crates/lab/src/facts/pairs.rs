@@ -61,7 +61,7 @@ impl Facts<'_> {
         let until_s = start_s + LIVE_AFTER_S;
         let link = |validator: usize| self.lives[validator].link(start_s, until_s);
         let everyone = self.plan.members(block.slot).iter().copied();
-        let live: Vec<_> = everyone.filter(|&v| self.lives[v].live(start_s, until_s)).collect();
+        let live: Vec<_> = everyone.filter(|&v| self.takes_part(v, index)).collect();
         let uplinks_bps: u64 = live.iter().map(|&v| link(v).up_bps).sum();
         let mean_up_bps = uplinks_bps / live.len().max(1) as u64;
         let supply_bps = link(block.proposer).up_bps.min(mean_up_bps);
@@ -76,7 +76,9 @@ impl Facts<'_> {
             let link = link(validator);
             let floor_s = block.size_bytes as f64 * 8.0 / supply_bps.min(link.down_bps) as f64;
             let dialogue = dialogues.and_then(|dialogues| dialogues.get(&validator));
-            let held_s = dialogue.and_then(|dialogue| dialogue.first_available_s());
+            // From the planned time, since clients on other machines may be a moment ahead.
+            let from_s = block.at.as_secs_f64();
+            let held_s = dialogue.and_then(|dialogue| dialogue.first_available_s(from_s));
             let in_reach = floor_s * HEADROOM <= usual_s;
             Pair {
                 validator,
@@ -86,7 +88,20 @@ impl Facts<'_> {
                 link,
             }
         };
-        Delivery { excuse, pairs: live.into_iter().filter(counts).map(pair).collect() }
+        let is_awaited = |pair: &Pair| {
+            let waiting = start_s..start_s + pair.latency_s;
+            let mut give_ups = self.lives[pair.validator].give_ups.iter();
+            !give_ups.any(|t_s| waiting.contains(t_s) && *t_s < start_s + pair.deadline_s)
+        };
+        let pairs = live.into_iter().filter(counts).map(pair).filter(is_awaited);
+        Delivery { excuse, pairs: pairs.collect() }
+    }
+
+    /// Whether a validator is live while a block spreads, and knows of the block's epoch by then.
+    fn takes_part(&self, validator: usize, block: usize) -> bool {
+        let start_s = self.publishes[block].start_s;
+        self.lives[validator].live(start_s, start_s + LIVE_AFTER_S)
+            && self.owed_from_s(validator, block) <= start_s
     }
 
     fn excuse(&self, block: usize) -> Option<&'static str> {
@@ -94,11 +109,16 @@ impl Facts<'_> {
         let (start_s, until_s) = (publish.start_s, publish.start_s + LIVE_AFTER_S);
         // A proposer killed at the very instant of `pub_done(ok)` had finished.
         let needed_s = publish.dispersed_s.map_or(until_s, |t_s| t_s.next_down().min(until_s));
-        let members = self.plan.members(self.plan.blocks[block].slot);
-        let removed = members.iter().filter(|&&v| !self.lives[v].live(start_s, until_s)).count();
+        let planned = &self.plan.blocks[block];
+        let members = self.plan.members(planned.slot);
+        let removed = members.iter().filter(|&&v| !self.takes_part(v, block)).count();
         if until_s > self.end_s {
             Some("the run ended")
-        } else if !self.lives[self.plan.blocks[block].proposer].live(start_s, needed_s) {
+        } else if planned.superseded {
+            Some("an epoch gave its slot to another")
+        } else if self.owed_from_s(planned.proposer, block) > start_s {
+            Some("its epoch was announced too late")
+        } else if !self.lives[planned.proposer].live(start_s, needed_s) {
             Some("its proposer was stopped")
         } else if removed as f64 > self.plan.expect.max_offline * members.len() as f64 {
             Some("too many validators were removed")

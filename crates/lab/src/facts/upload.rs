@@ -82,7 +82,7 @@ fn shares_window(facts: &Facts, block: usize) -> bool {
         dialogue.gets.iter().any(|get| {
             let end_s = get.end.map_or(get.start_s + get.timeout_s, |(end_s, _)| end_s);
             let (start_s, end_s) = (get.start_s.max(from_s), end_s.min(to_s));
-            start_s < end_s && facts.lives[node].during(start_s, end_s).any(|c| c.is_live())
+            start_s < end_s && facts.lives[node].during(start_s, end_s).any(|c| c.is_connected())
         })
     })
 }

@@ -110,10 +110,14 @@ pub enum Event {
     PubRoot { block: usize, variant: u32, root: Digest, n: u32, k: u32, digest: Digest },
     /// The publish call said that the block is dispersed, or failed with `error`.
     PubDone { block: usize, error: Option<String> },
+    /// The call of an [`Action::Publish`] ended, and the node had `accepted` the bytes or not.
+    ExtraPublish { block: usize, other_bytes: bool, accepted: bool },
     /// A client asked for a root.
     GetStart { root: Digest, timeout_s: f64 },
     /// A client had its answer, and any bytes, in hand. A call that broke off has no such record.
     GetEnd { root: Digest, answer: Answer },
+    /// A node said that it was too busy to look for a root that nobody has published.
+    GetRefused { root: Digest },
     /// A node gave a verdict other than in answer to a `get`, as in its stream of events.
     Report { root: Digest, answer: Answer },
     /// A node acknowledged custody of these chunks. Acknowledgements add up, and may repeat.

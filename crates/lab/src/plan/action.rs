@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Direction, DiskState, Link};
 
+/// A clock that is wrong by more than this has leapt, and its node is owed no blocks. Nodes allow two
+/// slots of the usual length, and a block may itself be a slot early or late.
+const MAX_SKEW_MS: u64 = 6000;
+
 /// One action, on one validator, at one time.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
 pub struct Step {
@@ -59,13 +63,34 @@ pub enum Action {
     },
     /// Make the disk misbehave, or with `None` behave again.
     SetDiskFault(Option<DiskFault>),
-    /// Tell the node of every validator set announced so far. One that is down is told on its return.
+    /// Tell the node of every validator set that is due to it. One that is down is told on its return.
     AnnounceEpoch,
     /// Have the client ask for an earlier block, until it has an answer other than "missing".
     Fetch {
         /// An index into [`Plan::blocks`](super::Plan::blocks).
         block: usize,
     },
+    /// Have the client keep asking for roots that nobody has published.
+    FetchAbsent {
+        /// How many of [`Plan::absent_roots`](super::Plan::absent_roots).
+        roots: u32,
+    },
+    /// Have the client abandon every get that it has open, and not ask again.
+    GiveUp,
+    /// Have the client publish for a block's slot, although that block has its own publish call. The
+    /// block's proposer is spared this until it has signed the block, or it could sign another.
+    Publish {
+        /// An index into [`Plan::blocks`](super::Plan::blocks).
+        block: usize,
+        /// Whether to give bytes that are not the block's.
+        other_bytes: bool,
+    },
+    /// Tell the node that its chain has begun this slot. One that is down is told on its return.
+    BeginSlot(u64),
+    /// From now on the node is not told of the slots that the others begin.
+    Lag,
+    /// End that.
+    CatchUp,
     /// Read back chunks that the node has ever acknowledged, from it alone, and verify them.
     Audit {
         /// How many of each root's to read.
@@ -100,6 +125,10 @@ pub struct Condition {
     pub link: Link,
     /// How far ahead its clock is.
     pub clock_ahead_ms: i64,
+    /// The last slot that its chain has begun, where the chain drives the slots.
+    pub chain_slot: u64,
+    /// Its chain has stopped beginning slots.
+    pub lagging: bool,
     /// What is wrong with its disk.
     pub disk_fault: Option<DiskFault>,
 }
@@ -114,6 +143,8 @@ impl Condition {
             partition: None,
             link,
             clock_ahead_ms: 0,
+            chain_slot: 0,
+            lagging: false,
             disk_fault: None,
         }
     }
@@ -133,7 +164,13 @@ impl Condition {
             Action::SetLink(link) => self.link = link,
             Action::SetClockSkew { ahead_ms } => self.clock_ahead_ms = ahead_ms,
             Action::SetDiskFault(fault) => self.disk_fault = fault,
+            Action::BeginSlot(slot) => self.chain_slot = slot,
+            Action::Lag => self.lagging = true,
+            Action::CatchUp => self.lagging = false,
             Action::SnapshotDisk
+            | Action::FetchAbsent { .. }
+            | Action::GiveUp
+            | Action::Publish { .. }
             | Action::AnnounceEpoch
             | Action::Fetch { .. }
             | Action::Audit { .. } => {}
@@ -146,8 +183,13 @@ impl Condition {
     }
 
     /// Whether it is up, and connected to the main body of the network.
-    pub fn is_live(&self) -> bool {
+    pub fn is_connected(&self) -> bool {
         self.is_up() && !self.black_holed && self.partition.is_none()
+    }
+
+    /// Whether it is connected, and knows about which slot the others are in.
+    pub fn is_live(&self) -> bool {
+        self.is_connected() && !self.lagging && self.clock_ahead_ms.unsigned_abs() <= MAX_SKEW_MS
     }
 
     /// Whether the network carries a packet from this validator to that one.

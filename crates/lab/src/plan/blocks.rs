@@ -5,19 +5,24 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::{Action, Block, Condition, Conduct, DiskFault, DiskState, Plan, Step, stream, zipf};
+use super::{
+    Action, Block, Condition, Conduct, Content, DiskFault, DiskState, Plan, Step, stream, zipf,
+};
 use crate::scenario::{self, Error, Scenario};
 
 const DEFAULT_COUNT: usize = 20;
 /// A proposer is chosen from those live for this long on either side of the publish.
 const STEADY: Duration = Duration::from_secs(6);
+/// A proposer must have been told of an epoch, or stay untold, for this long around its publish call.
+const TOLD_MARGIN: Duration = Duration::from_millis(100);
 
 /// Adds the blocks, with everything but their proposers.
 pub(super) fn lay_out(scenario: &Scenario, count: Option<usize>, plan: &mut Plan) {
     let blocks = &scenario.blocks;
     let mut rng = stream(plan.seed, "blocks");
     let only_listed = blocks.count.is_none() && !blocks.list.is_empty();
-    let listed_count = blocks.list.iter().filter(|block| !block.skip).count();
+    let rightful = || blocks.list.iter().filter(|block| !block.superseded);
+    let listed_count = rightful().filter(|block| !block.skip).count();
     let count = count.or(blocks.count);
     let count = count.unwrap_or(if only_listed { listed_count } else { DEFAULT_COUNT });
     let last_listed = blocks.list.iter().map(|block| block.slot).max().unwrap_or(0);
@@ -28,7 +33,7 @@ pub(super) fn lay_out(scenario: &Scenario, count: Option<usize>, plan: &mut Plan
         }
         let (skipped, late) = (rng.random_bool(blocks.skip), rng.random_bool(blocks.late));
         let (size_draw, seed) = (rng.random::<f64>(), rng.random());
-        let listed = blocks.list.iter().find(|block| block.slot == slot);
+        let listed = rightful().find(|block| block.slot == slot);
         if listed.map_or(skipped || (only_listed && slot < last_listed), |block| block.skip) {
             continue;
         }
@@ -36,17 +41,42 @@ pub(super) fn lay_out(scenario: &Scenario, count: Option<usize>, plan: &mut Plan
             (blocks.size_mb * (1.0 - size_draw).powf(-1.0 / tail.shape)).min(tail.max_mb)
         });
         let late_by_s = blocks.late_by_s.unwrap_or(plan.node.slot_s * 5.0 / 6.0);
-        let offset_s = listed.and_then(|block| block.offset_s).or(late.then_some(late_by_s));
-        let size_mb = listed.and_then(|block| block.size_mb).unwrap_or(drawn_mb);
-        let slot = plan.first_slot + slot;
-        plan.blocks.push(Block {
+        let usual = scenario::Block {
             slot,
-            at: plan.slot_start(slot) + Duration::from_secs_f64(offset_s.unwrap_or(0.0)),
-            proposer: 0,
-            size_bytes: (size_mb * 1e6).round() as usize,
-            conduct: listed.map_or(Conduct::Honest, |block| block.conduct),
-            seed,
-        });
+            size_mb: Some(drawn_mb),
+            offset_s: late.then_some(late_by_s),
+            ..scenario::Block::default()
+        };
+        plan.blocks.push(settle(listed.unwrap_or(&usual), &usual, seed, blocks.content, plan));
+    }
+    let usual = scenario::Block { size_mb: Some(blocks.size_mb), ..scenario::Block::default() };
+    for listed in blocks.list.iter().filter(|block| block.superseded) {
+        plan.blocks.push(settle(listed, &usual, rng.random(), blocks.content, plan));
+    }
+    plan.blocks.sort_by_key(|block| block.at);
+}
+
+/// The block that is listed, and where that is silent the usual one.
+fn settle(
+    listed: &scenario::Block,
+    usual: &scenario::Block,
+    seed: u64,
+    content: Content,
+    plan: &Plan,
+) -> Block {
+    let slot = plan.first_slot + listed.slot;
+    let offset_s = listed.offset_s.or(usual.offset_s).unwrap_or(0.0);
+    let offset = Duration::from_secs_f64(offset_s.abs());
+    let start = plan.slot_start(slot);
+    Block {
+        slot,
+        at: if offset_s < 0.0 { start.saturating_sub(offset) } else { start + offset },
+        proposer: 0,
+        size_bytes: (listed.size_mb.or(usual.size_mb).unwrap_or(0.0) * 1e6).round() as usize,
+        conduct: listed.conduct,
+        superseded: listed.superseded,
+        content: listed.content.unwrap_or(content),
+        seed,
     }
 }
 
@@ -65,13 +95,20 @@ pub(super) fn choose_proposers(scenario: &Scenario, plan: &mut Plan) -> Result<(
     let mut on_slowest = 0;
 
     for index in 0..plan.blocks.len() {
-        let Block { slot, at, conduct, .. } = plan.blocks[index];
-        let listed = scenario.blocks.list.iter().find(|block| block.slot + plan.first_slot == slot);
-        let eligible: Vec<_> =
-            (0..honest.len()).map(|v| honest[v] && plan.is_member(v, slot)).collect();
-        let mut pool = live_around(plan, &deaths, at, STEADY, &eligible);
+        let block = &plan.blocks[index];
+        let Block { slot, at, conduct, superseded, .. } = *block;
+        let mut of_slot = scenario.blocks.list.iter().filter(|b| b.slot + plan.first_slot == slot);
+        let listed = of_slot.clone().find(|block| block.superseded == superseded);
+        // A slot's two blocks have two proposers.
+        let chosen = plan.blocks[..index].iter().find(|other| other.slot == slot);
+        let named = of_slot.find(|other| other.superseded != superseded).and_then(|b| b.proposer);
+        let rival = chosen.map(|other| other.proposer).or(named);
+        let eligible: Vec<_> = (0..honest.len())
+            .map(|v| honest[v] && Some(v) != rival && has_turns(plan, v, block))
+            .collect();
+        let mut pool = live_around(plan, &deaths, block, STEADY, &eligible);
         if pool.is_empty() {
-            pool = live_around(plan, &deaths, at, Duration::ZERO, &eligible);
+            pool = live_around(plan, &deaths, block, Duration::ZERO, &eligible);
         }
         // A lying proposer is dishonest for the whole run, which would excuse its other blocks.
         if !conduct.is_honest() && pool.iter().any(|&v| !has_proposed[v]) {
@@ -88,7 +125,12 @@ pub(super) fn choose_proposers(scenario: &Scenario, plan: &mut Plan) -> Result<(
             let problem = format!("leave no live, honest validator to propose in slot {slot}");
             return Err(Error::value("events", problem));
         };
-        if !plan.is_member(proposer, slot) {
+        if Some(proposer) == rival {
+            let slot = slot - plan.first_slot;
+            let problem = format!("gives both blocks of slot {slot} to validator {proposer}");
+            return Err(Error::value("blocks.list", problem));
+        }
+        if !plan.audience(block).contains(&proposer) {
             let slot = slot - plan.first_slot;
             let problem =
                 format!("gives slot {slot} to validator {proposer}, who is not in its set");
@@ -103,6 +145,19 @@ pub(super) fn choose_proposers(scenario: &Scenario, plan: &mut Plan) -> Result<(
         }
     }
     Ok(())
+}
+
+/// Whether a validator can be given a block, and will know in time that the turn is its own.
+fn has_turns(plan: &Plan, validator: usize, block: &Block) -> bool {
+    let epoch = plan.epoch_of(block);
+    let known = plan.epochs_told(validator, block.at.saturating_sub(TOLD_MARGIN));
+    // Without a new schedule, the epoch that it still believes in gives it the same turns.
+    let believed = &plan.epochs[epoch.min(known - 1)..=epoch];
+    let is_untold = plan.epochs_told(validator, block.at + TOLD_MARGIN) <= epoch + 1;
+    plan.validators[validator].stake > 0
+        && believed.iter().all(|epoch| epoch.has(validator))
+        && believed[1..].iter().all(|epoch| !epoch.new_schedule)
+        && (is_untold || !block.superseded)
 }
 
 fn add_death(
@@ -122,14 +177,18 @@ fn add_death(
     steps.extend(block.back_after_s.map(|seconds| step(seconds, Action::Restart(DiskState::Kept))));
 }
 
-/// The honest validators that are live throughout `margin` on either side of a time.
+/// The honest validators that are live throughout `margin` on either side of a publish.
 fn live_around(
     plan: &Plan,
     deaths: &[Step],
-    at: Duration,
+    block: &Block,
     margin: Duration,
     honest: &[bool],
 ) -> Vec<usize> {
+    let at = block.at;
+    // A block that is a slot early or late leaves no room for a clock that is wrong as well.
+    let in_slot = (plan.slot_start(block.slot)..=plan.slot_start(block.slot + 1)).contains(&at);
+    let can_propose = |state: &Condition| can_sign(state) && (in_slot || state.clock_ahead_ms == 0);
     let mut steps: Vec<_> = deaths.iter().chain(&plan.steps).collect();
     steps.sort_by_key(|step| step.at);
     let mut conditions: Vec<_> = plan.validators.iter().map(|v| Condition::new(v.link)).collect();
@@ -143,7 +202,7 @@ fn live_around(
 }
 
 /// A node that cannot sync its signing guard must refuse to publish.
-fn can_propose(condition: &Condition) -> bool {
+fn can_sign(condition: &Condition) -> bool {
     condition.is_live() && condition.disk_fault != Some(DiskFault::FailedSync)
 }
 
@@ -154,7 +213,35 @@ pub(super) fn fill_schedule(plan: &mut Plan) {
     let slots = plan.end.div_duration_f64(plan.slot_length()) as usize + 8;
     let draw = |members: &[usize]| members[rng.random_range(0..members.len())];
     plan.schedule = (0..slots as u64).map(|slot| plan.members(slot)).map(draw).collect();
-    for block in &plan.blocks {
+    for block in plan.blocks.iter().filter(|block| block.superseded) {
+        let heir = plan.epochs[plan.epoch_at(block.slot)].member_after(block.proposer);
+        plan.schedule[block.slot as usize] = heir;
+    }
+    for block in plan.blocks.iter().filter(|block| !block.superseded) {
         plan.schedule[block.slot as usize] = block.proposer;
     }
+}
+
+/// Drops the extra publish calls at which a node could rightly sign a block that is not in the plan:
+/// some other epoch gives it the slot, or its disk has forgotten what it signed. Liars make none.
+pub(super) fn drop_lawful_publishes(plan: &mut Plan) {
+    let honest = plan.honest();
+    let is_harmless = |step: &&Step| {
+        let Action::Publish { block, other_bytes } = step.action else { return true };
+        let block = &plan.blocks[block];
+        let mut earlier = plan.steps.iter().take_while(|earlier| earlier.at <= step.at);
+        let forgets = |earlier: &Step| {
+            let is_damage = matches!(earlier.action, Action::Restart(d) if d != DiskState::Kept);
+            is_damage && earlier.validator == step.validator
+        };
+        let mut epochs = 0..=plan.epoch_at(block.slot);
+        if !honest[step.validator] {
+            false
+        } else if step.validator == block.proposer {
+            !other_bytes || !earlier.any(forgets)
+        } else {
+            epochs.all(|epoch| plan.proposer_under(epoch, block.slot) != step.validator)
+        }
+    };
+    plan.steps = plan.steps.iter().filter(is_harmless).copied().collect();
 }

@@ -1,9 +1,11 @@
 //! Turns groups into validators, and events into steps.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use swell_protocol::RETAINED_SLOTS;
@@ -33,12 +35,20 @@ pub(super) struct Resolver<'a> {
     rng: ChaCha8Rng,
     groups: BTreeMap<&'a str, Vec<usize>>,
     partitions: u32,
+    /// The restarts, by validator and time, whose old disks come from a moment that is named.
+    dated_restarts: BTreeSet<(usize, Duration)>,
 }
 
 impl<'a> Resolver<'a> {
     pub(super) fn new(scenario: &'a Scenario, plan: &Plan) -> Self {
         let rng = stream(plan.seed, "events");
-        let mut resolver = Self { scenario, rng, groups: BTreeMap::new(), partitions: 0 };
+        let mut resolver = Self {
+            scenario,
+            rng,
+            groups: BTreeMap::new(),
+            partitions: 0,
+            dated_restarts: BTreeSet::new(),
+        };
         for (name, group) in &scenario.groups {
             let members = resolver.members(group, plan, |_| true);
             resolver.groups.insert(name, members);
@@ -99,7 +109,8 @@ impl<'a> Resolver<'a> {
         let everyone = plan.validators.len();
         let mut admitted = everyone - changes.iter().map(|change| change.join).sum::<usize>();
         let members = (0..admitted).collect();
-        let mut epoch = Epoch { first_slot: 0, announced_at: Duration::ZERO, members };
+        let mut epoch = Epoch { members, ..Epoch::default() };
+        let mut delays = stream(plan.seed, "announcements");
         for (index, change) in changes.iter().enumerate() {
             plan.epochs.push(epoch.clone());
             if let Some(group) = &change.leave {
@@ -115,11 +126,20 @@ impl<'a> Resolver<'a> {
             let notice_s = change.notice_s.unwrap_or(NOTICE_SLOTS * plan.node.slot_s);
             let at_s = plan.slot_start(epoch.first_slot).as_secs_f64() - notice_s;
             let at = Duration::from_secs_f64(at_s.max(0.0)).max(epoch.announced_at);
+            let mut delay = || Duration::from_secs_f64(delays.random::<f64>() * change.spread_s);
+            epoch.told_at = (0..everyone).map(|v| (at + delay()).max(epoch.told(v))).collect();
             epoch.announced_at = at;
-            let action = Action::AnnounceEpoch;
-            plan.steps.extend((0..everyone).map(|validator| Step { at, validator, action }));
+            epoch.same_seed = change.same_seed;
+            epoch.new_schedule = change.new_schedule;
+            for (validator, &at) in epoch.told_at.iter().enumerate() {
+                plan.steps.push(Step { at, validator, action: Action::AnnounceEpoch });
+            }
         }
         plan.epochs.push(epoch);
+        let has_stake = |epoch: &Epoch| epoch.members.iter().any(|&v| plan.validators[v].stake > 0);
+        if !plan.epochs.iter().all(has_stake) {
+            return Err(Error::value("validators", "leave a set with no stake; give it some"));
+        }
         Ok(())
     }
 
@@ -163,6 +183,13 @@ impl<'a> Resolver<'a> {
             let link = plan.validators[validator].link;
             let actions = self.actions(event, link, at, plan);
             plan.steps.extend(actions.into_iter().map(|action| Step { at, validator, action }));
+            if let Some(from_s) = event.disk_from_s {
+                let returns_at = at + Duration::from_secs_f64(event.for_s.unwrap_or(0.0));
+                self.dated_restarts.insert((validator, returns_at));
+                let at = Duration::from_secs_f64((origin.as_secs_f64() + from_s).max(0.0));
+                // It goes first, in case the node comes back at the same instant.
+                plan.steps.insert(0, Step { at, validator, action: Action::SnapshotDisk });
+            }
             if let Some((for_s, action)) = event.for_s.zip(undo(event, link)) {
                 let at = at + Duration::from_secs_f64(for_s);
                 plan.steps.push(Step { at, validator, action });
@@ -191,6 +218,18 @@ impl<'a> Resolver<'a> {
             Effect::FailedSync => Action::SetDiskFault(Some(DiskFault::FailedSync)),
             Effect::MendDisk => Action::SetDiskFault(None),
             Effect::Audit => AUDIT,
+            Effect::Lag => Action::Lag,
+            Effect::CatchUp => Action::CatchUp,
+            Effect::GiveUp => Action::GiveUp,
+            Effect::FetchAbsent(roots) => Action::FetchAbsent { roots },
+            Effect::FetchSlots { from, to } => {
+                let published = blocks_in(from..=to, plan).filter(|&b| plan.blocks[b].at < at);
+                return published.map(|block| Action::Fetch { block }).collect();
+            }
+            Effect::Publish { slot, other_bytes } => {
+                let rightful = blocks_in(slot..=slot, plan).filter(|&b| !plan.blocks[b].superseded);
+                return rightful.map(|block| Action::Publish { block, other_bytes }).collect();
+            }
             Effect::Fetch { blocks, skew } => return self.fetches(blocks, skew, at, plan),
         };
         vec![action]
@@ -210,10 +249,11 @@ impl<'a> Resolver<'a> {
     /// Sets the end of the run, adds the final audit and the snapshots, and orders the steps.
     pub(super) fn conclude(&mut self, plan: &mut Plan) {
         let last_block = plan.blocks.last().map_or(plan.slot_start(plan.first_slot), |b| b.at);
-        let troubled = plan.blocks.iter().filter(|block| block.conduct != Conduct::Honest);
+        let troubled =
+            plan.blocks.iter().filter(|block| block.conduct != Conduct::Honest || block.superseded);
         let repairs = plan.steps.iter().filter(|step| {
             use Action::*;
-            matches!(step.action, Restart(_) | Resume | Heal | Fetch { .. })
+            matches!(step.action, Restart(_) | Resume | Heal | CatchUp | Fetch { .. })
         });
         let starts = troubled.map(|block| block.at).chain(repairs.map(|step| step.at));
         let ends = starts.map(|at| at + REPAIR_WINDOW).chain(plan.steps.iter().map(|s| s.at));
@@ -230,7 +270,9 @@ impl<'a> Resolver<'a> {
         for &Step { at, validator, action } in &plan.steps {
             match action {
                 Action::Stop | Action::Kill | Action::PowerLoss => went_down[validator] = at,
-                Action::Restart(DiskState::RolledBack) => {
+                Action::Restart(DiskState::RolledBack)
+                    if !self.dated_restarts.contains(&(validator, at)) =>
+                {
                     let at =
                         went_down[validator].saturating_sub(plan.slot_length() * ROLLBACK_SLOTS);
                     added.push(Step { at, validator, action: Action::SnapshotDisk });
@@ -257,8 +299,16 @@ fn undo(event: &Event, link: Link) -> Option<Action> {
         LinkSpeed(_) => Some(Action::SetLink(link)),
         ClockSkewS(_) => Some(Action::SetClockSkew { ahead_ms: 0 }),
         SlowDiskMs(_) | FullDisk | FailedSync => Some(Action::SetDiskFault(None)),
-        Restart | Resume | Heal | MendDisk | Fetch { .. } | Audit => None,
+        Lag => Some(Action::CatchUp),
+        Restart | Resume | Heal | MendDisk | CatchUp | Fetch { .. } | Audit => None,
+        FetchSlots { .. } | FetchAbsent(_) | GiveUp | Publish { .. } => None,
     }
+}
+
+/// The indexes of the blocks of these slots, which count as a scenario's do.
+fn blocks_in(slots: RangeInclusive<u64>, plan: &Plan) -> impl Iterator<Item = usize> {
+    let indexes = 0..plan.blocks.len();
+    indexes.filter(move |&block| slots.contains(&(plan.blocks[block].slot - plan.first_slot)))
 }
 
 fn nobody(field: String) -> Error {

@@ -15,22 +15,27 @@
 
 mod action;
 mod blocks;
+mod epochs;
 mod events;
+mod slots;
 #[cfg(test)]
 mod tests;
 mod validators;
 
 use std::time::Duration;
 
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
+use swell_codec::Root;
 
 pub use crate::scenario::{
-    Behaviour, Conduct, Direction, DiskState, Expect, Flaw, Loss, LossPlace, NodeSettings,
+    Behaviour, Conduct, Content, Direction, DiskState, Expect, Flaw, Loss, LossPlace, NodeSettings,
+    Slots,
 };
 use crate::scenario::{Error, Scenario};
 pub use action::{Action, Condition, DiskFault, Step};
+pub use epochs::Epoch;
 
 /// Everything that a run will do.
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
@@ -86,17 +91,6 @@ pub struct Validator {
     pub behind_nat: bool,
     /// How it lies as a relay, if it does.
     pub adversary: Option<Adversary>,
-}
-
-/// One validator set.
-#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
-pub struct Epoch {
-    /// The slot at which it takes over.
-    pub first_slot: u64,
-    /// When the nodes are told of it.
-    pub announced_at: Duration,
-    /// Its validators, in order. Newcomers come after all who have been in an earlier set.
-    pub members: Vec<usize>,
 }
 
 /// Wire rates, in bits a second.
@@ -155,7 +149,7 @@ pub struct Network {
 pub struct Block {
     /// Its slot.
     pub slot: u64,
-    /// When the publish call starts: the start of the slot, unless the proposer is late.
+    /// When the publish call starts: the start of the slot, unless the proposer is early or late.
     pub at: Duration,
     /// Who publishes it.
     pub proposer: usize,
@@ -164,6 +158,12 @@ pub struct Block {
     /// What the proposer does. [`Conduct::DiesAfterS`] is also among the steps, as a kill; for
     /// [`Conduct::DiesWhenDispersed`] the runner applies and records [`Action::Kill`] itself.
     pub conduct: Conduct,
+    /// Whether a later epoch takes its slot away from its proposer.
+    #[serde(default)]
+    pub superseded: bool,
+    /// What its bytes are.
+    #[serde(default)]
+    pub content: Content,
     /// Settles its bytes.
     pub seed: u64,
 }
@@ -182,8 +182,24 @@ impl Block {
         validator as u32 % self.variants()
     }
 
-    /// The fresh random bytes of one variant. An honest block has only variant 0.
+    /// What a client gives in an [`Action::Publish`] for this block's slot.
+    pub fn extra_bytes(&self, other_bytes: bool) -> Vec<u8> {
+        let mut bytes = self.bytes(0);
+        match bytes.first_mut() {
+            Some(first) if other_bytes => *first ^= 1,
+            None if other_bytes => bytes.push(0),
+            _ => {}
+        }
+        bytes
+    }
+
+    /// The bytes of one variant. An honest block has only variant 0.
     pub fn bytes(&self, variant: u32) -> Vec<u8> {
+        match self.content {
+            Content::Zeros => return vec![0; self.size_bytes],
+            Content::Repeated(byte) => return vec![byte; self.size_bytes],
+            Content::Random => {}
+        }
         let mut hasher = blake3::Hasher::new_derive_key("swell lab block bytes");
         hasher.update(&self.seed.to_le_bytes()).update(&variant.to_le_bytes());
         let mut bytes = vec![0; self.size_bytes];
@@ -244,6 +260,10 @@ impl Plan {
         events.add_repeated(&mut plan)?;
         events.conclude(&mut plan);
         blocks::fill_schedule(&mut plan);
+        blocks::drop_lawful_publishes(&mut plan);
+        if plan.node.slots == Slots::Chain {
+            slots::drive(&mut plan);
+        }
         Ok(plan)
     }
 
@@ -257,19 +277,10 @@ impl Plan {
         self.slot_length() * slot as u32
     }
 
-    /// The validators of a slot, in order.
-    pub fn members(&self, slot: u64) -> &[usize] {
-        self.epochs.iter().rfind(|epoch| epoch.first_slot <= slot).map_or(&[], |e| &e.members)
-    }
-
-    /// Whether a validator is in a slot's set. Only then does its client ask for that slot's block.
-    pub fn is_member(&self, validator: usize, slot: u64) -> bool {
-        self.members(slot).binary_search(&validator).is_ok()
-    }
-
-    /// How many of the epochs the nodes have been told of by this time.
-    pub fn epochs_announced(&self, now: Duration) -> usize {
-        self.epochs.partition_point(|epoch| epoch.announced_at <= now)
+    /// The roots of an [`Action::FetchAbsent`]. No block has one of them.
+    pub fn absent_roots(&self, count: u32) -> impl Iterator<Item = Root> + use<> {
+        let mut rng = stream(self.seed, "absent roots");
+        (0..count).map(move |_| Root::from_bytes(rng.random()))
     }
 
     /// The timeout of each `get`.
@@ -306,7 +317,10 @@ fn warm_up_s(scenario: &Scenario) -> f64 {
         129..=400 => 12.0,
         _ => 24.0,
     };
-    let lead_s = scenario.events.iter().map(|event| -event.at_s).fold(0.0, f64::max);
+    let events = scenario.events.iter().map(|event| event.disk_from_s.unwrap_or(event.at_s));
+    let blocks = scenario.blocks.list.iter();
+    let blocks = blocks.map(|b| b.slot as f64 * scenario.node.slot_s + b.offset_s.unwrap_or(0.0));
+    let lead_s = events.chain(blocks).map(|at_s| -at_s).fold(0.0, f64::max);
     scenario.warm_up_s.unwrap_or(connect_s + lead_s).max(lead_s)
 }
 

@@ -45,7 +45,8 @@ fn every_shipped_scenario_resolves_with_live_proposers() {
                 .filter(|s| s.validator == block.proposer)
                 .for_each(|s| condition.apply(s.action));
             assert!(condition.is_live() && proposer.adversary.is_none(), "{}", plan.name);
-            assert_eq!(plan.schedule[block.slot as usize], block.proposer);
+            assert_eq!(plan.proposer_under(plan.epoch_of(block), block.slot), block.proposer);
+            assert_eq!(plan.schedule[block.slot as usize] != block.proposer, block.superseded);
         }
     }
 }

@@ -248,6 +248,11 @@ fn fault_name(action: Action) -> Option<&'static str> {
         Action::SetDiskFault(None) => "mend disk",
         Action::AnnounceEpoch => "new set announced",
         Action::Fetch { .. } => "fetch old block",
-        Action::SnapshotDisk | Action::Audit { .. } => return None,
+        Action::FetchAbsent { .. } => "fetch absent roots",
+        Action::GiveUp => "client gives up",
+        Action::Publish { .. } => "extra publish",
+        Action::Lag => "lag",
+        Action::CatchUp => "catch up",
+        Action::BeginSlot(_) | Action::SnapshotDisk | Action::Audit { .. } => return None,
     })
 }

@@ -61,6 +61,8 @@ pub struct Event {
     /// The disk that a node comes back with, on `restart` or when `for_s` ends its outage.
     #[serde(default)]
     pub disk: DiskState,
+    /// The moment from which a rolled-back disk returns, counted as `at_s` is.
+    pub disk_from_s: Option<f64>,
     /// Takes the group's members one at a time, this far apart, as in a rolling restart.
     #[serde(default)]
     pub stagger_s: f64,
@@ -110,6 +112,29 @@ pub enum Effect {
         #[serde(default)]
         skew: f64,
     },
+    /// Has the client fetch the blocks of these slots, if they have been published.
+    FetchSlots {
+        /// The first slot.
+        from: u64,
+        /// The last.
+        to: u64,
+    },
+    /// Has the client ask for this many roots that nobody has published, all at once.
+    FetchAbsent(u32),
+    /// Has the client abandon every get that it has open, and not ask again.
+    GiveUp,
+    /// Has the client publish for a slot that has a block: again, or out of turn.
+    Publish {
+        /// The slot.
+        slot: u64,
+        /// Whether it gives bytes that are not that block's.
+        #[serde(default)]
+        other_bytes: bool,
+    },
+    /// The node's chain stops beginning slots, as when it has fallen behind and must sync.
+    Lag,
+    /// The node's chain jumps to the slot that the others are in, and goes on with them.
+    CatchUp,
     /// Reads back chunks that the node has acknowledged.
     Audit,
 }
@@ -135,7 +160,7 @@ pub enum DiskState {
     Kept,
     /// With nothing on it.
     Emptied,
-    /// As it was two slots before the node went down.
+    /// As it was at `disk_from_s`, or else two slots before the node went down.
     RolledBack,
     /// With some bits of its files flipped.
     BitFlipped,

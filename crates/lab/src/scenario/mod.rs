@@ -135,13 +135,22 @@ impl Validators {
 }
 
 /// A change of the validator set.
-#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct Epoch {
     /// The slot at which the new set takes over.
     pub slot: u64,
-    /// How long before that the nodes are told. The default is two slots.
+    /// How long before that the nodes are told, or after it if negative. The default is two slots.
     pub notice_s: Option<f64>,
+    /// Each node is told later still, by a time drawn uniformly up to this.
+    #[serde(default)]
+    pub spread_s: f64,
+    /// Keeps the seed that deals the lanes.
+    #[serde(default)]
+    pub same_seed: bool,
+    /// Makes the old schedule differ: it gave each of this epoch's slots to somebody else.
+    #[serde(default)]
+    pub new_schedule: bool,
     /// How many validators join. They are the last of `validators`, and wait outside until then.
     #[serde(default)]
     pub join: usize,
@@ -157,6 +166,8 @@ pub struct Blocks {
     pub count: Option<usize>,
     /// Their size in MB (10^6 bytes); with `heavy_tail`, the least size.
     pub size_mb: f64,
+    /// What their bytes are.
+    pub content: Content,
     /// Draws sizes from a Pareto distribution.
     pub heavy_tail: Option<HeavyTail>,
     /// The least share of blocks whose proposer has the slowest uplink.
@@ -178,6 +189,7 @@ impl Default for Blocks {
         Self {
             count: None,
             size_mb: 2.0,
+            content: Content::Random,
             heavy_tail: None,
             slowest_proposers: 0.25,
             proposer_skew: None,
@@ -187,6 +199,19 @@ impl Default for Blocks {
             list: Vec::new(),
         }
     }
+}
+
+/// What a block's bytes are. Two blocks of one size that are not random can have the same root.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Content {
+    /// Fresh random bytes.
+    #[default]
+    Random,
+    /// Zeros, so that all its chunks are alike too.
+    Zeros,
+    /// This byte, over and over.
+    Repeated(u8),
 }
 
 /// A Pareto distribution of block sizes, cut off at a maximum.
@@ -212,8 +237,14 @@ pub struct Block {
     pub proposer: Option<usize>,
     /// The size in MB, exact to the byte.
     pub size_mb: Option<f64>,
-    /// How long after the start of the slot publishing begins.
+    /// What its bytes are.
+    pub content: Option<Content>,
+    /// How long after the start of the slot publishing begins, or before it if negative.
     pub offset_s: Option<f64>,
+    /// It is published under the old schedule, by a node that has not yet been told of the slot's
+    /// epoch. The slot may be listed a second time, for its rightful block.
+    #[serde(default)]
+    pub superseded: bool,
     /// What the proposer does.
     #[serde(default)]
     pub conduct: Conduct,
@@ -227,6 +258,8 @@ pub struct Block {
 pub struct NodeSettings {
     /// The length of a slot.
     pub slot_s: f64,
+    /// What tells a node that a slot has begun.
+    pub slots: Slots,
     /// Accepted and ignored: a node keeps every block whole.
     pub archive_mb: Option<u64>,
     /// The timeout of each `get`. A client that is told "missing" asks again.
@@ -235,8 +268,18 @@ pub struct NodeSettings {
 
 impl Default for NodeSettings {
     fn default() -> Self {
-        Self { slot_s: 6.0, archive_mb: None, get_timeout_s: 4.0 }
+        Self { slot_s: 6.0, slots: Slots::Clock, archive_mb: None, get_timeout_s: 4.0 }
     }
+}
+
+/// What tells a node that a slot has begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Slots {
+    /// Its wall clock.
+    Clock,
+    /// Its chain, which may skip slots or lag.
+    Chain,
 }
 
 /// The limits that a run is held to.

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use super::{
-    Behaviour, Conduct, Declared, DiskState, Effect, Error, Event, Group, Rate, Region, Scenario,
-    Stake,
+    Behaviour, Conduct, Content, Declared, DiskState, Effect, Error, Event, Group, Rate, Region,
+    Scenario, Slots, Stake,
 };
 
 type Range = RangeInclusive<f64>;
@@ -77,6 +77,9 @@ impl Scenario {
             let field = format!("events[{index}]");
             self.validate_group(&format!("{field}.who"), &event.who, &regions)?;
             validate_event(&field, event)?;
+            let lags = matches!(event.effect, Effect::Lag | Effect::CatchUp);
+            let problem = "needs `node.slots = \"chain\"`; to make a clock lag, skew it";
+            require(&format!("{field}.do"), !lags || self.node.slots == Slots::Chain, problem)?;
         }
         for (index, adversary) in self.adversaries.iter().enumerate() {
             let field = |name| format!("adversaries[{index}].{name}");
@@ -138,7 +141,7 @@ impl Scenario {
             if let Some(Declared::Times(factor)) = class.declared {
                 both_within(&field("declared"), factor, FACTOR)?;
             }
-            within(&field("stake"), class.stake, FACTOR)?;
+            within(&field("stake"), class.stake, 0.0..=*FACTOR.end())?;
             within(&field("access_ms"), class.access_ms, MILLISECONDS)?;
             one_of(&field("region"), &class.region, region_names())?;
         }
@@ -153,7 +156,7 @@ impl Scenario {
             within(&field("down_mbps"), validator.down_mbps, MBPS)?;
             within(&field("declared_up_mbps"), validator.declared_up_mbps, MBPS)?;
             within(&field("declared_down_mbps"), validator.declared_down_mbps, MBPS)?;
-            within(&field("stake"), validator.stake.map(|stake| stake as f64), 1.0..=1e14)?;
+            within(&field("stake"), validator.stake.map(|stake| stake as f64), 0.0..=1e14)?;
             within(&field("access_ms"), validator.access_ms, MILLISECONDS)?;
             one_of(&field("region"), &validator.region, region_names())?;
         }
@@ -176,11 +179,25 @@ impl Scenario {
         for (index, block) in blocks.list.iter().enumerate() {
             let field = |name| format!("blocks.list[{index}].{name}");
             within(&field("slot"), block.slot as f64, SLOTS)?;
-            let repeated = blocks.list[..index].iter().any(|other| other.slot == block.slot);
+            let mut alike =
+                blocks.list[..index].iter().filter(|b| b.superseded == block.superseded);
+            let repeated = alike.any(|other| other.slot == block.slot);
             require(&field("slot"), !repeated, "is listed twice; a slot has one block")?;
             within(&field("proposer"), block.proposer.map(|p| p as f64), self.indexes())?;
             within(&field("size_mb"), block.size_mb, SIZE_MB)?;
-            within(&field("offset_s"), block.offset_s, 0.0..=self.node.slot_s)?;
+            // A node publishes for the slot before its own and for the one after, and no further off.
+            within(&field("offset_s"), block.offset_s, -self.node.slot_s..=1.9 * self.node.slot_s)?;
+            let is_random = block.content.unwrap_or(blocks.content) == Content::Random;
+            let is_usual = block.conduct.is_honest() && !block.superseded;
+            let problem = "must be \"random\" for a crooked or superseded block";
+            require(&field("content"), is_random || is_usual, problem)?;
+            if block.superseded {
+                let epoch = self.epochs.iter().rfind(|epoch| epoch.slot <= block.slot);
+                let problem = "needs its slot to be in an epoch with `new_schedule = true`";
+                require(&field("superseded"), epoch.is_some_and(|e| e.new_schedule), problem)?;
+                let problem = "must be that of an honest proposer, for a superseded block";
+                require(&field("conduct"), block.conduct.is_honest() && !block.skip, problem)?;
+            }
             within(&field("back_after_s"), block.back_after_s, SECONDS)?;
             match block.conduct {
                 Conduct::Equivocate(roots) => {
@@ -202,6 +219,7 @@ impl Scenario {
             let field = |name| format!("epochs[{index}].{name}");
             within(&field("slot"), epoch.slot as f64, earliest..=*SLOTS.end())?;
             within(&field("notice_s"), epoch.notice_s, SIGNED_SECONDS)?;
+            within(&field("spread_s"), epoch.spread_s, SECONDS)?;
             require(&field("join"), epoch.join < founders, "leaves the first set empty; lower it")?;
             if let Some(leave) = &epoch.leave {
                 self.validate_group(&field("leave"), leave, regions)?;
@@ -244,12 +262,24 @@ fn validate_event(path: &str, event: &Event) -> Result<(), Error> {
         restarts || event.disk == DiskState::Kept,
         "needs a node to come back: use it with `restart`, or with an outage that has `for_s`",
     )?;
-    let lasts = !matches!(event.effect, Restart | Resume | Heal | MendDisk | Fetch { .. } | Audit);
+    if let Some(from_s) = event.disk_from_s {
+        let is_old = event.disk == DiskState::RolledBack;
+        require(&field("disk_from_s"), is_old, "needs `disk = \"rolled-back\"`")?;
+        within(&field("disk_from_s"), from_s, *SIGNED_SECONDS.start()..=event.at_s)?;
+    }
+    let asks = matches!(event.effect, Fetch { .. } | FetchSlots { .. } | FetchAbsent(_));
+    let calls = asks || matches!(event.effect, GiveUp | Publish { .. } | Audit);
+    let lasts = !calls && !matches!(event.effect, Restart | Resume | Heal | MendDisk | CatchUp);
     require(&field("for_s"), lasts || event.for_s.is_none(), "has nothing to undo; remove it")?;
     match event.effect {
         LinkSpeed(factor) => within(&field("do.link-speed"), factor, FACTOR),
         ClockSkewS(seconds) => within(&field("do.clock-skew-s"), seconds, SIGNED_SECONDS),
         SlowDiskMs(ms) => within(&field("do.slow-disk-ms"), ms, MILLISECONDS),
+        FetchSlots { from, to } => {
+            within(&field("do.fetch-slots.to"), to as f64, from as f64..=*SLOTS.end())
+        }
+        FetchAbsent(roots) => within(&field("do.fetch-absent"), f64::from(roots), 1.0..=100_000.0),
+        Publish { slot, .. } => within(&field("do.publish.slot"), slot as f64, SLOTS),
         Fetch { skew, .. } => within(&field("do.fetch.skew"), skew, EXPONENT),
         _ => Ok(()),
     }

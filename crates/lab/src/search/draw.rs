@@ -7,6 +7,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::chain;
+use super::parts::{SLOT_S, event, some};
+use crate::plan::{Epoch, Overrides, Plan};
 use crate::scenario::{
     Adversary, Behaviour, Block, Class, Conduct, Declared, Direction, DiskState, Effect, Event,
     Flaw, Group, Loss, LossPlace, Rate, Regions, Scenario, Stake,
@@ -18,24 +21,66 @@ const AWKWARD_BYTES: [usize; 7] = [0, 1, 2047, 2048, 2049, 45_056, 45_057];
 /// The promise of 2 s is made for a network that has lost nodes and packets. A run that also has
 /// liars, or faults in the midst of a block, is held to the time promised for repair.
 const REPAIR_DEADLINE_S: f64 = 12.0;
-const SLOT_S: f64 = 6.0;
 /// The faulty seeds from here on end with every validator restarting and fetching the blocks.
 /// Nothing but custody is left to serve them from.
 const FIRST_CUSTODY_SEED: u64 = 500_000;
 /// Seeds from here on, instead, have too many validators for all to be linked, and each costs some seconds.
 const FIRST_LARGE_SEED: u64 = 1_000_000;
+/// Seeds from here on are small again, and all draw what a [`chain`] and its clients can do as well.
+const FIRST_WIDE_SEED: u64 = 2_000_000;
+/// How often the roles of one scenario are dealt before it does without liars.
+const DEALS: u64 = 16;
 
 /// The scenario of one seed. It is the same on every machine, until this function changes.
 pub fn scenario(seed: u64) -> Scenario {
+    let is_wide = seed >= FIRST_WIDE_SEED;
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut scenario = draw(seed, is_wide, rng);
+    if is_wide {
+        let is_calm = scenario.expect.deadline_s < REPAIR_DEADLINE_S;
+        chain::widen(&mut scenario, is_calm, rng);
+    }
+    // Stakes, liars and proposers are dealt by the scenario's own seed, so another may suit it.
+    for deal in 0..DEALS {
+        scenario.seed = seed ^ (deal << 48);
+        match Plan::resolve(&scenario, Overrides::default()) {
+            Ok(plan) if has_few_liars(&plan) => return scenario,
+            Err(_) if !is_wide => return scenario,
+            _ => {}
+        }
+    }
+    scenario.adversaries.clear();
+    let crooked = scenario.blocks.list.iter_mut().filter(|block| !block.conduct.is_honest());
+    crooked.for_each(|block| block.conduct = Conduct::Honest);
+    scenario
+}
+
+/// Whether the liars are under a third of every set, by stake and by count.
+fn has_few_liars(plan: &Plan) -> bool {
+    let honest = plan.honest();
+    let stake = |validator: &usize| plan.validators[*validator].stake;
+    plan.epochs.iter().all(|Epoch { members, .. }| {
+        let liars = || members.iter().filter(|&&validator| !honest[validator]);
+        3 * liars().map(stake).sum::<u64>() < members.iter().map(stake).sum()
+            && 3 * liars().count() < members.len()
+    })
+}
+
+/// Draws the network, the blocks, the liars and the faults.
+fn draw(seed: u64, is_wide: bool, rng: &mut impl Rng) -> Scenario {
     let mut scenario = Scenario { name: format!("seed-{seed}"), seed, ..Scenario::default() };
     draw_network(&mut scenario, rng);
-    if seed >= FIRST_LARGE_SEED {
+    if (FIRST_LARGE_SEED..FIRST_WIDE_SEED).contains(&seed) {
         scenario.validators.count = rng.random_range(130..=300);
+    } else if is_wide {
+        scenario.validators.count = chain::draw_count(scenario.validators.count, rng);
     }
     let count = scenario.validators.count;
-    let slots = rng.random_range(2..=4);
+    let slots = rng.random_range(2..=if is_wide { 6 } else { 4 });
     scenario.blocks.list = (0..slots).map(|slot| draw_block(slot, rng)).collect();
+    if is_wide {
+        chain::skip_slots(&mut scenario.blocks.list, rng);
+    }
     // The setting does nothing. It marks the seeds that the tests also run on disks that keep less.
     scenario.node.archive_mb = rng.random_bool(0.3).then_some(0);
 
@@ -63,8 +108,8 @@ pub fn scenario(seed: u64) -> Scenario {
                 Conduct::Equivocate(*[2, 2, 3, 9].choose(rng).unwrap_or(&2))
             }
             3 if count > 2 => Conduct::DiesAfterS(rng.random_range(0.0..0.4)),
-            // A certificate's margin covers fewer liars than a third.
             4 if count > 2 && !has_liars => Conduct::DiesWhenDispersed,
+            4..7 if is_wide && has_liars => Conduct::DiesWhenDispersed,
             _ => Conduct::Honest,
         };
         liars_left -= usize::from(!block.conduct.is_honest());
@@ -72,7 +117,7 @@ pub fn scenario(seed: u64) -> Scenario {
             block.back_after_s = Some(rng.random_range(3.0..20.0));
         }
     }
-    let healed_s = (slots - 1) as f64 * SLOT_S;
+    let healed_s = scenario.blocks.list.last().map_or(0, |block| block.slot) as f64 * SLOT_S;
     for _ in 0..rng.random_range(0..=4) {
         scenario.events.push(draw_fault(count, healed_s, rng));
     }
@@ -195,13 +240,4 @@ fn draw_fault(count: usize, healed_s: f64, rng: &mut impl Rng) -> Event {
         disk: disks[rng.random_range(0..if goes_down { disks.len() } else { 1 })],
         ..event(effect, some(rng.random_range(1..=most.max(1))), at_s)
     }
-}
-
-fn event(effect: Effect, who: Group, at_s: f64) -> Event {
-    let disk = DiskState::Kept;
-    Event { effect, who, at_s, every_block: false, for_s: None, disk, stagger_s: 0.0 }
-}
-
-fn some(count: usize) -> Group {
-    Group { count: Some(count), ..Group::default() }
 }

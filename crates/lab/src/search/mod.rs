@@ -3,11 +3,15 @@
 //!
 //! A seed that fails can be written out as an ordinary scenario, for `swell sim` to replay.
 
+mod chain;
 mod draw;
+mod parts;
 
+use std::any::Any;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -26,7 +30,8 @@ thread_local! {
 /// Runs many small random scenarios in virtual time, and checks every promise in each
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The seeds to try, as FIRST..END, without END. From 1000000 on, networks are larger
+    /// The seeds to try, as FIRST..END, without END. From 1000000 on, networks are larger. From
+    /// 2000000 on they are small again, and all have epochs, lagging members or odd clients
     #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
     seeds: Range<u64>,
     /// How many to run at once [default: one for each core]
@@ -50,8 +55,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let usual_hook = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        RUNNING.get().inspect(|seed| eprintln!("seed {seed} panicked"));
-        usual_hook(panic);
+        let Some(seed) = RUNNING.get() else { return usual_hook(panic) };
+        eprintln!("seed {seed} {}", panic.to_string().replace('\n', " "));
+        if cfg!(panic = "abort") {
+            eprintln!("This build stops at a panic. A build without --release goes on.");
+        }
     }));
     let started = Instant::now();
     let threads = args.threads.unwrap_or_else(rayon::current_num_threads);
@@ -85,10 +93,23 @@ pub struct Findings {
     pub exercised: BTreeMap<&'static str, u64>,
 }
 
-/// Runs these seeds, and shows `report` each one that fails.
+/// Runs these seeds, and shows `report` each one that fails. A seed that panics has broken "Up".
 pub fn search(
     seeds: Range<u64>,
     threads: usize,
+    report: impl Fn(u64, &Verdicts) + Sync,
+) -> Findings {
+    let try_seed = |seed| {
+        let plan = Plan::resolve(&scenario(seed), Overrides::default()).ok()?;
+        Some(check(&Simulation::new(plan).run()))
+    };
+    search_with(seeds, threads, try_seed, report)
+}
+
+fn search_with(
+    seeds: Range<u64>,
+    threads: usize,
+    try_seed: impl Fn(u64) -> Option<Verdicts> + Sync,
     report: impl Fn(u64, &Verdicts) + Sync,
 ) -> Findings {
     let (next, findings) = (AtomicU64::new(seeds.start), Mutex::new(Findings::default()));
@@ -96,8 +117,10 @@ pub fn search(
         let claimed = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         for seed in claimed.take_while(|&seed| seed < seeds.end) {
             RUNNING.set(Some(seed));
-            let Ok(plan) = Plan::resolve(&scenario(seed), Overrides::default()) else { continue };
-            let verdicts = check(&Simulation::new(plan).run());
+            // Seeds share nothing, so a panic leaves nothing half done for the next.
+            let tried = catch_unwind(AssertUnwindSafe(|| try_seed(seed)));
+            let tried = tried.unwrap_or_else(|panic| Some(Verdicts::of_panic(message_of(&*panic))));
+            let Some(verdicts) = tried else { continue };
             let mut findings = findings.lock().expect("nothing panics under this lock");
             findings.ran += 1;
             for verdict in &verdicts.predicates {
@@ -119,4 +142,27 @@ pub fn search(
     let mut findings = findings.into_inner().expect("nothing panics under this lock");
     findings.failed.sort_unstable();
     findings
+}
+
+fn message_of(panic: &(dyn Any + Send)) -> String {
+    let formatted = panic.downcast_ref::<String>().map(String::as_str);
+    let message = formatted.or(panic.downcast_ref::<&str>().copied());
+    format!("it panicked: {}", message.unwrap_or("no reason was given"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_fails_its_own_seed_and_no_other() {
+        let try_seed = |seed| {
+            assert!(seed != 1, "seed {seed} is unlucky");
+            Some(Verdicts { complete: true, predicates: Vec::new() })
+        };
+        let report = |_, verdicts: &Verdicts| assert!(verdicts.to_string().contains("is unlucky"));
+        let findings = search_with(0..3, 1, try_seed, report);
+        assert_eq!(findings.ran, 3);
+        assert_eq!(findings.failed, [1]);
+    }
 }

@@ -97,6 +97,11 @@ impl Client {
         self.record(now, Event::CustodyAck { root: block.root.into(), indexes });
     }
 
+    /// Abandons every call. The node is not told, and may go on looking until they time out.
+    pub fn give_up(&mut self) {
+        self.wishes.clear();
+    }
+
     /// The node has died, and every open call with it.
     pub fn break_off(&mut self) {
         self.wishes.values_mut().for_each(|wish| wish.call = Call::Idle);

@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swell_codec::{Encoded, Root};
-use swell_protocol::{BlockId, Counters, Engine, Swarm, Time};
+use swell_protocol::{BlockId, Counters, Engine, Input, Slot, Swarm, Time};
 
 use super::Stage;
 use super::client::Client;
@@ -19,7 +19,7 @@ use super::transport::Transport;
 use super::wire::{Wire, tick_at, time_of};
 use crate::adversary::{self, Probe};
 use crate::history::{Event, Found};
-use crate::plan::{Action, DiskState};
+use crate::plan::{Action, DiskState, Slots};
 
 /// In a large run, probes check one chunk in this many. The nodes themselves check every one.
 const PROBE_ONE_IN: u32 = 16;
@@ -94,12 +94,16 @@ impl Machine {
     pub fn start(&mut self, stage: &Stage, now: Duration, disk: DiskState) {
         // No two clocks agree, on the time or on when a tick begins.
         let origin = Time::from_nanos(self.rng.random_range(0..1 << 40));
-        let slot = stage.slot_at(self.me, now);
         let config = stage.chain.config(&stage.plan, self.me, self.rng.random());
         let loses_power = stage.plan.steps.iter().any(|step| {
             step.validator == self.me && step.at >= now && step.action == Action::PowerLoss
         });
         let restored = self.disk.boot(disk, loses_power, &config, &mut self.rng);
+        // A node whose chain drives the slots starts from its disk's last, until it is told better.
+        let slot = match stage.plan.node.slots {
+            Slots::Clock => stage.slot_at(self.me, now),
+            Slots::Chain => restored.iter().filter_map(slot_of).max().unwrap_or(0),
+        };
         let mut engine: Box<dyn Engine> =
             Box::new(Swarm::new(config, stage.chain.epochs[0].clone(), slot, origin + now));
         if let Some(wrapper) = &stage.wrapper {
@@ -136,6 +140,11 @@ impl Machine {
                 self.process.iter_mut().for_each(|process| process.announce_epochs(now, stage));
             }
             Action::SetLink(link) => self.wire.set_link(link),
+            Action::GiveUp => self.client.give_up(),
+            Action::FetchAbsent { roots } => {
+                let roots = stage.plan.absent_roots(roots);
+                roots.for_each(|root| self.client.wish(root, stage.plan.end));
+            }
             Action::SetDiskFault(fault) => self.disk.set_fault(fault),
             Action::Audit { chunks_per_root } if stage.conditions[self.me].is_up() => {
                 self.audit(now, chunks_per_root);
@@ -162,13 +171,14 @@ impl Machine {
         &mut self,
         stage: &Stage,
         now: Duration,
-        block: usize,
+        slot: Slot,
         encoded: Arc<Encoded>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<&mut Process> {
         let process = self.process.as_mut().filter(|_| stage.conditions[self.me].is_up());
         let process = process.context("the proposer is down")?;
         self.wakes = tick_at(now);
-        process.publish(now, (block, stage.plan.blocks[block].slot), encoded, &self.disk)
+        process.publish(now, slot, encoded, &self.disk)?;
+        Ok(process)
     }
 
     fn audit(&mut self, now: Duration, chunks_per_root: usize) {
@@ -211,5 +221,12 @@ impl Machine {
             *sent.entry(id).or_default() += block.sent_bytes;
         }
         sent
+    }
+}
+
+fn slot_of(restored: &Input) -> Option<Slot> {
+    match restored {
+        Input::Restored { header, .. } => Some(header.slot),
+        _ => None,
     }
 }

@@ -34,7 +34,7 @@ use swell_protocol::{Engine, Slot};
 use crate::chain::Chain;
 use crate::finish::finish;
 use crate::history::{History, Run, Runner};
-use crate::plan::{Condition, Overrides, Plan};
+use crate::plan::{Condition, Overrides, Plan, Slots};
 use crate::scenario::Scenario;
 use library::Library;
 use wire::Mailbox;
@@ -155,15 +155,21 @@ struct Stage {
 }
 
 impl Stage {
-    /// The slot that a validator's clock shows.
+    /// The slot that a validator's clock shows, or that its chain has begun.
     fn slot_at(&self, validator: usize, now: Duration) -> Slot {
+        if self.plan.node.slots == Slots::Chain {
+            return self.conditions[validator].chain_slot;
+        }
         let ahead_ns = i128::from(self.conditions[validator].clock_ahead_ms) * 1_000_000;
         let shown_ns = (now.as_nanos() as i128 + ahead_ns).max(0) as u128;
         (shown_ns / self.plan.slot_length().as_nanos()) as Slot
     }
 
-    /// When a validator's clock will show this slot.
+    /// When a validator's clock will show this slot. A chain's slots come as steps of the plan.
     fn slot_start(&self, validator: usize, slot: Slot) -> Duration {
+        if self.plan.node.slots == Slots::Chain {
+            return Duration::MAX;
+        }
         let ahead_ms = self.conditions[validator].clock_ahead_ms;
         let (start, skew) =
             (self.plan.slot_start(slot), Duration::from_millis(ahead_ms.unsigned_abs()));

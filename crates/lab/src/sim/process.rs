@@ -21,7 +21,7 @@ use super::transport::{NOISE_BYTES, Transport};
 use super::wire::{TICK, Wire};
 use super::{Stage, cost, trace};
 use crate::history;
-use crate::plan::{Behaviour, Conduct, DiskFault};
+use crate::plan::{Behaviour, Conduct, DiskFault, Slots};
 
 /// The engine is polled after this many packets at most, as its contract asks.
 const BATCH_PACKETS: usize = 128;
@@ -105,7 +105,7 @@ impl Process {
 
     /// Tells the engine of the validator sets announced so far. It ignores those that it knows.
     pub fn announce_epochs(&mut self, now: Duration, stage: &Stage) {
-        for epoch in &stage.chain.epochs[1..stage.plan.epochs_announced(now)] {
+        for epoch in &stage.chain.epochs[1..stage.plan.epochs_told(self.me, now)] {
             self.tell(now, Input::Epoch(epoch.clone()));
         }
     }
@@ -114,7 +114,7 @@ impl Process {
     pub fn publish(
         &mut self,
         now: Duration,
-        (block, slot): (usize, Slot),
+        slot: Slot,
         encoded: Arc<Encoded>,
         disk: &Disk,
     ) -> anyhow::Result<()> {
@@ -122,10 +122,14 @@ impl Process {
         let (bytes, root) = (commitment.layout().block_bytes(), commitment.root());
         self.engine.swarm().may_publish(slot, bytes, Some(root))?;
         disk.guard(slot, root)?;
-        self.publishing.insert(slot, block);
-        self.begin(now + DISPERSAL_TIMEOUT, Job::GiveUpPublishing(slot));
         self.tell(now, Input::Publish(slot, encoded));
         Ok(())
+    }
+
+    /// Keeps the call that published one of the plan's blocks open until the block is dispersed.
+    pub fn await_dispersal(&mut self, now: Duration, slot: Slot, block: usize) {
+        self.publishing.insert(slot, block);
+        self.begin(now + DISPERSAL_TIMEOUT, Job::GiveUpPublishing(slot));
     }
 
     /// When it next has something to do.
@@ -144,7 +148,7 @@ impl Process {
     /// One turn of the network loop.
     pub fn turn(&mut self, now: Duration, host: &mut Host) {
         let slot = host.stage.slot_at(self.me, now);
-        if slot != self.slot {
+        if slot > self.slot || (slot < self.slot && host.stage.plan.node.slots == Slots::Clock) {
             self.slot = slot;
             self.tell(now, Input::Slot(slot));
         }
@@ -264,9 +268,14 @@ impl Process {
             Event::Custody(block, receipt) => host.client.acknowledge(now, block, &receipt.chunks),
             Event::Dispersed(certificate) => {
                 let Some(block) = self.publishing.remove(&certificate.header.slot) else { return };
-                let chain = &host.stage.chain;
-                let error =
-                    certificate.verify(&chain.id, chain.epoch(certificate.header.slot)).err();
+                let Stage { plan, chain, .. } = host.stage;
+                // It stands under any epoch that the proposer has believed in since it published.
+                let planned = &plan.blocks[block];
+                let last = plan.epoch_of(planned);
+                let first = last.min(plan.epochs_told(self.me, planned.at) - 1);
+                let epochs = chain.epochs[first..=last].iter();
+                let checked = epochs.map(|epoch| certificate.verify(&chain.id, epoch));
+                let error = checked.reduce(Result::or).and_then(Result::err);
                 let error = error.map(|error| error.to_string());
                 host.client.record(now, history::Event::PubDone { block, error });
                 self.is_doomed |=

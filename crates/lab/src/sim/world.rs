@@ -181,9 +181,26 @@ impl World {
         let since = &mut self.live_since[validator];
         *since = since.or(Some(now)).filter(|_| condition.is_live());
         self.machines[validator].apply(&self.stage, now, action);
-        if let Action::Fetch { block } = action {
-            self.ask(now, validator, block);
+        match action {
+            Action::Fetch { block } => self.ask(now, validator, block),
+            Action::Publish { block, other_bytes } => {
+                self.publish_extra(now, validator, block, other_bytes);
+            }
+            _ => {}
         }
+    }
+
+    fn publish_extra(&mut self, now: Duration, validator: usize, block: usize, other_bytes: bool) {
+        let planned = &self.stage.plan.blocks[block];
+        let is_unsigned = validator == planned.proposer && self.roots[block].is_empty();
+        if is_unsigned || !self.stage.conditions[validator].is_up() {
+            return;
+        }
+        let encoded = swell_codec::encode(planned.extra_bytes(other_bytes).into());
+        let encoded = Arc::new(encoded.expect("a plan's blocks are not too large"));
+        let machine = &mut self.machines[validator];
+        let accepted = machine.publish(&self.stage, now, planned.slot, encoded).is_ok();
+        machine.client.record(now, Event::ExtraPublish { block, other_bytes, accepted });
     }
 
     fn begin(&mut self, now: Duration, index: usize) {
@@ -206,8 +223,11 @@ impl World {
     }
 
     fn publish(&mut self, now: Duration, block: usize, variants: Vec<(Arc<Encoded>, Digest)>) {
-        let proposer = &mut self.machines[self.stage.plan.blocks[block].proposer];
-        if let Err(error) = proposer.publish(&self.stage, now, block, variants[0].0.clone()) {
+        let plan = self.stage.plan.clone();
+        let planned = &plan.blocks[block];
+        let proposer = &mut self.machines[planned.proposer];
+        let published = proposer.publish(&self.stage, now, planned.slot, variants[0].0.clone());
+        if let Err(error) = published.map(|node| node.await_dispersal(now, planned.slot, block)) {
             if error.downcast_ref() == Some(&PublishError::CatchingUp) {
                 return self.schedule(now + PUBLISH_RETRY, Task::Publish(block, variants));
             }
@@ -220,8 +240,7 @@ impl World {
             let (root, n, k, digest) = (root.into(), layout.n(), layout.k(), *digest);
             proposer.client.record(now, Event::PubRoot { block, variant, root, n, k, digest });
         }
-        let plan = self.stage.plan.clone();
-        plan.members(plan.blocks[block].slot).iter().for_each(|&v| self.ask(now, v, block));
+        plan.audience(planned).iter().for_each(|&v| self.ask(now, v, block));
     }
 
     fn ask(&mut self, now: Duration, validator: usize, index: usize) {

@@ -322,7 +322,7 @@ fn two_thirds_stake_s(facts: &Facts, block: usize) -> f64 {
     let dialogues = facts.root_of(block).into_iter().flat_map(|said| &said.dialogues);
     let mut arrivals: Vec<_> = dialogues
         .filter(|&(&validator, _)| validator != proposer)
-        .filter_map(|(&validator, dialogue)| Some((dialogue.first_available_s()?, validator)))
+        .filter_map(|(&validator, dialogue)| Some((dialogue.first_available_s(0.0)?, validator)))
         .chain([(start_s, proposer)])
         .collect();
     arrivals.sort_by(|a, b| a.0.total_cmp(&b.0));

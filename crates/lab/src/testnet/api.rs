@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use bytes::{Buf, Bytes, BytesMut};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -87,6 +87,18 @@ impl Api {
         Ok(json::<Published>(self.call(Method::POST, &path, bytes).await?).await?.root)
     }
 
+    /// Publishes a block, and returns as soon as it is signed.
+    pub async fn sign(&self, slot: u64, bytes: Bytes) -> Result<Root> {
+        let path = format!("/v1/slots/{slot}/block");
+        Ok(json::<Published>(self.call(Method::POST, &path, bytes).await?).await?.root)
+    }
+
+    /// Begins a slot, on a node whose chain drives them.
+    pub async fn begin_slot(&self, slot: u64) -> Result<()> {
+        let response = self.call(Method::POST, &format!("/v1/slots/{slot}"), Bytes::new()).await?;
+        if response.status().is_success() { Ok(()) } else { refusal(response).await }
+    }
+
     /// Announces the next validator set.
     pub async fn set_validators(&self, epoch: &EpochFile) -> Result<()> {
         let response = self.call(Method::POST, EPOCHS, serde_json::to_vec(epoch)?.into()).await?;
@@ -145,7 +157,23 @@ async fn json<T: DeserializeOwned>(response: Response<Incoming>) -> Result<T> {
 
 async fn refusal<T>(response: Response<Incoming>) -> Result<T> {
     let status = response.status();
-    bail!("{status}: {}", String::from_utf8_lossy(&response.collect().await?.to_bytes()))
+    let reason = String::from_utf8_lossy(&response.collect().await?.to_bytes()).into_owned();
+    Err(Refusal { status, reason }.into())
+}
+
+/// An answer that says no.
+#[derive(Debug, thiserror::Error)]
+#[error("{status}: {reason}")]
+pub struct Refusal {
+    status: StatusCode,
+    reason: String,
+}
+
+impl Refusal {
+    /// Whether the node said that it has too much to do.
+    pub fn is_overload(&self) -> bool {
+        matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+    }
 }
 
 /// A stream of server-sent events.

@@ -7,19 +7,55 @@ use swell_codec::Root;
 use swell_node::Event as Notice;
 use swell_protocol::RETAINED_SLOTS;
 
-use super::api::Events;
+use super::api::{Events, Expected, Refusal};
 use super::harness::{Harness, locked};
 use super::node::Node;
-use crate::history::{Answer, Event};
+use crate::history::{Answer, Digest, Event};
 
 /// The pause before a call that broke off or was refused is made again.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 impl Harness {
     /// Asks a node for a block until it is available or invalid, and says when that was. It gives
-    /// up when the block has left custody.
+    /// up when the block has left custody, or when the plan says so.
     pub async fn obtain(self: Arc<Self>, index: usize, block: usize) -> Option<Duration> {
-        let (plan, node) = (&self.setup.plan, self.node(index)?);
+        let node = self.node(index)?;
+        tokio::select! {
+            answered = self.keep_asking(node, block) => answered,
+            () = node.give_up.notified() => None,
+        }
+    }
+
+    /// Asks a node for a root that nobody has published, until the plan says to give up.
+    pub async fn seek_absent(self: Arc<Self>, index: usize, root: Root) {
+        let Some(node) = self.node(index) else { return };
+        let plan = &self.setup.plan;
+        let (timeout_s, timeout) = (plan.node.get_timeout_s, self.clock.real(plan.get_timeout()));
+        let nothing = Expected { bytes: Default::default(), digest: Digest::of(&[]) };
+        let asking = async {
+            while self.clock.now() < plan.end {
+                node.up().await;
+                let asked = self.record(index, Event::GetStart { root: root.into(), timeout_s });
+                let ended = match node.api.block(root, timeout, &nothing).await {
+                    Ok(answer) => Some(Event::GetEnd { root: root.into(), answer }),
+                    Err(error) => {
+                        let is_busy = error.downcast_ref().is_some_and(Refusal::is_overload);
+                        is_busy.then_some(Event::GetRefused { root: root.into() })
+                    }
+                };
+                ended.into_iter().for_each(|event| _ = self.record(index, event));
+                self.clock.until(asked + plan.get_timeout()).await;
+            }
+        };
+        tokio::select! {
+            () = asking => {}
+            () = node.give_up.notified() => {}
+        }
+    }
+
+    async fn keep_asking(&self, node: &Node, block: usize) -> Option<Duration> {
+        let plan = &self.setup.plan;
+        let index = node.index;
         let planned = &plan.blocks[block];
         let publication = &self.publications[block];
         let variant = planned.variant_for(index);

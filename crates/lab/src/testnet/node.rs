@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use swell_codec::Root;
 use swell_protocol::IndexSet;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::api::Api;
 use super::process::Process;
@@ -27,6 +27,8 @@ pub struct Node {
     /// How many of the plan's validator sets it has confirmed. It is never told those again, unless
     /// its disk is tampered with.
     pub epochs_known: tokio::sync::Mutex<usize>,
+    /// Tells its client's open calls to give up.
+    pub give_up: Notify,
     /// The run is over, and it is not to be started again.
     pub retired: AtomicBool,
 }
@@ -48,6 +50,7 @@ impl Node {
             acknowledged: Mutex::default(),
             running: tokio::sync::Mutex::default(),
             epochs_known: tokio::sync::Mutex::new(1),
+            give_up: Notify::new(),
             retired: AtomicBool::new(false),
         }
     }

@@ -18,7 +18,7 @@ use super::node::{Node, Running};
 use super::process::Process;
 use crate::disk;
 use crate::history::Event;
-use crate::plan::{Action, DiskState};
+use crate::plan::{Action, DiskState, Slots};
 
 /// Even among a thousand others, a node that takes longer than this to answer is broken.
 const START_WITHIN: Duration = Duration::from_secs(60);
@@ -98,12 +98,26 @@ impl Harness {
             Action::Audit { chunks_per_root } => {
                 tokio::spawn(self.clone().audit(index, chunks_per_root));
             }
-            Action::AnnounceEpoch | Action::Restart(_) => {
+            Action::FetchAbsent { roots } => {
+                for root in self.setup.plan.absent_roots(roots) {
+                    tokio::spawn(self.clone().seek_absent(index, root));
+                }
+            }
+            Action::GiveUp => node.give_up.notify_waiters(),
+            Action::Publish { block, other_bytes } => {
+                tokio::spawn(self.clone().publish_extra(index, block, other_bytes));
+            }
+            Action::AnnounceEpoch => drop(tokio::spawn(self.clone().announce_epochs(index))),
+            Action::BeginSlot(_) => drop(tokio::spawn(self.clone().announce_slot(index))),
+            Action::Restart(_) => {
                 tokio::spawn(self.clone().announce_epochs(index));
+                tokio::spawn(self.clone().announce_slot(index));
             }
             Action::BlackHole
             | Action::Partition { .. }
             | Action::Heal
+            | Action::Lag
+            | Action::CatchUp
             | Action::SetLink(_)
             | Action::SetClockSkew { .. }
             | Action::SetDiskFault(_) => {}
@@ -117,11 +131,36 @@ impl Harness {
             return;
         };
         let mut known = node.epochs_known.lock().await;
-        while *known < self.setup.plan.epochs_announced(self.clock.now()) {
+        while *known < self.setup.plan.epochs_told(index, self.clock.now()) {
             if let Err(error) = node.api.set_validators(&self.setup.epoch(*known)).await {
                 return eprintln!("Validator {index} did not take a validator set: {error:#}");
             }
             *known += 1;
+        }
+    }
+
+    /// Tells a node of the last slot that its chain has begun, if the chain drives the slots.
+    async fn announce_slot(self: Arc<Self>, index: usize) {
+        let Some(node) = self.node(index) else { return };
+        let condition = *node.condition.borrow();
+        if self.setup.plan.node.slots == Slots::Chain
+            && condition.running
+            && let Err(error) = node.api.begin_slot(condition.chain_slot).await
+        {
+            eprintln!("Validator {index} did not begin a slot: {error:#}");
+        }
+    }
+
+    /// Has a node's client publish for a block's slot, apart from that block's own publish call.
+    async fn publish_extra(self: Arc<Self>, index: usize, block: usize, other_bytes: bool) {
+        let planned = &self.setup.plan.blocks[block];
+        let Some(node) = self.node(index).filter(|node| node.condition.borrow().is_up()) else {
+            return;
+        };
+        if index != planned.proposer || self.publications[block].is_signed.load(Ordering::Relaxed) {
+            let bytes = planned.extra_bytes(other_bytes).into();
+            let accepted = node.api.sign(planned.slot, bytes).await.is_ok();
+            self.record(index, Event::ExtraPublish { block, other_bytes, accepted });
         }
     }
 

@@ -1,6 +1,6 @@
 //! A planned block as the harness holds it: its bytes, its roots, and who still waits for it.
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ use crate::plan::Block;
 #[derive(Default)]
 pub struct Publication {
     variants: OnceCell<Vec<Variant>>,
+    /// Whether its proposer is known to have signed it.
+    pub is_signed: AtomicBool,
     /// How many clients of live nodes are waiting for it to come on time.
     pub awaited: AtomicUsize,
     /// When each of the others had its answer.

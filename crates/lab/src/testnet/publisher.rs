@@ -17,7 +17,7 @@ use super::node::Node;
 use super::publication::Variant;
 use super::window::window_end;
 use crate::history::Event;
-use crate::plan::{Action, Conduct};
+use crate::plan::{Action, Conduct, Slots};
 
 /// How long before its publish a block is made.
 const PREPARE_AHEAD: Duration = Duration::from_millis(1500);
@@ -50,7 +50,7 @@ impl Harness {
             // The publish call goes first.
             tokio::task::yield_now().await;
             let asks =
-                |node: &&Node| honest[node.index] && plan.is_member(node.index, planned.slot);
+                |node: &&Node| honest[node.index] && plan.audience(planned).contains(&node.index);
             for node in self.nodes().filter(asks) {
                 let on_time = node.index != planned.proposer && node.condition.borrow().is_live();
                 publication.awaited.fetch_add(on_time.into(), Ordering::Relaxed);
@@ -73,7 +73,14 @@ impl Harness {
             let (n, k) = (layout.n(), layout.k());
             self.record(node.index, Event::PubRoot { block, variant, root, n, k, digest });
         }
-        let call = node.api.publish(planned.slot, bytes, self.clock.real(DISPERSE_WITHIN));
+        let call = async {
+            let plan = &self.setup.plan;
+            // The step that begins this slot is due at the same moment, and might come second.
+            if plan.node.slots == Slots::Chain && !node.condition.borrow().lagging {
+                node.api.begin_slot(plan.slot_at(planned.at)).await?;
+            }
+            node.api.publish(planned.slot, bytes, self.clock.real(DISPERSE_WITHIN)).await
+        };
         let done = call.await.and_then(|root| {
             let right = root == variants[0].commitment.root() || !planned.conduct.is_honest();
             right.then_some(()).ok_or_else(|| anyhow!("it gave the wrong root, {root}"))
@@ -82,6 +89,7 @@ impl Harness {
         if let Some(error) = error.as_ref().filter(|_| planned.conduct == Conduct::Honest) {
             eprintln!("Publishing block {} failed: {error}", block + 1);
         }
+        self.publications[block].is_signed.store(error.is_none(), Ordering::Relaxed);
         let dies = error.is_none() && planned.conduct == Conduct::DiesWhenDispersed;
         self.record(node.index, Event::PubDone { block, error });
         if dies { self.apply(node, Action::Kill).await } else { Ok(()) }

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 use super::{Links, kernel};
 use crate::chain::Chain;
-use crate::plan::Plan;
+use crate::plan::{Plan, Slots};
 
 const PREFIX: &str = "swell-testnet-";
 pub const SETUP_FILE: &str = "setup.json";
@@ -106,7 +106,7 @@ impl Setup {
         let plan = &self.plan;
         RosterFile {
             chain: Chain::NAME.into(),
-            genesis_unix_ms: Some(GENESIS_UNIX_MS),
+            genesis_unix_ms: (plan.node.slots == Slots::Clock).then_some(GENESIS_UNIX_MS),
             slot_ms: plan.slot_length().as_millis() as u64,
             max_block_bytes: LEAST_MAX_BLOCK_BYTES.max(plan.max_block_bytes() as u64),
             epochs: vec![self.epoch(0)],
