@@ -16,8 +16,10 @@ pub(super) fn on_time(facts: &Facts) -> Verdict {
     // By nearest rank, the p99 is on time exactly when no more than this many pairs are late.
     let allowed = pairs.len() / 100;
     let broken = pairs.iter().filter(|(_, pair)| pair.is_late()).count() > allowed;
+    let max_late_s = facts.plan.expect.max_late_s.unwrap_or(f64::INFINITY);
     for (block, pair) in pairs {
-        verdict.case(!(broken && pair.is_late()), || {
+        let is_far_too_late = pair.latency_s > pair.deadline_s + max_late_s;
+        verdict.case(!(is_far_too_late || (broken && pair.is_late())), || {
             let (validator, deadline_s) = (pair.validator, pair.deadline_s);
             match pair.latency_s {
                 f64::INFINITY => format!("validator {validator} never had block {block}"),

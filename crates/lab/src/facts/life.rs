@@ -71,6 +71,12 @@ impl Life {
         })
     }
 
+    /// The times after `from_s` at which one of its true rates changed.
+    pub fn rate_changes(&self, from_s: f64) -> impl Iterator<Item = f64> {
+        let changed = self.changes.windows(2).filter(|pair| pair[0].1.link != pair[1].1.link);
+        changed.map(|pair| pair[1].0).filter(move |&t_s| t_s > from_s)
+    }
+
     /// The longest stretches of time in which `holds` was true of it.
     pub fn spans(&self, holds: impl Fn(&Condition) -> bool) -> Vec<Range<f64>> {
         let mut spans = Vec::new();

@@ -4,6 +4,7 @@
 //! meaning of "live", "pair" and "floor". It looks only at honest nodes' words, because every
 //! promise is about honest nodes.
 
+mod floor;
 mod life;
 mod pairs;
 mod traffic;

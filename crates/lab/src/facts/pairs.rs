@@ -1,6 +1,7 @@
 //! The (validator, block) pairs that the 2 s promise is about, with their floors and deadlines.
 
 use super::Facts;
+use super::floor::Floors;
 use crate::plan::Link;
 
 /// A validator counts for a block if it is live from this long before the publish...
@@ -29,8 +30,7 @@ pub(crate) struct Pair {
     pub validator: usize,
     /// Infinite if the block never came.
     pub latency_s: f64,
-    /// The block's bits over the least of the proposer's uplink, this validator's downlink and the
-    /// mean live uplink.
+    /// The least time that the links allow: see [`Floors`].
     pub floor_s: f64,
     pub deadline_s: f64,
     /// The validator's true rates at the time.
@@ -62,9 +62,7 @@ impl Facts<'_> {
         let link = |validator: usize| self.lives[validator].link(start_s, until_s);
         let everyone = self.plan.members(block.slot).iter().copied();
         let live: Vec<_> = everyone.filter(|&v| self.takes_part(v, index)).collect();
-        let uplinks_bps: u64 = live.iter().map(|&v| link(v).up_bps).sum();
-        let mean_up_bps = uplinks_bps / live.len().max(1) as u64;
-        let supply_bps = link(block.proposer).up_bps.min(mean_up_bps);
+        let floors = Floors::new(self, index, &live);
 
         let dialogues = self.root_of(index).map(|root| &root.dialogues);
         let usual_s = self.plan.expect.deadline_s;
@@ -74,7 +72,7 @@ impl Facts<'_> {
         };
         let pair = |validator| {
             let link = link(validator);
-            let floor_s = block.size_bytes as f64 * 8.0 / supply_bps.min(link.down_bps) as f64;
+            let floor_s = floors.of(validator);
             let dialogue = dialogues.and_then(|dialogues| dialogues.get(&validator));
             // From the planned time, since clients on other machines may be a moment ahead.
             let from_s = block.at.as_secs_f64();
@@ -93,7 +91,7 @@ impl Facts<'_> {
             let mut give_ups = self.lives[pair.validator].give_ups.iter();
             !give_ups.any(|t_s| waiting.contains(t_s) && *t_s < start_s + pair.deadline_s)
         };
-        let pairs = live.into_iter().filter(counts).map(pair).filter(is_awaited);
+        let pairs = live.iter().copied().filter(counts).map(pair).filter(is_awaited);
         Delivery { excuse, pairs: pairs.collect() }
     }
 

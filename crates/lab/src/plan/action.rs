@@ -56,6 +56,13 @@ pub enum Action {
     Heal,
     /// Change the true rates.
     SetLink(Link),
+    /// Multiply the true rates, as they are at the time.
+    ScaleLink {
+        /// The uplink's factor.
+        up: f64,
+        /// The downlink's factor.
+        down: f64,
+    },
     /// Set the node's clock ahead of the true time, or behind it.
     SetClockSkew {
         /// By how much.
@@ -162,6 +169,7 @@ impl Condition {
             Action::Partition { side, direction } => self.partition = Some((side, direction)),
             Action::Heal => (self.black_holed, self.partition) = (false, None),
             Action::SetLink(link) => self.link = link,
+            Action::ScaleLink { up, down } => self.link = self.link.scaled_each(up, down),
             Action::SetClockSkew { ahead_ms } => self.clock_ahead_ms = ahead_ms,
             Action::SetDiskFault(fault) => self.disk_fault = fault,
             Action::BeginSlot(slot) => self.chain_slot = slot,

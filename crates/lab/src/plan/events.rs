@@ -143,12 +143,19 @@ impl<'a> Resolver<'a> {
         Ok(())
     }
 
-    /// Adds the events that happen once.
+    /// Adds the events that happen at given times.
     pub(super) fn add_timed(&mut self, plan: &mut Plan) -> Result<(), Error> {
         let start = plan.slot_start(plan.first_slot);
         let events = self.scenario.events.iter().enumerate();
         for (index, event) in events.filter(|(_, event)| !event.every_block) {
             self.add(index, event, start, None, plan)?;
+            let Some(period) = event.every_s.map(Duration::from_secs_f64) else { continue };
+            let last_block_s = plan.blocks.last().map_or(start, |block| block.at).as_secs_f64();
+            let mut origin = start + period;
+            while origin.as_secs_f64() + event.at_s <= last_block_s {
+                self.add(index, event, origin, None, plan)?;
+                origin += period;
+            }
         }
         Ok(())
     }
@@ -182,6 +189,12 @@ impl<'a> Resolver<'a> {
             let at = Duration::from_secs_f64(at_s.max(0.0));
             let link = plan.validators[validator].link;
             let actions = self.actions(event, link, at, plan);
+            let undoing = match actions[..] {
+                [Action::ScaleLink { up, down }] => {
+                    Some(Action::ScaleLink { up: 1.0 / up, down: 1.0 / down })
+                }
+                _ => undo(event, link),
+            };
             plan.steps.extend(actions.into_iter().map(|action| Step { at, validator, action }));
             if let Some(from_s) = event.disk_from_s {
                 let returns_at = at + Duration::from_secs_f64(event.for_s.unwrap_or(0.0));
@@ -190,7 +203,7 @@ impl<'a> Resolver<'a> {
                 // It goes first, in case the node comes back at the same instant.
                 plan.steps.insert(0, Step { at, validator, action: Action::SnapshotDisk });
             }
-            if let Some((for_s, action)) = event.for_s.zip(undo(event, link)) {
+            if let Some((for_s, action)) = event.for_s.zip(undoing) {
                 let at = at + Duration::from_secs_f64(for_s);
                 plan.steps.push(Step { at, validator, action });
             }
@@ -212,6 +225,13 @@ impl<'a> Resolver<'a> {
             Effect::OneWayPartition(direction) => Action::Partition { side, direction },
             Effect::Heal => Action::Heal,
             Effect::LinkSpeed(factor) => Action::SetLink(link.scaled(factor)),
+            Effect::ScaleUplink(up) => Action::ScaleLink { up, down: 1.0 },
+            Effect::ScaleDownlink(down) => Action::ScaleLink { up: 1.0, down },
+            Effect::ShiftLink(by) => {
+                let shifts = [(by, 1.0), (1.0 / by, 1.0), (1.0, by), (1.0, 1.0 / by)];
+                let &(up, down) = shifts.choose(&mut self.rng).expect("there are four");
+                Action::ScaleLink { up, down }
+            }
             Effect::ClockSkewS(ahead) => Action::SetClockSkew { ahead_ms: (ahead * 1e3) as i64 },
             Effect::SlowDiskMs(ms) => Action::SetDiskFault(Some(DiskFault::Slow(millis(ms)))),
             Effect::FullDisk => Action::SetDiskFault(Some(DiskFault::Full)),
@@ -297,6 +317,8 @@ fn undo(event: &Event, link: Link) -> Option<Action> {
         Pause => Some(Action::Resume),
         BlackHole | Partition | OneWayPartition(_) => Some(Action::Heal),
         LinkSpeed(_) => Some(Action::SetLink(link)),
+        // What undoes these depends on what was drawn.
+        ScaleUplink(_) | ScaleDownlink(_) | ShiftLink(_) => None,
         ClockSkewS(_) => Some(Action::SetClockSkew { ahead_ms: 0 }),
         SlowDiskMs(_) | FullDisk | FailedSync => Some(Action::SetDiskFault(None)),
         Lag => Some(Action::CatchUp),

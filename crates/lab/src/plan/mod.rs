@@ -17,6 +17,7 @@ mod action;
 mod blocks;
 mod epochs;
 mod events;
+mod links;
 mod slots;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,7 @@ pub use crate::scenario::{
 use crate::scenario::{Error, Scenario};
 pub use action::{Action, Condition, DiskFault, Step};
 pub use epochs::Epoch;
+pub use links::{Bottleneck, Carries, Queue, Queues};
 
 /// Everything that a run will do.
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
@@ -82,6 +84,15 @@ pub struct Validator {
     pub link: Link,
     /// What the roster says that its link carries, if it says anything.
     pub declared: Option<Link>,
+    /// Its queues, if they are not the network's usual one. See [`Plan::queues`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queues: Option<Queues>,
+    /// The loss on its link, if it is not the network's. See [`Plan::loss`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss: Option<Loss>,
+    /// How fast its monotonic clock gains, in parts per million, if it does not keep true time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_drift_ppm: Option<i32>,
     /// An index into [`Network::regions`].
     pub region: usize,
     /// One-way delay between it and its region.
@@ -108,8 +119,12 @@ impl Link {
     }
 
     pub(crate) fn scaled(self, factor: f64) -> Self {
-        let scale = |bps| (bps as f64 * factor).round() as u64;
-        Self { up_bps: scale(self.up_bps), down_bps: scale(self.down_bps) }
+        self.scaled_each(factor, factor)
+    }
+
+    pub(crate) fn scaled_each(self, up: f64, down: f64) -> Self {
+        let scale = |bps, factor: f64| (bps as f64 * factor).round().max(1.0) as u64;
+        Self { up_bps: scale(self.up_bps, up), down_bps: scale(self.down_bps, down) }
     }
 }
 
@@ -138,8 +153,11 @@ pub struct Network {
     pub one_way: Vec<Vec<Duration>>,
     /// Each packet is delayed by a further amount, drawn uniformly up to this.
     pub jitter: Duration,
-    /// Each cap has a drop-tail queue that holds this much of its rate.
+    /// Each cap has a drop-tail queue that holds this much of its rate, unless it has its own.
     pub queue: Duration,
+    /// The caps that several validators share, in the order of [`Carries`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bottlenecks: Vec<Bottleneck>,
     /// Loss on top of what full queues drop.
     pub loss: Loss,
 }
@@ -238,6 +256,7 @@ impl Plan {
                 one_way: regions.iter().map(|region| one_way(&region.rtt_ms)).collect(),
                 jitter: millis(scenario.network.jitter_ms),
                 queue: millis(scenario.network.queue_ms),
+                bottlenecks: Vec::new(),
                 loss: scenario.network.loss,
             },
             node: scenario.node.clone(),
@@ -249,6 +268,7 @@ impl Plan {
             steps: Vec::new(),
             end: Duration::ZERO,
         };
+        plan.network.bottlenecks = links::draw_bottlenecks(&scenario.network, &plan);
         // Proposers must be live, so they are chosen after the timed events; and events that
         // repeat with every block spare its proposer, so those come last.
         let mut events = events::Resolver::new(scenario, &plan);
@@ -292,6 +312,17 @@ impl Plan {
     pub fn delay(&self, from: usize, to: usize) -> Duration {
         let (from, to) = (&self.validators[from], &self.validators[to]);
         from.access + self.network.one_way[from.region][to.region] + to.access
+    }
+
+    /// The queues of a validator's link.
+    pub fn queues(&self, validator: usize) -> Queues {
+        let usual = Queue::DropTail(self.network.queue);
+        self.validators[validator].queues.unwrap_or(Queues { up: usual, down: usual })
+    }
+
+    /// The random loss of packets on their way to a validator.
+    pub fn loss(&self, validator: usize) -> Loss {
+        self.validators[validator].loss.unwrap_or(self.network.loss)
     }
 
     /// The size of the largest block.

@@ -6,6 +6,7 @@
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::links::draw_queues;
 use super::{Link, Validator, millis, stream, zipf};
 use crate::scenario::{Declared, Rate, Region, Scenario, Stake};
 
@@ -16,6 +17,9 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
     let set = &scenario.validators;
     let mut rng = stream(seed, "validators");
     let mut keys = stream(seed, "keys");
+    let network = &scenario.network;
+    let mut queues = stream(seed, "queues");
+    let mut quirks = stream(seed, "quirks");
     let mut claims = stream(seed, "declared");
     let shares: Vec<_> = regions.iter().map(|region| region.share).collect();
     let places = deal(&shares, set.total(), &mut rng);
@@ -34,6 +38,9 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
                 listed.declared_up_mbps.unwrap_or(listed.up_mbps),
                 listed.declared_down_mbps.unwrap_or(listed.down_mbps),
             )),
+            queues: draw_queues(&network.queues, network.queue_per_direction, &mut queues),
+            loss: None,
+            clock_drift_ppm: None,
             region: region(&listed.region, index),
             access: millis(listed.access_ms),
             behind_nat: false,
@@ -53,11 +60,12 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
         let class = &set.classes[classes[index]];
         // One draw serves both directions, so a fast uplink comes with a fast downlink.
         let position: f64 = rng.random();
-        let mbps = |rate: Option<Rate>| {
-            let [low, high] = rate.or(class.mbps).expect("validation found a rate").bounds();
-            low + position * (high - low)
-        };
-        let link = Link::from_mbps(mbps(class.up_mbps), mbps(class.down_mbps));
+        let mbps =
+            |rate: Option<Rate>| rate.or(class.mbps).expect("validation found a rate").at(position);
+        let asymmetry = class.asymmetry.map_or(1.0, |factor| factor.log_uniform(&mut quirks));
+        let link = Link::from_mbps(mbps(class.up_mbps) / asymmetry, mbps(class.down_mbps));
+        let kinds = class.queues.as_ref().unwrap_or(&network.queues);
+        let drift = class.clock_drift_ppm as i32;
         let weight = match set.stake {
             Stake::Equal => 1.0,
             Stake::Zipf(exponent) => zipf(ranks[index], exponent),
@@ -72,8 +80,11 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
                 Some(Declared::Truly(false)) => None,
                 Some(Declared::Times(factor)) => Some(link.scaled(factor.log_uniform(&mut claims))),
             },
+            queues: draw_queues(kinds, network.queue_per_direction, &mut queues),
+            loss: class.loss,
+            clock_drift_ppm: (drift > 0).then(|| quirks.random_range(-drift..=drift)),
             region: region(&class.region, index),
-            access: millis(class.access_ms),
+            access: millis(class.access_ms.map_or(0.0, |ms| ms.at(quirks.random()))),
             behind_nat: class.behind_nat,
             adversary: None,
         }

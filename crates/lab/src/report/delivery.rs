@@ -240,7 +240,7 @@ fn fault_name(action: Action) -> Option<&'static str> {
         Action::BlackHole => "black hole",
         Action::Partition { .. } => "partition",
         Action::Heal => "heal",
-        Action::SetLink(_) => "link speed",
+        Action::SetLink(_) | Action::ScaleLink { .. } => "link speed",
         Action::SetClockSkew { .. } => "clock skew",
         Action::SetDiskFault(Some(DiskFault::Slow(_))) => "slow disk",
         Action::SetDiskFault(Some(DiskFault::Full)) => "full disk",

@@ -56,6 +56,8 @@ pub struct Event {
     /// Repeats it `at_s` after the start of every publish, on a fresh draw without the proposer.
     #[serde(default)]
     pub every_block: bool,
+    /// Repeats it this often until the last block, each time on a fresh draw.
+    pub every_s: Option<f64>,
     /// Undoes it after this long.
     pub for_s: Option<f64>,
     /// The disk that a node comes back with, on `restart` or when `for_s` ends its outage.
@@ -94,6 +96,12 @@ pub enum Effect {
     Heal,
     /// Sets both true rates to this multiple of what they were at the start.
     LinkSpeed(f64),
+    /// Multiplies the true uplink, as it is at the time.
+    ScaleUplink(f64),
+    /// Multiplies the true downlink, as it is at the time.
+    ScaleDownlink(f64),
+    /// Multiplies or divides the uplink or the downlink by this. Each validator draws which.
+    ShiftLink(f64),
     /// Sets the node's clock this many seconds ahead, or behind if negative.
     ClockSkewS(f64),
     /// Makes every sync take this many milliseconds longer.

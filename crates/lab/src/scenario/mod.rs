@@ -18,7 +18,8 @@ pub use faults::{
     Adversary, Behaviour, Conduct, Direction, DiskState, Effect, Event, Flaw, Group, Pick,
 };
 pub use network::{
-    Class, Declared, Loss, LossPlace, Network, Rate, Region, Regions, Stake, Validator,
+    Class, Declared, Loss, LossPlace, Network, QueueKind, Rate, Region, Regions, Sites, Stake,
+    ThinPath, Validator,
 };
 
 /// Why a scenario cannot be used.
@@ -290,12 +291,15 @@ pub struct Expect {
     pub deadline_s: f64,
     /// A p99 to compare with in the summary. Missing it breaks no promise.
     pub target_p99_s: Option<f64>,
+    /// No pair at all may be later than its deadline by more than this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_late_s: Option<f64>,
     /// A block is excused its deadline if the harness has removed a greater share of validators.
     pub max_offline: f64,
 }
 
 impl Default for Expect {
     fn default() -> Self {
-        Self { deadline_s: 2.0, target_p99_s: None, max_offline: 0.35 }
+        Self { deadline_s: 2.0, target_p99_s: None, max_late_s: None, max_offline: 0.35 }
     }
 }

@@ -20,8 +20,16 @@ pub struct Class {
     pub down_mbps: Option<Rate>,
     /// What the roster says of its rates. The default is the truth.
     pub declared: Option<Declared>,
+    /// Divides the uplink, by a log-uniform draw that has nothing to do with the downlink's.
+    pub asymmetry: Option<Rate>,
+    /// The kinds of queue that its members draw from, instead of the network's.
+    pub queues: Option<Vec<QueueKind>>,
+    /// The loss on its members' links, instead of the network's.
+    pub loss: Option<Loss>,
+    /// Each member's monotonic clock runs fast or slow by a uniform draw up to this.
+    pub clock_drift_ppm: u32,
     /// One-way delay between the validator and its region.
-    pub access_ms: f64,
+    pub access_ms: Option<Rate>,
     /// Puts the whole class in one region.
     pub region: Option<String>,
     /// Multiplies the stake of its members.
@@ -30,23 +38,29 @@ pub struct Class {
     pub behind_nat: bool,
 }
 
-/// A rate in Mbps.
+/// A number, or a range from which each validator draws its own.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
-#[serde(untagged, expecting = "a rate in Mbps, such as 100, or a range, such as [100, 500]")]
+#[serde(untagged, expecting = "a number, such as 100, or a range, such as [100, 500]")]
 pub enum Rate {
     /// The same for every member.
     Fixed(f64),
-    /// Drawn uniformly between two bounds.
+    /// Drawn between two bounds.
     Between([f64; 2]),
 }
 
 impl Rate {
-    /// The least and the greatest rate.
+    /// The least and the greatest value.
     pub fn bounds(self) -> [f64; 2] {
         match self {
-            Self::Fixed(mbps) => [mbps, mbps],
+            Self::Fixed(value) => [value, value],
             Self::Between(bounds) => bounds,
         }
+    }
+
+    /// The value at this position, from 0 for the least to 1 for the greatest.
+    pub fn at(self, position: f64) -> f64 {
+        let [least, most] = self.bounds();
+        least + position * (most - least)
     }
 
     /// A draw whose logarithm is uniform, for a range that spans orders of magnitude.
@@ -109,16 +123,69 @@ pub struct Network {
     pub regions: Regions,
     /// Each packet is delayed by a further amount, drawn uniformly up to this.
     pub jitter_ms: f64,
-    /// Each cap has a drop-tail queue that holds this much of its rate.
+    /// Each cap has a drop-tail queue that holds this much of its rate, unless it draws another.
     pub queue_ms: f64,
+    /// The kinds of queue that each validator draws one of.
+    pub queues: Vec<QueueKind>,
+    /// Draws a queue for the uplink and another for the downlink, instead of one for both.
+    pub queue_per_direction: bool,
+    /// Groups of validators that share a link.
+    pub sites: Vec<Sites>,
+    /// Paths between regions that carry only so much.
+    pub thin_paths: Vec<ThinPath>,
     /// Loss on top of what full queues drop.
     pub loss: Loss,
 }
 
 impl Default for Network {
     fn default() -> Self {
-        Self { regions: Regions::None, jitter_ms: 0.0, queue_ms: 100.0, loss: Loss::default() }
+        Self {
+            regions: Regions::None,
+            jitter_ms: 0.0,
+            queue_ms: 100.0,
+            queues: Vec::new(),
+            queue_per_direction: false,
+            sites: Vec::new(),
+            thin_paths: Vec::new(),
+            loss: Loss::default(),
+        }
     }
+}
+
+/// What a link does with traffic above its rate. Ranges are drawn log-uniformly.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum QueueKind {
+    /// Queues this many milliseconds of its rate, and drops the rest.
+    DropTailMs(Rate),
+    /// Passes a burst of this many milliseconds of its rate at once, and drops the rest.
+    PolicerMs(Rate),
+    /// Gives each peer a queue of its own, and drops from those that stay long (RFC 8290).
+    FqCodel,
+}
+
+/// Groups of neighbours, each behind a link that its members share as well as their own.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sites {
+    /// The share of validators that are in such a group. It is rounded to whole groups.
+    pub share: f64,
+    /// The validators in each group.
+    pub size: usize,
+    /// The shared uplink, as a share of the sum of its members' uplinks. The default is no limit.
+    pub uplink: Option<f64>,
+    /// The same for the downlink.
+    pub downlink: Option<f64>,
+}
+
+/// A limit on all traffic between two regions.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct ThinPath {
+    /// The regions' names.
+    pub between: [String; 2],
+    /// The wire rate in each direction.
+    pub mbps: f64,
 }
 
 /// A map of the world.
@@ -192,13 +259,16 @@ pub struct Loss {
     /// The mean number of packets lost in a row on one validator's link. At 1, each loss is
     /// independent of the last.
     pub burst: f64,
+    /// Instead of `burst`, the mean length of an outage, in which a link loses every packet.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub burst_ms: Option<f64>,
     /// Where packets are lost. It is always after the sender's cap.
     pub place: LossPlace,
 }
 
 impl Default for Loss {
     fn default() -> Self {
-        Self { rate: 0.0, burst: 1.0, place: LossPlace::BeforeReceiverCap }
+        Self { rate: 0.0, burst: 1.0, burst_ms: None, place: LossPlace::BeforeReceiverCap }
     }
 }
 

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use super::{
-    Behaviour, Conduct, Content, Declared, DiskState, Effect, Error, Event, Group, Rate, Region,
-    Scenario, Slots, Stake,
+    Behaviour, Conduct, Content, Declared, DiskState, Effect, Error, Event, Group, Loss, QueueKind,
+    Rate, Region, Scenario, Slots, Stake,
 };
 
 type Range = RangeInclusive<f64>;
@@ -12,6 +12,7 @@ type Range = RangeInclusive<f64>;
 const SHARE: Range = 0.0..=1.0;
 const MBPS: Range = 0.01..=1e6;
 const MILLISECONDS: Range = 0.0..=60_000.0;
+const QUEUE_MS: Range = 1.0..=60_000.0;
 /// A week: longer than any run, and far from overflowing a `Duration`.
 const SECONDS: Range = 0.0..=604_800.0;
 const SIGNED_SECONDS: Range = -604_800.0..=604_800.0;
@@ -30,8 +31,8 @@ fn within(field: &str, value: impl Into<Option<f64>>, range: Range) -> Result<()
     }
 }
 
-fn both_within(field: &str, bounds: Rate, range: Range) -> Result<(), Error> {
-    let [least, most] = bounds.bounds();
+fn both_within(field: &str, value: impl Into<Option<Rate>>, range: Range) -> Result<(), Error> {
+    let Some([least, most]) = value.into().map(Rate::bounds) else { return Ok(()) };
     within(field, least, range.clone())?;
     within(field, most, least..=*range.end())
 }
@@ -65,6 +66,7 @@ impl Scenario {
         within("node.get_timeout_s", self.node.get_timeout_s, 0.1..=60.0)?;
         within("expect.deadline_s", self.expect.deadline_s, SECONDS)?;
         within("expect.target_p99_s", self.expect.target_p99_s, SECONDS)?;
+        within("expect.max_late_s", self.expect.max_late_s, SECONDS)?;
         within("expect.max_offline", self.expect.max_offline, SHARE)?;
         for (name, group) in &self.groups {
             let field = format!("groups.{name}");
@@ -102,9 +104,29 @@ impl Scenario {
     fn validate_network(&self, regions: &[Region]) -> Result<(), Error> {
         let network = &self.network;
         within("network.jitter_ms", network.jitter_ms, MILLISECONDS)?;
-        within("network.queue_ms", network.queue_ms, 1.0..=60_000.0)?;
-        within("network.loss.rate", network.loss.rate, 0.0..=0.5)?;
-        within("network.loss.burst", network.loss.burst, 1.0..=10_000.0)?;
+        within("network.queue_ms", network.queue_ms, QUEUE_MS)?;
+        validate_queues("network.queues", &network.queues)?;
+        validate_loss("network.loss", network.loss)?;
+        for (index, sites) in network.sites.iter().enumerate() {
+            let field = |name| format!("network.sites[{index}].{name}");
+            within(&field("share"), sites.share, SHARE)?;
+            within(&field("size"), sites.size as f64, 1.0..=65_535.0)?;
+            within(&field("uplink"), sites.uplink, 0.001..=1.0)?;
+            within(&field("downlink"), sites.downlink, 0.001..=1.0)?;
+            let is_limited = sites.uplink.or(sites.downlink).is_some();
+            require(&field("uplink"), is_limited, "is missing; give it, or `downlink`")?;
+        }
+        for (index, path) in network.thin_paths.iter().enumerate() {
+            let field = |name| format!("network.thin_paths[{index}].{name}");
+            within(&field("mbps"), path.mbps, MBPS)?;
+            for name in &path.between {
+                one_of(&field("between"), &Some(name.clone()), regions.iter().map(|r| &r.name))?;
+            }
+            let [a, b] = &path.between;
+            let mut earlier = network.thin_paths[..index].iter().map(|other| &other.between);
+            let is_new = a != b && !earlier.any(|other| other.contains(a) && other.contains(b));
+            require(&field("between"), is_new, "needs two regions that no other path joins")?;
+        }
         for (index, region) in regions.iter().enumerate() {
             let field = |name| format!("network.regions[{index}].{name}");
             within(&field("share"), region.share, 0.0..=1e6)?;
@@ -142,7 +164,11 @@ impl Scenario {
                 both_within(&field("declared"), factor, FACTOR)?;
             }
             within(&field("stake"), class.stake, 0.0..=*FACTOR.end())?;
-            within(&field("access_ms"), class.access_ms, MILLISECONDS)?;
+            both_within(&field("access_ms"), class.access_ms, MILLISECONDS)?;
+            both_within(&field("asymmetry"), class.asymmetry, FACTOR)?;
+            within(&field("clock_drift_ppm"), f64::from(class.clock_drift_ppm), 0.0..=10_000.0)?;
+            validate_queues(&field("queues"), class.queues.as_deref().unwrap_or_default())?;
+            validate_loss(&field("loss"), class.loss.unwrap_or_default())?;
             one_of(&field("region"), &class.region, region_names())?;
         }
         let shares: f64 = validators.classes.iter().filter_map(|class| class.share).sum();
@@ -249,12 +275,30 @@ impl Scenario {
     }
 }
 
+fn validate_queues(field: &str, kinds: &[QueueKind]) -> Result<(), Error> {
+    kinds.iter().try_for_each(|kind| match *kind {
+        QueueKind::DropTailMs(ms) | QueueKind::PolicerMs(ms) => both_within(field, ms, QUEUE_MS),
+        QueueKind::FqCodel => Ok(()),
+    })
+}
+
+fn validate_loss(path: &str, loss: Loss) -> Result<(), Error> {
+    within(&format!("{path}.rate"), loss.rate, 0.0..=0.5)?;
+    within(&format!("{path}.burst"), loss.burst, 1.0..=10_000.0)?;
+    within(&format!("{path}.burst_ms"), loss.burst_ms, 0.01..=60_000.0)?;
+    let one_kind = loss.burst == 1.0 || loss.burst_ms.is_none();
+    require(path, one_kind, "has both `burst` and `burst_ms`; keep one")
+}
+
 fn validate_event(path: &str, event: &Event) -> Result<(), Error> {
     use Effect::*;
     let field = |name| format!("{path}.{name}");
     within(&field("at_s"), event.at_s, SIGNED_SECONDS)?;
     within(&field("for_s"), event.for_s, SECONDS)?;
     within(&field("stagger_s"), event.stagger_s, SECONDS)?;
+    within(&field("every_s"), event.every_s, 0.1..=*SECONDS.end())?;
+    let one_period = event.every_s.is_none() || !event.every_block;
+    require(path, one_period, "has both `every_s` and `every_block`; keep one")?;
     let restarts = event.effect == Restart
         || (matches!(event.effect, Stop | Kill | PowerLoss) && event.for_s.is_some());
     require(
@@ -273,6 +317,9 @@ fn validate_event(path: &str, event: &Event) -> Result<(), Error> {
     require(&field("for_s"), lasts || event.for_s.is_none(), "has nothing to undo; remove it")?;
     match event.effect {
         LinkSpeed(factor) => within(&field("do.link-speed"), factor, FACTOR),
+        ScaleUplink(factor) => within(&field("do.scale-uplink"), factor, FACTOR),
+        ScaleDownlink(factor) => within(&field("do.scale-downlink"), factor, FACTOR),
+        ShiftLink(factor) => within(&field("do.shift-link"), factor, FACTOR),
         ClockSkewS(seconds) => within(&field("do.clock-skew-s"), seconds, SIGNED_SECONDS),
         SlowDiskMs(ms) => within(&field("do.slow-disk-ms"), ms, MILLISECONDS),
         FetchSlots { from, to } => {

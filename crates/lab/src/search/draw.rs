@@ -147,7 +147,10 @@ fn draw_network(scenario: &mut Scenario, rng: &mut impl Rng) {
     scenario.validators.classes = match rng.random_range(0..6) {
         0 => vec![Class { declared: Some(Declared::Times(Rate::Fixed(3.0))), ..odd }, class],
         1 => vec![Class { up_mbps: Some(Rate::Fixed(slowest_mbps / 2.0)), ..odd }, class],
-        2 => vec![Class { mbps: Some(Rate::Fixed(1000.0)), access_ms: 10.0, ..odd }, class],
+        2 => vec![
+            Class { mbps: Some(Rate::Fixed(1000.0)), access_ms: Some(Rate::Fixed(10.0)), ..odd },
+            class,
+        ],
         _ => vec![class],
     };
     if rng.random_bool(0.3) {
@@ -160,7 +163,7 @@ fn draw_network(scenario: &mut Scenario, rng: &mut impl Rng) {
         let places = [LossPlace::BeforeReceiverCap, LossPlace::AfterReceiverCap];
         let burst = if rng.random_bool(0.3) { 3.0 } else { 1.0 };
         let place = places[rng.random_range(0..2)];
-        network.loss = Loss { rate: rng.random_range(0.0..0.05), burst, place };
+        network.loss = Loss { rate: rng.random_range(0.0..0.05), burst, burst_ms: None, place };
     }
 }
 

@@ -12,6 +12,7 @@ pub(super) fn event(effect: Effect, who: Group, at_s: f64) -> Event {
         who,
         at_s,
         every_block: false,
+        every_s: None,
         for_s: None,
         disk,
         disk_from_s: None,

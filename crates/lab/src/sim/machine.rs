@@ -13,6 +13,7 @@ use swell_protocol::{BlockId, Counters, Engine, Input, Slot, Swarm, Time};
 
 use super::Stage;
 use super::client::Client;
+use super::clock::Clock;
 use super::disk::Disk;
 use super::process::{Host, Process};
 use super::transport::Transport;
@@ -39,7 +40,7 @@ pub(super) struct Machine {
     retired: Totals,
     retired_blocks: BTreeMap<BlockId, u64>,
     /// The next tick at which its process has something to do.
-    pub wakes: u64,
+    wakes: u64,
 }
 
 impl Machine {
@@ -65,11 +66,17 @@ impl Machine {
         self.me
     }
 
+    /// The next tick at which its process or its links have something to do, arrivals aside.
+    pub fn next_tick(&self) -> u64 {
+        self.wakes.min(self.wire.wakes)
+    }
+
     /// Does whatever is due at this tick, and says how many datagrams it sent.
     pub fn step(&mut self, stage: &Stage, tick: u64) -> usize {
         let before = self.wire.traffic.datagrams;
         self.wire.admit(stage, tick);
         self.run_process(stage, tick);
+        self.wire.end_tick(stage, tick);
         (self.wire.traffic.datagrams - before) as usize
     }
 
@@ -94,6 +101,8 @@ impl Machine {
     pub fn start(&mut self, stage: &Stage, now: Duration, disk: DiskState) {
         // No two clocks agree, on the time or on when a tick begins.
         let origin = Time::from_nanos(self.rng.random_range(0..1 << 40));
+        let drift_ppm = stage.plan.validators[self.me].clock_drift_ppm.unwrap_or(0);
+        let clock = Clock { origin, drift_ppm };
         let config = stage.chain.config(&stage.plan, self.me, self.rng.random());
         let loses_power = stage.plan.steps.iter().any(|step| {
             step.validator == self.me && step.at >= now && step.action == Action::PowerLoss
@@ -105,14 +114,14 @@ impl Machine {
             Slots::Chain => restored.iter().filter_map(slot_of).max().unwrap_or(0),
         };
         let mut engine: Box<dyn Engine> =
-            Box::new(Swarm::new(config, stage.chain.epochs[0].clone(), slot, origin + now));
+            Box::new(Swarm::new(config, stage.chain.epochs[0].clone(), slot, clock.read(now)));
         if let Some(wrapper) = &stage.wrapper {
             engine = wrapper(self.me, engine);
         }
         engine = adversary::wrap(engine, &stage.plan, self.me, &stage.chain);
         engine = self.probe.wrap(engine);
         let transport = Transport::new(self.me, stage.is_exact, now);
-        let mut process = Process::new(self.me, engine, transport, origin, slot);
+        let mut process = Process::new(self.me, engine, transport, clock, slot);
         process.is_traced = stage.traced == Some(self.me);
         process.announce_epochs(now, stage);
         restored.into_iter().for_each(|input| process.tell(now, input));
@@ -139,7 +148,9 @@ impl Machine {
             Action::AnnounceEpoch => {
                 self.process.iter_mut().for_each(|process| process.announce_epochs(now, stage));
             }
-            Action::SetLink(link) => self.wire.set_link(link),
+            Action::SetLink(_) | Action::ScaleLink { .. } => {
+                self.wire.set_link(stage.conditions[self.me].link);
+            }
             Action::GiveUp => self.client.give_up(),
             Action::FetchAbsent { roots } => {
                 let roots = stage.plan.absent_roots(roots);

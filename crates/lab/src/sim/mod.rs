@@ -7,11 +7,14 @@
 //! |---|---|
 //! | `world` | the harness: the plan's steps and blocks, and the ticks between them |
 //! | `machine` | one validator: `wire`, `disk` and `client`, and a `process` while it is up |
+//! | `bottlenecks` | the caps that several machines share |
 //! | `process` | the node around the engine, with `transport` for QUIC and `cost` for CPU time |
 //! | `library`, `sketch` | what stands in for rebuilds and for the store in a large run |
 //! | `diagnose`, `trace` | nothing: they print what a block, or a validator, is doing |
 
+mod bottlenecks;
 mod client;
+mod clock;
 mod cost;
 mod diagnose;
 mod disk;
@@ -34,6 +37,7 @@ use swell_protocol::{Engine, Slot};
 use crate::chain::Chain;
 use crate::finish::finish;
 use crate::history::{History, Run, Runner};
+use crate::links::Routes;
 use crate::plan::{Condition, Overrides, Plan, Slots};
 use crate::scenario::Scenario;
 use library::Library;
@@ -129,6 +133,8 @@ impl Simulation {
             chain: Chain::of(&plan),
             conditions: plan.validators.iter().map(|v| Condition::new(v.link)).collect(),
             mailboxes: plan.validators.iter().map(|_| Mailbox::new()).collect(),
+            bottleneck_mailboxes: plan.network.bottlenecks.iter().map(|_| Mailbox::new()).collect(),
+            routes: Routes::new(&plan),
             library: Library::new(!is_exact),
             plan: Arc::new(plan.clone()),
             is_exact,
@@ -147,6 +153,8 @@ struct Stage {
     chain: Chain,
     conditions: Vec<Condition>,
     mailboxes: Vec<Mailbox>,
+    bottleneck_mailboxes: Vec<Mailbox>,
+    routes: Routes,
     library: Library,
     /// Whether every node parses, rebuilds and stores for itself.
     is_exact: bool,
@@ -155,6 +163,18 @@ struct Stage {
 }
 
 impl Stage {
+    /// The bottleneck that a datagram meets after the one `passed`, if any, and the delay until
+    /// that or until its receiver.
+    fn leg(&self, from: usize, to: usize, passed: Option<usize>) -> (Option<usize>, Duration) {
+        let leg = self.routes.leg(from, to, passed);
+        (leg.bottleneck, if leg.is_delayed { self.plan.delay(from, to) } else { Duration::ZERO })
+    }
+
+    /// The mailbox of a bottleneck, or with `None` that of the receiver.
+    fn mailbox(&self, bottleneck: Option<usize>, to: usize) -> &Mailbox {
+        bottleneck.map_or(&self.mailboxes[to], |index| &self.bottleneck_mailboxes[index])
+    }
+
     /// The slot that a validator's clock shows, or that its chain has begun.
     fn slot_at(&self, validator: usize, now: Duration) -> Slot {
         if self.plan.node.slots == Slots::Chain {

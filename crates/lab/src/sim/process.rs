@@ -12,10 +12,11 @@ use bytes::Bytes;
 use swell_codec::{Commitment, Encoded, Pieces, Root};
 use swell_protocol::wire::Hop;
 use swell_protocol::{
-    Answer, BlockId, Engine, Event, Header, IndexSet, Input, Output, Slot, Time, ToSave,
+    Answer, BlockId, Engine, Event, Header, IndexSet, Input, Output, Slot, ToSave,
 };
 
 use super::client::Client;
+use super::clock::Clock;
 use super::disk::Disk;
 use super::transport::{NOISE_BYTES, Transport};
 use super::wire::{TICK, Wire};
@@ -53,8 +54,7 @@ pub(super) struct Process {
     me: usize,
     pub engine: Box<dyn Engine>,
     pub transport: Transport,
-    /// What the process's monotonic clock reads at the start of the run.
-    clock_origin: Time,
+    clock: Clock,
     slot: Slot,
     jobs: BTreeMap<(Duration, u64), Job>,
     jobs_begun: u64,
@@ -75,14 +75,14 @@ impl Process {
         me: usize,
         engine: Box<dyn Engine>,
         transport: Transport,
-        clock_origin: Time,
+        clock: Clock,
         slot: Slot,
     ) -> Self {
         Self {
             me,
             engine,
             transport,
-            clock_origin,
+            clock,
             slot,
             jobs: BTreeMap::new(),
             jobs_begun: 0,
@@ -100,7 +100,7 @@ impl Process {
         if self.is_traced {
             trace::input(now, &input);
         }
-        self.engine.handle(self.clock_origin + now, input);
+        self.engine.handle(self.clock.read(now), input);
     }
 
     /// Tells the engine of the validator sets announced so far. It ignores those that it knows.
@@ -141,7 +141,7 @@ impl Process {
             host.wire.next_arrival(),
             host.client.deadline(),
         ];
-        let engine = self.engine.deadline() - self.clock_origin;
+        let engine = self.clock.when(self.engine.deadline());
         others.into_iter().flatten().fold(engine, Duration::min).max(self.network_free)
     }
 
@@ -158,7 +158,7 @@ impl Process {
         }
         let timeout = host.stage.plan.get_timeout();
         for root in host.client.ask(now, timeout) {
-            self.tell(now, Input::Fetch(root, self.clock_origin + (now + timeout)));
+            self.tell(now, Input::Fetch(root, self.clock.read(now + timeout)));
         }
         self.transport.run_timers(now);
         self.transport.affordable_handshakes = self.engine.swarm().affordable_handshakes();
@@ -182,7 +182,7 @@ impl Process {
 
     fn poll(&mut self, now: Duration, host: &mut Host) {
         while !self.is_doomed
-            && let Some((peer, packet)) = self.engine.poll_transmit(self.clock_origin + now)
+            && let Some((peer, packet)) = self.engine.poll_transmit(self.clock.read(now))
         {
             if self.is_traced {
                 trace::packet(now, "to", peer, &packet);

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Stage;
 use super::transport::Frame;
-use crate::links::{Cap, Downlink, Fate, jittered};
+use crate::links::{Downlink, Fate, Packet, Shaper, jittered};
 use crate::plan::{Link, Plan};
 
 /// How often a busy node's network thread wakes.
@@ -33,14 +33,21 @@ pub(super) fn time_of(tick: u64) -> Duration {
 
 /// One datagram.
 pub(super) struct Flight {
-    /// When it reaches the receiver's cap; once past that, when it is in the socket.
-    arrives: Duration,
+    /// When it reaches the next cap; once past the receiver's, when it is in the socket.
+    pub arrives: Duration,
     pub from: u32,
-    wire_bytes: u32,
+    pub to: u16,
+    wire_bytes: u16,
     pub frame: Frame,
 }
 
-/// The datagrams that are crossing the network to one machine, by the tick that will see them.
+impl Packet for Flight {
+    fn wire_bytes(&self) -> usize {
+        self.wire_bytes.into()
+    }
+}
+
+/// The datagrams that are crossing the network to one machine or bottleneck, by the tick that will see them.
 pub(super) struct Mailbox {
     flights: Mutex<BTreeMap<u64, Vec<Flight>>>,
     /// The first of those ticks, so that finding who is due takes no lock.
@@ -56,7 +63,7 @@ impl Mailbox {
         self.first_tick.load(Relaxed)
     }
 
-    fn post(&self, batch: impl Iterator<Item = Flight>) {
+    pub fn post(&self, batch: impl Iterator<Item = Flight>) {
         let mut flights = self.flights.lock().expect("nothing panics under this lock");
         for flight in batch {
             flights.entry(tick_at(flight.arrives)).or_default().push(flight);
@@ -64,13 +71,17 @@ impl Mailbox {
         self.note_first(&flights);
     }
 
-    fn take(&self, tick: u64) -> Vec<Flight> {
+    /// The arrivals of this tick, in order.
+    pub fn take(&self, tick: u64) -> Vec<Flight> {
         if self.first_tick() > tick {
             return Vec::new();
         }
         let mut flights = self.flights.lock().expect("nothing panics under this lock");
-        let due = flights.pop_first().map(|(_, due)| due).unwrap_or_default();
+        let mut due = flights.pop_first().map(|(_, due)| due).unwrap_or_default();
         self.note_first(&flights);
+        drop(flights);
+        // Stable, so that one sender's datagrams keep their order if jitter makes them tie.
+        due.sort_by_key(|flight| (flight.arrives, flight.from));
         due
     }
 
@@ -93,89 +104,136 @@ pub(super) struct Traffic {
 /// One machine's two links and its socket.
 pub(super) struct Wire {
     me: usize,
-    uplink: Cap,
-    downlink: Downlink,
+    uplink: Shaper<Flight>,
+    downlink: Downlink<Flight>,
     rng: ChaCha8Rng,
-    /// Consecutive datagrams for one machine, which are posted under one lock.
-    batch: (usize, Vec<Flight>),
+    outbox: Outbox,
     /// What the downlink has accepted, in order of arrival.
     socket: VecDeque<Flight>,
     pub traffic: Traffic,
+    /// The next tick at which a link has a datagram to let go.
+    pub wakes: u64,
+}
+
+/// Consecutive datagrams for one machine, which are posted under one lock.
+#[derive(Default)]
+struct Outbox {
+    flights: Vec<Flight>,
+    /// The first bottleneck on their way, if there is one.
+    via: Option<usize>,
+    /// The delay until that bottleneck, or until the machine.
+    delay: Duration,
+}
+
+impl Outbox {
+    /// Takes a datagram that the uplink has done with.
+    fn settle(
+        &mut self,
+        stage: &Stage,
+        mut flight: Flight,
+        fate: Fate,
+        rng: &mut ChaCha8Rng,
+        traffic: &mut Traffic,
+    ) {
+        let Fate::Delivered(departs) = fate else {
+            traffic.uplink_overflows += 1;
+            traffic.uplink_overflow_bytes += u64::from(flight.wire_bytes);
+            return;
+        };
+        traffic.egress_bytes += u64::from(flight.wire_bytes);
+        traffic.datagrams += 1;
+        if self.flights.last().is_none_or(|last| last.to != flight.to) {
+            self.flush(stage);
+            let (via, delay) = stage.leg(flight.from as usize, flight.to.into(), None);
+            self.via = via;
+            self.delay = delay;
+        }
+        flight.arrives = departs + jittered(self.delay, stage.plan.network.jitter, rng);
+        self.flights.push(flight);
+    }
+
+    fn flush(&mut self, stage: &Stage) {
+        if let Some(first) = self.flights.first() {
+            stage.mailbox(self.via, first.to.into()).post(self.flights.drain(..));
+        }
+    }
 }
 
 impl Wire {
     pub fn new(plan: &Plan, me: usize, rng: ChaCha8Rng) -> Self {
         let link = plan.validators[me].link;
+        let queues = plan.queues(me);
         Self {
             me,
-            uplink: Cap::new(link.up_bps, plan.network.queue),
-            downlink: Downlink::new(link.down_bps, &plan.network),
+            uplink: Shaper::new(link.up_bps, queues.up),
+            downlink: Downlink::new(link.down_bps, queues.down, plan.loss(me)),
             rng,
-            batch: (me, Vec::new()),
+            outbox: Outbox::default(),
             socket: VecDeque::new(),
             traffic: Traffic::default(),
+            wakes: u64::MAX,
         }
     }
 
     pub fn set_link(&mut self, link: Link) {
         self.uplink.set_rate(link.up_bps);
-        self.downlink.cap.set_rate(link.down_bps);
+        self.downlink.shaper.set_rate(link.down_bps);
     }
 
     /// Sends a datagram. It is not on its way until [`flush`](Self::flush).
     pub fn send(&mut self, stage: &Stage, now: Duration, to: usize, bytes: usize, frame: Frame) {
-        let Some(departs) = self.uplink.offer(now, bytes) else {
-            self.traffic.uplink_overflows += 1;
-            self.traffic.uplink_overflow_bytes += bytes as u64;
-            return;
-        };
-        self.traffic.egress_bytes += bytes as u64;
-        self.traffic.datagrams += 1;
-        if self.batch.0 != to {
-            self.flush(stage);
-            self.batch.0 = to;
-        }
-        let plan = &stage.plan;
-        let arrives =
-            departs + jittered(plan.delay(self.me, to), plan.network.jitter, &mut self.rng);
-        self.batch.1.push(Flight {
-            arrives,
+        let flight = Flight {
+            arrives: now,
             from: self.me as u32,
-            wire_bytes: bytes as u32,
+            to: to.try_into().expect("a scenario has at most 65,535 validators"),
+            wire_bytes: bytes.try_into().expect("a datagram fits the MTU"),
             frame,
+        };
+        self.uplink.offer(now, to, flight, |flight, fate| {
+            self.outbox.settle(stage, flight, fate, &mut self.rng, &mut self.traffic);
         });
     }
 
     pub fn flush(&mut self, stage: &Stage) {
-        if !self.batch.1.is_empty() {
-            stage.mailboxes[self.batch.0].post(self.batch.1.drain(..));
-        }
+        self.outbox.flush(stage);
+    }
+
+    /// Lets go all that starts to leave the uplink before the next tick. The machine can send
+    /// nothing more until then, so nothing can overtake it.
+    pub fn end_tick(&mut self, stage: &Stage, tick: u64) {
+        const INSTANT: Duration = Duration::from_nanos(1);
+        self.uplink.advance(time_of(tick + 1) - INSTANT, |flight, fate| {
+            self.outbox.settle(stage, flight, fate, &mut self.rng, &mut self.traffic);
+        });
+        self.flush(stage);
+        let sends = self.uplink.next_due().map(|due| tick_at(due + INSTANT) - 1);
+        let receives = self.downlink.shaper.next_due().map(tick_at);
+        self.wakes = sends.into_iter().chain(receives).min().unwrap_or(u64::MAX);
     }
 
     /// Puts this tick's arrivals through loss and the downlink. It must run at every tick that has
     /// any, whether or not a process is there to read them.
     pub fn admit(&mut self, stage: &Stage, tick: u64) {
-        let mut arrivals = stage.mailboxes[self.me].take(tick);
-        // Stable, so that one sender's datagrams keep their order if jitter makes them tie.
-        arrivals.sort_by_key(|flight| (flight.arrives, flight.from));
         let here = &stage.conditions[self.me];
-        for mut flight in arrivals {
-            if !stage.conditions[flight.from as usize].reaches(here) {
-                continue;
-            }
-            match self.downlink.offer(flight.arrives, flight.wire_bytes as usize, &mut self.rng) {
-                Fate::Delivered(arrives) => {
-                    flight.arrives = arrives;
-                    self.traffic.ingress_bytes += u64::from(flight.wire_bytes);
-                    let full = here.paused && self.socket.len() >= SOCKET_DATAGRAMS;
-                    if here.running && !full {
-                        self.socket.push_back(flight);
-                    }
+        let mut settle = |mut flight: Flight, fate| match fate {
+            Fate::Delivered(arrives) => {
+                flight.arrives = arrives;
+                self.traffic.ingress_bytes += u64::from(flight.wire_bytes);
+                let full = here.paused && self.socket.len() >= SOCKET_DATAGRAMS;
+                if here.running && !full {
+                    self.socket.push_back(flight);
                 }
-                Fate::Overflowed => self.traffic.downlink_overflows += 1,
-                Fate::Lost => {}
+            }
+            Fate::Overflowed => self.traffic.downlink_overflows += 1,
+            Fate::Lost => {}
+        };
+        for flight in stage.mailboxes[self.me].take(tick) {
+            let sender = flight.from as usize;
+            if stage.conditions[sender].reaches(here) {
+                self.downlink.offer(flight.arrives, sender, flight, &mut self.rng, &mut settle);
             }
         }
+        self.downlink.advance(time_of(tick), &mut self.rng, settle);
     }
 
     /// The next datagram that has wholly arrived.

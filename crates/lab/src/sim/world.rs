@@ -8,8 +8,9 @@ use std::time::Duration;
 use swell_codec::{Encoded, Root};
 use swell_protocol::{BlockId, PublishError, Purpose, RETAINED_SLOTS};
 
+use super::bottlenecks::Bottlenecks;
 use super::machine::{Machine, Totals};
-use super::wire::{Traffic, tick_at, time_of};
+use super::wire::{Mailbox, Traffic, tick_at, time_of};
 use super::{Stage, cost};
 use crate::adversary::{self, Checked};
 use crate::history::{Digest, Event, ROOTLESS, Record, TRAFFIC_WINDOW_S};
@@ -54,6 +55,7 @@ pub(super) struct Window<'a> {
 pub(super) struct World {
     stage: Stage,
     pub machines: Vec<Machine>,
+    bottlenecks: Bottlenecks,
     honest: Vec<bool>,
     live_since: Vec<Option<Duration>>,
     /// The roots of each block's variants, once they are signed.
@@ -74,6 +76,7 @@ impl World {
         };
         let mut world = Self {
             machines: (0..count).map(start).collect(),
+            bottlenecks: Bottlenecks::new(&plan),
             honest: plan.honest(),
             live_since: vec![Some(Duration::ZERO); count],
             roots: vec![Vec::new(); plan.blocks.len()],
@@ -102,7 +105,10 @@ impl World {
             }
             self.step(tick);
             let machines = self.machines.iter().zip(&self.stage.mailboxes);
-            let wakes = machines.map(|(machine, mailbox)| machine.wakes.min(mailbox.first_tick()));
+            let wakes =
+                machines.map(|(machine, mailbox)| machine.next_tick().min(mailbox.first_tick()));
+            let wakes =
+                wakes.chain(self.stage.bottleneck_mailboxes.iter().map(Mailbox::first_tick));
             tick = wakes.chain(self.agenda.keys().next().map(|key| key.0)).fold(u64::MAX, u64::min);
         }
     }
@@ -132,8 +138,10 @@ impl World {
 
     fn step(&mut self, tick: u64) {
         let stage = &self.stage;
+        self.bottlenecks.step(stage, tick);
         let machines = self.machines.iter_mut().zip(&stage.mailboxes);
-        let due = machines.filter(|(machine, box_)| machine.wakes.min(box_.first_tick()) <= tick);
+        let due =
+            machines.filter(|(machine, box_)| machine.next_tick().min(box_.first_tick()) <= tick);
         let mut due: Vec<_> = due.map(|(machine, _)| machine).collect();
         let work = due.len() + self.datagrams_last_tick;
         let threads = (work / WORK_PER_THREAD).min(rayon::current_num_threads());

@@ -37,7 +37,7 @@ pub enum Count {
     Sent,
     /// Packets that the uplink's queue had no room for.
     UplinkDrops,
-    /// Packets that the downlink's queue had no room for.
+    /// Packets that the downlink's queue, or a shared one on the way, had no room for.
     DownlinkDrops,
     /// Packets that random loss took.
     Lost,
@@ -63,9 +63,10 @@ enum Setting {
 pub struct Board(MmapRaw);
 
 impl Board {
-    /// Makes a board for this many validators, with its clock held at zero.
-    pub fn create(path: &Path, validators: usize) -> io::Result<Self> {
-        File::create(path)?.set_len(((validators + 1) * ROW_WORDS * size_of::<u64>()) as u64)?;
+    /// Makes a board for this many validators and shared bottlenecks, with its clock held at zero.
+    pub fn create(path: &Path, validators: usize, bottlenecks: usize) -> io::Result<Self> {
+        let rows = 1 + validators + bottlenecks;
+        File::create(path)?.set_len((rows * ROW_WORDS * size_of::<u64>()) as u64)?;
         let board = Self::open(path)?;
         board.words()[0].store(HELD, Relaxed);
         Ok(board)
@@ -146,6 +147,18 @@ impl Board {
         }
     }
 
+    /// Moves on the [`monotonic`] time at which a shared bottleneck's queue will be empty, and
+    /// returns the new time, unless `charge` refuses. Bottlenecks have the last rows, backwards.
+    pub fn charge_bottleneck(
+        &self,
+        bottleneck: usize,
+        charge: impl Fn(Duration) -> Option<Duration>,
+    ) -> Option<Duration> {
+        let word = &self.words()[self.words().len() - (bottleneck + 1) * ROW_WORDS];
+        let update = |nanos| Some(charge(Duration::from_nanos(nanos))?.as_nanos() as u64);
+        charge(Duration::from_nanos(word.fetch_update(Relaxed, Relaxed, update).ok()?))
+    }
+
     /// Adds to one of a validator's counts.
     pub fn add(&self, validator: usize, count: Count, amount: usize) {
         self.row(validator)[FIRST_COUNT + count as usize].fetch_add(amount as u64, Relaxed);
@@ -175,7 +188,7 @@ mod tests {
     #[test]
     fn another_mapping_sees_every_condition_as_it_was_written() {
         let dir = tempfile::tempdir().unwrap();
-        let harness = Board::create(&dir.path().join("board"), 2).unwrap();
+        let harness = Board::create(&dir.path().join("board"), 2, 0).unwrap();
         let validator = Board::open(&dir.path().join("board")).unwrap();
         let mut condition = Condition::new(Link { up_bps: 1, down_bps: 2 });
         for action in [

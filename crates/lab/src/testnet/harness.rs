@@ -49,7 +49,11 @@ impl Harness {
     /// Starts a history in `out`. No process is started yet.
     pub fn new(setup: Setup, fabric: Option<Fabric>, out: &Path) -> Result<Self> {
         let plan = &setup.plan;
-        let board = Arc::new(Board::create(&setup.board_file(), plan.validators.len())?);
+        let board = Arc::new(Board::create(
+            &setup.board_file(),
+            plan.validators.len(),
+            plan.network.bottlenecks.len(),
+        )?);
         let token = read_token(&setup.token_file())?;
         let nodes = plan.validators.iter().enumerate().map(|(index, validator)| {
             board.set_condition(index, &Condition::new(validator.link));

@@ -20,8 +20,8 @@ use anyhow::{Context, Result, ensure};
 use nix::sched::{CloneFlags, setns, unshare};
 use rayon::prelude::*;
 
-use crate::links::{HEADER_BYTES, MAX_DATAGRAM_BYTES, MIN_QUEUE_BYTES};
-use crate::plan::{Condition, Link, LossPlace, Plan};
+use crate::links::{MAX_WIRE_BYTES, MIN_QUEUE_BYTES};
+use crate::plan::{Condition, Link, Loss, Plan, Queue, Queues};
 
 const HUB_ADDRESS: &str = "198.18.255.254";
 const HUB_MAC: &str = "02:77:00:00:00:01";
@@ -82,26 +82,21 @@ fn script(program: &str, text: &str) -> Result<()> {
 pub struct Fabric {
     hub: File,
     validators: Vec<File>,
-    queue: Duration,
+    queues: Vec<Queues>,
     stretch: f64,
 }
 
 impl Fabric {
     /// Builds the plan's links, all healthy.
     pub fn build(plan: &Plan, stretch: f64) -> Result<Self> {
-        let loss = plan.network.loss;
-        ensure!(
-            loss.rate == 0.0 || (loss.burst <= 1.0 && loss.place == LossPlace::BeforeReceiverCap),
-            "kernel links lose packets only independently and before the receiver's cap; \
-             run this scenario without --links kernel"
-        );
+        check_support(plan).context("run this scenario without --links kernel")?;
         let fabric = Self {
             hub: new_namespace()?,
             validators: plan.validators.iter().map(|_| new_namespace()).collect::<Result<_>>()?,
-            queue: plan.network.queue,
+            queues: (0..plan.validators.len()).map(|index| plan.queues(index)).collect(),
             stretch,
         };
-        within(&fabric.hub, || fabric.wire_hub(loss.rate))?;
+        within(&fabric.hub, || fabric.wire_hub(plan.network.loss.rate))?;
         let namespaces = fabric.validators.par_iter().enumerate();
         namespaces
             .try_for_each(|(index, namespace)| within(namespace, || wire_validator(index)))?;
@@ -146,9 +141,12 @@ impl Fabric {
     /// Sets these validators' caps.
     pub fn set_links(&self, links: &[(usize, Link)]) -> Result<()> {
         links.par_iter().try_for_each(|(index, link)| {
-            within(&self.validators[*index], || script("tc", &self.cap("eth0", link.up_bps)))
+            let cap = self.cap("eth0", link.up_bps, self.queues[*index].up);
+            within(&self.validators[*index], || script("tc", &cap))
         })?;
-        let caps = links.iter().map(|(index, link)| self.cap(&format!("v{index}"), link.down_bps));
+        let caps = links.iter().map(|(index, link)| {
+            self.cap(&format!("v{index}"), link.down_bps, self.queues[*index].down)
+        });
         // A device forgets its neighbours when it loses its carrier, so these come last.
         let neighbours = links.iter().map(|(index, _)| {
             let address = address(*index);
@@ -158,10 +156,16 @@ impl Fabric {
         within(&self.hub, || script("tc", &caps).and_then(|()| script("ip", &neighbours)))
     }
 
-    fn cap(&self, device: &str, bps: u64) -> String {
+    fn cap(&self, device: &str, bps: u64, queue: Queue) -> String {
         let bytes_in = |span: Duration| (bps as f64 / 8.0 * span.as_secs_f64()) as usize;
-        let burst = bytes_in(BURST).max(2 * (MAX_DATAGRAM_BYTES + HEADER_BYTES));
-        let limit = bytes_in(self.queue).max(MIN_QUEUE_BYTES);
+        let (burst, limit) = match queue {
+            Queue::DropTail(depth) => {
+                (bytes_in(BURST).max(2 * MAX_WIRE_BYTES), bytes_in(depth).max(MIN_QUEUE_BYTES))
+            }
+            // A token bucket that can queue only one packet polices. Not every kernel has tc-police.
+            Queue::Policer(burst) => (bytes_in(burst).max(MIN_QUEUE_BYTES), MAX_WIRE_BYTES),
+            Queue::FqCodel { .. } => unreachable!("such a plan is refused"),
+        };
         let rate = (bps as f64 / self.stretch) as u64;
         format!("qdisc replace dev {device} root tbf rate {rate}bit burst {burst} limit {limit}\n")
     }
@@ -189,6 +193,21 @@ impl Fabric {
         }
         Ok(traffic)
     }
+}
+
+/// Refuses a plan whose links the kernel is not made to build.
+fn check_support(plan: &Plan) -> Result<()> {
+    let loss = plan.network.loss;
+    let is_plain = loss.rate == 0.0 || loss == Loss { rate: loss.rate, ..Loss::default() };
+    ensure!(
+        is_plain && plan.validators.iter().all(|validator| validator.loss.is_none()),
+        "kernel links lose packets only independently, all alike, and before the receiver's cap"
+    );
+    let queues = plan.validators.iter().filter_map(|validator| validator.queues);
+    let is_fair = |queue| matches!(queue, Queue::FqCodel { .. });
+    ensure!(!queues.flat_map(|q| [q.up, q.down]).any(is_fair), "kernel links have no fq_codel");
+    ensure!(plan.network.bottlenecks.is_empty(), "kernel links have no shared bottlenecks");
+    Ok(())
 }
 
 fn wire_validator(index: usize) -> Result<()> {

@@ -144,6 +144,10 @@ impl Args {
         };
         let mut plan =
             Plan::resolve(&scenario, Overrides { seed: self.seed, blocks: self.blocks })?;
+        ensure!(
+            self.hosts.len() <= 1 || plan.network.bottlenecks.is_empty(),
+            "a shared bottleneck cannot be emulated across machines; drop --hosts"
+        );
         if self.keep {
             plan.schedule.extend((0..plan.validators.len()).cycle().take(KEPT_SLOTS));
         }

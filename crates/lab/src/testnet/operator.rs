@@ -119,6 +119,7 @@ impl Harness {
             | Action::Lag
             | Action::CatchUp
             | Action::SetLink(_)
+            | Action::ScaleLink { .. }
             | Action::SetClockSkew { .. }
             | Action::SetDiskFault(_) => {}
         }

@@ -45,7 +45,11 @@ impl Wiring {
         };
         setup.check_ports()?;
         fs::write(dir.join(SETUP_FILE), serde_json::to_vec(&setup)?)?;
-        let board = Board::create(&setup.board_file(), setup.plan.validators.len())?;
+        let board = Board::create(
+            &setup.board_file(),
+            setup.plan.validators.len(),
+            setup.plan.network.bottlenecks.len(),
+        )?;
         for (index, validator) in setup.plan.validators.iter().enumerate() {
             board.set_condition(index, &Condition::new(validator.link));
         }

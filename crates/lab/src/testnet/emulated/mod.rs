@@ -7,10 +7,16 @@
 //! last bit is in. The caps run on those computed times, not on when a process happened to wake, so
 //! a busy host can make a packet late, but never early, and never changes what a queue drops.
 //!
+//! There are two exceptions. An uplink with fq_codel cannot know a departure in advance, so it keeps
+//! each datagram until it starts to send it. And the queue of a shared bottleneck is a word on the
+//! board, which each receiver charges for its own datagrams as they reach that bottleneck. Receivers
+//! do so in the order in which they wake, so there a busy host can change which datagram is dropped.
+//!
 //! A datagram for another machine has no room for a stamp, and the clock there is not ours. So it
 //! really waits for its departure, leaves unchanged, and its delay counts from when it is read.
 
 use std::cmp::Ordering;
+use std::collections::binary_heap::PeekMut;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
@@ -26,8 +32,10 @@ use swell_node::{Burst, Route, Socket, UdpSocket};
 use super::Links;
 use super::board::{Board, Count, monotonic};
 use super::setup::Setup;
-use crate::links::{Cap, Downlink, Fate, HEADER_BYTES, MAX_DATAGRAM_BYTES, jittered};
-use crate::plan::Network;
+use crate::links::{
+    Cap, Downlink, Fate, HEADER_BYTES, MAX_DATAGRAM_BYTES, Packet, Routes, Shaper, jittered,
+};
+use crate::plan::{Bottleneck, Link, Loss};
 
 /// The departure, in nanoseconds of the machine's monotonic clock.
 const STAMP_BYTES: usize = 8;
@@ -49,7 +57,10 @@ pub struct Emulated {
     board: Arc<Board>,
     paths: Vec<Path>,
     jitter: Duration,
-    caps: Option<(Cap, Downlink)>,
+    caps: Option<(Shaper<Outgoing>, Downlink<Held>)>,
+    routes: Routes,
+    /// The rule of each shared bottleneck. Its queue is on the board.
+    bottlenecks: Vec<Cap>,
     rng: ChaCha8Rng,
     /// A burst with its stamps, kept for its allocation.
     stamped: Vec<u8>,
@@ -68,6 +79,19 @@ struct Path {
     stamped: bool,
 }
 
+/// A datagram that waits in the uplink.
+struct Outgoing {
+    peer: usize,
+    route: Route,
+    bytes: Vec<u8>,
+}
+
+impl Packet for Outgoing {
+    fn wire_bytes(&self) -> usize {
+        self.bytes.len() + HEADER_BYTES
+    }
+}
+
 struct Departing {
     due: Duration,
     route: Route,
@@ -80,8 +104,16 @@ struct Held {
     due: Duration,
     read: u64,
     sender: usize,
+    /// The bottleneck that it is on its way to, if it has one still to pass.
+    bottleneck: Option<usize>,
     route: Route,
     bytes: BytesMut,
+}
+
+impl Packet for Held {
+    fn wire_bytes(&self) -> usize {
+        self.bytes.len() + HEADER_BYTES
+    }
 }
 
 impl Ord for Held {
@@ -113,11 +145,16 @@ impl Emulated {
             delay: plan.delay(peer, index).mul_f64(stretch),
             stamped: emulates_caps && setup.is_local(peer),
         };
-        let network =
-            Network { queue: plan.network.queue.mul_f64(stretch), ..plan.network.clone() };
-        let link = board.condition(index).link.scaled(1.0 / stretch);
-        let uplink = Cap::new(link.up_bps, network.queue);
-        let downlink = Downlink::new(link.down_bps, &network);
+        let network = &plan.network;
+        let link = true_link(&board, index, stretch);
+        let queues = plan.queues(index);
+        let loss = plan.loss(index);
+        let loss = Loss { burst_ms: loss.burst_ms.map(|ms| ms * stretch), ..loss };
+        let uplink = Shaper::new(link.up_bps, queues.up.stretched(stretch));
+        let downlink = Downlink::new(link.down_bps, queues.down.stretched(stretch), loss);
+        let bottleneck = |shared: &Bottleneck| {
+            Cap::new((shared.bps as f64 / stretch) as u64, network.queue.mul_f64(stretch))
+        };
         let mut rng = ChaCha8Rng::seed_from_u64(plan.seed);
         rng.set_stream(index as u64);
         Self {
@@ -129,6 +166,8 @@ impl Emulated {
             paths: (0..plan.validators.len()).map(path).collect(),
             jitter: network.jitter.mul_f64(stretch),
             caps: emulates_caps.then_some((uplink, downlink)),
+            routes: Routes::new(plan),
+            bottlenecks: network.bottlenecks.iter().map(bottleneck).collect(),
             rng,
             stamped: Vec::new(),
             departing: VecDeque::new(),
@@ -143,23 +182,48 @@ impl Emulated {
         let Some((uplink, _)) = &mut self.caps else {
             return self.socket.send(Instant::now(), burst);
         };
-        let Burst { route, segment_bytes, .. } = burst;
+        let route = burst.route;
         let peer = validator_at(route.remote, self.first_port, &self.paths)
             .ok_or(io::ErrorKind::HostUnreachable)?;
-        follow_rate(uplink, self.board.condition(self.index).link.up_bps, self.stretch);
+        uplink.set_rate(true_link(&self.board, self.index, self.stretch).up_bps);
+        let datagrams = burst.bytes.chunks(burst.segment_bytes);
+        let datagrams = datagrams.filter(|datagram| datagram.len() <= MAX_DATAGRAM_BYTES);
+        match uplink {
+            Shaper::Fifo(cap) => {
+                let mut offer = |datagram: &[u8]| cap.offer(now, datagram.len() + HEADER_BYTES);
+                let departures: Vec<_> = datagrams.map(|bytes| (offer(bytes), bytes)).collect();
+                self.depart(peer, route, burst.segment_bytes, &departures);
+            }
+            Shaper::Fair(queues) => {
+                let mut settled = Vec::new();
+                for datagram in datagrams {
+                    let outgoing = Outgoing { peer, route, bytes: datagram.to_vec() };
+                    queues.offer(now, peer, outgoing, |sent, fate| settled.push((sent, fate)));
+                }
+                queues.advance(now, |sent, fate| settled.push((sent, fate)));
+                self.depart_each(settled);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends datagrams of one burst, each with the time at which it leaves the uplink, if it does.
+    fn depart(
+        &mut self,
+        peer: usize,
+        route: Route,
+        segment_bytes: usize,
+        departures: &[(Option<Duration>, &[u8])],
+    ) {
         self.stamped.clear();
         let mut run_began = None;
-        for datagram in burst.bytes.chunks(segment_bytes) {
-            let wire_bytes = datagram.len() + HEADER_BYTES;
-            if datagram.len() > MAX_DATAGRAM_BYTES {
-                continue;
-            }
-            let Some(due) = uplink.offer(now, wire_bytes) else {
+        for &(due, datagram) in departures {
+            let Some(due) = due else {
                 self.board.add(self.index, Count::UplinkDrops, 1);
                 continue;
             };
             self.board.add(self.index, Count::Sent, 1);
-            self.board.add(self.index, Count::EgressBytes, wire_bytes);
+            self.board.add(self.index, Count::EgressBytes, datagram.len() + HEADER_BYTES);
             if self.paths[peer].stamped {
                 self.stamped.extend((due.as_nanos() as u64).to_le_bytes());
                 self.stamped.extend_from_slice(datagram);
@@ -179,10 +243,22 @@ impl Emulated {
             let burst = Burst { route, bytes: &self.stamped, segment_bytes };
             transmit(&mut self.socket, burst, &self.board, self.index);
         }
-        Ok(())
+    }
+
+    /// Sends datagrams that have waited in the uplink, and no longer form bursts.
+    fn depart_each(&mut self, settled: Vec<(Outgoing, Fate)>) {
+        for (Outgoing { peer, route, bytes }, fate) in settled {
+            let due = if let Fate::Delivered(due) = fate { Some(due) } else { None };
+            self.depart(peer, route, bytes.len(), &[(due, &bytes)]);
+        }
     }
 
     fn flush_at(&mut self, now: Duration) {
+        if let Some((uplink, _)) = &mut self.caps {
+            let mut settled = Vec::new();
+            uplink.advance(now, |sent, fate| settled.push((sent, fate)));
+            self.depart_each(settled);
+        }
         while let Some(run) = self.departing.pop_front_if(|run| run.due <= now) {
             let Departing { route, segment_bytes, .. } = run;
             let burst = Burst { route, bytes: &run.bytes, segment_bytes };
@@ -198,6 +274,8 @@ impl Emulated {
                 return;
             };
             let path = &self.paths[sender];
+            let leg = self.routes.leg(sender, self.index, None);
+            let delay = if leg.is_delayed { path.delay } else { Duration::ZERO };
             for datagram in burst.bytes.chunks(burst.segment_bytes) {
                 let (departure, bytes) = match datagram.split_first_chunk() {
                     Some((stamp, bytes)) if path.stamped => {
@@ -209,12 +287,13 @@ impl Emulated {
                     self.board.add(self.index, Count::HostDrops, 1);
                     continue;
                 }
-                let due = departure + jittered(path.delay, self.jitter, &mut self.rng);
+                let due = departure + jittered(delay, self.jitter, &mut self.rng);
                 self.reads += 1;
                 self.in_flight.push(Held {
                     due,
                     read: self.reads,
                     sender,
+                    bottleneck: leg.bottleneck,
                     route,
                     bytes: bytes.into(),
                 });
@@ -222,31 +301,41 @@ impl Emulated {
         })
     }
 
-    /// Passes what has arrived by `now` through cuts, loss and the downlink's cap.
+    /// Passes what has arrived by `now` through bottlenecks, cuts, loss and the downlink's cap.
     fn land(&mut self, now: Duration) {
-        let own = self.board.condition(self.index);
-        while self.in_flight.peek().is_some_and(|held| held.due <= now) {
-            let held = self.in_flight.pop().expect("it was just seen");
-            let Some((_, downlink)) = &mut self.caps else {
-                self.queued.push_back(held);
-                continue;
-            };
-            if !self.board.condition(held.sender).reaches(&own) {
-                continue;
+        let (board, index) = (&self.board, self.index);
+        let own = board.condition(index);
+        let mut settle = |held: Held, fate| match fate {
+            Fate::Delivered(due) => {
+                board.add(index, Count::IngressBytes, held.wire_bytes());
+                self.queued.push_back(Held { due, ..held });
             }
-            follow_rate(&mut downlink.cap, own.link.down_bps, self.stretch);
-            // A sender that was descheduled may have sent this after a later one had landed.
-            self.last_arrival = self.last_arrival.max(held.due);
-            let wire_bytes = held.bytes.len() + HEADER_BYTES;
-            match downlink.offer(self.last_arrival, wire_bytes, &mut self.rng) {
-                Fate::Delivered(due) => {
-                    self.board.add(self.index, Count::IngressBytes, wire_bytes);
-                    self.queued.push_back(Held { due, ..held });
-                }
-                Fate::Lost => self.board.add(self.index, Count::Lost, 1),
-                Fate::Overflowed => self.board.add(self.index, Count::DownlinkDrops, 1),
+            Fate::Lost => board.add(index, Count::Lost, 1),
+            Fate::Overflowed => board.add(index, Count::DownlinkDrops, 1),
+        };
+        let Some((_, downlink)) = &mut self.caps else {
+            return self.queued.extend(std::iter::from_fn(|| pop_due(&mut self.in_flight, now)));
+        };
+        downlink.shaper.set_rate(own.link.scaled(1.0 / self.stretch).down_bps);
+        while let Some(held) = pop_due(&mut self.in_flight, now) {
+            if let Some(shared) = held.bottleneck {
+                let cap = &self.bottlenecks[shared];
+                let charge = |paid_at| cap.charge(paid_at, held.due, now, held.wire_bytes());
+                let Some(departure) = board.charge_bottleneck(shared, charge) else {
+                    settle(held, Fate::Overflowed);
+                    continue;
+                };
+                let leg = self.routes.leg(held.sender, index, Some(shared));
+                let delay = self.paths[held.sender].delay;
+                let due = if leg.is_delayed { departure + delay } else { departure };
+                self.in_flight.push(Held { due, bottleneck: leg.bottleneck, ..held });
+            } else if board.condition(held.sender).reaches(&own) {
+                // A sender that was descheduled may have sent this after a later one had landed.
+                self.last_arrival = self.last_arrival.max(held.due);
+                downlink.offer(self.last_arrival, held.sender, held, &mut self.rng, &mut settle);
             }
         }
+        downlink.advance(now, &mut self.rng, settle);
     }
 
     fn receive_at(
@@ -270,27 +359,33 @@ impl Emulated {
     }
 
     fn due(&self) -> Option<Duration> {
+        let first = self.in_flight.peek();
         // Nothing can be delivered before its own bits have passed the cap.
-        let landing = self.in_flight.peek().map(|held| match &self.caps {
-            Some((_, downlink)) => {
-                held.due + downlink.cap.time_for(HEADER_BYTES + held.bytes.len())
-            }
+        let landing = first.map(|held| match &self.caps {
+            Some((_, downlink)) => held.due + downlink.shaper.time_for(held.wire_bytes()),
             None => held.due,
         });
         let receiving = self.queued.front().map(|held| held.due).or(landing);
-        receiving.into_iter().chain(self.departing.front().map(|run| run.due)).min()
+        // Others must see this receiver's share of a bottleneck when it is used, and not later.
+        let sharing = first.filter(|_| !self.bottlenecks.is_empty()).map(|held| held.due);
+        let shapers =
+            self.caps.iter().flat_map(|(up, down)| [up.next_due(), down.shaper.next_due()]);
+        let departing = self.departing.front().map(|run| run.due);
+        shapers.chain([receiving, sharing, departing]).flatten().min()
     }
+}
+
+fn pop_due(in_flight: &mut BinaryHeap<Held>, now: Duration) -> Option<Held> {
+    in_flight.peek_mut().filter(|held| held.due <= now).map(PeekMut::pop)
 }
 
 fn validator_at(address: SocketAddr, first_port: u16, paths: &[Path]) -> Option<usize> {
     address.port().checked_sub(first_port).map(usize::from).filter(|index| *index < paths.len())
 }
 
-fn follow_rate(cap: &mut Cap, bps: u64, stretch: f64) {
-    let bps = (bps as f64 / stretch) as u64;
-    if cap.bps() != bps {
-        cap.set_rate(bps);
-    }
+/// A validator's rates at this moment, in real time.
+fn true_link(board: &Board, index: usize, stretch: f64) -> Link {
+    board.condition(index).link.scaled(1.0 / stretch)
 }
 
 /// A real link gives its user no error for a drop, so the node is not told of this one either.
