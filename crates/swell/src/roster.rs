@@ -2,16 +2,20 @@
 //!
 //! A change never touches an epoch that exists, since nodes may have acted on it. It adds one.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use swell_node::config::random_bytes;
 use swell_node::{EpochFile, Error, MAX_FUTURE_EPOCHS, RosterFile, ValidatorSet, unix_ms};
-use swell_protocol::{PublicKey, Slot, Validator};
+use swell_protocol::{Slot, Validator};
 
 /// Ten minutes of 6 s slots, for the new file to reach every validator.
 const NOTICE_SLOTS: Slot = 100;
+
+/// Fewer hex digits than this could match the wrong key after a slip of the hand.
+const MIN_KEY_DIGITS: usize = 8;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -32,10 +36,10 @@ pub enum Args {
         /// An entry to add, or to replace the one with the same key
         #[arg(long, value_name = "ENTRY")]
         add: Vec<PathBuf>,
-        /// A validator that leaves
+        /// A validator that leaves: its key, or the first digits of it that doctor and status print
         #[arg(long, value_name = "KEY")]
-        remove: Vec<PublicKey>,
-        /// The epoch's first slot [default: 100 slots from now]
+        remove: Vec<String>,
+        /// The epoch's first slot; given alone, it deals the lanes afresh [default: 100 slots from now]
         #[arg(long, value_name = "SLOT")]
         at_slot: Option<Slot>,
     },
@@ -73,12 +77,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Args::New { roster: path, entries, chain } => {
             ensure!(!path.exists(), "{} exists; use swell roster change", path.display());
             let validators = entries.iter().map(|entry| read_entry(entry));
-            (path, chain.roster(validators.collect::<Result<_>>()?)?)
+            let validators: Vec<_> = validators.collect::<Result<_>>()?;
+            validators.iter().try_for_each(|entry| check_address(entry, &validators))?;
+            (path, chain.roster(validators)?)
         }
         Args::Change { roster: path, add, remove, at_slot } => {
             let mut roster = RosterFile::load(&path)?;
-            let next = next_epoch(&roster, &add, &remove, at_slot)?;
-            roster.epochs.push(next);
+            let current = &roster.epochs[roster.epochs.len() - 1].validators;
+            let validators = changed(current, &add, &remove)?;
+            let deals_afresh = at_slot.is_some() && add.is_empty() && remove.is_empty();
+            if validators == *current && !deals_afresh {
+                println!("Nothing changes, so {} is left as it was.", path.display());
+                return Ok(ExitCode::SUCCESS);
+            }
+            roster.epochs.push(next_epoch(&roster, validators, at_slot)?);
             (path, roster)
         }
     };
@@ -97,8 +109,7 @@ pub fn slot_now(roster: &RosterFile) -> Option<Slot> {
 
 fn next_epoch(
     roster: &RosterFile,
-    add: &[PathBuf],
-    remove: &[PublicKey],
+    validators: Vec<Validator>,
     at_slot: Option<Slot>,
 ) -> Result<EpochFile> {
     let (last, now) = (&roster.epochs[roster.epochs.len() - 1], slot_now(roster));
@@ -116,19 +127,61 @@ fn next_epoch(
             "The new epoch draws proposers by stake. To list them, give it a `schedule` too."
         );
     }
-    let mut validators = last.validators.clone();
+    epoch(first_slot, validators)
+}
+
+fn changed(current: &[Validator], add: &[PathBuf], remove: &[String]) -> Result<Vec<Validator>> {
+    let mut validators = current.to_vec();
     for key in remove {
-        let at = validators.iter().position(|validator| validator.key == *key);
-        validators.remove(at.with_context(|| format!("{key} is not in the newest epoch"))?);
+        validators.remove(position_of(key, &validators)?);
     }
-    for path in add {
-        let entry = read_entry(path)?;
+    let added: Vec<_> = add.iter().map(|path| read_entry(path)).collect::<Result<_>>()?;
+    for entry in &added {
         match validators.iter_mut().find(|validator| validator.key == entry.key) {
-            Some(old) => *old = entry,
-            None => validators.push(entry),
+            Some(old) => old.clone_from(entry),
+            None => validators.push(entry.clone()),
         }
     }
-    epoch(first_slot, validators)
+    // Only new entries are checked, so that one old mistake does not stop every later change.
+    added.iter().try_for_each(|entry| check_address(entry, &validators))?;
+    Ok(validators)
+}
+
+/// Finds the one validator whose key begins with these hex digits.
+fn position_of(digits: &str, validators: &[Validator]) -> Result<usize> {
+    ensure!(digits.len() >= MIN_KEY_DIGITS, "give at least {MIN_KEY_DIGITS} digits of a key");
+    let digits = digits.to_ascii_lowercase();
+    let begins_so = |&at: &usize| validators[at].key.to_string().starts_with(&digits);
+    match Vec::from_iter((0..validators.len()).filter(begins_so))[..] {
+        [at] => Ok(at),
+        [] => bail!("{digits} is not in the newest epoch"),
+        _ => bail!("several keys begin with {digits}; give the whole key"),
+    }
+}
+
+/// Refuses an address at which nobody could reach the validator.
+///
+/// A node accepts such a roster, since one validator's mistake must not stop a chain. Here there is
+/// still a person to tell.
+fn check_address(entry: &Validator, validators: &[Validator]) -> Result<()> {
+    let Validator { key, address: Some(address), .. } = entry else { return Ok(()) };
+    let socket = address.parse::<SocketAddr>().ok();
+    ensure!(
+        socket.is_none_or(|socket| !socket.ip().is_unspecified()),
+        "validator {key:.12} has the address {address}, which is only for listening; \
+         give the one that others dial"
+    );
+    let is_same = |other: &str| {
+        other.eq_ignore_ascii_case(address) || (socket.is_some() && other.parse().ok() == socket)
+    };
+    let mut others = validators.iter().filter(|other| other.key != *key);
+    if let Some(other) = others.find(|other| other.address.as_deref().is_some_and(is_same)) {
+        bail!(
+            "validators {key:.12} and {:.12} both have the address {address}; give each its own",
+            other.key
+        );
+    }
+    Ok(())
 }
 
 fn epoch(first_slot: Slot, validators: Vec<Validator>) -> Result<EpochFile> {
