@@ -1,6 +1,6 @@
 # First light
 
-Commit `de26f9a`, tagged `first-light`, is the first that took a published block to every validator on
+Commit `de26f9a` is the first that took a published block to every validator on
 real processes. Later versions are measured against it, in [performance.md](../docs/performance.md).
 
 Its first run, **real**, on a host that was saturated by other work
