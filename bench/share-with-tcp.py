@@ -15,7 +15,6 @@ import argparse
 import csv
 import json
 import math
-import os
 import re
 import statistics
 import subprocess
@@ -25,6 +24,8 @@ import threading
 import time
 import urllib.request
 from pathlib import Path
+
+from namespaces import add_host, inside, shell
 
 KINDS = ["uplink, neighbour", "uplink, own host", "downlink"]
 # What is left of a 1,514-byte frame for TCP's payload.
@@ -38,46 +39,6 @@ QUEUE_S = 0.2
 INTERVAL = re.compile(r"([\d.]+)-([\d.]+) +sec .* ([\d.]+) Kbits/sec *$")
 
 
-def inside(namespace, *command):
-    return ["nsenter", f"--net={namespace}", *map(str, command)]
-
-
-def shell(namespace, script):
-    return subprocess.check_output(inside(namespace, "sh", "-ec", script), text=True)
-
-
-def find_hub(nodes):
-    """The harness's one namespace that is not a validator's."""
-    known = {os.readlink(path) for path in (node["namespace"] for node in nodes)}
-    for path in Path(nodes[0]["namespace"]).parent.iterdir():
-        name = os.path.realpath(path).rpartition("/")[2]
-        if name.startswith("net:") and name not in known:
-            return path
-    sys.exit("the testnet's hub was not found")
-
-
-def add_host(router, number, children):
-    """A new host behind the namespace `router`, with no cap of its own: its namespace and address."""
-    holder = subprocess.Popen(
-        ["unshare", "--net", "sh", "-c", "echo; exec sleep 3600"], stdout=subprocess.PIPE
-    )
-    children.append(holder)
-    holder.stdout.readline()
-    namespace, net = f"/proc/{holder.pid}/ns/net", f"198.19.{255 - number}"
-    device = "mtu 1500 gso_max_segs 1"
-    shell(
-        router,
-        f"""echo 1 > /proc/sys/net/ipv4/ip_forward
-        ip link add lan {device} type veth peer name eth0 {device} netns {holder.pid}
-        ip address add {net}.1/30 dev lan; ip link set lan up""",
-    )
-    shell(
-        namespace,
-        f"ip address add {net}.2/30 dev eth0; ip link set eth0 up; ip route add default via {net}.1",
-    )
-    return namespace, f"{net}.2"
-
-
 class Flow:
     """One TCP flow, and what its receiver got in each tenth of a second of the wall clock."""
 
@@ -85,7 +46,7 @@ class Flow:
         self.kind, self.validator, self.samples = kind, node["index"], []
         near = node["namespace"], node["address"].rpartition(":")[0]
         if kind != "uplink, own host":
-            router, near = near[1], add_host(near[0], 1 + number, children)
+            router, near = near[1], add_host(near[0], 1 + number)
             shell(hub, f"ip route add {near[1]} via {router} dev v{node['index']} onlink")
         sender, receiver = (far, near) if kind == "downlink" else (near, far)
         iperf = ["iperf3", "--port", 5201 + number, "--interval", 0.1]
@@ -151,9 +112,10 @@ def run(args, out):
         time.sleep(0.2 + args.after_s)
         nodes = json.loads((out / "nodes.json").read_text())
         plan = json.loads((out / "run.json").read_text())["plan"]
-        (chosen, witness), hub = choose(plan, args), find_hub(nodes)
+        chosen, witness = choose(plan, args)
+        hub = nodes[0]["hub"]
         threading.Thread(target=note_arrivals, args=[nodes[witness], arrivals], daemon=True).start()
-        far = add_host(hub, 0, children)
+        far = add_host(hub, 0)
         flows = [Flow(kind, nodes[v], n, hub, far, children) for n, (kind, v) in enumerate(chosen)]
         testnet.communicate()
     finally:

@@ -3,7 +3,7 @@
 ## The problem
 
 Home validators sit behind NAT and tunnels. Loopback and the emulated links show neither, so we built
-them in the kernel: `scripts/real-network.py` runs 16 `swell run` processes in network namespaces, at
+them in the kernel: `bench/real-network.py` runs 16 `swell run` processes in network namespaces, at
 12.5 Mbps with no delay, and publishes six 2 MB blocks. The floor is 1.28 s. Four validators are odd in
 some way, and they propose every other block.
 
@@ -22,6 +22,10 @@ Real, release build, four cases at once on a shared machine. Seconds from the pu
 | MTU 1,400 on the interface | 1.54 | 1.66 | 1.53 | 1.79 |
 | MTU 1,280, dropping silently | 1.55 | 1.63 | 1.54 | 1.75 |
 | the same on IPv6 alone (run by itself) | 1.58 | 1.64 | 1.58 | 1.66 |
+
+These are from the script's first form, which built a bridge of its own. It now borrows the lab's routed
+links, so that network namespaces are built in one place. All nine cases passed on those too, with
+medians of 1.47 to 1.57 s and a worst pair of 1.62 s (real, dev build, three cases at once).
 
 Rows five to eight shared a run, whose first block met a machine with no idle core; that block is each
 one's worst. An earlier run of all eight at once, while other work raised the load average to 140 on

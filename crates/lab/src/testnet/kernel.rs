@@ -58,6 +58,10 @@ fn new_namespace() -> Result<File> {
     })
 }
 
+fn path_of(namespace: &File) -> PathBuf {
+    format!("/proc/{}/fd/{}", std::process::id(), namespace.as_raw_fd()).into()
+}
+
 /// Feeds a script to `ip`, `tc` or `nft`.
 fn script(program: &str, text: &str) -> Result<()> {
     let mut child = Command::new(program)
@@ -107,8 +111,12 @@ impl Fabric {
 
     /// The paths by which another process can open the validators' namespaces.
     pub fn namespaces(&self) -> Vec<PathBuf> {
-        let path = |file: &File| format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
-        self.validators.iter().map(|namespace| path(namespace).into()).collect()
+        self.validators.iter().map(path_of).collect()
+    }
+
+    /// The same for the hub's.
+    pub fn hub(&self) -> PathBuf {
+        path_of(&self.hub)
     }
 
     fn wire_hub(&self, loss_rate: f64) -> Result<()> {

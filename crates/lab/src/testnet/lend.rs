@@ -1,7 +1,7 @@
 //! Lends a scenario's kernel links to other programs, so that they can be compared with Swell.
 //!
 //! The links are built by the code behind `swell testnet --links kernel`, from the same plan. The
-//! first line printed gives the plan, and each host's address and namespace (for `nsenter --net`).
+//! first line printed gives the plan, each host's address and namespace, and the hub's namespace.
 //! Each line of input is then answered with every host's wire bytes so far, sent and received.
 //! The links go when the input ends and nothing runs in them any more.
 
@@ -35,7 +35,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let fabric = Fabric::build(&plan, 1.0)?;
     let addresses: Vec<_> = (0..plan.validators.len()).map(address).collect();
     let namespaces = fabric.namespaces();
-    println!("{}", json!({ "plan": plan, "addresses": addresses, "namespaces": namespaces }));
+    let hub = fabric.hub();
+    let lent =
+        json!({ "plan": plan, "addresses": addresses, "namespaces": namespaces, "hub": hub });
+    println!("{lent}");
     for line in std::io::stdin().lines() {
         line?;
         println!("{}", json!(fabric.traffic()?));

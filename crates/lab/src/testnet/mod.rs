@@ -188,7 +188,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     setup.save(args.tuning.suited_to(cores, share))?;
 
     let harness = Arc::new(Harness::new(setup, fabric, &out)?);
-    list_nodes(&harness.setup, &out)?;
+    list_nodes(&harness, &out)?;
     let completed = runtime.block_on(async {
         tokio::select! {
             ended = harness.run(args.start_at) => ended.map(|()| true),
@@ -246,7 +246,8 @@ fn conclude(setup: &Setup, out: &Path, json: bool, completed: bool) -> Result<Ex
 }
 
 /// Says where the validators are, for clients and monitors other than ours.
-fn list_nodes(setup: &Setup, out: &Path) -> Result<()> {
+fn list_nodes(harness: &Harness, out: &Path) -> Result<()> {
+    let setup = &harness.setup;
     let describe = |index| {
         serde_json::json!({
             "index": index,
@@ -255,6 +256,7 @@ fn list_nodes(setup: &Setup, out: &Path) -> Result<()> {
             "config": setup.config_file(index),
             "address": setup.address(index),
             "namespace": setup.namespaces.get(index),
+            "hub": harness.fabric.as_ref().map(Fabric::hub),
         })
     };
     let nodes = serde_json::to_vec_pretty(&setup.local().map(describe).collect::<Vec<_>>())?;
