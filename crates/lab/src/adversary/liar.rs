@@ -1,23 +1,22 @@
-//! The wrapper that lies, and what each behaviour does to the honest swarm's own packets.
-//!
-//! A piece that is withheld or delayed is cut out of its packet, and the packet is sent all the
-//! same. The peer acknowledges it, so neither end sees loss or silence, and the swarm inside never
-//! sends that piece again.
+//! The wrapper that lies. It stands between an honest swarm and its driver, and lets the attacker's
+//! tactics edit what passes, add packets of their own, and dial.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use swell_protocol::wire::{Load, Message, Packet, Piece, PieceId};
-use swell_protocol::{Engine, Event, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::wire::{Packet, Piece};
+use swell_protocol::{Engine, Event, Header, Input, Output, PeerId, Swarm, Time};
 
-use super::crooked::{Equivocation, encoding, spoil};
-use super::pester::{Pest, forge};
+use super::crooked::encoding;
+use super::edit;
+use super::pester::Pest;
 use super::role::Role;
+use super::supply::Supply;
 use super::tap::Tap;
-use crate::plan::{Behaviour, Conduct};
+use crate::plan::{Behaviour, Block, Conduct};
 
 /// How often a liar adds traffic.
 const ROUND: Duration = Duration::from_millis(10);
@@ -25,6 +24,8 @@ const ROUND: Duration = Duration::from_millis(10);
 const ADDED_SHARE: f64 = 0.6;
 /// How many delayed pieces it keeps. Beyond that they are withheld for good.
 const MAX_DELAYED: usize = 1 << 16;
+/// How many of its own dials may be under way. More would fill its uplink with handshakes.
+const MAX_DIALS: usize = 64;
 
 pub(super) struct Liar {
     inner: Box<dyn Engine>,
@@ -33,8 +34,11 @@ pub(super) struct Liar {
     now: Time,
     taps: BTreeMap<PeerId, Tap>,
     pest: Pest,
-    equivocations: Vec<Equivocation>,
+    supply: Supply,
+    /// In the order in which they are due.
     delayed: VecDeque<(Time, PeerId, Piece)>,
+    dialling: BTreeSet<PeerId>,
+    last_dialled: PeerId,
     next_round: Time,
     /// Its own packets of this round, and its own outputs.
     added: VecDeque<(PeerId, Packet)>,
@@ -48,12 +52,14 @@ impl Liar {
         Self {
             inner,
             rng: ChaCha8Rng::from_seed(role.key.to_bytes()),
+            last_dialled: role.me,
             role,
             now: Time::ZERO,
             taps: BTreeMap::new(),
             pest: Pest::default(),
-            equivocations: Vec::new(),
+            supply: Supply::default(),
             delayed: VecDeque::new(),
+            dialling: BTreeSet::new(),
             next_round: Time::ZERO,
             added: VecDeque::new(),
             outputs: VecDeque::new(),
@@ -61,8 +67,14 @@ impl Liar {
         }
     }
 
+    fn advance(&mut self, now: Time) {
+        self.now = now;
+        self.role.advance(now, self.inner.swarm().slot());
+    }
+
     fn forget(&mut self, peer: PeerId) {
         self.taps.remove(&peer);
+        self.dialling.remove(&peer);
         self.pest.forget(peer);
         self.delayed.retain(|(_, to, _)| *to != peer);
         self.added.retain(|(to, _)| *to != peer);
@@ -71,72 +83,57 @@ impl Liar {
     fn hear(&mut self, peer: PeerId, packet: &mut Packet) {
         let Some(tap) = self.taps.get_mut(&peer) else { return };
         packet.ack = packet.ack.take().and_then(|ack| tap.acknowledge(&ack)).map(Box::new);
-        for (_, message) in &packet.messages {
-            self.equivocations.iter().for_each(|roots| roots.answer(message, tap));
-            self.pest.hear(self.role.towards(peer), self.inner.swarm(), message, tap);
+        self.role.towards(peer).for_each(|behaviour| edit::incoming(behaviour, packet));
+        packet.messages.iter().for_each(|(_, message)| self.supply.answer(peer, message, tap));
+        for header in self.pest.hear(peer, packet, &self.role, self.inner.swarm(), tap) {
+            self.learn(header);
         }
     }
 
-    fn edit_message(&mut self, behaviour: Behaviour, message: &mut Message) {
-        match (behaviour, message) {
-            (Behaviour::CorruptHeader, Message::Announce(_, header)) => {
-                forge(header, &mut self.rng)
-            }
-            (Behaviour::FalseHoldings, Message::Holding(block, chunks)) => {
-                if let Some(header) = self.inner.swarm().header(block.root) {
-                    chunks.insert_run(0..header.commitment.layout().n());
-                }
-            }
-            (Behaviour::FalseLoad, Message::Load(load)) => {
-                let uplink_kb_per_s = load.uplink_kb_per_s.max(1).saturating_mul(100);
-                *load = Load { subscribers: 0, uplink_kb_per_s, ..*load };
-            }
-            // It then sends nothing to those whom its swarm refused.
-            (Behaviour::FalseLoad, Message::Subscribed { accepted, .. }) => *accepted = true,
-            (Behaviour::Leech | Behaviour::RequestFlood, Message::Keep(keep)) => *keep = true,
-            (Behaviour::Leech, message @ Message::Stop(_)) => *message = Message::Keep(true),
-            _ => {}
+    fn learn(&mut self, header: Header) {
+        if self.pest.learn(header, &self.role, &mut self.taps, &mut self.rng) {
+            self.supply.learn(self.now, header, &self.role);
         }
     }
 
-    fn edit_piece(
-        &mut self,
-        behaviour: Behaviour,
-        peer: PeerId,
-        mut piece: Piece,
-    ) -> Option<Piece> {
-        match (behaviour, piece.id) {
-            (Behaviour::Withhold, _) => return None,
-            (Behaviour::Drip(share), PieceId::Chunk(_)) if self.rng.random::<f64>() >= share => {
-                return None;
-            }
-            (Behaviour::DelayMs(ms), _) => {
-                if self.delayed.len() < MAX_DELAYED {
-                    let due = self.now + Duration::from_secs_f64(ms / 1e3);
-                    self.delayed.push_back((due, peer, piece));
-                }
-                return None;
-            }
-            (Behaviour::CorruptChunk, PieceId::Chunk(_))
-            | (Behaviour::CorruptProof, PieceId::Proof(_)) => spoil(&mut piece.bytes),
-            _ => {}
+    fn edit(&mut self, peer: PeerId, packet: &mut Packet) {
+        self.pest.overhear(peer, packet);
+        if self.role.colludes() {
+            self.supply.keep_aliases(peer, packet);
         }
-        Some(piece)
+        for behaviour in self.role.towards(peer) {
+            edit::outgoing(behaviour, packet, self.inner.swarm(), &mut self.rng);
+            if let Behaviour::DelayMs(ms) = behaviour
+                && let Some(piece) = packet.piece.take()
+                && self.delayed.len() < MAX_DELAYED
+            {
+                let due = self.now + Duration::from_secs_f64(ms / 1e3);
+                let place = self.delayed.partition_point(|(other, ..)| *other <= due);
+                self.delayed.insert(place, (due, peer, piece));
+            }
+        }
+        if self.role.does(Behaviour::Replay, peer) {
+            self.pest.remember(peer, packet, &mut self.rng);
+        }
     }
 
     /// Makes this round's own packets.
     fn add_traffic(&mut self) {
         let now = self.now;
         self.next_round = now + ROUND;
+        self.role.begin_round(now);
         while let Some((_, peer, piece)) = self.delayed.pop_front_if(|(due, ..)| *due <= now) {
             self.taps.entry(peer).or_default().give(piece);
         }
-        for roots in &mut self.equivocations {
-            roots.seed(&self.role, &mut self.taps);
+        self.supply.reveal(now, &mut self.taps);
+        self.supply.seed(&self.role, &mut self.taps);
+        for (&peer, tap) in self.taps.iter_mut().filter(|(_, tap)| tap.is_drained()) {
+            self.pest.act(now, peer, &self.role, tap, &mut self.rng);
+            self.supply.act(now, peer, &self.role, tap);
         }
-        let slot = self.inner.swarm().slot();
-        let victims = self.pest.act(now, slot, &self.role, &mut self.taps, &mut self.rng);
-        self.outputs.extend(victims.into_iter().map(Output::Dial));
+        if self.role.is_due_to_dial() {
+            self.dial();
+        }
 
         let income = self.role.uplink_bytes_per_s * ADDED_SHARE * ROUND.as_secs_f64();
         self.credit_bytes = (self.credit_bytes + income).min(income);
@@ -154,35 +151,46 @@ impl Liar {
         }
     }
 
+    /// Dials victims in turn, so that those who are down do not keep it from the others.
+    fn dial(&mut self) {
+        let everyone = self.role.everyone();
+        let count = everyone.clone().count();
+        for peer in everyone.cycle().skip(self.last_dialled.index() + 1).take(count) {
+            if self.dialling.len() < MAX_DIALS
+                && self.role.does(Behaviour::Dial, peer)
+                && !self.taps.contains_key(&peer)
+                && self.dialling.insert(peer)
+            {
+                self.last_dialled = peer;
+                self.outputs.push_back(Output::Dial(peer));
+            }
+        }
+    }
+
     fn adds_traffic(&self) -> bool {
-        use Behaviour::*;
-        let only_edits = matches!(
-            self.role.behaviour(),
-            None | Some(Withhold | Drip(_) | CorruptChunk | CorruptProof | FalseLoad)
-                | Some(JunkUdp | StrangerHandshakes)
-        );
-        !only_edits || !self.equivocations.is_empty()
+        self.role.adds_traffic() || self.supply.is_equivocating()
     }
 }
 
 impl Engine for Liar {
     fn handle(&mut self, now: Time, mut input: Input) {
-        self.now = now;
+        self.advance(now);
         match &mut input {
             Input::Connected { peer, .. } => {
                 self.forget(*peer);
-                let tap = self.taps.entry(*peer).or_default();
-                self.equivocations.iter().for_each(|roots| roots.announce(*peer, tap));
+                self.supply.greet(*peer, self.taps.entry(*peer).or_default());
             }
             Input::Disconnected(peer) => self.forget(*peer),
             Input::Packet(peer, packet) => self.hear(*peer, packet),
             Input::Publish(slot, encoded) => {
-                if let Some(block) = self.role.crooked.iter().find(|block| block.slot == *slot) {
+                let is_crooked = |block: &&Block| block.slot == *slot && !block.conduct.is_honest();
+                let mut own =
+                    self.role.blocks.iter().filter(|b| b.proposer == self.role.me.index());
+                if let Some(block) = own.find(is_crooked) {
                     *encoded = Arc::new(encoding(block, 0));
                     if let Conduct::Equivocate(_) = block.conduct {
-                        let roots = Equivocation::new(&self.role, block);
-                        self.taps.iter_mut().for_each(|(peer, tap)| roots.announce(*peer, tap));
-                        self.equivocations.push(roots);
+                        self.supply.equivocate(now, block, &self.role);
+                        self.supply.reveal(now, &mut self.taps);
                     }
                 }
             }
@@ -192,21 +200,15 @@ impl Engine for Liar {
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
-        self.now = now;
-        if self.adds_traffic() && now >= self.next_round {
+        self.advance(now);
+        if now >= self.next_round && self.adds_traffic() {
             self.add_traffic();
         }
         if let Some(added) = self.added.pop_front() {
             return Some(added);
         }
         let (peer, mut packet) = self.inner.poll_transmit(now)?;
-        if let Some(behaviour) = self.role.towards(peer) {
-            packet.messages.iter_mut().for_each(|(_, said)| self.edit_message(behaviour, said));
-            packet.piece = packet.piece.and_then(|piece| self.edit_piece(behaviour, peer, piece));
-            if behaviour == Behaviour::Replay {
-                self.pest.remember(peer, &packet, &mut self.rng);
-            }
-        }
+        self.edit(peer, &mut packet);
         if let Some(tap) = self.taps.get_mut(&peer) {
             tap.pass(&mut packet);
         }
@@ -218,14 +220,12 @@ impl Engine for Liar {
             let output = self.outputs.pop_front().or_else(|| self.inner.poll_output())?;
             match &output {
                 Output::Save(header, _)
-                    if self.role.behaviour() == Some(Behaviour::FalseReceipts) =>
+                    if self.role.in_force().any(|lie| lie == Behaviour::FalseReceipts) =>
                 {
                     self.inner.handle(self.now, Input::Saved(header.id(), Ok(())));
                     continue;
                 }
-                Output::Event(Event::Announced(header, _)) => {
-                    self.pest.learn(**header, &self.role, &mut self.taps, &mut self.rng);
-                }
+                Output::Event(Event::Announced(header, _)) => self.learn(**header),
                 Output::Close(peer) => self.forget(*peer),
                 _ => {}
             }

@@ -6,26 +6,35 @@
 //!
 //! | module | what it does |
 //! |---|---|
-//! | `liar` | the wrapper, and what each behaviour does to the swarm's own packets |
-//! | `pester` | the traffic that some behaviours add |
-//! | `crooked` | proposers: inconsistent encodings, and several roots for one slot |
-//! | `role` | what the plan says of one liar |
+//! | `role` | an attacker's strategy: which tactics are in force, and on whom |
+//! | `liar` | the wrapper, which applies them |
+//! | `edit` | what they do to the swarm's own packets |
+//! | `pester` | the control traffic that they add, and what attackers tell each other |
+//! | `supply` | the pieces that they add: rival roots, dripped seeds and gifts |
+//! | `crooked` | inconsistent encodings |
 //! | `tap` | renumbers one link, so that added packets and messages look like any others |
 //! | `probe` | no liar: it checks what its peers send |
+//! | `census` | no liar either: it counts a node's links |
+//!
+//! Only `edit`, `pester`, `supply`, `tap` and `probe` know the wire's messages.
 //!
 //! Junk datagrams and strangers' handshakes attack the transport, so each runner makes those.
 
+mod census;
 mod crooked;
+mod edit;
 mod liar;
 mod pester;
 mod probe;
 mod role;
+mod supply;
 mod tap;
 
 use swell_protocol::Engine;
 
 use crate::chain::Chain;
 use crate::plan::Plan;
+pub use census::Census;
 pub use crooked::encoding;
 pub use probe::{Checked, Probe};
 

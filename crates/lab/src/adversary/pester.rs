@@ -1,4 +1,4 @@
-//! The traffic that liars add: false claims, replays, wrong slots, floods and leeching.
+//! The control traffic that attackers add: false claims, replays, wrong slots, floods and leeching.
 //!
 //! All of it is well formed, in order and acknowledged. Most of it is something that an honest
 //! peer might say once, so that it cannot be answered with a ban.
@@ -9,33 +9,66 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use swell_codec::{Commitment, Root};
-use swell_protocol::wire::{Message, Packet};
+use swell_protocol::wire::{Hop, Message, Packet, Piece, PieceId};
 use swell_protocol::{
     BlockId, Header, IndexSet, PeerId, RETAINED_SLOTS, Receipt, Slot, Swarm, Time,
 };
 
+use super::edit::{HARMLESS, forge};
 use super::role::{FIRST_OWN_ALIAS, Role};
 use super::tap::{Content, Tap};
 use crate::plan::Behaviour;
+use crate::scenario::Request;
 
-/// How often each peer is pestered, other than by a flood, which never pauses.
-const PERIOD: Duration = Duration::from_millis(250);
 /// How many headers are kept, and how many of the things said to each peer.
 const REMEMBERED: usize = 128;
 /// How many of those are replayed each period.
 const REPLAYS: usize = 8;
+/// Under this alias attackers tell each other of headers. Their swarms never see it.
+const GOSSIP_ALIAS: u16 = u16::MAX;
+/// Decoys belong to a block of a slot so far ahead that it is ignored without blame.
+const DECOY_ALIAS: u16 = u16::MAX - 1;
+const DECOY_SLOT: Slot = 1 << 40;
 
 #[derive(Default)]
 pub(super) struct Pest {
-    /// The latest headers, newest first.
-    headers: VecDeque<Header>,
-    said: BTreeMap<PeerId, Vec<Content>>,
-    next_period: Time,
+    /// The latest blocks, newest first.
+    known: VecDeque<Known>,
+    notes: BTreeMap<PeerId, Notes>,
+}
+
+struct Known {
+    header: Header,
+    /// The chunks that the proposer seeded to this attacker, or that its fellows copied to it.
+    captured: IndexSet,
+}
+
+/// What is remembered for as long as one link lasts.
+#[derive(Default)]
+struct Notes {
+    said: Vec<Content>,
+    /// The peer's aliases of the latest blocks, newest first.
+    aliases: VecDeque<(u16, BlockId)>,
+    /// The epochs for which the attacker has forced a subscription, and its swarm has asked for one.
+    forced: Option<Slot>,
+    wanted: Option<Slot>,
+    knows_decoy: bool,
 }
 
 impl Pest {
     pub fn forget(&mut self, peer: PeerId) {
-        self.said.remove(&peer);
+        self.notes.remove(&peer);
+    }
+
+    /// Notes what the swarm wants of a peer, before its packet is edited.
+    pub fn overhear(&mut self, peer: PeerId, packet: &Packet) {
+        for (_, message) in &packet.messages {
+            match *message {
+                Message::Subscribe { epoch, .. } => self.notes(peer).wanted = Some(epoch),
+                Message::Unsubscribe(_) => self.notes(peer).wanted = None,
+                _ => {}
+            }
+        }
     }
 
     /// Keeps a packet for replay, in place of an older one at random.
@@ -44,111 +77,159 @@ impl Pest {
         if messages.is_empty() && packet.piece.is_none() {
             return;
         }
-        let said = self.said.entry(peer).or_default();
+        let said = &mut self.notes(peer).said;
         if said.len() == REMEMBERED {
             said.swap_remove(rng.random_range(0..REMEMBERED));
         }
         said.push((messages, packet.piece.clone()));
     }
 
-    /// Acts on a new header at once, so as to be ahead of honest peers.
+    /// Acts on a header at once, so as to be ahead of honest peers. Says whether it was news.
     pub fn learn(
         &mut self,
         header: Header,
         role: &Role,
         taps: &mut BTreeMap<PeerId, Tap>,
         rng: &mut impl Rng,
-    ) {
-        self.headers.truncate(REMEMBERED - 1);
-        self.headers.push_front(header);
-        let proposer = role.chain.epoch(header.slot).proposer(header.slot);
+    ) -> bool {
+        if self.headers().any(|known| *known == header) {
+            return false;
+        }
+        self.known.truncate(REMEMBERED - 1);
+        self.known.push_front(Known { header, captured: IndexSet::default() });
+        let proposer = role.proposer(header.slot);
         for (&peer, tap) in taps {
-            let is_proposer = Some(peer) == proposer;
-            match role.towards(peer) {
-                Some(Behaviour::CorruptHeader) => {
-                    let mut forged = header;
-                    forge(&mut forged, rng);
-                    tap.say(vec![announce(forged)]);
+            if role.is_fellow(peer) && header.slot + 1 >= role.slot() {
+                tap.say(vec![Message::Announce(GOSSIP_ALIAS, Box::new(header))]);
+            }
+            for behaviour in role.towards(peer) {
+                match behaviour {
+                    Behaviour::CorruptHeader => {
+                        let mut forged = header;
+                        forge(&mut forged, rng);
+                        tap.say(vec![announce(forged)]);
+                    }
+                    Behaviour::FalseHoldings => tap.say(vec![hold_all(&header)]),
+                    Behaviour::FalseReceipts if Some(peer) == proposer => {
+                        tap.say(vec![false_receipt(&header, role)]);
+                    }
+                    Behaviour::Leech => tap.say(vec![want_all(&header)]),
+                    _ => {}
                 }
-                Some(Behaviour::FalseHoldings) => {
-                    tap.say(vec![Message::Holding(header.id(), every_chunk(&header))]);
+            }
+        }
+        true
+    }
+
+    /// Takes in a peer's packet, and returns the headers that a fellow has passed on in it.
+    pub fn hear(
+        &mut self,
+        peer: PeerId,
+        packet: &mut Packet,
+        role: &Role,
+        swarm: &Swarm,
+        tap: &mut Tap,
+    ) -> Vec<Header> {
+        let mut gossip = Vec::new();
+        for (_, message) in &mut packet.messages {
+            match message {
+                Message::Announce(GOSSIP_ALIAS, header) if role.is_fellow(peer) => {
+                    gossip.push(**header);
+                    *message = HARMLESS;
                 }
-                Some(Behaviour::FalseReceipts) if is_proposer => {
-                    let receipt =
-                        Receipt::sign(&role.chain.id, &role.key, header.id(), every_chunk(&header));
-                    let signature = Box::new(receipt.signature);
-                    tap.say(vec![Message::Receipt(header.id(), receipt.chunks, signature)]);
+                Message::Announce(alias, header) => {
+                    let aliases = &mut self.notes(peer).aliases;
+                    aliases.truncate(REMEMBERED - 1);
+                    aliases.push_front((*alias, header.id()));
                 }
-                Some(Behaviour::Leech) => tap.say(vec![want_all(&header)]),
+                Message::Query(root) if role.does(Behaviour::FalseHoldings, peer) => {
+                    if let Some(header) = swarm.header(*root) {
+                        tap.say(vec![announce(header), hold_all(&header)]);
+                    }
+                }
                 _ => {}
             }
         }
-    }
-
-    pub fn hear(&self, lie: Option<Behaviour>, swarm: &Swarm, message: &Message, tap: &mut Tap) {
-        if let (Some(Behaviour::FalseHoldings), Message::Query(root)) = (lie, message)
-            && let Some(header) = swarm.header(*root)
+        if let Some(Piece { alias, id: PieceId::Chunk(index), hop, .. }) = packet.piece
+            && (hop == Hop::Seed || (hop == Hop::Copy && role.is_fellow(peer)))
+            && let Some(&(_, block)) = self.notes(peer).aliases.iter().find(|own| own.0 == alias)
+            && let Some(known) = self.known.iter_mut().find(|known| known.header.id() == block)
         {
-            tap.say(vec![announce(header), Message::Holding(header.id(), every_chunk(&header))]);
+            known.captured.insert(index.into());
         }
+        gossip
     }
 
-    /// Adds one round's traffic, and names the victims that it has no link to yet.
-    pub fn act(
-        &mut self,
-        now: Time,
-        slot: Slot,
-        role: &Role,
-        taps: &mut BTreeMap<PeerId, Tap>,
-        rng: &mut impl Rng,
-    ) -> Vec<PeerId> {
-        let is_due = now >= self.next_period;
-        for (&peer, tap) in taps.iter_mut().filter(|(_, tap)| tap.is_drained()) {
-            match role.towards(peer) {
-                Some(Behaviour::RequestFlood) => self.flood(slot, role, tap, rng),
-                _ if !is_due => {}
-                Some(Behaviour::Leech) => {
+    /// Adds one round's traffic for one peer.
+    pub fn act(&mut self, now: Time, peer: PeerId, role: &Role, tap: &mut Tap, rng: &mut impl Rng) {
+        let slot = role.slot();
+        self.tend_subscription(peer, role, tap);
+        for behaviour in role.due(peer) {
+            match behaviour {
+                Behaviour::RequestFlood => {
+                    use Request::*;
+                    let mix = [Block, Holdings, Proof, Subscription, Headers];
+                    let mut request = || {
+                        let kind = mix.get(rng.random_range(0..7i32) as usize);
+                        self.request(*kind.unwrap_or(&UnknownRoot), role, rng)
+                    };
+                    tap.say((0..Packet::MAX_MESSAGES).map(|_| request()).collect());
+                }
+                Behaviour::Flood { ask, count, .. } => {
+                    tap.say((0..count).map(|_| self.request(ask, role, rng)).collect());
+                }
+                Behaviour::Leech => {
                     // Asking anew after a stop makes a provider that keeps no account start over.
-                    for header in self.headers.iter().take(2) {
+                    for header in self.headers().take(2) {
                         tap.say(vec![Message::Stop(header.id()), want_all(header)]);
                     }
                 }
-                Some(Behaviour::Replay) => self.replay(peer, tap, rng),
-                Some(Behaviour::StaleSlots) => {
+                Behaviour::Replay => self.replay(peer, tap, rng),
+                Behaviour::StaleSlots => {
                     let age = rng.random_range(2..2 * RETAINED_SLOTS);
-                    tap.say(wrong_slot(slot.saturating_sub(age), slot, role, rng));
-                    tap.say(
-                        self.headers
-                            .iter()
-                            .skip(2)
-                            .choose(rng)
-                            .map(|&old| announce(old))
-                            .into_iter()
-                            .collect(),
-                    );
+                    tap.say(wrong_slot(slot.saturating_sub(age), role, rng));
+                    let old = self.headers().skip(2).choose(rng);
+                    tap.say(old.map(|&old| announce(old)).into_iter().collect());
                 }
-                Some(Behaviour::FutureSlots) => {
+                Behaviour::FutureSlots => {
                     let ahead = [3, 1000, 1 << 40, Slot::MAX].into_iter().choose(rng);
-                    tap.say(wrong_slot(slot.saturating_add(ahead.unwrap_or(0)), slot, role, rng));
+                    tap.say(wrong_slot(slot.saturating_add(ahead.unwrap_or(0)), role, rng));
+                }
+                Behaviour::Testify { fellows, honest, .. } if role.proposer(slot) == Some(peer) => {
+                    for known in self.known.iter().filter(|known| known.header.slot == slot) {
+                        tap.say(vec![testimony(known, fellows, honest, role, rng)]);
+                    }
+                }
+                Behaviour::Decoys { skip, late_ms, .. } => {
+                    if std::mem::replace(&mut self.notes(peer).knows_decoy, true) {
+                        let (id, bytes) = (PieceId::Chunk(0), Default::default());
+                        let piece = Piece { alias: DECOY_ALIAS, id, hop: Hop::Relay, bytes };
+                        tap.feign(now, piece, skip, Duration::from_secs_f64(late_ms / 1e3));
+                    } else {
+                        let header = sign_nothing(DECOY_SLOT, rng.random(), role);
+                        tap.say(vec![Message::Announce(DECOY_ALIAS, Box::new(header))]);
+                    }
                 }
                 _ => {}
             }
         }
-        if !is_due {
-            return Vec::new();
+    }
+
+    /// Subscribes once for each epoch. When the tactic ends, only what the swarm wants is left.
+    fn tend_subscription(&mut self, peer: PeerId, role: &Role, tap: &mut Tap) {
+        let epoch = role.does(Behaviour::Subscribe, peer).then(|| role.epoch().first_slot());
+        let notes = self.notes(peer);
+        match (std::mem::replace(&mut notes.forced, epoch), epoch) {
+            (old, Some(epoch)) if old != Some(epoch) => tap.say(vec![subscribe(epoch)]),
+            (Some(old), None) if notes.wanted != Some(old) => {
+                tap.say(vec![Message::Unsubscribe(old)]);
+            }
+            _ => {}
         }
-        self.next_period = now + PERIOD;
-        let proposers = (slot..=slot + 1).filter_map(|slot| role.chain.epoch(slot).proposer(slot));
-        let is_victim = |peer: &PeerId| {
-            let is_hunted =
-                matches!(role.towards(*peer), Some(Behaviour::Leech | Behaviour::RequestFlood));
-            is_hunted && *peer != role.me && !taps.contains_key(peer)
-        };
-        proposers.filter(is_victim).collect()
     }
 
     fn replay(&self, peer: PeerId, tap: &mut Tap, rng: &mut impl Rng) {
-        let said = self.said.get(&peer).into_iter().flatten();
+        let said = self.notes.get(&peer).into_iter().flat_map(|notes| &notes.said);
         for (messages, piece) in said.choose_multiple(rng, REPLAYS) {
             match piece {
                 Some(piece) => tap.give(piece.clone()),
@@ -157,26 +238,58 @@ impl Pest {
         }
     }
 
-    fn flood(&self, slot: Slot, role: &Role, tap: &mut Tap, rng: &mut impl Rng) {
-        let epoch = role.chain.epoch(slot).first_slot();
-        let mut request = || match (rng.random_range(0..7), self.headers.iter().choose(rng)) {
-            (0, Some(header)) => want_all(header),
-            (1, Some(header)) => Message::Query(header.commitment.root()),
-            (2, Some(header)) => Message::NeedProof(header.id(), 0),
-            (3, _) => Message::Subscribe { epoch, limit: u16::MAX },
-            (4, _) => Message::Sync {
-                first: slot.saturating_sub(RETAINED_SLOTS),
-                known: IndexSet::default(),
-            },
-            _ => Message::Query(Root::from_bytes(rng.random())),
+    /// A request of this kind; or one for an unknown root, if it knows no block to ask for.
+    fn request(&self, kind: Request, role: &Role, rng: &mut impl Rng) -> Message {
+        let header = match kind {
+            Request::OldChunk | Request::OldBlock => {
+                self.headers().filter(|header| header.slot + 2 <= role.slot()).choose(rng)
+            }
+            _ => self.headers().choose(rng),
         };
-        tap.say((0..Packet::MAX_MESSAGES).map(|_| request()).collect());
+        match (kind, header) {
+            (Request::Block | Request::OldBlock, Some(header)) => want_all(header),
+            (Request::OldChunk, Some(header)) => {
+                let index = rng.random_range(0..header.commitment.layout().n());
+                let chunks = (index..index + 1).into();
+                Message::Want { block: header.id(), proofs: IndexSet::default(), chunks }
+            }
+            (Request::Holdings, Some(header)) => Message::Query(header.commitment.root()),
+            (Request::Proof, Some(header)) => Message::NeedProof(header.id(), 0),
+            (Request::Subscription, _) => subscribe(role.epoch().first_slot()),
+            (Request::Headers, _) => {
+                let first = role.slot().saturating_sub(RETAINED_SLOTS);
+                Message::Sync { first, known: IndexSet::default() }
+            }
+            (Request::Ack, _) => HARMLESS,
+            _ => Message::Query(Root::from_bytes(rng.random())),
+        }
     }
+
+    fn headers(&self) -> impl Iterator<Item = &Header> {
+        self.known.iter().map(|known| &known.header)
+    }
+
+    fn notes(&mut self, peer: PeerId) -> &mut Notes {
+        self.notes.entry(peer).or_default()
+    }
+}
+
+/// Claims one share of the lane's chunks that went to attackers, and another of all its others.
+fn testimony(known: &Known, fellows: f64, honest: f64, role: &Role, rng: &mut impl Rng) -> Message {
+    let (header, lanes) = (&known.header, role.epoch().lanes());
+    let lane = lanes.chunks(lanes.lane_of(role.me).unwrap_or(0), header.commitment.layout());
+    let share = |index| if known.captured.contains(index) { fellows } else { honest };
+    Message::Holding(header.id(), lane.iter().filter(|&i| rng.random_bool(share(i))).collect())
+}
+
+fn false_receipt(header: &Header, role: &Role) -> Message {
+    let receipt = Receipt::sign(&role.chain.id, &role.key, header.id(), every_chunk(header));
+    Message::Receipt(header.id(), receipt.chunks, Box::new(receipt.signature))
 }
 
 /// Every kind of message that names a slot. The header is signed by the liar, for a nearby slot of
 /// its own where the schedule gives it one, so that only its time is wrong.
-fn wrong_slot(near: Slot, current: Slot, role: &Role, rng: &mut impl Rng) -> Vec<Message> {
+fn wrong_slot(near: Slot, role: &Role, rng: &mut impl Rng) -> Vec<Message> {
     let block = BlockId { slot: near, root: Root::from_bytes(rng.random()) };
     let some: IndexSet = (0..64).collect();
     let mut messages = vec![
@@ -184,15 +297,20 @@ fn wrong_slot(near: Slot, current: Slot, role: &Role, rng: &mut impl Rng) -> Vec
         Message::Holding(block, some.clone()),
         Message::Stop(block),
         Message::Sync { first: near, known: some },
-        Message::Subscribe { epoch: near, limit: u16::MAX },
+        subscribe(near),
     ];
-    let is_own = |slot: &Slot| role.chain.epoch(*slot).proposer(*slot) == Some(role.me);
-    let own = (near..near.saturating_add(256)).find(is_own).filter(|s| s.abs_diff(current) > 2);
-    let slot = own.or((near > current).then_some(near));
-    if let (Some(slot), Ok(commitment)) = (slot, Commitment::new(1_000_000, rng.random())) {
-        messages.push(announce(Header::sign(&role.chain.id, &role.key, slot, commitment)));
-    }
+    let is_own = |slot: &Slot| role.proposer(*slot) == Some(role.me);
+    let own = (near..near.saturating_add(256)).find(is_own).filter(|s| s.abs_diff(role.slot()) > 2);
+    let slot = own.or((near > role.slot()).then_some(near));
+    let tree = rng.random();
+    messages.extend(slot.map(|slot| announce(sign_nothing(slot, tree, role))));
     messages
+}
+
+/// A header for which there is no block.
+fn sign_nothing(slot: Slot, tree: [u8; 32], role: &Role) -> Header {
+    let commitment = Commitment::new(1_000_000, tree).expect("a megabyte is not too large");
+    Header::sign(&role.chain.id, &role.key, slot, commitment)
 }
 
 fn announce(header: Header) -> Message {
@@ -200,22 +318,19 @@ fn announce(header: Header) -> Message {
     Message::Announce(FIRST_OWN_ALIAS | u16::from_be_bytes([high, low]), Box::new(header))
 }
 
+fn subscribe(epoch: Slot) -> Message {
+    Message::Subscribe { epoch, limit: u16::MAX }
+}
+
 fn every_chunk(header: &Header) -> IndexSet {
     (0..header.commitment.layout().n()).collect()
+}
+
+fn hold_all(header: &Header) -> Message {
+    Message::Holding(header.id(), every_chunk(header))
 }
 
 fn want_all(header: &Header) -> Message {
     let proofs = (0..header.commitment.layout().groups()).collect();
     Message::Want { block: header.id(), proofs, chunks: every_chunk(header) }
-}
-
-/// Spoils the signature, or keeps it and puts it under another root.
-pub(super) fn forge(header: &mut Header, rng: &mut impl Rng) {
-    if rng.random() {
-        header.signature.0[0] ^= 1;
-    } else if let Ok(other) =
-        Commitment::new(header.commitment.layout().block_bytes(), rng.random())
-    {
-        header.commitment = other;
-    }
 }

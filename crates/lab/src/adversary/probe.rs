@@ -1,12 +1,15 @@
 //! Checks made apart from the node's own: that nobody sends it poison, and what it sends for a block.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustc_hash::FxHashMap;
 use swell_codec::{Commitment, Proof, Root};
 use swell_protocol::wire::{Message, Packet, Piece, PieceId};
 use swell_protocol::{BlockId, Engine, Input, Output, PeerId, Swarm, Time};
+
+use super::Census;
 
 /// The roots whose proofs are remembered, and the aliases that are for each peer.
 const RECENT: usize = 8;
@@ -27,23 +30,37 @@ pub struct Probe {
     findings: Arc<Mutex<BTreeMap<usize, Checked>>>,
     /// For each of the validator's own blocks, the wire bytes of the packets that name it.
     sent: Arc<Mutex<BTreeMap<BlockId, u64>>>,
+    most_links: Arc<AtomicUsize>,
 }
 
 impl Probe {
     /// A probe that checks every proof, and one chunk in `one_in`.
     pub fn new(one_in: u32) -> Self {
-        Self { one_in, findings: Arc::default(), sent: Arc::default() }
+        Self { one_in, findings: Arc::default(), sent: Arc::default(), most_links: Arc::default() }
     }
 
     /// Watches what arrives at this engine, and changes nothing.
     pub fn wrap(&self, inner: Box<dyn Engine>) -> Box<dyn Engine> {
-        let (aliases, proofs, own) = Default::default();
-        Box::new(Probed { inner, probe: self.clone(), chunks_seen: 0, aliases, proofs, own })
+        let (aliases, proofs, own, census) = Default::default();
+        Box::new(Probed {
+            inner,
+            probe: self.clone(),
+            chunks_seen: 0,
+            aliases,
+            proofs,
+            own,
+            census,
+        })
     }
 
     /// The wire bytes of the packets that named one of the validator's own blocks.
     pub fn sent_for(&self, block: BlockId) -> u64 {
         self.sent.lock().unwrap_or_else(PoisonError::into_inner).get(&block).copied().unwrap_or(0)
+    }
+
+    /// The most links that the validator has had at one time.
+    pub fn most_links(&self) -> usize {
+        self.most_links.load(Relaxed)
     }
 
     /// What has been found since the last call, by sender.
@@ -64,6 +81,7 @@ struct Probed {
     proofs: VecDeque<(Root, FxHashMap<u32, Proof>)>,
     /// The last blocks that it was given to publish, and its aliases once it has announced them.
     own: VecDeque<(BlockId, Option<u16>)>,
+    census: Census,
 }
 
 impl Probed {
@@ -134,6 +152,9 @@ impl Probed {
 
 impl Engine for Probed {
     fn handle(&mut self, now: Time, input: Input) {
+        if let Some(links) = self.census.input(&input) {
+            self.probe.most_links.fetch_max(links, Relaxed);
+        }
         match &input {
             Input::Packet(peer, packet) => self.inspect(*peer, packet),
             Input::Connected { peer, .. } | Input::Disconnected(peer) => {
@@ -154,7 +175,7 @@ impl Engine for Probed {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.inner.poll_output()
+        self.inner.poll_output().inspect(|output| self.census.output(output))
     }
 
     fn deadline(&self) -> Time {

@@ -1,47 +1,235 @@
-//! What the plan says of one liar. Every part of the adversary reads it, and none changes it.
+//! Who an attacker is, what it knows from the plan, and which of its tactics are in force.
+//!
+//! Nothing here depends on the wire. Attackers share no memory: what they know in common follows
+//! from the plan, or crosses their own links. So a simulation does not depend on its threads, and a
+//! real process can play the same part.
 
-use swell_protocol::{PeerId, SecretKey};
+use std::time::Duration;
+
+use swell_protocol::{Epoch, PeerId, SecretKey, Slot, Time};
 
 use crate::chain::Chain;
-use crate::plan::{Adversary, Behaviour, Block, Plan};
+use crate::plan::{Behaviour, Block, Plan};
+use crate::scenario::{Field, Tactic, Topic, Victims};
 
 /// A liar's own aliases start here, far beyond those that its swarm will reach.
 pub(super) const FIRST_OWN_ALIAS: u16 = 0x8000;
+/// How often a behaviour acts if it has no period of its own.
+const PERIOD: Duration = Duration::from_millis(250);
 
-/// Who a liar is, and what the plan has it do.
 pub(super) struct Role {
     pub me: PeerId,
     pub key: SecretKey,
     pub chain: Chain,
-    adversary: Option<Adversary>,
-    /// The blocks that it proposes dishonestly.
-    pub crooked: Vec<Block>,
+    /// Every block of the plan.
+    pub blocks: Vec<Block>,
     pub uplink_bytes_per_s: f64,
+    /// The attackers that have just the same strategy, in order. They divide work among themselves.
+    pub team: Vec<PeerId>,
+    /// For each validator, whether it colludes with this one.
+    fellows: Vec<bool>,
+    orders: Vec<Order>,
+    first_slot: Slot,
+    slot_s: f64,
+    /// The current slot, and when it began.
+    slot: Option<(Slot, Time)>,
+    /// The proposers of this slot and of the next.
+    proposers: [Option<PeerId>; 2],
+}
+
+/// A tactic as it stands now.
+struct Order {
+    tactic: Tactic,
+    /// For each validator, whether it is a victim as far as the plan can say.
+    marked: Vec<bool>,
+    is_on: bool,
+    is_due: bool,
+    next_due: Time,
 }
 
 impl Role {
     /// `None` for an honest validator.
     pub fn of(plan: &Plan, index: usize, chain: &Chain) -> Option<Self> {
         let validator = &plan.validators[index];
-        let is_crooked = |block: &&Block| block.proposer == index && !block.conduct.is_honest();
-        let crooked: Vec<_> = plan.blocks.iter().filter(is_crooked).cloned().collect();
-        (validator.adversary.is_some() || !crooked.is_empty()).then(|| Self {
+        let is_crooked = |block: &Block| block.proposer == index && !block.conduct.is_honest();
+        if validator.adversary.is_none() && !plan.blocks.iter().any(is_crooked) {
+            return None;
+        }
+        let everyone = || 0..plan.validators.len();
+        let tactics = |v: usize| plan.validators[v].adversary.as_ref().map(|a| &a.tactics[..]);
+        let colludes = |v| tactics(v).is_some_and(|tactics| !tactics.is_empty());
+        let fellows: Vec<_> = everyone().map(|v| colludes(index) && colludes(v)).collect();
+        let mut orders = Vec::new();
+        if let Some(adversary) = &validator.adversary {
+            let dealt = Tactic { behaviour: adversary.behaviour, ..Tactic::default() };
+            for tactic in std::iter::once(&dealt).chain(&adversary.tactics).flat_map(parts) {
+                let mut marked = mark(&tactic, plan, &fellows);
+                everyone().for_each(|v| marked[v] &= v != index && adversary.attacks(v));
+                let next_due = Time::ZERO;
+                orders.push(Order { tactic, marked, is_on: false, is_due: false, next_due });
+            }
+        }
+        let team = everyone().filter(|&v| tactics(v) == tactics(index));
+        Some(Self {
             me: PeerId(index as u32),
             key: SecretKey::from_bytes(validator.key_seed),
             chain: chain.clone(),
-            adversary: validator.adversary.clone(),
-            crooked,
+            blocks: plan.blocks.clone(),
             uplink_bytes_per_s: validator.link.up_bps as f64 / 8.0,
+            team: team.map(|v| PeerId(v as u32)).collect(),
+            fellows,
+            orders,
+            first_slot: plan.first_slot,
+            slot_s: plan.node.slot_s,
+            slot: None,
+            proposers: [None; 2],
         })
     }
 
-    /// How it treats this peer, if not honestly.
-    pub fn towards(&self, peer: PeerId) -> Option<Behaviour> {
-        let adversary = self.adversary.as_ref().filter(|liar| liar.attacks(peer.index()));
-        adversary.map(|liar| liar.behaviour)
+    /// Turns tactics on and off. An engine's clock has no fixed origin, so the plan's time is taken
+    /// from the slot and from how long it has lasted.
+    pub fn advance(&mut self, now: Time, slot: Slot) {
+        if self.slot.is_none_or(|(known, _)| known != slot) {
+            self.slot = Some((slot, now));
+            self.proposers = [slot, slot.saturating_add(1)].map(|slot| self.proposer(slot));
+        }
+        let into_s = self.slot.map_or(0.0, |(_, began)| (now - began).as_secs_f64());
+        let t_s = (slot as f64 - self.first_slot as f64) * self.slot_s + into_s.min(self.slot_s);
+        self.orders.iter_mut().for_each(|order| order.is_on = order.tactic.is_on(t_s));
     }
 
-    pub fn behaviour(&self) -> Option<Behaviour> {
-        self.adversary.as_ref().map(|liar| liar.behaviour)
+    /// Settles which tactics are [`due`](Self::due) in this round of added traffic.
+    pub fn begin_round(&mut self, now: Time) {
+        for order in &mut self.orders {
+            order.is_due = order.is_on && now >= order.next_due;
+            if let Some(period) = period(order.tactic.behaviour).filter(|_| order.is_due) {
+                order.next_due = now + period;
+            }
+        }
     }
+
+    pub fn slot(&self) -> Slot {
+        self.slot.map_or(0, |(slot, _)| slot)
+    }
+
+    pub fn epoch(&self) -> &Epoch {
+        self.chain.epoch(self.slot())
+    }
+
+    pub fn proposer(&self, slot: Slot) -> Option<PeerId> {
+        self.chain.epoch(slot).proposer(slot)
+    }
+
+    /// Whether it has tactics, and not just one behaviour or a crooked block.
+    pub fn colludes(&self) -> bool {
+        self.is_fellow(self.me)
+    }
+
+    pub fn is_fellow(&self, peer: PeerId) -> bool {
+        self.fellows[peer.index()]
+    }
+
+    pub fn everyone(&self) -> impl Iterator<Item = PeerId> + Clone + use<> {
+        (0..self.fellows.len() as u32).map(PeerId)
+    }
+
+    /// All that it is doing now, to anybody.
+    pub fn in_force(&self) -> impl Iterator<Item = Behaviour> {
+        self.orders.iter().filter(|order| order.is_on).map(|order| order.tactic.behaviour)
+    }
+
+    /// What it is doing to this peer now.
+    pub fn towards(&self, peer: PeerId) -> impl Iterator<Item = Behaviour> {
+        let orders = self.orders.iter().filter(move |order| order.is_on && self.hits(order, peer));
+        orders.map(|order| order.tactic.behaviour)
+    }
+
+    /// Those of them whose period has come round.
+    pub fn due(&self, peer: PeerId) -> impl Iterator<Item = Behaviour> {
+        let orders = self.orders.iter().filter(move |order| order.is_due && self.hits(order, peer));
+        orders.map(|order| order.tactic.behaviour)
+    }
+
+    pub fn does(&self, behaviour: Behaviour, peer: PeerId) -> bool {
+        self.towards(peer).any(|other| other == behaviour)
+    }
+
+    /// Whether it is time to look for victims that it has no link to.
+    pub fn is_due_to_dial(&self) -> bool {
+        self.orders.iter().any(|order| order.is_due && order.tactic.behaviour == Behaviour::Dial)
+    }
+
+    /// Whether it ever sends packets of its own. One that only edits needs no timer.
+    pub fn adds_traffic(&self) -> bool {
+        self.colludes() || self.orders.iter().any(|order| period(order.tactic.behaviour).is_some())
+    }
+
+    fn hits(&self, order: &Order, peer: PeerId) -> bool {
+        order.marked[peer.index()]
+            && match order.tactic.on {
+                Victims::Proposer => self.proposers.contains(&Some(peer)),
+                Victims::Lane(lane) => {
+                    let lanes = self.epoch().lanes();
+                    lanes.lane_of(peer) == Some(lane % lanes.count())
+                }
+                _ => true,
+            }
+    }
+}
+
+/// Some behaviours are short for several others.
+fn parts(tactic: &Tactic) -> Vec<Tactic> {
+    use Behaviour::*;
+    let with = |behaviour| Tactic { behaviour, ..tactic.clone() };
+    let lie = |field, times, plus| with(Lie { field, times, plus });
+    let keep = lie(Field::Keep, 0.0, 1.0);
+    let on = if tactic.on == Victims::Everybody { Victims::Proposer } else { tactic.on.clone() };
+    let hunt = Tactic { on, ..with(Dial) };
+    match tactic.behaviour {
+        // It then sends nothing to those whom its swarm refused.
+        FalseLoad => vec![
+            lie(Field::Subscribers, 0.0, 0.0),
+            lie(Field::UplinkKbPerS, 100.0, 100.0),
+            lie(Field::Accepted, 0.0, 1.0),
+        ],
+        Leech => vec![with(Leech), keep, with(Mute(Topic::Stops)), hunt],
+        RequestFlood => vec![with(RequestFlood), keep, hunt],
+        Dial => vec![with(Dial), keep],
+        Subscribe => vec![with(Subscribe), lie(Field::Limit, 0.0, f64::from(u16::MAX))],
+        Testify { .. } => vec![tactic.clone(), with(Mute(Topic::Holdings))],
+        _ => vec![tactic.clone()],
+    }
+}
+
+/// How often a behaviour adds traffic; `None` if it only edits the swarm's packets.
+fn period(behaviour: Behaviour) -> Option<Duration> {
+    use Behaviour::*;
+    match behaviour {
+        RequestFlood | Give { .. } => Some(Duration::ZERO),
+        Testify { every_ms, .. }
+        | Decoys { every_ms, .. }
+        | Flood { every_ms, .. }
+        | DripSeeds { every_ms, .. } => Some(Duration::from_secs_f64(every_ms / 1e3)),
+        Dial | Subscribe | Leech | Replay | StaleSlots | FutureSlots | DelayMs(_) => Some(PERIOD),
+        CorruptHeader | FalseHoldings | FalseReceipts => Some(PERIOD),
+        _ => None,
+    }
+}
+
+fn mark(tactic: &Tactic, plan: &Plan, fellows: &[bool]) -> Vec<bool> {
+    let mut victims: Vec<_> = (0..fellows.len()).filter(|&v| !fellows[v]).collect();
+    match &tactic.on {
+        Victims::Slowest(share) => {
+            victims.sort_by_key(|&v| plan.validators[v].link.up_bps);
+            victims.truncate((share * victims.len() as f64).round() as usize);
+        }
+        Victims::Group(name) => victims.retain(|v| plan.groups[name].binary_search(v).is_ok()),
+        Victims::Everybody | Victims::Proposer | Victims::Lane(_) => {}
+    }
+    if let Some(name) = &tactic.except {
+        victims.retain(|v| plan.groups[name].binary_search(v).is_err());
+    }
+    let mut marked = vec![false; fellows.len()];
+    victims.into_iter().for_each(|v| marked[v] = true);
+    marked
 }

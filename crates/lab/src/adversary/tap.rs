@@ -40,6 +40,8 @@ pub(super) struct Tap {
     messages: VecDeque<(u16, u16)>,
     waiting: VecDeque<Content>,
     unacknowledged: VecDeque<Added>,
+    /// A piece to send just once, how many numbers to skip before it, and its false time of sending.
+    feint: Option<(Piece, u16, u16)>,
 }
 
 impl Tap {
@@ -72,6 +74,11 @@ impl Tap {
         }
     }
 
+    /// Adds a piece that seems to have been long on its way, and to follow packets that were lost.
+    pub fn feign(&mut self, now: Time, piece: Piece, skip: u16, late: Duration) {
+        self.feint = Some((piece, skip, ticks(now).wrapping_sub(ticks(Time::ZERO + late))));
+    }
+
     /// Whether all that was added has been sent at least once.
     pub fn is_drained(&self) -> bool {
         self.waiting.is_empty()
@@ -79,6 +86,11 @@ impl Tap {
 
     /// The next of the liar's own packets.
     pub fn poll(&mut self, now: Time) -> Option<Packet> {
+        if let Some((piece, skip, ticks)) = self.feint.take() {
+            (0..skip).for_each(|_| _ = self.number(None));
+            let stamp = Some(Stamp { number: self.number(None), ticks, urgent: false });
+            return Some(Packet { stamp, piece: Some(piece), ..Packet::default() });
+        }
         let overdue = self.unacknowledged.pop_front_if(|added| now >= added.sent + REPEAT_AFTER);
         let mut packet = match overdue {
             Some(added) => added.packet,
@@ -96,7 +108,7 @@ impl Tap {
             None => return None,
         };
         let number = self.number(None);
-        packet.stamp = Some(Stamp { number, ticks: (now.as_nanos() >> 18) as u16, urgent: true });
+        packet.stamp = Some(Stamp { number, ticks: ticks(now), urgent: true });
         self.unacknowledged.push_back(Added { number, sent: now, packet: packet.clone() });
         Some(packet)
     }
@@ -128,6 +140,10 @@ impl Tap {
         self.packets.push_front(own);
         next(&mut self.next_packet)
     }
+}
+
+fn ticks(time: Time) -> u16 {
+    (time.as_nanos() >> 18) as u16
 }
 
 fn next(counter: &mut u16) -> u16 {

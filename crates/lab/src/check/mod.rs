@@ -33,7 +33,7 @@ pub fn check(history: &History) -> Verdicts {
 pub(crate) fn judge(facts: &Facts) -> Verdicts {
     let repair = repair::Repair::new(facts);
     let [served, survives, never_bad] = custody::reads(facts);
-    let predicates = vec![
+    let mut predicates = vec![
         truth::reencodes(facts),
         truth::agrees(facts),
         truth::is_what_was_published(facts),
@@ -56,6 +56,7 @@ pub(crate) fn judge(facts: &Facts) -> Verdicts {
         signing::only_in_turn(facts),
         no_crash(facts),
     ];
+    predicates.extend(few_links(facts));
     Verdicts { complete: facts.complete, predicates }
 }
 
@@ -221,6 +222,22 @@ fn no_false_blame(facts: &Facts) -> Verdict {
 
 fn stays_up() -> Verdict {
     Verdict::new("Up", "no node stops unless the harness stops it")
+}
+
+/// `None` if the scenario sets no bound.
+fn few_links(facts: &Facts) -> Option<Verdict> {
+    let expect = &facts.plan.expect;
+    let mut verdict =
+        Verdict::new("Link", "honest nodes keep within the scenario's bound on links");
+    if let Some((mean, bound)) = facts.mean_links().zip(expect.mean_links) {
+        verdict.case(mean <= bound, || format!("the mean was {mean:.0} links, above {bound}"));
+    }
+    if let Some(bound) = expect.max_links {
+        for (node, most) in facts.most_links() {
+            verdict.case(most <= bound, || format!("validator {node} had {most} links"));
+        }
+    }
+    (expect.max_links.is_some() || expect.mean_links.is_some()).then_some(verdict)
 }
 
 fn no_crash(facts: &Facts) -> Verdict {

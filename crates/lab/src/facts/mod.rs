@@ -218,6 +218,21 @@ impl<'a> Facts<'a> {
         from.map_or(f64::INFINITY, |from| from.as_secs_f64())
     }
 
+    /// Each honest validator, with the most links that it had at one time.
+    pub fn most_links(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.history.records.iter().filter_map(|record| match record.event {
+            Event::Links { most } if self.honest[record.node] => Some((record.node, most)),
+            _ => None,
+        })
+    }
+
+    /// The mean of those numbers.
+    pub fn mean_links(&self) -> Option<f64> {
+        let count = self.most_links().count();
+        let sum: usize = self.most_links().map(|(_, most)| most).sum();
+        (count > 0).then(|| sum as f64 / count as f64)
+    }
+
     /// When nodes may forget a block.
     pub fn expiry_s(&self, block: usize) -> f64 {
         let slot = self.plan.blocks[block].slot + RETAINED_SLOTS;

@@ -139,6 +139,8 @@ pub enum Event {
     /// Since its last such record, probes at the node's peers verified `checked` chunks that it
     /// sent, of which `bad` failed their proofs.
     Probe { checked: u64, bad: u64 },
+    /// The `most` links that the node had at one time, in the whole run.
+    Links { most: usize },
     /// The node dropped validator `peer` for a time, for this `offence`.
     Banned { peer: usize, offence: String },
     /// When the node had its first chunk of a root, its k-th, and the verdict, where known.

@@ -103,8 +103,13 @@ pub(super) fn choose_proposers(scenario: &Scenario, plan: &mut Plan) -> Result<(
         let chosen = plan.blocks[..index].iter().find(|other| other.slot == slot);
         let named = of_slot.find(|other| other.superseded != superseded).and_then(|b| b.proposer);
         let rival = chosen.map(|other| other.proposer).or(named);
+        let by_attacker = listed.is_some_and(|block| block.by_attacker);
+        let suits = |v: usize| match by_attacker {
+            true => plan.validators[v].adversary.is_some(),
+            false => honest[v],
+        };
         let eligible: Vec<_> = (0..honest.len())
-            .map(|v| honest[v] && Some(v) != rival && has_turns(plan, v, block))
+            .map(|v| suits(v) && Some(v) != rival && has_turns(plan, v, block))
             .collect();
         let mut pool = live_around(plan, &deaths, block, STEADY, &eligible);
         if pool.is_empty() {
@@ -136,7 +141,7 @@ pub(super) fn choose_proposers(scenario: &Scenario, plan: &mut Plan) -> Result<(
                 format!("gives slot {slot} to validator {proposer}, who is not in its set");
             return Err(Error::value("blocks.list", problem));
         }
-        on_slowest += usize::from(Some(uplink(proposer)) == slowest);
+        on_slowest += usize::from(!by_attacker && Some(uplink(proposer)) == slowest);
         plan.blocks[index].proposer = proposer;
         has_proposed[proposer] = true;
         honest[proposer] &= conduct.is_honest();

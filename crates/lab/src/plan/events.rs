@@ -85,8 +85,9 @@ impl<'a> Resolver<'a> {
         members
     }
 
-    /// Gives the liars their behaviours.
+    /// Gives the liars their behaviours, and the groups that their tactics may name.
     pub(super) fn corrupt(&mut self, plan: &mut Plan) -> Result<(), Error> {
+        plan.groups.extend(self.groups.iter().map(|(&name, all)| (name.into(), all.clone())));
         for (index, adversary) in self.scenario.adversaries.iter().enumerate() {
             let liars =
                 self.members(&adversary.who, plan, |v| plan.validators[v].adversary.is_none());
@@ -95,9 +96,13 @@ impl<'a> Resolver<'a> {
             }
             let others = |v| liars.binary_search(&v).is_err();
             let targets = adversary.against.as_ref().map(|group| self.members(group, plan, others));
-            for (&liar, &behaviour) in liars.iter().zip(adversary.behaviours.iter().cycle()) {
-                let targets = targets.clone();
-                plan.validators[liar].adversary = Some(Adversary { behaviour, targets });
+            let mut behaviours = adversary.behaviours.iter().copied().cycle();
+            for &liar in &liars {
+                plan.validators[liar].adversary = Some(Adversary {
+                    behaviour: behaviours.next().unwrap_or_default(),
+                    targets: targets.clone(),
+                    tactics: adversary.tactics.clone(),
+                });
             }
         }
         Ok(())

@@ -23,6 +23,7 @@ mod slots;
 mod tests;
 mod validators;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -34,7 +35,7 @@ pub use crate::scenario::{
     Behaviour, Conduct, Content, Direction, DiskState, Expect, Flaw, Loss, LossPlace, NodeSettings,
     Slots,
 };
-use crate::scenario::{Error, Scenario};
+use crate::scenario::{Error, Scenario, Tactic};
 pub use action::{Action, Condition, DiskFault, Step};
 pub use epochs::Epoch;
 pub use links::{Bottleneck, Carries, Queue, Queues};
@@ -50,6 +51,9 @@ pub struct Plan {
     pub seed: u64,
     /// The validators.
     pub validators: Vec<Validator>,
+    /// The members of each named group, in order.
+    #[serde(default)]
+    pub groups: BTreeMap<String, Vec<usize>>,
     /// What lies between them.
     pub network: Network,
     /// Settings of every node and its client.
@@ -135,6 +139,9 @@ pub struct Adversary {
     pub behaviour: Behaviour,
     /// Whom it does it to, in order; `None` is everyone.
     pub targets: Option<Vec<usize>>,
+    /// What it does besides, in collusion with all others that have tactics.
+    #[serde(default)]
+    pub tactics: Vec<Tactic>,
 }
 
 impl Adversary {
@@ -251,6 +258,7 @@ impl Plan {
             description: scenario.description.clone(),
             seed,
             validators: validators::draw(scenario, &regions, seed),
+            groups: BTreeMap::new(),
             network: Network {
                 regions: regions.iter().map(|region| region.name.clone()).collect(),
                 one_way: regions.iter().map(|region| one_way(&region.rtt_ms)).collect(),

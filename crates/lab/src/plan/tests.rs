@@ -29,7 +29,8 @@ fn taking(plan: &Plan, action: Action) -> Vec<&Step> {
 
 #[test]
 fn every_shipped_scenario_resolves_with_live_proposers() {
-    let dirs = ["", "faults", "links"].map(|dir| scenarios().join(dir).read_dir().unwrap());
+    let dirs =
+        ["", "attacks", "faults", "links"].map(|dir| scenarios().join(dir).read_dir().unwrap());
     let paths = dirs.into_iter().flatten().map(|entry| entry.unwrap().path());
     let files = paths.filter(|path| path.extension().is_some_and(|ending| ending == "toml"));
     let loaded =
@@ -44,7 +45,11 @@ fn every_shipped_scenario_resolves_with_live_proposers() {
             earlier
                 .filter(|s| s.validator == block.proposer)
                 .for_each(|s| condition.apply(s.action));
-            assert!(condition.is_live() && proposer.adversary.is_none(), "{}", plan.name);
+            let mut listed = scenario.blocks.list.iter();
+            let by_attacker =
+                listed.any(|b| b.by_attacker && b.slot + plan.first_slot == block.slot);
+            assert!(condition.is_live(), "{}", plan.name);
+            assert_eq!(proposer.adversary.is_some(), by_attacker, "{}", plan.name);
             assert_eq!(plan.proposer_under(plan.epoch_of(block), block.slot), block.proposer);
             assert_eq!(plan.schedule[block.slot as usize] != block.proposer, block.superseded);
         }

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::tactics::{Field, Pulse, Request, Topic, Victims};
+
 /// Some validators. The filters narrow the set, then `share` or `count` picks from what is left.
 /// An empty group means everyone.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
@@ -181,16 +183,119 @@ pub struct Adversary {
     /// Who lies. A share is of all that pass the filters, and is taken from those still honest.
     pub who: Group,
     /// How. Several behaviours are dealt out in turn, one to each liar.
-    #[serde(rename = "do")]
+    #[serde(rename = "do", default)]
     pub behaviours: Vec<Behaviour>,
+    /// What every one of them does besides, all at once. Validators with tactics collude.
+    #[serde(default)]
+    pub tactics: Vec<Tactic>,
     /// Whom they lie to. The default is everyone.
     pub against: Option<Group>,
 }
 
+/// One behaviour, with its victims and its times. Times count from the start of slot 0.
+///
+/// A strategy is a list of these, all in force at once. It is plain data with numbers in it, so that
+/// a search can change a strategy and write the result out as a scenario.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tactic {
+    /// What the attacker does.
+    #[serde(rename = "do")]
+    pub behaviour: Behaviour,
+    /// To whom. Other attackers with tactics are never victims.
+    #[serde(default)]
+    pub on: Victims,
+    /// Spares this entry of `[groups]`.
+    pub except: Option<String>,
+    /// When it begins. The default is the start of the warm-up.
+    pub from_s: Option<f64>,
+    /// When it ends. The default is never.
+    pub until_s: Option<f64>,
+    /// Turns it on and off, counting from `from_s` or else from time 0.
+    pub pulse: Option<Pulse>,
+}
+
+impl Tactic {
+    /// Whether it is in force at this time, which is negative during the warm-up.
+    pub fn is_on(&self, t_s: f64) -> bool {
+        let since_s = t_s - self.from_s.unwrap_or(0.0);
+        self.from_s.is_none_or(|from_s| t_s >= from_s)
+            && self.until_s.is_none_or(|until_s| t_s < until_s)
+            && self.pulse.is_none_or(|pulse| since_s.rem_euclid(pulse.every_s) < pulse.for_s)
+    }
+}
+
 /// A way to lie. In everything else a liar follows the protocol.
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize, Serialize)]
 #[serde(rename_all = "kebab-case", deny_unknown_fields)]
 pub enum Behaviour {
+    /// Tells no lie.
+    #[default]
+    Honest,
+    /// Dials its victims, and never lets those links close.
+    Dial,
+    /// Subscribes to every victim that it is linked to, however loaded that is.
+    Subscribe,
+    /// Puts `times` x the truth + `plus` in one field, wherever its swarm sends that field.
+    Lie {
+        /// Which field.
+        field: Field,
+        /// The default is 0, so that `plus` alone gives a constant.
+        #[serde(default)]
+        times: f64,
+        /// The default is 0.
+        #[serde(default)]
+        plus: f64,
+    },
+    /// Keeps back one kind of message.
+    Mute(Topic),
+    /// Reports this share of the packets that arrived as lost, but for the newest of each report.
+    ClaimLoss(f64),
+    /// Acknowledges one packet in this many at once, so that its reports outnumber honest ones.
+    AckEvery(u16),
+    /// Tells the proposer, unasked, what it holds of its lane, and so vouches for entries or accuses them.
+    Testify {
+        /// The share that it claims of the chunks that were seeded to attackers.
+        fellows: f64,
+        /// The share that it claims of all the others.
+        honest: f64,
+        /// How often.
+        every_ms: f64,
+    },
+    /// Sends empty pieces that seem to have met loss and a queue on the victim's downlink.
+    Decoys {
+        /// How many packet numbers it skips before each.
+        skip: u16,
+        /// How long each claims to have been on its way.
+        late_ms: f64,
+        /// How often.
+        every_ms: f64,
+    },
+    /// Sends requests of one kind, as long as the victim acknowledges them.
+    Flood {
+        /// What it asks for.
+        ask: Request,
+        /// How many requests go in one packet.
+        count: usize,
+        /// How often it sends a packet.
+        every_ms: f64,
+    },
+    /// Signs two blocks for each of its latest past slots, and seeds them one chunk at a time.
+    DripSeeds {
+        /// For how many slots.
+        slots: usize,
+        /// The size of each block.
+        size_mb: f64,
+        /// How often each victim gets a chunk of each.
+        every_ms: f64,
+    },
+    /// Passes each honest block to its victims. Attackers with the same strategy each send a part.
+    Give {
+        /// How long after the header: the time that it takes the attackers to collect the block.
+        after_s: f64,
+    },
+    /// When it equivocates, keeps the further roots secret for this many seconds.
+    DelayRivalsS(f64),
     /// Answers all control traffic, and sends no data.
     Withhold,
     /// Sends data this many milliseconds late.
@@ -223,6 +328,13 @@ pub enum Behaviour {
     JunkUdp,
     /// Opens connections with keys that are not in the roster.
     StrangerHandshakes,
+}
+
+impl Behaviour {
+    /// Whether it works below the protocol. Each runner makes those itself, for the whole run.
+    pub fn attacks_transport(self) -> bool {
+        matches!(self, Self::JunkUdp | Self::StrangerHandshakes)
+    }
 }
 
 /// What the proposer of one block does.

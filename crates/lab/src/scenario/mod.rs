@@ -7,6 +7,7 @@
 
 mod faults;
 mod network;
+mod tactics;
 mod validate;
 
 use std::collections::BTreeMap;
@@ -15,12 +16,13 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 pub use faults::{
-    Adversary, Behaviour, Conduct, Direction, DiskState, Effect, Event, Flaw, Group, Pick,
+    Adversary, Behaviour, Conduct, Direction, DiskState, Effect, Event, Flaw, Group, Pick, Tactic,
 };
 pub use network::{
     Class, Declared, Loss, LossPlace, Network, QueueKind, Rate, Region, Regions, Sites, Stake,
     ThinPath, Validator,
 };
+pub use tactics::{Field, Pulse, Request, Topic, Victims};
 
 /// Why a scenario cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -236,6 +238,9 @@ pub struct Block {
     pub skip: bool,
     /// The proposer's index.
     pub proposer: Option<usize>,
+    /// Draws the proposer from the `adversaries`, not from the honest validators.
+    #[serde(default)]
+    pub by_attacker: bool,
     /// The size in MB, exact to the byte.
     pub size_mb: Option<f64>,
     /// What its bytes are.
@@ -296,10 +301,21 @@ pub struct Expect {
     pub max_late_s: Option<f64>,
     /// A block is excused its deadline if the harness has removed a greater share of validators.
     pub max_offline: f64,
+    /// No honest validator may ever have more links than this.
+    pub max_links: Option<usize>,
+    /// Nor may the mean, over the honest validators, of the most links that each ever had.
+    pub mean_links: Option<f64>,
 }
 
 impl Default for Expect {
     fn default() -> Self {
-        Self { deadline_s: 2.0, target_p99_s: None, max_late_s: None, max_offline: 0.35 }
+        Self {
+            deadline_s: 2.0,
+            target_p99_s: None,
+            max_late_s: None,
+            max_offline: 0.35,
+            max_links: None,
+            mean_links: None,
+        }
     }
 }

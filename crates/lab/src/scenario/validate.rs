@@ -2,9 +2,12 @@
 
 use std::ops::RangeInclusive;
 
+use swell_protocol::RETAINED_SLOTS;
+use swell_protocol::wire::Packet;
+
 use super::{
     Behaviour, Conduct, Content, Declared, DiskState, Effect, Error, Event, Group, Loss, QueueKind,
-    Rate, Region, Scenario, Slots, Stake,
+    Rate, Region, Scenario, Slots, Stake, Tactic, Victims,
 };
 
 type Range = RangeInclusive<f64>;
@@ -68,6 +71,7 @@ impl Scenario {
         within("expect.target_p99_s", self.expect.target_p99_s, SECONDS)?;
         within("expect.max_late_s", self.expect.max_late_s, SECONDS)?;
         within("expect.max_offline", self.expect.max_offline, SHARE)?;
+        within("expect.mean_links", self.expect.mean_links, 0.0..=65_535.0)?;
         for (name, group) in &self.groups {
             let field = format!("groups.{name}");
             self.validate_group(&field, group, &regions)?;
@@ -89,14 +93,37 @@ impl Scenario {
             if let Some(against) = &adversary.against {
                 self.validate_group(&field("against"), against, &regions)?;
             }
-            require(&field("do"), !adversary.behaviours.is_empty(), "needs a behaviour")?;
-            for behaviour in &adversary.behaviours {
-                match *behaviour {
-                    Behaviour::DelayMs(ms) => within(&field("do.delay-ms"), ms, MILLISECONDS)?,
-                    Behaviour::Drip(share) => within(&field("do.drip"), share, SHARE)?,
-                    _ => {}
-                }
+            let acts = !adversary.behaviours.is_empty() || !adversary.tactics.is_empty();
+            require(&field("do"), acts, "needs a behaviour, unless there are `tactics`")?;
+            for &behaviour in &adversary.behaviours {
+                validate_behaviour(&field("do"), behaviour)?;
             }
+            for (index, tactic) in adversary.tactics.iter().enumerate() {
+                self.validate_tactic(&format!("{}[{index}]", field("tactics")), tactic)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_tactic(&self, path: &str, tactic: &Tactic) -> Result<(), Error> {
+        let field = |name| format!("{path}.{name}");
+        validate_behaviour(&field("do"), tactic.behaviour)?;
+        let problem = "attacks the transport; list it in the adversary's own `do`";
+        require(&field("do"), !tactic.behaviour.attacks_transport(), problem)?;
+        match &tactic.on {
+            Victims::Slowest(share) => within(&field("on.slowest"), *share, SHARE)?,
+            Victims::Group(name) => {
+                one_of(&field("on.group"), &Some(name.clone()), self.groups.keys())?;
+            }
+            Victims::Everybody | Victims::Proposer | Victims::Lane(_) => {}
+        }
+        one_of(&field("except"), &tactic.except, self.groups.keys())?;
+        within(&field("from_s"), tactic.from_s, SIGNED_SECONDS)?;
+        let from_s = tactic.from_s.unwrap_or(*SIGNED_SECONDS.start());
+        within(&field("until_s"), tactic.until_s, from_s..=*SECONDS.end())?;
+        if let Some(pulse) = tactic.pulse {
+            within(&field("pulse.every_s"), pulse.every_s, 0.01..=*SECONDS.end())?;
+            within(&field("pulse.for_s"), pulse.for_s, 0.0..=pulse.every_s)?;
         }
         Ok(())
     }
@@ -224,6 +251,8 @@ impl Scenario {
                 let problem = "must be that of an honest proposer, for a superseded block";
                 require(&field("conduct"), block.conduct.is_honest() && !block.skip, problem)?;
             }
+            let has_attacker = !block.by_attacker || !self.adversaries.is_empty();
+            require(&field("by_attacker"), has_attacker, "needs some `adversaries`")?;
             within(&field("back_after_s"), block.back_after_s, SECONDS)?;
             match block.conduct {
                 Conduct::Equivocate(roots) => {
@@ -288,6 +317,41 @@ fn validate_loss(path: &str, loss: Loss) -> Result<(), Error> {
     within(&format!("{path}.burst_ms"), loss.burst_ms, 0.01..=60_000.0)?;
     let one_kind = loss.burst == 1.0 || loss.burst_ms.is_none();
     require(path, one_kind, "has both `burst` and `burst_ms`; keep one")
+}
+
+fn validate_behaviour(path: &str, behaviour: Behaviour) -> Result<(), Error> {
+    let check = |name, value: f64, range| within(&format!("{path}.{name}"), value, range);
+    match behaviour {
+        Behaviour::DelayMs(ms) => check("delay-ms", ms, MILLISECONDS),
+        Behaviour::Drip(share) => check("drip", share, SHARE),
+        Behaviour::ClaimLoss(share) => check("claim-loss", share, SHARE),
+        Behaviour::AckEvery(nth) => check("ack-every", nth.into(), 1.0..=1_000.0),
+        Behaviour::DelayRivalsS(seconds) => check("delay-rivals-s", seconds, SECONDS),
+        Behaviour::Give { after_s } => check("give.after_s", after_s, SECONDS),
+        Behaviour::Lie { times, plus, .. } => {
+            check("lie.times", times, -1e6..=1e6).and(check("lie.plus", plus, -2e19..=2e19))
+        }
+        Behaviour::Testify { fellows, honest, every_ms } => {
+            check("testify.fellows", fellows, SHARE)
+                .and(check("testify.honest", honest, SHARE))
+                .and(check("testify.every_ms", every_ms, MILLISECONDS))
+        }
+        Behaviour::Decoys { skip, late_ms, every_ms } => {
+            check("decoys.skip", skip.into(), 0.0..=1_000.0)
+                .and(check("decoys.late_ms", late_ms, MILLISECONDS))
+                .and(check("decoys.every_ms", every_ms, MILLISECONDS))
+        }
+        Behaviour::Flood { count, every_ms, .. } => {
+            check("flood.count", count as f64, 1.0..=Packet::MAX_MESSAGES as f64)?;
+            check("flood.every_ms", every_ms, MILLISECONDS)
+        }
+        Behaviour::DripSeeds { slots, size_mb, every_ms } => {
+            check("drip-seeds.slots", slots as f64, 1.0..=RETAINED_SLOTS as f64)
+                .and(check("drip-seeds.size_mb", size_mb, SIZE_MB))
+                .and(check("drip-seeds.every_ms", every_ms, MILLISECONDS))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn validate_event(path: &str, event: &Event) -> Result<(), Error> {

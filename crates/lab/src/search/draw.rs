@@ -204,6 +204,7 @@ fn draw_adversary(liars: usize, count: usize, rng: &mut impl Rng) -> Adversary {
     let kinds = rng.random_range(1..=3);
     Adversary {
         who: some(liars),
+        tactics: Vec::new(),
         behaviours: all.choose_multiple(rng, kinds).copied().collect(),
         against: rng.random_bool(0.3).then(|| some(rng.random_range(1..=count / 2))),
     }

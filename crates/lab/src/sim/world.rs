@@ -125,6 +125,7 @@ impl World {
         }
         for (machine, Checked { checked, bad }) in self.machines.iter_mut().zip(probed) {
             machine.client.record(end, Event::Probe { checked, bad });
+            machine.client.record(end, Event::Links { most: machine.probe.most_links() });
             let sent = machine.totals().into_iter().filter(|((family, _), _)| *family == "sent");
             let bytes = sent.map(|((_, name), bytes)| (name.to_owned(), bytes)).collect();
             machine.client.record(end, Event::Purposes { bytes });

@@ -80,6 +80,10 @@ pub struct Summary {
     pub download_mean: Option<f64>,
     /// The share of its uplink that the busiest validator used, over that of the median one.
     pub busiest_uplink_to_median: Option<f64>,
+    /// The most links that an honest node had at one time.
+    pub links_max: Option<usize>,
+    /// The mean, over the honest nodes, of the most that each had.
+    pub links_mean: Option<f64>,
     /// The CPU time of one node for one block, on average.
     pub cpu_ms_per_node_block: Option<f64>,
     /// The most memory that any node held.
@@ -225,6 +229,8 @@ impl Summary {
                 .percentile(100)
                 .zip(uses.percentile(50))
                 .and_then(|(busiest, median)| ratio(busiest, median)),
+            links_max: facts.most_links().map(|(_, most)| most).max(),
+            links_mean: facts.mean_links(),
             cpu_ms_per_node_block: None,
             rss_mb_max: None,
             host_cpu_max: None,

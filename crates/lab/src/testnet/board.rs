@@ -47,6 +47,8 @@ pub enum Count {
     Probed,
     /// Those of them that were bad.
     Poisoned,
+    /// The most links that it has had at one time.
+    MostLinks,
 }
 
 #[derive(Clone, Copy)]
@@ -162,6 +164,11 @@ impl Board {
     /// Adds to one of a validator's counts.
     pub fn add(&self, validator: usize, count: Count, amount: usize) {
         self.row(validator)[FIRST_COUNT + count as usize].fetch_add(amount as u64, Relaxed);
+    }
+
+    /// Raises one of a validator's counts to this, unless it is higher already.
+    pub fn raise(&self, validator: usize, count: Count, value: usize) {
+        self.row(validator)[FIRST_COUNT + count as usize].fetch_max(value as u64, Relaxed);
     }
 
     /// One of a validator's counts.

@@ -153,6 +153,10 @@ impl Harness {
             }
         }
         self.record_probes();
+        for index in self.setup.local() {
+            let most = self.board.count(index, Count::MostLinks) as usize;
+            self.record(index, Event::Links { most });
+        }
         self.record_drops(overflows.values().sum());
         Ok(())
     }

@@ -28,7 +28,7 @@ use super::clock::RunClock;
 use super::emulated::Emulated;
 use super::setup::{GENESIS_UNIX_MS, Setup};
 use super::{Links, kernel, noise};
-use crate::adversary::{self, Probe};
+use crate::adversary::{self, Census, Probe};
 use crate::chain::Chain;
 use crate::disk::{FaultyDisk, Unsynced};
 use crate::history::{Event, Record};
@@ -92,7 +92,8 @@ fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
         }
         let sent = |purpose| (purpose, board.sent_bytes(index, purpose).load(Relaxed));
         let (earlier, bans) = (Purpose::iter().map(sent).collect(), setup.bans_file(index));
-        Box::new(Metered { engine, board, index, earlier, clock: run_clock, bans })
+        let census = Census::default();
+        Box::new(Metered { engine, board, index, earlier, clock: run_clock, bans, census })
     };
     Ok((builder.wrap_engine(wrap), config))
 }
@@ -171,8 +172,8 @@ impl Follower {
     }
 }
 
-/// Passes on what the API does not give: an engine's own count of its bytes at every moment, and
-/// whom it bans.
+/// Passes on what the API does not give: an engine's own count of its bytes at every moment, whom
+/// it bans, and the most links that it has had.
 struct Metered {
     engine: Box<dyn Engine>,
     board: Arc<Board>,
@@ -181,6 +182,7 @@ struct Metered {
     earlier: Vec<(Purpose, u64)>,
     clock: RunClock,
     bans: PathBuf,
+    census: Census,
 }
 
 impl Metered {
@@ -198,6 +200,9 @@ impl Metered {
 
 impl Engine for Metered {
     fn handle(&mut self, now: Time, input: Input) {
+        if let Some(links) = self.census.input(&input) {
+            self.board.raise(self.index, Count::MostLinks, links);
+        }
         self.engine.handle(now, input);
     }
 
@@ -215,7 +220,7 @@ impl Engine for Metered {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        let output = self.engine.poll_output();
+        let output = self.engine.poll_output().inspect(|output| self.census.output(output));
         if let Some(Output::Event(swell_protocol::Event::Banned(peer, offence))) = output {
             self.note_ban(peer, offence).expect("a run that lost a ban could pass wrongly");
         }

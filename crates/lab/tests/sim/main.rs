@@ -1,5 +1,6 @@
 //! Whole networks of the production protocol, run in virtual time and held to the promises.
 
+mod attackers;
 mod chain;
 mod clocks;
 mod harness;

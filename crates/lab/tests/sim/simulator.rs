@@ -22,7 +22,15 @@ fn eventful() -> Plan {
          for_s = 1
          [[adversaries]]
          who = { count = 6 }
-         do = [{ drip = 0.5 }, 'corrupt-chunk', 'replay']",
+         do = [{ drip = 0.5 }, 'corrupt-chunk', 'replay']
+         [[adversaries]]
+         who = { count = 6 }
+         tactics = [
+             { do = 'dial', on = 'proposer' },
+             { do = { testify = { fellows = 0.9, honest = 0.5, every_ms = 100 } } },
+             { do = { claim-loss = 0.3 }, on = { lane = 1 } },
+             { do = 'withhold', from_s = 6 },
+         ]",
     )
 }
 
