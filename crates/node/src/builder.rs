@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,15 +11,15 @@ use swell_protocol::{
     ChainId, Config, Engine, Epoch, Input, RETAINED_SLOTS, SecretKey, Slot, Swarm,
 };
 use swell_store::{Disk, OpenError, Options, Store};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::clock::Timetable;
 use crate::config::{self, ConfigFile, FileError, RosterFile};
 use crate::driver::{AddressBook, Clients, Driver, Preparation, Workers, inbox};
-use crate::handle::{MAX_PUBLISHING, Shared};
+use crate::handle::{BlockingJobs, Shared};
 use crate::prints::settings_print;
 use crate::transport::Transport;
-use crate::{Clock, EpochFile, Node, Socket, UdpSocket, ValidatorSet};
+use crate::{Clock, EpochFile, MAX_SLOT, Node, Socket, UdpSocket, ValidatorSet};
 
 /// A chunk makes three hops, so a tick adds some three times this to a block's time.
 const DEFAULT_TICK: Duration = Duration::from_millis(2);
@@ -26,12 +27,33 @@ const DEFAULT_TICK: Duration = Duration::from_millis(2);
 /// Coding gains little from more.
 const DEFAULT_CODING_THREADS: usize = 4;
 
+/// Slots are counted in milliseconds, and no chain waits over a day for a block.
+const SLOT_DURATIONS: RangeInclusive<Duration> =
+    Duration::from_millis(1)..=Duration::from_hours(24);
+
+/// With a longer tick, no block could be on time.
+const TICKS: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_secs(1);
+
+/// More coding threads than any host has cores for are a mistake.
+const CODING_THREADS: RangeInclusive<usize> = 0..=1024;
+
+/// Far beyond any useful rehearsal, and far within what the clock's arithmetic can take.
+const STRETCHES: RangeInclusive<f64> = 0.001..=1000.0;
+
 /// Why a node did not start. Nothing was harmed.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     /// A file is missing or wrong.
     #[error(transparent)]
     File(#[from] FileError),
+    /// A setting has a value with which no node could run.
+    #[error("the {setting} is out of range; give a value in {range}")]
+    OutOfRange {
+        /// Which setting.
+        setting: &'static str,
+        /// The values that it may have.
+        range: String,
+    },
     /// A socket could not be bound.
     #[error(
         "cannot listen on {address} ({cause}); {}, or change `{setting}` in the config",
@@ -215,6 +237,11 @@ impl Builder {
 
     /// Opens the data directory and the socket, and starts the node's threads. It blocks briefly.
     pub fn start(self) -> Result<Node, StartError> {
+        check_range("slot duration", self.config.slot_duration, SLOT_DURATIONS)?;
+        check_range("slot", self.slot, 0..=MAX_SLOT)?;
+        check_range("tick", self.tick, TICKS)?;
+        check_range("number of coding threads", self.coding_threads, CODING_THREADS)?;
+        check_range("clock's stretch", self.clock.stretch(), STRETCHES)?;
         let Self { mut config, clock, .. } = self;
         config.slots_follow_clock = self.genesis_unix_ms.is_some();
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
@@ -267,7 +294,8 @@ impl Builder {
             mailer,
             store: Arc::downgrade(driver.workers.store()),
             coding: driver.workers.coding_pool(),
-            publishing: Arc::new(Semaphore::new(MAX_PUBLISHING)),
+            jobs: BlockingJobs::default(),
+            shed: driver.clients.shed.clone(),
             events: driver.clients.events.downgrade(),
             running,
             local_addr,
@@ -280,6 +308,17 @@ impl Builder {
         })?;
         Ok(node)
     }
+}
+
+fn check_range<T: PartialOrd + std::fmt::Debug>(
+    setting: &'static str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), StartError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(StartError::OutOfRange { setting, range: format!("{range:?}") })
 }
 
 fn bind(address: SocketAddr) -> Result<Box<dyn Socket>, StartError> {

@@ -51,6 +51,15 @@ impl Clock {
         span.mul_f64(self.stretch)
     }
 
+    /// How much of the protocol's time passes in a real span.
+    pub(crate) fn protocol(&self, real: Duration) -> Duration {
+        real.div_f64(self.stretch)
+    }
+
+    pub(crate) fn stretch(&self) -> f64 {
+        self.stretch
+    }
+
     fn unix_ms(&self) -> u64 {
         unix_ms().saturating_add_signed(self.skew_ms.load(Ordering::Relaxed))
     }

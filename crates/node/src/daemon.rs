@@ -6,6 +6,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use swell_protocol::wire::VERSIONS;
 use swell_store::FORMAT_VERSION;
 use tokio::signal::unix::{SignalKind, signal};
@@ -13,11 +14,9 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::config::{self, ConfigFile, RosterFile};
+use crate::handle::MAX_BLOCKING_JOBS;
 use crate::http::Server;
 use crate::{Builder, Mismatch, Node, StartError};
-
-/// Reads from the disk on behalf of clients, at once.
-const MAX_BLOCKING_THREADS: usize = 8;
 
 /// How long a stop waits for this node's own block, and how often it looks. A block that is not
 /// dispersed within a slot has failed anyway, and `docker stop` kills after 10 s.
@@ -29,12 +28,16 @@ const READINESS_POLL: Duration = Duration::from_secs(1);
 /// A start, or a change of providers, is over well within this.
 const UNREADY_PATIENCE: Duration = Duration::from_secs(15);
 
+/// Enough for the API to reach its own limits on connections. The service unit gives as many.
+const WANTED_DESCRIPTORS: u64 = 16_384;
+
 /// Runs the node and its API until SIGTERM or SIGINT.
 pub fn run(builder: Builder, config: &ConfigFile) -> Result<(), StartError> {
+    raise_descriptor_limit();
     let api = Server::bind(config.api, &config::read_token(&config.token_file)?)?;
     let monitor = config.monitor.map(Server::bind_monitor).transpose()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .max_blocking_threads(MAX_BLOCKING_JOBS)
         .enable_all()
         .build()?;
     runtime.block_on(async {
@@ -80,6 +83,15 @@ pub fn run(builder: Builder, config: &ConfigFile) -> Result<(), StartError> {
         tracing::info!("stopped");
         Ok(())
     })
+}
+
+/// If the system refuses, the API makes do with fewer connections.
+fn raise_descriptor_limit() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let wanted = maximum.unwrap_or(u64::MAX).min(WANTED_DESCRIPTORS);
+    if current.is_some_and(|current| current < wanted) {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(wanted), maximum }).ok();
+    }
 }
 
 /// Waits until no block of this node's own needs it.

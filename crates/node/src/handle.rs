@@ -1,4 +1,7 @@
 //! The handle through which a chain uses its node.
+//!
+//! A call that is dropped soon costs nothing: a get renews its own lease on the search, and nothing
+//! else does. Work that blocks runs on the caller's runtime, a few jobs of each kind at a time.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
@@ -9,30 +12,72 @@ use rayon::ThreadPool;
 use swell_codec::{Chunk, Commitment, Encoded, Evidence, Root, TooLarge};
 use swell_protocol::{Answer, Certificate, Epoch, Header, IndexSet, PublishError, Slot};
 use swell_store::{GuardError, Store};
-use tokio::sync::{Semaphore, broadcast, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout_at;
 
-use crate::driver::Driver;
 use crate::driver::inbox::Mailer;
+use crate::driver::{Driver, FETCH_LEASE, Holding};
 use crate::metrics::SocketId;
-use crate::{BadEpoch, Event, Events, MAX_FUTURE_EPOCHS, Status, ValidatorSet};
+use crate::shed::{Shed, ShedCounts};
+use crate::{BadEpoch, Event, Events, MAX_FUTURE_EPOCHS, MAX_SLOT, Status, ValidatorSet};
 
-/// Even a caller who will not wait gives the network thread this long to look.
-const MIN_PATIENCE: Duration = Duration::from_millis(300);
+/// After a get's timeout, the network thread has this long to confirm that the block is missing, and
+/// the disk this long to give back one that it holds. A get is promised to end within 0.5 s.
+const GRACE: Duration = Duration::from_millis(300);
+
 /// How long a publish waits for a node that is catching up, and how often it looks.
 const CATCHING_UP: (Duration, Duration) = (Duration::from_secs(4), Duration::from_millis(10));
 
 /// A longer timeout is cut to this. It is as long as a block is kept, at 6 s a slot.
-const MAX_TIMEOUT: Duration = Duration::from_secs(600);
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// A wait without end renews its request this often, so that one that is dropped soon costs nothing.
-const FETCH_LEASE: Duration = Duration::from_secs(2);
+/// A get renews its lease when half of it is over.
+const RENEWAL: Duration = FETCH_LEASE.checked_div(2).unwrap();
+
+/// A wait without end pauses this long when the node is overloaded.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A disk that takes longer than this to give back one chunk has stopped working.
+const READ_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Readiness changes a few times a second at most.
 const READY_POLL: Duration = Duration::from_millis(50);
 
 /// Each holds three times its block in memory while it is encoded. Others wait their turn.
-pub(crate) const MAX_PUBLISHING: usize = 2;
+const MAX_PUBLISHING: usize = 2;
+
+/// Reads of single chunks, at once. They are short, and more would compete with custody for the disk.
+const MAX_READING: usize = 4;
+
+/// All blocking jobs at once: those above, one that saves a validator set and one that gathers metrics.
+pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_READING + 2;
+
+/// Permits for each kind of blocking job, so that no kind waits for threads that another has taken.
+/// A job cannot be cancelled, so it keeps its permit even if its caller has gone.
+pub(crate) struct BlockingJobs {
+    publishing: Arc<Semaphore>,
+    reading: Arc<Semaphore>,
+    saving_epoch: Arc<Semaphore>,
+    gathering_metrics: Arc<Semaphore>,
+}
+
+impl Default for BlockingJobs {
+    fn default() -> Self {
+        let permits = |count| Arc::new(Semaphore::new(count));
+        Self {
+            publishing: permits(MAX_PUBLISHING),
+            reading: permits(MAX_READING),
+            saving_epoch: permits(1),
+            gathering_metrics: permits(1),
+        }
+    }
+}
+
+type Permit = Arc<OwnedSemaphorePermit>;
+
+async fn permit(kind: &Arc<Semaphore>) -> Permit {
+    Arc::new(kind.clone().acquire_owned().await.expect("these semaphores are never closed"))
+}
 
 /// Why a call to a running node failed.
 #[derive(Debug, thiserror::Error)]
@@ -72,11 +117,18 @@ pub enum Error {
     /// A validator set came out of order.
     #[error("another validator set already begins at slot {0}; give a later first slot")]
     EpochOrder(Slot),
-    /// A validator set came too far ahead of its time.
+    /// A validator set came too far ahead of its time, or hundreds came within one slot.
     #[error(
-        "a node takes {MAX_FUTURE_EPOCHS} future epochs at most; add more once some have begun"
+        "a node takes {MAX_FUTURE_EPOCHS} future epochs at most, and a few hundred in all; \
+         add more once some slots have passed"
     )]
     TooManyEpochs,
+    /// The validator sets since the start have named tens of thousands of different keys.
+    #[error("this node has been given too many different keys; restart it to forget the old ones")]
+    TooManyKeys,
+    /// A slot is above [`MAX_SLOT`].
+    #[error("that slot is too large; give one below 2^63")]
+    SlotTooLarge,
     /// A validator set is wrong in itself.
     #[error(transparent)]
     BadEpoch(#[from] BadEpoch),
@@ -86,9 +138,22 @@ pub enum Error {
     /// Too many calls are waiting.
     #[error("the node has too many requests waiting; try again in a moment")]
     Busy,
+    /// The network thread did not answer in time, so nothing is known of the block.
+    #[error("the node did not answer in time; try again, and check its CPU if this repeats")]
+    Unresponsive,
+    /// The disk holds what was asked for, and was slow or failed to give it back.
+    #[error("the node holds this, but did not read it back in time; try again, or check its disk")]
+    Unreadable,
     /// The node has been shut down.
     #[error("the node has stopped; start it again")]
     Stopped,
+}
+
+impl Error {
+    /// Whether the node was only overloaded or slow, so that the same call may succeed in a moment.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Busy | Self::Unresponsive | Self::Unreadable | Self::ReadFailed(_))
+    }
 }
 
 impl From<TooLarge> for Error {
@@ -105,7 +170,8 @@ pub enum Outcome {
     /// No bytes do, and every honest node will say so. The evidence, which anyone can check
     /// offline, is there unless this node has had to let it go.
     Invalid(Option<Arc<Evidence>>),
-    /// There was no verdict in time. There may be one later.
+    /// There was no verdict in time. There may be one later. This is never said of a block that
+    /// the node holds.
     Missing,
 }
 
@@ -153,7 +219,8 @@ pub(crate) struct Shared {
     /// Weak, so that a node that has stopped frees its data directory.
     pub store: Weak<Store>,
     pub coding: Arc<ThreadPool>,
-    pub publishing: Arc<Semaphore>,
+    pub jobs: BlockingJobs,
+    pub shed: ShedCounts,
     pub events: broadcast::WeakSender<Event>,
     /// Closes when the network thread has ended.
     pub running: watch::Receiver<()>,
@@ -177,17 +244,14 @@ impl Node {
         let block = block.into();
         let bytes = block.len() as u64;
         self.may_publish(slot, bytes, None).await?;
-        let turn = self.0.publishing.clone().acquire_owned().await;
+        let permit = permit(&self.0.jobs.publishing).await;
         let coding = self.0.coding.clone();
-        let encode = move |store: &Store| {
-            let _turn = turn;
-            encode_and_reserve(&coding, store, slot, block)
-        };
-        let encoded = Arc::new(self.on_disk(encode).await??);
+        let encode = move |store: &Store| encode_and_reserve(&coding, store, slot, block);
+        let encoded = Arc::new(self.on_disk(&permit, encode).await??);
         let commitment = encoded.commitment();
         // Peers may remember a block that our disk does not, and then this one must leave no trace.
         self.may_publish(slot, bytes, Some(commitment.root())).await?;
-        self.on_disk(move |store| store.guard().record(slot, commitment.root())).await??;
+        self.on_disk(&permit, move |store| store.guard().record(slot, commitment.root())).await??;
         self.ask(move |driver| driver.publish(slot, encoded)).await?
     }
 
@@ -208,19 +272,61 @@ impl Node {
     /// Waits for the verdict on `root`, and fetches the block if it is not on its way.
     ///
     /// The root need not have been announced yet. Any block of the last 100 slots can be fetched.
+    /// A node that cannot tell in time gives a [transient](Error::is_transient) error instead of
+    /// [`Outcome::Missing`]. Either comes at most 0.3 s after the timeout.
     pub async fn get(&self, root: Root, timeout: Duration) -> Result<Outcome, Error> {
-        let start = Instant::now();
-        let deadline = start + timeout.min(MAX_TIMEOUT);
-        let asked = self.ask(move |driver| driver.fetch(root, deadline));
-        let Ok(answer) = timeout_at(deadline.max(start + MIN_PATIENCE).into(), asked).await else {
-            return Ok(Outcome::Missing);
+        let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
+        let last_moment = (deadline + GRACE).into();
+        let begin = self.ask(move |driver| {
+            driver.await_verdict(root).map(|answer| (answer, driver.fetch(root)))
+        });
+        let Ok(begun) = timeout_at(last_moment, begin).await else {
+            return Err(self.shed(Shed::Unresponsive, Error::Unresponsive));
         };
-        match timeout_at(deadline.into(), answer??).await {
-            Ok(Ok(Answer::Available(bytes))) => Ok(Outcome::Available(bytes)),
-            Ok(Ok(Answer::Invalid(evidence))) => Ok(Outcome::Invalid(evidence)),
-            Ok(Err(_)) => Err(Error::Stopped),
-            Err(_) => Ok(Outcome::Missing),
+        let (answer, was_sought) = begun??;
+        let mut is_held = false;
+        let give_up = async {
+            let was_sought = self.renew_lease(root, deadline).await || was_sought;
+            match self.ask(move |driver| driver.holding(root)).await? {
+                Holding::Block => {
+                    is_held = true;
+                    std::future::pending().await
+                }
+                _ if was_sought => Ok(Outcome::Missing),
+                _ => Err(self.shed(Shed::Search, Error::Busy)),
+            }
+        };
+        let outcome = async {
+            tokio::select! {
+                biased;
+                answer = answer => match answer.map_err(|_| Error::Stopped)? {
+                    Answer::Available(bytes) => Ok(Outcome::Available(bytes)),
+                    Answer::Invalid(evidence) => Ok(Outcome::Invalid(evidence)),
+                },
+                outcome = give_up => outcome,
+            }
+        };
+        match timeout_at(last_moment, outcome).await {
+            Ok(outcome) => outcome,
+            Err(_) if is_held => Err(self.shed(Shed::Unreadable, Error::Unreadable)),
+            Err(_) => Err(self.shed(Shed::Unresponsive, Error::Unresponsive)),
         }
+    }
+
+    /// Keeps the protocol looking for `root` until the deadline, and says whether it ever agreed to.
+    async fn renew_lease(&self, root: Root, deadline: Instant) -> bool {
+        let mut was_sought = false;
+        while Instant::now() + RENEWAL < deadline {
+            tokio::time::sleep(RENEWAL).await;
+            was_sought |= self.ask(move |driver| driver.fetch(root)).await.unwrap_or(false);
+        }
+        tokio::time::sleep_until(deadline.into()).await;
+        was_sought
+    }
+
+    fn shed(&self, reason: Shed, error: Error) -> Error {
+        self.0.shed.count(reason);
+        error
     }
 
     /// Waits for the verdict on `root` for as long as that takes, as a vote does.
@@ -228,10 +334,12 @@ impl Node {
     /// Dropping the future ends the search for the block within a few seconds.
     pub async fn verdict(&self, root: Root) -> Result<Answer, Error> {
         loop {
-            match self.get(root, FETCH_LEASE).await? {
-                Outcome::Available(bytes) => return Ok(Answer::Available(bytes)),
-                Outcome::Invalid(evidence) => return Ok(Answer::Invalid(evidence)),
-                Outcome::Missing => {}
+            match self.get(root, MAX_TIMEOUT).await {
+                Ok(Outcome::Available(bytes)) => return Ok(Answer::Available(bytes)),
+                Ok(Outcome::Invalid(evidence)) => return Ok(Answer::Invalid(evidence)),
+                Ok(Outcome::Missing) => {}
+                Err(error) if error.is_transient() => tokio::time::sleep(RETRY_PAUSE).await,
+                Err(error) => return Err(error),
             }
         }
     }
@@ -271,11 +379,13 @@ impl Node {
         root: Root,
         index: u32,
     ) -> Result<Option<(Commitment, Chunk)>, Error> {
-        self.on_disk(move |store| {
+        let read = move |store: &Store| {
             let chunk = store.chunk(root, index).map_err(Error::ReadFailed)?;
             Ok(store.header(root).map(|header| header.commitment).zip(chunk))
-        })
-        .await?
+        };
+        let reading = async { self.on_disk(&permit(&self.0.jobs.reading).await, read).await? };
+        let chunk = tokio::time::timeout(READ_PATIENCE, reading).await;
+        chunk.map_err(|_| self.shed(Shed::Unreadable, Error::Unreadable))?
     }
 
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.
@@ -283,19 +393,21 @@ impl Node {
     /// When this returns the set is on disk, unless its turns are [computed](crate::Turns::Computed).
     /// Giving the same set again is harmless.
     pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
+        let permit = permit(&self.0.jobs.saving_epoch).await;
         let written = set.written();
         let oldest = self.ask(move |driver| driver.set_validators(set)).await??;
         let Some(written) = written else { return Ok(()) };
         let keep = move |store: &Store| {
             store.epochs().keep(written.first_slot, &serde_json::to_vec(&written)?, oldest)
         };
-        self.on_disk(keep).await?.map_err(Error::EpochNotKept)
+        self.on_disk(&permit, keep).await?.map_err(Error::EpochNotKept)
     }
 
     /// Begins `slot`, on a node with no genesis time. Slots may be skipped; going back is ignored.
     pub async fn advance_slot(&self, slot: Slot) -> Result<(), Error> {
         self.ask(move |driver| match driver.timetable {
             Some(_) => Err(Error::SlotsFollowClock),
+            None if slot > MAX_SLOT => Err(Error::SlotTooLarge),
             None => {
                 driver.begin_slot(slot);
                 Ok(())
@@ -312,12 +424,12 @@ impl Node {
 
     /// The node's metrics, in the text format that Prometheus scrapes.
     pub async fn metrics(&self) -> Result<String, Error> {
+        let permit = permit(&self.0.jobs.gathering_metrics).await;
         let (metrics, socket) = self
             .ask(|driver| (driver.clients.metrics.clone(), SocketId::of(driver.transport.fd())))
             .await?;
         let status = self.status().await?;
-        let text = tokio::task::spawn_blocking(move || metrics.render(&status, socket)).await;
-        text.map_err(|_| Error::Stopped)
+        run_blocking(&permit, move || metrics.render(&status, socket)).await
     }
 
     /// Where its UDP socket is bound.
@@ -353,12 +465,24 @@ impl Node {
 
     async fn on_disk<T: Send + 'static>(
         &self,
+        permit: &Permit,
         work: impl FnOnce(&Store) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let store = self.0.store.clone();
-        let done = tokio::task::spawn_blocking(move || Some(work(&*store.upgrade()?))).await;
-        done.ok().flatten().ok_or(Error::Stopped)
+        run_blocking(permit, move || Some(work(&*store.upgrade()?))).await?.ok_or(Error::Stopped)
     }
+}
+
+async fn run_blocking<T: Send + 'static>(
+    permit: &Permit,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Error> {
+    let permit = permit.clone();
+    let job = move || {
+        let _permit = permit;
+        work()
+    };
+    tokio::task::spawn_blocking(job).await.map_err(|_| Error::Stopped)
 }
 
 /// Encodes the block while the disk notes that the slot is being signed.

@@ -33,7 +33,7 @@
 //!
 //! | module | its part |
 //! |---|---|
-//! | `handle`, `validators`, `event`, `status` | what a chain calls and is told |
+//! | `handle`, `validators`, `event`, `status`, `shed` | what a chain calls and is told |
 //! | `driver` | the network thread, and the workers that code and use the disk |
 //! | `transport` | authenticated datagrams, over QUIC |
 //! | `socket`, `clock` | the world outside, which can be replaced |
@@ -49,6 +49,7 @@ mod handle;
 pub mod http;
 mod metrics;
 mod prints;
+mod shed;
 mod socket;
 mod status;
 mod transport;
@@ -69,4 +70,4 @@ pub use swell_protocol::{
     Validator,
 };
 pub use transport::{Probed, QuicSettings, TransportCounters, TransportDrops, probe};
-pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, Turns, ValidatorSet};
+pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, MAX_SLOT, Turns, ValidatorSet};

@@ -181,7 +181,7 @@ fn totals(status: &Status) -> [(&'static str, &'static str, u64); 13] {
 }
 
 #[rustfmt::skip]
-fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Counts); 7] {
+fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Counts); 8] {
     let all = status.counters.clone();
     [
         ("sent_bytes", "Wire bytes sent", "purpose", all.sent_bytes),
@@ -191,6 +191,7 @@ fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Coun
         ("incidents", "Losses, repairs and changes of provider", "kind", all.incidents),
         ("transport_dropped", "Things that the transport dropped", "reason", fields(all.transport.dropped)),
         ("queue_overflows", "Work that found its queue full", "queue", fields(all.overflows)),
+        ("clients_shed", "Clients that were refused or cut off", "reason", all.shed),
     ]
 }
 

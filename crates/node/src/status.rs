@@ -81,6 +81,10 @@ pub struct Counters {
     pub transport: TransportCounters,
     /// What found a queue full.
     pub overflows: QueueDrops,
+    /// Clients that were refused or cut off, by the limit that they met.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub shed: Counts,
 }
 
 impl Status {
@@ -117,6 +121,7 @@ impl Status {
                 incidents: counts(counters.incidents.iter()),
                 transport: driver.transport.counters(),
                 overflows: driver.workers.dropped,
+                shed: driver.clients.shed.by_name(),
             },
         }
     }

@@ -10,6 +10,18 @@ use swell_protocol::{
 /// A node takes so many sets ahead of their time. A chain knows its next, or perhaps the next few.
 pub const MAX_FUTURE_EPOCHS: usize = 16;
 
+/// The last slot that a node will begin. Adding a window of slots to it cannot overflow.
+pub const MAX_SLOT: Slot = i64::MAX as Slot;
+
+/// Ten times the size that Swell is designed for.
+const MAX_VALIDATORS: usize = 10_000;
+
+/// A turn for every slot of two months, at 6 s a slot. A written set then still fits its file.
+const MAX_TURNS: usize = 1_000_000;
+
+/// Room for the longest name in the DNS, and a port.
+const MAX_LABEL_BYTES: usize = 260;
+
 /// Who validates from some slot on, and in what order they propose.
 #[derive(Clone, Debug)]
 pub struct ValidatorSet {
@@ -47,9 +59,18 @@ impl ValidatorSet {
         Self { turns, ..self }
     }
 
-    /// Checks that listed turns name validators.
+    /// Checks that nothing is too large, and that listed turns name validators.
     pub(crate) fn check(&self) -> Result<(), BadEpoch> {
-        let last = self.roster.validators().len() - 1;
+        let validators = self.roster.validators();
+        let mut labels = validators.iter().flat_map(|v| [&v.address, &v.region]).flatten();
+        if self.first_slot > MAX_SLOT
+            || validators.len() > MAX_VALIDATORS
+            || labels.any(|label| label.len() > MAX_LABEL_BYTES)
+            || matches!(&self.turns, Turns::Listed(turns) if turns.len() > MAX_TURNS)
+        {
+            return Err(BadEpoch::TooLarge);
+        }
+        let last = validators.len() - 1;
         match &self.turns {
             Turns::Listed(turns) if turns.iter().max().is_none_or(|&position| position > last) => {
                 Err(BadEpoch::Schedule(last))
@@ -118,6 +139,12 @@ pub enum BadEpoch {
     /// The schedule names nobody, or somebody who is not listed.
     #[error("the schedule is empty or names no validator; list positions from 0 to {0}")]
     Schedule(usize),
+    /// Some part of it is beyond what a node takes.
+    #[error(
+        "the set is too large; give a first slot below 2^63, and at most {MAX_VALIDATORS} \
+         validators, {MAX_TURNS} turns, and {MAX_LABEL_BYTES} bytes for an address or a region"
+    )]
+    TooLarge,
 }
 
 impl TryFrom<EpochFile> for ValidatorSet {

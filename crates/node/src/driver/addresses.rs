@@ -21,6 +21,14 @@ const LOOKUP_THREADS: usize = 4;
 /// A lookup cannot be cancelled, but after this long its dial goes on without it.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A running node holds at most this many of the sets that it is given. Even a chain that has a
+/// new one in every slot needs only those of the retained slots and the future ones.
+const MAX_GIVEN_EPOCHS: usize = 256;
+
+/// Every epoch has a table of all the keys that came before it, so their number has a limit: several
+/// times the largest roster.
+const MAX_KEYS: usize = 50_000;
+
 pub struct AddressBook {
     /// Oldest first, and never empty.
     epochs: Vec<Arc<Epoch>>,
@@ -28,6 +36,10 @@ pub struct AddressBook {
     expired: usize,
     /// What each of them was made from.
     sets: Vec<(ValidatorSet, EpochPrint)>,
+    /// How many of them were given to the running node.
+    given: usize,
+    /// The keys of every set since the start.
+    keys: HashSet<PublicKey>,
     /// How often each validator that is about to move has been dialled.
     movers: BTreeMap<PeerId, usize>,
     names: BTreeMap<PeerId, Name>,
@@ -65,6 +77,8 @@ impl AddressBook {
         Self {
             epochs,
             expired: 0,
+            given: 0,
+            keys: keys_of(&first).collect(),
             sets: vec![(first, print)],
             movers,
             names,
@@ -81,10 +95,32 @@ impl AddressBook {
         self.sets.iter().map(|(_, print)| print.clone()).collect()
     }
 
+    /// Like [`push`](Self::push), for a set from a client, which could give them without end.
+    pub fn push_within_limits(
+        &mut self,
+        slot: Slot,
+        set: ValidatorSet,
+    ) -> Result<Option<Arc<Epoch>>, Error> {
+        if self.given >= MAX_GIVEN_EPOCHS && !self.knows(&set) {
+            return Err(Error::TooManyEpochs);
+        }
+        let new_keys = keys_of(&set).filter(|key| !self.keys.contains(key)).count();
+        if new_keys > MAX_KEYS.saturating_sub(self.keys.len()) {
+            return Err(Error::TooManyKeys);
+        }
+        let epoch = self.push(slot, set)?;
+        self.given += usize::from(epoch.is_some());
+        Ok(epoch)
+    }
+
+    fn knows(&self, set: &ValidatorSet) -> bool {
+        self.sets.iter().any(|(known, _)| known.matches(set))
+    }
+
     /// Adds the next epoch. It gives none if this one is already known.
     pub fn push(&mut self, slot: Slot, set: ValidatorSet) -> Result<Option<Arc<Epoch>>, Error> {
         set.check()?;
-        if self.sets.iter().any(|(known, _)| known.matches(&set)) {
+        if self.knows(&set) {
             return Ok(None);
         }
         let newest = &self.epochs[self.epochs.len() - 1];
@@ -96,6 +132,7 @@ impl AddressBook {
         }
         let epoch = Arc::new(set.clone().into_epoch(Some(newest)));
         let print = EpochPrint::of(&set);
+        self.keys.extend(keys_of(&set));
         self.sets.push((set, print));
         self.epochs.push(epoch.clone());
         Ok(Some(epoch))
@@ -113,6 +150,7 @@ impl AddressBook {
         let over = self.over_by(oldest);
         self.epochs.drain(..over);
         self.sets.drain(..over);
+        self.given = self.given.min(self.epochs.len());
         self.expired = self.expired.saturating_sub(over);
     }
 
@@ -192,6 +230,10 @@ impl AddressBook {
             });
         });
     }
+}
+
+fn keys_of(set: &ValidatorSet) -> impl Iterator<Item = PublicKey> {
+    set.roster.validators().iter().map(|validator| validator.key)
 }
 
 fn look_up(name: &str, dual_stack: bool, turn: usize) -> Option<SocketAddr> {

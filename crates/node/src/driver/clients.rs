@@ -1,18 +1,53 @@
 //! Clients that wait for something, and the stream of events.
+//!
+//! A get costs a place in the waiting table and a lease on the protocol's search. Anybody can make
+//! up roots, so gets of unannounced ones have only a part of either.
 
 use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use swell_codec::Root;
 use swell_protocol::{Answer, BlockId, Certificate, Event as News, Slot};
 use tokio::sync::{broadcast, oneshot};
 
 use crate::metrics::Metrics;
+use crate::shed::ShedCounts;
 use crate::{Error, Event};
 
 /// Far more than a chain needs, and under a megabyte.
-const MAX_WAITING: usize = 4096;
+pub const MAX_WAITING: usize = 4096;
+
+/// The protocol looks for a root for this long after a client last showed that it is waiting. It is
+/// the time in which a block is due, so a client that keeps asking leaves no gap.
+pub const FETCH_LEASE: Duration = Duration::from_secs(2);
+
+/// The most unannounced roots that are searched for at once: over twice the retained slots.
+const MAX_SEARCHES: usize = 256;
+
+/// How much this node has of a root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holding {
+    Nothing,
+    Header,
+    /// Its own disk has enough chunks for a verdict.
+    Block,
+}
+
+impl Holding {
+    /// A get may wait only while fewer than this do, which keeps places for those that will end soon.
+    pub fn max_waiting(self) -> usize {
+        match self {
+            Self::Nothing => MAX_WAITING * 6 / 8,
+            Self::Header => MAX_WAITING * 7 / 8,
+            Self::Block => MAX_WAITING,
+        }
+    }
+}
+
+/// A full table is swept at most this often, so that a flood of refused clients costs little.
+const MIN_SWEEP_GAP: Duration = Duration::from_millis(10);
 
 /// A reader may fall some 150 blocks behind before it misses anything.
 const EVENT_CAPACITY: usize = 1024;
@@ -21,15 +56,20 @@ const EVENT_CAPACITY: usize = 1024;
 pub struct Waiting<K, V> {
     clients: HashMap<K, Vec<oneshot::Sender<V>>>,
     count: usize,
+    swept_at: Instant,
 }
 
 impl<K: Hash + Eq, V: Clone> Waiting<K, V> {
     fn new() -> Self {
-        Self { clients: HashMap::new(), count: 0 }
+        Self { clients: HashMap::new(), count: 0, swept_at: Instant::now() }
     }
 
-    pub fn add(&mut self, key: K) -> Result<oneshot::Receiver<V>, Error> {
-        if self.count >= MAX_WAITING {
+    /// Adds a client, unless `limit` others are still waiting.
+    pub fn add(&mut self, key: K, limit: usize) -> Result<oneshot::Receiver<V>, Error> {
+        if self.count >= limit && self.swept_at.elapsed() >= MIN_SWEEP_GAP {
+            self.sweep();
+        }
+        if self.count >= limit {
             return Err(Error::Busy);
         }
         let (sender, receiver) = oneshot::channel();
@@ -51,6 +91,7 @@ impl<K: Hash + Eq, V: Clone> Waiting<K, V> {
             !clients.is_empty()
         });
         self.count = self.clients.values().map(Vec::len).sum();
+        self.swept_at = Instant::now();
     }
 }
 
@@ -59,6 +100,9 @@ pub struct Clients {
     pub certificates: Waiting<BlockId, Arc<Certificate>>,
     pub events: broadcast::Sender<Event>,
     pub metrics: Metrics,
+    pub shed: ShedCounts,
+    /// The unannounced roots that the protocol is looking for, and when each lease ends.
+    searches: HashMap<Root, Instant>,
 }
 
 impl Clients {
@@ -68,7 +112,21 @@ impl Clients {
             certificates: Waiting::new(),
             events: broadcast::Sender::new(EVENT_CAPACITY),
             metrics: Metrics::new(live_slots),
+            shed: ShedCounts::default(),
+            searches: HashMap::new(),
         }
+    }
+
+    /// Begins or prolongs the search for an unannounced root, if there is room for it.
+    pub fn lease_search(&mut self, now: Instant, root: Root) -> bool {
+        if self.searches.len() >= MAX_SEARCHES && !self.searches.contains_key(&root) {
+            self.searches.retain(|_, until| now < *until);
+            if self.searches.len() >= MAX_SEARCHES {
+                return false;
+            }
+        }
+        self.searches.insert(root, now + FETCH_LEASE);
+        true
     }
 
     /// Forgets the clients that have given up.

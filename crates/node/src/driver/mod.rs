@@ -22,7 +22,8 @@ use crate::clock::{Now, Timetable};
 use crate::transport::Transport;
 use crate::{Clock, Error, Publication, ValidatorSet};
 pub use addresses::AddressBook;
-pub use clients::Clients;
+use clients::MAX_WAITING;
+pub use clients::{Clients, FETCH_LEASE, Holding};
 use inbox::Inbox;
 pub use prepare::Preparation;
 pub use workers::{QueueDrops, Workers};
@@ -254,7 +255,7 @@ impl Driver {
 
     /// Gives the first slot of the oldest epoch that is still needed.
     pub fn set_validators(&mut self, set: ValidatorSet) -> Result<Slot, Error> {
-        if let Some(epoch) = self.addresses.push(self.engine.swarm().slot(), set)? {
+        if let Some(epoch) = self.addresses.push_within_limits(self.engine.swarm().slot(), set)? {
             self.addresses.brief(&mut self.transport);
             self.handle(Input::Epoch(epoch));
         }
@@ -275,7 +276,8 @@ impl Driver {
     pub fn publish(&mut self, slot: Slot, encoded: Arc<Encoded>) -> Result<Publication, Error> {
         let commitment = encoded.commitment();
         self.may_publish(slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
-        let certificate = self.clients.certificates.add(BlockId { slot, root: commitment.root() });
+        let block = BlockId { slot, root: commitment.root() };
+        let certificate = self.clients.certificates.add(block, MAX_WAITING);
         let certificate = certificate.inspect_err(|_| self.workers.dropped.client += 1)?;
         let epoch = self.addresses.epochs().iter().rfind(|epoch| epoch.first_slot() <= slot);
         let epoch = epoch.cloned().ok_or(PublishError::OutOfTurn(slot))?;
@@ -283,14 +285,26 @@ impl Driver {
         Ok(Publication { commitment, slot, epoch, certificate })
     }
 
-    pub fn fetch(
-        &mut self,
-        root: Root,
-        until: Instant,
-    ) -> Result<oneshot::Receiver<Answer>, Error> {
-        let answer = self.clients.verdicts.add(root);
-        let answer = answer.inspect_err(|_| self.workers.dropped.client += 1)?;
-        self.handle(Input::Fetch(root, self.clock.time_at(until)));
-        Ok(answer)
+    pub fn holding(&self, root: Root) -> Holding {
+        let Some(header) = self.swarm().header(root) else { return Holding::Nothing };
+        let in_custody = self.workers.store().indexes(root).len();
+        if in_custody >= header.commitment.layout().k() { Holding::Block } else { Holding::Header }
+    }
+
+    /// Adds a client that waits for the verdict on `root`.
+    pub fn await_verdict(&mut self, root: Root) -> Result<oneshot::Receiver<Answer>, Error> {
+        let answer = self.clients.verdicts.add(root, self.holding(root).max_waiting());
+        answer.inspect_err(|_| self.workers.dropped.client += 1)
+    }
+
+    /// Has the protocol look for `root` for the length of one lease, and says whether it will. If it
+    /// will not, a block that arrives by itself still reaches those who wait.
+    pub fn fetch(&mut self, root: Root) -> bool {
+        let now = self.now.real;
+        let is_leased = self.swarm().header(root).is_some() || self.clients.lease_search(now, root);
+        if is_leased {
+            self.handle(Input::Fetch(root, self.now.time + self.clock.protocol(FETCH_LEASE)));
+        }
+        is_leased
     }
 }

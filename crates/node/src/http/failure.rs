@@ -21,6 +21,10 @@ impl Failure {
         Self::new(StatusCode::BAD_REQUEST, "bad_request", message)
     }
 
+    pub fn busy() -> Self {
+        Error::Busy.into()
+    }
+
     pub fn missing(message: &str) -> Self {
         Self::new(StatusCode::NOT_FOUND, "missing", message)
     }
@@ -28,9 +32,15 @@ impl Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let challenge =
-            (self.0 == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
-        (self.0, challenge, Json(self.1)).into_response()
+        let advice = match self.0 {
+            StatusCode::UNAUTHORIZED => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
+            // One second is the shortest wait that the header can ask for.
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                Some([(header::RETRY_AFTER, "1")])
+            }
+            _ => None,
+        };
+        (self.0, advice, Json(self.1)).into_response()
     }
 }
 
@@ -54,9 +64,11 @@ impl From<Error> for Failure {
             Error::ReadFailed(_) => (StatusCode::SERVICE_UNAVAILABLE, "read_failed"),
             Error::SlotsFollowClock => (StatusCode::CONFLICT, "slots_follow_clock"),
             Error::EpochOrder(_) => (StatusCode::CONFLICT, "epoch_order"),
-            Error::TooManyEpochs => (StatusCode::CONFLICT, "too_many_epochs"),
-            Error::BadEpoch(_) => return Self::bad_request(error),
+            Error::TooManyEpochs | Error::TooManyKeys => (StatusCode::CONFLICT, "too_many_epochs"),
+            Error::BadEpoch(_) | Error::SlotTooLarge => return Self::bad_request(error),
             Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
+            Error::Unresponsive => (StatusCode::SERVICE_UNAVAILABLE, "unresponsive"),
+            Error::Unreadable => (StatusCode::SERVICE_UNAVAILABLE, "unreadable"),
             Error::Stopped => (StatusCode::SERVICE_UNAVAILABLE, "stopped"),
         };
         Self::new(status, word, error)

@@ -3,38 +3,65 @@
 //! It listens on loopback only. Everything under `/v1` needs the bearer token. Probes, metrics and
 //! the OpenAPI document do not, since they change nothing and hold no secret. A second
 //! server, for monitors on other hosts, can offer the probes and metrics alone.
+//!
+//! No client can use up what others need: `connections` limits descriptors and time, `memory` limits
+//! bodies, and `scrapes` limits the work that needs no token.
 
+mod connections;
 mod failure;
+mod memory;
 pub mod model;
 mod routes;
+mod scrapes;
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
-use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::extract::{DefaultBodyLimit, FromRef, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{get, post};
-use axum::serve::ListenerExt;
-use axum::{Json, Router};
+use axum::{Extension, Router};
+use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
+use crate::shed::Shed;
 use crate::{Node, StartError};
+use connections::{Connection, MAX_API_POOL, MAX_MONITOR_POOL};
 use failure::Failure;
+use memory::Budget;
+use scrapes::Scrapes;
 
 /// Connections that may wait to be accepted. The usual 128 are too few for a client that asks for a
 /// backlog of blocks at once, and each one beyond them is retried only after a second.
 const BACKLOG: i32 = 1024;
 
-/// Once the node has stopped, answers that are still being written get this long.
-const GRACE: Duration = Duration::from_secs(1);
+/// A chain needs one stream of events, and each costs a copy of every event.
+const MAX_EVENT_STREAMS: usize = 64;
 
-/// Room for a roster of 10,000 validators.
-const MAX_JSON_BYTES: usize = 8 << 20;
+/// The OpenAPI document needs no token, so it is not built again for each request.
+static DOCUMENT: LazyLock<String> =
+    LazyLock::new(|| openapi().to_json().expect("the document is plain data"));
+
+/// What the requests to one server share.
+#[derive(Clone)]
+struct Shared {
+    node: Node,
+    uploads: Arc<Budget>,
+    downloads: Arc<Budget>,
+    event_streams: Arc<Semaphore>,
+    scrapes: Arc<Scrapes>,
+}
+
+impl FromRef<Shared> for Node {
+    fn from_ref(shared: &Shared) -> Self {
+        shared.node.clone()
+    }
+}
 
 #[derive(OpenApi)]
 #[openapi(
@@ -73,8 +100,9 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
             if path.starts_with("/v1/") {
                 responses.insert("401".into(), problem("The token is missing or wrong").into());
             }
-            let other = "Any other failure: a malformed request (400), too many waiting (429), \
-                         a node that is stopping (503), or a disk that has failed (507)";
+            let other = "Any other failure: a malformed request (400), a body that stopped \
+                         arriving (408), too many requests (429), a node that cannot answer just \
+                         now (503), or a disk that has failed (507). 429 and 503 have Retry-After";
             responses.insert("default".into(), problem(other).into());
         }
     }
@@ -125,33 +153,34 @@ impl Server {
     /// Serves until the node stops.
     pub async fn serve(self, node: Node) -> io::Result<()> {
         let listener = tokio::net::TcpListener::from_std(self.listener)?;
-        let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
-        let watched = node.clone();
-        let router = self.token.map_or_else(probes, router).with_state(node.clone());
-        let serving = axum::serve(listener, router)
-            .with_graceful_shutdown(async move { watched.stopped().await });
-        let overdue = async {
-            node.stopped().await;
-            tokio::time::sleep(GRACE).await;
+        let shared = Shared {
+            uploads: Budget::new(&node, Shed::UploadMemory),
+            downloads: Budget::new(&node, Shed::DownloadMemory),
+            event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
+            scrapes: Arc::default(),
+            node: node.clone(),
         };
-        tokio::select! {
-            result = serving => result,
-            () = overdue => Ok(()),
-        }
+        let (router, max_pool) = match self.token {
+            Some(token) => (router(token), MAX_API_POOL),
+            None => (probes(), MAX_MONITOR_POOL),
+        };
+        connections::serve(listener, router.with_state(shared), max_pool, node).await;
+        Ok(())
     }
 }
 
-fn probes() -> Router<Node> {
+fn probes() -> Router<Shared> {
     Router::new()
         .route("/healthz", get(routes::healthz))
         .route("/readyz", get(routes::readyz))
         .route("/metrics", get(routes::metrics))
 }
 
-fn router(token: blake3::Hash) -> Router<Node> {
+fn router(token: blake3::Hash) -> Router<Shared> {
     let unknown = async || {
         Failure::new(StatusCode::NOT_FOUND, "no_such_path", "no such path; see /openapi.json")
     };
+    let document = async || ([(header::CONTENT_TYPE, "application/json")], DOCUMENT.as_str());
     Router::new()
         .route("/v1/slots/{slot}", post(routes::advance_slot))
         .route("/v1/slots/{slot}/block", post(routes::publish))
@@ -165,17 +194,19 @@ fn router(token: blake3::Hash) -> Router<Node> {
         .route("/v1/status", get(routes::status))
         .route_layer(from_fn_with_state(token, authorise))
         .merge(probes())
-        .route("/openapi.json", get(async || Json(openapi())))
+        .route("/openapi.json", get(document))
         .fallback(unknown)
         .method_not_allowed_fallback(async || {
             let advice = "this path does not take that method; see /openapi.json";
             Failure::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", advice)
         })
-        .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+        // Bodies are read through a budget, which has its own limits.
+        .layer(DefaultBodyLimit::disable())
 }
 
 async fn authorise(
     State(token): State<blake3::Hash>,
+    Extension(connection): Extension<Arc<Connection>>,
     request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
@@ -188,11 +219,23 @@ async fn authorise(
                       with the contents of this node's token file";
         return Err(Failure::new(StatusCode::UNAUTHORIZED, "unauthorized", advice));
     }
-    Ok(next.run(request).await)
+    connection.trust();
+    tokio::select! {
+        biased;
+        () = connection.evicted() => Err(Failure::busy()),
+        response = next.run(request) => Ok(response),
+    }
+}
+
+/// Nothing here can panic halfway through a change, so a poisoned lock still guards a true state.
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

@@ -1,23 +1,27 @@
 //! One function for each request. Their comments and attributes are the OpenAPI document.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
-use axum::body::{Body, HttpBody};
-use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{FromRequest, Path, Query, Request, State};
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::sse::{self, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::stream;
 use serde::Deserialize;
-use swell_codec::{Buffer, Root};
+use swell_codec::Root;
 use swell_protocol::{Header, PublishError};
 use utoipa::{IntoParams, ToSchema};
 
+use super::Shared;
+use super::connections::Connection;
 use super::failure::Failure;
 use super::model::{Custody, Problem, ProvenChunk, Published};
+use crate::shed::Shed;
 use crate::{EpochFile, Error, Event, Node, Outcome, Status, ValidatorSet};
 
 /// Two slots.
@@ -26,6 +30,10 @@ const DEFAULT_DISPERSAL_TIMEOUT_MS: u64 = 12_000;
 /// The time in which a live block is promised.
 const DEFAULT_GET_TIMEOUT_MS: u64 = 2_000;
 
+/// Room for a roster of 10,000 validators.
+const MAX_JSON_BYTES: u64 = 8 << 20;
+
+type Client = Extension<Arc<Connection>>;
 type Reply<T> = Result<T, Failure>;
 type InPath<T> = Result<Path<T>, PathRejection>;
 type InQuery<T> = Result<Query<T>, QueryRejection>;
@@ -79,13 +87,18 @@ impl Patience {
     )
 )]
 pub async fn publish(
-    State(node): State<Node>,
+    State(Shared { node, uploads, .. }): State<Shared>,
+    Extension(client): Client,
     slot: InPath<u64>,
     query: InQuery<Wait>,
     body: Body,
 ) -> Reply<Json<Published>> {
     let (Path(slot), Query(query)) = (slot?, query?);
-    let publication = node.publish(slot, read_block(body, node.max_block_bytes()).await?).await?;
+    let max = node.max_block_bytes();
+    let too_large = |bytes| Error::from(PublishError::TooLarge { bytes, max }).into();
+    let (block, hold) = uploads.receive(body, client, max, too_large).await?;
+    let publication = node.publish(slot, block).await?;
+    drop(hold);
     let (root, layout) = (publication.root(), publication.commitment.layout());
     let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_DISPERSAL_TIMEOUT_MS));
     let epoch = publication.epoch.clone();
@@ -105,28 +118,6 @@ pub async fn publish(
     }))
 }
 
-/// Copies the body once, into a buffer of its declared length.
-async fn read_block(body: Body, max: u64) -> Reply<Bytes> {
-    let check = |bytes: u64| match bytes > max {
-        true => Err(Error::from(PublishError::TooLarge { bytes, max })),
-        false => Ok(bytes as usize),
-    };
-    // A body of unknown length goes to the heap, and one of known length where it will be coded.
-    let expected = check(body.size_hint().exact().unwrap_or(0))?;
-    let (mut block, mut filled, mut rest) = (Buffer::zeroed(expected), 0, Vec::new());
-    let mut parts = body.into_data_stream();
-    while let Some(part) = parts.next().await {
-        let part =
-            part.map_err(|_| Failure::bad_request("the block was cut short; send it again"))?;
-        match block.get_mut(filled..filled + part.len()) {
-            Some(place) => place.copy_from_slice(&part),
-            None => rest.extend_from_slice(&part),
-        }
-        filled = check((filled + part.len()) as u64)?;
-    }
-    Ok(if expected == 0 { rest.into() } else { block.freeze() })
-}
-
 /// Begin a slot
 ///
 /// For a chain that advances slots itself. Slots may be skipped; going back is ignored.
@@ -136,6 +127,7 @@ async fn read_block(body: Body, max: u64) -> Reply<Bytes> {
     params(("slot" = u64, Path)),
     responses(
         (status = 204),
+        (status = 400, body = Problem, description = "The slot is 2^63 or more"),
         (status = 409, body = Problem, description = "Slots follow the clock on this node"),
     )
 )]
@@ -153,22 +145,29 @@ pub async fn advance_slot(State(node): State<Node>, slot: InPath<u64>) -> Reply<
     request_body = EpochFile,
     responses(
         (status = 204),
-        (status = 400, body = Problem, description = "The set is malformed"),
-        (status = 409, body = Problem, description = "It does not follow the newest set, or 16 are waiting"),
+        (status = 400, body = Problem, description = "The set is malformed, or too large"),
+        (status = 409, body = Problem, description = "It does not follow the newest set, or the node holds too many"),
         (status = 507, body = Problem, description = "It is in use, but could not be saved"),
     )
 )]
 pub async fn set_validators(
-    State(node): State<Node>,
-    epoch: Result<Json<EpochFile>, JsonRejection>,
+    State(Shared { node, uploads, .. }): State<Shared>,
+    Extension(client): Client,
+    request: Request,
 ) -> Reply<StatusCode> {
-    node.set_validators(ValidatorSet::try_from(epoch?.0).map_err(Failure::bad_request)?).await?;
+    let (head, body) = request.into_parts();
+    let too_large = |_| Failure::bad_request(format!("send {MAX_JSON_BYTES} bytes at most"));
+    let (json, _hold) = uploads.receive(body, client, MAX_JSON_BYTES, too_large).await?;
+    let Json::<EpochFile>(epoch) =
+        Json::from_request(Request::from_parts(head, json.into()), &()).await?;
+    node.set_validators(ValidatorSet::try_from(epoch).map_err(Failure::bad_request)?).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Get a block
 ///
-/// The root need not have been announced yet. Missing is not final.
+/// The root need not have been announced yet. Missing is not final, and is never said of a block
+/// that this node holds.
 #[utoipa::path(
     get,
     path = "/v1/blocks/{root}",
@@ -177,15 +176,18 @@ pub async fn set_validators(
         (status = 200, body = [u8], content_type = "application/octet-stream"),
         (status = 404, body = Problem, description = "Missing: no verdict in time"),
         (status = 422, body = Problem, description = "Invalid: no block has this root"),
+        (status = 429, body = Problem, description = "Too many requests are waiting"),
+        (status = 503, body = Problem, description = "The node or its disk did not answer in time"),
     )
 )]
 pub async fn block(
-    State(node): State<Node>,
+    State(Shared { node, downloads, .. }): State<Shared>,
+    Extension(client): Client,
     root: InPath<Root>,
     query: InQuery<Patience>,
 ) -> Reply<Bytes> {
     match node.get(root?.0, query?.timeout()).await? {
-        Outcome::Available(bytes) => Ok(bytes),
+        Outcome::Available(bytes) => downloads.send(bytes, client),
         Outcome::Invalid(_) => Err(Failure::new(
             StatusCode::UNPROCESSABLE_ENTITY,
             "invalid",
@@ -227,7 +229,11 @@ pub async fn custody(State(node): State<Node>, root: InPath<Root>) -> Reply<Json
     get,
     path = "/v1/blocks/{root}/chunks/{index}",
     params(("root" = String, Path), ("index" = u32, Path)),
-    responses((status = 200, body = ProvenChunk), (status = 404, body = Problem))
+    responses(
+        (status = 200, body = ProvenChunk),
+        (status = 404, body = Problem, description = "This node does not keep the chunk"),
+        (status = 503, body = Problem, description = "The disk did not give it back just now"),
+    )
 )]
 pub async fn chunk(State(node): State<Node>, at: InPath<(Root, u32)>) -> Reply<Json<ProvenChunk>> {
     let Path((root, index)) = at?;
@@ -258,12 +264,13 @@ pub async fn chunk(State(node): State<Node>, at: InPath<(Root, u32)>) -> Reply<J
     )
 )]
 pub async fn evidence(
-    State(node): State<Node>,
+    State(Shared { node, downloads, .. }): State<Shared>,
+    Extension(client): Client,
     root: InPath<Root>,
     query: InQuery<Patience>,
 ) -> Reply<Bytes> {
     match node.get(root?.0, query?.timeout()).await? {
-        Outcome::Invalid(Some(evidence)) => Ok(evidence.to_bytes()),
+        Outcome::Invalid(Some(evidence)) => downloads.send(evidence.to_bytes(), client),
         Outcome::Invalid(None) => Err(Failure::missing("the evidence is gone; ask another node")),
         Outcome::Available(_) => Err(Failure::missing("there is no evidence: the block is valid")),
         Outcome::Missing => Err(Failure::missing("there is no verdict yet; ask again later")),
@@ -272,18 +279,30 @@ pub async fn evidence(
 
 /// Follow what happens, as server-sent events
 ///
-/// Each event's name is its `type`. A reader that falls behind gets `lagged`.
+/// Each event's name is its `type`. A reader that falls behind gets `lagged`, and one that stops
+/// reading is cut off.
 #[utoipa::path(
     get,
     path = "/v1/events",
-    responses((status = 200, body = Event, content_type = "text/event-stream"))
+    responses(
+        (status = 200, body = Event, content_type = "text/event-stream"),
+        (status = 429, body = Problem, description = "64 streams are open"),
+    )
 )]
-pub async fn events(State(node): State<Node>) -> Response {
-    let events = stream::unfold(node.events(), async |mut events| {
+pub async fn events(
+    State(Shared { node, event_streams, .. }): State<Shared>,
+    Extension(client): Client,
+) -> Reply<Response> {
+    let place = event_streams.try_acquire_owned().map_err(|_| {
+        node.0.shed.count(Shed::EventStream);
+        Failure::busy()
+    })?;
+    client.mark_streaming();
+    let events = stream::unfold((node.events(), place), async |(mut events, place)| {
         let event = events.next().await?;
-        Some((sse::Event::default().event(event.name()).json_data(&event), events))
+        Some((sse::Event::default().event(event.name()).json_data(&event), (events, place)))
     });
-    Sse::new(events).keep_alive(KeepAlive::default()).into_response()
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
 }
 
 /// Get the node's peers, lanes, blocks, custody and counters
@@ -315,6 +334,6 @@ pub async fn readyz(State(node): State<Node>) -> Reply<&'static str> {
 
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", security(()), responses((status = 200, body = String)))]
-pub async fn metrics(State(node): State<Node>) -> Reply<Response> {
-    Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], node.metrics().await?).into_response())
+pub async fn metrics(State(Shared { node, scrapes, .. }): State<Shared>) -> Reply<Response> {
+    Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], scrapes.fresh(&node).await?).into_response())
 }

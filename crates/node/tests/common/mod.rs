@@ -1,5 +1,7 @@
 //! Real nodes on loopback, whose slots the test advances. Slot `s` belongs to node `s % nodes`.
 
+#![allow(dead_code, reason = "each test binary uses its own part")]
+
 use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::time::Duration;

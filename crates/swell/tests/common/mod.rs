@@ -122,6 +122,10 @@ impl Running {
         Self(Some(command.stderr(std::fs::File::create(log).unwrap()).spawn().unwrap()))
     }
 
+    pub fn id(&self) -> u32 {
+        self.0.as_ref().unwrap().id()
+    }
+
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(self.0.as_ref().unwrap()), signal).unwrap();
     }

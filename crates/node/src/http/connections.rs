@@ -1,0 +1,305 @@
+//! Accepting connections, so that no crowd of them can use up descriptors or lock others out.
+//!
+//! A connection starts in the strangers' pool, and moves to the trusted pool with its first request
+//! that shows the token. A full pool never refuses a newcomer. It closes its quietest member instead,
+//! so merely holding connections open gains nothing, and a stranger can only displace strangers.
+
+use std::collections::HashMap;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use axum::Router;
+use futures_util::FutureExt;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::locked;
+use crate::Node;
+use crate::handle::MAX_TIMEOUT;
+use crate::shed::{Shed, ShedCounts};
+
+/// The most connections in each of the API's two pools: many times a backlog of 100 blocks.
+pub const MAX_API_POOL: usize = 2048;
+
+/// The most connections from monitors, of which an operator has a few.
+pub const MAX_MONITOR_POOL: usize = 64;
+
+/// A pool takes at most one in this many of the process's descriptors. Three pools then leave over
+/// a third of them to the disk and the rest.
+const DESCRIPTORS_PER_CONNECTION: u64 = 5;
+
+/// Accepting pauses when this many evicted connections have yet to close.
+const MAX_CLOSING: usize = 8;
+
+/// How long a client may take to send a request's head, or may leave a transfer standing still.
+/// That is far more than a live client on the same host needs.
+pub const STALL: Duration = Duration::from_secs(10);
+
+/// How long a trusted connection may be silent. It is longer than any request can wait.
+const TRUSTED_IDLE: Duration = MAX_TIMEOUT.saturating_add(Duration::from_secs(60));
+
+/// Requests to this API have a few short headers.
+const MAX_HEAD_BYTES: usize = 16 << 10;
+
+/// Each connection's buffer in each direction. A block moves in few system calls, and all
+/// strangers together can hold 256 MB at the very most.
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// After a failure to accept, which usually means no descriptors, trying again at once would spin.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Once the node has stopped, answers that are still being written get this long.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// One client's connection. Handlers find it among their request's extensions.
+pub struct Connection {
+    id: u64,
+    pools: Arc<Pools>,
+    activity: Mutex<Activity>,
+    evicted: watch::Sender<bool>,
+}
+
+struct Activity {
+    is_trusted: bool,
+    is_streaming: bool,
+    /// When it was accepted, or last took some of an answer. Bytes that it sends do not count, or a
+    /// request that drips in could last for ever.
+    active_at: Instant,
+    /// Since when it has taken nothing of an answer that is waiting.
+    blocked_since: Option<Instant>,
+}
+
+impl Connection {
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// Notes a request that has shown the token.
+    pub fn trust(self: &Arc<Self>) {
+        let mut activity = locked(&self.activity);
+        activity.active_at = Instant::now();
+        activity.is_streaming = false;
+        let was_trusted = std::mem::replace(&mut activity.is_trusted, true);
+        drop(activity);
+        if !was_trusted && locked(&self.pools.strangers).remove(&self.id).is_some() {
+            self.pools.admit(&self.pools.trusted, self, Shed::Connection);
+        }
+    }
+
+    /// Notes that it carries an event stream. Those are quiet by nature, so they are evicted last.
+    pub fn mark_streaming(&self) {
+        locked(&self.activity).is_streaming = true;
+    }
+
+    /// Closes the connection. A request that has no answer yet is first refused.
+    pub fn evict(&self) {
+        self.evicted.send_replace(true);
+    }
+
+    pub async fn evicted(&self) {
+        self.evicted.subscribe().wait_for(|&evicted| evicted).await.ok();
+    }
+
+    /// Returns once the client has been silent, or has not read, for too long.
+    async fn overdue(&self) -> Shed {
+        loop {
+            let (deadline, reason) = self.deadline();
+            let now = Instant::now();
+            if now >= deadline {
+                return reason;
+            }
+            // A write that blocks brings the deadline forward, but never to sooner than this.
+            sleep_until(deadline.min(now + STALL)).await;
+        }
+    }
+
+    fn deadline(&self) -> (Instant, Shed) {
+        let activity = locked(&self.activity);
+        match activity.blocked_since {
+            Some(since) => (since + STALL, Shed::SlowReader),
+            None if activity.is_trusted => (activity.active_at + TRUSTED_IDLE, Shed::Idle),
+            None => (activity.active_at + STALL, Shed::Idle),
+        }
+    }
+
+    fn note_write<T>(&self, outcome: Poll<T>) -> Poll<T> {
+        let mut activity = locked(&self.activity);
+        if outcome.is_ready() {
+            activity.active_at = Instant::now();
+            activity.blocked_since = None;
+        } else {
+            activity.blocked_since.get_or_insert_with(Instant::now);
+        }
+        outcome
+    }
+}
+
+type Pool = Mutex<HashMap<u64, Arc<Connection>>>;
+
+struct Pools {
+    capacity: usize,
+    strangers: Pool,
+    trusted: Pool,
+    shed: ShedCounts,
+}
+
+impl Pools {
+    fn admit(&self, pool: &Pool, newcomer: &Arc<Connection>, reason: Shed) {
+        let mut members = locked(pool);
+        if members.len() >= self.capacity {
+            let quietest = members.values().min_by_key(|member| {
+                let activity = locked(&member.activity);
+                (activity.is_streaming, activity.active_at)
+            });
+            if let Some(member) = quietest.map(|m| m.id).and_then(|id| members.remove(&id)) {
+                member.evict();
+                self.shed.count(reason);
+            }
+        }
+        members.insert(newcomer.id, newcomer.clone());
+    }
+}
+
+/// Serves `router` until the node stops, with at most `max_pool` connections in each pool.
+pub async fn serve(listener: TcpListener, router: Router, max_pool: usize, node: Node) {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let pools = Arc::new(Pools {
+        capacity: (descriptors / DESCRIPTORS_PER_CONNECTION).clamp(1, max_pool as u64) as usize,
+        strangers: Pool::default(),
+        trusted: Pool::default(),
+        shed: node.0.shed.clone(),
+    });
+    let mut tasks = JoinSet::new();
+    let accepting = async {
+        for id in 0.. {
+            while tasks.try_join_next().is_some() {}
+            let members = locked(&pools.strangers).len() + locked(&pools.trusted).len();
+            if tasks.len() >= members + MAX_CLOSING {
+                tasks.join_next().await;
+            }
+            let Ok((stream, _)) = listener.accept().await else {
+                pools.shed.count(Shed::Accept);
+                sleep(ACCEPT_PAUSE).await;
+                continue;
+            };
+            tasks.spawn(converse(Socket::admit(stream, id, &pools), router.clone(), node.clone()));
+            // A flood must not evict this connection before its first request has been read.
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        () = accepting => {}
+        () = node.stopped() => {}
+    }
+    drop(listener);
+    tokio::time::timeout(GRACE, tasks.join_all()).await.ok();
+}
+
+/// Answers one connection's requests.
+async fn converse(socket: Socket, router: Router, node: Node) {
+    let connection = socket.connection.clone();
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(connection.clone());
+        router.call(request)
+    });
+    let mut http = pin!(
+        http1::Builder::new()
+            .max_header_size(MAX_HEAD_BYTES)
+            .max_buf_size(BUFFER_BYTES)
+            .serve_connection(TokioIo::new(socket), service)
+    );
+    tokio::select! {
+        _ = &mut http => {}
+        reason = connection.overdue() => connection.pools.shed.count(reason),
+        // One more poll lets a waiting request write its refusal, if the socket has room.
+        () = connection.evicted() => drop(tokio::task::unconstrained(&mut http).now_or_never()),
+        () = node.stopped() => {
+            http.as_mut().graceful_shutdown();
+            http.await.ok();
+        }
+    }
+}
+
+/// A connection's stream. It reports how writes fare, and leaves its pool when it is dropped.
+struct Socket {
+    stream: TcpStream,
+    connection: Arc<Connection>,
+}
+
+impl Socket {
+    fn admit(stream: TcpStream, id: u64, pools: &Arc<Pools>) -> Self {
+        stream.set_nodelay(true).ok();
+        let activity = Mutex::new(Activity {
+            is_trusted: false,
+            is_streaming: false,
+            active_at: Instant::now(),
+            blocked_since: None,
+        });
+        let evicted = watch::Sender::new(false);
+        let connection = Arc::new(Connection { id, pools: pools.clone(), activity, evicted });
+        pools.admit(&pools.strangers, &connection, Shed::Stranger);
+        Self { stream, connection }
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        let Connection { id, pools, .. } = &*self.connection;
+        locked(&pools.strangers).remove(id);
+        locked(&pools.trusted).remove(id);
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let outcome = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        self.connection.note_write(outcome)
+    }
+
+    /// Otherwise hyper would copy each block into a buffer of its own.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

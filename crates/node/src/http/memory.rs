@@ -1,0 +1,175 @@
+//! The memory that requests' bodies and answers' blocks may hold.
+//!
+//! Each direction has a [`Budget`]. On loopback a block moves in a fraction of a second, so when a
+//! budget is used up, the connections that have held their part for seconds are closed. If there are
+//! none, the node really is busy, and the new request is refused.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::http::StatusCode;
+use bytes::Bytes;
+use futures_util::StreamExt;
+use swell_codec::Buffer;
+use tokio::time::{Instant, timeout};
+
+use super::connections::{Connection, STALL};
+use super::failure::Failure;
+use super::locked;
+use crate::Node;
+use crate::shed::{Shed, ShedCounts};
+
+/// Each budget has room for this many of the largest blocks: a chain moves one or two at a time.
+const BLOCKS: u64 = 8;
+
+/// Where blocks are small, it still has room for a few of the longest validator sets.
+const MIN_BYTES: u64 = 32 << 20;
+
+/// Memory that has been held for longer may be taken back. It is the time in which a block is due.
+const FAIR_HOLD: Duration = Duration::from_secs(2);
+
+/// A body moves to a buffer of its declared length once one part in this many has come. A false
+/// length then gains little, and little is copied twice.
+const EARNEST_PART: usize = 8;
+
+/// Bytes that connections hold.
+pub struct Budget {
+    limit: usize,
+    reason: Shed,
+    shed: ShedCounts,
+    buffers: Mutex<HashMap<Key, Charge>>,
+}
+
+/// Names a buffer, so that all the readers of one block are charged for it once.
+type Key = u64;
+
+#[derive(Default)]
+struct Charge {
+    bytes: usize,
+    holders: Vec<(Arc<Connection>, Instant)>,
+}
+
+/// One connection's use of one buffer, until this is dropped.
+pub struct Hold {
+    budget: Arc<Budget>,
+    key: Key,
+    connection: Arc<Connection>,
+    since: Instant,
+}
+
+impl Budget {
+    pub fn new(node: &Node, reason: Shed) -> Arc<Self> {
+        let limit = (BLOCKS * node.max_block_bytes()).max(MIN_BYTES) as usize;
+        Arc::new(Self { limit, reason, shed: node.0.shed.clone(), buffers: Mutex::default() })
+    }
+
+    fn hold(self: &Arc<Self>, key: Key, connection: Arc<Connection>) -> Hold {
+        let since = Instant::now();
+        locked(&self.buffers).entry(key).or_default().holders.push((connection.clone(), since));
+        Hold { budget: self.clone(), key, connection, since }
+    }
+
+    /// Charges for `bytes` until the connection has written them all.
+    pub fn send(self: &Arc<Self>, bytes: Bytes, to: Arc<Connection>) -> Result<Bytes, Failure> {
+        let hold = self.hold(bytes.as_ptr().addr() as Key, to);
+        hold.grow_to(bytes.len())?;
+        Ok(Bytes::from_owner(Held { bytes, _hold: hold }))
+    }
+
+    /// Reads a body of at most `max` bytes, and takes memory for it only as it arrives.
+    pub async fn receive(
+        self: &Arc<Self>,
+        body: Body,
+        from: Arc<Connection>,
+        max: u64,
+        too_large: impl Fn(u64) -> Failure,
+    ) -> Result<(Bytes, Hold), Failure> {
+        let check = |bytes| if bytes > max { Err(too_large(bytes)) } else { Ok(bytes as usize) };
+        let declared = body.size_hint().exact().map(check).transpose()?;
+        let hold = self.hold(from.id(), from);
+        let mut parts = body.into_data_stream();
+        let mut next_part = async || {
+            let part = timeout(STALL, parts.next()).await.map_err(|_| {
+                self.shed.count(Shed::SlowUpload);
+                let advice = "the body stopped arriving; send it again";
+                Failure::new(StatusCode::REQUEST_TIMEOUT, "timeout", advice)
+            })?;
+            let cut_short = |_| Failure::bad_request("the body was cut short; send it again");
+            part.transpose().map_err(cut_short)
+        };
+
+        let mut start = Vec::new();
+        let length = loop {
+            if let Some(length) = declared.filter(|length| start.len() >= length / EARNEST_PART) {
+                break length;
+            }
+            let Some(part) = next_part().await? else { return Ok((start.into(), hold)) };
+            hold.grow_to(check((start.len() + part.len()) as u64)?)?;
+            start.extend_from_slice(&part);
+        };
+
+        // This is where a block will be coded. The server holds a body to its declared length.
+        hold.grow_to(length)?;
+        let mut whole = Buffer::zeroed(length);
+        let mut filled = 0;
+        let mut next = Some(Bytes::from(start));
+        while let Some(part) = next {
+            let place = whole.get_mut(filled..filled + part.len());
+            place.ok_or_else(|| too_large(max + 1))?.copy_from_slice(&part);
+            filled += part.len();
+            drop(part);
+            next = next_part().await?;
+        }
+        Ok((whole.freeze(), hold))
+    }
+}
+
+impl Hold {
+    /// Makes room for the buffer to be this long.
+    fn grow_to(&self, bytes: usize) -> Result<(), Failure> {
+        let Budget { limit, reason, shed, buffers } = &*self.budget;
+        let mut buffers = locked(buffers);
+        loop {
+            let others = || buffers.iter().filter(|(key, _)| **key != self.key);
+            if others().map(|(_, charge)| charge.bytes).sum::<usize>() + bytes <= *limit {
+                // The charge is gone if this connection has itself been evicted.
+                let charge = buffers.get_mut(&self.key).ok_or_else(Failure::busy)?;
+                charge.bytes = charge.bytes.max(bytes);
+                return Ok(());
+            }
+            shed.count(*reason);
+            let held = others().filter(|(_, charge)| charge.bytes > 0);
+            let last_taken =
+                held.filter_map(|(key, charge)| Some((charge.holders.last()?.1, *key)));
+            let stalest = last_taken.min().filter(|(since, _)| since.elapsed() > FAIR_HOLD);
+            let (_, key) = stalest.ok_or_else(Failure::busy)?;
+            for (connection, _) in buffers.remove(&key).unwrap_or_default().holders {
+                connection.evict();
+            }
+        }
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let mut buffers = locked(&self.budget.buffers);
+        let Some(Charge { holders, .. }) = buffers.get_mut(&self.key) else { return };
+        holders.retain(|(other, since)| (other.id(), *since) != (self.connection.id(), self.since));
+        if holders.is_empty() {
+            buffers.remove(&self.key);
+        }
+    }
+}
+
+struct Held {
+    bytes: Bytes,
+    _hold: Hold,
+}
+
+impl AsRef<[u8]> for Held {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

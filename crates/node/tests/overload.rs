@@ -1,0 +1,326 @@
+//! Nodes that are asked too much, or cannot answer: they say so, and recover.
+
+mod common;
+
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use common::{Cluster, PATIENCE, block, eventually};
+use swell_node::{Answer, Builder, Clock, Node, Outcome, Root, Turns};
+use swell_protocol::wire::Packet;
+use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};
+use swell_store::{Directory, Disk, File, Lock};
+use tokio::task::JoinSet;
+
+/// What the test does to a node's network thread and disk, and what it sees of them.
+#[derive(Debug, Default)]
+struct Controls {
+    network_hangs: AtomicBool,
+    reads_hang: AtomicBool,
+    reads_fail: AtomicBool,
+    hanging_reads: AtomicUsize,
+    /// Each root that the protocol was told to fetch, and for how long.
+    fetches: Mutex<Vec<(Root, Duration)>>,
+}
+
+/// Ends every hang when the test does, so that a failure is reported and does not hang too.
+struct Release(Arc<Controls>);
+
+impl Drop for Release {
+    fn drop(&mut self) {
+        self.0.network_hangs.store(false, SeqCst);
+        self.0.reads_hang.store(false, SeqCst);
+    }
+}
+
+fn hang_while(flag: &AtomicBool) {
+    while flag.load(SeqCst) {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[derive(Debug)]
+struct Controlled<T>(T, Arc<Controls>);
+
+impl Engine for Controlled<Swarm> {
+    fn handle(&mut self, now: Time, input: Input) {
+        if let Input::Fetch(root, until) = input {
+            self.1.fetches.lock().unwrap().push((root, until - now));
+            hang_while(&self.1.network_hangs);
+        }
+        self.0.handle(now, input);
+    }
+
+    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        self.0.poll_transmit(now)
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.0.poll_output()
+    }
+
+    fn deadline(&self) -> Time {
+        self.0.deadline()
+    }
+
+    fn swarm(&self) -> &Swarm {
+        &self.0
+    }
+}
+
+impl Disk for Controlled<Directory> {
+    fn lock(&self) -> io::Result<Lock> {
+        self.0.lock()
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(Controlled(self.0.open(name)?, self.1.clone())))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(Controlled(self.0.create(name)?, self.1.clone())))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
+    }
+}
+
+impl File for Controlled<Box<dyn File>> {
+    fn bytes(&self) -> io::Result<u64> {
+        self.0.bytes()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.1.hanging_reads.fetch_add(1, SeqCst);
+        hang_while(&self.1.reads_hang);
+        self.1.hanging_reads.fetch_sub(1, SeqCst);
+        if self.1.reads_fail.load(SeqCst) {
+            return Err(rustix::io::Errno::MFILE.into());
+        }
+        self.0.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+
+    fn truncate(&self, bytes: u64) -> io::Result<()> {
+        self.0.truncate(bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+/// A lone validator that has one block on its disk, and none in memory.
+struct Holder {
+    controls: Arc<Controls>,
+    _release: Release,
+    node: Node,
+    root: Root,
+    bytes: Bytes,
+    _cluster: Cluster,
+}
+
+async fn holder() -> Holder {
+    let cluster = Cluster::new(1);
+    let bytes = block(1, 20_000);
+    let node = cluster.start().await.remove(0);
+    let commitment = node.publish(0, bytes.clone()).await.unwrap().commitment;
+    let root = commitment.root();
+    eventually(async || node.custody(root).unwrap().len() >= commitment.layout().k()).await;
+    node.shutdown().await;
+
+    let controls = Arc::new(Controls::default());
+    let disk = Controlled(Directory::new(cluster.data_dir(0)).unwrap(), controls.clone());
+    let for_engine = controls.clone();
+    let builder = cluster.builder(0).slot(10).disk(Arc::new(disk));
+    let node = builder.wrap_engine(|swarm| Box::new(Controlled(swarm, for_engine))).start();
+    let node = node.unwrap();
+    node.ready().await.unwrap();
+    Holder { _release: Release(controls.clone()), controls, node, root, bytes, _cluster: cluster }
+}
+
+fn absent(number: u32) -> Root {
+    Root::from_bytes(*blake3::hash(&number.to_be_bytes()).as_bytes())
+}
+
+#[tokio::test]
+async fn gets_of_absent_roots_do_not_crowd_out_a_block_on_the_disk() {
+    for abandoned in [true, false] {
+        let Holder { node, root, bytes, .. } = &holder().await;
+        let mut gets = JoinSet::new();
+        for number in 0..5000 {
+            let node = node.clone();
+            gets.spawn(async move { node.get(absent(number), Duration::MAX).await });
+        }
+        assert!(gets.join_next().await.unwrap().unwrap().is_err(), "some are refused");
+        if abandoned {
+            gets.shutdown().await;
+        }
+        assert!(node.get(*root, PATIENCE).await.unwrap() == Outcome::Available(bytes.clone()));
+    }
+}
+
+#[tokio::test]
+async fn a_fetch_is_a_short_lease_that_only_a_waiting_client_renews() {
+    let Holder { node, controls, .. } = &holder().await;
+    let leases = |root| {
+        let fetches = controls.fetches.lock().unwrap();
+        assert!(fetches.iter().all(|(_, lease)| *lease <= Duration::from_secs(2)));
+        fetches.iter().filter(|(fetched, _)| *fetched == root).count()
+    };
+    for root in [absent(0), absent(1)] {
+        tokio::select! {
+            outcome = node.get(root, Duration::MAX) => panic!("{outcome:?}"),
+            () = eventually(async || leases(root) >= 3) => {}
+        }
+    }
+    assert!(leases(absent(0)) <= 4, "the abandoned get was renewed beside the other");
+}
+
+#[tokio::test]
+async fn a_hung_network_thread_is_an_error_and_not_a_missing_block() {
+    let Holder { node, controls, root, bytes, .. } = &holder().await;
+    controls.network_hangs.store(true, SeqCst);
+    for timeout_ms in [0, 400] {
+        let outcome = node.get(*root, Duration::from_millis(timeout_ms)).await;
+        assert!(outcome.is_err(), "{outcome:?}");
+    }
+    controls.network_hangs.store(false, SeqCst);
+    assert!(node.get(*root, PATIENCE).await.unwrap() == Outcome::Available(bytes.clone()));
+}
+
+#[tokio::test]
+async fn a_slow_disk_is_an_error_and_not_a_missing_block_and_a_vote_waits_it_out() {
+    let Holder { node, controls, root, bytes, .. } = &holder().await;
+    controls.reads_hang.store(true, SeqCst);
+    let impatient = async {
+        for timeout_ms in [0, 3000] {
+            let outcome = node.get(*root, Duration::from_millis(timeout_ms)).await;
+            assert!(outcome.is_err(), "{outcome:?}");
+        }
+        controls.reads_hang.store(false, SeqCst);
+    };
+    let (verdict, ()) = tokio::join!(node.verdict(*root), impatient);
+    assert!(matches!(verdict, Ok(Answer::Available(found)) if found == bytes));
+}
+
+#[tokio::test]
+async fn a_failed_read_is_an_error_and_not_a_missing_block_or_chunk() {
+    let Holder { node, controls, root, bytes, .. } = &holder().await;
+    let index = node.custody(*root).unwrap().iter().next().unwrap();
+    controls.reads_fail.store(true, SeqCst);
+    assert!(node.chunk(*root, index).await.unwrap_err().is_transient());
+    for timeout_ms in [0, 1000] {
+        let outcome = node.get(*root, Duration::from_millis(timeout_ms)).await;
+        assert!(outcome.unwrap_err().is_transient());
+    }
+    controls.reads_fail.store(false, SeqCst);
+    assert!(node.get(*root, PATIENCE).await.unwrap() == Outcome::Available(bytes.clone()));
+}
+
+/// A busy machine may need more than the grace, and then the node must say so.
+#[tokio::test]
+async fn a_get_that_will_not_wait_is_never_told_that_a_block_on_the_disk_is_missing() {
+    eventually(async || {
+        let Holder { node, root, bytes, .. } = &holder().await;
+        let outcome = node.get(*root, Duration::ZERO).await;
+        outcome.map(|outcome| assert!(outcome == Outcome::Available(bytes.clone()))).is_ok()
+    })
+    .await;
+}
+
+#[test]
+fn reads_that_hang_leave_threads_for_publishing() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.max_blocking_threads(8).enable_all().build().unwrap().block_on(async {
+        let Holder { node, controls, root, .. } = &holder().await;
+        let index = node.custody(*root).unwrap().iter().next().unwrap();
+        controls.reads_hang.store(true, SeqCst);
+        let mut reads = JoinSet::new();
+        for _ in 0..100 {
+            let (node, root) = (node.clone(), *root);
+            reads.spawn(async move { node.chunk(root, index).await });
+        }
+        eventually(async || controls.hanging_reads.load(SeqCst) > 0).await;
+        let publishing = tokio::time::timeout(PATIENCE, node.publish(10, "a block"));
+        publishing.await.expect("it found no thread").unwrap();
+        assert!(reads.join_all().await.iter().all(Result::is_err));
+    });
+}
+
+#[tokio::test]
+async fn epochs_in_the_past_do_not_pile_up() {
+    let cluster = Cluster::new(1);
+    let node = cluster.builder(0).slot(1_000_000).start().unwrap();
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    for first_slot in 1..400 {
+        node.set_validators(set(first_slot)).await.ok();
+    }
+    assert!(node.status().await.unwrap().roster.epochs.len() < 300);
+    node.advance_slot(1_000_001).await.unwrap();
+    node.set_validators(set(1_000_010)).await.unwrap();
+}
+
+#[tokio::test]
+async fn sets_and_slots_that_are_too_large_are_refused() {
+    let cluster = Cluster::new(1);
+    let node = cluster.builder(0).start().unwrap();
+    let strangers = |numbers: std::ops::Range<u32>| -> Vec<_> {
+        let key = |number| swell_node::PublicKey(*absent(number).as_bytes());
+        let template = &cluster.validators[0];
+        numbers.map(|n| swell_node::Validator { key: key(n), ..template.clone() }).collect()
+    };
+    let mut wordy = cluster.validators.clone();
+    wordy[0].region = Some("x".repeat(1 << 20));
+    for set in [
+        Cluster::set(u64::MAX, &cluster.validators),
+        Cluster::set(10, &wordy),
+        Cluster::set(10, &strangers(0..10_001)),
+        Cluster::set(10, &cluster.validators).taking(Turns::Listed(vec![0; 2_000_000])),
+    ] {
+        assert!(node.set_validators(set).await.is_err());
+    }
+    assert!(node.advance_slot(u64::MAX).await.is_err());
+
+    let mut taken = 0;
+    for round in 0..8 {
+        let fresh = strangers(round * 10_000..(round + 1) * 10_000);
+        let set = Cluster::set(1000 + u64::from(round), &fresh);
+        taken += u32::from(node.set_validators(set).await.is_ok());
+    }
+    assert_eq!(taken, 4, "a node remembers every key that it was ever given");
+}
+
+#[test]
+fn settings_out_of_range_are_refused() {
+    let cluster = Cluster::new(1);
+    let mistakes: [fn(Builder) -> Builder; 8] = [
+        |builder| builder.slot_duration(Duration::ZERO),
+        |builder| builder.slot_duration(Duration::MAX).genesis_unix_ms(0),
+        |builder| builder.tick(Duration::MAX),
+        |builder| builder.slot(u64::MAX),
+        |builder| builder.coding_threads(5000),
+        |builder| builder.clock(Clock::stretched(0.0)),
+        |builder| builder.clock(Clock::stretched(-1.0)),
+        |builder| builder.clock(Clock::stretched(f64::NAN)),
+    ];
+    for mistake in mistakes {
+        let refusal = mistake(cluster.builder(0)).start().map(drop).unwrap_err().to_string();
+        assert!(refusal.contains("out of range"), "{refusal}");
+    }
+}

@@ -1,0 +1,242 @@
+//! Clients that take too much, against a real process with few descriptors.
+
+#![cfg(target_os = "linux")]
+
+mod common;
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+use std::time::Duration;
+
+use common::{Network, Running, eventually};
+use serde_json::Value;
+
+const MAX_BLOCK_BYTES: usize = 12_000_000;
+
+/// More connections than the node has descriptors.
+const CROWD: usize = 400;
+
+/// One validator, whose slots the test advances.
+struct Alone {
+    process: Running,
+    network: Network,
+    token: String,
+}
+
+#[derive(Debug)]
+struct Reply {
+    status: u16,
+    head: String,
+    body: Vec<u8>,
+}
+
+impl Alone {
+    fn start() -> Self {
+        Self::with_limit("-n 256")
+    }
+
+    fn with_limit(limit: &str) -> Self {
+        let network = Network::init(1, "");
+        network.edit_roster(|roster| {
+            roster.genesis_unix_ms = None;
+            roster.max_block_bytes = MAX_BLOCK_BYTES as u64;
+        });
+        let script = format!("ulimit {limit} && exec \"$0\" run --config \"$1\"");
+        let mut command = Command::new("sh");
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_swell")]);
+        let process = Running::spawn(command.arg(network.path("net/validator-0/config.toml")));
+        network.succeeds("status --wait-ready 60 @0");
+        let token = std::fs::read_to_string(network.path("net/validator-0/token")).unwrap();
+        Self { process, network, token: token.trim().into() }
+    }
+
+    fn connect(&self) -> TcpStream {
+        let stream = TcpStream::connect(("127.0.0.1", self.network.port)).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        stream
+    }
+
+    /// Sends the head of a request, with the token.
+    fn begin(&self, request: &str, headers: &str) -> TcpStream {
+        let mut stream = self.connect();
+        let token = &self.token;
+        let head = format!("{request} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n{headers}\r\n");
+        stream.write_all(head.as_bytes()).unwrap();
+        stream
+    }
+
+    fn call(&self, request: &str, body: &[u8]) -> Option<Reply> {
+        let mut stream = self.begin(request, &format!("Content-Length: {}\r\n", body.len()));
+        stream.write_all(body).ok();
+        read_reply(&stream)
+    }
+
+    /// Repeats a request for as long as the node says that it is overloaded.
+    fn insist(&self, request: &str, body: &[u8]) -> Vec<u8> {
+        let mut last = None;
+        eventually(request, || {
+            last = self.call(request, body).filter(|reply| ![429, 503].contains(&reply.status));
+            last.is_some()
+        });
+        let reply = last.unwrap();
+        assert!(reply.status < 300, "{request}: {}", reply.head);
+        reply.body
+    }
+
+    fn json(&self, request: &str, body: &[u8]) -> Value {
+        serde_json::from_slice(&self.insist(request, body)).unwrap()
+    }
+
+    /// Publishes a block, waits until some of it is in custody, and gives its path.
+    fn publish(&self, slot: u8, bytes: usize) -> String {
+        self.insist(&format!("POST /v1/slots/{slot}"), b"");
+        let published = self.json(&format!("POST /v1/slots/{slot}/block"), &vec![slot; bytes]);
+        let path = format!("/v1/blocks/{}", published["root"].as_str().unwrap());
+        eventually("custody", || self.first_chunk(&path).is_some());
+        path
+    }
+
+    fn first_chunk(&self, path: &str) -> Option<u64> {
+        self.json(&format!("GET {path}/custody"), b"")["chunks"][0].as_u64()
+    }
+
+    fn shed(&self, reason: &str) -> u64 {
+        self.json("GET /v1/status", b"")["counters"]["shed"][reason].as_u64().unwrap_or(0)
+    }
+
+    /// The numbers on one line of a file in the process's folder of `/proc`.
+    fn proc_numbers(&self, file: &str, label: &str) -> Vec<usize> {
+        let text = std::fs::read_to_string(format!("/proc/{}/{file}", self.process.id())).unwrap();
+        let line = text.lines().find(|line| line.starts_with(label)).unwrap();
+        line.split_whitespace().filter_map(|word| word.parse().ok()).collect()
+    }
+
+    fn resident_bytes(&self) -> usize {
+        self.proc_numbers("status", "VmRSS")[0] * 1024
+    }
+}
+
+/// Gives nothing if the connection ends before the reply does.
+fn read_reply(stream: &TcpStream) -> Option<Reply> {
+    let mut reader = BufReader::new(stream);
+    let lines = reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+    let head = lines.collect::<Vec<_>>().join("\n").to_lowercase();
+    let status = head.split(' ').nth(1)?.parse().ok()?;
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+    let mut body = vec![0; length.map_or(0, |length| length.parse().unwrap())];
+    reader.read_exact(&mut body).ok()?;
+    Some(Reply { status, head, body })
+}
+
+#[test]
+fn idle_strangers_take_neither_the_api_nor_the_disk_from_the_tokens_holder() {
+    let node = Alone::start();
+    let path = node.publish(1, 100_000);
+    let chunk = format!("GET {path}/chunks/{}", node.first_chunk(&path).unwrap());
+    let mut old_connection = node.begin("GET /v1/status", "");
+    assert_eq!(read_reply(&old_connection).unwrap().status, 200);
+
+    let _strangers: Vec<_> = (0..CROWD).map(|_| node.connect()).collect();
+    assert_eq!(node.call(&chunk, b"").expect("a new connection is served").status, 200);
+    write!(old_connection, "{chunk} HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", node.token)
+        .unwrap();
+    assert_eq!(read_reply(&old_connection).unwrap().status, 200);
+    node.publish(50, 100_000);
+    assert!(node.shed("stranger") > 0);
+}
+
+#[test]
+fn a_crowd_that_waits_for_absent_roots_makes_way_and_is_told_why() {
+    let node = Alone::start();
+    let path = node.publish(1, 100_000);
+    let events = node.begin("GET /v1/events", "");
+    assert_eq!(read_reply(&events).unwrap().status, 200);
+    let wait = |root| node.begin(&format!("GET /v1/blocks/{root:064x}?timeout_ms=600000"), "");
+    let crowd: Vec<_> = (0..CROWD).map(wait).collect();
+
+    let reply = node.call(&format!("GET {path}?timeout_ms=50000"), b"").expect("it is served");
+    assert!(reply.body == [1; 100_000], "{}", reply.head);
+    let refusal = read_reply(&crowd[0]).unwrap();
+    assert!(refusal.status == 429 && refusal.head.contains("retry-after: 1"), "{}", refusal.head);
+    assert!(node.shed("connection") > 0);
+    node.publish(2, 1000);
+    let mut lines = BufReader::new(events).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("\"slot\":2")), "the event stream was cut");
+}
+
+#[test]
+fn the_soft_limit_on_descriptors_is_raised() {
+    let limits = Alone::with_limit("-S -n 256").proc_numbers("limits", "Max open files");
+    assert!(limits[0] > 256, "{limits:?}");
+}
+
+#[test]
+fn a_request_that_never_ends_is_ended() {
+    let node = Alone::start();
+    let mut silent = node.connect();
+    let mut half_a_head = node.connect();
+    half_a_head.write_all(b"GET /healthz HTTP/1.1\r\n").unwrap();
+    let no_body = node.begin("POST /v1/slots/0/block", "Content-Length: 1000\r\n");
+    assert_eq!(silent.read(&mut [0]).unwrap(), 0);
+    assert_eq!(half_a_head.read(&mut [0]).unwrap(), 0);
+    assert_eq!(read_reply(&no_body).unwrap().status, 408);
+    assert_eq!([node.shed("idle"), node.shed("slow_upload")], [2, 1]);
+}
+
+#[test]
+fn an_upload_takes_no_memory_before_its_bytes_come() {
+    let node = Alone::start();
+    let before = node.resident_bytes();
+    let headers = format!("Content-Length: {MAX_BLOCK_BYTES}\r\nExpect: 100-continue\r\n");
+    let uploads: Vec<_> = (0..40).map(|_| node.begin("POST /v1/slots/9/block", &headers)).collect();
+    for upload in &uploads {
+        assert_eq!(read_reply(upload).unwrap().status, 100);
+    }
+    // The node may meanwhile have got memory ready for its own turn.
+    assert!(node.resident_bytes() < before + 8 * MAX_BLOCK_BYTES);
+    node.publish(1, MAX_BLOCK_BYTES);
+}
+
+#[test]
+fn unfinished_uploads_share_a_budget_and_make_way() {
+    let node = Alone::start();
+    let before = node.resident_bytes();
+    let nearly_all = vec![1; MAX_BLOCK_BYTES - 1];
+    let upload = |_| {
+        let headers = format!("Content-Length: {MAX_BLOCK_BYTES}\r\n");
+        let mut stream = node.begin("POST /v1/slots/9/block", &headers);
+        stream.write_all(&nearly_all).ok();
+        stream
+    };
+    let _uploads: Vec<_> = (0..40).map(upload).collect();
+    assert!(node.resident_bytes() < before + 24 * MAX_BLOCK_BYTES);
+    node.publish(1, MAX_BLOCK_BYTES);
+    assert!(node.shed("upload_memory") > 0);
+}
+
+#[test]
+fn readers_that_never_read_cannot_pin_every_block() {
+    let node = Alone::start();
+    let mut readers = Vec::new();
+    for slot in 1..=12 {
+        let get = format!("GET {}?timeout_ms=50000", node.publish(slot, MAX_BLOCK_BYTES));
+        let reader = node.begin(&get, "");
+        reader.peek(&mut [0]).unwrap();
+        readers.push(reader);
+        assert!(node.insist(&get, b"") == vec![slot; MAX_BLOCK_BYTES]);
+    }
+    let served = readers.iter().filter_map(read_reply).filter(|reply| reply.status == 200);
+    assert!(served.count() <= 8);
+    assert!(node.shed("download_memory") + node.shed("slow_reader") > 0);
+}
+
+#[test]
+fn event_streams_are_limited_and_a_closed_one_frees_its_place() {
+    let node = Alone::with_limit("-n 1024");
+    let streams: Vec<_> = (0..100).map(|_| node.begin("GET /v1/events", "")).collect();
+    let refused = streams.iter().filter(|stream| read_reply(stream).unwrap().status == 429);
+    assert_eq!([refused.count() as u64, node.shed("event_stream")], [36, 36]);
+    drop(streams);
+    node.insist("GET /v1/events", b"");
+}
