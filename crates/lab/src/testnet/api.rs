@@ -117,7 +117,10 @@ impl Api {
                 }
                 return Ok(comparison.finish());
             }
-            StatusCode::NOT_FOUND => Answer::Missing,
+            // An overloaded node, too, has ended the call with no verdict.
+            StatusCode::NOT_FOUND
+            | StatusCode::TOO_MANY_REQUESTS
+            | StatusCode::SERVICE_UNAVAILABLE => Answer::Missing,
             StatusCode::UNPROCESSABLE_ENTITY => Answer::Invalid,
             _ => return refusal(response).await,
         };
