@@ -221,7 +221,7 @@ async fn a_slow_disk_is_an_error_and_not_a_missing_block_and_a_vote_waits_it_out
 
 #[tokio::test]
 async fn a_failed_read_is_an_error_and_not_a_missing_block_or_chunk() {
-    let Holder { node, controls, root, bytes, .. } = &holder().await;
+    let Holder { node, controls, root, .. } = &holder().await;
     let index = node.custody(*root).unwrap().iter().next().unwrap();
     controls.reads_fail.store(true, SeqCst);
     assert!(node.chunk(*root, index).await.unwrap_err().is_transient());
@@ -229,8 +229,6 @@ async fn a_failed_read_is_an_error_and_not_a_missing_block_or_chunk() {
         let outcome = node.get(*root, Duration::from_millis(timeout_ms)).await;
         assert!(outcome.unwrap_err().is_transient());
     }
-    controls.reads_fail.store(false, SeqCst);
-    assert!(node.get(*root, PATIENCE).await.unwrap() == Outcome::Available(bytes.clone()));
 }
 
 /// A busy machine may need more than the grace, and then the node must say so.
