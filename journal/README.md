@@ -28,4 +28,5 @@ lost can be run from [bench/experiments/](../bench/experiments).
 
 - [Emulated links](emulated-links.md), and [the simulator](simulator.md).
 - [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
+- [A search that also draws chains and clients](wider-search.md).
 - [Faults on separate machines](faults-on-machines.md), and [the soak](soak.md).

@@ -162,8 +162,11 @@ impl Engine for Probed {
             }
             Input::Publish(slot, block) => {
                 let id = BlockId { slot: *slot, root: block.commitment().root() };
-                self.own.truncate(RECENT - 1);
-                self.own.push_front((id, None));
+                // A block that is published again must not be counted twice.
+                if self.own.iter().all(|(own, _)| *own != id) {
+                    self.own.truncate(RECENT - 1);
+                    self.own.push_front((id, None));
+                }
             }
             _ => {}
         }

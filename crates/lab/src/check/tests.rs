@@ -1,10 +1,11 @@
 //! Each predicate is shown to hold on a good history, and to fail on one with a planted fault.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::{Status, check};
 use crate::history::{Answer, Digest, Event, Found, History, Record, Run, Runner};
-use crate::plan::{Action, Conduct, Direction, DiskFault, DiskState, Overrides, Plan};
+use crate::plan::{Action, Conduct, Direction, DiskFault, DiskState, Epoch, Overrides, Plan};
 use crate::scenario::Scenario;
 use crate::summary::Summary;
 
@@ -461,4 +462,65 @@ fn parts_from_several_machines_merge_into_the_same_history() {
     assert_eq!(merged.records.len(), script.records.len());
     assert!(script.records.iter().all(|record| merged.records.contains(record)));
     assert!(check(&merged).complete);
+}
+
+#[test]
+fn only_the_proposer_may_publish_and_only_the_same_bytes_again() {
+    for (node, other_bytes, broken) in [(0, false, false), (0, true, true), (1, false, true)] {
+        let mut script = Script::calm();
+        script.add(9.0, node, Event::ExtraPublish { block: 0, other_bytes, accepted: false });
+        assert_eq!(script.broken(), NONE);
+        script.add(9.0, node, Event::ExtraPublish { block: 0, other_bytes, accepted: true });
+        assert_eq!(script.broken() == ["Sign"], broken);
+    }
+}
+
+#[test]
+fn a_member_that_lags_is_owed_a_block_only_once_it_has_caught_up() {
+    for (held_s, broken) in [(40.0, &NONE[..]), (45.0, &["P2c"])] {
+        let mut script = Script::calm();
+        script.forget(5).apply(1.0, 5, Action::Lag).apply(30.0, 5, Action::CatchUp);
+        script.ask(5, T0, held_s, script.available);
+        assert_eq!(script.broken(), broken);
+    }
+}
+
+#[test]
+fn a_client_that_gives_up_excuses_its_node_only_before_the_deadline() {
+    for (after_s, broken) in [(1.0, &NONE[..]), (3.0, &["P2a"])] {
+        let mut script = Script::calm();
+        script.forget(5);
+        script.add(T0, 5, Event::GetStart { root: script.root, timeout_s: 4.0 });
+        script.apply(T0 + after_s, 5, Action::GiveUp);
+        assert_eq!(script.broken(), broken);
+    }
+}
+
+#[test]
+fn a_node_is_owed_a_block_from_when_it_knows_the_epoch() {
+    for (held_s, broken) in [(30.0, &NONE[..]), (35.0, &["P2c"])] {
+        let mut script = Script::calm();
+        let plan = &mut script.run.plan;
+        let mut told_at = vec![Duration::ZERO; NODES];
+        told_at[5] = Duration::from_secs(20);
+        plan.epochs.push(Epoch { first_slot: plan.first_slot, told_at, ..plan.epochs[0].clone() });
+        script.forget(5);
+        script.ask(5, T0, held_s, script.available);
+        assert_eq!(script.broken(), broken);
+    }
+}
+
+#[test]
+fn a_superseded_block_is_not_owed_on_time_but_is_owed_from_custody() {
+    for (held_s, broken) in [(15.0, &NONE[..]), (25.0, &["P2c"])] {
+        let mut script = Script::calm();
+        let plan = &mut script.run.plan;
+        plan.epochs.push(Epoch { first_slot: plan.first_slot, ..plan.epochs[0].clone() });
+        plan.blocks[0].superseded = true;
+        script.forget(5);
+        script.ask(5, T0, held_s, script.available);
+        assert_eq!(script.broken(), broken);
+        script.records.retain(|record| !matches!(record.event, Event::CustodyAck { .. }));
+        assert_eq!(script.broken(), NONE);
+    }
 }

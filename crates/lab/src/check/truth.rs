@@ -102,6 +102,15 @@ pub(super) fn consistent_is_never_invalid(facts: &Facts) -> Verdict {
     verdict
 }
 
+/// Whether a node's clock had leapt past the end of a block's retention while it was asked for it.
+fn seems_expired(facts: &Facts, root: &RootFacts, node: usize, report: &Report) -> bool {
+    let Some(origin) = root.origin else { return false };
+    facts.lives[node].during(report.asked_s, report.t_s).any(|state| {
+        let ahead_s = state.clock_ahead_ms as f64 / 1e3;
+        ahead_s > 0.0 && report.t_s + ahead_s > facts.expiry_s(origin.block)
+    })
+}
+
 pub(super) fn invalid_is_final(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P3e", "a node that said invalid says nothing else");
     for (&root, said) in &facts.roots {
@@ -113,7 +122,9 @@ pub(super) fn invalid_is_final(facts: &Facts) -> Verdict {
                 if let Some(invalid_s) = invalid_s {
                     // A "missing" may have been on its way to the client already.
                     let crossed = report.answer == Answer::Missing && report.asked_s < invalid_s;
-                    verdict.case(report.answer == Answer::Invalid || crossed, || {
+                    let forgotten = report.answer == Answer::Missing
+                        && seems_expired(facts, said, node, report);
+                    verdict.case(report.answer == Answer::Invalid || crossed || forgotten, || {
                         let (name, t_s) = (facts.name(root), report.t_s);
                         format!("validator {node} changed its verdict on {name} at {t_s:.2} s")
                     });

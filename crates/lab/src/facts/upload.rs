@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Facts;
 use crate::history::TRAFFIC_WINDOW_S;
-use crate::plan::{Condition, DiskFault};
+use crate::plan::{Action, Condition, DiskFault};
 
 /// How far the proposer's own counters may be from the shaper's.
 const COUNTER_TOLERANCE: f64 = 0.02;
@@ -34,8 +34,12 @@ impl Facts<'_> {
         let mut returns = self.lives.iter().flat_map(|life| life.spans(can_keep_custody));
         let restoring = returns.any(|live| recent.contains(&live.start));
         let has_liars = self.plan.validators.iter().any(|v| v.adversary.is_some());
+        // So do nodes whose clients have given up, and a block that is published again is sent again.
+        let mut steps = self.plan.steps.iter().filter(|step| step.at.as_secs_f64() < recent.end);
+        let has_odd_clients =
+            steps.any(|step| matches!(step.action, Action::GiveUp | Action::Publish { .. }));
         Some(match (publish.counters, shares_window(self, block)) {
-            (Some((own, other)), shared) if shared || has_liars || restoring => {
+            (Some((own, other)), shared) if shared || has_liars || restoring || has_odd_clients => {
                 let agree =
                     (own + other).abs_diff(egress) as f64 <= COUNTER_TOLERANCE * egress as f64;
                 // An equivocator's further roots are sent from outside its node, and not counted.

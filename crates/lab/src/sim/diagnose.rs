@@ -142,7 +142,7 @@ fn pairs(window: &Window) -> Vec<Pair> {
         let since = |t_s: Option<f64>| t_s.map_or(never, |t_s| t_s - start_s);
         for Record { t_s, event, .. } in window.machines[validator].client.records.iter().rev() {
             match *event {
-                Event::GetEnd { root, answer } if Some(root) == wanted => {
+                Event::GetEnd { root, answer } if Some(root) == wanted && *t_s >= start_s => {
                     pair.delivered_s =
                         since((answer != Answer::Missing).then_some(*t_s)).min(pair.delivered_s);
                 }

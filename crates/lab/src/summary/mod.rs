@@ -325,10 +325,11 @@ fn block_summary(facts: &Facts, index: usize) -> BlockSummary {
 fn two_thirds_stake_s(facts: &Facts, block: usize) -> f64 {
     let stake = |validator: usize| u128::from(facts.plan.validators[validator].stake);
     let (proposer, start_s) = (facts.plan.blocks[block].proposer, facts.publishes[block].start_s);
+    let due_s = facts.plan.blocks[block].at.as_secs_f64();
     let dialogues = facts.root_of(block).into_iter().flat_map(|said| &said.dialogues);
     let mut arrivals: Vec<_> = dialogues
         .filter(|&(&validator, _)| validator != proposer)
-        .filter_map(|(&validator, dialogue)| Some((dialogue.first_available_s(0.0)?, validator)))
+        .filter_map(|(&validator, dialogue)| Some((dialogue.first_available_s(due_s)?, validator)))
         .chain([(start_s, proposer)])
         .collect();
     arrivals.sort_by(|a, b| a.0.total_cmp(&b.0));

@@ -1,5 +1,6 @@
 //! What a chain does that the standard scenarios do not show: short rounds, and changes of the set.
 
+use swell_lab::history::Event;
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;
 use swell_protocol::Purpose;
@@ -42,4 +43,32 @@ fn validators_outside_the_set_take_no_bandwidth() {
     for waiting in 8..10 {
         assert_eq!(outcome.remains[&waiting].counters.received_bytes.get(Purpose::Relay), 0);
     }
+}
+
+#[test]
+fn odd_clients_break_nothing() {
+    let plan = shipped(include_str!("../../../../scenarios/faults/odd-clients.toml"));
+    let outcome = run(plan).holds(&["P2a", "P2b", "P2c", "P4", "P5b", "Sign"]);
+    assert_eq!(outcome.root(0), outcome.root(3));
+    assert_ne!(outcome.root(0), outcome.root(2));
+}
+
+#[test]
+fn a_block_that_is_published_again_is_counted_once() {
+    // The probe learns a block's alias from an Announce, so one peer is made to need it again.
+    let text = "[blocks]\nsize_mb = 1\nlist = [{ slot = 0, proposer = 0 }]
+        [[events]]\ndo = 'black-hole'\nwho = { list = [1] }\nfor_s = 0.2
+        [[events]]\nat_s = 0.05\ndo = { publish = { slot = 0 } }";
+    let outcome = run(plan(8, text)).holds(&["P4", "Sign"]);
+    let events = || outcome.history.records.iter().filter(|r| r.node == 0).map(|r| &r.event);
+    let counted = events().find_map(|event| match *event {
+        Event::ProposerBytes { root_bytes, .. } => Some(root_bytes),
+        _ => None,
+    });
+    let sent = events().find_map(|event| match *event {
+        Event::Traffic { egress_bytes, .. } => Some(egress_bytes),
+        _ => None,
+    });
+    let (counted, sent) = (counted.unwrap(), sent.unwrap());
+    assert!(counted <= sent + sent / 50, "{counted} bytes were counted, of {sent}");
 }
