@@ -99,3 +99,18 @@ impl TryFrom<Written> for Header {
             .ok_or("the header's root does not follow from its length and tree")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Do not change these bytes for a new wire version. Nodes relay the headers that they stored
+    /// before an upgrade, and would be banned for forgery.
+    #[test]
+    fn a_statement_has_version_1_whatever_the_wire_has() {
+        let root = swell_codec::encode(vec![1].into()).unwrap().commitment().root();
+        let statement = ChainId([7; 32]).statement(b"kind", BlockId { slot: 2, root });
+        let expected = [&b"kind\x00\x01"[..], &[7; 32], &2u64.to_be_bytes(), root.as_bytes()];
+        assert_eq!(statement, expected.concat());
+    }
+}

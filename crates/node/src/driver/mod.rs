@@ -125,9 +125,10 @@ impl Driver {
             self.transport.send(self.now, peer, &packet);
         }
         self.take_outputs();
+        self.transport.limit_handshakes(self.engine.swarm().affordable_handshakes());
         self.transport.flush(self.now);
-        if let Some(correction) = self.transport.take_correction() {
-            self.engine.handle(self.now.time, correction);
+        while let Some(overhead) = self.transport.poll_overhead() {
+            self.engine.handle(self.now.time, overhead);
         }
     }
 

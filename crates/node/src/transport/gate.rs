@@ -1,14 +1,22 @@
-//! Whose handshakes get our time.
+//! Whose handshakes get our time, and who gets a reply without a connection.
 //!
-//! A handshake costs a third of a millisecond before we know who is asking. While few come, all are
-//! taken at once. In a flood, a dialler must first echo a token to show that its address is real.
-//! Addresses in the roster then draw on a budget of their own, so strangers cannot shut them out.
+//! A handshake costs a third of a millisecond and 1.5 kB before we know who is asking, so it is
+//! charged to its address. Each address in the roster has budgets of its own. Other hosts have
+//! theirs too, and all of them together have a further one, so they cannot shut the roster out.
+//!
+//! While few handshakes come, all are taken at once. Beyond that, a dialler must first echo a token
+//! to show that its address is real. Proven handshakes have separate budgets, which forged addresses
+//! cannot spend. The first few from an address in the roster have [`Priority::High`], and room that
+//! others cannot take. So validators that dial without end only compete with each other.
 
-use std::collections::HashSet;
-use std::net::SocketAddr;
+use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use swell_protocol::Time;
+
+use super::budget::{Budget, Cap, Priority, Rate};
 
 /// Handshakes under way, beyond which addresses must be proved.
 const MAX_PENDING_UNPROVEN: usize = 128;
@@ -16,88 +24,103 @@ const MAX_PENDING_UNPROVEN: usize = 128;
 /// Handshakes under way, beyond which only the roster's addresses are served.
 const MAX_PENDING_UNLISTED: usize = 192;
 
+/// Handshakes under way, beyond which only those of high priority are served.
+const MAX_PENDING_LOW: usize = 256;
+
 /// Handshakes under way in all. Each holds some 20 KB.
-const MAX_PENDING: usize = 320;
+const MAX_PENDING: usize = 384;
 
 /// A validator needs one, and another if it restarts meanwhile.
 const MAX_PENDING_PER_ADDRESS: usize = 2;
 
-/// Several validators may share one NAT.
-const MAX_PENDING_PER_UNLISTED_HOST: usize = 8;
+/// Several validators may share one NAT, so a host outside the roster counts as this many addresses.
+const ADDRESSES_PER_HOST: u32 = 8;
 
-/// While the node's upload is capped, the last few handshakes are for the roster's proven addresses.
-const KEPT_FOR_LISTED: usize = 4;
+/// Hosts outside the roster are hashed to this many records, so any number of them take 40 KB.
+const HOST_RECORDS: usize = 1024;
+
+/// What we send if a handshake loses nothing. It is not begun unless that much is affordable.
+const ANSWER_BYTES: usize = 2000;
+
+/// Each address's handshakes. A validator dials us once, and again after a restart or a loss.
+const UNPROVEN: Rate = Rate::every(Duration::from_secs(4), 2);
+const PROVEN: Rate = Rate::per_second(1, 4);
+
+/// Each address's retries and resets. A dial is repeated with two packets at once.
+const REPLIES: Rate = Rate::per_second(5, 2);
+
+/// How many of those have high priority. At these rates, 300 addresses together take about
+/// 22 kB a second, which a proposer can afford.
+const HIGH_HANDSHAKES: Rate = Rate::every(Duration::from_secs(30), 2);
+const HIGH_REPLIES: Rate = Rate::every(Duration::from_secs(10), 4);
+
+/// What all addresses share at low priority. With all of it spent, handshakes take a tenth of a
+/// core, and replies under 1 Mbps.
+const ALL_UNPROVEN: Rate = Rate::per_second(50, 256);
+const ALL_PROVEN_UNLISTED: Rate = Rate::per_second(50, 64);
+const ALL_PROVEN_LISTED: Rate = Rate::per_second(200, 512);
+const ALL_REPLIES_UNLISTED: Rate = Rate::per_second(200, 64);
+
+/// Retries for the roster's addresses that have spent their own. Somebody else may have spent them
+/// with a forged address, and must then outdo this rate too to keep the owner out.
+const SPARE_RETRIES: Rate = Rate::per_second(100, 100);
 
 /// What to do with a first packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
-    Accept,
-    Retry,
+    Accept(Priority),
+    Retry(Priority),
     Ignore,
 }
 
+/// The budgets of one address in the roster, or of one other host.
+#[derive(Clone, Copy, Default)]
+struct Source {
+    unproven: Budget,
+    proven: Budget,
+    replies: Budget,
+    high_handshakes: Budget,
+    high_replies: Budget,
+}
+
+#[derive(Default)]
 pub struct Gate {
-    listed: HashSet<SocketAddr>,
+    listed: HashMap<SocketAddr, Source>,
+    hosts: Hosts,
     /// Where the handshakes that are under way come from.
     pending: Vec<SocketAddr>,
-    /// A lower limit on those, while the node's upload is capped.
-    affordable: Option<usize>,
     unproven: Budget,
     proven_unlisted: Budget,
     proven_listed: Budget,
     replies_unlisted: Budget,
-    replies_listed: Budget,
-}
-
-impl Default for Gate {
-    /// With every budget spent, handshakes take a tenth of a core, and replies under 1 Mbps.
-    fn default() -> Self {
-        Self {
-            listed: HashSet::new(),
-            pending: Vec::new(),
-            affordable: None,
-            unproven: Budget::new(50, 256),
-            proven_unlisted: Budget::new(50, 64),
-            proven_listed: Budget::new(200, 512),
-            replies_unlisted: Budget::new(200, 64),
-            replies_listed: Budget::new(400, 512),
-        }
-    }
+    spare_retries: Budget,
 }
 
 impl Gate {
     pub fn set_listed(&mut self, listed: HashSet<SocketAddr>) {
-        self.listed = listed;
-    }
-
-    pub fn set_affordable(&mut self, affordable: Option<usize>) {
-        self.affordable = affordable;
+        let source = |address| self.listed.get(&address).copied().unwrap_or_default();
+        self.listed = listed.into_iter().map(|address| (address, source(address))).collect();
     }
 
     /// `proven` says that the packet echoes our token. An accepted handshake must be `finished`.
-    pub fn admit(&mut self, now: Time, remote: SocketAddr, proven: bool) -> Admission {
-        let pending = self.pending.len();
-        let is_known = proven && self.listed.contains(&remote);
-        let from_address = self.pending.iter().filter(|&&other| other == remote).count();
-        let accepted = if !self.can_afford(pending, is_known) {
-            false
-        } else if !proven {
-            pending < MAX_PENDING_UNPROVEN && from_address == 0 && self.unproven.spend(now)
-        } else if is_known {
-            pending < MAX_PENDING
-                && from_address < MAX_PENDING_PER_ADDRESS
-                && self.proven_listed.spend(now)
+    pub fn admit(&mut self, now: Time, remote: SocketAddr, proven: bool, cap: &Cap) -> Admission {
+        let accepted = if !proven {
+            self.admit_unproven(now, remote, cap).then_some(Priority::Low)
+        } else if self.listed.contains_key(&remote) {
+            self.admit_listed(now, remote, cap)
         } else {
-            let from_host = self.pending.iter().filter(|other| other.ip() == remote.ip()).count();
-            pending < MAX_PENDING_UNLISTED
-                && from_host < MAX_PENDING_PER_UNLISTED_HOST
-                && self.proven_unlisted.spend(now)
+            self.admit_unlisted(now, remote, cap).then_some(Priority::Low)
         };
-        if accepted {
+        if let Some(priority) = accepted {
             self.pending.push(remote);
-            Admission::Accept
-        } else if !proven && self.may_reply(now, remote) {
-            Admission::Retry
+            Admission::Accept(priority)
+        } else if proven {
+            Admission::Ignore
+        } else if let Some(priority) = self.may_reply(now, remote) {
+            Admission::Retry(priority)
+        } else if self.listed.contains_key(&remote) && self.spare_retries.spend(now, SPARE_RETRIES)
+        {
+            Admission::Retry(Priority::Low)
         } else {
             Admission::Ignore
         }
@@ -109,43 +132,86 @@ impl Gate {
         }
     }
 
-    /// Whether to spend uplink on an answer to someone with no connection.
-    pub fn may_reply(&mut self, now: Time, remote: SocketAddr) -> bool {
-        let listed = self.listed.contains(&remote);
-        let affordable = self.can_afford(0, listed);
-        let budget = if listed { &mut self.replies_listed } else { &mut self.replies_unlisted };
-        affordable && budget.spend(now)
-    }
-
-    fn can_afford(&self, pending: usize, is_known: bool) -> bool {
-        let kept = if is_known { 0 } else { KEPT_FOR_LISTED };
-        self.affordable.is_none_or(|affordable| pending + kept < affordable)
-    }
-}
-
-/// So many a second, and so many at once.
-pub struct Budget {
-    interval: Duration,
-    burst: Duration,
-    /// When everything spent so far will have been earned back.
-    repaid: Time,
-}
-
-impl Budget {
-    fn new(per_second: u32, burst: u32) -> Self {
-        Self::every(Duration::from_secs(1) / per_second, burst)
-    }
-
-    pub fn every(interval: Duration, burst: u32) -> Self {
-        Self { interval, burst: interval * burst, repaid: Time::ZERO }
-    }
-
-    pub fn spend(&mut self, now: Time) -> bool {
-        let repaid = self.repaid.max(now) + self.interval;
-        let affordable = repaid - now <= self.burst;
-        if affordable {
-            self.repaid = repaid;
+    /// The priority of a reply to someone with no connection, if it may have one.
+    pub fn may_reply(&mut self, now: Time, remote: SocketAddr) -> Option<Priority> {
+        let Some(source) = self.listed.get_mut(&remote) else {
+            let replies = &mut self.hosts.source(remote).replies;
+            let allowed = replies.spend(now, REPLIES.times(ADDRESSES_PER_HOST))
+                && self.replies_unlisted.spend(now, ALL_REPLIES_UNLISTED);
+            return allowed.then_some(Priority::Low);
+        };
+        if !source.replies.spend(now, REPLIES) {
+            None
+        } else if source.high_replies.spend(now, HIGH_REPLIES) {
+            Some(Priority::High)
+        } else {
+            Some(Priority::Low)
         }
-        affordable
+    }
+
+    fn admit_unproven(&mut self, now: Time, remote: SocketAddr, cap: &Cap) -> bool {
+        let (source, rate) = match self.listed.get_mut(&remote) {
+            Some(source) => (source, UNPROVEN),
+            None => (self.hosts.source(remote), UNPROVEN.times(ADDRESSES_PER_HOST)),
+        };
+        cap.affords(ANSWER_BYTES, Priority::Low)
+            && self.pending.len() < MAX_PENDING_UNPROVEN
+            && !self.pending.contains(&remote)
+            && source.unproven.spend(now, rate)
+            && self.unproven.spend(now, ALL_UNPROVEN)
+    }
+
+    fn admit_listed(&mut self, now: Time, remote: SocketAddr, cap: &Cap) -> Option<Priority> {
+        let source = self.listed.get_mut(&remote)?;
+        let from_address = self.pending.iter().filter(|&&other| other == remote).count();
+        let has_room = |priority, most| {
+            from_address < MAX_PENDING_PER_ADDRESS
+                && self.pending.len() < most
+                && cap.affords(ANSWER_BYTES, priority)
+        };
+        if has_room(Priority::High, MAX_PENDING)
+            && source.high_handshakes.spend(now, HIGH_HANDSHAKES)
+        {
+            return Some(Priority::High);
+        }
+        let admitted = has_room(Priority::Low, MAX_PENDING_LOW)
+            && source.proven.spend(now, PROVEN)
+            && self.proven_listed.spend(now, ALL_PROVEN_LISTED);
+        admitted.then_some(Priority::Low)
+    }
+
+    fn admit_unlisted(&mut self, now: Time, remote: SocketAddr, cap: &Cap) -> bool {
+        let from_host = self.pending.iter().filter(|&&other| host(other) == host(remote)).count();
+        cap.affords(ANSWER_BYTES, Priority::Low)
+            && self.pending.len() < MAX_PENDING_UNLISTED
+            && from_host < ADDRESSES_PER_HOST as usize
+            && self.hosts.source(remote).proven.spend(now, PROVEN.times(ADDRESSES_PER_HOST))
+            && self.proven_unlisted.spend(now, ALL_PROVEN_UNLISTED)
+    }
+}
+
+/// The budgets of the hosts outside the roster. A secret hash decides which of them share a record.
+struct Hosts {
+    hasher: RandomState,
+    records: Vec<Source>,
+}
+
+impl Default for Hosts {
+    fn default() -> Self {
+        Self { hasher: RandomState::new(), records: vec![Source::default(); HOST_RECORDS] }
+    }
+}
+
+impl Hosts {
+    fn source(&mut self, remote: SocketAddr) -> &mut Source {
+        &mut self.records[self.hasher.hash_one(host(remote)) as usize % HOST_RECORDS]
+    }
+}
+
+/// An IPv6 host can use any address of its /64 network.
+fn host(remote: SocketAddr) -> IpAddr {
+    match remote.ip().to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
     }
 }

@@ -14,9 +14,11 @@ use quinn_proto::{ConnectionError, ConnectionHandle, Incoming, TransportErrorCod
 use swell_protocol::wire::VERSIONS;
 use swell_protocol::{Input, PeerId, PublicKey};
 
+use super::allowance::Allowance;
+use super::budget::Priority;
 use super::gate::Admission;
 use super::session::Stage;
-use super::{REPLACED, STRANGER, Transport, quic};
+use super::{NO_COMMON_VERSION, OVER_ALLOWANCE, REPLACED, STRANGER, Transport, WARNINGS, quic};
 use crate::clock::Now;
 
 /// So many dials start together, and then none for so long: 400 a second, or 4 Mbps.
@@ -48,10 +50,16 @@ impl Transport {
         for _ in 0..DIAL_BURST.0 {
             let Some(Dial { peer, key, address }) = self.dials.pop_front() else { return };
             let config = self.settings.client(address);
-            match self.endpoint.connect(self.clock.instant(now.time), config, address, "swell") {
+            match self.endpoint.connect(self.clock.instant(now.time), config, address) {
                 Ok((handle, connection)) => {
                     self.by_peer.insert(peer, handle);
-                    self.insert(now, handle, connection, Stage::Dialling(peer, key));
+                    self.insert(
+                        now,
+                        handle,
+                        connection,
+                        Stage::Dialling(peer, key),
+                        Priority::High,
+                    );
                 }
                 Err(error) => {
                     self.warn(now, address, &format!("cannot dial ({error}); check the roster"));
@@ -71,31 +79,32 @@ impl Transport {
 
     pub(super) fn accept(&mut self, now: Now, incoming: Incoming) {
         let remote = incoming.remote_address();
+        let proven = incoming.remote_address_validated();
         let buffer = &mut self.wire.buffer;
-        match self.gate.admit(now.time, remote, incoming.remote_address_validated()) {
-            Admission::Accept => {
-                let config = Some(self.settings.server(remote));
-                match self.endpoint.accept(incoming, self.clock.instant(now.time), buffer, config) {
+        match self.gate.admit(now.time, remote, proven, &self.wire.cap) {
+            Admission::Accept(priority) => {
+                let config = self.settings.server(remote);
+                match self.endpoint.accept(self.clock.instant(now.time), incoming, config, buffer) {
                     Ok((handle, connection)) => {
-                        self.insert(now, handle, connection, Stage::Accepting(remote));
+                        self.insert(now, handle, connection, Stage::Accepting, priority);
                         self.service(now, handle);
                     }
-                    Err(error) => {
+                    Err(refusal) => {
                         self.gate.finished(remote);
-                        if let Some(reply) = error.response {
-                            self.wire.send(now.real, &reply);
+                        if let Some(reply) = &refusal.reply {
+                            self.wire.reply(now.real, reply, priority);
                         }
-                        self.explain(now, remote, &error.cause);
+                        self.explain(now, remote, &refusal.cause);
                     }
                 }
             }
-            Admission::Retry => match self.settings.retry(&mut self.endpoint, incoming, buffer) {
-                Ok(reply) => {
+            Admission::Retry(priority) => {
+                if let Some(reply) = self.endpoint.retry(incoming, buffer)
+                    && self.wire.reply(now.real, &reply, priority)
+                {
                     self.wire.counters.retries += 1;
-                    self.wire.send(now.real, &reply);
                 }
-                Err(error) => self.endpoint.ignore(error.into_incoming()),
-            },
+            }
             Admission::Ignore => {
                 self.wire.counters.dropped.handshake_flood += 1;
                 self.endpoint.ignore(incoming);
@@ -106,6 +115,8 @@ impl Transport {
     /// Decides whether a finished handshake becomes its peer's connection.
     pub(super) fn connected(&mut self, now: Now, handle: ConnectionHandle) {
         let Some(session) = &mut self.sessions[handle.0] else { return };
+        let remote = session.remote();
+        let was_accepted = session.stage == Stage::Accepting;
         let key = quic::peer_key(&session.connection).filter(|&key| key != self.key);
         let (peer, complaint) = match session.stage {
             Stage::Dialling(peer, expected) => (
@@ -117,13 +128,27 @@ impl Transport {
                 "refused a key that is not in the roster; if it is a validator's, update the roster",
             ),
         };
-        let (Some(peer), Some(packet_bytes)) = (peer, session.open()) else {
-            let (remote, dialled) = (session.remote(), session.peer());
+        let (Some(peer), Some(packet_bytes)) = (peer, session.packet_bytes()) else {
             self.wire.counters.dropped.stranger += 1;
             self.warn(now, remote, complaint);
-            self.remove(now, handle, STRANGER);
-            return dialled.into_iter().for_each(|peer| self.fail_dial(peer));
+            return self.lose(now, handle, STRANGER);
         };
+        let Some(version) = quic::version(&session.connection) else {
+            // The other end gets our last handshake packet, so that it can tell its operator too.
+            session.flush(now, &mut self.wire);
+            self.wire.counters.dropped.no_common_version += 1;
+            let complaint = format!(
+                "the node there speaks none of our wire versions, {} to {}; \
+                 compare `swell --version`, and upgrade the older node",
+                VERSIONS.start(),
+                VERSIONS.end(),
+            );
+            self.warn(now, remote, &complaint);
+            return self.lose(now, handle, NO_COMMON_VERSION);
+        };
+        if was_accepted && !self.allowance(peer).spend_connection(now.time) {
+            return self.cut_off(now, handle);
+        }
 
         if let Some(&old) = self.by_peer.get(&peer).filter(|&&old| old != handle) {
             let crossed = self.sessions[old.0].as_ref().map(|old| old.stage);
@@ -133,28 +158,45 @@ impl Transport {
             self.remove(now, old, REPLACED);
         }
         let Some(session) = &mut self.sessions[handle.0] else { return };
-        session.stage = match session.stage {
-            Stage::Accepting(remote) => {
-                self.gate.finished(remote);
-                Stage::Settled(peer)
-            }
-            _ => Stage::Unconfirmed(peer),
-        };
+        if was_accepted {
+            self.gate.finished(session.origin);
+        }
+        let allowance = self.allowances.remove(&peer).unwrap_or_default();
+        session.open(peer, packet_bytes, version, allowance);
         self.by_peer.insert(peer, handle);
         self.dials.retain(|dial| dial.peer != peer);
         self.wire.counters.handshakes += 1;
-        self.inputs.push_back(Input::Connected { peer, packet_bytes, version: *VERSIONS.end() });
+        self.inputs.push_back(Input::Connected { peer, packet_bytes, version: version.0 });
+    }
+
+    /// A peer's allowance, whether or not it has a connection.
+    fn allowance(&mut self, peer: PeerId) -> &mut Allowance {
+        let session = self.by_peer.get(&peer).and_then(|handle| self.sessions[handle.0].as_mut());
+        match session.and_then(|session| session.allowance()) {
+            Some(allowance) => allowance,
+            None => self.allowances.entry(peer).or_default(),
+        }
+    }
+
+    /// Ends a connection whose key has gone over its allowance.
+    pub(super) fn cut_off(&mut self, now: Now, handle: ConnectionHandle) {
+        let Some(remote) = self.sessions[handle.0].as_ref().map(|session| session.remote()) else {
+            return;
+        };
+        self.wire.counters.dropped.cut_off += 1;
+        self.warn(now, remote, "cut off a validator that dials or asks far too often");
+        self.lose(now, handle, OVER_ALLOWANCE);
     }
 
     /// Tells the operator of the failures that only an operator can mend.
     pub(super) fn explain(&mut self, now: Now, remote: SocketAddr, error: &ConnectionError) {
         if is_mismatch(error) {
             self.wire.counters.dropped.mismatch += 1;
-            let complaint = format!(
-                "the node there runs another chain, or a wire version other than our {VERSIONS:?}; \
-                 compare the rosters' `chain`, and `swell --version`"
+            self.warn(
+                now,
+                remote,
+                "the node there runs another chain; compare the rosters' `chain`",
             );
-            self.warn(now, remote, &complaint);
         } else if let ConnectionError::ApplicationClosed(close) = error
             && close.error_code == STRANGER.into()
         {
@@ -165,13 +207,13 @@ impl Transport {
     }
 
     fn warn(&mut self, now: Now, remote: SocketAddr, complaint: &str) {
-        if self.warnings.spend(now.time) {
+        if self.warnings.spend(now.time, WARNINGS) {
             tracing::warn!(%remote, "{complaint}");
         }
     }
 }
 
-/// Whether the two ends differ in chain or wire version.
+/// Whether the two ends are of different chains.
 pub fn is_mismatch(error: &ConnectionError) -> bool {
     let code = match error {
         ConnectionError::TransportError(error) => error.code,

@@ -6,13 +6,20 @@
 //! | module | what it decides |
 //! |---|---|
 //! | `quic` | how peers prove their keys, and how QUIC is kept quiet |
+//! | `endpoint` | connection identifiers, and resets that only the node itself can send |
+//! | `version` | which wire version a connection uses |
 //! | `handshake` | when to dial, and which connections to keep |
 //! | `gate` | whose handshakes get our time |
+//! | `allowance` | what one key may make us send and do |
+//! | `budget` | token buckets, and what may be sent while the upload is capped |
 //! | `session` | one connection's stages and timers |
 //! | `path` | what to do with packets that a path cannot carry |
 //! | `probe` | how to ask who is at an address |
 //! | `wire` | the count of bytes and drops |
 
+mod allowance;
+mod budget;
+mod endpoint;
 mod gate;
 mod handshake;
 mod path;
@@ -21,6 +28,7 @@ mod quic;
 mod session;
 #[cfg(test)]
 mod tests;
+mod version;
 mod wire;
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
@@ -30,19 +38,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event};
-use swell_protocol::wire::{FRAMING_BYTES, MAX_PACKET_BYTES, Packet};
+use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Event};
+use swell_protocol::wire::{MAX_PACKET_BYTES, Packet};
 use swell_protocol::{ChainId, Epoch, Input, PeerId, PublicKey, SecretKey, Time};
 
 use crate::clock::Now;
 use crate::{Route, Socket};
-use gate::{Budget, Gate};
+use allowance::Allowance;
+use budget::{Budget, Priority, Rate};
+use endpoint::Endpoint;
+use gate::Gate;
 use handshake::Dial;
-use path::{Received, WIDE_TO_TRUST};
+use path::LinkTrust;
 pub use probe::{Probed, probe};
+use quic::QuicClock;
 pub use quic::QuicSettings;
-use quic::SlowClock;
-use session::{Session, Stage};
+use session::{Overdrawn, Session, Stage};
 use wire::Wire;
 pub use wire::{TransportCounters, TransportDrops};
 
@@ -50,9 +61,11 @@ pub use wire::{TransportCounters, TransportDrops};
 const DONE: u32 = 0;
 const REPLACED: u32 = 1;
 const STRANGER: u32 = 2;
+const NO_COMMON_VERSION: u32 = 3;
+const OVER_ALLOWANCE: u32 = 4;
 
 /// Anybody can cause a warning, so they are rationed.
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const WARNINGS: Rate = Rate::every(Duration::from_secs(10), 3);
 
 /// While datagrams wait unread, a peer's silence proves nothing and new dials are untimely. So
 /// timers and dials wait too, but no longer than this, or a flood could stop them.
@@ -67,13 +80,15 @@ pub struct Transport {
     epochs: Vec<Arc<Epoch>>,
     settings: QuicSettings,
     endpoint: Endpoint,
-    clock: SlowClock,
+    clock: QuicClock,
     wire: Wire,
     gate: Gate,
     /// By [`ConnectionHandle`], which quinn keeps small.
     sessions: Vec<Option<Box<Session>>>,
     /// Each peer's connection, or our dial to it.
     by_peer: BTreeMap<PeerId, ConnectionHandle>,
+    /// The allowances that are partly spent, of validators that have no connection now.
+    allowances: BTreeMap<PeerId, Allowance>,
     /// One for each peer at most.
     dials: VecDeque<Dial>,
     next_dials: Time,
@@ -87,24 +102,27 @@ pub struct Transport {
     inputs: VecDeque<Input>,
     batch: Vec<(Route, BytesMut)>,
     scratch: BytesMut,
-    /// How many long datagrams in a row peers have said arrived.
-    wide_in_a_row: u8,
+    trust: LinkTrust,
     warnings: Budget,
 }
 
 impl Transport {
     pub fn new(chain: &ChainId, key: &SecretKey, socket: Box<dyn Socket>) -> Self {
-        let settings = QuicSettings::new(chain, key);
+        Self::with_settings(key.public(), QuicSettings::new(chain, key), socket)
+    }
+
+    fn with_settings(key: PublicKey, settings: QuicSettings, socket: Box<dyn Socket>) -> Self {
         Self {
-            key: key.public(),
+            key,
             epochs: Vec::new(),
             endpoint: settings.endpoint(),
             settings,
-            clock: SlowClock::new(Instant::now()),
+            clock: QuicClock::new(Instant::now()),
             wire: Wire::new(socket),
             gate: Gate::default(),
             sessions: Vec::new(),
             by_peer: BTreeMap::new(),
+            allowances: BTreeMap::new(),
             dials: VecDeque::new(),
             next_dials: Time::ZERO,
             backlog_since: None,
@@ -113,8 +131,8 @@ impl Transport {
             inputs: VecDeque::new(),
             batch: Vec::new(),
             scratch: BytesMut::new(),
-            wide_in_a_row: 0,
-            warnings: Budget::every(WARNING_INTERVAL, 3),
+            trust: LinkTrust::default(),
+            warnings: Budget::default(),
         }
     }
 
@@ -124,9 +142,9 @@ impl Transport {
         self.gate.set_listed(addresses);
     }
 
-    /// Limits the handshakes of others that may be under way. At zero, no stranger gets any answer.
+    /// Limits all that is sent beyond the protocol's packets to the bytes of so many handshakes.
     pub fn limit_handshakes(&mut self, affordable: Option<usize>) {
-        self.gate.set_affordable(affordable);
+        self.wire.limit(affordable);
     }
 
     pub fn fd(&self) -> BorrowedFd<'_> {
@@ -167,8 +185,9 @@ impl Transport {
         }
     }
 
-    /// Tells every peer that we are gone.
+    /// Tells every peer that we are gone, even if the upload is capped.
     pub fn close_all(&mut self, now: Now) {
+        self.wire.limit(None);
         for handle in 0..self.sessions.len() {
             self.remove(now, ConnectionHandle(handle), DONE);
         }
@@ -183,15 +202,13 @@ impl Transport {
         });
         let Some((handle, session)) = open else {
             self.wire.counters.dropped.unsendable += 1;
-            return self.wire.charged(packet.wire_bytes());
+            return;
         };
         if self.scratch.capacity() < MAX_PACKET_BYTES {
             self.scratch.reserve(SCRATCH_BYTES);
         }
-        packet.encode(&mut self.scratch);
-        self.wire.charged(self.scratch.len() + FRAMING_BYTES);
-        session.send(now, &mut self.wire, self.scratch.split().freeze());
-        session.try_path(now, &mut self.wire, self.wide_in_a_row < WIDE_TO_TRUST);
+        session.send(now, &mut self.wire, &mut self.scratch, packet);
+        session.try_path(now, &mut self.wire, self.trust.is_in_doubt());
         self.activate(handle);
     }
 
@@ -203,18 +220,24 @@ impl Transport {
             }
             self.start_dials(now);
         }
-        for handle in self.active.drain(..) {
+        let mut active = std::mem::take(&mut self.active);
+        for handle in active.drain(..) {
             let Some(session) = &mut self.sessions[handle.0] else { continue };
             session.listed = false;
+            if session.charge_quic_frames(now.time).is_err() {
+                self.cut_off(now, handle);
+                continue;
+            }
             session.flush(now, &mut self.wire);
             self.deadline = self.deadline.min(session.deadline());
         }
+        self.active = active;
     }
 
-    /// How the bytes sent differ from the protocol's count. It must hear this after each
+    /// What has been sent beyond the protocol's count. It must hear all of this after each
     /// [`flush`](Self::flush), before it gives more packets.
-    pub fn take_correction(&mut self) -> Option<Input> {
-        self.wire.take_correction()
+    pub fn poll_overhead(&mut self) -> Option<Input> {
+        self.wire.poll_overhead()
     }
 
     /// Takes in one batch from the socket, and says whether more may be waiting.
@@ -222,12 +245,14 @@ impl Transport {
         let mut batch = std::mem::take(&mut self.batch);
         let more = self.wire.receive(now.real, &mut batch);
         let quic_now = self.clock.instant(now.time);
-        for (Route { remote, local_ip }, datagram) in batch.drain(..) {
+        for (route, datagram) in batch.drain(..) {
             self.wire.buffer.clear();
-            let buffer = &mut self.wire.buffer;
-            match self.endpoint.handle(quic_now, remote, local_ip, None, datagram, buffer) {
+            let is_retry = endpoint::is_retry(&datagram);
+            match self.endpoint.handle(quic_now, route, datagram, &mut self.wire.buffer) {
                 Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                    if let Some(session) = &mut self.sessions[handle.0] {
+                    if let Some(session) = &mut self.sessions[handle.0]
+                        && (!is_retry || matches!(session.stage, Stage::Dialling(..)))
+                    {
                         session.connection.handle_event(event);
                         self.service(now, handle);
                     }
@@ -235,8 +260,8 @@ impl Transport {
                 Some(DatagramEvent::NewConnection(incoming)) => self.accept(now, incoming),
                 Some(DatagramEvent::Response(reply)) => {
                     self.wire.counters.dropped.stray += 1;
-                    if self.gate.may_reply(now.time, remote) {
-                        self.wire.send(now.real, &reply);
+                    if let Some(priority) = self.gate.may_reply(now.time, route.remote) {
+                        self.wire.reply(now.real, &reply, priority);
                     }
                 }
                 None => self.wire.counters.dropped.stray += 1,
@@ -249,59 +274,37 @@ impl Transport {
 
     /// Acts on what a datagram has done to its session.
     fn service(&mut self, now: Now, handle: ConnectionHandle) {
+        let mut has_progressed = false;
         while let Some(session) = &mut self.sessions[handle.0] {
             match session.connection.poll() {
-                Some(Event::HandshakeDataReady) => session.heard(now.time),
-                Some(Event::Connected) => self.connected(now, handle),
+                Some(Event::HandshakeDataReady) => {
+                    session.heard(now.time);
+                    has_progressed = true;
+                }
+                Some(Event::Connected) => {
+                    self.connected(now, handle);
+                    has_progressed = true;
+                }
                 Some(Event::ConnectionLost { reason }) => {
                     let remote = session.remote();
                     self.explain(now, remote, &reason);
-                    self.lose(now, handle);
+                    self.lose(now, handle, DONE);
                 }
                 Some(_) => {}
                 None => break,
             }
         }
         let Some(session) = &mut self.sessions[handle.0] else { return };
-        while let Some(event) = session.connection.poll_endpoint_events() {
-            if let Some(event) = self.endpoint.handle_event(handle, event) {
-                session.connection.handle_event(event);
-            }
+        self.endpoint.serve(handle, &mut session.connection, session.origin);
+        if has_progressed {
+            // A handshake's flight is paid for before the next one is admitted, and shares no
+            // datagram with the protocol's first packet.
+            session.flush(now, &mut self.wire);
         }
-        if let Stage::Unconfirmed(peer) | Stage::Settled(peer) = session.stage {
-            while let Some(datagram) = session.connection.datagrams().recv() {
-                session.stage = Stage::Settled(peer);
-                session.heard(now.time);
-                let packet = match session.path.receive(now.time, datagram) {
-                    Ok(Received::Packet(bytes)) => Packet::decode(bytes),
-                    Ok(Received::Reply(reply)) => {
-                        session.queue(now, &mut self.wire, reply);
-                        session.try_path(now, &mut self.wire, false);
-                        continue;
-                    }
-                    Ok(Received::Displaced) => {
-                        self.wire.counters.dropped.incomplete += 1;
-                        continue;
-                    }
-                    Ok(Received::Answer { arrived }) => {
-                        self.wide_in_a_row =
-                            if arrived { self.wide_in_a_row.saturating_add(1) } else { 0 };
-                        session.try_path(now, &mut self.wire, false);
-                        continue;
-                    }
-                    Ok(Received::Noted) => continue,
-                    Err(malformed) => Err(malformed),
-                };
-                let input = packet.map_or(Input::Malformed(peer), |p| Input::Packet(peer, p));
-                self.inputs.push_back(input);
-            }
-            if session.stage != Stage::Settled(peer)
-                && session.connection.stats().frame_rx.handshake_done > 0
-            {
-                session.stage = Stage::Settled(peer);
-            }
+        match session.receive(now, &mut self.wire, &mut self.trust, &mut self.inputs) {
+            Ok(()) => self.activate(handle),
+            Err(Overdrawn) => self.cut_off(now, handle),
         }
-        self.activate(handle);
     }
 
     fn expire(&mut self, now: Now) {
@@ -312,10 +315,10 @@ impl Transport {
                 && session.expiry() <= now.time
             {
                 // Most likely the confirmation was lost. If not, our next packet brings a reset.
-                session.stage = Stage::Settled(peer);
+                session.settle(peer);
             }
             if session.expiry() <= now.time {
-                self.lose(now, handle);
+                self.lose(now, handle, DONE);
             } else if session.deadline() <= now.time {
                 self.activate(handle);
             } else {
@@ -324,11 +327,18 @@ impl Transport {
         }
     }
 
-    fn insert(&mut self, now: Now, handle: ConnectionHandle, connection: Connection, stage: Stage) {
+    fn insert(
+        &mut self,
+        now: Now,
+        handle: ConnectionHandle,
+        connection: Connection,
+        stage: Stage,
+        priority: Priority,
+    ) {
         if self.sessions.len() <= handle.0 {
             self.sessions.resize_with(handle.0 + 1, || None);
         }
-        let session = Session::new(now.time, self.clock, connection, stage);
+        let session = Session::new(now.time, self.clock, connection, stage, priority);
         self.sessions[handle.0] = Some(Box::new(session));
         self.activate(handle);
     }
@@ -342,15 +352,15 @@ impl Transport {
     }
 
     /// Removes a session that the protocol did not ask to be rid of, and tells it so.
-    fn lose(&mut self, now: Now, handle: ConnectionHandle) {
+    fn lose(&mut self, now: Now, handle: ConnectionHandle, reason: u32) {
         let stage = self.sessions[handle.0].as_ref().map(|session| session.stage);
-        self.remove(now, handle, DONE);
+        self.remove(now, handle, reason);
         match stage {
             Some(Stage::Dialling(peer, _)) => self.fail_dial(peer),
             Some(Stage::Unconfirmed(peer) | Stage::Settled(peer)) => {
                 self.inputs.push_back(Input::Disconnected(peer));
             }
-            Some(Stage::Accepting(_)) | None => {}
+            Some(Stage::Accepting) | None => {}
         }
     }
 
@@ -358,13 +368,16 @@ impl Transport {
     /// answered with a stateless reset.
     fn remove(&mut self, now: Now, handle: ConnectionHandle, reason: u32) {
         let Some(mut session) = self.sessions[handle.0].take() else { return };
-        if let Stage::Accepting(remote) = session.stage {
-            self.gate.finished(remote);
-        }
-        if let Some(peer) = session.peer() {
-            self.by_peer.remove(&peer);
+        if session.stage == Stage::Accepting {
+            self.gate.finished(session.origin);
         }
         session.close(now, &mut self.wire, reason);
-        self.endpoint.handle_event(handle, EndpointEvent::drained());
+        self.endpoint.forget(handle);
+        let Some(peer) = session.peer() else { return };
+        self.by_peer.remove(&peer);
+        if let Some(&mut allowance) = session.allowance() {
+            self.allowances.retain(|_, allowance| !allowance.is_full(now.time));
+            self.allowances.insert(peer, allowance);
+        }
     }
 }

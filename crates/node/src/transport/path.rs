@@ -67,7 +67,24 @@ const TRIAL_BYTES: usize = PACKET_CHUNK_BYTES + 9;
 const MAX_TRIALS: u8 = 2 * NOES_TO_NARROW;
 
 /// After so many wide paths in a row, a node takes its own link to be wide.
-pub const WIDE_TO_TRUST: u8 = 4;
+const WIDE_TO_TRUST: u8 = 4;
+
+/// What all paths together say about this node's own link.
+#[derive(Default)]
+pub struct LinkTrust {
+    /// How many long datagrams in a row peers have said arrived.
+    wide_in_a_row: u8,
+}
+
+impl LinkTrust {
+    pub fn answered(&mut self, arrived: bool) {
+        self.wide_in_a_row = if arrived { self.wide_in_a_row.saturating_add(1) } else { 0 };
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.wide_in_a_row < WIDE_TO_TRUST
+    }
+}
 
 /// What a datagram turned out to be.
 #[derive(Debug, PartialEq, Eq)]
@@ -78,7 +95,7 @@ pub enum Received {
     Reply(Bytes),
     /// A fragment, for which an unfinished packet had to be given up.
     Displaced,
-    /// An answer to our question.
+    /// The answer to our last question.
     Answer { arrived: bool },
     /// Something that needs nothing more.
     Noted,
@@ -93,6 +110,8 @@ pub struct Path {
     /// The length that was last refused.
     refused_bytes: usize,
     ask_after: Time,
+    /// The length that we last asked about, until it is answered. No other answer counts.
+    asked_bytes: Option<usize>,
     trials_left: u8,
     /// Whether a long datagram has been lost, in either direction.
     doubted: bool,
@@ -113,6 +132,7 @@ impl Path {
             noes: 0,
             refused_bytes: 0,
             ask_after: Time::ZERO,
+            asked_bytes: None,
             trials_left: MAX_TRIALS,
             doubted: false,
             next_id: 0,
@@ -150,7 +170,7 @@ impl Path {
         }
         (sent_bytes > self.proven_bytes || stale).then(|| {
             self.ask_after = now + if self.is_narrow() { RETRY_WIDE } else { ASK_AGAIN };
-            frame(ASK, sent_bytes)
+            self.ask(sent_bytes)
         })
     }
 
@@ -158,10 +178,11 @@ impl Path {
     pub fn trial(&mut self, now: Time, link_in_doubt: bool) -> Option<[Bytes; 2]> {
         let wanted = self.trials_left > 0 && (link_in_doubt || self.doubted) && !self.is_narrow();
         (wanted && now >= self.ask_after).then(|| {
-            (self.trials_left, self.ask_after) = (self.trials_left - 1, now + ASK_AGAIN);
+            self.trials_left -= 1;
+            self.ask_after = now + ASK_AGAIN;
             let mut padding = vec![0; TRIAL_BYTES.min(self.wide_bytes)];
             padding[0] = PADDING;
-            let question = frame(ASK, padding.len());
+            let question = self.ask(padding.len());
             [padding.into(), question]
         })
     }
@@ -175,7 +196,9 @@ impl Path {
             [first, ..] if first < FRAGMENT => Ok(Received::Packet(datagram)),
             [FRAGMENT, a, b, c, d, index, count, ..] => {
                 let id = u32::from_be_bytes([a, b, c, d]);
-                self.join(id, index.into(), count.into(), datagram.slice(FRAGMENT_HEADER_BYTES..))
+                // A slice would keep the socket's whole buffer alive for as long as the peer likes.
+                let part = Bytes::copy_from_slice(&datagram[FRAGMENT_HEADER_BYTES..]);
+                self.join(id, index.into(), count.into(), part)
             }
             [kind @ ASK..=YES, high, low] => {
                 let bytes = usize::from(u16::from_be_bytes([high, low]));
@@ -183,6 +206,9 @@ impl Path {
                     let arrived = longest >= bytes && now - heard < 2 * JUST_NOW;
                     self.doubted |= !arrived;
                     return Ok(Received::Reply(frame(if arrived { YES } else { NO }, bytes)));
+                }
+                if self.asked_bytes.take_if(|asked| *asked == bytes).is_none() {
+                    return Ok(Received::Noted);
                 }
                 self.answered(now, bytes, kind == YES);
                 Ok(Received::Answer { arrived: kind == YES })
@@ -192,11 +218,17 @@ impl Path {
         }
     }
 
+    fn ask(&mut self, bytes: usize) -> Bytes {
+        self.asked_bytes = Some(bytes);
+        frame(ASK, bytes)
+    }
+
     fn answered(&mut self, now: Time, bytes: usize, arrived: bool) {
         self.doubted |= !arrived;
         if arrived {
             self.trials_left = 0;
-            (self.proven_bytes, self.proven_until) = (bytes, now + YES_LASTS);
+            self.proven_bytes = bytes;
+            self.proven_until = now + YES_LASTS;
             if bytes >= self.refused_bytes {
                 self.noes = 0;
             }

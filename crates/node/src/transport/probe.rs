@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{Connection, DatagramEvent, Event};
-use swell_protocol::{ChainId, PublicKey, SecretKey, Time};
+use swell_protocol::{ChainId, PublicKey, SecretKey};
 
 use super::DONE;
 use super::handshake::is_mismatch;
-use super::quic::{self, QuicSettings, SlowClock};
+use super::quic::{self, QuicSettings};
+use crate::Route;
 use crate::config::random_bytes;
 
 /// As long as a node waits for its own dials.
@@ -26,9 +27,11 @@ const STEP: Duration = Duration::from_millis(50);
 /// What answered a [`probe`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Probed {
-    /// A node of this chain and wire version, which proved that it holds this key.
+    /// A node of this chain and a wire version of ours, which proved that it holds this key.
     Node(PublicKey, Duration),
-    /// A node of another chain or wire version, or some other QUIC server.
+    /// A node of this chain, which speaks none of our wire versions.
+    OtherVersion,
+    /// A node of another chain, or some other QUIC server.
     Foreign,
     /// The host said that nothing listens on the port.
     Closed,
@@ -53,9 +56,9 @@ fn handshake(chain: &ChainId, address: SocketAddr) -> io::Result<Probed> {
 
     let settings = QuicSettings::new(chain, &SecretKey::from_bytes(random_bytes()));
     let (mut endpoint, start) = (settings.endpoint(), Instant::now());
-    let now = || SlowClock::new(start).instant(Time::ZERO + start.elapsed());
-    let (_, mut connection) = (endpoint.connect(now(), settings.client(address), address, "swell"))
-        .map_err(io::Error::other)?;
+    let now = Instant::now;
+    let (_, mut connection) =
+        (endpoint.connect(now(), settings.client(address), address)).map_err(io::Error::other)?;
     let mut datagram = [0; 2048];
     while start.elapsed() < PATIENCE {
         connection.handle_timeout(now());
@@ -65,7 +68,12 @@ fn handshake(chain: &ChainId, address: SocketAddr) -> io::Result<Probed> {
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Err(error),
             Err(_) => continue,
         };
-        let event = endpoint.handle(now(), address, None, None, bytes, &mut Vec::new());
+        let event = endpoint.handle(
+            now(),
+            Route { remote: address, local_ip: None },
+            bytes,
+            &mut Vec::new(),
+        );
         if let Some(DatagramEvent::ConnectionEvent(_, event)) = event {
             connection.handle_event(event);
         }
@@ -75,6 +83,9 @@ fn handshake(chain: &ChainId, address: SocketAddr) -> io::Result<Probed> {
                     let (key, took) = (quic::peer_key(&connection), start.elapsed());
                     connection.close(now(), DONE.into(), Bytes::new());
                     transmit(&socket, &mut connection, now())?;
+                    if quic::version(&connection).is_none() {
+                        return Ok(Probed::OtherVersion);
+                    }
                     return Ok(key.map_or(Probed::Foreign, |key| Probed::Node(key, took)));
                 }
                 Event::ConnectionLost { reason } if is_mismatch(&reason) => {

@@ -1,26 +1,20 @@
 //! QUIC, set up to give identity and encryption and to do as little else as it can.
 //!
-//! The protocol paces, acknowledges and resends by itself, so whatever QUIC adds is waste. Left to
-//! itself, quinn acknowledges within a round trip or 25 ms, however long a delay is asked for, which
-//! on a slow link is one acknowledgement for every packet or two. It has no clock of its own,
-//! though, so we give it one that runs [`SLOWNESS`] times slow. Every span below is divided by that.
+//! The protocol paces, acknowledges and resends by itself, so whatever QUIC adds is waste. Peers are
+//! asked to acknowledge seldom, there is no congestion control, and `session` holds QUIC's timers back.
 //!
 //! Peers show bare Ed25519 keys (RFC 7250). TLS proves that a peer holds its key; whether that key
 //! is welcome is decided after the handshake, where a refusal can carry its reason.
 
 use std::any::Any;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use quinn_proto::congestion::{Controller, ControllerFactory};
-use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn_proto::{
-    AckFrequencyConfig, ClientConfig, Connection, ConnectionId, ConnectionIdGenerator, Endpoint,
-    EndpointConfig, Incoming, RandomConnectionIdGenerator, RetryError, ServerConfig, Transmit,
-    TransportConfig,
-};
+use quinn_proto::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
+use quinn_proto::{AckFrequencyConfig, ClientConfig, Connection, ServerConfig, TransportConfig};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring as provider};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -29,9 +23,8 @@ use rustls::{DigitallySignedStruct, DistinguishedName, SignatureScheme};
 use swell_protocol::wire::VERSIONS;
 use swell_protocol::{ChainId, PublicKey, SecretKey, Time};
 
-/// Turns quinn's 25 ms of acknowledgement delay into 0.8 s. Its 1 ms of timer granularity becomes
-/// 32 ms, which still lets a handshake recover quickly.
-const SLOWNESS: u32 = 32;
+use super::endpoint::Endpoint;
+use super::version::{self, Version};
 
 /// The first handshake packet is repeated after three times this: just over the longest round trip.
 const INITIAL_RTT: Duration = Duration::from_millis(110);
@@ -45,13 +38,6 @@ const MAX_UNACKNOWLEDGED: u64 = 1 << 15;
 
 /// Datagrams wait in QUIC only until the end of a turn, or while a peer's new address is checked.
 const DATAGRAM_BUFFER_BYTES: usize = 256 << 10;
-
-/// Every byte of it is in every packet. Two bytes name enough for some 9,000 connections.
-const CONNECTION_ID_BYTES: usize = 2;
-
-/// A Retry names an identifier for the dialler to come back with, and quinn does not check that it is
-/// free. A short one is often a connection's, which then swallows the dial. This one cannot be.
-const RETRY_ID_BYTES: usize = 8;
 
 /// The link layer's payload on nearly every path. `path` deals with the others.
 const MTU: u16 = 1500;
@@ -72,38 +58,19 @@ fn payload_bytes(remote: SocketAddr) -> u16 {
 
 /// Converts between the protocol's time and QUIC's.
 #[derive(Clone, Copy)]
-pub struct SlowClock(Instant);
+pub struct QuicClock(Instant);
 
-impl SlowClock {
+impl QuicClock {
     pub fn new(origin: Instant) -> Self {
         Self(origin)
     }
 
     pub fn instant(self, time: Time) -> Instant {
-        self.0 + (time - Time::ZERO) / SLOWNESS
+        self.0 + (time - Time::ZERO)
     }
 
     pub fn time(self, instant: Instant) -> Time {
-        Time::ZERO + instant.saturating_duration_since(self.0) * SLOWNESS
-    }
-}
-
-/// Makes short identifiers, except while the flag says that a Retry is being written.
-struct Identifiers(Arc<AtomicBool>);
-
-impl ConnectionIdGenerator for Identifiers {
-    fn generate_cid(&mut self) -> ConnectionId {
-        let retrying = self.0.load(Ordering::Relaxed);
-        let bytes = if retrying { RETRY_ID_BYTES } else { CONNECTION_ID_BYTES };
-        RandomConnectionIdGenerator::new(bytes).generate_cid()
-    }
-
-    fn cid_len(&self) -> usize {
-        CONNECTION_ID_BYTES
-    }
-
-    fn cid_lifetime(&self) -> Option<Duration> {
-        None
+        Time::ZERO + instant.saturating_duration_since(self.0)
     }
 }
 
@@ -112,41 +79,25 @@ pub struct QuicSettings {
     key: SecretKey,
     client: Arc<QuicClientConfig>,
     server: ServerConfig,
-    retrying: Arc<AtomicBool>,
 }
 
 impl QuicSettings {
     /// The settings of whoever holds `key`.
     pub fn new(chain: &ChainId, key: &SecretKey) -> Self {
-        let (client, server) = tls(chain, key).expect("the key and the TLS options are valid");
+        Self::speaking(chain, key, VERSIONS)
+    }
+
+    /// The settings of a build that speaks these wire versions.
+    pub(super) fn speaking(chain: &ChainId, key: &SecretKey, versions: RangeInclusive<u8>) -> Self {
+        let protocols = version::offers(chain, versions);
+        let (client, server) = tls(key, protocols).expect("the key and the TLS options are valid");
         let mut server = ServerConfig::with_crypto(Arc::new(server));
         server.validation_token.sent(0);
-        Self { key: key.clone(), client: Arc::new(client), server, retrying: Arc::default() }
+        Self { key: key.clone(), client: Arc::new(client), server }
     }
 
     pub(super) fn endpoint(&self) -> Endpoint {
-        // The same key after a restart lets us tell peers, at their first packet, that we lost them.
-        let reset_key = blake3::derive_key("swell 1 stateless reset", &self.key.to_bytes());
-        let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &reset_key);
-        let mut config = EndpointConfig::new(Arc::new(reset_key));
-        let retrying = self.retrying.clone();
-        config
-            .cid_generator(move || Box::new(Identifiers(retrying.clone())))
-            .min_reset_interval(Duration::ZERO);
-        Endpoint::new(Arc::new(config), Some(Arc::new(self.server.clone())), false, None)
-    }
-
-    /// Has an [`endpoint`](Self::endpoint) of these settings ask a dialler to prove its address.
-    pub(super) fn retry(
-        &self,
-        endpoint: &mut Endpoint,
-        incoming: Incoming,
-        buffer: &mut Vec<u8>,
-    ) -> Result<Transmit, RetryError> {
-        self.retrying.store(true, Ordering::Relaxed);
-        let reply = endpoint.retry(incoming, buffer);
-        self.retrying.store(false, Ordering::Relaxed);
-        reply
+        Endpoint::new(&self.key, self.server.clone())
     }
 
     /// How to dial `remote`.
@@ -170,6 +121,12 @@ pub fn peer_key(connection: &Connection) -> Option<PublicKey> {
     shown.strip_prefix(KEY_PREFIX)?.try_into().ok().map(PublicKey)
 }
 
+/// The highest wire version that both ends of a finished handshake speak, if there is one.
+pub fn version(connection: &Connection) -> Option<Version> {
+    let data = connection.crypto_session().handshake_data()?;
+    Version::chosen(data.downcast_ref::<HandshakeData>()?.protocol.as_ref()?)
+}
+
 fn transport(remote: SocketAddr) -> Arc<TransportConfig> {
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold((PACKETS_PER_ACK - 1).into()).reordering_threshold(0u32.into());
@@ -178,7 +135,7 @@ fn transport(remote: SocketAddr) -> Arc<TransportConfig> {
         .max_concurrent_bidi_streams(0u32.into())
         .max_concurrent_uni_streams(0u32.into())
         .max_idle_timeout(None)
-        .initial_rtt(INITIAL_RTT / SLOWNESS)
+        .initial_rtt(INITIAL_RTT)
         .initial_mtu(payload_bytes(remote))
         .mtu_discovery_config(None)
         .ack_frequency_config(Some(acks))
@@ -191,7 +148,10 @@ fn transport(remote: SocketAddr) -> Arc<TransportConfig> {
 
 type Failure = Box<dyn std::error::Error>;
 
-fn tls(chain: &ChainId, key: &SecretKey) -> Result<(QuicClientConfig, QuicServerConfig), Failure> {
+fn tls(
+    key: &SecretKey,
+    protocols: Vec<Vec<u8>>,
+) -> Result<(QuicClientConfig, QuicServerConfig), Failure> {
     #[allow(deprecated, reason = "it lacks post-quantum keys, and blocks are no secret")]
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -202,7 +162,6 @@ fn tls(chain: &ChainId, key: &SecretKey) -> Result<(QuicClientConfig, QuicServer
     let signer = provider::sign::any_eddsa_type(&[SEED_PREFIX, &key.to_bytes()].concat().into())?;
     let shown = [KEY_PREFIX, &key.public().0].concat().into();
     let identity = Arc::new(rustls::sign::CertifiedKey::new(vec![shown], signer));
-    let protocols = vec![[b"swell", &[*VERSIONS.end()][..], &chain.0].concat()];
 
     let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -322,7 +281,7 @@ impl Controller for OpenWindow {
         if behind < MAX_UNACKNOWLEDGED { self.initial_window() } else { 1 }
     }
 
-    /// Above 2^32, quinn does not pace.
+    /// Above 2^32, quinn does not pace. It does not promise that, so its version is pinned.
     fn initial_window(&self) -> u64 {
         1 << 33
     }

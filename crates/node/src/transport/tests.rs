@@ -1,14 +1,16 @@
 //! Real QUIC between transports, over a network that exists only in memory and in virtual time.
 
+mod hostile;
 mod network;
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use swell_protocol::Time;
-use swell_protocol::wire::{FRAMING_BYTES, Hop, Packet, Piece, PieceId, Stamp};
+use swell_protocol::wire::{FRAMING_BYTES, Hop, Packet, Piece, PieceId, Stamp, VERSIONS};
 
 use super::path::{NARROW_BYTES, Path, Received};
+use super::version::Version;
 use network::{Heard, Network, address};
 
 const CHUNK_BYTES: usize = 1408;
@@ -104,6 +106,59 @@ fn the_protocols_count_of_short_packets_is_within_two_percent() {
     }
     let sent = network.counters(0).sent_bytes + network.counters(1).sent_bytes;
     assert!((sent..sent + sent / 50).contains(&network.accounted_bytes));
+}
+
+#[test]
+fn handshakes_are_reported_with_no_peer_and_fragments_with_theirs() {
+    let mut network = connected_pair(Network::new(2));
+    assert!(network.overhead_bytes > 3000);
+    assert_eq!(network.peer_overhead_bytes, 0);
+    network.send(0, 1, &chunk(1, 16_000));
+    network.run(ms(1));
+    assert!(network.peer_overhead_bytes > 11 * FRAMING_BYTES as u64);
+}
+
+#[test]
+fn a_node_that_can_afford_nothing_more_still_carries_packets_over_a_lossy_path() {
+    let mut network = connected_pair(Network::with_family(2, true));
+    network.conditions().loss = 0.05;
+    (0..2).for_each(|node| network.transport(node).limit_handshakes(Some(0)));
+    assert!(stream(&mut network, 4000, ms(2)) > 3740);
+    assert!(network.take_heard(0).len() > 460);
+}
+
+#[test]
+fn a_connection_uses_the_highest_version_that_both_ends_speak() {
+    let pairs = [(1..=1, 1..=2, 1), (1..=3, 2..=5, 3), (2..=4, 2..=4, 4)];
+    for (older, newer, common) in pairs {
+        for builds in [[older.clone(), newer.clone()], [newer, older]] {
+            let mut network = Network::new(2);
+            (0..).zip(builds).for_each(|(node, versions)| network.upgrade(node, versions));
+            assert_eq!(connected_pair(network).versions, [common; 2]);
+        }
+    }
+}
+
+#[test]
+fn nodes_with_no_version_in_common_both_know_why_and_see_no_offence() {
+    let mut network = Network::new(2);
+    network.upgrade(1, 200..=201);
+    network.dial(0, 1);
+    network.run(ms(200));
+    assert_eq!(network.take_heard(0), [Heard::Disconnected(1)]);
+    assert_eq!(network.take_heard(1), []);
+    for dropped in [0, 1].map(|node| network.counters(node).dropped) {
+        assert_eq!([dropped.no_common_version, dropped.mismatch, dropped.stranger], [1, 0, 0]);
+    }
+}
+
+#[test]
+fn every_version_that_is_offered_can_be_written_and_read() {
+    for version in VERSIONS.map(Version) {
+        let mut bytes = BytesMut::new();
+        version.encode(&chunk(1, 100), &mut bytes);
+        assert_eq!(version.decode(bytes.freeze()), Ok(chunk(1, 100)));
+    }
 }
 
 #[test]

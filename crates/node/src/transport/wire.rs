@@ -1,13 +1,16 @@
 //! The socket, with a count of everything that crosses it or fails to.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::time::Instant;
 
 use bytes::BytesMut;
 use quinn_proto::{Connection, Transmit};
 use serde::{Deserialize, Serialize};
-use swell_protocol::Input;
+use swell_protocol::{Input, PeerId};
 
+use super::budget::{Cap, Priority};
 use super::quic;
 use crate::{Burst, Route, Socket};
 
@@ -56,8 +59,17 @@ pub struct TransportDrops {
     pub handshake_flood: u64,
     /// Handshakes with a key that is not in the roster, or is not the one dialled.
     pub stranger: u64,
-    /// Handshakes with a node of another chain or protocol version.
+    /// Handshakes with a node of another chain.
     pub mismatch: u64,
+    /// Handshakes with a node that speaks none of our wire versions.
+    #[serde(default)]
+    pub no_common_version: u64,
+    /// Datagrams that neither a peer's allowance nor this node's capped upload could pay for.
+    #[serde(default)]
+    pub unaffordable: u64,
+    /// Connections that were closed because their key had sent too many frames or dialled too often.
+    #[serde(default)]
+    pub cut_off: u64,
 }
 
 pub struct Wire {
@@ -65,13 +77,20 @@ pub struct Wire {
     /// Where QUIC writes what is to be sent.
     pub buffer: Vec<u8>,
     pub counters: TransportCounters,
-    /// Bytes sent, less those that the protocol has counted.
-    unreported_bytes: i64,
+    pub cap: Cap,
+    /// The overhead that the protocol has yet to hear of, by peer.
+    unreported_bytes: BTreeMap<Option<PeerId>, usize>,
 }
 
 impl Wire {
     pub fn new(socket: Box<dyn Socket>) -> Self {
-        Self { socket, buffer: Vec::new(), counters: Default::default(), unreported_bytes: 0 }
+        Self {
+            socket,
+            buffer: Vec::new(),
+            counters: Default::default(),
+            cap: Cap::default(),
+            unreported_bytes: BTreeMap::new(),
+        }
     }
 
     pub fn socket(&mut self) -> &mut dyn Socket {
@@ -85,52 +104,73 @@ impl Wire {
     pub fn receive(&mut self, now: Instant, batch: &mut Vec<(Route, BytesMut)>) -> bool {
         self.socket.receive(now, &mut |route, datagram| {
             self.counters.received_datagrams += 1;
-            self.counters.received_bytes += (framing_bytes(route) + datagram.len()) as u64;
+            self.counters.received_bytes += (framing_bytes(route.remote) + datagram.len()) as u64;
             batch.push((route, datagram));
         })
     }
 
-    /// Sends all that a connection has ready.
-    pub fn drain(&mut self, now: Instant, quic_now: Instant, connection: &mut Connection) {
+    /// Has a connection write its next burst to the buffer.
+    pub fn poll(&mut self, quic_now: Instant, connection: &mut Connection) -> Option<Transmit> {
         let segments = self.socket.max_segments().clamp(1, MAX_SEGMENTS);
         self.buffer.clear();
-        while let Some(transmit) = connection.poll_transmit(quic_now, segments, &mut self.buffer) {
-            self.send(now, &transmit);
-        }
+        connection.poll_transmit(quic_now, segments, &mut self.buffer)
     }
 
-    /// Sends what QUIC has just written to the buffer.
-    pub fn send(&mut self, now: Instant, transmit: &Transmit) {
+    /// Sends what QUIC has just written to the buffer, and gives the wire bytes that left.
+    pub fn send(&mut self, now: Instant, transmit: &Transmit) -> usize {
         let route = Route { remote: transmit.destination, local_ip: transmit.src_ip };
         let segment_bytes = transmit.segment_size.unwrap_or(transmit.size);
-        let datagrams = transmit.size.div_ceil(segment_bytes);
         let burst = Burst { route, bytes: &self.buffer[..transmit.size], segment_bytes };
-        if self.socket.send(now, burst).is_ok() {
-            let bytes = transmit.size + datagrams * framing_bytes(route);
-            self.counters.sent_bursts += 1;
-            self.counters.sent_datagrams += datagrams as u64;
-            self.counters.sent_bytes += bytes as u64;
-            self.unreported_bytes += bytes as i64;
-        } else {
-            self.counters.dropped.send_error += datagrams as u64;
+        if self.socket.send(now, burst).is_err() {
+            self.counters.dropped.send_error += datagrams(transmit) as u64;
+            return 0;
         }
-        self.buffer.clear();
+        self.counters.sent_bursts += 1;
+        self.counters.sent_datagrams += datagrams(transmit) as u64;
+        self.counters.sent_bytes += bytes(transmit) as u64;
+        bytes(transmit)
     }
 
-    /// Notes bytes that the protocol has counted for itself.
-    pub fn charged(&mut self, bytes: usize) {
-        self.unreported_bytes -= bytes as i64;
+    /// Sends a reply to someone with no connection if the cap allows it, and says whether it did.
+    pub fn reply(&mut self, now: Instant, reply: &Transmit, priority: Priority) -> bool {
+        let affordable = self.cap.spend(bytes(reply), priority);
+        if affordable {
+            let sent_bytes = self.send(now, reply);
+            self.report(None, sent_bytes);
+        } else {
+            self.counters.dropped.unaffordable += 1;
+        }
+        affordable
     }
 
-    /// What brings the protocol's count level with what has really been sent.
-    pub fn take_correction(&mut self) -> Option<Input> {
-        (self.unreported_bytes > 0).then(|| {
-            let wire_bytes = std::mem::take(&mut self.unreported_bytes) as usize;
-            Input::Overhead { peer: None, wire_bytes }
-        })
+    /// Sets the cap to what the protocol can afford now.
+    pub fn limit(&mut self, handshakes: Option<usize>) {
+        self.cap = Cap::new(handshakes, self.unreported_bytes.values().sum());
+    }
+
+    /// Notes bytes that were sent beyond those that the protocol has counted.
+    pub fn report(&mut self, peer: Option<PeerId>, wire_bytes: usize) {
+        if wire_bytes > 0 {
+            *self.unreported_bytes.entry(peer).or_default() += wire_bytes;
+        }
+    }
+
+    pub fn poll_overhead(&mut self) -> Option<Input> {
+        let (peer, wire_bytes) = self.unreported_bytes.pop_first()?;
+        Some(Input::Overhead { peer, wire_bytes })
     }
 }
 
-fn framing_bytes(route: Route) -> usize {
-    ETHERNET_BYTES + usize::from(quic::header_bytes(route.remote))
+/// How many UDP datagrams a burst has.
+pub fn datagrams(transmit: &Transmit) -> usize {
+    transmit.segment_size.map_or(1, |segment_bytes| transmit.size.div_ceil(segment_bytes))
+}
+
+/// What a burst takes on a link.
+pub fn bytes(transmit: &Transmit) -> usize {
+    transmit.size + datagrams(transmit) * framing_bytes(transmit.destination)
+}
+
+fn framing_bytes(remote: SocketAddr) -> usize {
+    ETHERNET_BYTES + usize::from(quic::header_bytes(remote))
 }

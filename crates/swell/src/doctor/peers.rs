@@ -24,6 +24,7 @@ enum Trouble {
     Closed,
     Silent,
     Foreign,
+    OtherVersion,
     OtherKey,
 }
 
@@ -40,9 +41,10 @@ impl Trouble {
             Self::Silent => {
                 ("no answer", "if it is up, let UDP through the firewalls at both ends")
             }
-            Self::Foreign => (
-                "another chain or wire version",
-                "compare the rosters' `chain`, and `swell --version`, with its operator",
+            Self::Foreign => ("another chain", "compare the rosters' `chain` with its operator"),
+            Self::OtherVersion => (
+                "no wire version in common",
+                "compare `swell --version` with its operator, and upgrade the older node",
             ),
             Self::OtherKey => (
                 "another key than the roster's",
@@ -120,6 +122,7 @@ fn reach(chain: &ChainId, peer: &Validator, has_ipv6: bool) -> Result<Duration, 
             Probed::Node(key, time) if key == peer.key => Ok(time),
             Probed::Node(..) => Err(Trouble::OtherKey),
             Probed::Foreign => Err(Trouble::Foreign),
+            Probed::OtherVersion => Err(Trouble::OtherVersion),
             Probed::Closed => Err(Trouble::Closed),
             Probed::Silent => Err(Trouble::Silent),
         }

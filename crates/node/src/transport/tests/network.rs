@@ -1,8 +1,9 @@
 //! The network that the transport's tests run on: a delay, random loss and an MTU.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -44,6 +45,33 @@ pub struct Network {
     ipv6: bool,
     /// What the protocol would believe that all nodes have sent.
     pub accounted_bytes: u64,
+    /// The part of that which was reported as overhead.
+    pub overhead_bytes: u64,
+    /// What has arrived at addresses where no node runs.
+    arrived: HashMap<SocketAddr, Vec<Vec<u8>>>,
+    cap: Option<Cap>,
+    /// The wire version of each connection so far, once for each end.
+    pub versions: Vec<u8>,
+    /// The overhead that was reported with a peer.
+    pub peer_overhead_bytes: u64,
+}
+
+/// The bucket from which a proposer's protocol pays for overhead, in bytes.
+struct Cap {
+    balance: i64,
+    lowest: i64,
+}
+
+impl Cap {
+    const BURST: i64 = 50_000;
+    const PER_STEP: i64 = 25;
+
+    /// Lets a step pass, and gives the handshakes that are then affordable.
+    fn refill(&mut self) -> usize {
+        self.lowest = self.lowest.min(self.balance);
+        self.balance = (self.balance + Self::PER_STEP).min(Self::BURST);
+        self.balance.max(0) as usize / 6500
+    }
 }
 
 pub fn address(node: usize, ipv6: bool) -> SocketAddr {
@@ -53,8 +81,10 @@ pub fn address(node: usize, ipv6: bool) -> SocketAddr {
     }
 }
 
-fn key(node: usize) -> SecretKey {
-    SecretKey::from_bytes([node as u8; 32])
+pub fn key(node: usize) -> SecretKey {
+    let mut seed = [node as u8; 32];
+    seed[0] ^= (node >> 8) as u8;
+    SecretKey::from_bytes(seed)
 }
 
 impl Network {
@@ -63,6 +93,15 @@ impl Network {
     }
 
     pub fn with_family(nodes: usize, ipv6: bool) -> Self {
+        Self::build(nodes, nodes, ipv6)
+    }
+
+    /// A network in which only the first `nodes` of the roster's validators run.
+    pub fn with_roster(nodes: usize, validators: usize) -> Self {
+        Self::build(nodes, validators, false)
+    }
+
+    fn build(nodes: usize, validators: usize, ipv6: bool) -> Self {
         let validator = |node| Validator {
             key: key(node).public(),
             address: None,
@@ -71,7 +110,7 @@ impl Network {
             down_mbps: Some(10.0),
             region: None,
         };
-        let roster = Roster::new((0..nodes).map(validator).collect()).unwrap();
+        let roster = Roster::new((0..validators).map(validator).collect()).unwrap();
         let conditions = Conditions {
             delay: Duration::from_millis(20),
             loss: 0.0,
@@ -86,14 +125,24 @@ impl Network {
             now: Now { real: Instant::now(), time: Time::ZERO },
             ipv6,
             accounted_bytes: 0,
+            overhead_bytes: 0,
+            arrived: HashMap::new(),
+            cap: None,
+            versions: Vec::new(),
+            peer_overhead_bytes: 0,
         };
         network.nodes = (0..nodes).map(|n| (network.start(n, "test", n), Vec::new())).collect();
         network
     }
 
     fn start(&self, node: usize, chain: &str, with_key: usize) -> Transport {
+        self.start_with(node, with_key, QuicSettings::new(&ChainId::named(chain), &key(with_key)))
+    }
+
+    fn start_with(&self, node: usize, with_key: usize, settings: QuicSettings) -> Transport {
         let port = Port(address(node, self.ipv6), self.conditions.clone(), io::stdin());
-        let mut transport = Transport::new(&ChainId::named(chain), &key(with_key), Box::new(port));
+        let mut transport =
+            Transport::with_settings(key(with_key).public(), settings, Box::new(port));
         let nodes = 0..self.epoch.roster().validators().len();
         transport.admit(vec![self.epoch.clone()], nodes.map(|n| address(n, self.ipv6)).collect());
         transport
@@ -102,6 +151,12 @@ impl Network {
     /// Replaces a node, without a goodbye, by one on this chain and with that node's key.
     pub fn restart(&mut self, node: usize, chain: &str, with_key: usize) {
         self.nodes[node].0 = self.start(node, chain, with_key);
+    }
+
+    /// Replaces a node by a build that speaks these wire versions.
+    pub fn upgrade(&mut self, node: usize, versions: RangeInclusive<u8>) {
+        let settings = QuicSettings::speaking(&ChainId::named("test"), &key(node), versions);
+        self.nodes[node].0 = self.start_with(node, node, settings);
     }
 
     pub fn conditions(&self) -> MutexGuard<'_, Conditions> {
@@ -140,9 +195,9 @@ impl Network {
 
     /// A well-formed start of a handshake, which its sender will never finish.
     pub fn first_packet(&self) -> Vec<u8> {
-        let settings = QuicSettings::new(&ChainId::named("test"), &key(200));
+        let settings = QuicSettings::new(&ChainId::named("test"), &key(2000));
         let (now, to) = (self.now.real, address(0, false));
-        let (_, mut dial) = settings.endpoint().connect(now, settings.client(to), to, "x").unwrap();
+        let (_, mut dial) = settings.endpoint().connect(now, settings.client(to), to).unwrap();
         let mut packet = Vec::new();
         assert!(dial.poll_transmit(now, 1, &mut packet).is_some());
         packet
@@ -161,29 +216,60 @@ impl Network {
         theirs.map(|(.., bytes)| bytes.clone()).collect()
     }
 
+    /// The datagrams that have reached an address where no node runs.
+    pub fn take_arrived(&mut self, address: SocketAddr) -> Vec<Vec<u8>> {
+        self.arrived.remove(&address).unwrap_or_default()
+    }
+
+    /// From now on, node 0 pays for its overhead as a proposer does.
+    pub fn cap_upload(&mut self) {
+        self.cap = Some(Cap { balance: Cap::BURST, lowest: Cap::BURST });
+    }
+
+    /// The least that node 0 has had left since its upload was capped.
+    pub fn lowest_balance(&self) -> i64 {
+        self.cap.as_ref().unwrap().lowest
+    }
+
     pub fn run(&mut self, span: Duration) {
         for _ in 0..span.as_millis() {
-            for (transport, heard) in &mut self.nodes {
+            for (node, (transport, heard)) in self.nodes.iter_mut().enumerate() {
+                let mut cap = self.cap.as_mut().filter(|_| node == 0);
+                if let Some(cap) = &mut cap {
+                    transport.limit_handshakes(Some(cap.refill()));
+                }
                 transport.receive(self.now);
                 transport.flush(self.now);
-                while let Some(input) =
-                    transport.take_correction().or_else(|| transport.poll_input())
+                while let Some(input) = transport.poll_overhead().or_else(|| transport.poll_input())
                 {
                     match input {
-                        Input::Connected { peer, .. } => heard.push(Heard::Connected(peer.index())),
+                        Input::Connected { peer, version, .. } => {
+                            heard.push(Heard::Connected(peer.index()));
+                            self.versions.push(version);
+                        }
                         Input::Disconnected(peer) => heard.push(Heard::Disconnected(peer.index())),
                         Input::Packet(peer, packet) => {
                             heard.push(Heard::Packet(peer.index(), packet))
                         }
-                        Input::Overhead { wire_bytes, .. } => {
-                            self.accounted_bytes += wire_bytes as u64
+                        Input::Overhead { peer, wire_bytes } => {
+                            self.peer_overhead_bytes += peer.map_or(0, |_| wire_bytes as u64);
+                            self.accounted_bytes += wire_bytes as u64;
+                            self.overhead_bytes += wire_bytes as u64;
+                            if let Some(cap) = &mut cap {
+                                cap.balance -= wire_bytes as i64;
+                            }
                         }
                         other => panic!("unexpected {other:?}"),
                     }
                 }
             }
             let now = self.now.real;
-            self.conditions().flying.retain(|(due, ..)| *due > now);
+            self.conditions.lock().unwrap().flying.retain_mut(|(due, _, to, bytes)| {
+                if *due <= now && (0..self.nodes.len()).all(|n| address(n, self.ipv6) != *to) {
+                    self.arrived.entry(*to).or_default().push(std::mem::take(bytes));
+                }
+                *due > now
+            });
             self.now = Now { real: now + STEP, time: self.now.time + STEP };
         }
     }
