@@ -17,9 +17,13 @@ use std::sync::LazyLock;
 
 use clap::Parser;
 
-/// Releases work together if their wire versions agree, and share data if their disk formats do.
+/// Releases work together if they have a wire version in common, and share data if their disk formats do.
 static VERSION: LazyLock<String> = LazyLock::new(|| {
-    let (wire, disk) = (swell_protocol::wire::VERSIONS.end(), swell_store::FORMAT_VERSION);
+    let wire = match swell_protocol::wire::VERSIONS.into_inner() {
+        (oldest, newest) if oldest < newest => format!("{oldest} to {newest}"),
+        (_, newest) => newest.to_string(),
+    };
+    let disk = swell_store::FORMAT_VERSION;
     format!("{} (wire version {wire}, disk format {disk})", env!("CARGO_PKG_VERSION"))
 });
 

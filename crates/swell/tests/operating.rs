@@ -168,10 +168,10 @@ fn a_node_of_another_chain_is_alive_but_not_ready_and_both_ends_say_why() {
     // A node that hears from nobody stops waiting for news after 3 s. That must not make it ready.
     network.fails("status --wait-ready 4 @0", "running but not ready");
     assert_eq!(http_status(network.port, "/readyz"), Some(503));
-    assert_says(&doctor(&network, "@0"), &["fail node: ", "another chain or wire version"]);
+    assert_says(&doctor(&network, "@0"), &["fail node: ", "another chain"]);
     for log in running.map(Running::terminate) {
         assert!(log.lines().all(|line| serde_json::from_str::<Value>(line).is_ok()), "{log}");
-        assert_says(&log, &["another chain, or a wire version other than our"]);
+        assert_says(&log, &["the node there runs another chain"]);
     }
 }
 

@@ -328,12 +328,25 @@ pub enum Behaviour {
     JunkUdp,
     /// Opens connections with keys that are not in the roster.
     StrangerHandshakes,
+    /// Opens connections with its own key, again and again.
+    HandshakeChurn,
+    /// Fills datagrams with the transport's questions about the path, each of which wants an answer.
+    PathQuestions,
+    /// Collects the tokens of stateless resets, and forges resets with them.
+    ResetTokens,
 }
 
 impl Behaviour {
     /// Whether it works below the protocol. Each runner makes those itself, for the whole run.
     pub fn attacks_transport(self) -> bool {
-        matches!(self, Self::JunkUdp | Self::StrangerHandshakes)
+        matches!(
+            self,
+            Self::JunkUdp
+                | Self::StrangerHandshakes
+                | Self::HandshakeChurn
+                | Self::PathQuestions
+                | Self::ResetTokens
+        )
     }
 }
 

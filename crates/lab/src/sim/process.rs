@@ -322,8 +322,8 @@ impl Process {
         let validator = &stage.plan.validators[self.me];
         let Some(adversary) = &validator.adversary else { return };
         let is_handshake = match adversary.behaviour {
-            Behaviour::StrangerHandshakes => true,
-            Behaviour::JunkUdp => false,
+            Behaviour::StrangerHandshakes | Behaviour::HandshakeChurn => true,
+            Behaviour::JunkUdp | Behaviour::PathQuestions | Behaviour::ResetTokens => false,
             _ => return,
         };
         let gap_s = NOISE_BYTES as f64 * 8.0 * 4.0 / validator.link.up_bps as f64;
