@@ -10,7 +10,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Two hops or three](two-hops-or-three.md), and how many lanes.
 - [Chunks and proofs](chunks-and-proofs.md), and [chunk size and bursts](chunk-size-and-bursts.md).
 - [The coding engine and the hash](coding-engine-and-hash.md).
-- [The transport](transport.md), and [streams or datagrams](streams-or-datagrams.md).
+- [The transport](transport.md), [what peers can make it do](transport-allowances.md), and [streams or datagrams](streams-or-datagrams.md).
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
 - [Liars that withhold](withholding.md), and [keeping the proposer under its cap](the-upload-cap.md).
 - [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).

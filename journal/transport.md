@@ -23,17 +23,30 @@ charge 66), and the UDP datagrams beyond our own
 |---|--:|--:|--:|--:|
 | quinn's own acknowledgements | 1.74% (757) | 2.39% (1,009) | 2.49% (1,051) | 5.15% (2,223) |
 | the ACK-frequency extension, 1 in 64 | 0.02% (4) | 1.32% (506) | 1.48% (578) | 5.13% (2,220) |
-| that, and timers run only after a send | 0.02% (2) | 0.15% (4) | 0.16% (4) | 0.13% (8) |
+| **that, and timers run only after a send** | **0.02% (2)** | **0.15% (4)** | **0.16% (4)** | **0.13% (8)** |
 | that, and instead a clock 32 times slow | 0.02% (4) | 0.03% (6) | 0.03% (6) | 0.06% (10) |
-| **all three** | **0.02% (2)** | **0.02% (4)** | **0.03% (4)** | **0.05% (8)** |
+| all three | 0.02% (2) | 0.02% (4) | 0.03% (4) | 0.05% (8) |
 
 The plan was the extension with a long delay. It fails on slow links, because quinn cuts any delay
-that is asked for to the round trip or 25 ms. But `quinn-proto` has no clock of its own, so we hand it
-a slow one, and 25 ms becomes 0.8 s. Running a settled connection's timers only just after it has sent
-saves few bytes on top of that. We keep it because QUIC then never wakes the thread, and a wake-up
-costs as much as seven packets ([cpu.md](cpu.md)). The price is our own idle timeout.
+that is asked for to the round trip or 25 ms. So a settled connection's timers run only just after it
+has sent. QUIC then never wakes the thread, and a wake-up costs as much as seven packets
+([cpu.md](cpu.md)). The price is our own idle timeout.
 
-The result is 95.5% efficiency, where bare UDP has 97.1%. QUIC's 23 bytes are the flags, a 2-byte
+At first we also gave `quinn-proto` a clock that ran 32 times slow, so that 25 ms became 0.8 s. We
+took it out again. These are the packets' share of the wire bytes, and the datagrams, from
+`cargo test -p swell-node --lib quic_adds -- --nocapture` (real QUIC, virtual time):
+
+| a packet every | 1 ms | 12 ms | 12 ms, 5% loss | 40 ms, 5% loss |
+|---|--:|--:|--:|--:|
+| the slow clock, at 05bb6dd | 95.48% (2,255) | 95.47% (2,257) | 95.47% (2,257) | 95.44% (2,261) |
+| the true clock | 95.48% (2,255) | 95.35% (2,257) | 95.34% (2,257) | 95.37% (2,261) |
+
+It saved no datagram and 0.13% of the bytes at most, or 2 ms of a 16 MB block at 100 Mbps. For that,
+every duration that QUIC saw or told a peer was false. We still rely on two things that quinn does not
+promise, so its version is pinned: it does not pace a window above 2^32, and it counts a queued
+datagram as its length and one `Bytes`.
+
+The result is 95.4% efficiency, where bare UDP has 97.1%. QUIC's 23 bytes are the flags, a 2-byte
 connection id, the packet number, the frame's header and the tag. An id of no bytes would save 0.14%,
 but two crossed dials would then be indistinguishable.
 
