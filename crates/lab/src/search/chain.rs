@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 
 use super::parts::{SLOT_S, event, some};
 use crate::scenario::{
-    Block, Class, Content, DiskState, Effect, Epoch, Event, Group, Scenario, Slots,
+    Block, Class, Content, DiskState, Effect, Epoch, Event, Group, Rate, Scenario, Slots,
 };
 
 /// The latest that a block is published, counted from the start of its slot.
@@ -63,6 +63,21 @@ pub(super) fn widen(scenario: &mut Scenario, is_calm: bool, rng: &mut impl Rng) 
     }
     for _ in 0..rng.random_range(0..=4) {
         draw_call(scenario, last_slot, rng);
+    }
+    let lags = scenario.events.iter().any(|event| event.effect == Effect::Lag);
+    if lags && scenario.validators.count <= 5 && rng.random_bool(0.3) {
+        enlarge(scenario, rng);
+    }
+}
+
+/// Makes the blocks large and the links fast. The fixed part of a small block's allowance would hide
+/// what a proposer wastes on a member that lags.
+fn enlarge(scenario: &mut Scenario, rng: &mut impl Rng) {
+    let size_mb = Some(rng.random_range(1.0..2.5));
+    scenario.blocks.list.iter_mut().for_each(|block| block.size_mb = size_mb);
+    for class in &mut scenario.validators.classes {
+        class.mbps = Some(Rate::Between([100.0, 400.0]));
+        class.up_mbps = None;
     }
 }
 
