@@ -39,6 +39,9 @@ blocks.
 
 ## The store as built
 
+This was when a node kept only its lane, beside an archive. [Certificates](certificates.md) has the
+figures for whole blocks.
+
 Real, with 100 slots of 3.2 MB (a tenth of a 16 MB block's chunks), from
 `cargo run --release -p swell-store --example measure DIRECTORY`:
 

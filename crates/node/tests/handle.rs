@@ -87,6 +87,20 @@ async fn a_dispersed_block_outlives_its_proposer_and_a_restart_of_everyone_else(
 }
 
 #[tokio::test]
+async fn a_proposer_with_two_thirds_of_the_stake_is_told_at_once_and_its_block_goes_out() {
+    let mut cluster = Cluster::new(3);
+    for (validator, stake) in cluster.validators.iter_mut().zip([4, 1, 1]) {
+        validator.stake = stake;
+    }
+    let nodes = cluster.start().await;
+    let publication = nodes[0].publish(0, block(3, 1000)).await.unwrap();
+    let root = publication.root();
+    let dispersal = publication.dispersed(PATIENCE).await;
+    assert!(matches!(dispersal, Err(Error::CannotDisperse { others: 2, total: 6 })));
+    assert_everywhere(&nodes, root, &block(3, 1000)).await;
+}
+
+#[tokio::test]
 async fn dispersal_fails_clearly_when_nobody_is_left_to_take_custody() {
     let nodes = Cluster::new(3).start().await;
     nodes[1].shutdown().await;

@@ -64,6 +64,7 @@ impl<'a> Repair<'a> {
             let (Some(root), Some(done_s)) = (publish.root, publish.dispersed_s) else { continue };
             let proposer = facts.plan.blocks[block].proposer;
             if !facts.is_honest_block(block)
+                || facts.liars_hold_over_a_third(block)
                 || facts.lives[proposer].live(done_s, done_s + INSTANT_S)
             {
                 continue;

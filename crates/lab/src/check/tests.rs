@@ -253,6 +253,18 @@ fn a_proposer_that_was_still_needed_breaks_p2d() {
 }
 
 #[test]
+fn p2d_is_owed_while_liars_have_a_third_of_the_stake_and_no_more() {
+    let status = |liars: usize| {
+        let more = format!("[[adversaries]]\nwho = {{ count = {liars} }}\ndo = ['false-receipts']");
+        let mut script = Script::published(&more);
+        let asker = script.run.plan.honest().iter().rposition(|&honest| honest).unwrap();
+        script.add(T0 + 1.0, 0, Event::PubDone { block: 0, error: None });
+        script.ask(asker, T0, 30.0, Answer::Missing).apply(T0 + 1.0, 0, Action::Kill).status("P2d")
+    };
+    assert_eq!([status(4), status(5)], [Status::Broken, Status::NotExercised]);
+}
+
+#[test]
 fn wrong_verdicts_break_p3a_and_p3b() {
     let mut script = Script::inconsistent();
     assert_eq!(script.ask(3, T0, T0 + 1.0, script.available).broken(), ["P1a", "P3a"]);

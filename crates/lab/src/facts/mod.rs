@@ -233,6 +233,14 @@ impl<'a> Facts<'a> {
         (count > 0).then(|| sum as f64 / count as f64)
     }
 
+    /// Whether liars have more of the stake of a block's slot than a certificate withstands.
+    pub fn liars_hold_over_a_third(&self, block: usize) -> bool {
+        let members = self.plan.members(self.plan.blocks[block].slot);
+        let stake = |&validator: &usize| u128::from(self.plan.validators[validator].stake);
+        let lying: u128 = members.iter().filter(|&&v| !self.honest[v]).map(stake).sum();
+        3 * lying > members.iter().map(stake).sum()
+    }
+
     /// When nodes may forget a block.
     pub fn expiry_s(&self, block: usize) -> f64 {
         let slot = self.plan.blocks[block].slot + RETAINED_SLOTS;

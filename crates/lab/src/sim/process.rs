@@ -12,7 +12,8 @@ use bytes::Bytes;
 use swell_codec::{Commitment, Encoded, Pieces, Root};
 use swell_protocol::wire::Hop;
 use swell_protocol::{
-    Answer, BlockId, Engine, Event, Header, IndexSet, Input, Output, Slot, ToSave,
+    Answer, BlockId, Certificate, Engine, Event, Header, IndexSet, Input, Output, PeerId, Slot,
+    ToSave,
 };
 
 use super::client::Client;
@@ -45,7 +46,7 @@ enum Job {
     /// An answer that the disk has read, and that takes time to check.
     Tell(Input),
     HandOver(Root, history::Answer),
-    GiveUpPublishing(Slot),
+    GiveUpPublishing(Slot, &'static str),
     /// A liar's next datagram of noise, and how many it has sent.
     MakeNoise(usize),
 }
@@ -126,10 +127,16 @@ impl Process {
         Ok(())
     }
 
-    /// Keeps the call that published one of the plan's blocks open until the block is dispersed.
-    pub fn await_dispersal(&mut self, now: Duration, slot: Slot, block: usize) {
+    /// Keeps the call that published one of the plan's blocks open until the block is dispersed. As
+    /// with a real node, it does not wait for a certificate that cannot exist.
+    pub fn await_dispersal(&mut self, now: Duration, slot: Slot, block: usize, stage: &Stage) {
         self.publishing.insert(slot, block);
-        self.begin(now + DISPERSAL_TIMEOUT, Job::GiveUpPublishing(slot));
+        let me = PeerId(self.me as u32);
+        let (patience, reason) = match Certificate::is_obtainable(stage.chain.epoch(slot), me) {
+            true => (DISPERSAL_TIMEOUT, "too few receipts came in time"),
+            false => (Duration::ZERO, "the other validators have too little stake"),
+        };
+        self.begin(now + patience, Job::GiveUpPublishing(slot, reason));
     }
 
     /// When it next has something to do.
@@ -308,9 +315,9 @@ impl Process {
             Job::MakeNoise(sent) => self.make_noise(now, sent, host.stage),
             Job::Tell(input) => self.tell(now, input),
             Job::HandOver(root, answer) => host.client.received(now, root, answer),
-            Job::GiveUpPublishing(slot) => {
+            Job::GiveUpPublishing(slot, reason) => {
                 if let Some(block) = self.publishing.remove(&slot) {
-                    let error = Some("too few receipts came in time".into());
+                    let error = Some(reason.into());
                     host.client.record(now, history::Event::PubDone { block, error });
                 }
             }

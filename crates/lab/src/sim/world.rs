@@ -236,7 +236,9 @@ impl World {
         let planned = &plan.blocks[block];
         let proposer = &mut self.machines[planned.proposer];
         let published = proposer.publish(&self.stage, now, planned.slot, variants[0].0.clone());
-        if let Err(error) = published.map(|node| node.await_dispersal(now, planned.slot, block)) {
+        if let Err(error) =
+            published.map(|node| node.await_dispersal(now, planned.slot, block, &self.stage))
+        {
             if error.downcast_ref() == Some(&PublishError::CatchingUp) {
                 return self.schedule(now + PUBLISH_RETRY, Task::Publish(block, variants));
             }
