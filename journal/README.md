@@ -29,5 +29,6 @@ lost can be run from [bench/experiments/](../bench/experiments).
 
 - [Emulated links](emulated-links.md), and [the simulator](simulator.md).
 - [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
+- [Attackers that collude](attackers.md), and what each attack did to the first version.
 - [A search that also draws chains and clients](wider-search.md).
 - [Faults on separate machines](faults-on-machines.md), and [the soak](soak.md).
