@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use super::{Status, check};
 use crate::history::{Answer, Digest, Event, Found, History, Record, Run, Runner};
-use crate::plan::{Action, Conduct, Direction, DiskFault, DiskState, Epoch, Overrides, Plan};
+use crate::plan::{
+    Action, Bottleneck, Carries, Conduct, Direction, DiskFault, DiskState, Epoch, Overrides, Plan,
+};
 use crate::scenario::Scenario;
 use crate::summary::Summary;
 
@@ -192,6 +194,61 @@ fn a_slow_link_earns_a_deadline_from_its_floor() {
         let mut script = Script::calm();
         let available = script.available;
         script.forget(3).apply(0.0, 3, Action::SetLink(link)).ask(3, T0, T0 + latency_s, available);
+        assert_eq!(script.status("P2a"), status);
+    }
+}
+
+/// Checks the highest floor, after a change to the calm run. Its block is 0.8 Mbit.
+#[track_caller]
+fn assert_floor(expected_s: f64, change: impl FnOnce(&mut Script)) {
+    let mut script = Script::calm();
+    change(&mut script);
+    let floor_s = crate::facts::Facts::of(&script.history()).deliveries[0].floor_s();
+    assert!((floor_s - expected_s).abs() < 1e-9, "the floor is {floor_s}");
+}
+
+#[test]
+fn a_floor_follows_a_rate_from_moment_to_moment() {
+    let slow_down = Action::ScaleLink { up: 1.0, down: 0.01 };
+    assert_floor(0.04 + 4.0, |script| _ = script.apply(T0 + 0.04, 3, slow_down));
+    // A link that slows once the block could have passed it excuses nothing.
+    assert_floor(0.08, |script| _ = script.apply(T0 + 1.0, 3, slow_down));
+    assert_floor(0.08, |script| _ = script.apply(0.0, 0, slow_down));
+    assert_floor(1.0 + 0.07, |script| {
+        script.apply(0.0, 0, Action::ScaleLink { up: 0.01, down: 1.0 });
+        script.apply(T0 + 1.0, 0, Action::ScaleLink { up: 100.0, down: 1.0 });
+    });
+}
+
+#[test]
+fn a_floor_counts_a_shared_bottleneck_only_where_there_is_no_way_round_it() {
+    let with = |regions: usize, carries: Carries| {
+        move |script: &mut Script| {
+            let plan = &mut script.run.plan;
+            plan.validators.iter_mut().zip(0..).for_each(|(v, index)| v.region = index % regions);
+            plan.network.bottlenecks = vec![Bottleneck { bps: 1_000_000, carries }];
+        }
+    };
+    assert_floor(0.8, with(1, Carries::From(vec![0, 1])));
+    // Eight uplinks of 10 Mbps and the shared one must send a block for each of twelve.
+    assert_floor(0.8 * 12.0 / 81.0, with(1, Carries::From(vec![1, 2, 3, 4])));
+    assert_floor(0.8 * 3.0, with(1, Carries::To(vec![0, 1, 2, 3])));
+    assert_floor(0.8, with(2, Carries::Between { from: 0, to: 1 }));
+    assert_floor(0.08, with(2, Carries::Between { from: 1, to: 0 }));
+    assert_floor(0.08, with(3, Carries::Between { from: 0, to: 1 }));
+}
+
+#[test]
+fn one_pair_in_a_hundred_may_be_late_but_not_by_more_than_the_scenario_allows() {
+    for (latency_s, status) in [(2.99, Status::Held), (3.01, Status::Broken)] {
+        let mut script = Script::calm();
+        let plan = &mut script.run.plan;
+        plan.expect.max_late_s = Some(1.0);
+        plan.validators.resize(200, plan.validators[1].clone());
+        plan.epochs[0].members = (0..200).collect();
+        let available = script.available;
+        (NODES..200).for_each(|node| _ = script.ask(node, T0, T0 + 1.0, available));
+        script.forget(3).ask(3, T0, T0 + latency_s, available);
         assert_eq!(script.status("P2a"), status);
     }
 }

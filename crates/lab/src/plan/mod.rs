@@ -94,6 +94,9 @@ pub struct Validator {
     /// The loss on its link, if it is not the network's. See [`Plan::loss`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loss: Option<Loss>,
+    /// The direction in which an endless TCP transfer shares its link, if one does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bulk: Option<Direction>,
     /// How fast its monotonic clock gains, in parts per million, if it does not keep true time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_drift_ppm: Option<i32>,

@@ -145,12 +145,85 @@ fn loss_in_bursts_keeps_its_rate() {
 }
 
 #[test]
+fn real_links_are_of_every_kind_and_otherwise_those_of_scaled() {
+    let plan = shipped("real-links.toml", 1);
+    let mut kinds = [0; 3];
+    for (validator, usual) in plan.validators.iter().zip(shipped("scaled.toml", 1).validators) {
+        assert_eq!((validator.link, validator.declared), (usual.link, None));
+        match validator.queues.unwrap().up {
+            Queue::DropTail(depth) if (5..=1000).contains(&depth.as_millis()) => kinds[0] += 1,
+            Queue::Policer(burst) if (10..=500).contains(&burst.as_millis()) => kinds[1] += 1,
+            Queue::FqCodel { .. } => kinds[2] += 1,
+            other => panic!("{other:?} is out of range"),
+        }
+    }
+    assert!(kinds.iter().all(|&count| count > 60), "{kinds:?}");
+    assert_eq!(plan, serde_json::from_str(&serde_json::to_string(&plan).unwrap()).unwrap());
+}
+
+#[test]
+fn wrong_hints_are_as_often_below_their_geometric_mean_as_above() {
+    let validators = shipped("wrong-hints.toml", 1).validators;
+    let factors =
+        validators.iter().map(|v| v.declared.unwrap().up_bps as f64 / v.link.up_bps as f64);
+    assert!(factors.clone().all(|factor| (0.1..=20.0).contains(&factor)));
+    assert!(factors.filter(|factor| factor * factor < 2.0).count().abs_diff(125) < 25);
+}
+
+#[test]
+fn a_site_is_neighbours_behind_a_share_of_their_sum() {
+    let plan = shipped("shared-links.toml", 1);
+    let (sites, paths) = plan.network.bottlenecks.split_at(4);
+    let mut sharing = std::collections::BTreeSet::<usize>::new();
+    for site in sites {
+        let Carries::From(members) = &site.carries else { panic!("{site:?} is no uplink") };
+        let validators = || members.iter().map(|&v| &plan.validators[v]);
+        assert!(site.bps.abs_diff(validators().map(|v| v.link.up_bps).sum::<u64>() / 4) <= 1);
+        assert!(validators().all(|v| v.region == plan.validators[members[0]].region));
+        sharing.extend(members);
+    }
+    assert_eq!(sharing.len(), 80);
+    let path = |from, to| Bottleneck { bps: 150_000_000, carries: Carries::Between { from, to } };
+    assert_eq!(paths, [path(0, 3), path(3, 0)]);
+}
+
+#[test]
+fn shifts_recur_until_the_last_block_in_one_direction_each_and_reach_proposers() {
+    let plan = shipped("shifting-links.toml", 0);
+    let shifts = [(2.0, 1.0), (0.5, 1.0), (1.0, 2.0), (1.0, 0.5)];
+    let steps = shifts.map(|(up, down)| taking(&plan, Action::ScaleLink { up, down }));
+    assert!(steps.iter().all(|steps| steps.len() > 10));
+    for (at_s, count) in [(30, 26), (60, 26), (90, 25), (120, 25), (150, 0)] {
+        assert_eq!(steps.iter().flatten().filter(|step| step.at.as_secs() == at_s).count(), count);
+    }
+    let proposes_later =
+        |step: &&Step| plan.blocks.iter().any(|b| b.proposer == step.validator && b.at >= step.at);
+    assert!(steps[1].iter().any(proposes_later), "no proposer's uplink is halved");
+}
+
+#[test]
+fn for_s_undoes_a_change_in_one_direction() {
+    let plan = resolve("[[events]]\ndo.scale-uplink = 0.25\nwho.list = [3]\nfor_s = 1").unwrap();
+    let before = plan.validators[3].link;
+    let mut condition = Condition::new(before);
+    let mut steps = plan.steps.iter().filter(|step| step.validator == 3);
+    condition.apply(steps.next().unwrap().action);
+    assert!(condition.link.up_bps.abs_diff(before.up_bps / 4) <= 1);
+    condition.apply(steps.next().unwrap().action);
+    assert!(condition.link.up_bps.abs_diff(before.up_bps) <= 2);
+    assert_eq!(condition.link.down_bps, before.down_bps);
+}
+
+#[test]
 fn mistakes_are_named() {
     for (more, expected) in [
         ("[network]\njiter_ms = 1", "unknown field `jiter_ms`"),
         ("[network]\nregions = 'earth'", "\"none\", \"world\" or a list"),
         ("[network]\nregions = [{ name = 'a', share = 1 }]", "missing field `rtt_ms`"),
         ("[network]\nloss.rate = 5", "`network.loss.rate` is 5; it must be between 0 and 0.5"),
+        ("[network]\nqueues = [{ policer-ms = [50, 10] }]", "`network.queues` is 10"),
+        ("[network]\nsites = [{ share = 1, size = 2 }]", "`network.sites[0].uplink` is missing"),
+        ("[network]\nthin_paths = [{ between = ['a', 'b'], mbps = 1 }]", "between` is \"a\""),
         ("[blocks]\nsize_mb = nan", "`blocks.size_mb` is NaN"),
         ("[blocks]\nlist = [{ slot = 0, proposer = 40 }]", "`blocks.list[0].proposer` is 40"),
         ("[[events]]\ndo = 'kil'", "unknown variant `kil`"),

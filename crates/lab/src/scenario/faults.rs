@@ -149,7 +149,7 @@ pub enum Effect {
     Audit,
 }
 
-/// The traffic that a partition loses, as seen from the side that is cut off.
+/// Which of a group's traffic is meant, such as that which a partition loses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Direction {

@@ -4,6 +4,8 @@ use rand::Rng;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::faults::Direction;
+
 /// A kind of validator.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
@@ -26,6 +28,8 @@ pub struct Class {
     pub queues: Option<Vec<QueueKind>>,
     /// The loss on its members' links, instead of the network's.
     pub loss: Option<Loss>,
+    /// An endless TCP transfer shares each member's link in this direction.
+    pub bulk: Option<Direction>,
     /// Each member's monotonic clock runs fast or slow by a uniform draw up to this.
     pub clock_drift_ppm: u32,
     /// One-way delay between the validator and its region.

@@ -7,8 +7,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::chain;
 use super::parts::{SLOT_S, event, some};
+use super::{chain, links};
 use crate::plan::{Epoch, Overrides, Plan};
 use crate::scenario::{
     Adversary, Behaviour, Block, Class, Conduct, Declared, Direction, DiskState, Effect, Event,
@@ -28,17 +28,22 @@ const FIRST_CUSTODY_SEED: u64 = 500_000;
 const FIRST_LARGE_SEED: u64 = 1_000_000;
 /// Seeds from here on are small again, and all draw what a [`chain`] and its clients can do as well.
 const FIRST_WIDE_SEED: u64 = 2_000_000;
+/// Seeds from here on are like the first, but draw every kind of [`links`].
+const FIRST_REAL_LINKS_SEED: u64 = 4_000_000;
 /// How often the roles of one scenario are dealt before it does without liars.
 const DEALS: u64 = 16;
 
 /// The scenario of one seed. It is the same on every machine, until this function changes.
 pub fn scenario(seed: u64) -> Scenario {
-    let is_wide = seed >= FIRST_WIDE_SEED;
+    let is_wide = (FIRST_WIDE_SEED..FIRST_REAL_LINKS_SEED).contains(&seed);
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let mut scenario = draw(seed, is_wide, rng);
+    let is_calm = scenario.expect.deadline_s < REPAIR_DEADLINE_S;
     if is_wide {
-        let is_calm = scenario.expect.deadline_s < REPAIR_DEADLINE_S;
         chain::widen(&mut scenario, is_calm, rng);
+    }
+    if seed >= FIRST_REAL_LINKS_SEED {
+        links::vary(&mut scenario, is_calm);
     }
     // Stakes, liars and proposers are dealt by the scenario's own seed, so another may suit it.
     for deal in 0..DEALS {

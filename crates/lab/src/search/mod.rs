@@ -5,6 +5,7 @@
 
 mod chain;
 mod draw;
+mod links;
 mod parts;
 
 use std::any::Any;
@@ -31,7 +32,8 @@ thread_local! {
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The seeds to try, as FIRST..END, without END. From 1000000 on, networks are larger. From
-    /// 2000000 on they are small again, and all have epochs, lagging members or odd clients
+    /// 2000000 on they are small again, and all have epochs, lagging members or odd clients. From
+    /// 4000000 on, their links are of every kind instead
     #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
     seeds: Range<u64>,
     /// How many to run at once [default: one for each core]

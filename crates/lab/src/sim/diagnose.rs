@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::machine::Totals;
 use super::world::Window;
 use crate::history::{Answer, Digest, Event, Record, TRAFFIC_WINDOW_S};
+use crate::plan::Direction;
 
 /// How many of the slowest receivers are listed.
 const SLOWEST: usize = 8;
@@ -113,6 +114,23 @@ fn print_counters(window: &Window, pairs: &[Pair]) {
     let processes = receivers().filter_map(|v| window.machines[v].process.as_ref());
     let connections = processes.map(|process| process.transport.connections() as f64);
     eprintln!("  connections        {}", quantiles(connections));
+    for (way, name) in ["up", "down"].into_iter().enumerate() {
+        let share = |validator: usize| {
+            let bytes = window.machines[validator].wire.traffic.bulk_bytes[way]
+                - window.before[validator].traffic.bulk_bytes[way];
+            let link = window.stage.conditions[validator].link;
+            bytes as f64 * 8.0 / TRAFFIC_WINDOW_S / [link.up_bps, link.down_bps][way] as f64
+        };
+        let without = [Direction::Inbound, Direction::Outbound][way];
+        let has_bulk = |&v: &usize| plan.validators[v].bulk.is_some_and(|bulk| bulk != without);
+        let shares: Vec<_> = (0..plan.validators.len()).filter(has_bulk).map(share).collect();
+        if let Some(least) = shares.iter().copied().reduce(f64::min) {
+            eprintln!(
+                "  TCP's share {name:<6} least {least:.3}  {}",
+                quantiles(shares.into_iter())
+            );
+        }
+    }
     let (mut datagrams, mut up, mut down) = (0, 0, 0);
     for (machine, before) in window.machines.iter().zip(window.before) {
         datagrams += machine.wire.traffic.datagrams - before.traffic.datagrams;

@@ -7,12 +7,13 @@
 //! |---|---|
 //! | `world` | the harness: the plan's steps and blocks, and the ticks between them |
 //! | `machine` | one validator: `wire`, `disk` and `client`, and a `process` while it is up |
-//! | `bottlenecks` | the caps that several machines share |
+//! | `bottlenecks`, `bulk` | the caps that several machines share, and TCP on one machine's link |
 //! | `process` | the node around the engine, with `transport` for QUIC and `cost` for CPU time |
 //! | `library`, `sketch` | what stands in for rebuilds and for the store in a large run |
 //! | `diagnose`, `trace` | nothing: they print what a block, or a validator, is doing |
 
 mod bottlenecks;
+mod bulk;
 mod client;
 mod clock;
 mod cost;

@@ -12,14 +12,17 @@ use std::time::Duration;
 use rand_chacha::ChaCha8Rng;
 
 use super::Stage;
+use super::bulk::Bulk;
 use super::transport::Frame;
-use crate::links::{Downlink, Fate, Packet, Shaper, jittered};
-use crate::plan::{Link, Plan};
+use crate::links::{Downlink, Fate, MAX_WIRE_BYTES, Packet, Shaper, jittered};
+use crate::plan::{Direction, Link, Plan};
 
 /// How often a busy node's network thread wakes.
 pub(super) const TICK: Duration = Duration::from_millis(2);
 /// What a socket holds for a process that is not reading it: about 4 MB.
 const SOCKET_DATAGRAMS: usize = 2800;
+/// A bulk transfer's other end, which is no validator.
+const BULK_PEER: usize = usize::MAX;
 
 /// The first tick that is not before `time`.
 pub(super) fn tick_at(time: Duration) -> u64 {
@@ -44,6 +47,35 @@ pub(super) struct Flight {
 impl Packet for Flight {
     fn wire_bytes(&self) -> usize {
         self.wire_bytes.into()
+    }
+}
+
+/// What passes a machine's own links.
+enum Load {
+    Datagram(Flight),
+    /// A full packet of a bulk transfer.
+    Bulk,
+}
+
+impl Packet for Load {
+    fn wire_bytes(&self) -> usize {
+        match self {
+            Self::Datagram(flight) => flight.wire_bytes(),
+            Self::Bulk => MAX_WIRE_BYTES,
+        }
+    }
+}
+
+impl Load {
+    /// The datagram, if it is one. The fate of any other packet goes to its transfer.
+    fn into_flight(self, now: Duration, fate: Fate, bulk: &mut Option<Bulk>) -> Option<Flight> {
+        match self {
+            Self::Datagram(flight) => Some(flight),
+            Self::Bulk => {
+                bulk.as_mut().expect("it sent this packet").settle(now, fate);
+                None
+            }
+        }
     }
 }
 
@@ -93,19 +125,24 @@ impl Mailbox {
 /// What one machine's links have carried and dropped.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Traffic {
+    /// What was handed to the uplink, which may have passed it, dropped it, or still hold it.
+    pub offered_bytes: u64,
     pub egress_bytes: u64,
     pub ingress_bytes: u64,
     pub datagrams: u64,
     pub uplink_overflows: u64,
-    pub uplink_overflow_bytes: u64,
     pub downlink_overflows: u64,
+    /// What bulk transfers have moved, up and down.
+    pub bulk_bytes: [u64; 2],
 }
 
 /// One machine's two links and its socket.
 pub(super) struct Wire {
     me: usize,
-    uplink: Shaper<Flight>,
-    downlink: Downlink<Flight>,
+    uplink: Shaper<Load>,
+    downlink: Downlink<Load>,
+    upload: Option<Bulk>,
+    download: Option<Bulk>,
     rng: ChaCha8Rng,
     outbox: Outbox,
     /// What the downlink has accepted, in order of arrival.
@@ -137,7 +174,6 @@ impl Outbox {
     ) {
         let Fate::Delivered(departs) = fate else {
             traffic.uplink_overflows += 1;
-            traffic.uplink_overflow_bytes += u64::from(flight.wire_bytes);
             return;
         };
         traffic.egress_bytes += u64::from(flight.wire_bytes);
@@ -163,10 +199,13 @@ impl Wire {
     pub fn new(plan: &Plan, me: usize, rng: ChaCha8Rng) -> Self {
         let link = plan.validators[me].link;
         let queues = plan.queues(me);
+        let bulk = plan.validators[me].bulk;
         Self {
             me,
             uplink: Shaper::new(link.up_bps, queues.up),
             downlink: Downlink::new(link.down_bps, queues.down, plan.loss(me)),
+            upload: bulk.filter(|&way| way != Direction::Inbound).map(|_| Bulk::new()),
+            download: bulk.filter(|&way| way != Direction::Outbound).map(|_| Bulk::new()),
             rng,
             outbox: Outbox::default(),
             socket: VecDeque::new(),
@@ -182,6 +221,7 @@ impl Wire {
 
     /// Sends a datagram. It is not on its way until [`flush`](Self::flush).
     pub fn send(&mut self, stage: &Stage, now: Duration, to: usize, bytes: usize, frame: Frame) {
+        self.traffic.offered_bytes += bytes as u64;
         let flight = Flight {
             arrives: now,
             from: self.me as u32,
@@ -189,9 +229,23 @@ impl Wire {
             wire_bytes: bytes.try_into().expect("a datagram fits the MTU"),
             frame,
         };
-        self.uplink.offer(now, to, flight, |flight, fate| {
-            self.outbox.settle(stage, flight, fate, &mut self.rng, &mut self.traffic);
-        });
+        let (uplink, settle) = self.uplink(stage, now);
+        uplink.offer(now, to, Load::Datagram(flight), settle);
+    }
+
+    /// The uplink, and what takes the packets that it has done with.
+    fn uplink<'a>(
+        &'a mut self,
+        stage: &'a Stage,
+        now: Duration,
+    ) -> (&'a mut Shaper<Load>, impl FnMut(Load, Fate)) {
+        let Self { uplink, upload, outbox, rng, traffic, .. } = self;
+        let settle = move |load: Load, fate| {
+            if let Some(flight) = load.into_flight(now, fate, upload) {
+                outbox.settle(stage, flight, fate, rng, traffic);
+            }
+        };
+        (uplink, settle)
     }
 
     pub fn flush(&mut self, stage: &Stage) {
@@ -202,38 +256,55 @@ impl Wire {
     /// nothing more until then, so nothing can overtake it.
     pub fn end_tick(&mut self, stage: &Stage, tick: u64) {
         const INSTANT: Duration = Duration::from_nanos(1);
-        self.uplink.advance(time_of(tick + 1) - INSTANT, |flight, fate| {
-            self.outbox.settle(stage, flight, fate, &mut self.rng, &mut self.traffic);
-        });
+        let (uplink, settle) = self.uplink(stage, time_of(tick));
+        uplink.advance(time_of(tick + 1) - INSTANT, settle);
         self.flush(stage);
+        let transfers = [&self.upload, &self.download].map(Option::as_ref);
+        self.traffic.bulk_bytes = transfers.map(|bulk| bulk.map_or(0, |bulk| bulk.delivered_bytes));
         let sends = self.uplink.next_due().map(|due| tick_at(due + INSTANT) - 1);
-        let receives = self.downlink.shaper.next_due().map(tick_at);
-        self.wakes = sends.into_iter().chain(receives).min().unwrap_or(u64::MAX);
+        let others = transfers.into_iter().flatten().filter_map(Bulk::next_due);
+        let others = others.chain(self.downlink.shaper.next_due()).map(tick_at);
+        self.wakes = others.chain(sends).min().unwrap_or(u64::MAX);
     }
 
     /// Puts this tick's arrivals through loss and the downlink. It must run at every tick that has
-    /// any, whether or not a process is there to read them.
+    /// any, whether or not a process is there to read them. Bulk transfers send here too.
     pub fn admit(&mut self, stage: &Stage, tick: u64) {
+        let now = time_of(tick);
         let here = &stage.conditions[self.me];
-        let mut settle = |mut flight: Flight, fate| match fate {
-            Fate::Delivered(arrives) => {
-                flight.arrives = arrives;
-                self.traffic.ingress_bytes += u64::from(flight.wire_bytes);
-                let full = here.paused && self.socket.len() >= SOCKET_DATAGRAMS;
-                if here.running && !full {
-                    self.socket.push_back(flight);
+        let downloaded = self.download.as_mut().map_or(0, |bulk| bulk.send(now));
+        let mut settle = |load: Load, fate| {
+            let Some(mut flight) = load.into_flight(now, fate, &mut self.download) else { return };
+            match fate {
+                Fate::Delivered(arrives) => {
+                    flight.arrives = arrives;
+                    self.traffic.ingress_bytes += u64::from(flight.wire_bytes);
+                    let full = here.paused && self.socket.len() >= SOCKET_DATAGRAMS;
+                    if here.running && !full {
+                        self.socket.push_back(flight);
+                    }
                 }
+                Fate::Overflowed => self.traffic.downlink_overflows += 1,
+                Fate::Lost => {}
             }
-            Fate::Overflowed => self.traffic.downlink_overflows += 1,
-            Fate::Lost => {}
         };
         for flight in stage.mailboxes[self.me].take(tick) {
-            let sender = flight.from as usize;
+            let (arrives, sender) = (flight.arrives, flight.from as usize);
             if stage.conditions[sender].reaches(here) {
-                self.downlink.offer(flight.arrives, sender, flight, &mut self.rng, &mut settle);
+                let load = Load::Datagram(flight);
+                self.downlink.offer(arrives, sender, load, &mut self.rng, &mut settle);
             }
         }
-        self.downlink.advance(time_of(tick), &mut self.rng, settle);
+        for _ in 0..downloaded {
+            self.downlink.offer(now, BULK_PEER, Load::Bulk, &mut self.rng, &mut settle);
+        }
+        self.downlink.advance(now, &mut self.rng, settle);
+
+        let uploaded = self.upload.as_mut().map_or(0, |bulk| bulk.send(now));
+        let (uplink, mut settle) = self.uplink(stage, now);
+        for _ in 0..uploaded {
+            uplink.offer(now, BULK_PEER, Load::Bulk, &mut settle);
+        }
     }
 
     /// The next datagram that has wholly arrived.

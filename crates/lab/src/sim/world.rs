@@ -278,10 +278,10 @@ impl World {
             totals.iter().filter(|((family, _), _)| *family == "sent").map(|(_, n)| n).sum()
         };
         // The node counts what it hands to its link, and the shaper only what the link passes.
-        let spilled = machine.wire.traffic.uplink_overflow_bytes
-            - before[proposer].traffic.uplink_overflow_bytes;
-        let all_bytes =
-            (sent(&machine.totals()) - sent(&before[proposer].totals)).saturating_sub(spilled);
+        let offered = machine.wire.traffic.offered_bytes - before[proposer].traffic.offered_bytes;
+        let passed = machine.wire.traffic.egress_bytes - before[proposer].traffic.egress_bytes;
+        let counted = sent(&machine.totals()) - sent(&before[proposer].totals);
+        let all_bytes = (counted + passed).saturating_sub(offered);
         let rootless = |totals: &Totals| -> u64 {
             let sent = |purpose: Purpose| totals.get(&("sent", purpose.into())).copied();
             ROOTLESS.into_iter().filter_map(sent).sum()

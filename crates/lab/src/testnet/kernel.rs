@@ -251,6 +251,9 @@ fn cut_rules(conditions: &[Condition]) -> String {
 }
 
 #[cfg(test)]
+mod comparison;
+
+#[cfg(test)]
 mod tests {
     use super::*;
     use crate::plan::{Action, Direction};

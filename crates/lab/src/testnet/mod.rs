@@ -148,6 +148,10 @@ impl Args {
             self.hosts.len() <= 1 || plan.network.bottlenecks.is_empty(),
             "a shared bottleneck cannot be emulated across machines; drop --hosts"
         );
+        ensure!(
+            plan.validators.iter().all(|v| v.bulk.is_none() && v.clock_drift_ppm.is_none()),
+            "only the simulator has `bulk` and `clock_drift_ppm`; remove them, or use `swell sim`"
+        );
         if self.keep {
             plan.schedule.extend((0..plan.validators.len()).cycle().take(KEPT_SLOTS));
         }

@@ -6,6 +6,7 @@ mod chain;
 mod clocks;
 mod harness;
 mod incidents;
+mod links;
 mod planted;
 mod repair;
 mod seeds;

@@ -1,7 +1,7 @@
 //! The simulator itself: it repeats exactly, and its shortcuts change nothing that matters.
 
 use swell_lab::history::{Event, History};
-use swell_lab::plan::Plan;
+use swell_lab::plan::{Direction, Plan};
 use swell_lab::sim::Simulation;
 
 use crate::harness::{plan, run};
@@ -45,6 +45,29 @@ fn the_same_seed_gives_the_same_history_on_any_number_of_threads() {
     assert!(alone.records.iter().any(|record| matches!(record.event, Event::GetEnd { .. })));
     assert!(alone.records == on_threads(4, eventful()).records);
     assert!(alone.records != on_threads(4, Plan { seed: 1, ..eventful() }).records);
+}
+
+#[test]
+fn links_of_every_kind_give_the_same_history_on_any_number_of_threads() {
+    let mut plan = plan(
+        100,
+        "jitter_ms = 1
+         loss = { rate = 0.02, burst_ms = 10 }
+         queues = [{ drop-tail-ms = [5, 1000] }, { policer-ms = [10, 500] }, 'fq-codel']
+         sites = [{ share = 0.4, size = 10, uplink = 0.25, downlink = 0.5 }]
+         thin_paths = [{ between = ['frankfurt', 'virginia'], mbps = 20 }]
+         [blocks]
+         count = 1
+         size_mb = 0.2
+         [[events]]
+         at_s = 0.1
+         do = { shift-link = 2 }",
+    );
+    for validator in &mut plan.validators[..5] {
+        validator.bulk = Some(Direction::Both);
+        validator.clock_drift_ppm = Some(-500);
+    }
+    assert!(on_threads(1, plan.clone()).records == on_threads(4, plan).records);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use nix::poll::{PollFd, PollFlags, poll};
 
 use super::*;
-use crate::plan::{Action, Condition, Direction, Link, Overrides, Plan};
+use crate::plan::{Action, Carries, Condition, Direction, Overrides, Plan, Queue, Queues};
 use crate::scenario::Scenario;
 use crate::testnet::setup::own_loopback;
 
@@ -23,6 +23,10 @@ struct Bed {
 
 impl Bed {
     fn new(first_port: u16, machines: usize, stretch: f64) -> Self {
+        Self::changed(first_port, machines, stretch, |_| {})
+    }
+
+    fn changed(first_port: u16, machines: usize, stretch: f64, change: impl Fn(&mut Plan)) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let mut plan = Plan::resolve(&Scenario::demonstration(2), Overrides::default()).unwrap();
         plan.validators.truncate(3);
@@ -33,6 +37,7 @@ impl Bed {
             (validator.region, validator.access) = (0, Duration::ZERO);
             board.set_condition(index, &Condition::new(Link::from_mbps(10.0, 10.0)));
         }
+        change(&mut plan);
         let loopback: IpAddr = own_loopback();
         let (links, hosts, namespaces) = (Links::Emulated, vec![loopback; machines], Vec::new());
         let (part, path) = (0, dir.path().into());
@@ -157,4 +162,49 @@ fn a_datagram_for_another_machine_waits_for_its_departure_and_has_no_stamp() {
         bed.take_from_kernel(now_ms, 1);
     }
     assert_eq!(bed.deliveries(1, 1), [(22, 0), (23, 0)]);
+}
+
+fn everywhere(queue: Queue) -> impl Fn(&mut Plan) {
+    let queues = Some(Queues { up: queue, down: queue });
+    move |plan| plan.validators.iter_mut().for_each(|validator| validator.queues = queues)
+}
+
+#[test]
+fn a_policer_passes_its_burst_at_the_speed_of_its_port() {
+    let mut bed = Bed::changed(13_070, 1, 1.0, everywhere(Queue::Policer(10 * MS)));
+    bed.send(0, 0, 1, 15);
+    let deliveries = bed.deliveries(1, 1);
+    assert_eq!((deliveries.len(), deliveries.last()), (10, Some(&(22, 0))));
+    assert_eq!(bed.board.count(0, Count::UplinkDrops), 5);
+}
+
+#[test]
+fn behind_fq_codel_a_datagram_overtakes_the_burst_for_another_peer() {
+    let mut bed = Bed::changed(13_080, 1, 1.0, everywhere(Queue::FqCodel { target: 5 * MS }));
+    bed.send(0, 0, 1, 10);
+    bed.send(0, 0, 2, 1);
+    while let Some(due) = bed.links[0].due() {
+        bed.links[0].flush_at(due);
+    }
+    bed.take_from_kernel(0, 1);
+    bed.take_from_kernel(0, 2);
+    // The first flow's turn is one quantum, which lasts into its second packet.
+    assert_eq!(bed.deliveries(2, 1), [(24, 0)]);
+    let deliveries = bed.deliveries(1, 1);
+    assert_eq!((deliveries.len(), deliveries.last()), (10, Some(&(32, 0))));
+}
+
+#[test]
+fn two_receivers_take_turns_at_their_senders_shared_uplink() {
+    let mut bed = Bed::changed(13_090, 1, 1.0, |plan| {
+        let shared = |bps, carries| Bottleneck { bps, carries };
+        plan.network.bottlenecks = vec![
+            shared(1_000_000, Carries::From(vec![0, 1])),
+            shared(5_000_000, Carries::To(vec![2])),
+        ];
+    });
+    bed.send(0, 1, 0, 2);
+    bed.send(2, 0, 2, 1);
+    assert_eq!(bed.deliveries(0, 1), [(1 + 10 + 20 + 1, 1), (1 + 20 + 20 + 1, 1)]);
+    assert_eq!(bed.deliveries(2, 1), [(1 + 30 + 20 + 2 + 1, 0)]);
 }
