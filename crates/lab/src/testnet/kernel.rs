@@ -102,8 +102,9 @@ impl Fabric {
         };
         within(&fabric.hub, || fabric.wire_hub(plan.network.loss.rate))?;
         let namespaces = fabric.validators.par_iter().enumerate();
-        namespaces
-            .try_for_each(|(index, namespace)| within(namespace, || wire_validator(index)))?;
+        namespaces.try_for_each(|(index, namespace)| {
+            within(namespace, || wire_validator(index, plan.queues(index).up))
+        })?;
         let links = plan.validators.iter().map(|validator| validator.link);
         fabric.set_links(&links.enumerate().collect::<Vec<_>>())?;
         Ok(fabric)
@@ -218,15 +219,28 @@ fn check_support(plan: &Plan) -> Result<()> {
     Ok(())
 }
 
-fn wire_validator(index: usize) -> Result<()> {
-    let text = format!(
-        "link set eth0 addrgenmode none
-         link set eth0 up
-         address add {}/32 dev eth0
-         neighbour add {HUB_ADDRESS} lladdr {HUB_MAC} dev eth0
-         route add default via {HUB_ADDRESS} dev eth0 onlink\n",
+fn wire_validator(index: usize, uplink: Queue) -> Result<()> {
+    let mut text = "link set eth0 addrgenmode none\nlink set eth0 up\n".to_owned();
+    let mut device = "eth0";
+    // A batch of packets reaches a device's own `tbf` all at once, and a policer has no room for
+    // that. A bridge in front of the device hands them over one by one.
+    if let Queue::Policer(_) = uplink {
+        device = "split0";
+        writeln!(
+            text,
+            "link add {device} address {VALIDATOR_MAC} {DEVICE} type bridge mcast_snooping 0
+             link set eth0 master {device}
+             link set {device} addrgenmode none
+             link set {device} up"
+        )?;
+    }
+    writeln!(
+        text,
+        "address add {}/32 dev {device}
+         neighbour add {HUB_ADDRESS} lladdr {HUB_MAC} dev {device}
+         route add default via {HUB_ADDRESS} dev {device} onlink",
         address(index)
-    );
+    )?;
     script("ip", &text)
 }
 
