@@ -65,6 +65,92 @@ The tail of halved-link does not agree. It is set by one block, and in an earlie
 24 validators on a busier host, the gap went the other way (3.4 and 5.2 s). That suggests chance in
 how the protocol finds the new rate and not a bias of the links, but two pairs do not show it.
 
+## Links as they are
+
+At first every link had a drop-tail queue of 100 ms, and the roster told the truth about it. On separate
+machines where neither held, p99 was 13 s, and no scenario had shown it. So the model gained the following.
+
+| | how | what else was considered |
+|---|---|---|
+| policers | the drop rule of a drop-tail queue, but an accepted packet leaves at the port's speed | a token bucket of its own, which comes to the same number |
+| fq_codel | RFC 8290, holding the packets | a formula for each packet's departure. There is none: a later packet can overtake |
+| shared bottlenecks, simulated | a mailbox for each, emptied in order by one thread before each tick | a lock on the queue, which would make the history depend on the threads |
+| shared bottlenecks, emulated | one atomic word on the board, charged by each receiver when its packet gets there | charging at the sender, whose departures lie up to a second ahead and out of order |
+| outages | a two-state Markov chain in time, sampled at each packet | runs of packets, which remain; under those an idle link never recovers |
+
+Traffic between members of one site passes its shared uplink too. That is the harsher reading, and it
+makes the floor exact. The floor used to take the least rate in the 4 s after a publish. With rates that
+keep changing, that would have excused a block for a change that came after it was due.
+
+Eight older scenarios gave the same plan, history and pairs, byte for byte, before and after. On one
+thread, `swell sim scenarios/scaled-storm.toml --blocks 2` took 10.4 CPU-seconds both before and after
+(medians of five, run side by side). Under `perf`, the links and the tick loop were 8.8% and then 8.2%.
+
+### Queues and policers beside the kernel's
+
+`cargo test -p swell-lab --lib comparison -- --ignored --nocapture` sends full packets through a kernel link
+that carries 1,000 a second, and then through the model at the times at which they really left. *Steady*
+is twice the rate for 1.5 s. *Clumps* is 12 packets every 10 ms. *Blocks* is three bursts of 1,000 at four
+times the rate. Each cell has the packets passed by the kernel and by the model, in one run.
+
+| the kernel's | steady | clumps | blocks | median delay under steady, ms |
+|---|---|---|---|---|
+| `tbf`, queue of 5 ms | 1506, 1504 | **1050, 750** | 768, 762 | 4.6, 5.0 |
+| `tbf`, queue of 20 ms | 1521, 1519 | 1512, 1510 | 813, 807 | 20.0, 19.9 |
+| `tbf`, queue of 100 ms | 1601, 1599 | 1592, 1590 | 1053, 1047 | 100.0, 99.9 |
+| nftables `limit`, burst of 10 ms | 1509, 1509 | 1495, 1499 | 777, 777 | 0.1, 0.1 |
+| nftables `limit`, burst of 500 ms | 1999, 1999 | 1800, 1800 | 2247, 2247 | 0.0, 0.1 |
+| `tbf` as a policer, 10 ms | 1510, 1509 | 1501, 1499 | 780, 777 | 0.6, 0.1 |
+| `tbf` as a policer, 500 ms | 2000, 1999 | 1800, 1800 | 2250, 2247 | 0.1, 0.1 |
+
+They agree within 1%, but for one cell. `tbf` needs a burst of two packets on top of its queue, so it
+takes seven of each clump where the model takes five. On the shortest queues the model is the harsher.
+
+This kernel refused `fq_codel`, `codel`, `fq`, `sfq`, `netem` and tc's `police` action. **So our fq_codel has
+not been compared with Linux's.** It is tested only against the RFCs' rules: the times of its first drops,
+equal shares, and a light flow that passes a heavy one.
+
+Whole networks were compared too: 24 validators with the links of `scaled`, and five blocks of 2 MB, once
+each. Other work saturated the host, so the real times may be a little long. p50 and p99, in seconds:
+
+| every link | rates declared | simulated | real, emulated | real, kernel |
+|---|---|---|---|---|
+| queue of 5 ms | true | 1.71, 2.09 | 1.66, 1.84 | 1.58, 1.83 |
+| queue of 20 ms | twice | 1.65, 6.77 | 6.46, 6.83 | 6.52, 6.86 |
+| policer of 10 ms | true | 1.54, 1.72 | 1.54, 1.71 | 1.54, 1.68 |
+| policer of 100 ms | twice | 1.40, 1.51 | 1.41, 1.50 | 1.41, 1.52 |
+| fq_codel | true | 1.48, 1.58 | 1.50, 1.61 | |
+| fq_codel | twice | 1.52, 1.69 | 1.56, 1.69 | |
+| a site of 8, and a path of 15 Mbps | true | 1.70, 2.66 | 1.67, 2.86 | |
+| 5% lost, in outages of 20 ms | true | 1.54, 1.74 | 1.59, 1.84 | |
+
+In the second row a block takes either 2 s at most or over 6 s, so the median says only which kind was the
+more common. The simulator's tail on 5 ms queues is 0.25 s longer than both real ones; we did not find out why.
+
+The first runs with kernel policers delivered almost nothing. A node sends a batch of packets in one call,
+and `tbf` dropped each batch whole, since it was larger than the room for one packet. A bridge in front of
+the device now splits them. The comparison above had missed this, because it sends packets one at a time.
+
+### Before links were measured
+
+These are the new scenarios under the controller that believes the roster. All are simulated, by
+`swell sim scenarios/NAME.toml --blocks 3`, with `declared = false` removed so that **the roster tells the
+truth**. Only `wrong-hints` is as it ships.
+
+| scenario | p50 s | p99 s | target s | |
+|---|--:|--:|--:|---|
+| real-links | 1.34 | 1.57 | 1.9 | |
+| real-links-storm | 1.62 | 1.70 | 2.0 | |
+| wrong-hints | 2.57 | 9.86 | 1.9 | all 747 pairs are late, and P5c is broken |
+| shifting-links | 1.45 | 2.87 | on time | none is late: a halved downlink has a floor of 2.56 s |
+| shared-links | 1.62 | 2.57 | 2.0 | 202 pairs are late |
+| fast-rounds | 0.154 | 0.232 | 0.28 | |
+| five-regions | 0.272 | 0.314 | 0.38 | |
+
+We expected short queues and policers to hurt by themselves. With true rates they do not; it is wrong rates
+and shared links that do. The search agrees. Of seeds 4,000,000 to 4,001,000, 39 broke a promise, and every
+one of those passed once its roster told the truth.
+
 ## Across machines
 
 The plan was a relative stamp, "hold this for so long", which needs no common clock. But the node

@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 
 use super::links::draw_queues;
 use super::{Link, Validator, millis, stream, zipf};
-use crate::scenario::{Declared, Rate, Region, Scenario, Stake};
+use crate::scenario::{Amount, Declared, Region, Scenario, Stake};
 
 /// The stake of an ordinary validator: large enough for skewed shares to stay whole numbers.
 const UNIT_STAKE: f64 = 1e6;
@@ -61,8 +61,9 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
         let class = &set.classes[classes[index]];
         // One draw serves both directions, so a fast uplink comes with a fast downlink.
         let position: f64 = rng.random();
-        let mbps =
-            |rate: Option<Rate>| rate.or(class.mbps).expect("validation found a rate").at(position);
+        let mbps = |rate: Option<Amount>| {
+            rate.or(class.mbps).expect("validation found a rate").at(position)
+        };
         let asymmetry = class.asymmetry.map_or(1.0, |factor| factor.log_uniform(&mut quirks));
         let link = Link::from_mbps(mbps(class.up_mbps) / asymmetry, mbps(class.down_mbps));
         let kinds = class.queues.as_ref().unwrap_or(&network.queues);

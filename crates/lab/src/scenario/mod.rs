@@ -19,7 +19,7 @@ pub use faults::{
     Adversary, Behaviour, Conduct, Direction, DiskState, Effect, Event, Flaw, Group, Pick, Tactic,
 };
 pub use network::{
-    Class, Declared, Loss, LossPlace, Network, QueueKind, Rate, Region, Regions, Sites, Stake,
+    Amount, Class, Declared, Loss, LossPlace, Network, QueueKind, Region, Regions, Sites, Stake,
     ThinPath, Validator,
 };
 pub use tactics::{Field, Pulse, Request, Topic, Victims};

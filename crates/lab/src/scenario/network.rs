@@ -15,15 +15,15 @@ pub struct Class {
     /// Its share of validators. Classes without one split the rest evenly.
     pub share: Option<f64>,
     /// The true wire rate, the same both ways.
-    pub mbps: Option<Rate>,
+    pub mbps: Option<Amount>,
     /// The true uplink, if it differs from `mbps`.
-    pub up_mbps: Option<Rate>,
+    pub up_mbps: Option<Amount>,
     /// The true downlink, if it differs from `mbps`.
-    pub down_mbps: Option<Rate>,
+    pub down_mbps: Option<Amount>,
     /// What the roster says of its rates. The default is the truth.
     pub declared: Option<Declared>,
     /// Divides the uplink, by a log-uniform draw that has nothing to do with the downlink's.
-    pub asymmetry: Option<Rate>,
+    pub asymmetry: Option<Amount>,
     /// The kinds of queue that its members draw from, instead of the network's.
     pub queues: Option<Vec<QueueKind>>,
     /// The loss on its members' links, instead of the network's.
@@ -33,7 +33,7 @@ pub struct Class {
     /// Each member's monotonic clock runs fast or slow by a uniform draw up to this.
     pub clock_drift_ppm: u32,
     /// One-way delay between the validator and its region.
-    pub access_ms: Option<Rate>,
+    pub access_ms: Option<Amount>,
     /// Puts the whole class in one region.
     pub region: Option<String>,
     /// Multiplies the stake of its members.
@@ -45,14 +45,14 @@ pub struct Class {
 /// A number, or a range from which each validator draws its own.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
 #[serde(untagged, expecting = "a number, such as 100, or a range, such as [100, 500]")]
-pub enum Rate {
+pub enum Amount {
     /// The same for every member.
     Fixed(f64),
     /// Drawn between two bounds.
     Between([f64; 2]),
 }
 
-impl Rate {
+impl Amount {
     /// The least and the greatest value.
     pub fn bounds(self) -> [f64; 2] {
         match self {
@@ -81,7 +81,7 @@ pub enum Declared {
     /// The truth, or with `false` nothing at all.
     Truly(bool),
     /// A multiple of the true rates: 4 overstates them fourfold. A range is drawn log-uniformly.
-    Times(Rate),
+    Times(Amount),
 }
 
 /// How stake is spread.
@@ -161,9 +161,9 @@ impl Default for Network {
 #[serde(rename_all = "kebab-case")]
 pub enum QueueKind {
     /// Queues this many milliseconds of its rate, and drops the rest.
-    DropTailMs(Rate),
+    DropTailMs(Amount),
     /// Passes a burst of this many milliseconds of its rate at once, and drops the rest.
-    PolicerMs(Rate),
+    PolicerMs(Amount),
     /// Gives each peer a queue of its own, and drops from those that stay long (RFC 8290).
     FqCodel,
 }

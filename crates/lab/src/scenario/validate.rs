@@ -6,8 +6,8 @@ use swell_protocol::RETAINED_SLOTS;
 use swell_protocol::wire::Packet;
 
 use super::{
-    Behaviour, Conduct, Content, Declared, DiskState, Effect, Error, Event, Group, Loss, QueueKind,
-    Rate, Region, Scenario, Slots, Stake, Tactic, Victims,
+    Amount, Behaviour, Conduct, Content, Declared, DiskState, Effect, Error, Event, Group, Loss,
+    QueueKind, Region, Scenario, Slots, Stake, Tactic, Victims,
 };
 
 type Range = RangeInclusive<f64>;
@@ -34,8 +34,8 @@ fn within(field: &str, value: impl Into<Option<f64>>, range: Range) -> Result<()
     }
 }
 
-fn both_within(field: &str, value: impl Into<Option<Rate>>, range: Range) -> Result<(), Error> {
-    let Some([least, most]) = value.into().map(Rate::bounds) else { return Ok(()) };
+fn both_within(field: &str, value: impl Into<Option<Amount>>, range: Range) -> Result<(), Error> {
+    let Some([least, most]) = value.into().map(Amount::bounds) else { return Ok(()) };
     within(field, least, range.clone())?;
     within(field, most, least..=*range.end())
 }

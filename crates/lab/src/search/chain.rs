@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 
 use super::parts::{SLOT_S, event, some};
 use crate::scenario::{
-    Block, Class, Content, DiskState, Effect, Epoch, Event, Group, Rate, Scenario, Slots,
+    Amount, Block, Class, Content, DiskState, Effect, Epoch, Event, Group, Scenario, Slots,
 };
 
 /// The latest that a block is published, counted from the start of its slot.
@@ -76,7 +76,7 @@ fn enlarge(scenario: &mut Scenario, rng: &mut impl Rng) {
     let size_mb = Some(rng.random_range(1.0..2.5));
     scenario.blocks.list.iter_mut().for_each(|block| block.size_mb = size_mb);
     for class in &mut scenario.validators.classes {
-        class.mbps = Some(Rate::Between([100.0, 400.0]));
+        class.mbps = Some(Amount::Between([100.0, 400.0]));
         class.up_mbps = None;
     }
 }

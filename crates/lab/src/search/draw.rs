@@ -11,8 +11,8 @@ use super::parts::{SLOT_S, event, some};
 use super::{chain, links};
 use crate::plan::{Epoch, Overrides, Plan};
 use crate::scenario::{
-    Adversary, Behaviour, Block, Class, Conduct, Declared, Direction, DiskState, Effect, Event,
-    Flaw, Group, Loss, LossPlace, Rate, Regions, Scenario, Stake,
+    Adversary, Amount, Behaviour, Block, Class, Conduct, Declared, Direction, DiskState, Effect,
+    Event, Flaw, Group, Loss, LossPlace, Regions, Scenario, Stake,
 };
 
 /// Sizes at which the layout changes shape: nothing, one byte, and either side of the smallest
@@ -146,14 +146,18 @@ fn draw_network(scenario: &mut Scenario, rng: &mut impl Rng) {
         _ => rng.random_range(25..=40),
     };
     let slowest_mbps = rng.random_range(4.0..20.0);
-    let mbps = Rate::Between([slowest_mbps, slowest_mbps * rng.random_range(1.0..8.0)]);
+    let mbps = Amount::Between([slowest_mbps, slowest_mbps * rng.random_range(1.0..8.0)]);
     let class = Class { name: "usual".into(), mbps: Some(mbps), ..Class::default() };
     let odd = Class { name: "odd".into(), share: Some(0.25), ..class.clone() };
     scenario.validators.classes = match rng.random_range(0..6) {
-        0 => vec![Class { declared: Some(Declared::Times(Rate::Fixed(3.0))), ..odd }, class],
-        1 => vec![Class { up_mbps: Some(Rate::Fixed(slowest_mbps / 2.0)), ..odd }, class],
+        0 => vec![Class { declared: Some(Declared::Times(Amount::Fixed(3.0))), ..odd }, class],
+        1 => vec![Class { up_mbps: Some(Amount::Fixed(slowest_mbps / 2.0)), ..odd }, class],
         2 => vec![
-            Class { mbps: Some(Rate::Fixed(1000.0)), access_ms: Some(Rate::Fixed(10.0)), ..odd },
+            Class {
+                mbps: Some(Amount::Fixed(1000.0)),
+                access_ms: Some(Amount::Fixed(10.0)),
+                ..odd
+            },
             class,
         ],
         _ => vec![class],

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::parts::{SLOT_S, event, some};
 use crate::scenario::{
-    Class, Declared, Direction, Effect, Event, Loss, QueueKind, Rate, Regions, Scenario, Sites,
+    Amount, Class, Declared, Direction, Effect, Event, Loss, QueueKind, Regions, Scenario, Sites,
     ThinPath,
 };
 
@@ -20,7 +20,7 @@ pub(super) fn vary(scenario: &mut Scenario, is_calm: bool) {
     draw_paths(scenario, rng);
     let declared = match rng.random_range(0..4) {
         0 => None,
-        1 => Some(Declared::Times(Rate::Between([0.1, 20.0]))),
+        1 => Some(Declared::Times(Amount::Between([0.1, 20.0]))),
         _ => Some(Declared::Truly(false)),
     };
     for class in &mut scenario.validators.classes {
@@ -33,7 +33,7 @@ pub(super) fn vary(scenario: &mut Scenario, is_calm: bool) {
         let (name, bulk) = ("busy".into(), directions.choose(rng).copied());
         // A transfer never rests, so its class is small, and on the slowest link.
         let usual = classes.last().expect("there is a class");
-        let mbps = usual.mbps.map(|mbps| Rate::Fixed(mbps.at(0.0)));
+        let mbps = usual.mbps.map(|mbps| Amount::Fixed(mbps.at(0.0)));
         classes.push(Class { name, share: Some(0.1), mbps, bulk, ..usual.clone() });
     }
     if rng.random_bool(0.3) {
@@ -47,8 +47,8 @@ pub(super) fn vary(scenario: &mut Scenario, is_calm: bool) {
 fn draw_paths(scenario: &mut Scenario, rng: &mut impl Rng) {
     let network = &mut scenario.network;
     let kinds = [
-        QueueKind::DropTailMs(Rate::Between([5.0, 1000.0])),
-        QueueKind::PolicerMs(Rate::Between([10.0, 500.0])),
+        QueueKind::DropTailMs(Amount::Between([5.0, 1000.0])),
+        QueueKind::PolicerMs(Amount::Between([10.0, 500.0])),
         QueueKind::FqCodel,
     ];
     let how_many = rng.random_range(1..=kinds.len());
@@ -72,10 +72,10 @@ fn draw_paths(scenario: &mut Scenario, rng: &mut impl Rng) {
 
 fn draw_class(class: &mut Class, rng: &mut impl Rng) {
     if rng.random_bool(0.3) {
-        class.asymmetry = Some(Rate::Between([0.5, 4.0]));
+        class.asymmetry = Some(Amount::Between([0.5, 4.0]));
     }
     if rng.random_bool(0.3) {
-        class.access_ms = Some(Rate::Between([0.0, 30.0]));
+        class.access_ms = Some(Amount::Between([0.0, 30.0]));
     }
     if rng.random_bool(0.1) {
         class.loss = Some(Loss { rate: rng.random_range(0.0..0.05), ..Loss::default() });
