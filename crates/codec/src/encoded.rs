@@ -100,6 +100,11 @@ impl Encoded {
         ]
     }
 
+    /// The bytes of chunk `index` alone, which is all that a relay needs. It panics likewise.
+    pub fn chunk_bytes(&self, index: u32) -> Bytes {
+        self.chunks.get(self.commitment.layout(), index)
+    }
+
     /// The proof of `group`, which must be below `groups`.
     pub fn proof(&self, group: u32) -> Proof {
         self.proofs[group as usize].clone()

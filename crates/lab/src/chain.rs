@@ -74,7 +74,10 @@ impl Chain {
     /// One validator's settings.
     pub fn config(&self, plan: &Plan, validator: usize, seed: [u8; 32]) -> Config {
         let key = SecretKey::from_bytes(plan.validators[validator].key_seed);
-        let defaults = Config::new(self.id, key, seed);
+        let mut defaults = Config::new(self.id, key, seed);
+        for (name, &value) in &plan.node.tuning {
+            defaults.tuning.set(name, value);
+        }
         Config {
             max_block_bytes: defaults.max_block_bytes.max(plan.max_block_bytes() as u64),
             slot_duration: plan.slot_length(),

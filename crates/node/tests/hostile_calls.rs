@@ -72,6 +72,8 @@ enum Call {
         set: Set,
         count: u64,
     },
+    /// A block for the next slot, and a set for that slot while the block is on its way.
+    Overtake(Set),
     Inspect,
     Junk(Vec<u8>),
 }
@@ -108,6 +110,7 @@ fn call() -> impl Strategy<Value = Call> {
         2 => (0..8_usize, timeout_ms()).prop_map(|(root, timeout_ms)| Call::Get { root, timeout_ms }),
         1 => (0..8_usize, index).prop_map(|(root, index)| Call::Chunk { root, index }),
         3 => (set(), count).prop_map(|(set, count)| Call::Epochs { set, count }),
+        3 => set().prop_map(|set| Call::Overtake(Set { when: When::Near(1), ..set })),
         1 => Just(Call::Inspect),
         1 => vec(any::<u8>(), 0..200).prop_map(Call::Junk),
     ]
@@ -258,6 +261,18 @@ impl Network {
                 }
             }
             Call::Epochs { set, count } => self.give_all(set, count, over_http).await,
+            Call::Overtake(set) => {
+                self.advance_all(self.slot.max(self.newest_epoch)).await;
+                let bytes = block(self.roots.len() as u8, MAX_BLOCK_BYTES as usize);
+                for node in &self.nodes {
+                    if let Ok(sent) = node.publish(self.slot + 1, bytes.clone()).await {
+                        self.roots.push(sent.root());
+                        tokio::time::sleep(ATTENTION / 2).await;
+                        break;
+                    }
+                }
+                self.give_all(set, 1, over_http).await;
+            }
             Call::Inspect => {
                 for path in ["/v1/status", "/v1/events", "/metrics", "/readyz"] {
                     self.http(at, &format!("GET {path}"), b"", ATTENTION).await;

@@ -231,6 +231,15 @@ async fn a_failed_read_is_an_error_and_not_a_missing_block_or_chunk() {
     }
 }
 
+#[tokio::test]
+async fn the_last_holder_gives_the_block_once_its_disk_works_again() {
+    let Holder { node, controls, root, bytes, .. } = &holder().await;
+    controls.reads_fail.store(true, SeqCst);
+    assert!(node.get(*root, Duration::from_secs(1)).await.unwrap_err().is_transient());
+    controls.reads_fail.store(false, SeqCst);
+    assert!(node.get(*root, PATIENCE).await.unwrap() == Outcome::Available(bytes.clone()));
+}
+
 /// A busy machine may need more than the grace, and then the node must say so.
 #[tokio::test]
 async fn a_get_that_will_not_wait_is_never_told_that_a_block_on_the_disk_is_missing() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{ChainId, SecretKey};
+use crate::{ChainId, SecretKey, Tuning};
 
 /// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended.
 pub const RETAINED_SLOTS: u64 = 100;
@@ -22,6 +22,8 @@ pub struct Config {
     pub slots_follow_clock: bool,
     /// Seeds every random choice. Peers should not be able to guess it.
     pub seed: [u8; 32],
+    /// The values that were chosen by experiment.
+    pub tuning: Tuning,
 }
 
 impl Config {
@@ -34,6 +36,7 @@ impl Config {
             slot_duration: Duration::from_secs(6),
             slots_follow_clock: true,
             seed,
+            tuning: Tuning::default(),
         }
     }
 

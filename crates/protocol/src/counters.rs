@@ -38,6 +38,8 @@ pub enum Dropped {
     StaleHeader,
     /// A header for a slot that is too far ahead, or whose proposer is not known.
     FutureHeader,
+    /// A header whose signer does not have its slot, by the epochs that this node knows.
+    UnscheduledHeader,
     /// A header for a block above the configured maximum.
     OversizedHeader,
     /// A third or later root for one slot.
@@ -54,12 +56,14 @@ pub enum Dropped {
     ClogLink,
     /// A request from a peer that has too many blocks open, or for which memory has no room.
     Request,
-    /// A client's fetch that found the table of fetches full.
+    /// A client's request that had to make room for a newer one.
     Fetch,
     /// An unfinished block that had to make room. It can be fetched again.
     Transfer,
     /// A piece that the proposer did not send, because its upload allowance was spent.
     OverAllowance,
+    /// A peer's list of what it holds, for a block that has enough holders on record.
+    Claim,
     /// A connection from a banned peer.
     BannedPeer,
 }
@@ -98,6 +102,10 @@ pub enum Incident {
     Repair,
     /// A slot's proposer signed a second root.
     Equivocation,
+    /// A control packet had to wait for the upload budget.
+    ControlHeld,
+    /// The disk did not give chunks back.
+    LoadFailed,
     /// The disk did not take chunks for custody.
     SaveFailed,
 }

@@ -73,6 +73,12 @@ pub enum Input {
     /// The validator set will change. It must come from [`Epoch::next`] of the newest epoch, and
     /// should be given a few slots ahead, so that its links are up in time.
     Epoch(Arc<Epoch>),
+    /// A client has begun to publish a block, which is yet to be encoded. The cap on this node's
+    /// upload counts from now.
+    Publishing {
+        /// The block's length.
+        block_bytes: u64,
+    },
     /// Send this block out. The driver has had [`Swarm::may_publish`] agree, and has made sure on
     /// disk that it will never give another block for this slot. Repeating it is harmless, and
     /// repeats [`Event::Dispersed`] if that has happened.
@@ -159,6 +165,15 @@ pub enum Answer {
     Available(Bytes),
     /// No bytes do. The evidence is absent if it has left memory and is not on disk.
     Invalid(Option<Arc<Evidence>>),
+}
+
+impl From<&Verdict> for Answer {
+    fn from(verdict: &Verdict) -> Self {
+        match verdict {
+            Verdict::Available(encoded) => Self::Available(encoded.block()),
+            Verdict::Invalid(evidence) => Self::Invalid(Some(evidence.clone())),
+        }
+    }
 }
 
 /// News for the chain.

@@ -46,7 +46,9 @@ pub struct Header {
     pub slot: Slot,
     /// The length and the Merkle root, from which the root follows.
     pub commitment: Commitment,
-    /// By the slot's proposer, over the version, the chain, the slot and the root.
+    /// The key that signed it. Whether that key has the slot depends on the schedule.
+    pub proposer: PublicKey,
+    /// By `proposer`, over the version, the chain, the slot and the root.
     pub signature: Signature,
 }
 
@@ -56,12 +58,14 @@ impl Header {
     /// Signs a header. Signing two for one slot is equivocation.
     pub fn sign(chain: &ChainId, key: &SecretKey, slot: Slot, commitment: Commitment) -> Self {
         let block = BlockId { slot, root: commitment.root() };
-        Self { slot, commitment, signature: key.sign(&chain.statement(KIND, block)) }
+        let signature = key.sign(&chain.statement(KIND, block));
+        Self { slot, commitment, proposer: key.public(), signature }
     }
 
     /// Whether `proposer` signed this header for `chain`.
     pub fn is_signed_by(&self, chain: &ChainId, proposer: &PublicKey) -> bool {
-        proposer.signed(&chain.statement(KIND, self.id()), &self.signature)
+        self.proposer == *proposer
+            && proposer.signed(&chain.statement(KIND, self.id()), &self.signature)
     }
 
     /// The block that it announces.
@@ -78,13 +82,21 @@ struct Written {
     block_bytes: u64,
     #[serde(with = "hex")]
     tree: [u8; 32],
+    proposer: PublicKey,
     signature: Signature,
 }
 
 impl From<Header> for Written {
-    fn from(Header { slot, commitment, signature }: Header) -> Self {
+    fn from(Header { slot, commitment, proposer, signature }: Header) -> Self {
         let block_bytes = commitment.layout().block_bytes();
-        Self { slot, root: commitment.root(), block_bytes, tree: commitment.tree(), signature }
+        Self {
+            slot,
+            root: commitment.root(),
+            block_bytes,
+            tree: commitment.tree(),
+            proposer,
+            signature,
+        }
     }
 }
 
@@ -95,7 +107,12 @@ impl TryFrom<Written> for Header {
         Commitment::new(written.block_bytes, written.tree)
             .ok()
             .filter(|commitment| commitment.root() == written.root)
-            .map(|commitment| Self { slot: written.slot, commitment, signature: written.signature })
+            .map(|commitment| Self {
+                slot: written.slot,
+                commitment,
+                proposer: written.proposer,
+                signature: written.signature,
+            })
             .ok_or("the header's root does not follow from its length and tree")
     }
 }

@@ -3,27 +3,54 @@
 //! A driver (the node, or the simulator) feeds a [`Swarm`] with [`Input`]s, and polls it for
 //! [`Packet`]s to send and [`Output`]s to act on. [`Engine`] is that contract.
 //!
-//! | module | what it decides |
+//! The swarm only routes. The work is done by parts, each of which owns its state, reads others
+//! through shared references, and changes them only by raising a `Signal`.
+//!
+//! | part | what it owns |
 //! |---|---|
-//! | `network` | who may speak: keys, the roster, the schedule, and how validators are dealt into lanes |
-//! | `header`, `receipt` | the two signed statements: "this is my block" and "I keep these chunks" |
-//! | [`wire`] | the bytes of a packet |
-//! | `link` | one peer: acknowledgements, loss, ordered control messages, liveness |
-//! | `pace` | how fast this node sends, and how fast it lets others send to it |
-//! | `swarm` | where each chunk goes; start here to follow a block |
+//! | `blocks` | the chunks in memory: seeding, checking, relaying and fetching. Start here to follow one |
+//! | `egress` | the one scheduler: what is sent next, and which account pays for it |
+//! | `catalog` | checked headers and their verdicts, and keeping that list complete |
+//! | `custody` | what is on disk |
+//! | `dispersal` | receipts and certificates |
+//! | `recovery`, `holders` | the blocks that did not come by themselves, and who has them |
+//! | `overlay` | contacts and subscriptions |
+//! | `links` | connections: acknowledgements, loss, ordered messages, dials |
+//! | `capacity` | what the uplink and the downlink carry, and the grants |
+//! | `scores` | the one record of how peers have behaved |
+//! | `membership` | the epochs and the current slot |
+//!
+//! They are built on plain values: `network` (keys, rosters, schedules and lanes), `header` and
+//! `receipt` (the two signed statements), and [`wire`] (the bytes of a packet).
 
+mod blocks;
+mod bucket;
+mod capacity;
+mod catalog;
 mod config;
 mod counters;
+mod custody;
+mod cx;
+mod dispersal;
+mod egress;
 mod engine;
 mod header;
-mod link;
+mod holders;
+mod links;
+mod membership;
 mod network;
-mod pace;
+mod overlay;
+mod peers;
 mod receipt;
+mod recovery;
+mod scores;
 mod set;
+mod signal;
 mod status;
 mod swarm;
 mod time;
+mod tunable;
+mod tuning;
 pub mod wire;
 
 pub use config::{Config, RETAINED_SLOTS};
@@ -39,3 +66,4 @@ pub use set::IndexSet;
 pub use status::{BlockState, BlockStatus, LaneStatus, PeerStatus, Status};
 pub use swarm::Swarm;
 pub use time::Time;
+pub use tuning::Tuning;

@@ -14,6 +14,14 @@ impl IndexSet {
     /// No block has more chunks than this.
     pub const LIMIT: u32 = 1 << 16;
 
+    /// The set with no members.
+    pub const EMPTY: Self = Self(Vec::new());
+
+    /// Whether every member is also one of `other`.
+    pub fn is_within(&self, other: &Self) -> bool {
+        self.0.iter().enumerate().all(|(at, word)| word & !other.word(at) == 0)
+    }
+
     /// Whether `index` is a member.
     pub fn contains(&self, index: u32) -> bool {
         self.word(index as usize / 64) >> (index % 64) & 1 == 1

@@ -15,8 +15,8 @@ use swell_protocol::wire::{
     Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp,
 };
 use swell_protocol::{
-    BlockId, ChainId, Epoch, Header, IndexSet, Receipt, Roster, Schedule, SecretKey, Signature,
-    StakeWeighted, Validator,
+    BlockId, ChainId, Epoch, Header, IndexSet, PublicKey, Receipt, Roster, Schedule, SecretKey,
+    Signature, StakeWeighted, Validator,
 };
 
 const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/vectors.json");
@@ -33,6 +33,7 @@ const MALFORMED: &[(&str, &str)] = &[
     ("bytes left over", "01 0000 0000 00"),
     ("no messages", "09 0000 0000 00"),
     ("unknown message", "09 0000 0000 01 0000 7f"),
+    ("optional message that is cut short", "09 0000 0000 01 0000 80 05 00"),
     ("boolean of 2", "09 0000 0000 01 0000 00 02"),
     ("number above 64 bits", "09 0000 0000 01 0000 04 ffffffffffffffffff02"),
     ("run past 65536", "09 0000 0000 01 0000 0b 00 02 ffff03 02"),
@@ -67,8 +68,8 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
     let block = header.id();
     let load =
         Load { epoch: 256, subscribers: 31, uplink_kb_per_s: 12_500, lane_kb_per_s: 900_000 };
-    let receipt = Message::Receipt(block, receipt.chunks.clone(), Box::new(receipt.signature));
-    let messages = vec![(65_535, Message::Keep(false)), (0, Message::Synced)];
+    let receipts = Message::Receipts(block, vec![(receipt.signer, receipt.signature)]);
+    let messages = vec![(65_535, Message::Keep(false)), (0, Message::Keep(true))];
     vec![
         ("nothing", Packet::default()),
         ("stamp", stamped.clone()),
@@ -94,11 +95,24 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
             saying(Message::Want { block, proofs: IndexSet::default(), chunks: (200..900).into() }),
         ),
         ("NeedProof", saying(Message::NeedProof(block, 11))),
-        ("Query", saying(Message::Query(block.root))),
+        ("Query", saying(Message::Query(block))),
         ("Holding", saying(Message::Holding(block, [0, 2, 3, 9].into_iter().collect()))),
-        ("Sync", saying(Message::Sync { first: 200, known: (0..40).chain(42..100).collect() })),
-        ("Synced", saying(Message::Synced)),
-        ("Receipt", saying(receipt)),
+        (
+            "Sync",
+            saying(Message::Sync {
+                first: 200,
+                known: (0..40).chain(42..100).collect(),
+                own: true,
+            }),
+        ),
+        ("Synced", saying(Message::Synced { slot: 300, has_blocks: true })),
+        ("Receipts", saying(receipts)),
+        ("WantReceipts", saying(Message::WantReceipts { block, lane: true })),
+        ("Headers", saying(Message::Headers(vec![header]))),
+        ("Find", saying(Message::Find(block.root))),
+        ("Watch", saying(Message::Watch(Box::new(header)))),
+        ("Refuse", saying(Message::Refuse(block))),
+        ("optional", saying(Message::Optional(200, Bytes::from_static(b"news")))),
     ]
 }
 
@@ -168,7 +182,7 @@ fn malformed_datagrams_are_refused() {
         assert_eq!(Packet::decode(bytes.into()), Err(Malformed), "{why}");
     }
     let stamp = Some(Stamp { number: 0, ticks: 0, urgent: false });
-    let messages = vec![(0, Message::Synced); Packet::MAX_MESSAGES + 1];
+    let messages = vec![(0, Message::Keep(true)); Packet::MAX_MESSAGES + 1];
     let ack = Ack { earlier: vec![0; Ack::MAX_EARLIER_BYTES + 1], ..Ack::default() };
     let bytes = vec![0; MAX_PACKET_BYTES].into();
     let piece = Some(Piece { alias: 0, id: PieceId::Chunk(0), hop: Hop::Seed, bytes });
@@ -212,13 +226,14 @@ fn header() -> impl Strategy<Value = Header> {
         |(slot, len, tree, signature)| Header {
             slot,
             commitment: Commitment::new(len, tree).unwrap(),
+            proposer: PublicKey(tree),
             signature: Signature(signature),
         },
     )
 }
 
 fn message() -> impl Strategy<Value = Message> {
-    (header(), set(), set(), any::<(bool, u16, u32, u32)>(), 0..14usize).prop_map(
+    (header(), set(), set(), any::<(bool, u16, u32, u32)>(), 0..20usize).prop_map(
         |(header, one, other, (flag, short, uplink_kb_per_s, lane_kb_per_s), kind)| {
             let (block, epoch) = (header.id(), header.slot);
             let all = [
@@ -231,11 +246,20 @@ fn message() -> impl Strategy<Value = Message> {
                 Message::Stop(block),
                 Message::Want { block, proofs: other, chunks: one.clone() },
                 Message::NeedProof(block, short),
-                Message::Query(block.root),
+                Message::Query(block),
                 Message::Holding(block, one.clone()),
-                Message::Sync { first: epoch, known: one.clone() },
-                Message::Synced,
-                Message::Receipt(block, one, Box::new(header.signature)),
+                Message::Sync { first: epoch, known: one, own: flag },
+                Message::Synced { slot: epoch, has_blocks: flag },
+                Message::Receipts(
+                    block,
+                    vec![(header.proposer, header.signature); usize::from(short) % 8],
+                ),
+                Message::WantReceipts { block, lane: flag },
+                Message::Headers(vec![header; usize::from(short) % 8]),
+                Message::Find(block.root),
+                Message::Watch(Box::new(header)),
+                Message::Refuse(block),
+                Message::Optional(short as u8 | 128, header.to_bytes().into()),
             ];
             all[kind].clone()
         },

@@ -84,12 +84,12 @@ fn mute(packet: &mut Packet, is_muted: impl Fn(&Message) -> bool) {
 
 fn topic_of(message: &Message) -> Option<Topic> {
     match message {
-        Message::Announce(..) => Some(Topic::Headers),
+        Message::Announce(..) | Message::Headers(_) => Some(Topic::Headers),
         Message::Holding(..) => Some(Topic::Holdings),
-        Message::Receipt(..) => Some(Topic::Receipts),
-        Message::Stop(_) => Some(Topic::Stops),
+        Message::Receipts(..) => Some(Topic::Receipts),
+        Message::Stop(_) | Message::Refuse(_) => Some(Topic::Stops),
         Message::Load(_) => Some(Topic::Loads),
-        Message::Subscribed { .. } | Message::Synced => Some(Topic::Answers),
+        Message::Subscribed { .. } | Message::Synced { .. } => Some(Topic::Answers),
         _ => None,
     }
 }
@@ -145,7 +145,8 @@ fn lie(packet: &mut Packet, field: Field, told: impl Fn(f64) -> f64) {
 fn slot_in(message: &mut Message) -> Option<&mut u64> {
     match message {
         Message::Load(load) => Some(&mut load.epoch),
-        Message::Announce(_, header) => Some(&mut header.slot),
+        Message::Announce(_, header) | Message::Watch(header) => Some(&mut header.slot),
+        Message::Headers(headers) => headers.first_mut().map(|header| &mut header.slot),
         Message::Subscribe { epoch: slot, .. }
         | Message::Subscribed { epoch: slot, .. }
         | Message::Unsubscribe(slot)
@@ -154,7 +155,11 @@ fn slot_in(message: &mut Message) -> Option<&mut u64> {
         | Message::Want { block: BlockId { slot, .. }, .. }
         | Message::NeedProof(BlockId { slot, .. }, _)
         | Message::Holding(BlockId { slot, .. }, _)
-        | Message::Receipt(BlockId { slot, .. }, ..) => Some(slot),
+        | Message::Synced { slot, .. }
+        | Message::Refuse(BlockId { slot, .. })
+        | Message::Query(BlockId { slot, .. })
+        | Message::WantReceipts { block: BlockId { slot, .. }, .. }
+        | Message::Receipts(BlockId { slot, .. }, _) => Some(slot),
         _ => None,
     }
 }

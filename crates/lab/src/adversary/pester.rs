@@ -142,10 +142,18 @@ impl Pest {
                     aliases.truncate(REMEMBERED - 1);
                     aliases.push_front((*alias, header.id()));
                 }
-                Message::Query(root) if role.does(Behaviour::FalseHoldings, peer) => {
-                    if let Some(header) = swarm.header(*root) {
-                        tap.say(vec![announce(header), hold_all(&header)]);
-                    }
+                Message::Query(block) if role.does(Behaviour::FalseHoldings, peer) => {
+                    tap.say(swarm.header(block.root).iter().map(hold_all).collect());
+                }
+                Message::Watch(header) if role.does(Behaviour::FalseHoldings, peer) => {
+                    tap.say(vec![hold_all(header)]);
+                }
+                Message::WantReceipts { block, .. }
+                    if role.does(Behaviour::FalseReceipts, peer) =>
+                {
+                    tap.say(
+                        swarm.header(block.root).iter().map(|h| false_receipt(h, role)).collect(),
+                    );
                 }
                 _ => {}
             }
@@ -253,15 +261,15 @@ impl Pest {
                 let chunks = (index..index + 1).into();
                 Message::Want { block: header.id(), proofs: IndexSet::default(), chunks }
             }
-            (Request::Holdings, Some(header)) => Message::Query(header.commitment.root()),
+            (Request::Holdings, Some(header)) => Message::Watch(Box::new(*header)),
             (Request::Proof, Some(header)) => Message::NeedProof(header.id(), 0),
             (Request::Subscription, _) => subscribe(role.epoch().first_slot()),
             (Request::Headers, _) => {
                 let first = role.slot().saturating_sub(RETAINED_SLOTS);
-                Message::Sync { first, known: IndexSet::default() }
+                Message::Sync { first, known: IndexSet::default(), own: true }
             }
             (Request::Ack, _) => HARMLESS,
-            _ => Message::Query(Root::from_bytes(rng.random())),
+            _ => Message::Find(Root::from_bytes(rng.random())),
         }
     }
 
@@ -283,8 +291,9 @@ fn testimony(known: &Known, fellows: f64, honest: f64, role: &Role, rng: &mut im
 }
 
 fn false_receipt(header: &Header, role: &Role) -> Message {
-    let receipt = Receipt::sign(&role.chain.id, &role.key, header.id(), every_chunk(header));
-    Message::Receipt(header.id(), receipt.chunks, Box::new(receipt.signature))
+    let first_k = (0..header.commitment.layout().k()).into();
+    let receipt = Receipt::sign(&role.chain.id, &role.key, header.id(), first_k);
+    Message::Receipts(header.id(), vec![(receipt.signer, receipt.signature)])
 }
 
 /// Every kind of message that names a slot. The header is signed by the liar, for a nearby slot of
@@ -296,7 +305,7 @@ fn wrong_slot(near: Slot, role: &Role, rng: &mut impl Rng) -> Vec<Message> {
         Message::Want { block, proofs: some.clone(), chunks: some.clone() },
         Message::Holding(block, some.clone()),
         Message::Stop(block),
-        Message::Sync { first: near, known: some },
+        Message::Sync { first: near, known: some, own: false },
         subscribe(near),
     ];
     let is_own = |slot: &Slot| role.proposer(*slot) == Some(role.me);

@@ -105,7 +105,7 @@ impl Probed {
         for (block, alias) in &mut self.own {
             let mut is_named =
                 packet.piece.as_ref().is_some_and(|piece| Some(piece.alias) == *alias);
-            for (_, message) in packet.messages.iter().filter(|(_, m)| m.concerns(*block)) {
+            for (_, message) in packet.messages.iter().filter(|(_, m)| m.block() == Some(*block)) {
                 if let Message::Announce(announced, _) = message {
                     alias.get_or_insert(*announced);
                 }

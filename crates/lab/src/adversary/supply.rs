@@ -256,12 +256,16 @@ impl Stock {
         Message::Announce(self.alias, Box::new(self.header))
     }
 
+    fn offer(&self) -> Vec<Message> {
+        vec![self.announcement(), Message::Holding(self.header.id(), (0..self.layout().n()).into())]
+    }
+
     fn answer(&self, request: &Message, tap: &mut Tap) {
         let (id, layout) = (self.header.id(), self.layout());
         match request {
-            Message::Query(root) if *root == id.root => {
-                tap.say(vec![self.announcement(), Message::Holding(id, (0..layout.n()).into())]);
-            }
+            Message::Find(root) if *root == id.root => tap.say(vec![self.announcement()]),
+            Message::Query(block) if *block == id => tap.say(self.offer()),
+            Message::Watch(header) if header.id() == id => tap.say(self.offer()),
             Message::Want { block, proofs, chunks } if *block == id => {
                 let groups = proofs.iter().filter(|&group| group < layout.groups());
                 self.give(Hop::Relay, groups, chunks.iter().filter(|&i| i < layout.n()), tap);

@@ -162,15 +162,18 @@ mod tests {
     #[test]
     fn added_traffic_leaves_no_gap_at_either_end() {
         let mut tap = Tap::default();
-        let mut first = stamped(0, vec![(0, Message::Synced)]);
+        let mut first = stamped(0, vec![(0, Message::Unsubscribe(7))]);
         tap.pass(&mut first);
         tap.say(vec![Message::Keep(true)]);
         let added = tap.poll(Time::ZERO).unwrap();
-        let mut second = stamped(1, vec![(0, Message::Synced), (1, Message::Keep(false))]);
+        let mut second = stamped(1, vec![(0, Message::Unsubscribe(7)), (1, Message::Keep(false))]);
         tap.pass(&mut second);
 
         assert_eq!(added.messages, [(1, Message::Keep(true))]);
-        assert_eq!(second, stamped(2, vec![(0, Message::Synced), (2, Message::Keep(false))]));
+        assert_eq!(
+            second,
+            stamped(2, vec![(0, Message::Unsubscribe(7)), (2, Message::Keep(false))])
+        );
         let all_three = Ack { newest: 2, earlier: vec![0b11], ..Ack::default() };
         let both = Ack { newest: 1, earlier: vec![0b1], ..Ack::default() };
         assert_eq!(tap.acknowledge(&all_three), Some(both));
@@ -180,7 +183,7 @@ mod tests {
     #[test]
     fn an_added_message_is_repeated_under_its_own_number() {
         let mut tap = Tap::default();
-        tap.say(vec![Message::Synced]);
+        tap.say(vec![Message::Unsubscribe(7)]);
         let lost = tap.poll(Time::ZERO).unwrap();
         let again = tap.poll(Time::ZERO + REPEAT_AFTER).unwrap();
         assert_eq!(again.messages, lost.messages);

@@ -41,6 +41,7 @@ pub(crate) fn judge(facts: &Facts) -> Verdicts {
         timing::answers(facts),
         repair.missing_is_not_final(),
         repair.proposer_may_die(),
+        timing::certified(facts),
         truth::inconsistent_is_never_available(facts),
         truth::consistent_is_never_invalid(facts),
         repair.everyone_finds_invalid(),

@@ -257,7 +257,7 @@ fn one_pair_in_a_hundred_may_be_late_but_not_by_more_than_the_scenario_allows() 
 fn a_block_that_a_live_proposer_never_published_is_undelivered() {
     let mut script = Script::published("");
     script.records.retain(|record| record.event == Event::End);
-    assert_eq!(script.broken(), ["P2a"]);
+    assert_eq!(script.broken(), ["P2a", "P2e"]);
 }
 
 #[test]
@@ -319,6 +319,24 @@ fn p2d_is_owed_while_liars_have_a_third_of_the_stake_and_no_more() {
         script.ask(asker, T0, 30.0, Answer::Missing).apply(T0 + 1.0, 0, Action::Kill).status("P2d")
     };
     assert_eq!([status(4), status(5)], [Status::Broken, Status::NotExercised]);
+}
+
+#[test]
+fn a_late_certificate_breaks_p2e_if_half_of_the_stake_could_sign() {
+    let certified_at = |after_s: f64, error: Option<&str>| {
+        let mut script = Script::calm();
+        script.records.retain(|record| !matches!(record.event, Event::PubDone { .. }));
+        script.add(T0 + after_s, 0, Event::PubDone { block: 0, error: error.map(Into::into) });
+        script
+    };
+    assert_eq!(certified_at(5.0, None).status("P2e"), Status::Held);
+    assert_eq!(certified_at(5.1, None).broken(), ["P2e"]);
+    let mut never = certified_at(12.0, Some("too few receipts"));
+    for node in 1..=4 {
+        never.apply(0.0, node, Action::SetDiskFault(Some(DiskFault::Full)));
+    }
+    assert_eq!(never.status("P2e"), Status::Broken);
+    assert_eq!(never.apply(T0 + 4.5, 5, Action::Kill).status("P2e"), Status::NotExercised);
 }
 
 #[test]

@@ -1,11 +1,19 @@
-//! Blocks come on time (P2a), and calls return (P2b).
+//! Blocks come on time (P2a), calls return (P2b), and certificates come (P2e).
 
 use super::Verdict;
-use crate::facts::Facts;
+use crate::facts::{Facts, LIVE_BEFORE_S, Pair};
+use crate::history::Runner;
 use crate::plan::Condition;
 
 /// How long after its timeout a `get` may return.
 pub(super) const GRACE_S: f64 = 0.5;
+
+/// A certificate is due this long after the start of publishing...
+const CERTIFICATE_S: f64 = 5.0;
+/// ...or, where the block itself is slower, this long after half of the stake has it.
+const RECEIPTS_S: f64 = 2.0;
+/// The harness waits this long for a certificate, so it cannot judge one that is due later.
+const WAITED_S: f64 = 12.0;
 
 pub(super) fn on_time(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P2a", "99% of (validator, block) pairs meet the deadline");
@@ -30,6 +38,56 @@ pub(super) fn on_time(facts: &Facts) -> Verdict {
         });
     }
     verdict
+}
+
+pub(super) fn certified(facts: &Facts) -> Verdict {
+    let mut verdict = Verdict::new("P2e", "with half the stake live, a certificate comes in 5 s");
+    for (block, publish) in facts.publishes.iter().enumerate() {
+        let Some(limit_s) = certificate_limit_s(facts, block) else { continue };
+        let took_s = publish.dispersed_s.map(|done_s| done_s - publish.start_s);
+        verdict.case(took_s.is_some_and(|took_s| took_s <= limit_s), || match took_s {
+            Some(s) => format!("block {block} was certified after {s:.2} s, not {limit_s:.2} s"),
+            None => {
+                let error = publish.error.as_deref().unwrap_or("no answer");
+                format!("block {block} was never certified: {error}")
+            }
+        });
+    }
+    verdict
+}
+
+/// How soon a block's certificate is owed, if it is.
+fn certificate_limit_s(facts: &Facts, block: usize) -> Option<f64> {
+    let (plan, publish) = (facts.plan, &facts.publishes[block]);
+    let stake = |validator: usize| u128::from(plan.validators[validator].stake);
+    let total: u128 = plan.members(plan.blocks[block].slot).iter().map(|&v| stake(v)).sum();
+    // Failing after the certificate has come takes nothing from it.
+    let done_s = publish.dispersed_s.map_or(f64::INFINITY, f64::next_down);
+    let is_sound = |validator: usize, limit_s: f64| {
+        let until_s = done_s.min(publish.start_s + limit_s);
+        let mut conditions =
+            facts.lives[validator].during(publish.start_s - LIVE_BEFORE_S, until_s);
+        conditions.all(|condition| condition.is_live() && condition.disk_fault.is_none())
+    };
+    // A block that misses its deadline breaks P2a, and earns its certificate no time. In virtual
+    // time nothing else can hold up receipts, so a block that is early must be certified early.
+    let held_s = |pair: &Pair| match facts.history.run.runner {
+        Runner::Simulator => pair.deadline_s.min(pair.latency_s),
+        _ => pair.deadline_s,
+    };
+    let pairs = &facts.deliveries[block].pairs;
+    let limit_s = |pair: &Pair| CERTIFICATE_S.max(held_s(pair) + RECEIPTS_S);
+    let mut limits: Vec<f64> = pairs.iter().map(limit_s).filter(|&s| s <= WAITED_S).collect();
+    limits.sort_by(f64::total_cmp);
+    limits.dedup();
+    let is_owed = |&within_s: &f64| {
+        let signers = pairs.iter().filter(|pair| limit_s(pair) <= within_s);
+        let signers = signers.filter(|pair| is_sound(pair.validator, within_s));
+        2 * signers.map(|pair| stake(pair.validator)).sum::<u128>() > total
+            && is_sound(plan.blocks[block].proposer, within_s)
+            && done_s.min(publish.start_s + within_s) <= facts.end_s
+    };
+    limits.into_iter().find(is_owed)
 }
 
 pub(super) fn answers(facts: &Facts) -> Verdict {

@@ -270,11 +270,19 @@ pub struct NodeSettings {
     pub archive_mb: Option<u64>,
     /// The timeout of each `get`. A client that is told "missing" asks again.
     pub get_timeout_s: f64,
+    /// Changes to the protocol's tuning values, by name, for experiments.
+    pub tuning: BTreeMap<String, f64>,
 }
 
 impl Default for NodeSettings {
     fn default() -> Self {
-        Self { slot_s: 6.0, slots: Slots::Clock, archive_mb: None, get_timeout_s: 4.0 }
+        Self {
+            slot_s: 6.0,
+            slots: Slots::Clock,
+            archive_mb: None,
+            get_timeout_s: 4.0,
+            tuning: BTreeMap::new(),
+        }
     }
 }
 

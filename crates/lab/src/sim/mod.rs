@@ -33,7 +33,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use swell_protocol::{Engine, Slot};
+use swell_protocol::{Engine, Slot, Tuning};
 
 use crate::chain::Chain;
 use crate::finish::finish;
@@ -74,12 +74,25 @@ pub struct Args {
     /// Where to write the history and the report [default: runs/NAME-sim]
     #[arg(long)]
     out: Option<PathBuf>,
+    /// Changes one of the protocol's tuning values. `--tune list` prints them all.
+    #[arg(long, value_name = "NAME=VALUE")]
+    tune: Vec<String>,
 }
 
 /// The `swell sim` command.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let overrides = Overrides { seed: args.seed, blocks: args.blocks };
-    let plan = Plan::resolve(&Scenario::load(&args.scenario)?, overrides)?;
+    let mut scenario = Scenario::load(&args.scenario)?;
+    for change in &args.tune {
+        let Some((name, value)) = change.split_once('=') else {
+            for (name, value) in Tuning::default().values() {
+                println!("{name}={value}");
+            }
+            return Ok(ExitCode::SUCCESS);
+        };
+        scenario.node.tuning.insert(name.to_owned(), value.parse()?);
+    }
+    let plan = Plan::resolve(&scenario, overrides)?;
     let mut simulation = Simulation::new(plan);
     simulation.is_exact |= args.exact;
     simulation.traced = args.trace;

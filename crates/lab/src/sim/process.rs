@@ -27,6 +27,9 @@ use crate::plan::{Behaviour, Conduct, DiskFault, Slots};
 
 /// The engine is polled after this many packets at most, as its contract asks.
 const BATCH_PACKETS: usize = 128;
+/// The engine's invariants are checked once in so many turns, and less often in a large run. A
+/// broken one stays broken for far longer.
+const CHECK_TURNS: u32 = 8;
 /// How long a publish call waits for its block to be dispersed.
 const DISPERSAL_TIMEOUT: Duration = Duration::from_secs(12);
 
@@ -59,6 +62,7 @@ pub(super) struct Process {
     slot: Slot,
     jobs: BTreeMap<(Duration, u64), Job>,
     jobs_begun: u64,
+    turns: u32,
     network_free: Duration,
     coder_free: Duration,
     disk_free: Duration,
@@ -87,6 +91,7 @@ impl Process {
             slot,
             jobs: BTreeMap::new(),
             jobs_begun: 0,
+            turns: 0,
             network_free: Duration::ZERO,
             coder_free: Duration::ZERO,
             disk_free: Duration::ZERO,
@@ -184,6 +189,14 @@ impl Process {
             }
         }
         self.poll(now, host);
+        self.turns += 1;
+        if self.turns.is_multiple_of(if host.stage.is_exact {
+            CHECK_TURNS
+        } else {
+            16 * CHECK_TURNS
+        }) {
+            self.engine.swarm().check_invariants();
+        }
         self.network_free = now + cost::CHECK.of(checked_bytes);
     }
 

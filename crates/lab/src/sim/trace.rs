@@ -36,7 +36,13 @@ pub(super) fn packet(now: Duration, way: &str, PeerId(peer): PeerId, packet: &Pa
     for (_, message) in &packet.messages {
         let text = match message {
             Message::Announce(alias, header) => format!("Announce({alias}, {:?})", header.id()),
-            Message::Receipt(block, chunks, _) => format!("Receipt({block:?}, {chunks:?})"),
+            Message::Watch(header) => format!("Watch({:?})", header.id()),
+            Message::Headers(headers) => {
+                format!("Headers({:?})", Vec::from_iter(headers.iter().map(|h| h.id())))
+            }
+            Message::Receipts(block, receipts) => {
+                format!("Receipts({block:?}, {})", receipts.len())
+            }
             other => format!("{other:?}"),
         };
         line(now, format!("{way} {peer}: {text}"));

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use swell_codec::{Encoded, Root};
-use swell_protocol::{BlockId, PublishError, Purpose, RETAINED_SLOTS};
+use swell_protocol::{BlockId, Input, PublishError, Purpose, RETAINED_SLOTS};
 
 use super::bottlenecks::Bottlenecks;
 use super::machine::{Machine, Totals};
@@ -215,6 +215,9 @@ impl World {
     fn begin(&mut self, now: Duration, index: usize) {
         let block = self.stage.plan.blocks[index].clone();
         self.machines[block.proposer].client.record(now, Event::PubStart { block: index });
+        if let Some(process) = &mut self.machines[block.proposer].process {
+            process.tell(now, Input::Publishing { block_bytes: block.size_bytes as u64 });
+        }
         let read =
             |machine: &Machine| Reading { traffic: machine.wire.traffic, totals: machine.totals() };
         let before = self.machines.iter().map(read).collect();

@@ -133,6 +133,16 @@ fn a_hundred_validators_certify_their_blocks() {
 }
 
 #[test]
+fn a_thousand_validators_with_equal_stakes_certify_their_blocks() {
+    certifies_in_all_conditions(1_000, Stakes::Equal);
+}
+
+#[test]
+fn a_thousand_validators_with_zipf_stakes_certify_their_blocks() {
+    certifies_in_all_conditions(1_000, Stakes::Zipf);
+}
+
+#[test]
 fn entries_with_no_stake_neither_make_a_certificate_nor_hold_one_up() {
     certifies_in_all_conditions(16, Stakes::MostlyZero);
 

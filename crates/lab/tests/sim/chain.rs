@@ -72,3 +72,29 @@ fn a_block_that_is_published_again_is_counted_once() {
     let (counted, sent) = (counted.unwrap(), sent.unwrap());
     assert!(counted <= sent + sent / 50, "{counted} bytes were counted, of {sent}");
 }
+
+#[test]
+fn an_epoch_may_take_the_slot_of_an_early_block() {
+    let plan = shipped(include_str!("../../../../scenarios/faults/epoch-after-early-block.toml"));
+    let outcome = run(plan).holds(&["P2a", "P2c"]);
+    // The node that lost its disk fetches the superseded block as well as the rightful one.
+    assert!(outcome.held_at(0, 1).unwrap() > 22.0 && outcome.held_at(0, 2).unwrap() > 22.0);
+}
+
+#[test]
+fn an_epoch_may_have_fewer_lanes_than_a_block_that_is_on_its_way() {
+    let plan = shipped(include_str!("../../../../scenarios/faults/epoch-with-fewer-lanes.toml"));
+    run(plan).holds(&["P2a", "P2c"]);
+}
+
+#[test]
+fn an_epoch_may_be_announced_after_it_has_begun() {
+    let plan = shipped(include_str!("../../../../scenarios/faults/epoch-announced-late.toml"));
+    run(plan).holds(&["P2a", "P2c"]);
+}
+
+#[test]
+fn a_member_that_lags_holds_nobody_up_and_catches_up() {
+    let plan = shipped(include_str!("../../../../scenarios/faults/lagging-member.toml"));
+    run(plan).holds(&["P2a", "P2c", "P5c"]).delivers_everything();
+}

@@ -1,6 +1,7 @@
 //! Whole networks of the production protocol, run in virtual time and held to the promises.
 
 mod attackers;
+mod attacks;
 mod certificates;
 mod chain;
 mod clocks;

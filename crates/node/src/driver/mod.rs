@@ -271,7 +271,11 @@ impl Driver {
     ) -> Result<(), PublishError> {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
-        self.swarm().may_publish(slot, bytes, root)
+        let answer = self.swarm().may_publish(slot, bytes, root);
+        if let Ok(()) | Err(PublishError::CatchingUp) = answer {
+            self.handle(Input::Publishing { block_bytes: bytes });
+        }
+        answer
     }
 
     pub fn publish(&mut self, slot: Slot, encoded: Arc<Encoded>) -> Result<Publication, Error> {

@@ -114,6 +114,11 @@ impl Epoch {
 
     /// Who may publish in `slot`.
     pub fn proposer(&self, slot: Slot) -> Option<PeerId> {
-        self.find(&self.roster.validators().get(self.schedule.proposer(slot)?)?.key)
+        self.find(&self.proposer_key(slot)?)
+    }
+
+    /// The key that may publish in `slot`.
+    pub fn proposer_key(&self, slot: Slot) -> Option<PublicKey> {
+        Some(self.roster.validators().get(self.schedule.proposer(slot)?)?.key)
     }
 }

@@ -1,342 +1,653 @@
-//! One validator's part in the swarm.
+//! One validator's part in the swarm: the router between the driver and the protocol's parts.
 //!
-//! A block makes three pipelined hops: proposer to entry, entry to lane-mates, provider to
-//! subscribers. To follow one chunk, read in this order:
-//!
-//! | module | its part |
-//! |---|---|
-//! | `publish`, `entries`, `ledger` | the proposer picks a lane and an entry, within its allowance |
-//! | `send` | the uplink is shared out, by priority, and its bytes are counted |
-//! | `receive`, `waiting`, `stock` | a packet arrives, and its piece is checked |
-//! | `transfer`, `feeds` | the piece is offered to lane-mates and subscribers; at k, the rebuild |
-//! | `blocks`, `catalog`, `memory`, `retention` | the verdict, custody, and how long things are kept |
-//!
-//! Around that path, `overlay`, `contacts`, `cost` and `trust` choose providers between blocks;
-//! `watch` moves a lane that fails during one; and `repair`, `catch_up` and `serve` get what is
-//! still missing. `peers` holds the links for all of them, and `report` answers the operator.
+//! It holds no policy and no state of its own, beyond two timers. Each input goes to the parts that
+//! it concerns, and each [`Signal`] that they raise goes on to others, until there are none.
 
-mod blocks;
-mod catalog;
-mod catch_up;
-mod contacts;
-mod cost;
-mod entries;
-mod feeds;
-mod ledger;
-mod memory;
-mod overlay;
-mod peers;
-mod publish;
-mod receive;
-mod repair;
 mod report;
-mod retention;
-mod send;
-mod serve;
-mod stock;
-mod transfer;
-mod trust;
-mod waiting;
-mod watch;
 
-use std::cell::OnceCell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::catalog::Catalog;
-use self::catch_up::CatchUp;
-use self::feeds::{Rank, Turn};
-use self::ledger::Ledger;
-use self::overlay::{Mood, Overlay};
-use self::peers::Peers;
-use self::retention::Readings;
-use self::transfer::Transfer;
-use self::waiting::{Awaited, Waiting};
-use crate::wire::{Hop, Packet};
-use crate::{
-    BYTES_PER_MBIT, Config, Engine, Epoch, Input, Offence, Output, PeerId, Purpose, Slot, Time,
-};
+use swell_codec::{Encoded, Verdict};
+use tracing::debug;
 
-/// Timers of moving blocks run this often, and only while there are any.
+use crate::blocks::{Blocks, Env, Outgoing};
+use crate::capacity::Capacity;
+use crate::catalog::{Announcements, Catalog, Meaning, Record, Refusal, Retention, Sync};
+use crate::custody::Custody;
+use crate::cx::Cx;
+use crate::dispersal::Dispersal;
+use crate::egress::{Egress, WINDOW};
+use crate::holders::Holders;
+use crate::links::Links;
+use crate::membership::{Membership, Turn};
+use crate::overlay::Overlays;
+use crate::peers::Peers;
+use crate::recovery::{Recovery, Watchers};
+use crate::scores::Scores;
+use crate::signal::{Alias, Signal};
+use crate::wire::{Message, Packet, Piece};
+use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Event, Header, IndexSet};
+use crate::{Input, Offence, Output, PeerId, Purpose, Slot, Time};
+
+/// The timers of moving blocks run this often, and only while there are any.
 const TICK: Duration = Duration::from_millis(25);
-/// Links and subscriptions are looked after this often.
+/// Links, subscriptions and searches are looked after this often: about once round the world.
 const ROUND: Duration = Duration::from_millis(250);
-/// A block counts as flowing for this long after a piece of it came or went.
-const FLOWING: Duration = Duration::from_millis(300);
-/// It does so for at most this long after its last chunk came, or one peer that kept asking could
-/// hold up all catching up and housekeeping.
-const STRAGGLERS: Duration = Duration::from_millis(1500);
-/// Other work waits this long for a pause between live blocks...
-const PAUSE_PATIENCE: Duration = Duration::from_secs(5);
-/// ...and a pause makes up for this many times its length, so that a mere gap does not count as one.
-const PAUSE_WORTH: u32 = 4;
-/// Stands for this node until it is in a roster.
-const NOBODY: PeerId = PeerId(u32::MAX);
 
 /// One validator's part in the swarm. It is driven through [`Engine`].
 pub struct Swarm {
     config: Config,
-    me: PeerId,
-    slot: Slot,
-    slot_began_at: Time,
-    /// What the search for a distant turn found, if it has been made in this slot with these epochs.
-    far_turn: OnceCell<Option<Slot>>,
-    readings: Readings,
+    cx: Cx,
     peers: Peers,
-    /// One for each epoch that has retained or future slots, oldest first; never empty.
-    overlays: Vec<Overlay>,
+    overlays: Overlays,
     catalog: Catalog,
-    /// In the order in which they get the uplink.
-    transfers: Vec<Transfer>,
-    waiting: Waiting,
-    catch_up: CatchUp,
-    /// The account of a block that an earlier life of this node published just before it ended.
-    inherited: Option<Ledger>,
-    /// A piece, with its alias, that was chosen and then had to let its header go first.
-    next_up: Option<(u16, Turn)>,
+    announcements: Announcements,
+    sync: Sync,
+    retention: Retention,
+    blocks: Blocks,
+    custody: Custody,
+    dispersal: Dispersal,
+    recovery: Recovery,
+    holders: Holders,
+    watchers: Watchers,
+    egress: Egress,
     tick_at: Time,
     round_at: Time,
-    /// For how long live blocks have flowed without the pauses that other work waits for.
-    unrested: Duration,
 }
 
-impl Swarm {
-    /// A node that starts at `now`, during `slot`. It need not be in the roster until a later epoch.
-    pub fn new(config: Config, epoch: Arc<Epoch>, slot: Slot, now: Time) -> Self {
-        let mut swarm = Self {
-            me: NOBODY,
-            slot,
-            slot_began_at: now,
-            far_turn: OnceCell::new(),
-            readings: Readings::new(now, slot),
-            peers: Peers::new(now, config.seed),
-            overlays: Vec::new(),
-            catalog: Catalog::default(),
-            transfers: Vec::new(),
-            waiting: Waiting::default(),
-            catch_up: CatchUp::new(now, slot),
-            inherited: None,
-            next_up: None,
-            tick_at: now,
-            round_at: now,
-            unrested: Duration::ZERO,
-            config,
-        };
-        swarm.add_epoch(epoch);
-        swarm
-    }
-
-    fn add_epoch(&mut self, epoch: Arc<Epoch>) {
-        if self.overlays.last().is_some_and(|last| last.epoch().first_slot() >= epoch.first_slot())
-        {
-            return;
+/// The read-only view of the other parts. It is a macro so that it borrows only those.
+macro_rules! env {
+    ($swarm:ident) => {
+        &Env {
+            peers: &$swarm.peers,
+            overlays: &$swarm.overlays,
+            custody: &$swarm.custody,
+            holders: &$swarm.holders,
+            is_quiet: $swarm.egress.is_quiet(),
         }
-        self.me = epoch.find(&self.config.key.public()).unwrap_or(self.me);
-        self.overlays.push(Overlay::new(epoch, self.me, &mut self.peers));
-        self.far_turn.take();
-        self.declare_rates();
-    }
-
-    /// Takes this node's link rates from the roster that is in force, or failing that from any.
-    fn declare_rates(&mut self) {
-        let current = overlay_of(&self.overlays, self.slot).into_iter();
-        let mut epochs = current.chain(self.overlays.iter().rev()).map(Overlay::epoch);
-        if let Some(validator) = epochs.find_map(|epoch| epoch.validator(self.me)) {
-            self.peers.uplink.gauge.declare(validator.assumed_up_mbps() * BYTES_PER_MBIT);
-            self.peers.downlink.gauge.declare(validator.assumed_down_mbps() * BYTES_PER_MBIT);
-        }
-    }
-
-    fn begin_slot(&mut self, slot: Slot) {
-        if slot > self.slot || self.slot - slot >= self.config.leeway() {
-            if self.catch_up.slot_changed(self.peers.now, self.slot, slot, &self.config) {
-                self.round_at = self.peers.now;
-            }
-            let epoch = |slot| overlay_of(&self.overlays, slot).map(|o| o.epoch().first_slot());
-            if epoch(slot) < epoch(self.slot) {
-                // This epoch was given up, and its subscribers were not told. New links start afresh.
-                self.peers.linked().to_vec().into_iter().for_each(|peer| self.peers.close(peer));
-            }
-            (self.slot, self.slot_began_at) = (slot, self.peers.now);
-            self.far_turn.take();
-            self.declare_rates();
-            self.prune();
-        }
-    }
-
-    fn connected(&mut self, peer: PeerId, packet_bytes: usize) {
-        let expired =
-            self.overlays[1..].partition_point(|o| o.epoch().first_slot() <= self.oldest_slot());
-        let known = self.overlays[expired..].iter().any(|o| o.contacts.seat(peer).is_some());
-        if !known || peer == self.me {
-            return self.peers.close(peer);
-        }
-        let accepted = self.peers.connected(peer, packet_bytes);
-        self.collect();
-        if !accepted {
-            return;
-        }
-        self.catch_up.relinked(peer);
-        for overlay in &mut self.overlays {
-            overlay.linked(peer, &mut self.peers);
-        }
-        for transfer in &mut self.transfers {
-            let lanes = transfer.epoch.lanes();
-            if transfer.feeds.has_seeds() && lanes.lane_of(peer) == lanes.lane_of(self.me) {
-                transfer.open_feed(peer, Hop::Copy, Rank::Mate, &mut self.peers);
-            }
-        }
-    }
-
-    /// Passes on what the links have reported: lost pieces, and their own ends.
-    fn collect(&mut self) {
-        for (peer, shipment) in std::mem::take(&mut self.peers.lost) {
-            self.resend(peer, shipment);
-        }
-        for peer in std::mem::take(&mut self.peers.ended) {
-            self.overlays.iter_mut().for_each(|overlay| overlay.unlinked(peer));
-            self.transfers.iter_mut().for_each(|transfer| transfer.unlinked(peer));
-            let is_theirs = |awaited| matches!(awaited, Awaited::Header(from, _) if from == peer);
-            self.expire_waiting(is_theirs);
-        }
-    }
-
-    /// Whether a live block is on the wire here.
-    fn block_flowing(&self) -> bool {
-        let now = self.peers.now;
-        self.transfers.iter().any(|t| now - t.used_at < FLOWING && t.is_spreading(now, STRAGGLERS))
-    }
-
-    /// Whether housekeeping and old blocks should wait. Where blocks follow each other without a
-    /// pause they cannot, and take what the live ones leave.
-    fn awaits_pause(&self) -> bool {
-        self.unrested <= PAUSE_PATIENCE && self.block_flowing()
-    }
-
-    fn run_timers(&mut self) {
-        let now = self.peers.now;
-        if now < self.round_at.min(self.tick_at) {
-            return;
-        }
-        self.inherited.take_if(|ledger| !ledger.in_first_window(now));
-        self.peers.affordable_dials = self.affordable_handshakes();
-        if now >= self.round_at {
-            self.round_at = now + ROUND;
-            self.round();
-        }
-        let is_live = self.transfers.iter().any(|transfer| transfer.is_spreading(now, FLOWING));
-        if self.peers.uplink.tick(now, is_live) {
-            let capacity = self.peers.uplink.gauge.capacity();
-            let own = self.transfers.iter_mut().filter_map(|t| t.publication.as_mut());
-            own.for_each(|own| own.ledger.correct(now, capacity));
-        }
-        self.peers.downlink.tick(now, is_live && self.downlink_has_quorum());
-        let busy = self.tend_transfers() | self.tend_waiting() | self.block_flowing();
-        self.tick_at = if busy { now + TICK } else { Time::NEVER };
-        self.collect();
-    }
-
-    /// Whether enough peers are sending for their losses to be the downlink's. A proposer can keep
-    /// a block of its own live, be the only sender, and skip packet numbers.
-    fn downlink_has_quorum(&self) -> bool {
-        let lanes = overlay_of(&self.overlays, self.slot).map_or(1, |o| o.contacts.lane_count());
-        let quorum = (lanes / 2).max(2).min(self.peers.linked().len());
-        self.peers.downlink.gauge.paths() >= quorum
-    }
-
-    /// Makes sure that timers run, since something has started to move.
-    fn wake(&mut self) {
-        self.tick_at = self.tick_at.min(self.peers.now + TICK);
-    }
-
-    fn round(&mut self) {
-        self.unrested = match self.block_flowing() {
-            true => (self.unrested + ROUND).min(2 * PAUSE_PATIENCE),
-            false => self.unrested.saturating_sub(ROUND * PAUSE_WORTH),
-        };
-        let around = self.slot.saturating_sub(1)..=self.slot.saturating_add(1);
-        self.peers.proposers = around.filter_map(|slot| self.proposer(slot)).collect();
-        let quiet = !self.awaits_pause();
-        let (now, links) = (self.peers.now, self.peers.linked().len());
-        let at_leisure = quiet && !self.ledgers().any(|own| own.forbids_housekeeping(now, links));
-        let over = self.slot.saturating_sub(self.config.leeway());
-        // Only the next epoch gets its links ahead of time, however many are known.
-        let near = self.slot.saturating_add(self.config.leeway());
-        for at in 0..self.overlays.len() {
-            if self.overlays.get(at + 1).is_some_and(|next| next.epoch().first_slot() <= over) {
-                self.overlays[at].retire();
-            } else if at == 0 || self.overlays[at - 1].epoch().first_slot() <= near {
-                let mood = self.mood(self.overlays[at].epoch().first_slot(), at_leisure);
-                self.overlays[at].tend(mood, &mut self.peers);
-            }
-        }
-        self.catch_up(quiet);
-        self.peers.uplink.gauge.recover(ROUND);
-        self.peers.downlink.gauge.recover(ROUND);
-        self.peers.tend(!at_leisure);
-        self.close_idle_transfers();
-    }
-
-    /// Subscribers are sent away half a slot before this node's turn: the block before is over by
-    /// then, and they have time to find others. A turn left unused for half a slot is taken as skipped.
-    fn mood(&self, epoch: Slot, quiet: bool) -> Mood {
-        let is_my_turn = |slot: Slot| {
-            let in_epoch = overlay_of(&self.overlays, slot).map(|o| o.epoch().first_slot());
-            in_epoch == Some(epoch) && self.is_unused_turn(slot)
-        };
-        let half_over = self.peers.now - self.slot_began_at >= self.config.slot_duration / 2;
-        let seeding = |t: &Transfer| t.publication.as_ref().is_some_and(|p| p.is_seeding());
-        let turn_is_next = (!half_over && is_my_turn(self.slot))
-            || (half_over && is_my_turn(self.slot.saturating_add(1)))
-            || (!quiet && self.transfers.iter().any(seeding));
-        let near = (self.slot..=self.slot.saturating_add(2)).any(is_my_turn);
-        Mood { quiet, turn_is_near: near || turn_is_next, turn_is_next }
-    }
-}
-
-/// The overlay of the epoch that `slot` is in.
-fn overlay_of(overlays: &[Overlay], slot: Slot) -> Option<&Overlay> {
-    overlays.iter().rev().find(|overlay| overlay.epoch().first_slot() <= slot)
+    };
 }
 
 impl Engine for Swarm {
     fn handle(&mut self, now: Time, input: Input) {
-        self.peers.now = now;
+        self.cx.now = now;
+        let cx = &mut self.cx;
         match input {
-            Input::Packet(peer, packet) => self.receive(peer, packet),
-            Input::Malformed(peer) => self.peers.ban(peer, Offence::Malformed),
-            Input::Connected { peer, packet_bytes, .. } => self.connected(peer, packet_bytes),
-            Input::Disconnected(peer) => self.peers.disconnected(peer),
-            Input::Overhead { wire_bytes, .. } => self.charge(Purpose::Transport, None, wire_bytes),
-            Input::Slot(slot) => self.begin_slot(slot),
-            Input::Epoch(epoch) => self.add_epoch(epoch),
-            Input::Publish(slot, block) => self.publish(slot, block),
-            Input::Fetch(root, until) => self.fetch(root, until),
-            Input::Rebuilt(block, verdict) => self.rebuilt(block, verdict),
-            Input::Saved(block, synced) => self.saved(block, synced.is_ok()),
-            Input::Loaded(block, read) => self.loaded(block, read),
-            Input::Lost(id, chunks) => self.lost(id, &chunks),
-            Input::Restored { header, chunks } => self.restored(*header, chunks),
+            Input::Packet(peer, packet) => self.on_packet(peer, packet),
+            Input::Malformed(peer) => cx.raise(Signal::Offence(peer, Offence::Malformed)),
+            Input::Connected { peer, packet_bytes, .. } => self.on_connected(peer, packet_bytes),
+            Input::Disconnected(peer) => self.peers.links.on_disconnected(cx, peer),
+            Input::Overhead { peer, wire_bytes } => {
+                self.egress.charge_transport(cx, peer, wire_bytes)
+            }
+            Input::Slot(slot) => self.on_slot(slot),
+            Input::Epoch(epoch) => self.on_epoch(epoch),
+            Input::Publishing { block_bytes } => self.egress.on_publishing(now, block_bytes),
+            Input::Publish(slot, block) => self.on_publish(slot, block),
+            Input::Fetch(root, until) => match self.blocks.answer(root) {
+                Some(answer) => self.recovery.answer(cx, root, answer),
+                None => self.recovery.on_request(cx, root, until),
+            },
+            Input::Rebuilt(block, verdict) => self.on_verdict(block, &verdict),
+            Input::Saved(block, result) => self.custody.on_saved(cx, block, result, &self.config),
+            Input::Loaded(block, result) => {
+                self.custody.on_loaded(cx, block, &result);
+                self.blocks.on_loaded(cx, block, result.as_ref().ok(), env!(self));
+                self.recovery.wake();
+                self.wake();
+            }
+            Input::Lost(block, chunks) => self.custody.on_lost(cx, block, &chunks),
+            Input::Restored { header, chunks } => self.on_restored(*header, chunks),
         }
-        self.collect();
+        self.route();
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
-        self.peers.now = now;
+        self.cx.now = now;
         self.run_timers();
-        self.transmit()
+        self.next_control().or_else(|| self.next_piece())
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.peers.outputs.pop_front()
+        self.cx.next_output()
     }
 
     fn deadline(&self) -> Time {
-        let control_at = self.peers.deadline().max(self.mute_until());
-        self.tick_at.min(self.round_at).min(control_at).min(self.send_deadline())
+        let egress = &self.egress;
+        let piece_at = self
+            .blocks
+            .deadline(|block, class| egress.allowed_at(block).max(egress.room_at(class)));
+        let timers = self.tick_at.min(self.round_at).min(self.recovery.deadline());
+        timers.min(self.peers.links.deadline()).min(piece_at)
     }
 
     fn swarm(&self) -> &Swarm {
         self
     }
+}
+
+/// Inputs from the driver.
+impl Swarm {
+    /// A node that starts at `now`, during `slot`. It need not be in the roster until a later epoch.
+    pub fn new(config: Config, epoch: Arc<Epoch>, slot: Slot, now: Time) -> Self {
+        let peers = Peers {
+            members: Membership::new(now, &config, epoch.clone(), slot),
+            links: Links::default(),
+            scores: Scores::default(),
+            capacity: Capacity::new(),
+        };
+        let mut swarm = Self {
+            cx: Cx::new(now, config.seed),
+            overlays: Overlays::new(config.tuning.overlay),
+            catalog: Catalog::new(&config),
+            announcements: Announcements::default(),
+            sync: Sync::new(now),
+            retention: Retention::new(now, slot, config.slots_follow_clock),
+            blocks: Blocks::new(&config),
+            custody: Custody::default(),
+            dispersal: Dispersal::default(),
+            recovery: Recovery::new(),
+            holders: Holders::new(),
+            watchers: Watchers::default(),
+            egress: Egress::new(now, config.tuning.egress, peers.capacity.send_rate()),
+            tick_at: now,
+            round_at: now,
+            peers,
+            config,
+        };
+        swarm.overlays.add(&mut swarm.cx, epoch, &swarm.peers);
+        swarm.on_schedule_changed();
+        swarm
+    }
+
+    fn on_connected(&mut self, peer: PeerId, packet_bytes: usize) {
+        self.peers.links.end_session(&mut self.cx, peer);
+        self.route();
+        let cx = &mut self.cx;
+        if self.peers.scores.is_banned(cx.now, peer) || !self.peers.members.admits(peer) {
+            cx.count_drop(Dropped::BannedPeer);
+            return self.peers.links.close(cx, peer);
+        }
+        self.peers.links.on_connected(cx.now, peer, packet_bytes);
+        self.overlays.on_link_up(cx, peer, &self.peers);
+        self.blocks.on_link_up(cx, peer);
+    }
+
+    fn on_slot(&mut self, slot: Slot) {
+        let cx = &mut self.cx;
+        if !self.peers.members.begin_slot(cx.now, slot) {
+            return;
+        }
+        let oldest = self.peers.members.oldest_slot();
+        self.catalog.expire(oldest);
+        cx.output(Output::Expire(oldest));
+        let first_kept = self.retention.first_kept(cx.now, &self.peers.members, &self.catalog);
+        self.peers.members.prune(first_kept);
+        self.blocks.prune(cx, env!(self));
+        self.overlays.prune(&self.peers);
+        self.custody.prune(cx, first_kept);
+        let aliases = self.catalog.prune(first_kept);
+        self.announcements.prune(&aliases);
+        self.egress.prune(&aliases);
+        self.on_schedule_changed();
+    }
+
+    fn on_epoch(&mut self, epoch: Arc<Epoch>) {
+        if !self.peers.members.add_epoch(&epoch) {
+            return;
+        }
+        self.overlays.add(&mut self.cx, epoch.clone(), &self.peers);
+        self.catalog.reschedule(&self.peers.members);
+        for record in self.catalog.in_slots(epoch.first_slot()..=Slot::MAX) {
+            self.recovery.review_custody(record.header.id());
+        }
+        self.round_at = self.cx.now;
+        self.on_schedule_changed();
+    }
+
+    fn on_schedule_changed(&mut self) {
+        let members = &self.peers.members;
+        if let Some(seat) = members.my_entry() {
+            let (up, down) = (seat.assumed_up_mbps(), seat.assumed_down_mbps());
+            self.peers.capacity.declare(up * BYTES_PER_MBIT, down * BYTES_PER_MBIT);
+        }
+        self.review_restart();
+        self.retry_announcements();
+    }
+
+    fn on_publish(&mut self, slot: Slot, block: Arc<Encoded>) {
+        if !self.peers.members.is_my_slot(slot) || slot < self.peers.members.oldest_slot() {
+            return;
+        }
+        let cx = &mut self.cx;
+        let header = Header::sign(&self.config.chain, &self.config.key, slot, block.commitment());
+        let block_bytes = header.commitment.layout().block_bytes();
+        let record = self.catalog.add_own(cx, header, &self.peers);
+        self.egress.on_publishing(cx.now, block_bytes);
+        self.egress.open_allowance(record.alias, block_bytes, cx.now);
+        self.peers.capacity.on_publish();
+        self.blocks.publish(cx, record, block.clone(), env!(self));
+        self.dispersal.on_publish(cx, header, &self.peers);
+        self.on_verdict(header.id(), &Verdict::Available(block));
+    }
+
+    fn on_verdict(&mut self, id: BlockId, verdict: &Verdict) {
+        self.recovery.answer(&mut self.cx, id.root, verdict.into());
+        self.catalog.on_verdict(&mut self.cx, id, verdict);
+        self.blocks.on_verdict(&mut self.cx, id, verdict, env!(self));
+        self.wake();
+    }
+
+    fn on_restored(&mut self, header: Header, chunks: IndexSet) {
+        if let Some(record) = self.catalog.restore(self.cx.now, header, &self.peers.members) {
+            self.custody.restore(&header, chunks);
+            self.recovery.review_custody(header.id());
+            self.egress.on_header(self.cx.now, record, &self.peers.members);
+        }
+    }
+
+    fn review_restart(&mut self) {
+        self.egress.set_may_have_published(
+            self.cx.now,
+            self.sync.may_have_published(self.cx.now, WINDOW, &self.config, &self.peers),
+        );
+    }
+}
+
+/// Packets from peers.
+impl Swarm {
+    fn on_packet(&mut self, peer: PeerId, packet: Packet) {
+        let now = self.cx.now;
+        let wire_bytes = packet.wire_bytes();
+        let Packet { stamp, ack, messages, piece } = packet;
+        if piece.is_none() {
+            self.cx.counters.received_bytes.add(Purpose::Control, wire_bytes);
+        }
+        if let Some(ack) = ack {
+            if !self.peers.links.is_live(peer) && self.peers.links.get(peer).is_some() {
+                self.peers.capacity.on_greedy(now, peer);
+            }
+            if let Some(sample) = self.peers.links.on_ack(&mut self.cx, peer, &ack) {
+                self.peers.capacity.on_delivered(now, peer, sample);
+            }
+        }
+        let Some(stamp) = stamp else { return };
+        if let Some(piece) = &piece
+            && !self.blocks.can_take(peer, self.announcements.meaning(peer, piece.alias), piece)
+        {
+            return self.cx.count_drop(Dropped::UncheckablePiece);
+        }
+        let taken = self.peers.links.on_stamped(&mut self.cx, peer, stamp, wire_bytes, messages);
+        let Some((sample, messages)) = taken else { return };
+        for message in messages {
+            self.on_message(peer, message);
+            self.route();
+            if self.peers.links.get(peer).is_none() {
+                return;
+            }
+        }
+        if let Some(piece) = piece {
+            self.peers.capacity.on_received(now, peer, sample);
+            self.peers.links.review_grant(now, peer, self.peers.capacity.intake(now, peer).grant);
+            self.on_piece(peer, piece, wire_bytes);
+        }
+    }
+
+    fn on_piece(&mut self, peer: PeerId, piece: Piece, wire_bytes: usize) {
+        let cx = &mut self.cx;
+        let meaning = self.announcements.meaning(peer, piece.alias);
+        let purpose = self.blocks.on_piece(cx, peer, meaning, piece, env!(self));
+        cx.counters.received_bytes.add(purpose.unwrap_or(Purpose::Surplus), wire_bytes);
+        match (meaning, purpose) {
+            (Meaning::Block(alias), None) => {
+                self.announcements.stop(cx, peer, alias, &self.catalog)
+            }
+            (Meaning::Block(alias), Some(purpose)) if purpose != Purpose::Surplus => {
+                self.egress.credit(cx.now, peer, alias, 0);
+            }
+            _ => {}
+        }
+        self.wake();
+    }
+
+    fn on_message(&mut self, peer: PeerId, message: Message) {
+        let cx = &mut self.cx;
+        let peers = &self.peers;
+        match message {
+            Message::Keep(keep) => self.peers.links.on_keep(peer, keep),
+            Message::Load(load) => self.overlays.on_load(peer, load),
+            Message::Subscribe { epoch, limit } => {
+                self.overlays.on_subscribe(cx, peer, epoch, limit, peers)
+            }
+            Message::Subscribed { epoch, accepted } => {
+                self.overlays.on_subscribed(cx, peer, epoch, accepted, peers)
+            }
+            Message::Unsubscribe(epoch) => self.overlays.on_unsubscribe(peer, epoch),
+            Message::Announce(alias, header) => self.on_announce(peer, alias, *header),
+            Message::Stop(block) => self.blocks.on_stop(peer, block),
+            Message::Refuse(block) => self.blocks.on_refuse(cx, peer, block),
+            Message::Want { block, proofs, chunks } => match self.catalog.get(block) {
+                Some(record) if block.slot >= peers.members.oldest_slot() => {
+                    self.blocks.on_want(cx, peer, record, (&proofs, &chunks), env!(self));
+                    self.peers.capacity.on_greedy(cx.now, peer);
+                    self.tick_at = self.tick_at.min(cx.now + TICK);
+                }
+                _ => cx.count_drop(Dropped::Request),
+            },
+            Message::NeedProof(block, group) => {
+                self.blocks.on_need_proof(cx.now, peer, block, group)
+            }
+            Message::Find(root) => Watchers::on_find(cx, peer, root, &self.catalog, &self.custody),
+            Message::Query(block) => {
+                if let Some(record) = self.catalog.get(block) {
+                    let held = servable(cx.now, record, &self.blocks, &self.custody, &self.egress);
+                    cx.send(peer, Message::Holding(block, held));
+                }
+            }
+            Message::Watch(header) => {
+                self.on_header(peer, *header);
+                if let Some(record) = self.catalog.get(header.id()) {
+                    let held =
+                        servable(self.cx.now, record, &self.blocks, &self.custody, &self.egress);
+                    self.watchers.on_watch(&mut self.cx, peer, record, held);
+                }
+            }
+            Message::Holding(block, chunks) => {
+                self.blocks.on_holding(cx, peer, block, &chunks, env!(self));
+                if self.holders.on_holding(cx, peer, block, &chunks) {
+                    self.recovery.wake();
+                }
+            }
+            Message::Sync { first, known, own } => {
+                Sync::answer(cx, peer, (first, &known, own), &self.catalog, peers)
+            }
+            Message::Headers(headers) => {
+                headers.into_iter().for_each(|header| self.on_header(peer, header))
+            }
+            Message::Synced { slot, has_blocks } => {
+                self.sync.on_synced(cx.now, peer, slot, has_blocks, peers)
+            }
+            Message::WantReceipts { block, lane } => {
+                if let Some(record) = self.catalog.get(block) {
+                    self.dispersal.on_want(
+                        cx,
+                        peer,
+                        (&record.header, lane),
+                        &self.config,
+                        &self.custody,
+                        peers,
+                    );
+                }
+            }
+            Message::Receipts(block, receipts) => {
+                self.dispersal.on_receipts(
+                    cx,
+                    peer,
+                    (block, receipts),
+                    &self.config,
+                    &self.overlays,
+                    peers,
+                );
+            }
+            Message::Optional(tag, _) => {
+                debug!(?peer, tag, "an unknown optional message is skipped")
+            }
+        }
+    }
+
+    fn admit(&mut self, header: Header) -> Result<Alias, Refusal> {
+        let is_requested = self.recovery.is_requested(header.id().root);
+        let judged = self.catalog.admit(&mut self.cx, header, is_requested, &self.peers);
+        if let Some(record) = self.catalog.get(header.id()).filter(|_| judged.is_ok()) {
+            self.blocks.on_header(&mut self.cx, record, &self.catalog, env!(self));
+        }
+        judged
+    }
+
+    fn on_header(&mut self, peer: PeerId, header: Header) {
+        match self.admit(header) {
+            Ok(_) => {}
+            Err(Refusal::Forged) => self.cx.raise(Signal::Offence(peer, Offence::BadHeader)),
+            Err(Refusal::Early(reason) | Refusal::Unwanted(reason)) => self.cx.count_drop(reason),
+        }
+    }
+
+    fn on_announce(&mut self, peer: PeerId, theirs: Alias, header: Header) {
+        let judged = self.admit(header);
+        let cx = &mut self.cx;
+        let was = self.announcements.meaning(peer, theirs);
+        self.announcements.on_judged(
+            cx,
+            peer,
+            (theirs, header),
+            judged,
+            self.sync.is_behind(&self.peers),
+        );
+        let meaning = self.announcements.meaning(peer, theirs);
+        if let Some(alias) = self.blocks.alias_of(header.id()).filter(|_| meaning != was) {
+            self.egress.credit(cx.now, peer, alias, 0);
+        }
+        self.blocks.on_meaning(cx, peer, theirs, meaning, env!(self));
+        self.wake();
+    }
+
+    fn retry_announcements(&mut self) {
+        for (peer, theirs, header) in self.announcements.held().collect::<Vec<_>>() {
+            self.on_announce(peer, theirs, header);
+        }
+    }
+}
+
+/// Signals, timers and sending.
+impl Swarm {
+    /// Passes on signals until there are none.
+    fn route(&mut self) {
+        while let Some(signal) = self.cx.next_signal() {
+            self.on_signal(signal);
+        }
+    }
+
+    fn on_signal(&mut self, signal: Signal) {
+        let cx = &mut self.cx;
+        let now = cx.now;
+        match signal {
+            Signal::Send(peer, _) | Signal::Grant(peer, _)
+                if self.peers.links.get(peer).is_none() => {}
+            Signal::Send(peer, message) => {
+                if let Some(alias) = message.block().and_then(|id| self.blocks.alias_of(id)) {
+                    self.egress.credit(now, peer, alias, message.wire_bytes());
+                }
+                self.peers.links.send(cx, peer, message);
+            }
+            Signal::Grant(peer, demand) => self.peers.capacity.on_demand(peer, demand),
+            Signal::Probe(peer) => self.peers.links.probe(now, peer),
+            Signal::Keep(peer, span) => self.peers.links.keep(now, peer, span),
+            Signal::Connect(peer, span) => self.peers.links.connect(cx, peer, span),
+            Signal::LinkDown(peer) => self.on_link_down(peer),
+            Signal::Lost(peer, shipment) => self.blocks.on_lost(peer, shipment),
+            Signal::Service(peer, service) => self.peers.scores.observe(now, peer, service),
+            Signal::Offence(peer, offence) => {
+                cx.counters.offences.add(offence, 1);
+                if self.peers.scores.ban(now, peer) {
+                    self.peers.links.close(cx, peer);
+                    cx.report(Event::Banned(peer, offence));
+                }
+            }
+            Signal::NeedContacts { epoch, lane, count } => {
+                self.overlays.widen(cx, epoch, lane, count, &self.peers)
+            }
+            Signal::Admitted(block) => {
+                self.recovery.review_custody(block);
+                if let Some(record) = self.catalog.get(block) {
+                    self.egress.on_header(now, record, &self.peers.members);
+                }
+                self.wake();
+            }
+            Signal::Gathered(block, first_chunk_at) => {
+                self.catalog.on_gathered(now, block, first_chunk_at)
+            }
+            Signal::Seek(block, seek) => {
+                let record = self.catalog.get(block).expect("only known blocks are sought");
+                self.holders.seek(cx, &record.header, seek, &self.peers);
+            }
+            Signal::ClaimFailed(block, peer) => self.holders.on_claim_failed(now, block, peer),
+            Signal::Fetch(block, goal) => {
+                let record = self.catalog.get(block).expect("only known blocks are fetched");
+                self.blocks.fetch(cx, record, goal, env!(self));
+                self.tick_at = now;
+            }
+            Signal::Save(header, chunks) => self.custody.save(cx, header, chunks),
+            Signal::Load(block, chunks) => self.custody.load(cx, block, chunks),
+            Signal::CustodyLost(block) => {
+                self.blocks.on_custody_lost(block);
+                self.recovery.review_custody(block);
+            }
+            Signal::KeptWhole(block) => {
+                let record = self.catalog.get(block).expect("only known blocks are kept");
+                self.dispersal.on_kept_whole(cx, record, &self.config, &self.peers);
+            }
+            Signal::Spread(block) => self.blocks.on_spread(block),
+        }
+    }
+
+    fn on_link_down(&mut self, peer: PeerId) {
+        self.peers.capacity.on_link_down(peer);
+        self.overlays.on_link_down(peer);
+        self.announcements.on_link_down(peer);
+        self.sync.on_link_down(peer);
+        self.blocks.on_link_down(&mut self.cx, peer);
+        self.dispersal.on_link_down(peer);
+        self.holders.on_link_down(peer);
+        self.watchers.on_link_down(peer);
+        self.egress.on_link_down(peer);
+    }
+
+    /// Makes sure that the timers run, since something has started to move.
+    fn wake(&mut self) {
+        self.tick_at = self.tick_at.min(self.cx.now + TICK);
+    }
+
+    fn run_timers(&mut self) {
+        let now = self.cx.now;
+        if now >= self.tick_at.min(self.round_at) {
+            self.tick();
+        }
+        if now >= self.round_at {
+            self.round();
+        }
+        if now >= self.recovery.deadline() {
+            self.recovery.plan(&mut self.cx, &self.catalog, &self.blocks, env!(self));
+            self.route();
+            if now >= self.tick_at {
+                self.tick();
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        let now = self.cx.now;
+        let is_flowing = self.blocks.is_flowing(now);
+        let lanes = self.peers.members.current_epoch().lanes().count();
+        let quorum = (lanes / 2).max(2).min(self.peers.links.linked().len());
+        self.peers.capacity.tick(now, is_flowing, quorum);
+        self.egress.update(now, self.peers.capacity.send_rate(), is_flowing);
+        self.peers.links.limit_dials(self.egress.affordable_dials(now));
+        self.retry_announcements();
+        self.route();
+        let is_busy = self.blocks.tick(&mut self.cx, env!(self));
+        let is_busy = is_busy || is_flowing || self.announcements.held().next().is_some();
+        self.tick_at = if is_busy { now + TICK } else { Time::NEVER };
+        self.route();
+        self.recovery.on_tick(now, &self.blocks);
+    }
+
+    fn round(&mut self) {
+        let now = self.cx.now;
+        self.round_at = now + ROUND;
+        self.review_restart();
+        let is_quiet = self.egress.is_quiet();
+        let is_seeding = !is_quiet && self.blocks.is_seeding();
+        let is_used = |slot| self.catalog.signed_here(slot).is_some();
+        let turn = |epoch| {
+            if is_seeding { Turn::Next } else { self.peers.members.turn(now, epoch, is_used) }
+        };
+        self.overlays.tend(&mut self.cx, is_quiet, turn, &self.peers);
+        self.sync.tend(&mut self.cx, is_quiet, &self.catalog, &self.peers);
+        self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
+        let held =
+            |record: &Record| servable(now, record, &self.blocks, &self.custody, &self.egress);
+        self.watchers.tend(&mut self.cx, &self.catalog, held);
+        self.holders.tend(now);
+        self.recovery.tend(&mut self.cx, &self.catalog, &self.blocks, env!(self));
+        self.route();
+        self.peers.capacity.tend(ROUND);
+        self.peers.links.tend(&mut self.cx, is_quiet);
+        self.route();
+        if now >= self.tick_at {
+            self.tick();
+        }
+    }
+
+    fn next_control(&mut self) -> Option<(PeerId, Packet)> {
+        let allowed_at = |peer, is_needed| self.egress.control_allowed_at(peer, is_needed);
+        let next = self.peers.links.poll_control(&mut self.cx, &self.peers.capacity, allowed_at);
+        if let Some((peer, packet)) = &next {
+            self.egress.charge_control(&mut self.cx, *peer, packet.wire_bytes());
+        }
+        self.route();
+        next
+    }
+
+    fn next_piece(&mut self) -> Option<(PeerId, Packet)> {
+        let now = self.cx.now;
+        let classes = self.egress.open_classes(now);
+        let is_allowed = |block| self.egress.allowed_at(block) <= now;
+        let Outgoing { peer, piece, purpose } =
+            self.blocks.next(&mut self.cx, classes, is_allowed, env!(self))?;
+        let block = piece.alias;
+        let packet = self.peers.links.carry(now, &self.peers.capacity, peer, piece);
+        self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
+        self.wake();
+        self.route();
+        Some((peer, packet))
+    }
+
+    /// Panics if any part has broken one of its own rules. Tests, the simulator and the fuzzers call
+    /// it between inputs. No input from a peer may ever make it fail.
+    pub fn check_invariants(&self) {
+        let is_linked = |peer| self.peers.links.get(peer).is_some();
+        self.peers.members.check_invariants();
+        self.peers.links.check_invariants();
+        self.peers.scores.check_invariants();
+        self.peers.capacity.check_invariants();
+        self.overlays.check_invariants(&self.peers);
+        self.catalog.check_invariants();
+        self.announcements.check_invariants(is_linked);
+        self.sync.check_invariants(&self.peers);
+        self.blocks.check_invariants(&self.catalog, env!(self));
+        self.custody.check_invariants(|id| self.catalog.get(id).is_some());
+        self.dispersal.check_invariants();
+        self.recovery.check_invariants();
+        self.holders.check_invariants(&self.peers);
+        self.watchers.check_invariants(is_linked);
+        self.egress.check_invariants(is_linked);
+    }
+}
+
+/// The chunks of a block that this node would send to a peer that asked now.
+fn servable(
+    now: Time,
+    record: &Record,
+    blocks: &Blocks,
+    custody: &Custody,
+    egress: &Egress,
+) -> IndexSet {
+    let id = record.header.id();
+    if now < egress.allowed_at(record.alias) || blocks.is_seeding_block(id) {
+        return IndexSet::EMPTY;
+    }
+    let mut held = custody.held(id).clone();
+    held.add_all(blocks.chunks(id).unwrap_or(&IndexSet::EMPTY));
+    held
 }

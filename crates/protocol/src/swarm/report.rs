@@ -1,115 +1,131 @@
-//! Questions that change nothing.
-
-use std::ops::Range;
+//! The questions that a driver can ask. None of them changes anything.
 
 use swell_codec::Root;
 
-use super::catalog::{Outcome, Record};
-use super::transfer::Phase;
-use super::{Swarm, overlay_of};
-use crate::{
-    BYTES_PER_MBIT, BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId, PeerStatus,
-    Slot, Status,
-};
-
-/// How many slots ahead [`Swarm::next_turn`] looks. One of 1,000 equal validators has no turn in so
-/// many once in 20,000 times, and drawing them all takes about one tick of the network thread.
-const LOOKAHEAD: Slot = 10_000;
-
-/// A chain may decide the proposers of so many slots, from the current one on, at any moment.
-const NEAR: Slot = 3;
+use super::Swarm;
+use crate::catalog::{Outcome, Record};
+use crate::{BYTES_PER_MBIT, BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId};
+use crate::{PeerStatus, PublishError, Slot, Status};
 
 impl Swarm {
     /// The current slot.
     pub fn slot(&self) -> Slot {
-        self.slot
+        self.peers.members.slot()
+    }
+
+    /// Whether `slot` is this node's.
+    pub fn is_proposer(&self, slot: Slot) -> bool {
+        self.peers.members.is_my_slot(slot)
     }
 
     /// The first slot from the current one on, within the next 10,000, in which it may still publish.
-    ///
-    /// Anyone who can ask for metrics can cause this call, so it looks far only once in a slot.
     pub fn next_turn(&self) -> Option<Slot> {
-        let [near, far] = [NEAR, LOOKAHEAD].map(|slots| self.slot.saturating_add(slots));
-        let first_in = |mut slots: Range<Slot>| slots.find(|&slot| self.is_unused_turn(slot));
-        first_in(self.slot..near).or_else(|| {
-            // It may have been used since it was found.
-            first_in((*self.far_turn.get_or_init(|| first_in(near..far)))?..far)
-        })
+        self.peers.members.next_turn(|slot| self.catalog.signed_here(slot).is_some())
     }
 
-    /// The header of the latest retained block with this root.
+    /// Whether this node would publish a block of this length, and with this root if it is known.
+    pub fn may_publish(
+        &self,
+        slot: Slot,
+        bytes: u64,
+        root: Option<Root>,
+    ) -> Result<(), PublishError> {
+        let max = self.config.max_block_bytes;
+        let other = self
+            .catalog
+            .signed_here(slot)
+            .filter(|&signed| root.is_some_and(|root| root != signed));
+        if bytes > max {
+            Err(PublishError::TooLarge { bytes, max })
+        } else if !self.is_proposer(slot) {
+            Err(PublishError::OutOfTurn(slot))
+        } else if let Some(other) = other {
+            Err(PublishError::AlreadySigned(slot, other))
+        } else if slot.abs_diff(self.slot()) >= self.peers.members.leeway() {
+            Err(PublishError::WrongTime { slot, current: self.slot() })
+        } else if !self.sync.is_synced() {
+            Err(PublishError::CatchingUp)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The header of the latest retained block with this root, if its signer had the slot.
     pub fn header(&self, root: Root) -> Option<Header> {
-        self.catalog.with_root(root).next().map(|record| record.header)
+        self.catalog.with_root(root).find(|record| record.is_scheduled).map(|record| record.header)
     }
 
     /// Whether it has caught up with its peers, and has a source for at least half of the lanes.
     pub fn is_ready(&self) -> bool {
-        let overlay = overlay_of(&self.overlays, self.slot).unwrap_or(&self.overlays[0]);
-        let lanes = overlay.contacts.lane_count();
-        let providers = (0..lanes).filter_map(|lane| overlay.provider(lane));
-        let supplied = 1 + providers.filter(|&peer| self.peers.is_live(peer)).count();
+        let links = &self.peers.links;
+        let epoch = self.peers.members.current_epoch();
+        let lanes = epoch.lanes().count();
+        let providers = (0..lanes).filter_map(|lane| self.overlays.of(epoch).provider(lane));
+        let supplied = 1 + providers.filter(|&peer| links.is_live(peer)).count();
         // With a lane or two, its own is half of them even if it is cut off.
-        let in_touch =
-            self.peers.live().next().is_some() || overlay.epoch().roster().validators().len() == 1;
-        self.catch_up.is_synced() && in_touch && 2 * supplied >= lanes
+        let is_in_touch = links.live().next().is_some() || epoch.roster().validators().len() == 1;
+        self.sync.is_synced()
+            && !self.sync.is_behind(&self.peers)
+            && is_in_touch
+            && 2 * supplied >= lanes
     }
 
     /// Whether a block that it is publishing could be lost if it stopped now, and saved if it stayed.
     pub fn is_needed(&self) -> bool {
-        let shared = self.transfers.iter().filter(|t| t.epoch.roster().validators().len() > 1);
-        let mut own = shared.filter_map(|transfer| transfer.publication.as_ref());
-        own.any(|publication| publication.certificate().is_none())
+        self.dispersal.is_needed()
+    }
+
+    /// How many of its peers' handshakes the driver may have under way, if this node's upload is
+    /// capped at present. Further ones must get no answer; the peers will try again.
+    pub fn affordable_handshakes(&self) -> Option<usize> {
+        self.egress.affordable_handshakes(self.cx.now)
     }
 
     /// Totals since the start.
     pub fn counters(&self) -> &Counters {
-        &self.peers.counters
+        &self.cx.counters
     }
 
     /// A snapshot for the operator.
     pub fn status(&self) -> Status {
-        let overlay = overlay_of(&self.overlays, self.slot).unwrap_or(&self.overlays[0]);
-        let (epoch, contacts, peers) = (overlay.epoch(), &overlay.contacts, &self.peers);
-        let key = |peer: PeerId| {
-            self.overlays
-                .iter()
-                .find_map(|o| o.epoch().validator(peer))
-                .map(|validator| validator.key)
+        let members = &self.peers.members;
+        let links = &self.peers.links;
+        let epoch = members.current_epoch();
+        let overlay = self.overlays.of(epoch);
+        let lane_status = |lane| LaneStatus {
+            members: epoch.lanes().members(lane).len(),
+            linked: epoch.lanes().members(lane).iter().filter(|&&peer| links.is_live(peer)).count(),
+            provider: overlay
+                .provider(lane)
+                .filter(|&peer| links.is_live(peer))
+                .and_then(|p| members.key_of(p)),
         };
-        let lanes: Vec<_> = (0..contacts.lane_count())
-            .map(|lane| LaneStatus {
-                members: epoch.lanes().members(lane).len(),
-                linked: contacts.live(lane, peers).count(),
-                provider: overlay.provider(lane).filter(|&peer| peers.is_live(peer)).and_then(key),
-            })
-            .collect();
         let peer_status = |&peer: &PeerId| {
             Some(PeerStatus {
-                key: key(peer)?,
+                key: members.key_of(peer)?,
                 lane: epoch.lanes().lane_of(peer),
-                rtt_ms: peers.rtt(peer).unwrap_or_default().as_secs_f64() * 1e3,
-                silent: !peers.is_live(peer),
+                rtt_ms: links.rtt(peer).unwrap_or_default().as_secs_f64() * 1e3,
+                silent: !links.is_live(peer),
             })
         };
         Status {
-            key: self.config.key.public(),
-            slot: self.slot,
+            key: members.key(),
+            slot: members.slot(),
             epoch: epoch.first_slot(),
             validators: epoch.roster().validators().len(),
-            lane: contacts.my_lane(),
+            lane: overlay.contacts().my_lane(),
             ready: self.is_ready(),
-            subscribers: overlay.subscribers().count(),
-            up_mbps: peers.uplink.gauge.capacity() / BYTES_PER_MBIT,
-            down_mbps: peers.downlink.gauge.capacity() / BYTES_PER_MBIT,
-            lanes,
-            peers: peers.linked().iter().filter_map(peer_status).collect(),
+            subscribers: overlay.subscribers().len(),
+            up_mbps: self.peers.capacity.uplink() / BYTES_PER_MBIT,
+            down_mbps: self.peers.capacity.downlink() / BYTES_PER_MBIT,
+            lanes: (0..epoch.lanes().count()).map(lane_status).collect(),
+            peers: links.linked().iter().filter_map(peer_status).collect(),
             blocks: self.catalog.iter().map(|record| self.block_status(record)).collect(),
         }
     }
 
     fn block_status(&self, record: &Record) -> BlockStatus {
         let id = record.header.id();
-        let transfer = self.transfers.iter().find(|transfer| transfer.id() == id);
         BlockStatus {
             slot: id.slot,
             root: id.root,
@@ -117,15 +133,13 @@ impl Swarm {
             state: match record.outcome {
                 Some(Outcome::Available) => BlockState::Available,
                 Some(Outcome::Invalid) => BlockState::Invalid,
-                None if transfer.is_some_and(|t| t.phase != Phase::Serving) => {
-                    BlockState::Receiving
-                }
-                None if record.is_whole() => BlockState::Archived,
+                None if self.blocks.is_under_way(id, false) => BlockState::Receiving,
+                None if self.custody.can_rebuild(id) => BlockState::Archived,
                 None => BlockState::Announced,
             },
             verdict_ms: record.outcome.map(|_| record.timing.verdict.as_secs_f64() * 1e3),
-            custody_chunks: record.custody.len(),
-            sent_bytes: transfer.map_or(record.sent_bytes, |transfer| transfer.sent_bytes),
+            custody_chunks: self.custody.held(id).len(),
+            sent_bytes: self.egress.sent_bytes(record.alias),
         }
     }
 }

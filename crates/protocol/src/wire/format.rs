@@ -14,6 +14,9 @@ const HOP_SHIFT: u8 = 4;
 const PROOF: u8 = 1 << 6;
 const RESERVED: u8 = 1 << 7;
 
+/// Messages from this tag on begin with their length, so that an older version can skip them.
+const FIRST_OPTIONAL_TAG: u8 = 128;
+
 impl Packet {
     /// No packet carries more messages, which bounds the work that one can cause.
     pub const MAX_MESSAGES: usize = 16;
@@ -144,13 +147,17 @@ impl Field for Message {
                 sink.put(&7u8).put(block).put(proofs).put(chunks)
             }
             Self::NeedProof(block, group) => sink.put(&8u8).put(block).put(group),
-            Self::Query(root) => sink.put(&9u8).put(root),
+            Self::Query(block) => sink.put(&9u8).put(block),
             Self::Holding(block, chunks) => sink.put(&10u8).put(block).put(chunks),
-            Self::Sync { first, known } => sink.put(&11u8).put(first).put(known),
-            Self::Synced => sink.put(&12u8),
-            Self::Receipt(block, chunks, signature) => {
-                sink.put(&13u8).put(block).put(chunks).put(signature)
-            }
+            Self::Sync { first, known, own } => sink.put(&11u8).put(first).put(known).put(own),
+            Self::Synced { slot, has_blocks } => sink.put(&12u8).put(slot).put(has_blocks),
+            Self::Receipts(block, receipts) => sink.put(&13u8).put(block).put(receipts),
+            Self::WantReceipts { block, lane } => sink.put(&14u8).put(block).put(lane),
+            Self::Headers(headers) => sink.put(&15u8).put(headers),
+            Self::Find(root) => sink.put(&16u8).put(root),
+            Self::Watch(header) => sink.put(&17u8).put(header),
+            Self::Refuse(block) => sink.put(&18u8).put(block),
+            Self::Optional(tag, bytes) => sink.put(tag).put(bytes),
         };
     }
 
@@ -172,10 +179,34 @@ impl Field for Message {
             8 => Self::NeedProof(get(input)?, get(input)?),
             9 => Self::Query(get(input)?),
             10 => Self::Holding(get(input)?, get(input)?),
-            11 => Self::Sync { first: get(input)?, known: get(input)? },
-            12 => Self::Synced,
-            13 => Self::Receipt(get(input)?, get(input)?, get(input)?),
+            11 => Self::Sync { first: get(input)?, known: get(input)?, own: get(input)? },
+            12 => Self::Synced { slot: get(input)?, has_blocks: get(input)? },
+            13 => Self::Receipts(get(input)?, get(input)?),
+            14 => Self::WantReceipts { block: get(input)?, lane: get(input)? },
+            15 => Self::Headers(get(input)?),
+            16 => Self::Find(get(input)?),
+            17 => Self::Watch(get(input)?),
+            18 => Self::Refuse(get(input)?),
+            tag @ FIRST_OPTIONAL_TAG.. => Self::Optional(tag, get(input)?),
             _ => return Err(Malformed),
         })
+    }
+}
+
+/// A count, and then that many items.
+impl<T: Field> Field for Vec<T> {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&(self.len() as u8));
+        for item in self {
+            sink.put(item);
+        }
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let count = usize::from(get::<u8>(input)?);
+        if count > Message::MAX_BATCH {
+            return Err(Malformed);
+        }
+        (0..count).map(|_| get(input)).collect()
     }
 }

@@ -9,10 +9,12 @@ mod primitives;
 
 use std::ops::RangeInclusive;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use swell_codec::Root;
 
-use crate::{BlockId, Header, IndexSet, Signature, Slot};
+use crate::{BlockId, Header, IndexSet, PublicKey, Signature, Slot, Time};
 
 pub use primitives::Malformed;
 
@@ -24,6 +26,14 @@ pub const MAX_PACKET_BYTES: usize = 16 * 1024;
 
 /// What Ethernet (14), IPv4 (20), UDP (8) and QUIC (24 or so) add to a packet.
 pub const FRAMING_BYTES: usize = 66;
+
+/// The unit of time on the wire.
+pub(crate) const TICK: Duration = Duration::from_nanos(1 << 18);
+
+/// An instant as it is written on the wire.
+pub(crate) fn ticks(now: Time) -> u16 {
+    (now.as_nanos() >> 18) as u16
+}
 
 /// One datagram. The top bit of its first byte is always clear, and free for the transport's use.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -136,35 +146,82 @@ pub enum Message {
     },
     /// I hold chunks of this group from you, but not its proof.
     NeedProof(BlockId, u16),
-    /// What can you serve of this root?
-    Query(Root),
-    /// I can serve these chunks. It answers `Query`, and tells a proposer how its lanes are doing.
+    /// I cannot accept this block's header, and have dropped the pieces that you sent.
+    Refuse(BlockId),
+    /// Send me the headers that have this root.
+    Find(Root),
+    /// Which chunks of this block can you serve?
+    Query(BlockId),
+    /// Which chunks of this block can you serve? Tell me again whenever you have more.
+    Watch(Box<Header>),
+    /// I can serve these chunks. Unasked, it tells a proposer that the sender's lane has holes.
     Holding(BlockId, IndexSet),
-    /// Announce the blocks of the slots that I lack.
+    /// Send me the headers of the slots that I lack.
     Sync {
         /// The oldest slot of interest.
         first: Slot,
         /// The slots for which I have a header, counted from `first`.
         known: IndexSet,
+        /// Also send every header that I signed myself, whatever its slot.
+        own: bool,
     },
-    /// I have announced all that your `Sync` asked for.
-    Synced,
-    /// To a proposer: the sender's [`Receipt`](crate::Receipt).
-    Receipt(BlockId, IndexSet, Box<Signature>),
+    /// The answer to `Find` or `Sync`: [`MAX_BATCH`](Self::MAX_BATCH) headers at most.
+    Headers(Vec<Header>),
+    /// I have sent all that your `Sync` asked for.
+    Synced {
+        /// The sender's current slot.
+        slot: Slot,
+        /// Whether the sender knows of any block.
+        has_blocks: bool,
+    },
+    /// Send me your receipt for the first k chunks, when you have synced them.
+    WantReceipts {
+        /// The block.
+        block: BlockId,
+        /// Also gather your lane-mates' receipts. Only the block's proposer may ask this.
+        lane: bool,
+    },
+    /// Signatures of [`Receipt`](crate::Receipt)s for the first k chunks:
+    /// [`MAX_BATCH`](Self::MAX_BATCH) at most.
+    Receipts(BlockId, Vec<(PublicKey, Signature)>),
+    /// A message of a later version that may be ignored: its tag, from 128 on, and its bytes.
+    Optional(u8, Bytes),
 }
 
 impl Message {
-    /// Whether it is about this block.
-    pub fn concerns(&self, id: BlockId) -> bool {
+    /// The most headers or receipts in one message. So many fit in the smallest packet.
+    pub const MAX_BATCH: usize = 7;
+
+    /// The block that this node is moving, if the message is part of that work. Answers to a peer's
+    /// questions name none, since the peer chose to cause them.
+    pub fn block(&self) -> Option<BlockId> {
         match self {
-            Self::Announce(_, header) => header.id() == id,
-            Self::Query(root) => *root == id.root,
+            Self::Announce(_, header) | Self::Watch(header) => Some(header.id()),
             Self::Stop(block)
             | Self::Want { block, .. }
             | Self::NeedProof(block, _)
-            | Self::Holding(block, _)
-            | Self::Receipt(block, ..) => *block == id,
-            _ => false,
+            | Self::Query(block)
+            | Self::WantReceipts { block, .. }
+            | Self::Receipts(block, _) => Some(*block),
+            _ => None,
+        }
+    }
+
+    /// The most that the message costs on a link, in a packet of its own with an acknowledgement.
+    pub(crate) fn wire_bytes(&self) -> usize {
+        self.encoded_len() + FRAMING_BYTES + Ack::MAX_EARLIER_BYTES
+    }
+
+    /// Roughly the packets or signature checks that the message can cost its receiver.
+    pub(crate) fn price(&self) -> usize {
+        match self {
+            Self::Sync { .. } => 50,
+            // The next piece makes the receiver announce the block again.
+            Self::Refuse(_) | Self::Subscribe { .. } => 4,
+            Self::Find(_) | Self::Query(_) | Self::Watch(_) => 2,
+            Self::Headers(headers) => headers.len().max(1),
+            Self::Receipts(_, receipts) => receipts.len().max(1),
+            _ => 1,
         }
     }
 }

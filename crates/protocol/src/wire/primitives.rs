@@ -3,7 +3,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use swell_codec::{Commitment, Root};
 
-use crate::{BlockId, Header, IndexSet, Signature};
+use crate::{BlockId, Header, IndexSet, PublicKey, Signature};
 
 /// Bytes that are not a packet, or not a header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -159,6 +159,38 @@ impl Field for Signature {
     }
 }
 
+impl Field for PublicKey {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.raw(&self.0);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        get(input).map(Self)
+    }
+}
+
+impl<A: Field, B: Field> Field for (A, B) {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.0).put(&self.1);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        Ok((get(input)?, get(input)?))
+    }
+}
+
+/// A length, and then that many bytes.
+impl Field for Bytes {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&(self.len() as u32)).raw(self);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let len: u32 = get(input)?;
+        take(input, len as usize)
+    }
+}
+
 impl Field for BlockId {
     fn write(&self, sink: &mut impl Sink) {
         sink.put(&self.slot).put(&self.root);
@@ -172,13 +204,13 @@ impl Field for BlockId {
 impl Field for Header {
     fn write(&self, sink: &mut impl Sink) {
         sink.put(&self.slot).put(&self.commitment.layout().block_bytes());
-        sink.put(&self.commitment.tree()).put(&self.signature);
+        sink.put(&self.commitment.tree()).put(&self.proposer).put(&self.signature);
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
         let slot = get(input)?;
         let commitment = Commitment::new(get(input)?, get(input)?).map_err(|_| Malformed)?;
-        Ok(Self { slot, commitment, signature: get(input)? })
+        Ok(Self { slot, commitment, proposer: get(input)?, signature: get(input)? })
     }
 }
 

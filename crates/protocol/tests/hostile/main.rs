@@ -49,11 +49,11 @@ fn peers_that_lost_their_disks_too_do_not_clear_a_node_to_sign() {
     let (signed, other) = (rig.block(slot, 1_000), rig.block(slot, 2_000));
     let may_sign = |rig: &Rig| rig.swarm.may_publish(slot, 2_000, Some(other.root()));
     rig.run(1_000);
-    (1..=10).for_each(|peer| rig.say(PeerId(peer), Message::Synced));
+    (1..=10).for_each(|peer| rig.say(PeerId(peer), Message::Synced { slot, has_blocks: false }));
     rig.run(1_000);
     assert_eq!(may_sign(&rig), Err(PublishError::CatchingUp));
     rig.say(PeerId(11), signed.announcement());
-    rig.say(PeerId(11), Message::Synced);
+    rig.say(PeerId(11), Message::Synced { slot, has_blocks: true });
     rig.run(100);
     assert_eq!(may_sign(&rig), Err(PublishError::AlreadySigned(slot, signed.root())));
     assert_eq!(rig.swarm.may_publish(slot, 1_000, Some(signed.root())), Ok(()));
@@ -86,10 +86,11 @@ fn signing_a_root_again_without_its_chunks_does_not_hide_it_from_a_query() {
     for slot in [NOW - 16, NOW - 8] {
         rig.say(LIAR, rig.sign(slot, held.encoded.clone()).announcement());
     }
-    rig.say(PeerId(1), Message::Query(held.root()));
+    rig.say(PeerId(1), Message::Find(held.root()));
     let mut said = rig.drain().into_iter().flat_map(|(_, packet)| packet.messages);
-    let holding = Message::Holding(held.header.id(), held.every_chunk());
-    assert!(said.any(|(_, message)| message == holding));
+    assert!(
+        said.any(|(_, said)| matches!(said, Message::Headers(found) if found[0] == held.header))
+    );
 }
 
 #[test]
@@ -215,8 +216,9 @@ fn liars_that_crowd_a_proposer_cannot_end_its_seeding_with_false_receipts() {
     rig.handle(Input::Publish(0, block.encoded.clone()));
     for liar in 1..=liars {
         let id = block.header.id();
-        let receipt = Receipt::sign(&chain(), &key(liar), id, block.every_chunk());
-        rig.say(PeerId(liar), Message::Receipt(id, receipt.chunks, Box::new(receipt.signature)));
+        let first_k = (0..block.header.commitment.layout().k()).into();
+        let receipt = Receipt::sign(&chain(), &key(liar), id, first_k);
+        rig.say(PeerId(liar), Message::Receipts(id, vec![(receipt.signer, receipt.signature)]));
     }
     assert!(rig.swarm.is_needed());
 }

@@ -162,6 +162,7 @@ impl Rig {
         let end = self.now + Duration::from_millis(millis);
         while self.now < end {
             let sent = self.drain();
+            self.swarm.check_invariants();
             self.now += STEP;
             sent.into_iter().for_each(|(peer, packet)| self.receive(peer, packet));
             while let Some(output) = self.swarm.poll_output() {
@@ -204,11 +205,14 @@ impl Rig {
 
     fn serve(&mut self, peer: PeerId, message: &Message, block: &Block) {
         match message {
-            Message::Query(root) if *root == block.root() => {
-                self.say(peer, block.announcement());
+            Message::Find(root) if *root == block.root() => {
+                self.say(peer, Message::Headers(vec![block.header]));
+            }
+            Message::Watch(header) if **header == block.header => {
                 self.say(peer, Message::Holding(block.header.id(), block.every_chunk()));
             }
             Message::Want { block: id, chunks, .. } if *id == block.header.id() => {
+                self.say(peer, block.announcement());
                 chunks.iter().for_each(|index| self.give(peer, block, index, Hop::Relay));
             }
             _ => {}

@@ -1,0 +1,55 @@
+//! Attacks that once broke a promise, at the smallest sizes that show them.
+
+use swell_lab::plan::{Overrides, Plan};
+use swell_lab::scenario::Scenario;
+
+use crate::harness::{plan, run};
+
+/// A shipped scenario, with fewer validators and smaller blocks. Speed is not what is tested.
+fn shrunk(text: &str, validators: usize, size_mb: f64, seed: u64) -> Plan {
+    let mut scenario = Scenario::parse(text).unwrap();
+    scenario.validators.count = validators;
+    scenario.blocks.size_mb = size_mb;
+    scenario.expect.deadline_s = 12.0;
+    scenario.tail_s = Some(20.0);
+    Plan::resolve(&scenario, Overrides { seed: Some(seed), blocks: None }).unwrap()
+}
+
+#[test]
+fn a_dispersed_block_survives_a_third_that_withhold_its_seeds_and_sign_falsely() {
+    let text = include_str!("../../../../scenarios/attacks/false-certificate.toml");
+    for seed in 0..3 {
+        run(shrunk(text, 64, 0.3, seed)).holds(&["P2d"]).delivers_everything();
+    }
+}
+
+#[test]
+fn a_dispersed_block_survives_if_the_attackers_gave_it_to_just_one_honest_validator() {
+    let text = include_str!("../../../../scenarios/attacks/one-honest-signer.toml");
+    for seed in 0..3 {
+        run(shrunk(text, 64, 0.3, seed)).holds(&["P2d"]).delivers_everything();
+    }
+}
+
+#[test]
+fn seeds_dripped_for_past_slots_leave_room_for_the_custody_of_honest_blocks() {
+    let text = include_str!("../../../../scenarios/attacks/dripped-seeds.toml");
+    let overrides = Overrides { seed: None, blocks: Some(4) };
+    let outcome = run(Plan::resolve(&Scenario::parse(text).unwrap(), overrides).unwrap());
+    let outcome = outcome.holds(&["P5", "P5c"]);
+    assert!(outcome.summary.per_block.iter().all(|block| block.dispersed_s.is_some()));
+}
+
+#[test]
+fn blocks_that_nobody_can_have_cost_a_bounded_number_of_links() {
+    /// Half as many again as a node of this network has anyway, and a third of all that it could dial.
+    const EXTRA_LINKS: f64 = 32.0;
+    let mean_links = |conduct: &str| {
+        let list = [0, 1].map(|slot| format!("{{ slot = {slot}, conduct = {conduct} }}")).join(",");
+        let blocks = format!("[blocks]\ncount = 3\nsize_mb = 0.3\nlist = [{list}]");
+        run(plan(160, &blocks)).holds(&["P2a"]).summary.links_mean.unwrap()
+    };
+    let calm = mean_links("'honest'");
+    let troubled = mean_links("{ dies-after-s = 0.02 }");
+    assert!(troubled <= calm + EXTRA_LINKS, "{troubled:.0} links, against {calm:.0} with no death");
+}

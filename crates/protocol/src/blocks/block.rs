@@ -1,0 +1,682 @@
+//! One block while it is in memory: what is held of it, where more comes from, and who is owed.
+//!
+//! ```text
+//! Serving ──▶ Fetching ──▶ Decoding ──▶ Complete          Publishing
+//!    ▲───────────┘
+//! ```
+//!
+//! A block is *live* while it travels the lanes of one epoch, which it keeps hold of. So a later
+//! announcement of another epoch for its slot changes nothing under it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::{Encoded, Pieces, Verdict};
+use tracing::debug;
+
+use super::env::Env;
+use super::feeds::{self, Feeds, Pick, Rank};
+use super::fetcher::{self, Fetcher};
+use super::seeder::{self, Seeder};
+use super::verified::{Checked, Verified};
+use crate::catalog::Record;
+use crate::cx::Cx;
+use crate::overlay::Overlay;
+use crate::signal::{Alias, Class, Goal, Signal};
+use crate::wire::{Hop, Message, Piece, PieceId};
+use crate::{Answer, BlockId, Dropped, Epoch, Header, IndexSet, Offence, Output, PeerId, Time};
+
+/// A block without a verdict has its lane saved as far as it has come, once it is this overdue.
+const PARTIAL_SAVE_AFTER: Duration = Duration::from_millis(2500);
+/// So many chunks are read ahead for each asker: what a fast link takes in a few ticks.
+const READ_AHEAD: usize = 256;
+/// The most chunks of one read for askers, so that a client's read does not wait long behind it.
+const MAX_READ: usize = 1024;
+/// A provider has room for one part in this many more peers, that move its lane to it for one block.
+const MOVED_PART: usize = 3;
+
+enum State {
+    /// Chunks are read from disk for others; nothing more is sought.
+    Serving,
+    Fetching(Box<Fetcher>),
+    /// k chunks are with the codec.
+    Decoding,
+    /// There is a verdict.
+    Complete,
+    /// It is this node's own.
+    Publishing(Box<Seeder>),
+}
+
+/// How far a fetch has come with reading what is already in custody.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Read {
+    Needed,
+    Pending,
+    Done,
+}
+
+struct Live {
+    epoch: Arc<Epoch>,
+    my_lane: usize,
+    proposer: Option<PeerId>,
+    /// Whether its proposer has signed another block for the slot.
+    is_contested: bool,
+}
+
+pub(super) struct Block {
+    header: Header,
+    alias: Alias,
+    state: State,
+    live: Option<Live>,
+    held: Verified,
+    feeds: Feeds,
+    read: Read,
+    started_at: Time,
+    first_chunk_at: Option<Time>,
+    /// When a new chunk last came.
+    gained_at: Time,
+    /// When any piece last came or went, or was asked for.
+    used_at: Time,
+    partial_save_at: Time,
+    /// Whether all that should go into custody is there, since the verdict.
+    is_saved: bool,
+    /// The peers that know our alias.
+    announced: IndexSet,
+    /// The peers that are sending pieces, and those that were told to stop.
+    senders: IndexSet,
+    stopped: IndexSet,
+}
+
+/// What the block is doing.
+impl Block {
+    pub fn id(&self) -> BlockId {
+        self.header.id()
+    }
+
+    pub fn alias(&self) -> Alias {
+        self.alias
+    }
+
+    pub fn held(&self) -> &Verified {
+        &self.held
+    }
+
+    pub fn epoch(&self) -> Option<&Arc<Epoch>> {
+        self.live.as_ref().map(|live| &live.epoch)
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.live.is_some()
+    }
+
+    pub fn is_contested(&self) -> bool {
+        self.live.as_ref().is_some_and(|live| live.is_contested)
+    }
+
+    pub fn fetcher(&self) -> Option<&Fetcher> {
+        match &self.state {
+            State::Fetching(fetcher) => Some(fetcher),
+            _ => None,
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        matches!(self.state, State::Serving)
+    }
+
+    pub fn is_decoding(&self) -> bool {
+        matches!(self.state, State::Decoding)
+    }
+
+    pub fn is_own(&self) -> bool {
+        matches!(self.state, State::Publishing(_))
+    }
+
+    pub fn is_seeding(&self) -> bool {
+        matches!(&self.state, State::Publishing(seeder) if seeder.has_work())
+    }
+
+    /// Whether a fetch waits for this node's own disk.
+    pub fn is_reading(&self) -> bool {
+        self.fetcher().is_some() && self.read != Read::Done
+    }
+
+    /// Whether it has a verdict that is not yet on disk, so that this may be the last copy.
+    pub fn is_unsaved(&self) -> bool {
+        matches!(self.state, State::Complete | State::Publishing(_)) && !self.is_saved
+    }
+
+    pub fn is_asking(&self, peer: PeerId) -> bool {
+        self.feeds.is_asking(peer)
+    }
+
+    pub fn age(&self, now: Time) -> Duration {
+        now - self.started_at
+    }
+
+    pub fn gained_at(&self) -> Time {
+        self.gained_at
+    }
+
+    pub fn used_at(&self) -> Time {
+        self.used_at
+    }
+
+    /// The memory that its chunks take, or soon will.
+    pub fn bytes(&self) -> u64 {
+        let is_growing = self.is_decoding() || (self.is_reading() && !self.is_live());
+        if is_growing { 2 * self.held.layout().block_bytes() } else { self.held.bytes() }
+    }
+}
+
+/// Changes of state.
+impl Block {
+    pub fn new(now: Time, record: &Record, tuning: feeds::Tuning) -> Self {
+        Self {
+            header: record.header,
+            alias: record.alias,
+            state: State::Serving,
+            live: None,
+            held: Verified::new(record.header.commitment),
+            feeds: Feeds::new(tuning),
+            read: Read::Done,
+            started_at: now,
+            first_chunk_at: None,
+            gained_at: now,
+            used_at: now,
+            partial_save_at: now + PARTIAL_SAVE_AFTER,
+            is_saved: false,
+            announced: IndexSet::EMPTY,
+            senders: IndexSet::EMPTY,
+            stopped: IndexSet::EMPTY,
+        }
+    }
+
+    fn join(&mut self, now: Time, header: Header, overlay: &Overlay) {
+        let contacts = overlay.contacts();
+        self.header = header;
+        self.started_at = now;
+        self.feeds.set_scarcity(contacts.cost().scarcity());
+        self.live = Some(Live {
+            epoch: contacts.epoch().clone(),
+            my_lane: contacts.my_lane().expect("only a member takes part in a live block"),
+            proposer: contacts.epoch().find(&header.proposer),
+            is_contested: false,
+        });
+    }
+
+    /// Starts to receive the block through the standing subscriptions, and to relay it likewise.
+    pub fn go_live(
+        &mut self,
+        cx: &mut Cx,
+        header: Header,
+        overlay: &Overlay,
+        tuning: fetcher::Tuning,
+        env: &Env,
+    ) {
+        debug!(block = ?self.id(), "a block is live");
+        self.join(cx.now, header, overlay);
+        let fetcher = Fetcher::live(cx, header, overlay, tuning);
+        self.begin_fetch(cx, fetcher, env);
+        let room = overlay.room();
+        for (seniority, &peer) in overlay.subscribers().iter().enumerate() {
+            let rank = if seniority < room { Rank::Subscriber } else { Rank::Asker };
+            self.open_feed(cx, peer, Hop::Relay, rank);
+        }
+    }
+
+    /// Starts to fetch chunks by name, or raises the goal of a fetch that is under way.
+    pub fn fetch(&mut self, cx: &mut Cx, goal: Goal, tuning: fetcher::Tuning, env: &Env) {
+        match &mut self.state {
+            State::Serving => {
+                self.started_at = cx.now;
+                let fetcher = Fetcher::by_name(cx, self.header, goal, tuning);
+                self.begin_fetch(cx, fetcher, env);
+            }
+            State::Fetching(fetcher) if goal == Goal::Block => fetcher.go_for_block(),
+            _ => {}
+        }
+    }
+
+    fn begin_fetch(&mut self, cx: &mut Cx, fetcher: Fetcher, env: &Env) {
+        self.state = State::Fetching(Box::new(fetcher));
+        self.gained_at = cx.now;
+        self.stopped = IndexSet::EMPTY;
+        self.read = Read::Needed;
+        self.read_custody(cx, env);
+    }
+
+    /// Reads back what is on disk. The next receipt will cover that too, so it must be sound.
+    fn read_custody(&mut self, cx: &mut Cx, env: &Env) {
+        if self.read == Read::Needed && !env.custody.is_loading(self.id()) {
+            let unread = env.custody.readable(self.id()).without(self.held.chunks());
+            self.read = if unread.is_empty() { Read::Done } else { Read::Pending };
+            if self.read == Read::Pending {
+                cx.raise(Signal::Load(self.id(), unread));
+            }
+        }
+    }
+
+    /// Starts to seed this node's own block.
+    pub fn publish(
+        &mut self,
+        cx: &mut Cx,
+        header: Header,
+        encoded: Arc<Encoded>,
+        overlay: &Overlay,
+        tuning: seeder::Tuning,
+    ) {
+        self.stop_senders(cx, None);
+        self.join(cx.now, header, overlay);
+        self.held.complete(encoded);
+        self.state =
+            State::Publishing(Box::new(Seeder::new(cx.now, &header, overlay.contacts(), tuning)));
+    }
+
+    pub fn contest(&mut self) {
+        if let Some(live) = &mut self.live {
+            live.is_contested = true;
+        }
+    }
+
+    /// From now on it is an old block. Whoever still wants it is catching up.
+    pub fn retire(&mut self, cx: &mut Cx) {
+        if self.fetcher().is_some_and(Fetcher::follows_lanes) {
+            self.stop_senders(cx, None);
+        }
+        match &mut self.state {
+            State::Fetching(fetcher) => fetcher.leave_lanes(cx),
+            State::Publishing(_) => self.state = State::Complete,
+            _ => {}
+        }
+        self.live = None;
+    }
+
+    /// Nothing more is sought, and what there is of this node's lane goes into custody.
+    pub fn stop_fetching(&mut self, cx: &mut Cx, env: &Env) {
+        if self.fetcher().is_some() {
+            self.stop_senders(cx, None);
+            self.state = State::Serving;
+            self.partial_save_at = cx.now;
+            self.save(cx, env);
+        }
+    }
+
+    /// Hands k chunks to the codec if they are there, and stops the other lanes.
+    fn decode_if_ready(&mut self, cx: &mut Cx, env: &Env) {
+        let Some(fetcher) = self.fetcher().filter(|_| self.held.count() >= self.held.layout().k())
+        else {
+            return;
+        };
+        fetcher.finish(cx, &self.held, env);
+        cx.output(Output::Rebuild(self.id(), self.header.commitment, self.held.pieces()));
+        cx.raise(Signal::Gathered(self.id(), self.first_chunk_at.unwrap_or(cx.now)));
+        // Our own lane goes on until the verdict, because subscribers still wait for it.
+        self.stop_senders(cx, self.live.as_ref().map(|live| live.my_lane));
+        self.state = State::Decoding;
+    }
+
+    /// Takes the verdict. Whatever of the lane the proposer has not sent yet can be relayed now.
+    pub fn on_verdict(&mut self, cx: &mut Cx, verdict: &Verdict, env: &Env) {
+        if self.is_own() {
+            return;
+        }
+        self.stop_senders(cx, None);
+        self.state = State::Complete;
+        self.used_at = cx.now;
+        match verdict {
+            Verdict::Available(encoded) => self.held.complete(encoded.clone()),
+            Verdict::Invalid(evidence) => self.held.condemn(evidence.clone()),
+        }
+        self.feeds.on_new_pieces();
+        if let Some(live) = &self.live {
+            let layout = self.held.layout();
+            let lane = live.epoch.lanes().chunks(live.my_lane, layout);
+            for index in lane.shared_with(self.held.chunks()).iter() {
+                self.feeds.add_to_lane(PieceId::Proof(layout.group_of(index) as u16));
+                self.feeds.add_to_lane(PieceId::Chunk(index as u16));
+            }
+        }
+        self.save(cx, env);
+    }
+
+    /// Tells everybody who is sending, outside the `spared` lane, that nothing more is wanted.
+    fn stop_senders(&mut self, cx: &mut Cx, spared: Option<usize>) {
+        if let State::Fetching(fetcher) = &self.state {
+            for peer in fetcher.sources() {
+                self.senders.insert(peer.0);
+            }
+        }
+        for peer in self.senders.iter().map(PeerId) {
+            let lane = self.live.as_ref().and_then(|live| live.epoch.lanes().lane_of(peer));
+            if (spared.is_none() || lane != spared) && self.stopped.insert(peer.0) {
+                cx.send(peer, Message::Stop(self.header.id()));
+            }
+        }
+    }
+}
+
+/// Pieces coming in.
+impl Block {
+    /// Checks a piece, and only then offers it to those who are owed it.
+    pub fn accept(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        piece: &Piece,
+        env: &Env,
+    ) -> Result<Checked, Offence> {
+        let live = self.live.as_ref();
+        let is_seed =
+            piece.hop == Hop::Seed && live.is_some_and(|live| live.proposer == Some(peer));
+        if self.is_serving() && !is_seed {
+            self.turn_away(cx, peer);
+            return Ok(Checked::Held);
+        }
+        let checked = self.held.check(piece.id, &piece.bytes)?;
+        if checked == Checked::Uncheckable {
+            return Ok(checked);
+        }
+        let group = self.held.group_of(piece.id).expect("a checked piece has a group");
+        let lane = live.map(|live| live.epoch.lanes().lane_of_group(group));
+        let is_my_lane = live.is_some_and(|live| Some(live.my_lane) == lane);
+        let is_from_member = live.is_some_and(|live| live.epoch.lanes().lane_of(peer) == lane);
+        match &mut self.state {
+            _ if is_seed => {}
+            State::Fetching(fetcher) => {
+                self.senders.insert(peer.0);
+                if let Some(lane) = lane.filter(|_| piece.hop == Hop::Relay && is_from_member) {
+                    fetcher.on_relayed(cx, peer, lane);
+                }
+            }
+            State::Decoding if is_my_lane => _ = self.senders.insert(peer.0),
+            _ => self.turn_away(cx, peer),
+        }
+        if is_seed && is_my_lane {
+            self.copy_to_mates(cx, piece.id, env);
+        }
+        if checked == Checked::New {
+            self.used_at = cx.now;
+            self.feeds.on_new_pieces();
+            if is_my_lane {
+                self.feeds.add_to_lane(PieceId::Proof(group as u16));
+                self.feeds.add_to_lane(piece.id);
+            }
+            if let (PieceId::Chunk(_), State::Fetching(fetcher)) = (piece.id, &mut self.state) {
+                self.gained_at = cx.now;
+                self.first_chunk_at.get_or_insert(cx.now);
+                fetcher.on_chunk(cx.now, peer, lane);
+                self.decode_if_ready(cx, env);
+            }
+        }
+        Ok(checked)
+    }
+
+    fn turn_away(&mut self, cx: &mut Cx, peer: PeerId) {
+        if self.stopped.insert(peer.0) {
+            cx.send(peer, Message::Stop(self.id()));
+        }
+    }
+
+    fn copy_to_mates(&mut self, cx: &mut Cx, id: PieceId, env: &Env) {
+        self.used_at = cx.now;
+        if let Some(live) = self.live.as_ref().filter(|_| !self.feeds.has_seeds()) {
+            let mates = env.overlays.of(&live.epoch).contacts().of_lane(live.my_lane);
+            for mate in mates.filter(|&mate| env.peers.links.get(mate).is_some()) {
+                self.open_feed(cx, mate, Hop::Copy, Rank::Mate);
+            }
+        }
+        self.feeds.add_seed(id);
+    }
+
+    /// The disk has answered, with nothing if the read failed.
+    pub fn on_loaded(&mut self, cx: &mut Cx, pieces: Option<&Pieces>, env: &Env) {
+        if self.read == Read::Pending {
+            self.read = Read::Done;
+            self.gained_at = cx.now;
+        }
+        if let Some(pieces) = pieces {
+            self.used_at = cx.now;
+            self.held.add(pieces);
+            self.feeds.on_new_pieces();
+            self.decode_if_ready(cx, env);
+        }
+    }
+
+    pub fn on_holding(&mut self, cx: &mut Cx, peer: PeerId, chunks: &IndexSet, env: &Env) {
+        match &mut self.state {
+            State::Publishing(seeder) => seeder.on_holding(cx, peer, chunks, env),
+            State::Fetching(fetcher) => fetcher.on_holding(cx, peer, chunks, &self.held, env),
+            _ => {}
+        }
+    }
+}
+
+/// Pieces going out.
+impl Block {
+    fn open_feed(&mut self, cx: &mut Cx, peer: PeerId, hop: Hop, rank: Rank) {
+        let is_proposer = self.live.as_ref().is_some_and(|live| live.proposer == Some(peer));
+        if !is_proposer && self.feeds.open(peer, hop, rank) {
+            self.announce(cx, peer);
+        }
+    }
+
+    /// Gives a peer the header and our alias, unless it has them.
+    fn announce(&mut self, cx: &mut Cx, peer: PeerId) {
+        if self.announced.insert(peer.0) {
+            cx.send(peer, Message::Announce(self.alias, Box::new(self.header)));
+        }
+    }
+
+    pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
+        let is_mate = |live: &Live| live.epoch.lanes().lane_of(peer) == Some(live.my_lane);
+        if self.feeds.has_seeds() && self.live.as_ref().is_some_and(is_mate) {
+            self.open_feed(cx, peer, Hop::Copy, Rank::Mate);
+        }
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.feeds.on_link_down(peer);
+        for set in [&mut self.announced, &mut self.senders, &mut self.stopped] {
+            set.remove(peer.0);
+        }
+        if let State::Fetching(fetcher) = &mut self.state {
+            fetcher.on_link_down(peer);
+        }
+    }
+
+    pub fn on_want(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        proofs: &IndexSet,
+        chunks: &IndexSet,
+        env: &Env,
+    ) {
+        let layout = self.held.layout();
+        // Another member's subscriber, that moves our lane here for this block, counts as ours.
+        if let Some(live) = &self.live
+            && chunks.is_within(&live.epoch.lanes().chunks(live.my_lane, layout))
+        {
+            self.feeds.promote(peer, env.overlays.of(&live.epoch).room() / MOVED_PART);
+        }
+        if self.feeds.want(cx.now, peer, layout, proofs, chunks) {
+            self.used_at = cx.now;
+            self.announce(cx, peer);
+        } else {
+            cx.count_drop(Dropped::Request);
+        }
+    }
+
+    pub fn on_need_proof(&mut self, now: Time, peer: PeerId, group: u16) {
+        match &mut self.state {
+            State::Publishing(seeder) if seeder.has_work() => seeder.on_need_proof(peer, group),
+            _ if self.held.proofs().contains(group.into()) && self.announced.contains(peer.0) => {
+                let proofs = IndexSet::from_iter([u32::from(group)]);
+                self.feeds.want(now, peer, self.held.layout(), &proofs, &IndexSet::EMPTY);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_stop(&mut self, peer: PeerId) {
+        self.feeds.stop(peer);
+    }
+
+    /// The peer has dropped the header. It is announced again if the peer asks for pieces.
+    pub fn on_refuse(&mut self, cx: &mut Cx, peer: PeerId) {
+        self.feeds.stop(peer);
+        self.announced.remove(peer.0);
+        if let State::Publishing(seeder) = &mut self.state {
+            seeder.on_refuse(cx, peer);
+        }
+    }
+
+    pub fn on_lost(&mut self, peer: PeerId, id: PieceId, hop: Hop) {
+        match &mut self.state {
+            State::Publishing(seeder) if hop == Hop::Seed => seeder.on_lost(peer, id),
+            _ if hop == Hop::Seed => {}
+            _ => self.feeds.on_lost(peer, id, hop),
+        }
+    }
+
+    pub fn on_spread(&mut self) {
+        if let State::Publishing(seeder) = &mut self.state {
+            seeder.stop();
+        }
+    }
+
+    /// The class of its feeds, or the highest of several.
+    fn feed_class(&self) -> Class {
+        match &self.live {
+            Some(live) if live.is_contested => Class::Contested,
+            Some(_) => Class::Copy,
+            None => Class::Background,
+        }
+    }
+
+    /// When it may next have a piece to send, and of which class. Seeds are a better use of a
+    /// proposer's allowance than askers, who wait until there are none.
+    pub fn deadline(&self) -> (Time, Class) {
+        match &self.state {
+            State::Publishing(seeder) if seeder.has_work() => (seeder.deadline(), Class::Seed),
+            _ => (self.feeds.deadline(), self.feed_class()),
+        }
+    }
+
+    /// Its next piece of this class. The header follows at once if the peer lacks it.
+    pub fn next(&mut self, cx: &mut Cx, class: Class, env: &Env) -> Option<(Pick, Piece)> {
+        let ranks: &[Rank] = match (class, self.feed_class()) {
+            (Class::Copy, Class::Copy) => &[Rank::Mate],
+            (Class::Relay, Class::Copy) => &[Rank::Subscriber],
+            (Class::Repair, Class::Copy) => &[Rank::Asker],
+            (class, own) if class == own => &Rank::ALL,
+            _ => &[],
+        };
+        let pick = match &mut self.state {
+            State::Publishing(seeder) if seeder.has_work() => {
+                (class == Class::Seed).then(|| seeder.next(cx.now, env))??
+            }
+            _ => ranks
+                .iter()
+                .find_map(|&rank| self.feeds.next(cx.now, rank, &self.held, &env.peers.links))?,
+        };
+        self.used_at = cx.now;
+        self.announce(cx, pick.peer);
+        let bytes = self.held.get(pick.id).expect("only what is held is picked");
+        Some((pick, Piece { alias: self.alias, id: pick.id, hop: pick.hop, bytes }))
+    }
+}
+
+/// Timers and the disk.
+impl Block {
+    /// Runs its timers. `window` is the bytes that it may ask for by name, or `None` if it must wait
+    /// behind another block.
+    pub fn tick(&mut self, cx: &mut Cx, window: Option<&mut usize>, env: &Env) {
+        self.read_custody(cx, env);
+        self.decode_if_ready(cx, env);
+        match (&mut self.state, window) {
+            (State::Publishing(seeder), _) => seeder.tick(cx, env),
+            (State::Fetching(_), _) if self.read != Read::Done => {}
+            (State::Fetching(fetcher), _) if fetcher.deficit(&self.held) == 0 => {
+                fetcher.finish(cx, &self.held, env);
+                return self.stop_fetching(cx, env);
+            }
+            (State::Fetching(fetcher), Some(window)) => fetcher.tick(cx, &self.held, window, env),
+            (State::Fetching(fetcher), None) => {
+                self.gained_at = cx.now;
+                fetcher.pause(cx);
+            }
+            _ => {}
+        }
+        self.save(cx, env);
+    }
+
+    /// Saves what is owed to custody and held: with a verdict, k chunks and this node's lane.
+    fn save(&mut self, cx: &mut Cx, env: &Env) {
+        let id = self.id();
+        let whole = if self.is_unsaved() { self.held.verdict_chunks() } else { None };
+        if whole.is_none() && (self.is_saved || cx.now < self.partial_save_at) {
+            return;
+        }
+        let mut owed = env.peers.members.duty(id.slot, self.held.layout());
+        let missing = owed.without(env.custody.held(id));
+        let is_partial = whole.is_none() && !missing.is_within(self.held.chunks());
+        owed.add_all(whole.as_ref().unwrap_or(&IndexSet::EMPTY));
+        let unsaved = owed.shared_with(self.held.chunks()).without(env.custody.held(id));
+        self.is_saved = whole.is_some() && unsaved.is_empty();
+        if unsaved.is_empty() {
+            self.partial_save_at = cx.now + PARTIAL_SAVE_AFTER;
+        } else if env.custody.may_save(cx.now, id, is_partial) {
+            self.partial_save_at = cx.now + PARTIAL_SAVE_AFTER;
+            cx.raise(Signal::Save(Box::new(self.header), self.held.to_save(unsaved)));
+        }
+    }
+
+    /// Some of its custody is damaged, and is saved again if it is in memory.
+    pub fn on_custody_lost(&mut self) {
+        self.is_saved = false;
+    }
+
+    /// Reads from disk what askers want next, and says whether it did.
+    pub fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
+        let id = self.id();
+        let wanted = self.feeds.next_wanted(env.custody.held(id), READ_AHEAD);
+        let unread: IndexSet = wanted.without(self.held.chunks()).iter().take(MAX_READ).collect();
+        let is_due = !unread.is_empty();
+        if is_due {
+            cx.raise(Signal::Load(id, unread));
+        }
+        is_due
+    }
+
+    /// Lets go of the chunks that were read for askers. They are read again if need be.
+    pub fn shed(&mut self) {
+        assert!(self.is_serving() && !self.is_live());
+        self.held = Verified::new(self.header.commitment);
+        self.feeds.end_standing();
+    }
+
+    pub fn answer(&self) -> Option<Answer> {
+        self.held.answer()
+    }
+
+    pub fn check_invariants(&self, env: &Env) {
+        self.held.check_invariants();
+        self.feeds.check_invariants(&env.peers.links);
+        assert!(self.epoch().is_none_or(|epoch| env.peers.members.has_epoch(epoch.first_slot())));
+        match &self.state {
+            State::Serving => assert!(self.answer().is_none()),
+            State::Fetching(fetcher) => {
+                assert!(self.is_live() || !fetcher.follows_lanes());
+                fetcher.check_invariants(env);
+            }
+            State::Decoding => assert!(self.held.count() >= self.held.layout().k()),
+            State::Complete => assert!(self.answer().is_some()),
+            State::Publishing(seeder) => {
+                assert!(self.is_live());
+                seeder.check_invariants();
+            }
+        }
+    }
+}

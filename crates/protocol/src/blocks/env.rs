@@ -1,0 +1,16 @@
+//! What the blocks in memory, and recovery, can see of the other parts.
+
+use crate::custody::Custody;
+use crate::holders::Holders;
+use crate::overlay::Overlays;
+use crate::peers::Peers;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Env<'a> {
+    pub peers: &'a Peers,
+    pub overlays: &'a Overlays,
+    pub custody: &'a Custody,
+    pub holders: &'a Holders,
+    /// Whether the scheduler lets old blocks use the network.
+    pub is_quiet: bool,
+}

@@ -1,0 +1,404 @@
+//! Who is owed which pieces of one block, and who is served next.
+//!
+//! Pieces are never queued for a peer. They are appended once to a log, and each peer's feed is a
+//! cursor into it. So there is no queue to overflow, a slow peer costs no memory and holds up
+//! nobody, and nothing is ever dropped: a feed ends only when its peer says stop. There is one feed
+//! for each link at most.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use swell_codec::Layout;
+
+use super::verified::Verified;
+use crate::links::Links;
+use crate::tunable::{millis, tunable};
+use crate::wire::{Hop, PieceId};
+use crate::{IndexSet, PeerId, Purpose, Time};
+
+tunable! {
+    /// The most pieces that a feed sends before the next is served. They leave in one system call.
+    /// Where uplink is scarce it is 1, since every feed has a backlog for the others to wait behind.
+    max_burst = 12.0;
+    /// A feed that has used up its grant sleeps for this much longer, so that it resumes in a burst.
+    batching_ms = 8.0;
+    /// A feed keeps its rank until it has been sent, again or by name, this many times its log.
+    /// Otherwise one lane-mate could take the whole uplink by asking for it.
+    max_extras = 1.5;
+}
+
+/// How often a feed to a silent peer looks again. Its probes are further apart than this.
+const SILENT_SLEEP: Duration = Duration::from_millis(100);
+/// In this long a peer is sent by name what rebuilds a block, and a quarter more for losses. Only a
+/// leech wants more.
+const QUOTA_PERIOD: Duration = Duration::from_secs(4);
+/// One group's worth of extra pieces never costs a feed its rank.
+const FREE_EXTRAS: usize = 32;
+
+/// The order in which feeds get the uplink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Rank {
+    Mate,
+    Subscriber,
+    Asker,
+}
+
+impl Rank {
+    pub const ALL: [Self; 3] = [Self::Mate, Self::Subscriber, Self::Asker];
+}
+
+/// A piece that is to be sent now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Pick {
+    pub peer: PeerId,
+    pub id: PieceId,
+    pub hop: Hop,
+    pub purpose: Purpose,
+}
+
+struct Feed {
+    rank: Rank,
+    /// The log that it follows and its place there, if it is a standing feed.
+    cursor: Option<(Hop, usize)>,
+    wanted_proofs: IndexSet,
+    wanted_chunks: IndexSet,
+    /// How many more pieces it may be sent by name.
+    quota: u32,
+    quota_renews_at: Time,
+    /// How many pieces it has been sent again or by name.
+    extras: usize,
+    /// No longer than the link's packets in flight.
+    lost: VecDeque<(PieceId, Hop)>,
+    /// Whether it is in a queue to be served, or asleep.
+    is_scheduled: bool,
+    is_stopped: bool,
+}
+
+#[derive(Default)]
+struct Log {
+    order: Vec<PieceId>,
+    proofs: IndexSet,
+    chunks: IndexSet,
+    /// The feeds that have reached its end.
+    idle: Vec<PeerId>,
+}
+
+impl Log {
+    /// Appends a piece unless it is there, and returns the feeds that waited for one.
+    fn append(&mut self, id: PieceId) -> Vec<PeerId> {
+        let is_new = match id {
+            PieceId::Proof(group) => self.proofs.insert(group.into()),
+            PieceId::Chunk(index) => self.chunks.insert(index.into()),
+        };
+        if !is_new {
+            return Vec::new();
+        }
+        self.order.push(id);
+        std::mem::take(&mut self.idle)
+    }
+}
+
+pub(super) struct Feeds {
+    tuning: Tuning,
+    /// What the proposer has sent here for the lane-mates.
+    seeds: Log,
+    /// Every piece of this node's lane, each proof before its chunks.
+    lane: Log,
+    /// A stopped feed stays, so that it is not opened again.
+    feeds: FxHashMap<PeerId, Feed>,
+    /// The feeds that have asked for pieces that are not in memory.
+    starved: Vec<PeerId>,
+    /// The feeds that may have something to send, by rank.
+    ready: [VecDeque<PeerId>; 3],
+    asleep: BinaryHeap<Reverse<(Time, PeerId)>>,
+    burst: u32,
+    sent_in_burst: u32,
+    promoted: usize,
+}
+
+impl Feeds {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            seeds: Log::default(),
+            lane: Log::default(),
+            feeds: FxHashMap::default(),
+            starved: Vec::new(),
+            ready: Default::default(),
+            asleep: BinaryHeap::new(),
+            burst: tuning.max_burst as u32,
+            sent_in_burst: 0,
+            promoted: 0,
+        }
+    }
+
+    /// Shortens the bursts for a live block, by the [scarcity](crate::overlay::CostModel::scarcity).
+    pub fn set_scarcity(&mut self, scarcity: f64) {
+        self.burst = scarcity.powi(-2).min(self.tuning.max_burst) as u32;
+    }
+
+    fn feed(&mut self, peer: PeerId, rank: Rank) -> &mut Feed {
+        self.feeds.entry(peer).or_insert_with(|| Feed {
+            rank,
+            cursor: None,
+            wanted_proofs: IndexSet::EMPTY,
+            wanted_chunks: IndexSet::EMPTY,
+            quota: 0,
+            quota_renews_at: Time::ZERO,
+            extras: 0,
+            lost: VecDeque::new(),
+            is_scheduled: false,
+            is_stopped: false,
+        })
+    }
+
+    /// Opens a standing feed of the seeds (for [`Hop::Copy`]) or of the lane, unless the peer has
+    /// a feed or has said stop. Says whether it did.
+    pub fn open(&mut self, peer: PeerId, hop: Hop, rank: Rank) -> bool {
+        let is_new = !self.feeds.contains_key(&peer);
+        if is_new {
+            self.feed(peer, rank).cursor = Some((hop, 0));
+            self.wake([peer]);
+        }
+        is_new
+    }
+
+    /// Ranks a peer that has no feed yet with the subscribers, if fewer than `room` have been.
+    pub fn promote(&mut self, peer: PeerId, room: usize) {
+        if self.promoted < room && !self.feeds.contains_key(&peer) {
+            self.promoted += 1;
+            self.feed(peer, Rank::Subscriber);
+        }
+    }
+
+    /// Adds to what a peer has asked for, unless it has used up its quota. Says whether it did.
+    pub fn want(
+        &mut self,
+        now: Time,
+        peer: PeerId,
+        layout: Layout,
+        proofs: &IndexSet,
+        chunks: &IndexSet,
+    ) -> bool {
+        let feed = self.feed(peer, Rank::Asker);
+        if now >= feed.quota_renews_at {
+            feed.quota = layout.k() + layout.k() / 4 + layout.groups();
+            feed.quota_renews_at = now + QUOTA_PERIOD;
+        }
+        if feed.quota == 0 {
+            return false;
+        }
+        feed.is_stopped = false;
+        feed.wanted_proofs.add_all(proofs);
+        feed.wanted_chunks.add_all(chunks);
+        self.wake([peer]);
+        true
+    }
+
+    /// Whether the peer has asked for chunks that it has not been sent.
+    pub fn is_asking(&self, peer: PeerId) -> bool {
+        self.feeds.get(&peer).is_some_and(|feed| !feed.wanted_chunks.is_empty())
+    }
+
+    /// The next `count` chunks that each asker wants, of those that are `obtainable`.
+    pub fn next_wanted(&self, obtainable: &IndexSet, count: usize) -> IndexSet {
+        let mut wanted = IndexSet::default();
+        for feed in self.feeds.values() {
+            wanted
+                .add_all(&feed.wanted_chunks.shared_with(obtainable).iter().take(count).collect());
+        }
+        wanted
+    }
+
+    pub fn stop(&mut self, peer: PeerId) {
+        let feed = self.feed(peer, Rank::Asker);
+        feed.wanted_proofs = IndexSet::EMPTY;
+        feed.wanted_chunks = IndexSet::EMPTY;
+        feed.lost.clear();
+        feed.cursor = None;
+        feed.is_stopped = true;
+    }
+
+    /// Ends the standing feeds and their logs, whose pieces are leaving memory.
+    pub fn end_standing(&mut self) {
+        self.seeds = Log::default();
+        self.lane = Log::default();
+        for feed in self.feeds.values_mut() {
+            feed.cursor = None;
+            feed.lost.clear();
+        }
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        if self.feeds.remove(&peer).is_some() {
+            self.asleep.retain(|&Reverse((_, other))| other != peer);
+            for queue in &mut self.ready {
+                queue.retain(|&other| other != peer);
+            }
+        }
+    }
+
+    pub fn on_lost(&mut self, peer: PeerId, id: PieceId, hop: Hop) {
+        let Some(feed) = self.feeds.get_mut(&peer).filter(|feed| !feed.is_stopped) else { return };
+        match (feed.cursor, id) {
+            (Some(_), _) => feed.lost.push_back((id, hop)),
+            (None, PieceId::Proof(group)) => _ = feed.wanted_proofs.insert(group.into()),
+            (None, PieceId::Chunk(index)) => _ = feed.wanted_chunks.insert(index.into()),
+        }
+        self.wake([peer]);
+    }
+
+    pub fn has_seeds(&self) -> bool {
+        !self.seeds.order.is_empty()
+    }
+
+    pub fn add_seed(&mut self, id: PieceId) {
+        let idle = self.seeds.append(id);
+        self.wake(idle);
+    }
+
+    pub fn add_to_lane(&mut self, id: PieceId) {
+        let idle = self.lane.append(id);
+        self.wake(idle);
+    }
+
+    /// More pieces are in memory, so those who asked for others look again.
+    pub fn on_new_pieces(&mut self) {
+        let starved = std::mem::take(&mut self.starved);
+        self.wake(starved);
+    }
+
+    fn wake(&mut self, peers: impl IntoIterator<Item = PeerId>) {
+        for peer in peers {
+            if let Some(feed) = self.feeds.get_mut(&peer).filter(|feed| !feed.is_scheduled) {
+                feed.is_scheduled = true;
+                self.ready[feed.rank as usize].push_back(peer);
+            }
+        }
+    }
+
+    /// When a feed may next have something to send.
+    pub fn deadline(&self) -> Time {
+        if self.ready.iter().any(|queue| !queue.is_empty()) {
+            return Time::ZERO;
+        }
+        self.asleep.peek().map_or(Time::NEVER, |&Reverse((until, _))| until)
+    }
+
+    /// The next piece for a feed of this rank.
+    pub fn next(&mut self, now: Time, rank: Rank, held: &Verified, links: &Links) -> Option<Pick> {
+        while let Some(&Reverse((until, peer))) = self.asleep.peek()
+            && until <= now
+        {
+            self.asleep.pop();
+            self.ready[self.feeds[&peer].rank as usize].push_back(peer);
+        }
+        loop {
+            let peer = *self.ready[rank as usize].front()?;
+            let pick = match links.get(peer).expect("a feed has a link").ready_at() {
+                Some(at) if at <= now => self.take(peer, held),
+                not_yet => {
+                    let until = not_yet
+                        .map_or(now + SILENT_SLEEP, |at| at + millis(self.tuning.batching_ms));
+                    self.asleep.push(Reverse((until, peer)));
+                    None
+                }
+            };
+            self.sent_in_burst += 1;
+            let new_rank = pick.map(|pick| self.count_extra(pick).unwrap_or(rank));
+            if new_rank != Some(rank) || self.sent_in_burst >= self.burst {
+                self.sent_in_burst = 0;
+                self.ready[rank as usize].pop_front();
+                if let Some(new_rank) = new_rank {
+                    self.ready[new_rank as usize].push_back(peer);
+                }
+            }
+            if pick.is_some() {
+                return pick;
+            }
+        }
+    }
+
+    /// Counts a piece that was sent again or by name, and gives its feed's rank after that.
+    fn count_extra(&mut self, pick: Pick) -> Option<Rank> {
+        if !matches!(pick.purpose, Purpose::Resend | Purpose::Repair) {
+            return None;
+        }
+        let feed = self.feeds.get_mut(&pick.peer)?;
+        let log = if feed.rank == Rank::Mate { &self.seeds } else { &self.lane };
+        feed.extras += 1;
+        if feed.extras > (log.order.len() as f64 * self.tuning.max_extras) as usize + FREE_EXTRAS {
+            feed.rank = Rank::Asker;
+        }
+        Some(feed.rank)
+    }
+
+    /// A feed's next piece: what was lost, then what was asked for, then its log. If there is none
+    /// the feed goes idle.
+    fn take(&mut self, peer: PeerId, held: &Verified) -> Option<Pick> {
+        let feed = self.feeds.get_mut(&peer).expect("a ready feed exists");
+        let pick = |id, hop, purpose| Some(Pick { peer, id, hop, purpose });
+        if let Some((id, hop)) = feed.lost.pop_front() {
+            return pick(id, hop, Purpose::Resend);
+        }
+        if let Some(id) = feed.take_wanted(held) {
+            return pick(id, Hop::Relay, Purpose::Repair);
+        }
+        if let Some((hop, place)) = &mut feed.cursor {
+            let (log, purpose) = match hop {
+                Hop::Copy => (&mut self.seeds, Purpose::Copy),
+                _ => (&mut self.lane, Purpose::Relay),
+            };
+            if let Some(&id) = log.order.get(*place) {
+                *place += 1;
+                return pick(id, *hop, purpose);
+            }
+            push_once(&mut log.idle, peer);
+        }
+        if !feed.wanted_proofs.is_empty() || !feed.wanted_chunks.is_empty() {
+            push_once(&mut self.starved, peer);
+        }
+        feed.is_scheduled = false;
+        None
+    }
+
+    pub fn check_invariants(&self, links: &Links) {
+        let asleep = self.asleep.iter().map(|Reverse((_, peer))| peer);
+        let mut scheduled: Vec<_> = self.ready.iter().flatten().chain(asleep).collect();
+        scheduled.sort_unstable();
+        let mut flagged: Vec<_> =
+            self.feeds.iter().filter(|(_, f)| f.is_scheduled).map(|(p, _)| p).collect();
+        flagged.sort_unstable();
+        assert_eq!(scheduled, flagged, "a feed is scheduled twice, or not at all");
+        assert!(self.feeds.keys().all(|&peer| links.get(peer).is_some()), "a feed without a link");
+    }
+}
+
+impl Feed {
+    /// The next piece that was asked for and is held. Proofs go first.
+    fn take_wanted(&mut self, held: &Verified) -> Option<PieceId> {
+        if self.quota == 0 {
+            self.wanted_proofs = IndexSet::EMPTY;
+            self.wanted_chunks = IndexSet::EMPTY;
+            return None;
+        }
+        let id = if let Some(group) = self.wanted_proofs.first_shared_with(held.proofs()) {
+            self.wanted_proofs.remove(group);
+            PieceId::Proof(group as u16)
+        } else {
+            let index = self.wanted_chunks.first_shared_with(held.chunks())?;
+            self.wanted_chunks.remove(index);
+            PieceId::Chunk(index as u16)
+        };
+        self.quota -= 1;
+        Some(id)
+    }
+}
+
+fn push_once(peers: &mut Vec<PeerId>, peer: PeerId) {
+    if !peers.contains(&peer) {
+        peers.push(peer);
+    }
+}

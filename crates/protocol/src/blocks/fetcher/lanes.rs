@@ -1,0 +1,347 @@
+//! Watching the lanes of a live block, and moving one that does not flow.
+//!
+//! A lane is judged against the other lanes, so a slow proposer or a slow downlink blames nobody.
+//! When one lags, other contacts in it are asked what they hold. If they are no further on, the
+//! trouble is upstream and moving would not help. If one is, the lane moves to it for this block.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tracing::debug;
+
+use crate::blocks::env::Env;
+use crate::blocks::verified::Verified;
+use crate::cx::Cx;
+use crate::links::LINGER;
+use crate::overlay::{Contacts, Overlay};
+use crate::signal::{Demand, Service, Signal};
+use crate::tunable::{millis, tunable};
+use crate::wire::Message;
+use crate::{BlockId, Epoch, Header, Incident, IndexSet, PeerId, Time};
+
+tunable! {
+    /// A provider that has not been heard from this long into a block is probed.
+    probe_after_ms = 50.0;
+    /// A lane is compared with where the others were this long ago, since paths differ in length.
+    grace_ms = 100.0;
+    /// This much grace is added where uplink is scarce, because a move there overloads somebody else.
+    scarce_grace_ms = 150.0;
+    /// A lane lags if it has brought less than this share of what the others have.
+    lagging = 0.6;
+    /// A source that brought less than this share was not merely slow.
+    withholding = 0.25;
+    /// A new source is granted this many times its lane's share, with which it catches up.
+    catch_up_share = 2.0;
+    /// The proposer is told if this share of our own lane has been skipped.
+    holes = 0.15;
+    /// The time over which a whole block is judged to have stalled.
+    stall_ms = 600.0;
+    /// What is asked for by name and has not come takes at most this long on the downlink.
+    window_ms = 400.0;
+}
+
+/// Differences of fewer chunks than this are noise.
+const NOISE: f64 = 2.0;
+/// A lagging lane's contacts are asked this often, which is a usual round trip.
+const QUERY_GAP: Duration = Duration::from_millis(150);
+/// So many contacts are asked at once. With a third lying, all three lie once in 27 times.
+const QUERIED_MEMBERS: usize = 3;
+/// A new source's larger grant lasts for a block's time.
+const CATCH_UP: Duration = Duration::from_secs(2);
+/// A lane is judged on what it brought in the last two or three of these, so a lie that begins late shows.
+const STRETCH: Duration = Duration::from_millis(200);
+/// The most complaints about one block. The proposer must acknowledge each.
+const MAX_COMPLAINTS: u32 = 6;
+/// The most earlier sources that a lane keeps track of.
+const MAX_SOURCES: usize = 32;
+/// The lanes' progress is remembered for this long, which is more than any grace and path.
+const MEMORY: Duration = Duration::from_millis(800);
+/// A lane that has brought this share of its chunks has little more to bring, and does not lag.
+const NEARLY_DONE: f64 = 0.8;
+
+pub(super) struct LaneMonitor {
+    tuning: Tuning,
+    block: BlockId,
+    epoch: Arc<Epoch>,
+    proposer: Option<PeerId>,
+    started_at: Time,
+    grace: Duration,
+    stretch_ends_at: Time,
+    lanes: Vec<Lane>,
+    history: VecDeque<Progress>,
+}
+
+/// How far the block had come at one tick.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    at: Time,
+    /// The count of a healthy lane, scaled to the whole block.
+    healthy: f64,
+    /// One more than the highest chunk of our own lane.
+    own_reach: u32,
+}
+
+#[derive(Default)]
+struct Lane {
+    source: Option<PeerId>,
+    /// Whether any source has sent anything.
+    is_delivering: bool,
+    count: u32,
+    /// When the present source took over.
+    moved: Mark,
+    /// At the ends of the last stretches, oldest first.
+    marks: [Mark; 3],
+    trouble: Option<Trouble>,
+    query_at: Time,
+    /// The members that were last asked. A volunteer is most likely a liar.
+    queried: Vec<PeerId>,
+    rounds: u32,
+    /// Earlier sources, and whether each seemed to withhold.
+    left: Vec<(PeerId, bool)>,
+}
+
+/// A lane's count at some moment, and how far a healthy lane had come by then.
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    count: u32,
+    healthy: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Trouble {
+    NoSource,
+    Slow,
+    Withheld,
+}
+
+impl LaneMonitor {
+    pub fn new(now: Time, header: &Header, overlay: &Overlay, tuning: Tuning) -> Self {
+        let contacts = overlay.contacts();
+        let proposer = contacts.epoch().find(&header.proposer);
+        let lane = |lane| Lane {
+            source: overlay.provider(lane).filter(|&provider| Some(provider) != proposer),
+            ..Lane::default()
+        };
+        Self {
+            tuning,
+            block: header.id(),
+            epoch: contacts.epoch().clone(),
+            proposer,
+            started_at: now,
+            grace: millis(tuning.grace_ms + tuning.scarce_grace_ms * contacts.cost().scarcity()),
+            stretch_ends_at: now + STRETCH,
+            lanes: (0..contacts.lane_count()).map(lane).collect(),
+            history: VecDeque::new(),
+        }
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = PeerId> {
+        self.lanes.iter().filter_map(|lane| lane.source)
+    }
+
+    pub fn on_chunk(&mut self, lane: usize) {
+        self.lanes[lane].count += 1;
+    }
+
+    /// Forgets how the lanes have done so far, since the block was waiting behind another.
+    pub fn reset(&mut self) {
+        self.history.clear();
+        for lane in &mut self.lanes {
+            lane.count = 0;
+            lane.moved = Mark::default();
+            lane.marks = Default::default();
+            lane.trouble = None;
+        }
+    }
+
+    /// A subscription that moved just as the block began can leave two members sending one lane.
+    /// The second is stopped once the first is seen to deliver.
+    pub fn on_relayed(&mut self, cx: &mut Cx, peer: PeerId, lane: usize) {
+        let lane = &mut self.lanes[lane];
+        if lane.source == Some(peer) {
+            lane.is_delivering = true;
+        } else if lane.is_delivering && !lane.has_tried(peer) && lane.left.len() < MAX_SOURCES {
+            lane.left.push((peer, false));
+            cx.send(peer, Message::Stop(self.block));
+        }
+    }
+
+    fn progress_at(&self, time: Time) -> Progress {
+        self.history.iter().rev().find(|progress| progress.at <= time).copied().unwrap_or_default()
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, held: &Verified, env: &Env) {
+        let overlay = env.overlays.of(&self.epoch);
+        let contacts = overlay.contacts();
+        let my_lane = contacts.my_lane().expect("only a member receives a block live");
+        let own = self.epoch.lanes().chunks(my_lane, held.layout());
+        self.note_progress(cx.now, own.shared_with(held.chunks()).end(), contacts);
+        self.complain(cx, my_lane, &own, held, env);
+        for at in (0..self.lanes.len()).filter(|&at| at != my_lane) {
+            self.lanes[at].trouble = self.diagnose(cx, at, held, env);
+            if self.lanes[at].trouble.is_some() && cx.now >= self.lanes[at].query_at {
+                self.query(cx, at, overlay, env);
+            }
+        }
+    }
+
+    fn note_progress(&mut self, now: Time, own_reach: u32, contacts: &Contacts) {
+        let counts = self.lanes.iter().enumerate();
+        let mut scaled: Vec<f64> =
+            counts.map(|(at, lane)| f64::from(lane.count) / contacts.share(at)).collect();
+        scaled.sort_by(f64::total_cmp);
+        // Checked chunks cannot be faked, so even one lane that flows shows that the block does.
+        let healthy = scaled[scaled.len() * 2 / 3].max(scaled[scaled.len() - 1] / 2.0);
+        while self.history.pop_front_if(|progress| now - progress.at > MEMORY).is_some() {}
+        self.history.push_back(Progress { at: now, healthy, own_reach });
+        if now >= self.stretch_ends_at {
+            self.stretch_ends_at = now + STRETCH;
+            for lane in &mut self.lanes {
+                lane.marks = [lane.marks[1], lane.marks[2], Mark { count: lane.count, healthy }];
+            }
+        }
+    }
+
+    /// Asks other contacts in a troubled lane what they hold, and looks for more if there are none.
+    fn query(&mut self, cx: &mut Cx, at: usize, overlay: &Overlay, env: &Env) {
+        let lane = &mut self.lanes[at];
+        let untried =
+            overlay.alternatives(cx.now, at, env.peers).filter(|&peer| !lane.has_tried(peer));
+        lane.queried = untried.take(QUERIED_MEMBERS).collect();
+        for &peer in &lane.queried {
+            cx.send(peer, Message::Query(self.block));
+        }
+        if lane.queried.is_empty() || (lane.rounds > 0 && lane.trouble == Some(Trouble::NoSource)) {
+            let count = lane.left.len() + 2 + QUERIED_MEMBERS;
+            cx.raise(Signal::NeedContacts { epoch: self.epoch.first_slot(), lane: at, count });
+        }
+        lane.rounds += 1;
+        lane.query_at = cx.now + QUERY_GAP * lane.rounds.div_ceil(3);
+    }
+
+    /// Tells the proposer, if we are linked to it, that our `own` lane has holes or lags.
+    fn complain(&mut self, cx: &mut Cx, at: usize, own: &IndexSet, held: &Verified, env: &Env) {
+        let Some(proposer) = self.proposer.filter(|&peer| env.peers.links.is_live(peer)) else {
+            return;
+        };
+        if self.lanes[at].rounds >= MAX_COMPLAINTS || cx.now < self.lanes[at].query_at {
+            return;
+        }
+        let then = cx.now.before(self.grace);
+        let passed = own.shared_with(&(0..self.progress_at(then).own_reach).into());
+        let holes = f64::from(passed.without(held.chunks()).len());
+        let (brought, owed) = self.account(at, then, env);
+        if holes > NOISE.max(self.tuning.holes * f64::from(passed.len()))
+            || brought + NOISE < self.tuning.lagging * owed
+        {
+            self.lanes[at].rounds += 1;
+            self.lanes[at].query_at = cx.now + QUERY_GAP;
+            cx.send(proposer, Message::Holding(self.block, own.shared_with(held.chunks())));
+        }
+    }
+
+    fn share(&self, at: usize, env: &Env) -> f64 {
+        env.overlays.of(&self.epoch).contacts().share(at)
+    }
+
+    /// The chunks that a lane has brought lately, and those that it should have by `time`.
+    fn account(&self, at: usize, time: Time, env: &Env) -> (f64, f64) {
+        let Lane { count, marks: [mark, ..], .. } = self.lanes[at];
+        let owed = (self.progress_at(time).healthy - mark.healthy) * self.share(at, env);
+        (f64::from(count - mark.count), owed)
+    }
+
+    fn diagnose(&self, cx: &mut Cx, at: usize, held: &Verified, env: &Env) -> Option<Trouble> {
+        let now = cx.now;
+        let lane = &self.lanes[at];
+        let Some((source, link)) =
+            lane.source.and_then(|peer| Some((peer, env.peers.links.get(peer)?)))
+        else {
+            return Some(Trouble::NoSource);
+        };
+        let is_unheard = link.heard_at() < self.started_at;
+        if link.unanswered_probes() >= if is_unheard { 2 } else { 3 } {
+            return Some(Trouble::NoSource);
+        }
+        let (brought, owed) =
+            self.account(at, now.before(self.grace + link.rtt().unwrap_or_default() / 2), env);
+        let most = NEARLY_DONE * f64::from(held.layout().n()) / self.lanes.len() as f64;
+        let is_lagging =
+            brought + NOISE < self.tuning.lagging * owed && f64::from(lane.count) < most;
+        if (is_unheard && now - self.started_at >= millis(self.tuning.probe_after_ms))
+            || (is_lagging && now - link.heard_at() > self.grace)
+        {
+            cx.raise(Signal::Probe(source));
+        }
+        let is_withheld = brought < self.tuning.withholding * owed && !is_unheard;
+        is_lagging.then_some(if is_withheld { Trouble::Withheld } else { Trouble::Slow })
+    }
+
+    /// A member has said what it holds. Moves its lane to it, if that would help.
+    pub fn on_holding(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        theirs: &IndexSet,
+        held: &Verified,
+        env: &Env,
+    ) {
+        let now = cx.now;
+        let Some(at) = self.epoch.lanes().lane_of(peer) else { return };
+        let lane = &self.lanes[at];
+        let was_asked =
+            lane.queried.contains(&peer) && !lane.has_tried(peer) && Some(peer) != self.proposer;
+        let Some(trouble) = lane.trouble.filter(|_| was_asked) else { return };
+        let missing = self.epoch.lanes().chunks(at, held.layout()).without(held.chunks());
+        let healthy = self.progress_at(now).healthy;
+        let share = self.share(at, env);
+        let in_transit = (healthy - self.progress_at(now.before(self.grace)).healthy) * share;
+        let ahead = f64::from(missing.shared_with(theirs).len());
+        if trouble != Trouble::NoSource && ahead < NOISE.max(in_transit) {
+            return;
+        }
+
+        debug!(block = ?self.block, lane = at, ?trouble, to = ?peer, "a lane moves");
+        let lane = &mut self.lanes[at];
+        if let Some(old) = lane.source.replace(peer) {
+            lane.left.push((old, trouble == Trouble::Withheld && env.peers.links.answers(old)));
+            cx.send(old, Message::Stop(self.block));
+        }
+        lane.moved = Mark { count: lane.count, healthy };
+        lane.marks = [lane.moved; 3];
+        lane.trouble = None;
+        lane.rounds = 0;
+        lane.query_at = now;
+        cx.count(Incident::LaneMoved);
+        cx.raise(Signal::Keep(peer, LINGER));
+        cx.raise(Signal::Grant(
+            peer,
+            Demand::Request(self.tuning.catch_up_share * share, now + CATCH_UP),
+        ));
+        cx.send(peer, held.want(self.block, missing));
+    }
+
+    /// Once the block is in: says who delivered, and who did not though somebody else could.
+    pub fn finish(&self, cx: &mut Cx, env: &Env) {
+        let healthy = self.progress_at(cx.now.before(self.grace)).healthy;
+        for (at, lane) in self.lanes.iter().enumerate() {
+            let owed = (healthy - lane.moved.healthy) * self.share(at, env);
+            let brought = f64::from(lane.count - lane.moved.count);
+            if let Some(source) =
+                lane.source.filter(|_| brought >= NOISE.max(self.tuning.lagging * owed))
+            {
+                cx.raise(Signal::Service(source, Service::Delivered));
+                for &(peer, _) in lane.left.iter().filter(|(_, withheld)| *withheld) {
+                    cx.raise(Signal::Service(peer, Service::Withheld));
+                }
+            }
+        }
+    }
+}
+
+impl Lane {
+    fn has_tried(&self, peer: PeerId) -> bool {
+        self.source == Some(peer) || self.left.iter().any(|&(old, _)| old == peer)
+    }
+}

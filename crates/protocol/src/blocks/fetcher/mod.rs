@@ -1,0 +1,352 @@
+//! Where the missing chunks of one block come from.
+//!
+//! Every missing chunk has a source and a deadline. For a live block the sources begin as the
+//! subscriptions, and the deadline is the pace of the other lanes ([`lanes`]). If the whole block
+//! stalls, or is old, chunks are asked for by name from peers that claim them: only the deficit,
+//! each chunk of one holder, a short window at a time. So exactly k chunks anywhere are enough.
+
+mod lanes;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use tracing::debug;
+
+use self::lanes::LaneMonitor;
+pub(crate) use self::lanes::Tuning;
+use super::env::Env;
+use super::verified::Verified;
+use crate::cx::Cx;
+use crate::holders::Search;
+use crate::links::LINGER;
+use crate::overlay::Overlay;
+use crate::signal::{Goal, Seek, Service, Signal};
+use crate::tunable::millis;
+use crate::wire::Message;
+use crate::{BlockId, Header, Incident, IndexSet, PeerId, Time};
+
+/// A live block has stalled if [`Tuning::stall_ms`] brings less than one part in this many of it.
+const STALL_PART: u32 = 16;
+/// The least that is asked of a holder at once. It makes the request a small part of the cost.
+const MIN_BATCH: u32 = 16;
+/// A holder is late if it sends nothing for this long plus two round trips. It may have to read its disk.
+const SILENCE: Duration = Duration::from_millis(500);
+/// A holder is also late if it takes this long over a batch, which is five windows.
+const BATCH_TIME: Duration = Duration::from_secs(2);
+
+/// Chunks that were asked of one holder, and have not come.
+struct Request {
+    chunks: IndexSet,
+    asked_at: Time,
+    heard_at: Time,
+    /// Whether the holder had not failed lately. Nothing waits for one that had.
+    is_trusted: bool,
+}
+
+pub(super) struct Fetcher {
+    tuning: Tuning,
+    header: Header,
+    goal: Goal,
+    /// Present while the subscriptions are the sources.
+    lanes: Option<LaneMonitor>,
+    /// The last check for a stall, and the count of chunks then.
+    checked_at: Time,
+    checked_count: u32,
+    /// One for each link at most.
+    requests: BTreeMap<PeerId, Request>,
+    /// Requests begin at this index, so that nodes with one holder get different chunks to trade.
+    first_index: u32,
+}
+
+impl Fetcher {
+    /// A fetcher that asks for chunks by name.
+    pub fn by_name(cx: &mut Cx, header: Header, goal: Goal, tuning: Tuning) -> Self {
+        let layout = header.commitment.layout();
+        Self {
+            tuning,
+            header,
+            goal,
+            lanes: None,
+            checked_at: cx.now,
+            checked_count: 0,
+            requests: BTreeMap::new(),
+            first_index: cx.rng.random_range(0..layout.groups() / 2) * layout.group_size(),
+        }
+    }
+
+    /// A fetcher that waits for the subscriptions.
+    pub fn live(cx: &mut Cx, header: Header, overlay: &Overlay, tuning: Tuning) -> Self {
+        let lanes = Some(LaneMonitor::new(cx.now, &header, overlay, tuning));
+        Self { lanes, ..Self::by_name(cx, header, Goal::Block, tuning) }
+    }
+
+    fn id(&self) -> BlockId {
+        self.header.id()
+    }
+
+    pub fn goal(&self) -> &Goal {
+        &self.goal
+    }
+
+    pub fn go_for_block(&mut self) {
+        self.goal = Goal::Block;
+    }
+
+    pub fn follows_lanes(&self) -> bool {
+        self.lanes.is_some()
+    }
+
+    /// How many more chunks are needed.
+    pub fn deficit(&self, held: &Verified) -> u32 {
+        match &self.goal {
+            Goal::Block => held.layout().k().saturating_sub(held.count()),
+            Goal::Chunks(chunks) => chunks.without(held.chunks()).len(),
+        }
+    }
+
+    /// The holders that owe chunks, and how many each.
+    pub fn requests(&self) -> impl Iterator<Item = (PeerId, u32)> {
+        self.requests.iter().map(|(&peer, request)| (peer, request.chunks.len()))
+    }
+
+    /// Every peer that has been told to send.
+    pub fn sources(&self) -> impl Iterator<Item = PeerId> {
+        self.lanes.iter().flat_map(LaneMonitor::sources).chain(self.requests.keys().copied())
+    }
+
+    /// A member has relayed a piece of its own lane.
+    pub fn on_relayed(&mut self, cx: &mut Cx, peer: PeerId, lane: usize) {
+        if let Some(lanes) = &mut self.lanes {
+            lanes.on_relayed(cx, peer, lane);
+        }
+    }
+
+    /// A new chunk has come, which belongs to `lane` if the block is live.
+    pub fn on_chunk(&mut self, now: Time, peer: PeerId, lane: Option<usize>) {
+        if let Some((lanes, lane)) = self.lanes.as_mut().zip(lane) {
+            lanes.on_chunk(lane);
+        } else if let Some(request) = self.requests.get_mut(&peer) {
+            request.heard_at = now;
+        }
+    }
+
+    pub fn on_holding(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        theirs: &IndexSet,
+        held: &Verified,
+        env: &Env,
+    ) {
+        if let Some(lanes) = &mut self.lanes {
+            lanes.on_holding(cx, peer, theirs, held, env);
+        }
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.requests.remove(&peer);
+    }
+
+    /// The goal is reached. Notes how the sources did.
+    pub fn finish(&self, cx: &mut Cx, held: &Verified, env: &Env) {
+        if let Some(lanes) = &self.lanes {
+            lanes.finish(cx, env);
+        }
+        for (&peer, _) in self.requests.iter().filter(|(_, r)| r.chunks.is_within(held.chunks())) {
+            cx.raise(Signal::Service(peer, Service::Delivered));
+        }
+    }
+
+    /// Calls off all requests and deadlines, since another block goes first.
+    pub fn pause(&mut self, cx: &mut Cx) {
+        self.checked_at = cx.now;
+        if let Some(lanes) = &mut self.lanes {
+            lanes.reset();
+        }
+        for peer in std::mem::take(&mut self.requests).into_keys() {
+            cx.send(peer, Message::Stop(self.id()));
+        }
+    }
+
+    /// From now on chunks are asked for by name. What the subscriptions still bring is taken too.
+    pub fn leave_lanes(&mut self, cx: &mut Cx) {
+        if self.lanes.take().is_some() {
+            debug!(block = ?self.id(), "a live block is now fetched by name");
+            cx.count(Incident::Repair);
+        }
+    }
+
+    /// Checks the deadlines, and asks for more. `window` is how many bytes may be on their way, and
+    /// is lowered by those that are.
+    pub fn tick(&mut self, cx: &mut Cx, held: &Verified, window: &mut usize, env: &Env) {
+        if self.follows_lanes() && self.has_stalled(cx.now, held) {
+            self.leave_lanes(cx);
+        }
+        if let Some(lanes) = &mut self.lanes {
+            return lanes.tick(cx, held, env);
+        }
+        self.check_deadlines(cx, held, env);
+        let search = env.holders.get(self.id());
+        let is_short = search.is_none_or(|search| self.ask(cx, search, held, window, env));
+        cx.raise(Signal::Seek(self.id(), Seek { is_urgent: self.goal == Goal::Block, is_short }));
+    }
+
+    /// Whether the subscriptions have nearly stopped bringing chunks.
+    fn has_stalled(&mut self, now: Time, held: &Verified) -> bool {
+        if now - self.checked_at < millis(self.tuning.stall_ms) {
+            return false;
+        }
+        self.checked_at = now;
+        let gained = held.count() - std::mem::replace(&mut self.checked_count, held.count());
+        gained < held.layout().k() / STALL_PART
+    }
+
+    fn check_deadlines(&mut self, cx: &mut Cx, held: &Verified, env: &Env) {
+        let id = self.id();
+        self.requests.retain(|&peer, request| {
+            request.chunks = request.chunks.without(held.chunks());
+            if request.chunks.is_empty() {
+                cx.raise(Signal::Service(peer, Service::Delivered));
+                return false;
+            }
+            let patience = SILENCE + env.peers.links.rtt(peer).unwrap_or_default() * 2;
+            let is_late =
+                cx.now - request.heard_at > patience || cx.now - request.asked_at > BATCH_TIME;
+            if is_late {
+                debug!(block = ?id, ?peer, "a holder is late");
+                cx.send(peer, Message::Stop(id));
+                cx.raise(Signal::Service(peer, Service::Late));
+                cx.raise(Signal::ClaimFailed(id, peer));
+            }
+            !is_late
+        });
+    }
+
+    /// Fills the window, and says whether the trusted holders' claims fall short of the goal.
+    ///
+    /// A holder that has failed lately gets one small batch, and only if the others fall short.
+    /// All such are asked side by side, or the last chunks would wait out every liar in turn.
+    fn ask(
+        &mut self,
+        cx: &mut Cx,
+        search: &Search,
+        held: &Verified,
+        window: &mut usize,
+        env: &Env,
+    ) -> bool {
+        let layout = held.layout();
+        let mut open = match &self.goal {
+            Goal::Block => IndexSet::from(0..layout.n()).without(held.chunks()),
+            Goal::Chunks(chunks) => chunks.without(held.chunks()),
+        };
+        let (trusted, doubted) = self.rank(cx.now, search, env);
+        let mut offered = IndexSet::default();
+        let mut common = IndexSet::default();
+        for (_, claim) in &trusted {
+            offered.add_all(claim);
+            if claim.len() < layout.k() {
+                common.add_all(claim);
+            }
+        }
+        let deficit = self.deficit(held);
+        let is_short = offered.shared_with(&open).len() < deficit;
+
+        let mut in_flight = 0;
+        for request in self.requests.values().filter(|request| request.is_trusted) {
+            open = open.without(&request.chunks);
+            in_flight += request.chunks.len();
+        }
+        let sought = deficit.min((*window / layout.chunk_bytes()) as u32);
+        let batch = sought.div_ceil(trusted.len().max(1) as u32).max(MIN_BATCH);
+        let duty = env.peers.members.duty(self.header.slot, layout);
+        for (peer, claim) in trusted {
+            let owed = self.requests.get(&peer).map_or(0, |request| request.chunks.len());
+            let count = (batch.saturating_sub(owed)).min(sought.saturating_sub(in_flight));
+            if owed <= batch / 2 && count > 0 {
+                let chunks = self.choose(claim.shared_with(&open), &duty, &common, count);
+                open = open.without(&chunks);
+                in_flight += chunks.len();
+                self.request(cx, peer, chunks, true, held);
+            }
+        }
+        *window = window.saturating_sub(in_flight as usize * layout.chunk_bytes());
+        for (peer, claim) in doubted.into_iter().filter(|_| is_short) {
+            if !self.requests.contains_key(&peer) {
+                let offer = claim.shared_with(&open).without(&offered);
+                let asked = self.requests.values().fold(IndexSet::EMPTY, |mut all, request| {
+                    all.add_all(&request.chunks);
+                    all
+                });
+                let count =
+                    if peer_is_proposer(peer, &self.header, env) { batch } else { MIN_BATCH };
+                let chunks = self.choose(offer, &IndexSet::EMPTY, &asked, count);
+                self.request(cx, peer, chunks, false, held);
+            }
+        }
+        is_short
+    }
+
+    /// The trusted holders, nearest first, and the others. The proposer of a live slot is among the
+    /// others, since its upload is capped.
+    fn rank<'a>(&self, now: Time, search: &'a Search, env: &Env) -> (Claims<'a>, Claims<'a>) {
+        let peers = env.peers;
+        let mut claims: Vec<_> =
+            search.claims().filter(|&(peer, _)| peers.links.is_live(peer)).collect();
+        claims.sort_by_cached_key(|&(peer, _)| peers.links.rtt(peer).unwrap_or(Duration::MAX));
+        claims.into_iter().partition(|&(peer, _)| {
+            !peers.scores.is_avoided(now, peer) && !peer_is_proposer(peer, &self.header, env)
+        })
+    }
+
+    /// Takes `count` chunks of an offer. Those that are not `common` come first, and among them
+    /// this node's `duty`, which its subscribers and lane-mates can then have from it.
+    fn choose(&self, offer: IndexSet, duty: &IndexSet, common: &IndexSet, count: u32) -> IndexSet {
+        let rare = offer.without(common);
+        let mut chosen = IndexSet::default();
+        let mut left = count;
+        for set in [&rare.shared_with(duty), &rare, &offer] {
+            let later = set.iter().filter(|&index| index >= self.first_index);
+            for index in later.chain(set.iter().take_while(|&index| index < self.first_index)) {
+                if left == 0 {
+                    return chosen;
+                }
+                left -= u32::from(chosen.insert(index));
+            }
+        }
+        chosen
+    }
+
+    fn request(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        chunks: IndexSet,
+        is_trusted: bool,
+        held: &Verified,
+    ) {
+        if chunks.is_empty() {
+            return;
+        }
+        let now = cx.now;
+        let new = Request { chunks: IndexSet::EMPTY, asked_at: now, heard_at: now, is_trusted };
+        let request = self.requests.entry(peer).or_insert(new);
+        request.chunks.add_all(&chunks);
+        request.asked_at = now;
+        request.is_trusted = is_trusted;
+        cx.raise(Signal::Keep(peer, LINGER));
+        cx.send(peer, held.want(self.id(), chunks));
+    }
+
+    pub fn check_invariants(&self, env: &Env) {
+        assert!(self.requests.keys().all(|&peer| env.peers.links.get(peer).is_some()));
+        assert!(self.lanes.is_none() || self.requests.is_empty());
+    }
+}
+
+type Claims<'a> = Vec<(PeerId, &'a IndexSet)>;
+
+fn peer_is_proposer(peer: PeerId, header: &Header, env: &Env) -> bool {
+    let members = &env.peers.members;
+    members.live_slots().contains(&header.slot) && members.key_of(peer) == Some(header.proposer)
+}

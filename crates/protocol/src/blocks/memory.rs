@@ -1,0 +1,235 @@
+//! Which blocks are in memory, in what order, and for how long.
+//!
+//! Memory has three uses, and none can take from one before it. A live block always gets room.
+//! Old blocks that this node fetches share half of it. What is read from disk for peers has a small
+//! cache of its own. A verdict that the disk has not taken stays until its room is needed.
+
+use std::time::Duration;
+
+use tracing::debug;
+
+use super::block::Block;
+use super::env::Env;
+use super::feeds;
+use crate::catalog::Record;
+use crate::cx::Cx;
+use crate::signal::Alias;
+use crate::{BlockId, Dropped, Event, Time};
+
+/// The most blocks of each use. Slots of 100 ms have 40 live blocks, and a node retains 104.
+const MAX_BLOCKS: usize = 128;
+/// All blocks together may take this many times the largest: three, with their parity.
+const BLOCKS_OF_MEMORY: u64 = 6;
+/// A chain of small blocks still gets this much.
+const MIN_BYTES: u64 = 16 << 20;
+/// The cache for askers is one part in this many of all.
+const CACHE_PART: u64 = 6;
+/// A block stays live for at least this long, which is twice its deadline.
+pub(super) const LIVE_FOR: Duration = Duration::from_secs(4);
+/// A live block that gains nothing is given up after this long: two of its proposer's allowances.
+const LIVE_GIVE_UP: Duration = Duration::from_secs(15);
+/// An old block that gains nothing, or that nobody uses, leaves after this long.
+const IDLE: Duration = Duration::from_millis(1500);
+/// While other fetches wait for its room, an old block keeps it for this long.
+const FETCH_TURN: Duration = Duration::from_secs(4);
+
+/// Why a block is in memory, in order of importance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Use {
+    Serve,
+    Fetch,
+    Live,
+}
+
+fn use_of(block: &Block) -> Use {
+    match block {
+        _ if block.is_live() => Use::Live,
+        _ if block.is_serving() => Use::Serve,
+        _ => Use::Fetch,
+    }
+}
+
+struct Entry {
+    alias: Alias,
+    is_reported_missing: bool,
+    block: Box<Block>,
+}
+
+pub(super) struct Memory {
+    max_bytes: u64,
+    tuning: feeds::Tuning,
+    /// In the order in which they get the uplink, which is that of their coming.
+    entries: Vec<Entry>,
+}
+
+impl Memory {
+    pub fn new(max_block_bytes: u64, tuning: feeds::Tuning) -> Self {
+        let max_bytes = max_block_bytes.saturating_mul(BLOCKS_OF_MEMORY).max(MIN_BYTES);
+        Self { max_bytes, tuning, entries: Vec::new() }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Block> {
+        self.entries.iter().map(|entry| &*entry.block)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Block> {
+        self.iter_mut_from(0)
+    }
+
+    /// Every block, beginning at place `first` and going round.
+    pub fn iter_mut_from(&mut self, first: usize) -> impl Iterator<Item = &mut Block> {
+        let first = first % self.entries.len().max(1);
+        let (early, late) = self.entries.split_at_mut(first);
+        late.iter_mut().chain(early).map(|entry| &mut *entry.block)
+    }
+
+    pub fn get(&self, id: BlockId) -> Option<&Block> {
+        self.iter().find(|block| block.id() == id)
+    }
+
+    pub fn get_mut(&mut self, id: BlockId) -> Option<&mut Block> {
+        self.iter_mut().find(|block| block.id() == id)
+    }
+
+    pub fn by_alias(&self, alias: Alias) -> Option<&Block> {
+        self.entries.iter().find(|entry| entry.alias == alias).map(|entry| &*entry.block)
+    }
+
+    pub fn by_alias_mut(&mut self, alias: Alias) -> Option<&mut Block> {
+        self.entries.iter_mut().find(|entry| entry.alias == alias).map(|entry| &mut *entry.block)
+    }
+
+    /// The block, which is opened for this `purpose` if there is room or room can be made.
+    pub fn open(
+        &mut self,
+        cx: &mut Cx,
+        record: &Record,
+        purpose: Use,
+        env: &Env,
+    ) -> Option<&mut Block> {
+        if self.by_alias(record.alias).is_none() {
+            while self.is_full(purpose) {
+                let place = self.least_useful(cx.now, purpose)?;
+                self.close(cx, place, env);
+            }
+            let block = Box::new(Block::new(cx.now, record, self.tuning));
+            self.entries.push(Entry { alias: record.alias, is_reported_missing: false, block });
+        }
+        self.by_alias_mut(record.alias)
+    }
+
+    pub fn has_room(&self, now: Time, purpose: Use) -> bool {
+        !self.is_full(purpose) || self.least_useful(now, purpose).is_some()
+    }
+
+    fn is_full(&self, purpose: Use) -> bool {
+        let same = || self.iter().filter(|block| use_of(block) == purpose);
+        same().count() >= MAX_BLOCKS
+            || match purpose {
+                Use::Serve => false,
+                Use::Fetch => same().map(Block::bytes).sum::<u64>() >= self.max_bytes / 2,
+                Use::Live => self.iter().map(Block::bytes).sum::<u64>() >= self.max_bytes,
+            }
+    }
+
+    /// The place of the block that should make way for one of this `purpose`, if any should. Being
+    /// in use is no excuse for ever, or a leech could keep the room, and so could a dripping holder.
+    fn least_useful(&self, now: Time, purpose: Use) -> Option<usize> {
+        let may_go = |block: &Block| match purpose {
+            Use::Live => true,
+            _ if use_of(block) != purpose || block.is_decoding() => false,
+            _ if block.fetcher().is_some() || block.is_unsaved() => block.age(now) > FETCH_TURN,
+            _ => true,
+        };
+        let worth = |block: &Block| {
+            let is_awaited = block.fetcher().is_some() || block.is_decoding() || block.is_seeding();
+            (use_of(block), is_awaited, block.is_unsaved(), block.used_at())
+        };
+        let places = self.iter().enumerate().filter(|(_, block)| may_go(block));
+        places.min_by_key(|(_, block)| worth(block)).map(|(place, _)| place)
+    }
+
+    fn close(&mut self, cx: &mut Cx, place: usize, env: &Env) {
+        let mut block = self.entries.remove(place).block;
+        if block.fetcher().is_some() {
+            debug!(block = ?block.id(), "an unfinished block leaves memory");
+            cx.count_drop(Dropped::Transfer);
+            block.stop_fetching(cx, env);
+        }
+    }
+
+    /// Closes the blocks that have expired, and retires those whose epoch is forgotten.
+    pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
+        let members = &env.peers.members;
+        self.entries.retain(|entry| entry.block.id().slot >= members.oldest_slot());
+        for block in self.iter_mut() {
+            if block.epoch().is_some_and(|epoch| !members.has_epoch(epoch.first_slot())) {
+                block.retire(cx);
+            }
+        }
+    }
+
+    /// Retires the live blocks whose time is over, gives up on those that gain nothing, and closes
+    /// those that nobody uses.
+    pub fn tend(&mut self, cx: &mut Cx, env: &Env) {
+        let now = cx.now;
+        let members = &env.peers.members;
+        let live_for = members.slot_duration().max(LIVE_FOR);
+        let newest = self.iter().filter(|block| block.is_live()).map(|block| block.id().slot).max();
+        // A node that lags would otherwise share its downlink among ever more blocks, and finish none.
+        let first_live = newest.unwrap_or(0).min(members.slot()).saturating_sub(members.leeway());
+        for Entry { block, is_reported_missing, .. } in &mut self.entries {
+            let is_stalled = now - block.gained_at() > IDLE;
+            if block.is_live() && block.fetcher().is_some() {
+                let is_over =
+                    block.id().slot < first_live || (is_stalled && block.age(now) > LIVE_GIVE_UP);
+                if (is_over || block.age(now) > live_for)
+                    && !std::mem::replace(is_reported_missing, true)
+                {
+                    cx.report(Event::Missing(block.id()));
+                }
+                if is_over {
+                    block.retire(cx);
+                }
+            } else if block.is_live() {
+                // A proposer that was cut off goes on trying, since nobody else has its block.
+                let stay = if block.is_seeding() { 2 * LIVE_GIVE_UP } else { LIVE_FOR };
+                if !block.is_decoding()
+                    && block.age(now) > stay
+                    && (now - block.used_at() > IDLE || block.age(now) > stay.max(live_for))
+                {
+                    block.retire(cx);
+                }
+            } else if is_stalled && !block.is_reading() {
+                block.stop_fetching(cx, env);
+            }
+        }
+        self.entries.retain(|Entry { block, .. }| {
+            let is_needed = block.is_live()
+                || block.fetcher().is_some()
+                || block.is_decoding()
+                || block.is_unsaved();
+            is_needed || now - block.used_at() <= IDLE
+        });
+        self.shed_cache();
+    }
+
+    fn shed_cache(&mut self) {
+        let is_cached = |block: &Block| use_of(block) == Use::Serve && block.bytes() > 0;
+        while self.iter().filter(|block| is_cached(block)).map(Block::bytes).sum::<u64>()
+            > self.max_bytes / CACHE_PART
+        {
+            let coldest = self
+                .iter_mut()
+                .filter(|block| is_cached(block))
+                .min_by_key(|block| block.used_at());
+            coldest.expect("the cache is not empty").shed();
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        let mut aliases: Vec<_> = self.entries.iter().map(|entry| entry.alias).collect();
+        aliases.sort_unstable();
+        assert!(aliases.is_sorted_by(|a, b| a < b), "a block is in memory twice");
+    }
+}

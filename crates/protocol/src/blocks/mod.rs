@@ -1,0 +1,525 @@
+//! The blocks that are in memory, and the path that each piece takes through this node.
+//!
+//! This part owns every chunk in memory. To follow one, read in this order:
+//!
+//! | module | what happens to the chunk |
+//! |---|---|
+//! | [`seeder`] | the proposer picks a lane and an entry for it |
+//! | this one, [`waiting`] | it arrives, and waits if it has overtaken its header or its proof |
+//! | [`block`], [`verified`] | it is checked; with the k-th the block is rebuilt, and then saved |
+//! | [`feeds`] | it is offered to lane-mates, subscribers and askers |
+//! | [`fetcher`] | if it does not come, it gets another source |
+//!
+//! This module also shares out what the blocks compete for: their order on the uplink, the window
+//! of requests on the downlink, reads from the disk, and [`memory`].
+
+mod block;
+mod env;
+mod feeds;
+mod fetcher;
+mod memory;
+mod seeder;
+mod verified;
+mod waiting;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::{Encoded, Pieces, Root, Verdict};
+
+use self::block::Block;
+pub(crate) use self::env::Env;
+pub(crate) use self::feeds::Tuning as FeedTuning;
+pub(crate) use self::fetcher::Tuning as FetcherTuning;
+use self::memory::{LIVE_FOR, Memory, Use};
+pub(crate) use self::seeder::Tuning as SeederTuning;
+use self::verified::Checked;
+use self::waiting::{Awaited, Waiting};
+use crate::catalog::{Catalog, Meaning, Record};
+use crate::cx::Cx;
+use crate::signal::{Alias, Class, Demand, Goal, Shipment, Signal};
+use crate::tunable::millis;
+use crate::wire::{Hop, Message, Piece, PieceId};
+use crate::{Answer, BlockId, Config, Dropped, IndexSet, Offence, PeerId, Purpose, Time};
+
+/// A block counts as flowing for this long after a piece of it came or went: once round the world.
+const FLOWING: Duration = Duration::from_millis(300);
+/// Sending alone counts for this long after the last chunk came, which is when the slowest
+/// subscribers finish. Otherwise one peer that kept asking could hold up all background work.
+const STRAGGLERS: Duration = Duration::from_millis(1500);
+/// A chunk's sender is asked for its proof after this long, plus a round trip with its queues.
+/// Usually the proof is only a little behind, on a path of its own.
+const PROOF_PATIENCE: Duration = Duration::from_millis(25);
+/// The grants of holders that were asked by name add up to this many times the downlink.
+const REQUEST_OVERCOMMIT: f64 = 1.0;
+/// The most blocks for which one peer may have requests open.
+const MAX_OPEN_REQUESTS: usize = 16;
+/// The most reads under way for askers. A client's read waits behind them.
+const MAX_READS: usize = 4;
+
+/// A piece to send now.
+pub(crate) struct Outgoing {
+    pub peer: PeerId,
+    pub piece: Piece,
+    pub purpose: Purpose,
+}
+
+pub(crate) struct Blocks {
+    seeder_tuning: SeederTuning,
+    fetcher_tuning: FetcherTuning,
+    memory: Memory,
+    waiting: Waiting,
+    /// Whether the old blocks left some of the window unused at the last tick.
+    has_spare_window: bool,
+    /// Counts the ticks. Old blocks take turns by it, so that askers of one cannot starve the rest.
+    ticks: usize,
+}
+
+/// Questions that other parts ask.
+impl Blocks {
+    /// Whether a live block is on the wire here.
+    pub fn is_flowing(&self, now: Time) -> bool {
+        self.memory.iter().any(|block| {
+            let is_recent = block.is_seeding() || now - block.gained_at() < STRAGGLERS;
+            block.is_live() && is_recent && now - block.used_at() < FLOWING
+        })
+    }
+
+    pub fn is_seeding(&self) -> bool {
+        self.memory.iter().any(Block::is_seeding)
+    }
+
+    /// Whether this block has seeds still to send, which askers must wait for.
+    pub fn is_seeding_block(&self, id: BlockId) -> bool {
+        self.memory.get(id).is_some_and(Block::is_seeding)
+    }
+
+    /// Our alias for a block that is in memory.
+    pub fn alias_of(&self, id: BlockId) -> Option<Alias> {
+        self.memory.get(id).map(Block::alias)
+    }
+
+    pub fn answer(&self, root: Root) -> Option<Answer> {
+        self.memory.iter().filter(|block| block.id().root == root).find_map(Block::answer)
+    }
+
+    /// The chunks of a block that are in memory.
+    pub fn chunks(&self, id: BlockId) -> Option<&IndexSet> {
+        self.memory.get(id).map(|block| block.held().chunks())
+    }
+
+    /// Whether the block needs no further fetch: for its verdict if `is_whole`, or else for custody.
+    pub fn is_under_way(&self, id: BlockId, is_whole: bool) -> bool {
+        self.memory.get(id).is_some_and(|block| match block.fetcher() {
+            Some(fetcher) => !is_whole || *fetcher.goal() == Goal::Block,
+            None => !block.is_serving(),
+        })
+    }
+
+    /// Whether one more old block could be read back and rebuilt.
+    pub fn has_room_to_read(&self, now: Time) -> bool {
+        self.memory.has_room(now, Use::Fetch)
+    }
+
+    /// Whether one more old block could be fetched from peers without slowing those under way.
+    pub fn has_room_to_fetch(&self, now: Time) -> bool {
+        let is_busy = self.memory.iter().any(|block| !block.is_live() && block.fetcher().is_some());
+        (self.has_spare_window || !is_busy) && self.has_room_to_read(now)
+    }
+
+    /// Whether a piece can be checked at once, or has room to wait.
+    pub fn can_take(&self, peer: PeerId, meaning: Meaning, piece: &Piece) -> bool {
+        let must_wait = || match meaning {
+            Meaning::Unknown => true,
+            Meaning::Refused => false,
+            Meaning::Block(alias) => self.memory.by_alias(alias).is_some_and(|block| {
+                let group = block.held().group_of(piece.id);
+                matches!(piece.id, PieceId::Chunk(_))
+                    && group.is_some_and(|g| !block.held().proofs().contains(g))
+            }),
+        };
+        self.waiting.has_room(peer) || !must_wait()
+    }
+
+    /// When a piece may next be sent. `allowed_at` gives the scheduler's word on a block and class.
+    pub fn deadline(&self, allowed_at: impl Fn(Alias, Class) -> Time) -> Time {
+        let deadlines = self.memory.iter().filter_map(|block| {
+            let (due, class) = block.deadline();
+            (due < Time::NEVER).then(|| due.max(allowed_at(block.alias(), class)))
+        });
+        deadlines.min().unwrap_or(Time::NEVER)
+    }
+}
+
+/// Opening blocks.
+impl Blocks {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            seeder_tuning: config.tuning.seeder,
+            fetcher_tuning: config.tuning.fetcher,
+            memory: Memory::new(config.max_block_bytes, config.tuning.feeds),
+            waiting: Waiting::default(),
+            has_spare_window: true,
+            ticks: 0,
+        }
+    }
+
+    /// Starts to receive a block that a peer has told of, if it is new and of a live slot. A node
+    /// that is not in the slot's roster has no providers, and fetches only what clients ask for.
+    pub fn on_header(&mut self, cx: &mut Cx, record: &Record, catalog: &Catalog, env: &Env) {
+        let id = record.header.id();
+        let members = &env.peers.members;
+        let is_fresh = record.is_scheduled
+            && record.outcome.is_none()
+            && cx.now - record.seen_at < LIVE_FOR
+            && members.live_slots().contains(&id.slot)
+            && self.memory.get(id).is_none_or(|block| block.is_serving() && !block.is_live())
+            && !env.custody.can_rebuild(id);
+        let overlay = members.epoch_of(id.slot).map(|epoch| env.overlays.of(epoch));
+        let Some(overlay) = overlay.filter(|o| is_fresh && o.contacts().my_lane().is_some()) else {
+            return;
+        };
+        let block =
+            self.memory.open(cx, record, Use::Live, env).expect("a live block always has room");
+        block.go_live(cx, record.header, overlay, self.fetcher_tuning, env);
+        if catalog.blocks_of(id.slot).count() > 1 {
+            for block in self.memory.iter_mut().filter(|block| block.id().slot == id.slot) {
+                block.contest();
+            }
+        }
+    }
+
+    /// Starts to seed this node's own block, unless it is doing so.
+    pub fn publish(&mut self, cx: &mut Cx, record: &Record, encoded: Arc<Encoded>, env: &Env) {
+        let epoch =
+            env.peers.members.epoch_of(record.header.slot).expect("a proposer has an epoch");
+        let block =
+            self.memory.open(cx, record, Use::Live, env).expect("a live block always has room");
+        if !block.is_own() || block.epoch().is_some_and(|used| !Arc::ptr_eq(used, epoch)) {
+            block.publish(cx, record.header, encoded, env.overlays.of(epoch), self.seeder_tuning);
+        }
+    }
+
+    pub fn fetch(&mut self, cx: &mut Cx, record: &Record, goal: Goal, env: &Env) {
+        self.has_spare_window = false;
+        if let Some(block) = self.memory.open(cx, record, Use::Fetch, env) {
+            block.fetch(cx, goal, self.fetcher_tuning, env);
+        }
+    }
+
+    /// Closes the blocks that have expired, and retires those whose epoch has.
+    pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
+        self.memory.prune(cx, env);
+    }
+}
+
+/// What peers send.
+impl Blocks {
+    /// Takes in a piece, and returns what its bytes are to be counted as. `None` means that its block
+    /// is known and not in memory.
+    pub fn on_piece(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        meaning: Meaning,
+        piece: Piece,
+        env: &Env,
+    ) -> Option<Purpose> {
+        let purpose = match (piece.id, piece.hop) {
+            (PieceId::Proof(_), _) => Purpose::Proof,
+            (_, Hop::Seed) => Purpose::Seed,
+            (_, Hop::Copy) => Purpose::Copy,
+            (_, Hop::Relay) => Purpose::Relay,
+        };
+        let is_useful = match meaning {
+            Meaning::Block(alias) => {
+                accept(cx, self.memory.by_alias_mut(alias)?, &mut self.waiting, peer, piece, env)
+            }
+            Meaning::Unknown => {
+                self.waiting.add(cx.now, Awaited::Header(peer, piece.alias), peer, piece);
+                true
+            }
+            Meaning::Refused => {
+                cx.count_drop(Dropped::UnwantedPiece);
+                false
+            }
+        };
+        Some(if is_useful { purpose } else { Purpose::Surplus })
+    }
+
+    /// A peer's alias has got its meaning, so the pieces that overtook its header can go on.
+    pub fn on_meaning(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        theirs: Alias,
+        meaning: Meaning,
+        env: &Env,
+    ) {
+        if meaning != Meaning::Unknown {
+            for (_, piece) in self.waiting.release(Awaited::Header(peer, theirs)) {
+                self.on_piece(cx, peer, meaning, piece, env);
+            }
+        }
+    }
+
+    pub fn on_want(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        record: &Record,
+        (proofs, chunks): (&IndexSet, &IndexSet),
+        env: &Env,
+    ) {
+        let layout = record.header.commitment.layout();
+        if proofs.end() > layout.groups() || chunks.end() > layout.n() {
+            return cx.raise(Signal::Offence(peer, Offence::Malformed));
+        }
+        let others = self
+            .memory
+            .iter()
+            .filter(|block| block.alias() != record.alias && block.is_asking(peer));
+        let block = if others.count() < MAX_OPEN_REQUESTS {
+            self.memory.open(cx, record, Use::Serve, env)
+        } else {
+            None
+        };
+        match block {
+            Some(block) => block.on_want(cx, peer, proofs, chunks, env),
+            None => cx.count_drop(Dropped::Request),
+        }
+    }
+
+    pub fn on_need_proof(&mut self, now: Time, peer: PeerId, id: BlockId, group: u16) {
+        if let Some(block) = self.memory.get_mut(id) {
+            block.on_need_proof(now, peer, group);
+        }
+    }
+
+    pub fn on_holding(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        id: BlockId,
+        chunks: &IndexSet,
+        env: &Env,
+    ) {
+        if let Some(block) = self.memory.get_mut(id) {
+            block.on_holding(cx, peer, chunks, env);
+        }
+    }
+
+    pub fn on_stop(&mut self, peer: PeerId, id: BlockId) {
+        if let Some(block) = self.memory.get_mut(id) {
+            block.on_stop(peer);
+        }
+    }
+
+    pub fn on_refuse(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId) {
+        if let Some(block) = self.memory.get_mut(id) {
+            block.on_refuse(cx, peer);
+        }
+    }
+}
+
+/// What other parts and the driver report.
+impl Blocks {
+    pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
+        for block in self.memory.iter_mut() {
+            block.on_link_up(cx, peer);
+        }
+    }
+
+    pub fn on_link_down(&mut self, cx: &mut Cx, peer: PeerId) {
+        for block in self.memory.iter_mut() {
+            block.on_link_down(peer);
+        }
+        let dropped = self
+            .waiting
+            .expire(cx.now, |awaited| matches!(awaited, Awaited::Header(from, _) if from == peer));
+        cx.counters.dropped.add(Dropped::UncheckablePiece, dropped);
+    }
+
+    pub fn on_lost(&mut self, peer: PeerId, shipment: Shipment) {
+        if let Some(block) = self.memory.by_alias_mut(shipment.alias) {
+            block.on_lost(peer, shipment.id, shipment.hop);
+        }
+    }
+
+    pub fn on_verdict(&mut self, cx: &mut Cx, id: BlockId, verdict: &Verdict, env: &Env) {
+        if let Some(block) = self.memory.get_mut(id) {
+            block.on_verdict(cx, verdict, env);
+            self.waiting.discard(block.alias());
+        }
+    }
+
+    pub fn on_loaded(&mut self, cx: &mut Cx, id: BlockId, pieces: Option<&Pieces>, env: &Env) {
+        if let Some(block) = self.memory.get_mut(id) {
+            block.on_loaded(cx, pieces, env);
+        }
+    }
+
+    pub fn on_custody_lost(&mut self, id: BlockId) {
+        if let Some(block) = self.memory.get_mut(id) {
+            block.on_custody_lost();
+        }
+    }
+
+    pub fn on_spread(&mut self, id: BlockId) {
+        if let Some(block) = self.memory.get_mut(id) {
+            block.on_spread();
+        }
+    }
+}
+
+/// Sending, and timers.
+impl Blocks {
+    /// The next piece of the first of these classes that has one, from a block that `is_allowed`.
+    pub fn next(
+        &mut self,
+        cx: &mut Cx,
+        classes: &[Class],
+        is_allowed: impl Fn(Alias) -> bool,
+        env: &Env,
+    ) -> Option<Outgoing> {
+        for &class in classes {
+            let first = if class == Class::Background { self.ticks } else { 0 };
+            for block in self.memory.iter_mut_from(first) {
+                if block.deadline().0 <= cx.now
+                    && is_allowed(block.alias())
+                    && let Some((pick, piece)) = block.next(cx, class, env)
+                {
+                    let purpose = if matches!(pick.id, PieceId::Proof(_)) {
+                        Purpose::Proof
+                    } else {
+                        pick.purpose
+                    };
+                    return Some(Outgoing { peer: pick.peer, piece, purpose });
+                }
+            }
+        }
+        None
+    }
+
+    /// Runs every block's timers, and says whether any needs them again soon.
+    pub fn tick(&mut self, cx: &mut Cx, env: &Env) -> bool {
+        let now = cx.now;
+        self.ticks += 1;
+        self.memory.tend(cx, env);
+        // Providers send an earlier block first, so it is no fault if a later one waits.
+        let arriving = self.memory.iter().position(|block| {
+            block.fetcher().is_some_and(|fetcher| fetcher.follows_lanes())
+                && !block.is_contested()
+                && now - block.gained_at() < FLOWING
+                && block.age(now) < LIVE_FOR
+        });
+        let full = (env.peers.capacity.downlink()
+            * millis(self.fetcher_tuning.window_ms).as_secs_f64()) as usize;
+        let mut live_window = full;
+        let mut old_window = full;
+        for (place, block) in self.memory.iter_mut().enumerate() {
+            let window = match arriving {
+                _ if !block.is_live() => env.is_quiet.then_some(&mut old_window),
+                Some(first) if first < place || block.is_contested() => None,
+                _ => Some(&mut live_window),
+            };
+            block.tick(cx, window, env);
+        }
+        self.has_spare_window = old_window > full / 4;
+        self.grant_requests(cx);
+        let is_reading = self.read_for_askers(cx, env);
+        self.ask_for_proofs(cx, env);
+        is_reading
+            || !self.waiting.is_empty()
+            || self.memory.iter().any(|block| block.fetcher().is_some() || block.is_seeding())
+    }
+
+    /// Divides the downlink among the holders that were asked by name, by how much each owes.
+    fn grant_requests(&self, cx: &mut Cx) {
+        let mut owed: BTreeMap<PeerId, f64> = BTreeMap::new();
+        for block in self.memory.iter() {
+            for (peer, chunks) in block.fetcher().into_iter().flat_map(|fetcher| fetcher.requests())
+            {
+                *owed.entry(peer).or_default() +=
+                    f64::from(chunks) * block.held().layout().chunk_bytes() as f64;
+            }
+        }
+        let total: f64 = owed.values().sum();
+        for (peer, bytes) in owed {
+            cx.raise(Signal::Grant(
+                peer,
+                Demand::Request(REQUEST_OVERCOMMIT * bytes / total, cx.now + FLOWING),
+            ));
+        }
+    }
+
+    /// Starts the reads that askers wait for, and says whether there are any. Reading keeps just
+    /// ahead of sending, so asking costs the disk no more than it costs the uplink.
+    fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
+        let is_loading = |block: &Block| block.is_serving() && env.custody.is_loading(block.id());
+        let mut reads = self.memory.iter().filter(|block| is_loading(block)).count();
+        let mut is_sending = false;
+        for block in self.memory.iter_mut_from(self.ticks).filter(|block| !block.is_reading()) {
+            let is_idle = !env.custody.is_loading(block.id()) && block.answer().is_none();
+            if env.is_quiet && reads < MAX_READS && is_idle {
+                reads += usize::from(block.read_for_askers(cx, env));
+            }
+            is_sending |= cx.now - block.used_at() < FLOWING;
+        }
+        reads > 0 || is_sending
+    }
+
+    fn ask_for_proofs(&mut self, cx: &mut Cx, env: &Env) {
+        let expired = self.waiting.expire(cx.now, |_| false);
+        cx.counters.dropped.add(Dropped::UncheckablePiece, expired);
+        let rtt = |peer| env.peers.links.get(peer).and_then(|link| link.recent_rtt());
+        let patience = |peer| PROOF_PATIENCE + rtt(peer).unwrap_or_default();
+        for (peer, alias, group) in self.waiting.overdue_proofs(cx.now, patience) {
+            if let Some(block) =
+                self.memory.by_alias(alias).filter(|block| block.fetcher().is_some())
+            {
+                cx.send(peer, Message::NeedProof(block.id(), group));
+            }
+        }
+    }
+
+    pub fn check_invariants(&self, catalog: &Catalog, env: &Env) {
+        self.memory.check_invariants();
+        self.waiting.check_invariants();
+        for block in self.memory.iter() {
+            assert_eq!(catalog.get(block.id()).map(|record| record.alias), Some(block.alias()));
+            block.check_invariants(env);
+        }
+    }
+}
+
+/// Gives a piece to its block, and says whether it was, or may yet be, of use.
+fn accept(
+    cx: &mut Cx,
+    block: &mut Block,
+    waiting: &mut Waiting,
+    peer: PeerId,
+    piece: Piece,
+    env: &Env,
+) -> bool {
+    let is_needed = block.fetcher().is_some();
+    match (block.accept(cx, peer, &piece, env), piece.id) {
+        (Err(offence), _) => {
+            cx.raise(Signal::Offence(peer, offence));
+            return false;
+        }
+        (Ok(Checked::Held), _) => return false,
+        (Ok(Checked::Uncheckable), id) => {
+            let group = block.held().group_of(id).expect("an uncheckable chunk has a group");
+            waiting.add(cx.now, Awaited::Proof(block.alias(), group as u16), peer, piece);
+        }
+        (Ok(Checked::New), PieceId::Proof(group)) => {
+            for (sender, chunk) in waiting.release(Awaited::Proof(block.alias(), group)) {
+                accept(cx, block, waiting, sender, chunk, env);
+            }
+        }
+        (Ok(Checked::New), PieceId::Chunk(_)) => {}
+    }
+    is_needed
+}

@@ -1,0 +1,478 @@
+//! The first hop: the proposer sends each piece once, to an entry of its lane.
+//!
+//! Lanes are fed side by side, each in proportion to its live uplink, and in order of index, so that
+//! the block's own bytes go out before any parity. Each burst goes to whichever contact is the best
+//! entry at that moment. A lost piece goes back to the front of its lane, for any entry to take.
+
+mod entries;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::Layout;
+use tracing::debug;
+
+use self::entries::{Entries, Testimony};
+use super::env::Env;
+use super::feeds::Pick;
+use crate::bucket::Bucket;
+use crate::cx::Cx;
+use crate::overlay::{Contacts, CostModel};
+use crate::peers::Peers;
+use crate::signal::{Service, Signal};
+use crate::tunable::{millis, tunable};
+use crate::wire::{Hop, Message, PieceId};
+use crate::{BlockId, Epoch, Header, Incident, IndexSet, PeerId, Purpose, Time};
+
+tunable! {
+    /// Where uplink is scarce, the first k chunks go out in about this many rounds of the lanes.
+    scarce_rounds = 160.0;
+    /// Where uplink is plentiful, they go in this many. Longer bursts cost less CPU at every hop.
+    min_rounds = 32.0;
+    /// An entry is taken to have at least this share of its fair load as a provider. A member that
+    /// everybody avoids looks idle, which is no reason to choose it.
+    usual_load = 0.7;
+    /// What it costs to give one entry the whole of a lane. It might be withholding.
+    concentration_ms = 100.0;
+    /// An entry that loses this much more than the others do is used only if they are busy.
+    excess_loss = 0.2;
+    /// Once a liar has been found, an entry that nobody vouches for gets this share of k in a trial.
+    trial_share = 0.03;
+    /// Seeds go no faster than this many times the mean uplink. The swarm could not spread them.
+    max_pace = 1.2;
+    /// Beyond `ENOUGH` chunks, seeds wait until witnesses have had this long to speak. Otherwise a
+    /// fast proposer could spend its whole allowance on liars.
+    witness_ms = 600.0;
+}
+
+/// The longest burst to one entry. It leaves in one system call.
+const MAX_BURST: u32 = 12;
+/// A group of up to this many chunks goes whole to one entry, or they would mostly wait for its proof.
+const SMALL_GROUP: u32 = 4;
+/// With this many times k chunks placed, stragglers on the way hold nobody up.
+const ENOUGH: f64 = 1.2;
+/// How often a lane's witnesses may be asked: a usual round trip, and a copy.
+const INQUIRY_GAP: Duration = Duration::from_millis(200);
+/// A trial lasts for two inquiries.
+const TRIAL: Duration = Duration::from_millis(400);
+/// A lane with no entry has the time of a far handshake to find one. Then anybody gets its chunks.
+const ORPHAN_AFTER: Duration = Duration::from_millis(500);
+/// If no entry is ready, the seeder looks again after this long, which is under half of its queue.
+const RETRY: Duration = Duration::from_millis(5);
+
+pub(super) struct Seeder {
+    tuning: Tuning,
+    block: BlockId,
+    layout: Layout,
+    epoch: Arc<Epoch>,
+    started_at: Time,
+    lanes: Vec<Lane>,
+    entries: Entries,
+    burst_chunks: u32,
+    burst: Option<Burst>,
+    pace: Bucket,
+    /// Proofs for entries that got chunks of a group, and not its proof from their lane-mate.
+    owed_proofs: VecDeque<(PeerId, u16)>,
+    blocked_until: Time,
+    is_stopped: bool,
+}
+
+#[derive(Default)]
+struct Lane {
+    queue: VecDeque<PieceId>,
+    lost: VecDeque<PieceId>,
+    /// Chunks sent, less those that came back.
+    sent: u32,
+    /// When its witnesses were last asked.
+    inquired_at: Option<Time>,
+    /// Whether one of its entries has been found to withhold.
+    has_liar: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Burst {
+    lane: usize,
+    entry: PeerId,
+    chunks_left: u32,
+}
+
+/// How far an entry is relied on. Among those that are ready, the best tier is used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    Good,
+    /// It may be dead, or it loses seeds, or the witnesses have not vouched for it.
+    Doubtful,
+    /// It has failed this node lately, or is outside the core and cannot reach all of its lane.
+    Poor,
+    /// The witnesses say that it withholds. The lane rather waits than use it.
+    Accused,
+}
+
+impl Seeder {
+    pub fn new(now: Time, header: &Header, contacts: &Contacts, tuning: Tuning) -> Self {
+        let layout = header.commitment.layout();
+        let mut lanes: Vec<_> = (0..contacts.lane_count()).map(|_| Lane::default()).collect();
+        for group in 0..layout.groups() {
+            let queue = &mut lanes[contacts.epoch().lanes().lane_of_group(group)].queue;
+            queue.push_back(PieceId::Proof(group as u16));
+            queue.extend(layout.chunks_of(group).map(|index| PieceId::Chunk(index as u16)));
+        }
+        let least = if layout.group_size() <= SMALL_GROUP { layout.group_size() } else { 1 };
+        let rounds = (tuning.scarce_rounds * contacts.cost().scarcity()).max(tuning.min_rounds);
+        Self {
+            tuning,
+            block: header.id(),
+            layout,
+            epoch: contacts.epoch().clone(),
+            started_at: now,
+            burst_chunks: layout
+                .k()
+                .div_ceil(lanes.len() as u32 * rounds as u32)
+                .clamp(least, MAX_BURST),
+            lanes,
+            entries: Entries::default(),
+            burst: None,
+            pace: Bucket::new(tuning.max_pace * contacts.cost().mean_uplink, 4 * RETRY),
+            owed_proofs: VecDeque::new(),
+            blocked_until: now,
+            is_stopped: false,
+        }
+    }
+
+    /// Whether there are pieces still to be placed.
+    pub fn has_work(&self) -> bool {
+        !self.is_stopped
+            && (!self.owed_proofs.is_empty() || self.lanes.iter().any(|lane| !lane.is_empty()))
+    }
+
+    /// The block has spread, and needs no more seeds.
+    pub fn stop(&mut self) {
+        self.is_stopped = true;
+    }
+
+    fn held_until(&self) -> Time {
+        let has_enough = f64::from(self.entries.placed()) >= ENOUGH * f64::from(self.layout.k());
+        if has_enough { self.started_at + millis(self.tuning.witness_ms) } else { Time::ZERO }
+    }
+
+    /// When there may next be a piece to send.
+    pub fn deadline(&self) -> Time {
+        if self.has_work() {
+            self.blocked_until.max(self.pace.free_at()).max(self.held_until())
+        } else {
+            Time::NEVER
+        }
+    }
+
+    /// The next piece to send.
+    pub fn next(&mut self, now: Time, env: &Env) -> Option<Pick> {
+        if now < self.deadline() {
+            return None;
+        }
+        let links = &env.peers.links;
+        while let Some((peer, group)) = self.owed_proofs.pop_front() {
+            if links.is_live(peer) {
+                return Some(Pick {
+                    peer,
+                    id: PieceId::Proof(group),
+                    hop: Hop::Seed,
+                    purpose: Purpose::Resend,
+                });
+            }
+        }
+        let contacts = env.overlays.of(&self.epoch).contacts();
+        let unfinished = self.burst.take().filter(|burst| {
+            burst.chunks_left > 0
+                && !self.lanes[burst.lane].is_empty()
+                && self.is_usable(burst.entry, env.peers)
+        });
+        let Some(mut burst) = unfinished.or_else(|| self.choose(now, contacts, env.peers)) else {
+            self.blocked_until = now + RETRY;
+            return None;
+        };
+        let pick = self.take(now, &mut burst, contacts, env.peers);
+        self.burst = Some(burst);
+        Some(pick)
+    }
+
+    /// The next piece of a burst.
+    fn take(&mut self, now: Time, burst: &mut Burst, contacts: &Contacts, peers: &Peers) -> Pick {
+        let peer = burst.entry;
+        let lane = &self.lanes[burst.lane];
+        let purpose = if lane.lost.is_empty() { Purpose::Seed } else { Purpose::Resend };
+        let mut id = *lane.lost.front().or(lane.queue.front()).expect("a burst's lane has pieces");
+        let group = self.group_of(id);
+        if matches!(id, PieceId::Chunk(_)) && !self.will_have_proof(burst, group, contacts, peers) {
+            id = PieceId::Proof(group as u16);
+            burst.chunks_left = burst.chunks_left.max(self.layout.group_size() / 4);
+        } else {
+            let lane = &mut self.lanes[burst.lane];
+            lane.lost.pop_front().or_else(|| lane.queue.pop_front());
+        }
+        match id {
+            PieceId::Proof(group) => self.entries.give_proof(peer, group),
+            PieceId::Chunk(index) => {
+                self.entries.give_chunk(now, peer, index);
+                self.pace.spend(now, self.layout.chunk_bytes());
+                self.lanes[burst.lane].sent += 1;
+                burst.chunks_left -= 1;
+            }
+        }
+        Pick { peer, id, hop: Hop::Seed, purpose }
+    }
+
+    /// Whether an entry has a group's proof, or can count on a lane-mate for it. In a lane with a
+    /// liar it cannot: by the time that it asked, the allowance could be gone.
+    fn will_have_proof(
+        &self,
+        burst: &Burst,
+        group: u32,
+        contacts: &Contacts,
+        peers: &Peers,
+    ) -> bool {
+        let will_copy = |mate| {
+            self.entries.has_proof(mate, group)
+                && self.entries.testimony(mate) != Testimony::Accused
+        };
+        self.entries.has_proof(burst.entry, group)
+            || (!self.lanes[burst.lane].has_liar
+                && contacts.live(burst.lane, &peers.links).any(will_copy))
+    }
+
+    fn group_of(&self, id: PieceId) -> u32 {
+        match id {
+            PieceId::Proof(group) => group.into(),
+            PieceId::Chunk(index) => self.layout.group_of(index.into()),
+        }
+    }
+
+    fn is_usable(&self, peer: PeerId, peers: &Peers) -> bool {
+        peers.links.is_live(peer) && !self.entries.has_refused(peer)
+    }
+
+    fn is_ready(&self, now: Time, peer: PeerId, peers: &Peers) -> bool {
+        let ready_at = peers.links.get(peer).and_then(|link| link.ready_at());
+        ready_at.is_some_and(|at| at <= now)
+            && peers.links.answers(peer)
+            && self.is_usable(peer, peers)
+    }
+
+    /// The next burst: for the lane that is furthest behind its share and has an entry ready.
+    fn choose(&self, now: Time, contacts: &Contacts, peers: &Peers) -> Option<Burst> {
+        let fed = |lane: usize| {
+            f64::from(2 * self.lanes[lane].sent + self.burst_chunks) / contacts.share(lane)
+        };
+        let mut lanes: Vec<_> =
+            (0..self.lanes.len()).filter(|&at| !self.lanes[at].is_empty()).collect();
+        lanes.sort_by(|&a, &b| fed(a).total_cmp(&fed(b)));
+        let burst = lanes.iter().find_map(|&lane| {
+            let entry = self.best_entry(now, lane, contacts, peers)?;
+            Some(Burst { lane, entry, chunks_left: self.burst_chunks })
+        });
+        burst.or_else(|| {
+            // What is left belongs to dead lanes. Any contact may take it, for the others to fetch.
+            let is_dead =
+                |&lane: &usize| !contacts.of_lane(lane).any(|peer| self.is_usable(peer, peers));
+            if now - self.started_at < ORPHAN_AFTER || !lanes.iter().all(is_dead) {
+                return None;
+            }
+            let ready =
+                contacts.all_live(&peers.links).filter(|&peer| self.is_ready(now, peer, peers));
+            let entry = ready.min_by_key(|&peer| self.entries.count(peer))?;
+            Some(Burst { lane: *lanes.first()?, entry, chunks_left: self.layout.group_size() })
+        })
+    }
+
+    fn best_entry(
+        &self,
+        now: Time,
+        lane: usize,
+        contacts: &Contacts,
+        peers: &Peers,
+    ) -> Option<PeerId> {
+        let tiers: Vec<_> = (contacts.of_lane(lane))
+            .filter(|&peer| self.is_usable(peer, peers) && peers.links.answers(peer))
+            .map(|peer| (self.tier(now, peer, lane, contacts, peers), peer))
+            .collect();
+        let has_hope = tiers.iter().any(|&(tier, _)| tier < Tier::Accused);
+        (tiers.into_iter())
+            .filter(|&(tier, _)| tier < Tier::Accused || !has_hope)
+            .filter(|&(_, peer)| self.is_ready(now, peer, peers) && !self.is_on_trial(now, peer))
+            .map(|(tier, peer)| (tier, self.cost_ms(peer, lane, contacts, peers), peer))
+            .min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))
+            .map(|(.., peer)| peer)
+    }
+
+    fn tier(
+        &self,
+        now: Time,
+        peer: PeerId,
+        lane: usize,
+        contacts: &Contacts,
+        peers: &Peers,
+    ) -> Tier {
+        let testimony = self.entries.testimony(peer);
+        if testimony == Testimony::Accused {
+            Tier::Accused
+        } else if peers.scores.is_avoided(now, peer) || !contacts.is_core(peer) {
+            Tier::Poor
+        } else if peers.links.get(peer).is_some_and(|link| link.unanswered_probes() > 0)
+            || self.entries.excess_loss(peer) > self.tuning.excess_loss
+            || (testimony == Testimony::Unknown && self.lanes[lane].inquired_at.is_some())
+        {
+            Tier::Doubtful
+        } else {
+            Tier::Good
+        }
+    }
+
+    /// The delay that one more burst through this entry would add.
+    fn cost_ms(&self, peer: PeerId, lane: usize, contacts: &Contacts, peers: &Peers) -> f64 {
+        let usual = contacts.cost();
+        let cost = CostModel { pace: peers.capacity.uplink().min(usual.mean_uplink), ..*usual };
+        let given = f64::from(self.entries.count(peer) + self.burst_chunks);
+        let part = (given / f64::from(self.lanes[lane].sent + self.burst_chunks)).min(1.0);
+        let copied = part * (contacts.live_members(lane) - 1.0).max(0.0) * contacts.share(lane);
+        let relayed = (f64::from(contacts.subscribers(peer)) * contacts.share(lane))
+            .max(self.tuning.usual_load * contacts.uplink(peer) / cost.mean_uplink);
+        contacts.one_way_ms(peer, &peers.links)
+            + cost.load_ms(relayed + copied, contacts.uplink(peer))
+            + self.tuning.concentration_ms * part
+    }
+
+    /// Whether an entry must wait to be vouched for. The ones that are tried after a liar may lie
+    /// too, and a fast proposer would spend the rest of its allowance before it heard of that.
+    fn is_on_trial(&self, now: Time, peer: PeerId) -> bool {
+        let most = (self.tuning.trial_share * f64::from(self.layout.k())) as u32;
+        self.lanes.iter().any(|lane| lane.has_liar)
+            && self.entries.testimony(peer) != Testimony::Vouched
+            && self.entries.count_since(peer, now.before(TRIAL)) >= most.max(MAX_BURST)
+    }
+
+    fn lane_of(&mut self, id: PieceId) -> &mut Lane {
+        let lane = self.epoch.lanes().lane_of_group(self.group_of(id));
+        &mut self.lanes[lane]
+    }
+
+    /// Puts a piece that did not arrive back at the front of its lane.
+    pub fn on_lost(&mut self, peer: PeerId, id: PieceId) {
+        match id {
+            PieceId::Proof(_) => {
+                let lane = self.lane_of(id);
+                if !lane.lost.contains(&id) {
+                    lane.lost.push_front(id);
+                }
+            }
+            PieceId::Chunk(index) if self.entries.on_lost(peer, index) => {
+                self.take_back(index, true)
+            }
+            PieceId::Chunk(_) => {}
+        }
+    }
+
+    fn take_back(&mut self, index: u16, is_urgent: bool) {
+        let id = PieceId::Chunk(index);
+        let lane = self.lane_of(id);
+        lane.sent -= 1;
+        if is_urgent { &mut lane.lost } else { &mut lane.queue }.push_back(id);
+    }
+
+    /// An entry cannot accept the header, so it gets no more, and its chunks go to others.
+    pub fn on_refuse(&mut self, cx: &mut Cx, peer: PeerId) {
+        let chunks = self.entries.on_refuse(peer);
+        if !chunks.is_empty() {
+            debug!(block = ?self.block, ?peer, chunks = chunks.len(), "an entry refused the block");
+            cx.count(Incident::EntryAbandoned);
+            cx.raise(Signal::Service(peer, Service::Late));
+        }
+        for index in chunks {
+            self.take_back(index, true);
+        }
+    }
+
+    /// Owes an entry a group's proof, once, if it was given chunks of that group.
+    pub fn on_need_proof(&mut self, peer: PeerId, group: u16) {
+        let chunks = self.layout.chunks_of(group.into());
+        if self.entries.has_chunk_in(peer, chunks) && !self.entries.has_proof(peer, group.into()) {
+            self.entries.give_proof(peer, group);
+            self.owed_proofs.push_back((peer, group));
+            self.blocked_until = Time::ZERO;
+        }
+    }
+
+    /// A contact has said which chunks it holds, as a complaint or because it was asked. What was
+    /// withheld goes to the back of its lane: new chunks are as good, and the accusation may be false.
+    pub fn on_holding(&mut self, cx: &mut Cx, peer: PeerId, held: &IndexSet, env: &Env) {
+        let contacts = env.overlays.of(&self.epoch).contacts();
+        let lane = self
+            .epoch
+            .lanes()
+            .lane_of(peer)
+            .filter(|_| contacts.contains(peer) && !self.is_stopped);
+        let Some(lane) = lane else { return };
+        let withheld =
+            self.entries.hear(cx.now, (peer, held), self.layout, self.epoch.lanes(), env.peers);
+        self.lanes[lane].has_liar |=
+            contacts.of_lane(lane).any(|entry| self.entries.is_convicted(entry));
+        if withheld.is_empty() {
+            return;
+        }
+        debug!(block = ?self.block, lane, chunks = withheld.len(), "an entry is accused");
+        cx.count(Incident::EntryAbandoned);
+        for index in withheld {
+            self.take_back(index, false);
+        }
+        self.inquire(cx, lane, contacts, env.peers);
+    }
+
+    /// Asks a lane's witnesses what they hold.
+    fn inquire(&mut self, cx: &mut Cx, lane: usize, contacts: &Contacts, peers: &Peers) {
+        if self.lanes[lane].inquired_at.is_none_or(|at| cx.now - at >= INQUIRY_GAP) {
+            self.lanes[lane].inquired_at = Some(cx.now);
+            for witness in contacts.live(lane, &peers.links) {
+                cx.send(witness, Message::Query(self.block));
+            }
+        }
+    }
+
+    /// Asks the witnesses that a decision waits for, and has a lane without entries given one.
+    pub fn tick(&mut self, cx: &mut Cx, env: &Env) {
+        if !self.has_work() {
+            return;
+        }
+        let contacts = env.overlays.of(&self.epoch).contacts();
+        let hold_left = self.held_until() - cx.now;
+        let is_hold_ending = !hold_left.is_zero() && hold_left < INQUIRY_GAP;
+        for lane in 0..self.lanes.len() {
+            if is_hold_ending || contacts.of_lane(lane).any(|entry| self.is_on_trial(cx.now, entry))
+            {
+                self.inquire(cx, lane, contacts, env.peers);
+            }
+            let is_unfit = |&peer: &PeerId| {
+                self.entries.has_refused(peer) || self.entries.testimony(peer) == Testimony::Accused
+            };
+            let count = 1 + contacts.of_lane(lane).filter(is_unfit).count();
+            cx.raise(Signal::NeedContacts { epoch: self.epoch.first_slot(), lane, count });
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        self.entries.check_invariants();
+        let is_chunk = |id: &&PieceId| matches!(id, PieceId::Chunk(_));
+        let chunks = |lane: &Lane| {
+            lane.sent + lane.queue.iter().chain(&lane.lost).filter(is_chunk).count() as u32
+        };
+        assert_eq!(
+            self.lanes.iter().map(chunks).sum::<u32>(),
+            self.layout.n(),
+            "a chunk has vanished"
+        );
+    }
+}
+
+impl Lane {
+    fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.lost.is_empty()
+    }
+}

@@ -1,0 +1,235 @@
+//! The checked pieces of one block that are in memory. Nothing else is ever sent or saved.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use swell_codec::{Chunk, Commitment, Encoded, Evidence, Layout, Pieces, Proof};
+
+use crate::wire::{Message, PieceId};
+use crate::{Answer, BlockId, IndexSet, Offence, ToSave};
+
+pub(super) struct Verified {
+    commitment: Commitment,
+    content: Content,
+    proofs: IndexSet,
+    chunks: IndexSet,
+    count: u32,
+    evidence: Option<Arc<Evidence>>,
+}
+
+enum Content {
+    /// Chunks are in order of arrival; `places` gives each index's position among them.
+    Partial {
+        proofs: Vec<Option<Proof>>,
+        chunks: Vec<Chunk>,
+        places: Vec<u16>,
+    },
+    Whole(Arc<Encoded>),
+}
+
+/// What became of a piece that was not corrupt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Checked {
+    New,
+    Held,
+    /// A chunk whose group's proof has not come.
+    Uncheckable,
+}
+
+impl Verified {
+    pub fn new(commitment: Commitment) -> Self {
+        let layout = commitment.layout();
+        let content = Content::Partial {
+            proofs: vec![None; layout.groups() as usize],
+            chunks: Vec::new(),
+            places: vec![0; layout.n() as usize],
+        };
+        Self {
+            commitment,
+            content,
+            proofs: IndexSet::EMPTY,
+            chunks: IndexSet::EMPTY,
+            count: 0,
+            evidence: None,
+        }
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.commitment.layout()
+    }
+
+    pub fn proofs(&self) -> &IndexSet {
+        &self.proofs
+    }
+
+    pub fn chunks(&self) -> &IndexSet {
+        &self.chunks
+    }
+
+    /// How many chunks are held.
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    pub fn bytes(&self) -> u64 {
+        u64::from(self.count) * self.layout().chunk_bytes() as u64
+    }
+
+    /// The group of a piece, if the block has such a piece.
+    pub fn group_of(&self, id: PieceId) -> Option<u32> {
+        let layout = self.layout();
+        match id {
+            PieceId::Proof(group) => Some(group.into()).filter(|&group| group < layout.groups()),
+            PieceId::Chunk(index) => {
+                (u32::from(index) < layout.n()).then(|| layout.group_of(index.into()))
+            }
+        }
+    }
+
+    /// Checks a piece from a peer, and keeps it if it is good. A copy of a held piece is compared
+    /// with it, so that corruption is noticed at any time.
+    pub fn check(&mut self, id: PieceId, bytes: &Bytes) -> Result<Checked, Offence> {
+        let offence = match id {
+            PieceId::Proof(_) => Offence::BadProof,
+            PieceId::Chunk(_) => Offence::BadChunk,
+        };
+        let group = self.group_of(id).ok_or(offence)?;
+        if let Some(held) = self.get(id) {
+            return if held == bytes { Ok(Checked::Held) } else { Err(offence) };
+        }
+        match id {
+            PieceId::Proof(_) => {
+                let proof = self.commitment.check_proof(group, bytes.clone()).or(Err(offence))?;
+                self.add_proof(proof);
+            }
+            PieceId::Chunk(index) => {
+                let Content::Partial { proofs, .. } = &self.content else { return Err(offence) };
+                let Some(proof) = &proofs[group as usize] else { return Ok(Checked::Uncheckable) };
+                let chunk = proof.check_chunk(index.into(), bytes.clone()).or(Err(offence))?;
+                self.add_chunk(chunk);
+            }
+        }
+        Ok(Checked::New)
+    }
+
+    fn add_proof(&mut self, proof: Proof) {
+        if let Content::Partial { proofs, .. } = &mut self.content
+            && self.proofs.insert(proof.group())
+        {
+            let group = proof.group() as usize;
+            proofs[group] = Some(proof);
+        }
+    }
+
+    fn add_chunk(&mut self, chunk: Chunk) {
+        if let Content::Partial { chunks, places, .. } = &mut self.content
+            && self.chunks.insert(chunk.index())
+        {
+            places[chunk.index() as usize] = chunks.len() as u16;
+            chunks.push(chunk);
+            self.count += 1;
+        }
+    }
+
+    /// Adds pieces that were checked elsewhere, such as on their way from the disk.
+    pub fn add(&mut self, pieces: &Pieces) {
+        let root = self.commitment.root();
+        for chunk in pieces.chunks.iter().filter(|chunk| chunk.proof().root() == root) {
+            self.add_proof(chunk.proof().clone());
+            self.add_chunk(chunk.clone());
+        }
+    }
+
+    /// From now on every piece is held.
+    pub fn complete(&mut self, encoded: Arc<Encoded>) {
+        let layout = self.layout();
+        self.content = Content::Whole(encoded);
+        self.proofs = (0..layout.groups()).into();
+        self.chunks = (0..layout.n()).into();
+        self.count = layout.n();
+    }
+
+    /// Keeps the k chunks that showed the block to be invalid, so that others can see it too.
+    pub fn condemn(&mut self, evidence: Arc<Evidence>) {
+        self.add(evidence.pieces());
+        self.evidence = Some(evidence);
+    }
+
+    /// A request for these chunks, and for those of their proofs that are not held.
+    pub fn want(&self, block: BlockId, chunks: IndexSet) -> Message {
+        let groups: IndexSet = chunks.iter().map(|index| self.layout().group_of(index)).collect();
+        Message::Want { block, proofs: groups.without(&self.proofs), chunks }
+    }
+
+    pub fn answer(&self) -> Option<Answer> {
+        match (&self.evidence, &self.content) {
+            (Some(evidence), _) => Some(Answer::Invalid(Some(evidence.clone()))),
+            (None, Content::Whole(encoded)) => Some(Answer::Available(encoded.block())),
+            (None, Content::Partial { .. }) => None,
+        }
+    }
+
+    /// The k chunks from which the verdict can be reached again, if there is a verdict.
+    pub fn verdict_chunks(&self) -> Option<IndexSet> {
+        match (&self.evidence, &self.content) {
+            (Some(evidence), _) => {
+                Some(evidence.pieces().chunks.iter().map(Chunk::index).collect())
+            }
+            (None, Content::Whole(_)) => Some((0..self.layout().k()).into()),
+            (None, Content::Partial { .. }) => None,
+        }
+    }
+
+    /// The bytes of a piece, if it is held.
+    pub fn get(&self, id: PieceId) -> Option<Bytes> {
+        match id {
+            PieceId::Proof(group) if self.proofs.contains(group.into()) => match &self.content {
+                Content::Whole(encoded) => Some(encoded.proof(group.into()).bytes().clone()),
+                Content::Partial { proofs, .. } => {
+                    Some(proofs[usize::from(group)].as_ref()?.bytes().clone())
+                }
+            },
+            PieceId::Chunk(index) if self.chunks.contains(index.into()) => {
+                Some(match &self.content {
+                    Content::Whole(encoded) => encoded.chunk_bytes(index.into()),
+                    Content::Partial { chunks, places, .. } => {
+                        chunks[usize::from(places[usize::from(index)])].bytes().clone()
+                    }
+                })
+            }
+            _ => None,
+        }
+    }
+
+    /// Every chunk that is held, with its proof.
+    pub fn pieces(&self) -> Pieces {
+        self.chunks.iter().map(|index| self.chunk(index)).collect()
+    }
+
+    /// These chunks, which must be held, in the form in which the disk takes them.
+    pub fn to_save(&self, indexes: IndexSet) -> ToSave {
+        match &self.content {
+            Content::Whole(encoded) => ToSave::FromBlock(encoded.clone(), indexes),
+            Content::Partial { .. } => {
+                ToSave::Pieces(indexes.iter().map(|index| self.chunk(index)).collect())
+            }
+        }
+    }
+
+    fn chunk(&self, index: u32) -> Chunk {
+        assert!(self.chunks.contains(index), "a chunk that is not held");
+        match &self.content {
+            Content::Whole(encoded) => encoded.chunk(index),
+            Content::Partial { chunks, places, .. } => {
+                chunks[usize::from(places[index as usize])].clone()
+            }
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.count, self.chunks.len());
+        assert!(
+            self.chunks.end() <= self.layout().n() && self.proofs.end() <= self.layout().groups()
+        );
+    }
+}

@@ -1,0 +1,120 @@
+//! Pieces that overtook the header or the proof that they are checked against.
+//!
+//! They have been acknowledged, so they must not be dropped lightly. When there is no room, the
+//! packet is not acknowledged in the first place, and its sender will send it again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swell_codec::PACKET_CHUNK_BYTES;
+
+use crate::wire::Piece;
+use crate::{PeerId, Time};
+
+/// One peer may have this much waiting: a round trip's worth of a fast lane.
+const PEER_BYTES: usize = 512 << 10;
+/// Once all peers together have this much, the waiting room is crowded.
+const CROWDED_BYTES: usize = 4 << 20;
+/// In a crowded room each peer may still have half a group, so that no peer can take another's room.
+const CROWDED_PEER_BYTES: usize = 24 << 10;
+/// An honest sender supplies what is missing within a few round trips.
+const EXPIRY: Duration = Duration::from_secs(2);
+
+/// What a piece waits for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Awaited {
+    /// The `Announce` that gives this peer's alias its meaning.
+    Header(PeerId, u16),
+    /// The proof of a group of the block with this alias of ours.
+    Proof(u16, u16),
+}
+
+struct Queue {
+    pieces: Vec<(PeerId, Piece)>,
+    since: Time,
+    asked_at: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Waiting {
+    queues: BTreeMap<Awaited, Queue>,
+    bytes: usize,
+    peer_bytes: BTreeMap<PeerId, usize>,
+}
+
+/// A short piece still pins a whole receive buffer.
+fn weight(piece: &Piece) -> usize {
+    piece.bytes.len().max(PACKET_CHUNK_BYTES)
+}
+
+impl Waiting {
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn has_room(&self, peer: PeerId) -> bool {
+        let limit = if self.bytes < CROWDED_BYTES { PEER_BYTES } else { CROWDED_PEER_BYTES };
+        self.peer_bytes.get(&peer).is_none_or(|&bytes| bytes < limit)
+    }
+
+    pub fn add(&mut self, now: Time, awaited: Awaited, peer: PeerId, piece: Piece) {
+        self.bytes += weight(&piece);
+        *self.peer_bytes.entry(peer).or_default() += weight(&piece);
+        let queue = Queue { pieces: Vec::new(), since: now, asked_at: now };
+        self.queues.entry(awaited).or_insert(queue).pieces.push((peer, piece));
+    }
+
+    /// Takes out the pieces that waited for this.
+    pub fn release(&mut self, awaited: Awaited) -> Vec<(PeerId, Piece)> {
+        let pieces = self.queues.remove(&awaited).map(|queue| queue.pieces).unwrap_or_default();
+        for (peer, piece) in &pieces {
+            self.bytes -= weight(piece);
+            let left = self.peer_bytes.remove(peer).map_or(0, |bytes| bytes - weight(piece));
+            if left > 0 {
+                self.peer_bytes.insert(*peer, left);
+            }
+        }
+        pieces
+    }
+
+    /// Lets go of the chunks of a block that has its verdict.
+    pub fn discard(&mut self, alias: u16) {
+        let queues = self.queues.range(Awaited::Proof(alias, 0)..=Awaited::Proof(alias, u16::MAX));
+        for awaited in queues.map(|(awaited, _)| *awaited).collect::<Vec<_>>() {
+            self.release(awaited);
+        }
+    }
+
+    /// Drops what has waited too long or `is_void`, and returns how many pieces that was.
+    pub fn expire(&mut self, now: Time, is_void: impl Fn(Awaited) -> bool) -> usize {
+        let old = self.queues.iter().filter(|(key, q)| now - q.since > EXPIRY || is_void(**key));
+        let old: Vec<Awaited> = old.map(|(awaited, _)| *awaited).collect();
+        old.into_iter().map(|awaited| self.release(awaited).len()).sum()
+    }
+
+    /// The proofs that are overdue, as (sender of a chunk, our alias, group). Each is given again
+    /// after the same `patience`.
+    pub fn overdue_proofs(
+        &mut self,
+        now: Time,
+        patience: impl Fn(PeerId) -> Duration,
+    ) -> Vec<(PeerId, u16, u16)> {
+        let overdue = self.queues.iter_mut().filter_map(|(awaited, queue)| {
+            let (&Awaited::Proof(alias, group), &(peer, _)) = (awaited, queue.pieces.last()?)
+            else {
+                return None;
+            };
+            (now - queue.asked_at > patience(peer)).then(|| {
+                queue.asked_at = now;
+                (peer, alias, group)
+            })
+        });
+        overdue.collect()
+    }
+
+    pub fn check_invariants(&self) {
+        let pieces = self.queues.values().flat_map(|queue| &queue.pieces);
+        assert_eq!(self.bytes, pieces.map(|(_, piece)| weight(piece)).sum::<usize>());
+        assert_eq!(self.bytes, self.peer_bytes.values().sum::<usize>());
+    }
+}

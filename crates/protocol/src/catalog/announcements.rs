@@ -1,0 +1,148 @@
+//! What each peer's aliases mean, and the headers that came before this node could judge them.
+//!
+//! A chain tells its nodes of a slot or a proposer at slightly different times. So a header that is
+//! early is held and tried again, and its pieces wait. If it is still early after a short time its
+//! sender is told, so that a proposer does not spend its seeds on a node that lags.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::{Catalog, Refusal};
+use crate::cx::Cx;
+use crate::signal::{Alias, Signal};
+use crate::wire::Message;
+use crate::{Dropped, Header, IndexSet, Offence, PeerId, Time};
+
+/// An early header is refused after this long: about as far as a chain's nodes are apart in time.
+const PATIENCE: Duration = Duration::from_millis(150);
+/// It is tried again for this long, after which its block has stopped flowing.
+const HOLD: Duration = Duration::from_secs(4);
+/// The most early headers of one peer. A further one pushes out that peer's oldest.
+const MAX_HELD: usize = 4;
+
+/// What an alias on a peer's piece stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Meaning {
+    /// The block with this alias of ours.
+    Block(Alias),
+    /// A block whose header was refused.
+    Refused,
+    /// A block whose header has not come, or has not been judged.
+    Unknown,
+}
+
+#[derive(Default)]
+struct Names {
+    /// The peer's aliases, each with ours for the same block. Newest last, and one for each block.
+    aliases: Vec<(Alias, Alias)>,
+    refused: IndexSet,
+    /// The block of which the peer was last told to send no more.
+    stopped: Option<Alias>,
+}
+
+struct Held {
+    alias: Alias,
+    header: Header,
+    since: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Announcements {
+    names: FxHashMap<PeerId, Names>,
+    held: BTreeMap<PeerId, Vec<Held>>,
+}
+
+impl Announcements {
+    pub fn meaning(&self, peer: PeerId, theirs: Alias) -> Meaning {
+        let Some(names) = self.names.get(&peer) else { return Meaning::Unknown };
+        match names.aliases.iter().rev().find(|(alias, _)| *alias == theirs) {
+            Some(&(_, ours)) => Meaning::Block(ours),
+            None if names.refused.contains(theirs.into()) => Meaning::Refused,
+            None => Meaning::Unknown,
+        }
+    }
+
+    /// The announcements that should be tried again.
+    pub fn held(&self) -> impl Iterator<Item = (PeerId, Alias, Header)> {
+        let held = self.held.iter().flat_map(|(&peer, held)| held.iter().map(move |h| (peer, h)));
+        held.map(|(peer, held)| (peer, held.alias, held.header))
+    }
+
+    /// Notes what the catalog made of an announcement, the first time or again. A node that
+    /// `is_behind` has no hope of judging an early header soon, and refuses it at once.
+    pub fn on_judged(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        (theirs, header): (Alias, Header),
+        judged: Result<Alias, Refusal>,
+        is_behind: bool,
+    ) {
+        let names = self.names.entry(peer).or_default();
+        names.aliases.retain(|&(alias, ours)| alias != theirs && Ok(ours) != judged);
+        let held = self.held.entry(peer).or_default();
+        let earlier = held.extract_if(.., |held| held.alias == theirs).next();
+        let since = earlier.filter(|held| held.header == header).map(|held| held.since);
+        if since.is_none() || judged.is_ok() {
+            names.refused.remove(theirs.into());
+        }
+        let since = since.unwrap_or(cx.now);
+        let refusal = match judged {
+            Ok(ours) => {
+                names.aliases.push((theirs, ours));
+                None
+            }
+            Err(Refusal::Forged) => {
+                cx.raise(Signal::Offence(peer, Offence::BadHeader));
+                None
+            }
+            Err(Refusal::Unwanted(reason)) => Some(reason),
+            Err(Refusal::Early(reason)) => {
+                if cx.now - since < HOLD {
+                    held.drain(..(held.len() + 1).saturating_sub(MAX_HELD));
+                    held.push(Held { alias: theirs, header, since });
+                }
+                (is_behind || cx.now - since >= PATIENCE).then_some(reason)
+            }
+        };
+        if held.is_empty() {
+            self.held.remove(&peer);
+        }
+        if let Some(reason) = refusal
+            && names.refused.insert(theirs.into())
+        {
+            cx.count_drop(reason);
+            cx.send(peer, Message::Refuse(header.id()));
+        }
+    }
+
+    /// Tells a peer to stop sending a block that is not in memory, unless it has just been told.
+    pub fn stop(&mut self, cx: &mut Cx, peer: PeerId, ours: Alias, catalog: &Catalog) {
+        cx.count_drop(Dropped::UnwantedPiece);
+        let names = self.names.entry(peer).or_default();
+        if names.stopped.replace(ours) != Some(ours)
+            && let Some(record) = catalog.iter().rev().find(|record| record.alias == ours)
+        {
+            cx.send(peer, Message::Stop(record.header.id()));
+        }
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.names.remove(&peer);
+        self.held.remove(&peer);
+    }
+
+    /// Forgets what peers call the blocks that had these aliases of ours.
+    pub fn prune(&mut self, ours: &IndexSet) {
+        for names in self.names.values_mut() {
+            names.aliases.retain(|&(_, alias)| !ours.contains(alias.into()));
+        }
+    }
+
+    pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {
+        assert!(self.names.keys().chain(self.held.keys()).all(|&peer| is_linked(peer)));
+        assert!(self.held.values().all(|held| (1..=MAX_HELD).contains(&held.len())));
+    }
+}

@@ -1,0 +1,295 @@
+//! Every block of the retained slots whose header this node has checked.
+//!
+//! This part owns the headers, their verdicts, and the evidence of equivocation. A [`Record`] is a
+//! few hundred bytes, and outlives the block's chunks. One that has expired, and has yet to be
+//! deleted, is left out of the lists. It raises [`Signal::Admitted`].
+//!
+//! A header names its signer, so whether it is forged does not depend on the schedule. Honest nodes
+//! can disagree about the schedule for a while, and never about a forgery.
+
+mod announcements;
+mod retention;
+mod sync;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use swell_codec::{Root, Verdict};
+use tracing::debug;
+
+pub(crate) use self::announcements::{Announcements, Meaning};
+pub(crate) use self::retention::Retention;
+pub(crate) use self::sync::Sync;
+use crate::cx::Cx;
+use crate::membership::Membership;
+use crate::peers::Peers;
+use crate::signal::{Alias, Signal};
+use crate::wire::Message;
+use crate::{
+    BlockId, ChainId, Config, Dropped, Event, Header, Incident, IndexSet, Slot, Time, Timing,
+};
+
+/// Two roots prove equivocation. A further one is taken only if a client asks for it.
+const UNASKED_ROOTS: usize = 2;
+/// The most roots of one slot, even if clients ask for more.
+const MAX_ROOTS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    Available,
+    Invalid,
+}
+
+/// Why a header was not admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Refusal {
+    /// The key that it names did not sign it.
+    Forged,
+    /// It may be admitted once this node's chain has told it of a slot, a proposer or an epoch.
+    Early(Dropped),
+    /// It is of no use here.
+    Unwanted(Dropped),
+}
+
+/// Other parts can read a record, and only the catalog changes one.
+pub(crate) struct Record {
+    pub header: Header,
+    /// It repeats only after 65,536 others, long after this record is pruned.
+    pub alias: Alias,
+    /// False if a later epoch gave the slot to another key. The block can still be fetched by root.
+    pub is_scheduled: bool,
+    pub seen_at: Time,
+    pub outcome: Option<Outcome>,
+    pub timing: Timing,
+}
+
+pub(crate) struct Catalog {
+    chain: ChainId,
+    max_block_bytes: u64,
+    records: BTreeMap<BlockId, Record>,
+    /// What this node's key has signed, as far as is known. It includes slots that are not admitted.
+    own: BTreeMap<Slot, Root>,
+    last_alias: Alias,
+    /// Earlier slots have expired.
+    oldest: Slot,
+}
+
+fn first_in(slot: Slot) -> BlockId {
+    BlockId { slot, root: Root::from_bytes([0; 32]) }
+}
+
+/// Questions that other parts ask.
+impl Catalog {
+    pub fn get(&self, id: BlockId) -> Option<&Record> {
+        self.records.get(&id)
+    }
+
+    /// The records that have not expired, oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Record> {
+        self.records.range(first_in(self.oldest)..).map(|(_, record)| record)
+    }
+
+    /// The records of these slots, expired or not.
+    pub fn in_slots(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = &Record> {
+        let from_first = self.records.range(first_in(*slots.start())..).map(|(_, record)| record);
+        from_first.take_while(move |record| record.header.slot <= *slots.end())
+    }
+
+    /// The blocks that a slot's proposer has signed for it.
+    pub fn blocks_of(&self, slot: Slot) -> impl Iterator<Item = &Record> {
+        self.in_slots(slot..=slot).filter(|record| record.is_scheduled)
+    }
+
+    /// The blocks with this root, newest first. There are several if its bytes were published again.
+    pub fn with_root(&self, root: Root) -> impl Iterator<Item = &Record> {
+        self.iter().rev().filter(move |record| record.header.commitment.root() == root)
+    }
+
+    /// The root that this node is known to have signed for a slot.
+    pub fn signed_here(&self, slot: Slot) -> Option<Root> {
+        self.own.get(&slot).copied()
+    }
+}
+
+impl Catalog {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            chain: config.chain,
+            max_block_bytes: config.max_block_bytes,
+            records: BTreeMap::new(),
+            own: BTreeMap::new(),
+            last_alias: 0,
+            oldest: 0,
+        }
+    }
+
+    /// Checks a peer's header, and returns this node's alias for its block. `is_requested` says that
+    /// a client waits for its root. The signature is checked last, since that costs the most.
+    pub fn admit(
+        &mut self,
+        cx: &mut Cx,
+        header: Header,
+        is_requested: bool,
+        peers: &Peers,
+    ) -> Result<Alias, Refusal> {
+        let members = &peers.members;
+        let is_scheduled = members.proposer(header.slot) == Some(header.proposer);
+        if let Some(known) = self.get(header.id()) {
+            if known.header == header {
+                return Ok(known.alias);
+            }
+            // The same bytes under another signature matter only if they make it its slot's block.
+            if known.is_scheduled || !is_scheduled {
+                return self.verify(&header).map(|()| known.alias);
+            }
+        }
+        if header.proposer == members.key() && !self.own.contains_key(&header.slot) {
+            self.verify(&header)?;
+            self.own.insert(header.slot, header.id().root);
+        }
+        self.check_wanted(&header, is_scheduled, is_requested, members)?;
+        self.verify(&header)?;
+        Ok(self.insert(cx, header, is_scheduled, peers))
+    }
+
+    fn verify(&self, header: &Header) -> Result<(), Refusal> {
+        header.is_signed_by(&self.chain, &header.proposer).then_some(()).ok_or(Refusal::Forged)
+    }
+
+    fn check_wanted(
+        &self,
+        header: &Header,
+        is_scheduled: bool,
+        is_requested: bool,
+        members: &Membership,
+    ) -> Result<(), Refusal> {
+        let slot = header.slot;
+        let rivals = self.in_slots(slot..=slot).filter(|r| r.is_scheduled == is_scheduled).count();
+        let is_superseded_request = is_requested && members.was_proposer(slot, header.proposer);
+        if slot < members.oldest_slot() {
+            Err(Refusal::Unwanted(Dropped::StaleHeader))
+        } else if header.commitment.layout().block_bytes() > self.max_block_bytes {
+            Err(Refusal::Unwanted(Dropped::OversizedHeader))
+        } else if slot > *members.live_slots().end() {
+            Err(Refusal::Early(Dropped::FutureHeader))
+        } else if !is_scheduled && !is_superseded_request {
+            Err(Refusal::Early(Dropped::UnscheduledHeader))
+        } else if rivals >= if is_requested { MAX_ROOTS } else { UNASKED_ROOTS } {
+            Err(Refusal::Unwanted(Dropped::ExtraRoot))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Adds a header that this node has just signed.
+    pub fn add_own(&mut self, cx: &mut Cx, header: Header, peers: &Peers) -> &Record {
+        self.own.insert(header.slot, header.id().root);
+        if self.get(header.id()).is_none_or(|known| !known.is_scheduled) {
+            self.insert(cx, header, true, peers);
+        }
+        &self.records[&header.id()]
+    }
+
+    /// Adds a header from the disk, unless its signature fails: peers would ban us for passing it on.
+    pub fn restore(&mut self, now: Time, header: Header, members: &Membership) -> Option<&Record> {
+        self.verify(&header).ok()?;
+        if header.proposer == members.key() {
+            self.own.insert(header.slot, header.id().root);
+        }
+        Some(self.record(now, header, still_stands(&header, members)))
+    }
+
+    fn record(&mut self, now: Time, header: Header, is_scheduled: bool) -> &Record {
+        let record = self.records.entry(header.id()).or_insert_with(|| {
+            self.last_alias = self.last_alias.wrapping_add(1);
+            let alias = self.last_alias;
+            Record {
+                header,
+                alias,
+                is_scheduled,
+                seen_at: now,
+                outcome: None,
+                timing: Timing::default(),
+            }
+        });
+        record.header = header;
+        record.is_scheduled = is_scheduled;
+        record
+    }
+
+    fn insert(&mut self, cx: &mut Cx, header: Header, is_scheduled: bool, peers: &Peers) -> Alias {
+        let rivals: Vec<_> = self.blocks_of(header.slot).map(|record| record.header).collect();
+        let alias = self.record(cx.now, header, is_scheduled).alias;
+        debug!(block = ?header.id(), is_scheduled, "a header is admitted");
+        cx.raise(Signal::Admitted(header.id()));
+        if !is_scheduled {
+            return alias;
+        }
+        cx.report(Event::Announced(Box::new(header), header.proposer));
+        if let [first] = rivals[..]
+            && first.proposer == header.proposer
+        {
+            cx.count(Incident::Equivocation);
+            cx.report(Event::Equivocation(Box::new([first, header])));
+            for peer in peers.links.live() {
+                cx.send(peer, Message::Headers(vec![first, header]));
+            }
+        }
+        alias
+    }
+
+    /// Looks again at whose slot each block has, after an epoch was announced.
+    pub fn reschedule(&mut self, members: &Membership) {
+        for record in self.records.values_mut() {
+            record.is_scheduled = still_stands(&record.header, members);
+        }
+    }
+
+    pub fn on_gathered(&mut self, now: Time, id: BlockId, first_chunk_at: Time) {
+        if let Some(record) = self.records.get_mut(&id).filter(|record| record.outcome.is_none()) {
+            record.timing.first_chunk = first_chunk_at - record.seen_at;
+            record.timing.last_chunk = now - record.seen_at;
+        }
+    }
+
+    /// Notes a verdict, and reports it if it is the first.
+    pub fn on_verdict(&mut self, cx: &mut Cx, id: BlockId, verdict: &Verdict) {
+        let Some(record) = self.records.get_mut(&id).filter(|r| r.outcome.is_none()) else {
+            return;
+        };
+        record.timing.verdict = cx.now - record.seen_at;
+        let (outcome, event) = match verdict {
+            Verdict::Available(_) => (Outcome::Available, Event::Available(id, record.timing)),
+            Verdict::Invalid(_) => (Outcome::Invalid, Event::Invalid(id)),
+        };
+        debug!(block = ?id, ?outcome, timing = ?record.timing, "a block has its verdict");
+        record.outcome = Some(outcome);
+        cx.report(event);
+    }
+
+    /// Lists only the slots from `oldest` on.
+    pub fn expire(&mut self, oldest: Slot) {
+        self.oldest = oldest;
+    }
+
+    /// Forgets the slots before `slot`, and returns the aliases that they had.
+    pub fn prune(&mut self, slot: Slot) -> IndexSet {
+        self.own.retain(|&signed, _| signed >= slot);
+        let old = self.records.extract_if(..first_in(slot), |_, _| true);
+        old.map(|(_, record)| u32::from(record.alias)).collect()
+    }
+
+    pub fn check_invariants(&self) {
+        let mut aliases = IndexSet::default();
+        for (id, record) in &self.records {
+            assert_eq!(*id, record.header.id());
+            assert!(aliases.insert(record.alias.into()), "two blocks share an alias");
+        }
+    }
+}
+
+/// Whether a header that was once admitted is its slot's. A schedule that has forgotten the slot
+/// does not unseat it.
+fn still_stands(header: &Header, members: &Membership) -> bool {
+    members.proposer(header.slot).is_none_or(|proposer| proposer == header.proposer)
+}

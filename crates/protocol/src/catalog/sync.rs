@@ -1,0 +1,175 @@
+//! Comparing lists of slots with peers, to learn of blocks that were missed.
+//!
+//! Every node asks a random peer now and then. A node that has just started asks several, and also
+//! for every header that it signed itself: its disk may have forgotten some. It signs nothing until
+//! they have answered. The answers also show whether this node's slot is far behind its peers'.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+
+use super::Catalog;
+use crate::cx::Cx;
+use crate::peers::Peers;
+use crate::wire::Message;
+use crate::{Config, Header, IndexSet, PeerId, Slot, Time};
+
+/// How often a peer is asked: four times in a slot of 6 s.
+const SYNC_GAP: Duration = Duration::from_millis(1500);
+/// One question covers this many slots, which is over twice what is retained.
+const SPAN: Slot = 256;
+/// A starting node may sign once this many peers that know of blocks have answered, since one may lie.
+const INFORMED_ANSWERS: usize = 3;
+/// It may also sign after this many answers of any kind. Peers that know of no block may have lost
+/// their disks too.
+const ANY_ANSWERS: usize = 16;
+/// After this long it makes do with one answer. With none it signs nothing; nobody would hear it.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A header that reaches anybody reaches everybody within this long.
+const HEADER_TIME: Duration = Duration::from_secs(1);
+/// How many peers' slots are remembered. The node is behind if over three quarters of them are
+/// ahead, which a third of liars bring about in 0.3% of samples.
+const SLOT_SAMPLE: usize = 8;
+
+pub(crate) struct Sync {
+    started_at: Time,
+    /// The peers whose answer is awaited. There is one for each link at most.
+    asked: BTreeSet<PeerId>,
+    /// The peers that have answered since the start, until there are enough.
+    answered: BTreeSet<PeerId>,
+    /// How many of those knew of a block.
+    informed: usize,
+    is_synced: bool,
+    ask_at: Time,
+    /// The current slots of the last peers that answered.
+    peer_slots: VecDeque<(PeerId, Slot)>,
+}
+
+impl Sync {
+    pub fn new(now: Time) -> Self {
+        Self {
+            started_at: now,
+            asked: BTreeSet::new(),
+            answered: BTreeSet::new(),
+            informed: 0,
+            is_synced: false,
+            ask_at: now,
+            peer_slots: VecDeque::new(),
+        }
+    }
+
+    /// Whether enough peers have said what this node signed before it started.
+    pub fn is_synced(&self) -> bool {
+        self.is_synced
+    }
+
+    /// Whether this node may have published within `span` before it started, with its peers yet to
+    /// say so. A chain that tells the slots may not yet have told the true one.
+    pub fn may_have_published(
+        &self,
+        now: Time,
+        span: Duration,
+        config: &Config,
+        peers: &Peers,
+    ) -> bool {
+        let is_settled = self.is_synced && now - self.started_at >= HEADER_TIME;
+        !is_settled && (!config.slots_follow_clock || peers.members.could_have_published(span))
+    }
+
+    /// Whether most peers are in a slot whose blocks this node would not yet take.
+    pub fn is_behind(&self, peers: &Peers) -> bool {
+        let last_live = *peers.members.live_slots().end();
+        let ahead = self.peer_slots.iter().filter(|&&(_, slot)| slot > last_live).count();
+        4 * ahead > 3 * self.peer_slots.len()
+    }
+
+    /// Asks as many peers as are due. A node that has started waits until the network `is_quiet`.
+    pub fn tend(&mut self, cx: &mut Cx, is_quiet: bool, catalog: &Catalog, peers: &Peers) {
+        self.review(cx.now, peers);
+        let count = if self.is_synced {
+            usize::from(is_quiet && cx.now >= self.ask_at)
+        } else if self.answered.len() > self.informed {
+            ANY_ANSWERS - self.answered.len()
+        } else {
+            INFORMED_ANSWERS - self.informed
+        };
+        if count == 0 {
+            return;
+        }
+        let first = peers.members.oldest_slot();
+        let records = catalog.in_slots(first..=first.saturating_add(SPAN - 1));
+        let scheduled = records.filter(|record| record.is_scheduled);
+        let known: IndexSet = scheduled.map(|record| (record.header.slot - first) as u32).collect();
+        let is_new = |peer: &PeerId| !self.asked.contains(peer) && !self.answered.contains(peer);
+        for peer in peers.links.live().filter(is_new).choose_multiple(&mut cx.rng, count) {
+            self.asked.insert(peer);
+            self.ask_at = cx.now + SYNC_GAP;
+            cx.send(peer, Message::Sync { first, known: known.clone(), own: !self.is_synced });
+        }
+    }
+
+    pub fn on_synced(
+        &mut self,
+        now: Time,
+        peer: PeerId,
+        slot: Slot,
+        has_blocks: bool,
+        peers: &Peers,
+    ) {
+        if !self.asked.remove(&peer) {
+            return;
+        }
+        self.peer_slots.retain(|&(other, _)| other != peer);
+        self.peer_slots.truncate(SLOT_SAMPLE - 1);
+        self.peer_slots.push_front((peer, slot));
+        self.answered.insert(peer);
+        self.informed += usize::from(has_blocks);
+        self.review(now, peers);
+    }
+
+    fn review(&mut self, now: Time, peers: &Peers) {
+        let rosters = peers.members.epochs().iter().map(|epoch| epoch.roster().validators().len());
+        let others = rosters.max().unwrap_or(1) - 1;
+        self.is_synced |= self.informed >= INFORMED_ANSWERS
+            || self.answered.len() >= others.min(ANY_ANSWERS)
+            || (now - self.started_at > PATIENCE && !self.answered.is_empty());
+        if self.is_synced {
+            self.answered.clear();
+        }
+    }
+
+    /// A question on a connection that has ended went with it.
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.asked.remove(&peer);
+    }
+
+    /// Answers a peer's [`Message::Sync`].
+    pub fn answer(
+        cx: &mut Cx,
+        peer: PeerId,
+        (first, known, own): (Slot, &IndexSet, bool),
+        catalog: &Catalog,
+        peers: &Peers,
+    ) {
+        let key = peers.members.key_of(peer).filter(|_| own);
+        let is_lacked = |header: &Header| {
+            let offset = header.slot.checked_sub(first).filter(|&offset| offset < SPAN);
+            offset.is_some_and(|offset| !known.contains(offset as u32))
+        };
+        let headers: Vec<Header> = (catalog.in_slots(0..=Slot::MAX))
+            .filter(|r| Some(r.header.proposer) == key || (r.is_scheduled && is_lacked(&r.header)))
+            .map(|record| record.header)
+            .collect();
+        for batch in headers.chunks(Message::MAX_BATCH) {
+            cx.send(peer, Message::Headers(batch.to_vec()));
+        }
+        let has_blocks = catalog.iter().next().is_some();
+        cx.send(peer, Message::Synced { slot: peers.members.slot(), has_blocks });
+    }
+
+    pub fn check_invariants(&self, peers: &Peers) {
+        assert!(self.asked.iter().all(|&peer| peers.links.get(peer).is_some()));
+        assert!(self.answered.len() < ANY_ANSWERS && self.peer_slots.len() <= SLOT_SAMPLE);
+    }
+}

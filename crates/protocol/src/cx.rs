@@ -1,0 +1,69 @@
+//! The context that every part is called with: the time, randomness, and a place for its results.
+
+use std::collections::VecDeque;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::signal::Signal;
+use crate::wire::Message;
+use crate::{Counters, Dropped, Event, Incident, Output, PeerId, Time};
+
+/// It is passed down with each call, and no part stores it.
+pub(crate) struct Cx {
+    pub now: Time,
+    pub rng: ChaCha8Rng,
+    pub counters: Counters,
+    /// The router empties this before it returns to the driver.
+    signals: VecDeque<Signal>,
+    /// The driver empties this after every batch of inputs.
+    outputs: VecDeque<Output>,
+}
+
+impl Cx {
+    pub fn new(now: Time, seed: [u8; 32]) -> Self {
+        Self {
+            now,
+            rng: ChaCha8Rng::from_seed(seed),
+            counters: Counters::default(),
+            signals: VecDeque::new(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Tells another part something.
+    pub fn raise(&mut self, signal: Signal) {
+        self.signals.push_back(signal);
+    }
+
+    /// Sends a control message, if the peer is connected.
+    pub fn send(&mut self, peer: PeerId, message: Message) {
+        self.raise(Signal::Send(peer, message));
+    }
+
+    /// Gives the driver something to do.
+    pub fn output(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    /// Gives the chain news.
+    pub fn report(&mut self, event: Event) {
+        self.output(Output::Event(event));
+    }
+
+    pub fn count_drop(&mut self, kind: Dropped) {
+        self.counters.dropped.add(kind, 1);
+    }
+
+    pub fn count(&mut self, incident: Incident) {
+        self.counters.incidents.add(incident, 1);
+    }
+
+    pub fn next_signal(&mut self) -> Option<Signal> {
+        self.signals.pop_front()
+    }
+
+    pub fn next_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+}

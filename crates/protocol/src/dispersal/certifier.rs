@@ -1,0 +1,185 @@
+//! The proposer's side: asking for the receipts for one block, and making its certificate.
+//!
+//! Over a third of the stake is enough, since that includes one honest validator. But a block with
+//! a single honest holder spreads slowly, so the proposer waits a little for half of the stake.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tracing::debug;
+
+use crate::cx::Cx;
+use crate::overlay::{Contacts, Overlays};
+use crate::peers::Peers;
+use crate::signal::Signal;
+use crate::wire::Message;
+use crate::{Certificate, ChainId, Epoch, Event, Header, IndexSet, Offence, PeerId, PublicKey};
+use crate::{Receipt, Signature, Time};
+
+/// Collectors are asked once half of the contacts have signed, or else when the block is due.
+const DUE: Duration = Duration::from_secs(2);
+/// Twice as many more are asked after each of these, in which a receipt can go twice round the world.
+const RETRY: Duration = Duration::from_millis(750);
+/// After this long, a third of the stake will do. That leaves slack within the promised 5 s.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub(super) struct Certifier {
+    header: Header,
+    started_at: Time,
+    /// Whether the other validators have enough stake for a certificate.
+    is_possible: bool,
+    /// One for each validator at most.
+    receipts: BTreeMap<PublicKey, Signature>,
+    signers: IndexSet,
+    /// The contacts that were asked for their own receipts, and those that were asked to collect.
+    asked: IndexSet,
+    collectors: IndexSet,
+    rounds: u32,
+    round_at: Time,
+    has_spread: bool,
+    certificate: Option<Arc<Certificate>>,
+}
+
+impl Certifier {
+    pub fn new(now: Time, header: Header, peers: &Peers) -> Self {
+        let epoch = peers.members.epoch_of(header.slot).expect("a proposer has an epoch");
+        let me = peers.members.me().expect("a proposer is a validator");
+        Self {
+            header,
+            started_at: now,
+            is_possible: Certificate::is_obtainable(epoch, me),
+            receipts: BTreeMap::new(),
+            signers: IndexSet::default(),
+            asked: IndexSet::default(),
+            collectors: IndexSet::default(),
+            rounds: 0,
+            round_at: now + DUE,
+            has_spread: false,
+            certificate: None,
+        }
+    }
+
+    pub fn age(&self, now: Time) -> Duration {
+        now - self.started_at
+    }
+
+    pub fn is_needed(&self) -> bool {
+        self.certificate.is_none() && self.is_possible
+    }
+
+    /// Reports the certificate, if there is one.
+    pub fn report(&self, cx: &mut Cx) {
+        if let Some(certificate) = &self.certificate {
+            cx.report(Event::Dispersed(certificate.clone()));
+        }
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.asked.remove(peer.0);
+        self.collectors.remove(peer.0);
+    }
+
+    /// Checks the receipts that are new and still of use. An honest collector has checked them too.
+    pub fn on_receipts(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        receipts: Vec<(PublicKey, Signature)>,
+        chain: &ChainId,
+        peers: &Peers,
+    ) {
+        let Some(epoch) = peers.members.epoch_of(self.header.slot) else { return };
+        for (signer, signature) in receipts {
+            let validator = epoch.find(&signer).filter(|_| signer != self.header.proposer);
+            let Some(validator) = validator.filter(|v| !self.signers.contains(v.0)) else {
+                continue;
+            };
+            // After the certificate, only a contact's own receipt is news: it shows the spread.
+            if self.certificate.is_some() && (self.has_spread || validator != peer) {
+                continue;
+            }
+            if !self.receipt(signer, signature).is_valid(chain, &self.header) {
+                return cx.raise(Signal::Offence(peer, Offence::BadReceipt));
+            }
+            self.signers.insert(validator.0);
+            self.receipts.insert(signer, signature);
+        }
+    }
+
+    fn receipt(&self, signer: PublicKey, signature: Signature) -> Receipt {
+        Receipt { signer, chunks: (0..self.header.commitment.layout().k()).into(), signature }
+    }
+
+    /// Acts on the receipts so far. They are weighed afresh each time, since the epoch may change.
+    pub fn review(&mut self, cx: &mut Cx, overlays: &Overlays, peers: &Peers) {
+        let epoch = peers.members.epoch_of(self.header.slot);
+        let is_over = self.certificate.is_some() && self.has_spread;
+        let Some(epoch) = epoch.filter(|_| !is_over) else { return };
+        let contacts = overlays.of(epoch).contacts();
+        let live: Vec<_> = contacts.all_live(&peers.links).collect();
+        let signed = live.iter().filter(|peer| self.signers.contains(peer.0)).count();
+        if !self.has_spread && 3 * signed > 2 * live.len() {
+            self.has_spread = true;
+            cx.raise(Signal::Spread(self.header.id()));
+        }
+        if self.certificate.is_some() || !peers.members.is_my_slot(self.header.slot) {
+            return;
+        }
+        let stake: u128 =
+            self.signers.iter().map(|peer| u128::from(epoch.stake(PeerId(peer)))).sum();
+        let can_wait = signed < live.len() && self.age(cx.now) < PATIENCE;
+        if stake * if can_wait { 2 } else { 3 } > epoch.total_stake() {
+            self.certify(cx, epoch);
+        } else if cx.now >= self.round_at || (self.rounds == 0 && 2 * signed > live.len()) {
+            self.ask(cx, contacts, peers);
+        }
+    }
+
+    fn certify(&mut self, cx: &mut Cx, epoch: &Epoch) {
+        let counted = self.receipts.iter().filter(|(signer, _)| stake_of(epoch, signer) > 0);
+        let receipts: Vec<_> =
+            counted.map(|(&signer, &signature)| self.receipt(signer, signature)).collect();
+        debug!(block = ?self.header.id(), receipts = receipts.len(), "a block is dispersed");
+        self.certificate = Some(Arc::new(Certificate::new(self.header, receipts)));
+        self.report(cx);
+    }
+
+    /// Asks more collectors in each lane that has members out of reach. From the second round on,
+    /// it also asks the contacts themselves, which may have signed while they were not linked.
+    fn ask(&mut self, cx: &mut Cx, contacts: &Contacts, peers: &Peers) {
+        let block = self.header.id();
+        let links = &peers.links;
+        for lane in 0..contacts.lane_count() {
+            let is_out_of_reach = |&peer: &PeerId| {
+                !self.signers.contains(peer.0)
+                    && !links.is_live(peer)
+                    && Some(peer) != peers.members.me()
+            };
+            let is_short = contacts.epoch().lanes().members(lane).iter().any(is_out_of_reach);
+            let fresh = contacts.live(lane, links).filter(|peer| !self.collectors.contains(peer.0));
+            let count = if is_short { 1 << self.rounds.min(4) } else { 0 };
+            for peer in fresh.choose_multiple(&mut cx.rng, count) {
+                self.collectors.insert(peer.0);
+                self.asked.insert(peer.0);
+                cx.send(peer, Message::WantReceipts { block, lane: true });
+            }
+            if is_short && self.rounds > 0 {
+                let epoch = contacts.epoch().first_slot();
+                cx.raise(Signal::NeedContacts { epoch, lane, count: 2 * count });
+            }
+        }
+        for peer in links.live().filter(|_| self.rounds > 0) {
+            if !self.signers.contains(peer.0) && self.asked.insert(peer.0) {
+                cx.send(peer, Message::WantReceipts { block, lane: false });
+            }
+        }
+        self.rounds += 1;
+        self.round_at = cx.now + RETRY;
+    }
+}
+
+fn stake_of(epoch: &Epoch, key: &PublicKey) -> u64 {
+    epoch.find(key).map_or(0, |peer| epoch.stake(peer))
+}

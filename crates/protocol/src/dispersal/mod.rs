@@ -1,0 +1,196 @@
+//! Gathering the receipts that show that a block no longer needs its proposer.
+//!
+//! A validator that has synced the first k chunks signs for them. If it is linked to the proposer
+//! it sends that receipt at once. In a large network most are not, so the proposer asks a few
+//! contacts in each lane to be *collectors*: they ask their lane-mates, and pass the receipts on.
+//!
+//! This part owns the receipts of this node's own blocks ([`certifier`]), and others' requests for
+//! receipts. It reports [`Event::Dispersed`](crate::Event::Dispersed), and raises
+//! [`Signal::Spread`]. It has one entry for each block of the catalog at most.
+
+mod certifier;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use self::certifier::Certifier;
+use crate::catalog::Record;
+use crate::custody::Custody;
+use crate::cx::Cx;
+use crate::overlay::Overlays;
+use crate::peers::Peers;
+use crate::signal::Signal;
+use crate::wire::Message;
+use crate::{
+    BlockId, Config, Header, IndexSet, Offence, PeerId, PublicKey, Receipt, Signature, Time,
+};
+
+/// Receipts are sought, and requests for them stand, for five of the proposer's upload windows.
+const LIFETIME: Duration = Duration::from_secs(30);
+
+/// Others' interest in the receipts for one block.
+struct Requests {
+    header: Header,
+    since: Time,
+    /// The peers that wait for this node's own receipt.
+    waiting: IndexSet,
+    /// The lane-mates that this node, as a collector, has asked and not heard from.
+    awaited: IndexSet,
+    is_collecting: bool,
+    /// Their receipts, until the next round passes them on.
+    collected: Vec<(PublicKey, Signature)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Dispersal {
+    own: BTreeMap<BlockId, Certifier>,
+    requests: BTreeMap<BlockId, Requests>,
+}
+
+impl Dispersal {
+    /// Whether one of this node's blocks could be lost if it stopped now, and saved if it stayed.
+    pub fn is_needed(&self) -> bool {
+        self.own.values().any(Certifier::is_needed)
+    }
+
+    /// Starts to seek a certificate, or reports again the one that there is.
+    pub fn on_publish(&mut self, cx: &mut Cx, header: Header, peers: &Peers) {
+        let now = cx.now;
+        self.own
+            .entry(header.id())
+            .or_insert_with(|| Certifier::new(now, header, peers))
+            .report(cx);
+    }
+
+    /// This node has synced the first k chunks. Its receipt goes to all who are owed it.
+    pub fn on_kept_whole(&mut self, cx: &mut Cx, record: &Record, config: &Config, peers: &Peers) {
+        let header = &record.header;
+        let requests = self.requests.get_mut(&header.id());
+        let mut owed = requests.map(|r| std::mem::take(&mut r.waiting)).unwrap_or_default();
+        if header.slot >= *peers.members.live_slots().start()
+            && let Some(proposer) = proposer_of(header, peers)
+        {
+            owed.insert(proposer.0);
+        }
+        let owed: Vec<_> =
+            owed.iter().map(PeerId).filter(|&p| peers.links.get(p).is_some()).collect();
+        if !owed.is_empty() {
+            let message = own_receipt(header, config);
+            for peer in owed {
+                cx.send(peer, message.clone());
+            }
+        }
+    }
+
+    /// The proposer or a lane-mate asks for this node's receipt, or for those of its whole `lane`.
+    pub fn on_want(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        (header, lane): (&Header, bool),
+        config: &Config,
+        custody: &Custody,
+        peers: &Peers,
+    ) {
+        let id = header.id();
+        let requests = self.requests.entry(id).or_insert_with(|| Requests {
+            header: *header,
+            since: cx.now,
+            waiting: IndexSet::default(),
+            awaited: IndexSet::default(),
+            is_collecting: false,
+            collected: Vec::new(),
+        });
+        if custody.has_first_k(id) {
+            cx.send(peer, own_receipt(header, config));
+        } else {
+            requests.waiting.insert(peer.0);
+        }
+        if lane && !requests.is_collecting && proposer_of(header, peers) == Some(peer) {
+            requests.is_collecting = true;
+            for mate in lane_mates(header, peers).filter(|&mate| mate != peer) {
+                requests.awaited.insert(mate.0);
+                cx.send(mate, Message::WantReceipts { block: id, lane: false });
+            }
+        }
+    }
+
+    pub fn on_receipts(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        (id, receipts): (BlockId, Vec<(PublicKey, Signature)>),
+        config: &Config,
+        overlays: &Overlays,
+        peers: &Peers,
+    ) {
+        if let Some(certifier) = self.own.get_mut(&id) {
+            certifier.on_receipts(cx, peer, receipts, &config.chain, peers);
+            certifier.review(cx, overlays, peers);
+        } else if let Some(requests) = self.requests.get_mut(&id)
+            && let [(signer, signature)] = receipts[..]
+            && requests.awaited.remove(peer.0)
+        {
+            // The proposer holds a collector to account for what it passes on.
+            let receipt = Receipt { signer, chunks: first_k(&requests.header), signature };
+            if receipt.is_valid(&config.chain, &requests.header) {
+                requests.collected.push((signer, signature));
+            } else {
+                cx.raise(Signal::Offence(peer, Offence::BadReceipt));
+            }
+        }
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        for certifier in self.own.values_mut() {
+            certifier.on_link_down(peer);
+        }
+    }
+
+    /// Asks for receipts that are overdue, and passes on those that were collected.
+    pub fn tend(&mut self, cx: &mut Cx, overlays: &Overlays, peers: &Peers) {
+        let now = cx.now;
+        self.own.retain(|_, certifier| certifier.age(now) < LIFETIME);
+        self.requests.retain(|_, requests| now - requests.since < LIFETIME);
+        for certifier in self.own.values_mut() {
+            certifier.review(cx, overlays, peers);
+        }
+        for (&id, requests) in self.requests.iter_mut().filter(|(_, r)| !r.collected.is_empty()) {
+            let collected = std::mem::take(&mut requests.collected);
+            if let Some(proposer) = proposer_of(&requests.header, peers) {
+                for batch in collected.chunks(Message::MAX_BATCH) {
+                    cx.send(proposer, Message::Receipts(id, batch.to_vec()));
+                }
+            }
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        for requests in self.requests.values() {
+            assert!(
+                requests.is_collecting
+                    || (requests.awaited.is_empty() && requests.collected.is_empty())
+            );
+        }
+    }
+}
+
+fn first_k(header: &Header) -> IndexSet {
+    (0..header.commitment.layout().k()).into()
+}
+
+fn own_receipt(header: &Header, config: &Config) -> Message {
+    let receipt = Receipt::sign(&config.chain, &config.key, header.id(), first_k(header));
+    Message::Receipts(header.id(), vec![(receipt.signer, receipt.signature)])
+}
+
+fn proposer_of(header: &Header, peers: &Peers) -> Option<PeerId> {
+    peers.members.epoch_of(header.slot)?.find(&header.proposer)
+}
+
+/// The members of this node's lane, in the block's epoch, that it is linked to.
+fn lane_mates(header: &Header, peers: &Peers) -> impl Iterator<Item = PeerId> {
+    let lanes = peers.members.epoch_of(header.slot).map(|epoch| epoch.lanes());
+    let members = lanes.and_then(|lanes| Some(lanes.members(lanes.lane_of(peers.members.me()?)?)));
+    members.into_iter().flatten().copied().filter(|&mate| peers.links.get(mate).is_some())
+}

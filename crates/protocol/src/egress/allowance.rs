@@ -1,0 +1,64 @@
+//! The proposer's cap, and the part of it that is for a block's pieces.
+//!
+//! Promise 4 caps the wire bytes of the first 6 s at 1.2 x (n/k) x the block. Overhead gets
+//! [`OVERHEAD_BURST`] and [`overhead_rate`] of that, a little is slack, and the pieces get the rest.
+//! Sending every piece once takes 2.18 times a large block, and that always fits.
+
+use std::time::Duration;
+
+use crate::cx::Cx;
+use crate::{Dropped, Time};
+
+/// The cap applies to this long a time: the promised 6 s, and some slack for clocks.
+pub(crate) const WINDOW: Duration = Duration::from_millis(6200);
+/// 1.2 x n/k.
+const CAP_IN_BLOCKS: f64 = 2.4;
+/// Fixed costs do not shrink with the block, so a block below the first size gets the second too.
+const SMALL_BLOCK_BYTES: u64 = 2_000_000;
+const FIXED_COSTS_BYTES: f64 = 256_000.0;
+/// The overhead that may go at once: a header for each of 128 entries, and a few handshakes.
+pub(super) const OVERHEAD_BURST: f64 = 44_000.0;
+/// Left unspent for the last packet, and for what the transport has already promised to send.
+const SLACK_BYTES: f64 = 8_000.0;
+
+/// The overhead, in bytes a second, while a block of this length is capped. With the burst it comes
+/// to two thirds of the fixed costs, and 3% of the block.
+pub(super) fn overhead_rate(block_bytes: u64) -> f64 {
+    21_000.0 + block_bytes as f64 / 200.0
+}
+
+/// What a block may spend on pieces in each window.
+pub(super) struct Allowance {
+    bytes: usize,
+    spent: usize,
+    renew_at: Time,
+}
+
+impl Allowance {
+    /// An allowance whose first window begins at `start`. Until then nothing may be sent.
+    pub fn new(start: Time, block_bytes: u64) -> Self {
+        let fixed = if block_bytes < SMALL_BLOCK_BYTES { FIXED_COSTS_BYTES } else { 0.0 };
+        let cap = CAP_IN_BLOCKS * block_bytes as f64 + fixed;
+        let overhead = OVERHEAD_BURST + overhead_rate(block_bytes) * WINDOW.as_secs_f64();
+        let bytes = (cap - overhead - SLACK_BYTES - block_bytes as f64 / 200.0) as usize;
+        Self { bytes, spent: bytes, renew_at: start }
+    }
+
+    pub fn allowed_at(&self) -> Time {
+        if self.spent < self.bytes { Time::ZERO } else { self.renew_at }
+    }
+
+    /// A block that has still not got out when a window ends, after a partition say, gets a new
+    /// allowance: a late block is better than a lost one.
+    pub fn spend(&mut self, cx: &mut Cx, bytes: usize) {
+        if cx.now >= self.renew_at {
+            self.spent = 0;
+            self.renew_at = cx.now + WINDOW;
+        }
+        if self.spent < self.bytes && self.spent + bytes >= self.bytes {
+            tracing::debug!("a block's allowance is spent");
+            cx.count_drop(Dropped::OverAllowance);
+        }
+        self.spent += bytes;
+    }
+}

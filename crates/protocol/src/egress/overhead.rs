@@ -1,0 +1,144 @@
+//! The budget for all that no block pays for: upkeep, answers to peers, and handshakes.
+//!
+//! It is one token bucket, so any span of time costs at most its burst plus its rate. The more a
+//! peer has lately been sent, the fuller the bucket must be before it is sent more. Greedy peers can
+//! therefore share the rate among themselves, and never take the tokens that a modest one needs.
+//!
+//! While this node's upload is capped the rate is low, and handshakes are limited too. A process
+//! that may have published just before it started begins with an empty bucket. Its lives together
+//! then stay within the same bound as one. Its disk may have forgotten the block, so only its
+//! peers' word lifts that cap early.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::allowance::{OVERHEAD_BURST, WINDOW, overhead_rate};
+use crate::{PeerId, Time};
+
+/// Outside the cap, overhead may take this share of the uplink while a live block flows.
+const BUSY_SHARE: f64 = 0.02;
+/// Between blocks it may take this share, which lets a node that was away catch up on headers.
+const IDLE_SHARE: f64 = 0.25;
+/// A peer's packet needs this many tokens in the bucket for each byte that it was lately sent. So a
+/// peer that has had one header still passes when the bucket is nearly empty.
+const TOKENS_PER_BYTE: f64 = 16.0;
+/// The tokens that a peer needs if this node did not choose it, and the most that any peer needs.
+const UNASKED_LEVEL: f64 = OVERHEAD_BURST / 2.0;
+const MAX_LEVEL: f64 = OVERHEAD_BURST * 0.75;
+/// What a handshake costs if the other end does not answer, which is the most that it can.
+const HANDSHAKE_BYTES: f64 = 6500.0;
+
+struct Cap {
+    rate: f64,
+    until: Time,
+}
+
+pub(super) struct Overhead {
+    /// The tokens at `counted_at`, in bytes. Below zero is debt.
+    tokens: f64,
+    counted_at: Time,
+    uncapped_rate: f64,
+    cap: Option<Cap>,
+    /// Until when a block of the last life may be capped.
+    restart_cap: Option<Time>,
+    /// The bytes sent to each peer since `forgotten_at`. There is one entry for each validator at most.
+    used: FxHashMap<PeerId, usize>,
+    forgotten_at: Time,
+}
+
+impl Overhead {
+    pub fn new(now: Time) -> Self {
+        Self {
+            tokens: OVERHEAD_BURST,
+            counted_at: now,
+            uncapped_rate: overhead_rate(0),
+            cap: None,
+            restart_cap: None,
+            used: FxHashMap::default(),
+            forgotten_at: now,
+        }
+    }
+
+    fn rate(&self) -> f64 {
+        match &self.cap {
+            _ if self.restart_cap.is_some() => overhead_rate(0),
+            Some(cap) => cap.rate,
+            None => self.uncapped_rate,
+        }
+    }
+
+    fn tokens_at(&self, now: Time) -> f64 {
+        (self.tokens + self.rate() * (now - self.counted_at).as_secs_f64()).min(OVERHEAD_BURST)
+    }
+
+    /// Brings the count up to date. This must come before any change of rate.
+    fn refill(&mut self, now: Time) {
+        self.tokens = self.tokens_at(now);
+        self.counted_at = now;
+    }
+
+    pub fn update(&mut self, now: Time, uplink: f64, is_block_flowing: bool) {
+        self.refill(now);
+        let share = if is_block_flowing { BUSY_SHARE } else { IDLE_SHARE };
+        self.uncapped_rate = (share * uplink).max(overhead_rate(0));
+        self.cap.take_if(|cap| now >= cap.until);
+        self.restart_cap.take_if(|until| now >= *until);
+        if now - self.forgotten_at >= WINDOW {
+            self.used.clear();
+            self.forgotten_at = now;
+        }
+    }
+
+    /// Caps the rate for a window, for a block of this length. Of caps that overlap, the lower holds.
+    pub fn cap(&mut self, now: Time, block_bytes: u64) {
+        self.refill(now);
+        let earlier = self.cap.as_ref().map_or(f64::INFINITY, |cap| cap.rate);
+        let rate = overhead_rate(block_bytes).min(earlier);
+        self.cap = Some(Cap { rate, until: now + WINDOW });
+    }
+
+    /// Puts the cap of a restart in force until the given time, or lifts it.
+    pub fn set_restart_cap(&mut self, now: Time, until: Option<Time>) {
+        self.refill(now);
+        if self.restart_cap.is_none() && until.is_some() {
+            self.tokens = self.tokens.min(0.0);
+        }
+        self.restart_cap = until;
+    }
+
+    fn is_capped(&self) -> bool {
+        self.cap.is_some() || self.restart_cap.is_some()
+    }
+
+    pub fn allowed_at(&self, peer: PeerId, is_needed: bool) -> Time {
+        let used = self.used.get(&peer).map_or(0.0, |&bytes| bytes as f64);
+        let floor = if is_needed { 0.0 } else { UNASKED_LEVEL };
+        let lacking = (floor + used * TOKENS_PER_BYTE).min(MAX_LEVEL) - self.tokens;
+        if lacking <= 0.0 {
+            return Time::ZERO;
+        }
+        self.counted_at + Duration::from_secs_f64(lacking / self.rate())
+    }
+
+    pub fn affordable_handshakes(&self, now: Time) -> Option<usize> {
+        // While a block is going out, its control comes before handshakes.
+        let reserve = if self.cap.is_some() { UNASKED_LEVEL } else { 0.0 };
+        self.is_capped().then(|| ((self.tokens_at(now) - reserve) / HANDSHAKE_BYTES) as usize)
+    }
+
+    pub fn charge(&mut self, now: Time, peer: Option<PeerId>, bytes: usize) {
+        self.refill(now);
+        self.tokens -= bytes as f64;
+        if let Some(peer) = peer {
+            *self.used.entry(peer).or_default() += bytes;
+        }
+    }
+
+    /// Outside the cap the transport has limits of its own, and its handshakes must not hold up control.
+    pub fn charge_transport(&mut self, now: Time, peer: Option<PeerId>, bytes: usize) {
+        if self.is_capped() {
+            self.charge(now, peer, bytes);
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Which peers claim to hold which chunks, of the blocks that this node is looking for.
+//!
+//! This part owns one search for each such block. A peer is asked once, with [`Message::Watch`],
+//! and reports again by itself whenever it holds more. So a block that nobody has costs one message
+//! on each link and then nothing, and one that turns up anywhere spreads by itself: every node looks
+//! for its own lane, and is linked to its lane-mates and to members of every other lane.
+//!
+//! A claim only makes this node try a peer. The fetcher says when one has proved false.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+
+use crate::bucket::Bucket;
+use crate::cx::Cx;
+use crate::peers::Peers;
+use crate::signal::Seek;
+use crate::wire::Message;
+use crate::{BlockId, Dropped, Header, IndexSet, PeerId, Time};
+
+/// A search that is short of holders asks more peers this often: once round the world.
+const ROUND_GAP: Duration = Duration::from_millis(300);
+/// Its first round asks one peer in each lane and at least this many. Each further round doubles it.
+const FIRST_ROUND_PEERS: usize = 8;
+/// A peer that did not answer, or whose claim failed, is asked again after this long.
+const ASK_AGAIN: Duration = Duration::from_millis(1500);
+/// A search ends when nobody has been interested for this long, which spans a block's time.
+const LINGER: Duration = Duration::from_secs(6);
+/// The questions each second for whole blocks, and for custody. Each costs about 250 bytes.
+const URGENT_QUESTIONS_PER_S: f64 = 200.0;
+const CUSTODY_QUESTIONS_PER_S: f64 = 100.0;
+/// The most claims for one block: two for each of 32 lanes. A further one pushes out the smallest.
+const MAX_CLAIMS: usize = 64;
+
+pub(crate) struct Search {
+    header: Header,
+    claims: BTreeMap<PeerId, IndexSet>,
+    /// Every chunk that anybody claims.
+    offered: IndexSet,
+    /// When each peer that was asked may be asked again: never, while its answer stands.
+    asked: BTreeMap<PeerId, Time>,
+    /// Whether every link has been asked.
+    is_exhausted: bool,
+    rounds: u32,
+    round_at: Time,
+    ends_at: Time,
+}
+
+impl Search {
+    pub fn claims(&self) -> impl Iterator<Item = (PeerId, &IndexSet)> {
+        self.claims.iter().map(|(&peer, chunks)| (peer, chunks))
+    }
+
+    pub fn offered(&self) -> &IndexSet {
+        &self.offered
+    }
+
+    /// Whether every link has been asked, and has had a round's time to answer.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exhausted
+    }
+
+    fn forget(&mut self, peer: PeerId) {
+        if self.claims.remove(&peer).is_some() {
+            self.offered = IndexSet::default();
+            for chunks in self.claims.values() {
+                self.offered.add_all(chunks);
+            }
+        }
+    }
+
+    /// The peers that may be asked now, best first: those that have not failed, taking the lanes in
+    /// turn. For custody, lane-mates come first, since only they keep the lane's parity.
+    fn unasked(&self, cx: &mut Cx, is_urgent: bool, peers: &Peers) -> Vec<PeerId> {
+        let is_due = |peer: &PeerId| self.asked.get(peer).is_none_or(|&at| cx.now >= at);
+        let mut unasked: Vec<_> = peers.links.live().filter(is_due).collect();
+        unasked.shuffle(&mut cx.rng);
+        let epoch = peers.members.epoch_of(self.header.slot);
+        let lane_of = |peer| epoch?.lanes().lane_of(peer);
+        let my_lane = peers.members.me().and_then(lane_of);
+        let mut seen: BTreeMap<Option<usize>, usize> = BTreeMap::new();
+        let mut ranked = Vec::new();
+        for peer in unasked {
+            let place = seen.entry(lane_of(peer)).or_default();
+            *place += 1;
+            let is_far = !is_urgent && lane_of(peer) != my_lane;
+            let was_asked = self.asked.contains_key(&peer);
+            ranked.push(((was_asked, peers.scores.is_avoided(cx.now, peer), is_far, *place), peer));
+        }
+        ranked.sort_by_key(|&(rank, _)| rank);
+        ranked.into_iter().map(|(_, peer)| peer).collect()
+    }
+}
+
+pub(crate) struct Holders {
+    /// One for each block of the catalog at most.
+    searches: BTreeMap<BlockId, Search>,
+    urgent_budget: Bucket,
+    custody_budget: Bucket,
+}
+
+impl Holders {
+    pub fn new() -> Self {
+        let burst = Duration::from_secs(1);
+        Self {
+            searches: BTreeMap::new(),
+            urgent_budget: Bucket::new(URGENT_QUESTIONS_PER_S, burst),
+            custody_budget: Bucket::new(CUSTODY_QUESTIONS_PER_S, burst),
+        }
+    }
+
+    pub fn get(&self, id: BlockId) -> Option<&Search> {
+        self.searches.get(&id)
+    }
+
+    /// Keeps up the search for a block, and widens it if it is short of holders.
+    pub fn seek(&mut self, cx: &mut Cx, header: &Header, seek: Seek, peers: &Peers) {
+        let now = cx.now;
+        let search = self.searches.entry(header.id()).or_insert_with(|| Search {
+            header: *header,
+            claims: BTreeMap::new(),
+            offered: IndexSet::default(),
+            asked: BTreeMap::new(),
+            is_exhausted: false,
+            rounds: 0,
+            round_at: now,
+            ends_at: now,
+        });
+        search.ends_at = now + LINGER;
+        let budget =
+            if seek.is_urgent { &mut self.urgent_budget } else { &mut self.custody_budget };
+        if !seek.is_short || now < search.round_at.max(budget.free_at()) {
+            return;
+        }
+        let lanes = peers.members.epoch_of(header.slot).map_or(0, |epoch| epoch.lanes().count());
+        let first_round =
+            if seek.is_urgent { lanes.max(FIRST_ROUND_PEERS) } else { FIRST_ROUND_PEERS };
+        let mut unasked = search.unasked(cx, seek.is_urgent, peers);
+        search.is_exhausted |=
+            search.rounds > 0 && unasked.iter().all(|p| search.asked.contains_key(p));
+        unasked.truncate(first_round << search.rounds.min(2));
+        budget.spend(now, unasked.len());
+        search.rounds += u32::from(!unasked.is_empty());
+        search.round_at = now + ROUND_GAP;
+        for peer in unasked {
+            search.asked.insert(peer, now + ASK_AGAIN * search.rounds.div_ceil(4));
+            cx.send(peer, Message::Watch(Box::new(*header)));
+        }
+    }
+
+    /// Notes a claim, if its sender was asked. Says whether that adds to what is on offer.
+    pub fn on_holding(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        id: BlockId,
+        chunks: &IndexSet,
+    ) -> bool {
+        let Some(search) = self.searches.get_mut(&id) else { return false };
+        let Some(ask_again_at) = search.asked.get_mut(&peer) else { return false };
+        *ask_again_at = Time::NEVER;
+        let chunks = chunks.shared_with(&(0..search.header.commitment.layout().n()).into());
+        if chunks.is_empty() {
+            return false;
+        }
+        let is_news = !chunks.is_within(&search.offered);
+        search.offered.add_all(&chunks);
+        search.claims.entry(peer).or_default().add_all(&chunks);
+        if search.claims.len() > MAX_CLAIMS {
+            cx.count_drop(Dropped::Claim);
+            // A claim that adds nothing goes itself, so that copies do not push out rare chunks.
+            let smallest =
+                search.claims().filter(|&(other, _)| other != peer).min_by_key(|(_, c)| c.len());
+            let dropped = smallest.filter(|_| is_news).map_or(peer, |(other, _)| other);
+            search.forget(dropped);
+            search.asked.insert(dropped, cx.now + LINGER);
+        }
+        is_news
+    }
+
+    /// Forgets a claim that proved false. The peer may only have been busy, and is asked again.
+    pub fn on_claim_failed(&mut self, now: Time, id: BlockId, peer: PeerId) {
+        if let Some(search) = self.searches.get_mut(&id) {
+            search.forget(peer);
+            search.asked.entry(peer).and_modify(|at| *at = now + ROUND_GAP);
+        }
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        for search in self.searches.values_mut() {
+            search.forget(peer);
+            search.asked.remove(&peer);
+        }
+    }
+
+    /// Ends the searches that nobody is interested in.
+    pub fn tend(&mut self, now: Time) {
+        self.searches.retain(|_, search| now < search.ends_at);
+    }
+
+    pub fn check_invariants(&self, peers: &Peers) {
+        for search in self.searches.values() {
+            assert!(search.claims.len() <= MAX_CLAIMS);
+            assert!(search.asked.keys().all(|&peer| peers.links.get(peer).is_some()));
+            assert!(search.claims().all(|(_, chunks)| chunks.is_within(&search.offered)));
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Control messages: delivered once and in order, over packets that are neither.
+
+use std::collections::VecDeque;
+
+use crate::wire::{Message, Packet};
+
+/// How far past the oldest unacknowledged message a sender may go, and so the most that a receiver
+/// ever keeps out of order.
+const WINDOW: usize = 32;
+/// A peer that lets this many messages pile up is not listening, and loses the link.
+const MAX_QUEUED: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Control {
+    outgoing: VecDeque<(Message, Progress)>,
+    /// The number of the first of `outgoing`.
+    oldest: u16,
+    /// Messages from `expected` on, with holes.
+    incoming: VecDeque<Option<Message>>,
+    expected: u16,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Waiting,
+    InPacket(u64),
+    Delivered,
+}
+
+impl Control {
+    /// Queues a message, unless the queue is full.
+    pub fn push(&mut self, message: Message) -> bool {
+        let room = self.outgoing.len() < MAX_QUEUED;
+        if room {
+            self.outgoing.push_back((message, Progress::Waiting));
+        }
+        room
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.outgoing.len()
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        self.outgoing.iter().take(WINDOW).any(|(_, progress)| *progress == Progress::Waiting)
+    }
+
+    /// The waiting messages that fit in `room` bytes; the first goes even if it does not fit.
+    pub fn fill(&mut self, packet: u64, mut room: usize) -> Vec<(u16, Message)> {
+        let mut messages = Vec::new();
+        for ((message, progress), offset) in self.outgoing.iter_mut().take(WINDOW).zip(0..) {
+            if *progress != Progress::Waiting {
+                continue;
+            }
+            let bytes = message.encoded_len();
+            if messages.len() == Packet::MAX_MESSAGES || (bytes > room && !messages.is_empty()) {
+                break;
+            }
+            room = room.saturating_sub(bytes);
+            *progress = Progress::InPacket(packet);
+            messages.push((self.oldest.wrapping_add(offset), message.clone()));
+        }
+        messages
+    }
+
+    /// Records the fate of a packet that carried messages.
+    pub fn settle(&mut self, packet: u64, arrived: bool) {
+        for (_, progress) in self.outgoing.iter_mut().take(WINDOW) {
+            if *progress == Progress::InPacket(packet) {
+                *progress = if arrived { Progress::Delivered } else { Progress::Waiting };
+            }
+        }
+        while self.outgoing.pop_front_if(|(_, state)| *state == Progress::Delivered).is_some() {
+            self.oldest = self.oldest.wrapping_add(1);
+        }
+    }
+
+    /// Makes everything unacknowledged go again with the next packet.
+    pub fn repeat(&mut self) {
+        for (_, progress) in self.outgoing.iter_mut().take(WINDOW) {
+            if *progress != Progress::Delivered {
+                *progress = Progress::Waiting;
+            }
+        }
+    }
+
+    /// Whether all these are within the window, or repeats.
+    pub fn has_room_for(&self, messages: &[(u16, Message)]) -> bool {
+        messages.iter().all(|(number, _)| self.place(*number).is_none_or(|at| at < WINDOW))
+    }
+
+    /// Takes messages that it [has room for](Self::has_room_for), and returns those whose turn it is.
+    pub fn receive(&mut self, messages: Vec<(u16, Message)>) -> Vec<Message> {
+        for (number, message) in messages {
+            if let Some(at) = self.place(number) {
+                if self.incoming.len() <= at {
+                    self.incoming.resize(at + 1, None);
+                }
+                self.incoming[at] = Some(message);
+            }
+        }
+        let ready = std::iter::from_fn(|| self.incoming.pop_front_if(|next| next.is_some())?);
+        let ready: Vec<_> = ready.collect();
+        self.expected = self.expected.wrapping_add(ready.len() as u16);
+        ready
+    }
+
+    fn place(&self, number: u16) -> Option<usize> {
+        (number.wrapping_sub(self.expected) as i16).try_into().ok()
+    }
+}

@@ -1,0 +1,244 @@
+//! One connection to one peer.
+//!
+//! The transport gives only authenticated datagrams. A link numbers them, acknowledges them, and
+//! finds out which were lost. It resends control messages itself. A lost piece is handed back
+//! instead, since by then it may be unwanted, or better sent to somebody else.
+//!
+//! When an acknowledgement is overdue the link sends a probe, not the data: the answer says exactly
+//! what is missing. Unanswered probes make the link *silent*. A silent link carries no
+//! pieces but stays open, so a peer that was only paused costs no new handshake.
+
+use std::time::Duration;
+
+use super::control::Control;
+use super::inbound::{ACK_DELAY, Inbound};
+use super::outbound::{Cargo, Outbound, Sent};
+use crate::Time;
+use crate::bucket::Bucket;
+use crate::capacity::{Intake, Sample};
+use crate::signal::Shipment;
+use crate::wire::{Ack, Message, Packet, Piece, Stamp, ticks};
+
+/// A grant that has changed by this factor is not kept waiting for the next acknowledgement.
+const GRANT_STEP: f64 = 1.12;
+/// The most that an acknowledgement adds to a packet.
+const ACK_BYTES: usize = 11 + Ack::MAX_EARLIER_BYTES;
+/// Silence takes this many unanswered probes, which 5% loss fakes once in 10,000 times.
+const SILENT_PROBES: u32 = 3;
+/// Silence also takes this long, which outlasts most stalls of a busy host.
+const SILENT_AFTER: Duration = Duration::from_millis(400);
+/// Probes back off to this.
+const MAX_PROBE_GAP: Duration = Duration::from_secs(1);
+/// Packet numbers are 16 bits on the wire, and must not be ambiguous.
+const MAX_IN_FLIGHT: usize = 8192;
+/// A grant, in bytes a second, is never taken to be less. It is also the grant until one is heard.
+const MIN_GRANT: f64 = 16_000.0;
+/// Unused grant is saved up for this long, since pieces reach a provider in bursts.
+const GRANT_CREDIT: Duration = Duration::from_millis(50);
+
+pub(crate) struct Link {
+    packet_bytes: usize,
+    inbound: Inbound,
+    outbound: Outbound,
+    control: Control,
+    grant: Bucket,
+    heard_at: Time,
+    probe_at: Time,
+    /// How many probes in a row are unanswered, and since when.
+    unanswered: u32,
+    unanswered_since: Time,
+    silent: bool,
+}
+
+impl Link {
+    pub fn new(now: Time, packet_bytes: usize) -> Self {
+        Self {
+            packet_bytes,
+            inbound: Inbound::default(),
+            outbound: Outbound::default(),
+            control: Control::default(),
+            grant: Bucket::new(MIN_GRANT, GRANT_CREDIT),
+            heard_at: now,
+            probe_at: Time::NEVER,
+            unanswered: 0,
+            unanswered_since: now,
+            silent: false,
+        }
+    }
+
+    /// When any packet last came.
+    pub fn heard_at(&self) -> Time {
+        self.heard_at
+    }
+
+    /// The least round trip, once one has been measured.
+    pub fn rtt(&self) -> Option<Duration> {
+        self.outbound.least_rtt()
+    }
+
+    /// The round trip of late, queues included.
+    pub fn recent_rtt(&self) -> Option<Duration> {
+        self.outbound.smooth_rtt()
+    }
+
+    /// How many probes in a row have gone unanswered, the one in flight included.
+    pub fn unanswered_probes(&self) -> u32 {
+        self.unanswered
+    }
+
+    /// Since when it has not answered, if it has been given up on.
+    pub fn silent_since(&self) -> Option<Time> {
+        self.silent.then_some(self.unanswered_since)
+    }
+
+    /// Queues a control message. `false` means that the queue is full.
+    pub fn send(&mut self, message: Message) -> bool {
+        self.control.push(message)
+    }
+
+    /// How many messages are queued or unacknowledged.
+    pub fn backlog(&self) -> usize {
+        self.control.backlog()
+    }
+
+    /// Asks the peer for a sign of life, unless one is already awaited.
+    pub fn probe(&mut self, now: Time) {
+        if self.probe_at == Time::NEVER {
+            self.probe_at = now;
+        }
+    }
+
+    /// When [`poll`](Self::poll) will have a packet.
+    pub fn due(&self) -> Time {
+        if !self.silent && self.control.has_waiting() {
+            return Time::ZERO;
+        }
+        self.probe_at.min(self.inbound.ack_due().unwrap_or(Time::NEVER))
+    }
+
+    /// The packet without a piece that is due, if one is. If the link falls silent, the pieces that
+    /// were in flight are added to `lost`.
+    pub fn poll(&mut self, now: Time, intake: Intake, lost: &mut Vec<Shipment>) -> Option<Packet> {
+        if now < self.due() {
+            return None;
+        }
+        let probing = now >= self.probe_at;
+        if probing {
+            self.count_probe(now, lost);
+        }
+        let ack = self.inbound.ack(now, intake).map(Box::new);
+        let mut packet = Packet { ack, ..Packet::default() };
+        if probing || (!self.silent && self.control.has_waiting()) {
+            let room = self.packet_bytes.saturating_sub(ACK_BYTES + 6);
+            if !self.silent {
+                packet.messages = self.control.fill(self.outbound.next_number(), room);
+            }
+            self.stamp(now, &mut packet, Cargo::Messages);
+        }
+        Some(packet)
+    }
+
+    fn count_probe(&mut self, now: Time, lost: &mut Vec<Shipment>) {
+        let probes = self.unanswered;
+        self.unanswered += 1;
+        if probes == 0 {
+            self.unanswered_since = now;
+        }
+        self.probe_at = now + (self.outbound.timeout() * (2 + probes) / 2).min(MAX_PROBE_GAP);
+        self.control.repeat();
+        if !self.silent && probes >= SILENT_PROBES && now - self.unanswered_since >= SILENT_AFTER {
+            self.silent = true;
+            lost.extend(self.abandon());
+        }
+    }
+
+    /// The pieces in flight, as the link ends.
+    pub fn abandon(&mut self) -> impl Iterator<Item = Shipment> {
+        self.outbound.abandon().filter_map(|sent| match sent.cargo {
+            Cargo::Piece(shipment) => Some(shipment),
+            Cargo::Messages => None,
+        })
+    }
+
+    /// When the peer's grant next allows a piece; `None` while the link takes none at all.
+    pub fn ready_at(&self) -> Option<Time> {
+        (!self.silent && self.outbound.in_flight() < MAX_IN_FLIGHT).then(|| self.grant.free_at())
+    }
+
+    /// Puts a piece in a packet, with an acknowledgement if one would soon need its own.
+    pub fn carry(&mut self, now: Time, piece: Piece, intake: impl FnOnce() -> Intake) -> Packet {
+        let shipment = Shipment { alias: piece.alias, id: piece.id, hop: piece.hop };
+        let stamp = Stamp { number: 0, ticks: 0, urgent: false };
+        let mut packet = Packet { stamp: Some(stamp), piece: Some(piece), ..Packet::default() };
+        // A quiet link's acknowledgement has a bitmap of a byte or two.
+        if self.inbound.ack_due().is_some_and(|due| due < now + ACK_DELAY / 2)
+            && packet.encoded_len() + ACK_BYTES / 2 <= self.packet_bytes
+        {
+            packet.ack = self.inbound.ack(now, intake()).map(Box::new);
+        }
+        let wire_bytes = self.stamp(now, &mut packet, Cargo::Piece(shipment));
+        self.grant.spend(now, wire_bytes);
+        packet
+    }
+
+    fn stamp(&mut self, now: Time, packet: &mut Packet, cargo: Cargo) -> usize {
+        let number = self.outbound.next_number();
+        let urgent = matches!(cargo, Cargo::Messages);
+        packet.stamp = Some(Stamp { number: number as u16, ticks: ticks(now), urgent });
+        let wire_bytes = packet.wire_bytes();
+        let sent = Sent { number, at: now, wire_bytes, urgent, cargo };
+        if self.unanswered_probes() == 0 {
+            self.probe_at = self.probe_at.min(self.outbound.overdue(&sent));
+        }
+        self.outbound.push(sent);
+        wire_bytes
+    }
+
+    /// Takes in an acknowledgement. The pieces that it shows to be lost are added to `lost`.
+    pub fn acknowledged(&mut self, now: Time, ack: &Ack, lost: &mut Vec<Shipment>) -> Sample {
+        self.heard_at = now;
+        self.grant.set_rate((f64::from(ack.grant_kb_per_s) * 1e3).max(MIN_GRANT));
+        let mut settled =
+            Sample { queue: Duration::from_millis(ack.queue_ms.into()), ..Sample::default() };
+        let progress = self.outbound.acknowledge(now, ack, |sent, arrived| match sent.cargo {
+            Cargo::Messages => self.control.settle(sent.number, arrived),
+            Cargo::Piece(_) if arrived => {
+                settled.arrived += 1;
+                settled.bytes += sent.wire_bytes;
+            }
+            Cargo::Piece(shipment) => {
+                settled.lost += 1;
+                lost.push(shipment);
+            }
+        });
+        if progress {
+            self.unanswered = 0;
+            self.silent = false;
+            self.probe_at = self.outbound.overdue_at().unwrap_or(Time::NEVER);
+        }
+        settled
+    }
+
+    /// Hurries the next acknowledgement if the peer is held by a grant that is now out of date, or
+    /// is using one that has been cut.
+    pub fn review_grant(&mut self, now: Time, grant: f64) {
+        let (old, used) = self.inbound.grant_in_force(now);
+        if (grant > old * GRANT_STEP && used > 0.7 * old) || (grant * GRANT_STEP < used.min(old)) {
+            self.inbound.hurry(now);
+        }
+    }
+
+    /// Takes in a stamped packet, and returns the messages whose turn has come. `None` means that
+    /// they are too early to keep; the packet is then not acknowledged, and will come again.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        stamp: Stamp,
+        wire_bytes: usize,
+        messages: Vec<(u16, Message)>,
+    ) -> Option<(Sample, Vec<Message>)> {
+        self.heard_at = now;
+        (self.control.has_room_for(&messages))
+            .then(|| (self.inbound.receive(now, stamp, wire_bytes), self.control.receive(messages)))
+    }
+}

@@ -1,0 +1,415 @@
+//! The connections to peers: when to dial, when to close, and which peers are alive.
+//!
+//! This part owns one [`Link`] for each connection, and their timers. Other parts say which peers
+//! they have a use for, and a link closes when neither end has one. It raises
+//! [`Signal::LinkDown`] and [`Signal::Lost`]. The tables have one entry for each validator at most.
+
+mod control;
+mod inbound;
+mod link;
+#[cfg(test)]
+mod link_tests;
+mod outbound;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use tracing::debug;
+
+pub(crate) use self::link::Link;
+use crate::bucket::Bucket;
+use crate::capacity::{Capacity, Sample};
+use crate::cx::Cx;
+use crate::signal::{Shipment, Signal};
+use crate::wire::{Ack, Message, Packet, Piece, Stamp};
+use crate::{Dropped, Incident, Output, PeerId, Time};
+
+/// How long a link is usually kept after its last use: over a slot, so that it serves the next.
+pub(crate) const LINGER: Duration = Duration::from_secs(8);
+/// A new link is kept for this long, in which either end can say that it has a use for it.
+const FIRST_LINGER: Duration = Duration::from_secs(2);
+/// A link on which nothing has been heard for this long is probed. NATs forget a flow after 30 s.
+const HEARTBEAT: Duration = Duration::from_secs(12);
+/// Each round also probes this many of the links that have been quiet longest. A sample is enough
+/// to notice the failures that matter, which are those of many peers at once.
+const SAMPLED_LINKS: usize = 2;
+/// A link that was heard from more lately than this is not sampled.
+const SAMPLE_AFTER: Duration = Duration::from_secs(1);
+/// When one link falls silent all are probed, but no more often than this.
+const PROBE_ALL_GAP: Duration = Duration::from_millis(2500);
+/// A link that has been silent for two slots is closed.
+const SILENCE_LIMIT: Duration = Duration::from_secs(12);
+/// Dialling backs off from the first of these to the second, which is about a slot.
+const FIRST_REDIAL: Duration = Duration::from_millis(500);
+const MAX_REDIAL: Duration = Duration::from_secs(8);
+/// The most handshakes that this node has under way: enough to reach a lane in one go.
+const MAX_DIALS: usize = 96;
+/// The work that a peer may ask for each second, in the units of [`Message::price`], and for how
+/// long it may save that up. An honest peer that catches up on 100 slots uses about half.
+const REQUESTS_PER_S: f64 = 200.0;
+const REQUEST_BURST: Duration = Duration::from_secs(2);
+/// While this many messages wait to go to a peer, its further requests are not taken.
+const MAX_BACKLOG: usize = 64;
+
+/// What is remembered of dialling a validator, whether it is connected or not.
+#[derive(Default)]
+struct Dial {
+    is_under_way: bool,
+    failures: u32,
+    retry_at: Time,
+    needed_until: Time,
+}
+
+/// What lasts as long as one connection.
+struct Session {
+    link: Link,
+    requests: Bucket,
+    /// The time of its entry in the heap of timers.
+    armed: Time,
+    /// The upload budget holds its control packets back until then.
+    held_until: Time,
+    we_keep: bool,
+    they_keep: bool,
+}
+
+impl Session {
+    fn due(&self) -> Time {
+        self.link.due().max(self.held_until)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Links {
+    sessions: FxHashMap<PeerId, Box<Session>>,
+    /// The keys of `sessions`, in the order of connecting.
+    linked: Vec<PeerId>,
+    dials: FxHashMap<PeerId, Dial>,
+    dials_under_way: usize,
+    /// A lower limit on dials under way, while this node's upload is capped.
+    dial_limit: Option<usize>,
+    timers: BinaryHeap<Reverse<(Time, PeerId)>>,
+    /// Whether a link has fallen silent since all were last probed.
+    should_probe_all: bool,
+    probe_all_after: Time,
+}
+
+/// Questions that other parts ask.
+impl Links {
+    pub fn get(&self, peer: PeerId) -> Option<&Link> {
+        self.sessions.get(&peer).map(|session| &session.link)
+    }
+
+    /// Every connected peer, silent or not.
+    pub fn linked(&self) -> &[PeerId] {
+        &self.linked
+    }
+
+    /// Every connected peer that answers.
+    pub fn live(&self) -> impl Iterator<Item = PeerId> {
+        self.linked.iter().copied().filter(|&peer| self.is_live(peer))
+    }
+
+    pub fn is_live(&self, peer: PeerId) -> bool {
+        self.get(peer).is_some_and(|link| link.silent_since().is_none())
+    }
+
+    /// Whether the peer is connected, and has not missed a probe.
+    pub fn answers(&self, peer: PeerId) -> bool {
+        self.get(peer).is_some_and(|link| link.unanswered_probes() < 2)
+    }
+
+    /// The least round trip to a connected peer.
+    pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
+        self.get(peer)?.rtt()
+    }
+
+    pub fn is_dialling(&self, peer: PeerId) -> bool {
+        self.dials.get(&peer).is_some_and(|dial| dial.is_under_way)
+    }
+
+    /// Whether the last dial to it failed, or its link died.
+    pub fn seems_down(&self, peer: PeerId) -> bool {
+        self.dials.get(&peer).is_some_and(|dial| dial.failures > 0)
+    }
+
+    /// Whether it is unconnected, and a dial would go out now.
+    pub fn may_dial(&self, now: Time, peer: PeerId) -> bool {
+        self.dials_under_way < self.dial_limit.unwrap_or(MAX_DIALS).min(MAX_DIALS)
+            && !self.sessions.contains_key(&peer)
+            && self.dials.get(&peer).is_none_or(|dial| !dial.is_under_way && now >= dial.retry_at)
+    }
+
+    fn is_needed(&self, now: Time, peer: PeerId) -> bool {
+        self.dials.get(&peer).is_some_and(|dial| now < dial.needed_until)
+    }
+
+    /// When [`poll_control`](Self::poll_control) may next have a packet.
+    pub fn deadline(&self) -> Time {
+        self.timers.peek().map_or(Time::NEVER, |&Reverse((due, _))| due)
+    }
+}
+
+/// Opening and closing.
+impl Links {
+    pub fn limit_dials(&mut self, limit: Option<usize>) {
+        self.dial_limit = limit;
+    }
+
+    pub fn keep(&mut self, now: Time, peer: PeerId, span: Duration) {
+        let dial = self.dials.entry(peer).or_default();
+        dial.needed_until = dial.needed_until.max(now + span);
+    }
+
+    pub fn connect(&mut self, cx: &mut Cx, peer: PeerId, span: Duration) {
+        self.keep(cx.now, peer, span);
+        if self.may_dial(cx.now, peer) {
+            self.dials.entry(peer).or_default().is_under_way = true;
+            self.dials_under_way += 1;
+            cx.output(Output::Dial(peer));
+        }
+    }
+
+    /// Starts a session. Any earlier one must have been [ended](Self::end_session).
+    pub fn on_connected(&mut self, now: Time, peer: PeerId, packet_bytes: usize) {
+        self.end_dial(peer).failures = 0;
+        self.keep(now, peer, FIRST_LINGER);
+        let session = Session {
+            link: Link::new(now, packet_bytes),
+            requests: Bucket::new(REQUESTS_PER_S, REQUEST_BURST),
+            armed: Time::NEVER,
+            held_until: Time::ZERO,
+            we_keep: true,
+            they_keep: true,
+        };
+        let earlier = self.sessions.insert(peer, Box::new(session));
+        assert!(earlier.is_none(), "two sessions with one peer");
+        self.linked.push(peer);
+    }
+
+    /// A connection was lost, or a dial failed. A link that neither end needed is no failure.
+    pub fn on_disconnected(&mut self, cx: &mut Cx, peer: PeerId) {
+        let was_idle = self.sessions.get(&peer).is_some_and(|s| !s.we_keep && !s.they_keep);
+        self.end_session(cx, peer);
+        let dial = self.end_dial(peer);
+        let wait = (FIRST_REDIAL * (1 << dial.failures.min(8))).min(MAX_REDIAL);
+        dial.retry_at = cx.now + wait.mul_f64(cx.rng.random_range(0.75..1.25));
+        dial.failures += u32::from(!was_idle);
+    }
+
+    pub fn close(&mut self, cx: &mut Cx, peer: PeerId) {
+        cx.output(Output::Close(peer));
+        self.on_disconnected(cx, peer);
+    }
+
+    pub fn end_session(&mut self, cx: &mut Cx, peer: PeerId) {
+        if let Some(mut session) = self.sessions.remove(&peer) {
+            self.linked.retain(|&other| other != peer);
+            report_lost(cx, peer, session.link.abandon());
+            cx.raise(Signal::LinkDown(peer));
+        }
+    }
+
+    fn end_dial(&mut self, peer: PeerId) -> &mut Dial {
+        let dial = self.dials.entry(peer).or_default();
+        self.dials_under_way -= usize::from(std::mem::take(&mut dial.is_under_way));
+        dial
+    }
+
+    pub fn on_keep(&mut self, peer: PeerId, keep: bool) {
+        if let Some(session) = self.sessions.get_mut(&peer) {
+            session.they_keep = keep;
+        }
+    }
+
+    /// Probes quiet links, and closes the dead and the unneeded. Unless the network `is_quiet`, all
+    /// that can wait does: the links that matter to a block show their state anyway.
+    pub fn tend(&mut self, cx: &mut Cx, is_quiet: bool) {
+        let now = cx.now;
+        if is_quiet {
+            self.probe_sample(now);
+        }
+        for peer in self.linked.clone() {
+            let keep = self.is_needed(now, peer);
+            let session = self.sessions.get_mut(&peer).expect("a linked peer has a session");
+            if session.link.silent_since().is_some_and(|since| now - since > SILENCE_LIMIT) {
+                debug!(?peer, "closing a silent link");
+                self.close(cx, peer);
+            } else if !keep && !session.we_keep && !session.they_keep {
+                self.close(cx, peer);
+            } else if keep != session.we_keep && (keep || is_quiet) {
+                session.we_keep = keep;
+                self.send(cx, peer, Message::Keep(keep));
+            } else if now - session.link.heard_at() >= HEARTBEAT {
+                self.probe(now, peer);
+            }
+        }
+    }
+
+    fn probe_sample(&mut self, now: Time) {
+        let mut quiet: Vec<_> = (self.linked.iter())
+            .filter_map(|&peer| Some((self.get(peer)?, peer)))
+            .filter(|(link, _)| link.unanswered_probes() == 0)
+            .map(|(link, peer)| (link.heard_at(), peer))
+            .collect();
+        if self.should_probe_all && now >= self.probe_all_after {
+            self.should_probe_all = false;
+            self.probe_all_after = now + PROBE_ALL_GAP;
+        } else {
+            quiet.retain(|&(heard_at, _)| now - heard_at >= SAMPLE_AFTER);
+            quiet.sort_unstable();
+            quiet.truncate(SAMPLED_LINKS);
+        }
+        for (_, peer) in quiet {
+            self.probe(now, peer);
+        }
+    }
+}
+
+/// Packets in and out.
+impl Links {
+    /// Queues a control message, if the peer is connected. A peer that takes none loses its link.
+    pub fn send(&mut self, cx: &mut Cx, peer: PeerId, message: Message) {
+        if self.with_link(peer, |link| link.send(message)) == Some(false) {
+            cx.count_drop(Dropped::ClogLink);
+            self.close(cx, peer);
+        }
+    }
+
+    pub fn probe(&mut self, now: Time, peer: PeerId) {
+        self.with_link(peer, |link| link.probe(now));
+    }
+
+    /// Takes in an acknowledgement, and says what it shows of the uplink.
+    pub fn on_ack(&mut self, cx: &mut Cx, peer: PeerId, ack: &Ack) -> Option<Sample> {
+        let mut lost = Vec::new();
+        let sample = self.with_link(peer, |link| link.acknowledged(cx.now, ack, &mut lost));
+        cx.counters.incidents.add(Incident::PacketLost, lost.len());
+        report_lost(cx, peer, lost);
+        sample
+    }
+
+    /// Takes in a stamped packet. Returns what it shows of the downlink, and the messages whose
+    /// turn has come. `None` means that it is declined: it is not acknowledged, and will come again.
+    pub fn on_stamped(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        stamp: Stamp,
+        wire_bytes: usize,
+        messages: Vec<(u16, Message)>,
+    ) -> Option<(Sample, Vec<Message>)> {
+        let session = self.sessions.get_mut(&peer)?;
+        if stamp.urgent || !messages.is_empty() {
+            let price: usize = messages.iter().map(|(_, message)| message.price()).sum();
+            let is_backed_up = !messages.is_empty() && session.link.backlog() >= MAX_BACKLOG;
+            if is_backed_up || !session.requests.try_spend(cx.now, price.max(1)) {
+                cx.count_drop(Dropped::FloodMessage);
+                return None;
+            }
+        }
+        let taken = session.link.receive(cx.now, stamp, wire_bytes, messages);
+        if taken.is_none() {
+            cx.count_drop(Dropped::EarlyMessage);
+        }
+        arm(&mut self.timers, peer, session);
+        taken
+    }
+
+    /// Tells the peer of its grant at once, if the one that it has is out of date.
+    pub fn review_grant(&mut self, now: Time, peer: PeerId, grant: f64) {
+        self.with_link(peer, |link| link.review_grant(now, grant));
+    }
+
+    /// Puts a piece in a packet for a connected peer.
+    pub fn carry(&mut self, now: Time, capacity: &Capacity, peer: PeerId, piece: Piece) -> Packet {
+        let packet =
+            self.with_link(peer, |link| link.carry(now, piece, || capacity.intake(now, peer)));
+        packet.expect("a piece is chosen only for a connected peer")
+    }
+
+    /// The next acknowledgement, probe or packet of messages that is due on any link.
+    ///
+    /// `allowed_at` is given a peer and whether this node has a use for it, and says when the
+    /// upload budget next allows it a packet.
+    pub fn poll_control(
+        &mut self,
+        cx: &mut Cx,
+        capacity: &Capacity,
+        allowed_at: impl Fn(PeerId, bool) -> Time,
+    ) -> Option<(PeerId, Packet)> {
+        let now = cx.now;
+        while self.deadline() <= now || self.is_next_timer_stale() {
+            let Reverse((due, peer)) = self.timers.pop()?;
+            let is_needed = self.is_needed(now, peer);
+            let Some(session) = self.sessions.get_mut(&peer).filter(|s| s.armed == due) else {
+                continue;
+            };
+            session.armed = Time::NEVER;
+            session.held_until = allowed_at(peer, is_needed);
+            let mut packet = None;
+            if session.due() <= now {
+                let was_silent = session.link.silent_since().is_some();
+                let mut lost = Vec::new();
+                packet = session.link.poll(now, capacity.intake(now, peer), &mut lost);
+                report_lost(cx, peer, lost);
+                if !was_silent && session.link.silent_since().is_some() {
+                    debug!(?peer, "a link fell silent");
+                    cx.count(Incident::PeerSilent);
+                    self.should_probe_all = true;
+                }
+            } else if session.link.due() <= now {
+                cx.count(Incident::ControlHeld);
+            }
+            arm(&mut self.timers, peer, session);
+            if let Some(packet) = packet {
+                return Some((peer, packet));
+            }
+        }
+        None
+    }
+
+    /// Whether the next timer has been overtaken by an answer, and would wake the node for nothing.
+    fn is_next_timer_stale(&self) -> bool {
+        self.timers.peek().is_some_and(|&Reverse((due, peer))| {
+            self.sessions
+                .get(&peer)
+                .is_none_or(|session| session.armed != due || session.due() > due)
+        })
+    }
+
+    /// Changes a link, and sets its timer afterwards.
+    fn with_link<T>(&mut self, peer: PeerId, change: impl FnOnce(&mut Link) -> T) -> Option<T> {
+        let session = self.sessions.get_mut(&peer)?;
+        let result = change(&mut session.link);
+        arm(&mut self.timers, peer, session);
+        Some(result)
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.linked.len(), self.sessions.len());
+        assert_eq!(self.dials_under_way, self.dials.values().filter(|d| d.is_under_way).count());
+        assert!(self.dials_under_way <= MAX_DIALS);
+        for peer in &self.linked {
+            let session = &self.sessions[peer];
+            assert!(session.armed <= session.due(), "a link would miss its timer");
+        }
+    }
+}
+
+/// Makes sure that a link is polled when it is next due.
+fn arm(timers: &mut BinaryHeap<Reverse<(Time, PeerId)>>, peer: PeerId, session: &mut Session) {
+    let due = session.due();
+    if due < session.armed {
+        session.armed = due;
+        timers.push(Reverse((due, peer)));
+    }
+}
+
+fn report_lost(cx: &mut Cx, peer: PeerId, lost: impl IntoIterator<Item = Shipment>) {
+    for shipment in lost {
+        cx.raise(Signal::Lost(peer, shipment));
+    }
+}

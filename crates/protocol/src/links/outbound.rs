@@ -1,0 +1,142 @@
+//! What has been sent on a link and not yet accounted for.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::inbound::ACK_DELAY;
+use crate::Time;
+use crate::signal::Shipment;
+use crate::wire::{Ack, TICK};
+
+/// Assumed until the first acknowledgement: a little over the way round the world.
+const FIRST_RTT: Duration = Duration::from_millis(300);
+/// Allowed on top of a round trip, for the queues and wake-ups at both ends.
+const MIN_SLACK: Duration = Duration::from_millis(25);
+/// A path that reorders packets by more than this is treated as losing them.
+const MAX_REORDERING: Duration = Duration::from_millis(60);
+
+/// What a packet carried.
+#[derive(Clone, Copy)]
+pub(super) enum Cargo {
+    Messages,
+    Piece(Shipment),
+}
+
+pub(super) struct Sent {
+    pub number: u64,
+    pub at: Time,
+    pub wire_bytes: usize,
+    pub urgent: bool,
+    pub cargo: Cargo,
+}
+
+#[derive(Default)]
+pub(super) struct Outbound {
+    next: u64,
+    flight: VecDeque<Sent>,
+    /// The latest packet given up for lost, in case it turns up.
+    last_lost: Option<u64>,
+    /// How much older than an acknowledged packet a missing one must be to count as lost.
+    reordering: Duration,
+    rtt: Option<Rtt>,
+}
+
+struct Rtt {
+    least: Duration,
+    smooth: Duration,
+    spread: Duration,
+}
+
+impl Outbound {
+    pub fn next_number(&self) -> u64 {
+        self.next
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.flight.len()
+    }
+
+    pub fn push(&mut self, sent: Sent) {
+        self.next = sent.number + 1;
+        self.flight.push_back(sent);
+    }
+
+    /// Tells `settle` of each packet whose fate is now known, and whether it arrived. Returns
+    /// whether the peer has heard anything that it had not reported before.
+    pub fn acknowledge(
+        &mut self,
+        now: Time,
+        ack: &Ack,
+        mut settle: impl FnMut(Sent, bool),
+    ) -> bool {
+        let behind = (self.next as u16).wrapping_sub(1).wrapping_sub(ack.newest);
+        let Some(newest) = self.next.checked_sub(u64::from(behind) + 1) else { return false };
+        let arrived = |number: u64| match newest.checked_sub(number) {
+            None => false,
+            Some(0) => true,
+            Some(back) => (ack.earlier.get((back - 1) as usize / 8))
+                .is_some_and(|byte| byte >> ((back - 1) % 8) & 1 == 1),
+        };
+        if self.last_lost.take_if(|lost| arrived(*lost)).is_some() {
+            self.reordering = (self.reordering * 2 + TICK * 8).min(MAX_REORDERING);
+        }
+
+        let covered = self.flight.partition_point(|sent| sent.number <= newest);
+        let Some(last) = covered.checked_sub(1).map(|at| &self.flight[at]) else { return false };
+        let (newest_at, fresh) = (last.at, last.number == newest);
+        if fresh {
+            self.sample(now - newest_at, TICK * ack.held_ticks.into());
+        }
+        let mut undecided = Vec::new();
+        for sent in self.flight.drain(..covered) {
+            if arrived(sent.number) {
+                settle(sent, true);
+            } else if newest_at - sent.at >= self.reordering {
+                self.last_lost = Some(sent.number);
+                settle(sent, false);
+            } else {
+                undecided.push(sent);
+            }
+        }
+        undecided.into_iter().rev().for_each(|sent| self.flight.push_front(sent));
+        fresh
+    }
+
+    /// Gives up on everything in flight.
+    pub fn abandon(&mut self) -> impl Iterator<Item = Sent> {
+        self.flight.drain(..)
+    }
+
+    /// When the first acknowledgement that is owed becomes overdue.
+    pub fn overdue_at(&self) -> Option<Time> {
+        let urgent = self.flight.iter().find(|sent| sent.urgent);
+        self.flight.front().into_iter().chain(urgent).map(|sent| self.overdue(sent)).min()
+    }
+
+    pub fn overdue(&self, sent: &Sent) -> Time {
+        sent.at + self.timeout() + if sent.urgent { Duration::ZERO } else { ACK_DELAY }
+    }
+
+    /// How long an urgent packet's acknowledgement may take.
+    pub fn timeout(&self) -> Duration {
+        self.rtt.as_ref().map_or(FIRST_RTT, |rtt| rtt.smooth + rtt.spread * 3) + MIN_SLACK
+    }
+
+    pub fn least_rtt(&self) -> Option<Duration> {
+        self.rtt.as_ref().map(|rtt| rtt.least)
+    }
+
+    pub fn smooth_rtt(&self) -> Option<Duration> {
+        self.rtt.as_ref().map(|rtt| rtt.smooth)
+    }
+
+    fn sample(&mut self, elapsed: Duration, held: Duration) {
+        let sample = elapsed.saturating_sub(held);
+        let first = Rtt { least: elapsed, smooth: sample, spread: sample / 8 };
+        let rtt = self.rtt.get_or_insert(first);
+        // The least decides who is near, so it does not take the peer's word for `held`.
+        rtt.least = rtt.least.min(elapsed);
+        rtt.spread = (rtt.spread * 3 + rtt.smooth.abs_diff(sample)) / 4;
+        rtt.smooth = (rtt.smooth * 3 + sample) / 4;
+    }
+}

@@ -1,0 +1,238 @@
+//! Who is a validator, whose turn it is, and what time it is in slots.
+//!
+//! This part owns the epochs and the current slot. An epoch may be announced at any time, even
+//! after its first slot, so the answers here can change. Whoever must not see them change, such as
+//! a block in flight, keeps its own reference to an [`Epoch`].
+
+use std::cell::OnceCell;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::Layout;
+
+use crate::{Config, Epoch, IndexSet, PeerId, PublicKey, RETAINED_SLOTS, Slot, Time, Validator};
+
+/// Slots are kept for a few more than is promised, because clocks differ.
+pub(crate) const KEPT_SLOTS: Slot = RETAINED_SLOTS + 4;
+/// A chain may decide the proposers of this many slots, from the current one on, at any moment.
+const NEAR_SLOTS: Slot = 3;
+/// How far ahead the next turn is looked for. One of 1,000 equal validators has no turn in so many
+/// slots once in 20,000 times, and drawing them all takes about one tick of the network thread.
+const LOOKAHEAD: Slot = 10_000;
+
+/// How soon this node proposes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Turn {
+    /// It does not propose within two slots.
+    Far,
+    /// It proposes within two slots, and should link to its entries.
+    Near,
+    /// It proposes next, and needs its whole uplink for that.
+    Next,
+}
+
+pub(crate) struct Membership {
+    key: PublicKey,
+    /// Absent until this node is in a roster.
+    me: Option<PeerId>,
+    /// The epochs that have retained or future slots, oldest first. There is at least one.
+    epochs: Vec<Arc<Epoch>>,
+    slot: Slot,
+    slot_began_at: Time,
+    slot_duration: Duration,
+    leeway: Slot,
+    /// This node's first turn beyond the near slots, once it has been looked for in this slot.
+    far_turn: OnceCell<Option<Slot>>,
+}
+
+impl Membership {
+    pub fn new(now: Time, config: &Config, epoch: Arc<Epoch>, slot: Slot) -> Self {
+        let key = config.key.public();
+        Self {
+            key,
+            me: epoch.find(&key),
+            epochs: vec![epoch],
+            slot,
+            slot_began_at: now,
+            slot_duration: config.slot_duration,
+            leeway: config.leeway(),
+            far_turn: OnceCell::new(),
+        }
+    }
+
+    /// Adds an epoch if it is later than all others, and says whether it did.
+    pub fn add_epoch(&mut self, epoch: &Arc<Epoch>) -> bool {
+        let is_later = self.epochs.iter().all(|known| known.first_slot() < epoch.first_slot());
+        if is_later {
+            self.me = epoch.find(&self.key).or(self.me);
+            self.epochs.push(epoch.clone());
+            self.far_turn.take();
+        }
+        is_later
+    }
+
+    /// Moves to `slot`, and says whether it did. A step back within the leeway is ignored.
+    pub fn begin_slot(&mut self, now: Time, slot: Slot) -> bool {
+        let is_new = slot > self.slot || self.slot - slot >= self.leeway;
+        if is_new {
+            self.slot = slot;
+            self.slot_began_at = now;
+            self.far_turn.take();
+        }
+        is_new
+    }
+
+    /// Forgets the epochs that have no slot from `oldest` on.
+    pub fn prune(&mut self, oldest: Slot) {
+        self.epochs.drain(..self.position(oldest).unwrap_or(0));
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    pub fn me(&self) -> Option<PeerId> {
+        self.me
+    }
+
+    /// This node's entry in the roster that is in force, or failing that in any.
+    pub fn my_entry(&self) -> Option<&Validator> {
+        let mut epochs = std::iter::once(self.current_epoch()).chain(self.epochs.iter().rev());
+        epochs.find_map(|epoch| epoch.validator(self.me?))
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    pub fn slot_duration(&self) -> Duration {
+        self.slot_duration
+    }
+
+    pub fn leeway(&self) -> Slot {
+        self.leeway
+    }
+
+    /// The first slot that has not expired.
+    pub fn oldest_slot(&self) -> Slot {
+        self.slot.saturating_sub(KEPT_SLOTS)
+    }
+
+    /// The slots whose blocks are relayed as they come.
+    pub fn live_slots(&self) -> RangeInclusive<Slot> {
+        self.slot.saturating_sub(self.leeway)..=self.slot.saturating_add(self.leeway)
+    }
+
+    fn position(&self, slot: Slot) -> Option<usize> {
+        self.epochs.iter().rposition(|epoch| epoch.first_slot() <= slot)
+    }
+
+    /// The epoch that `slot` is in, as far as is known.
+    pub fn epoch_of(&self, slot: Slot) -> Option<&Arc<Epoch>> {
+        Some(&self.epochs[self.position(slot)?])
+    }
+
+    /// The epoch of the current slot, or the first one if none has begun.
+    pub fn current_epoch(&self) -> &Arc<Epoch> {
+        self.epoch_of(self.slot).unwrap_or(&self.epochs[0])
+    }
+
+    /// The epochs that have not expired, oldest first.
+    pub fn epochs(&self) -> &[Arc<Epoch>] {
+        &self.epochs[self.position(self.oldest_slot()).unwrap_or(0)..]
+    }
+
+    /// Whether the epoch with this first slot is still held, expired or not.
+    pub fn has_epoch(&self, first_slot: Slot) -> bool {
+        self.epochs.iter().any(|epoch| epoch.first_slot() == first_slot)
+    }
+
+    /// Whether an epoch needs subscriptions: it has live slots, or follows one that has.
+    pub fn is_active(&self, first_slot: Slot) -> bool {
+        let live = self.live_slots();
+        let first = self.position(*live.start()).unwrap_or(0);
+        let count = self.position(*live.end()).map_or(1, |last| last + 2 - first);
+        self.epochs[first..].iter().take(count).any(|epoch| epoch.first_slot() == first_slot)
+    }
+
+    /// Whether this peer may connect.
+    pub fn admits(&self, peer: PeerId) -> bool {
+        Some(peer) != self.me && self.epochs().iter().any(|epoch| epoch.validator(peer).is_some())
+    }
+
+    pub fn key_of(&self, peer: PeerId) -> Option<PublicKey> {
+        self.epochs.iter().find_map(|epoch| Some(epoch.validator(peer)?.key))
+    }
+
+    /// The key that may publish in `slot`, if one is known.
+    pub fn proposer(&self, slot: Slot) -> Option<PublicKey> {
+        self.epoch_of(slot)?.proposer_key(slot)
+    }
+
+    /// Whether `key` had `slot` by the schedule of any epoch that began no later. It may have
+    /// published before the next epoch was announced.
+    pub fn was_proposer(&self, slot: Slot, key: PublicKey) -> bool {
+        let mut begun = self.epochs.iter().filter(|epoch| epoch.first_slot() <= slot);
+        begun.any(|epoch| epoch.proposer_key(slot) == Some(key))
+    }
+
+    pub fn is_my_slot(&self, slot: Slot) -> bool {
+        self.proposer(slot) == Some(self.key)
+    }
+
+    /// The chunks of a block of `slot` that this node's lane keeps. Outside the roster it has none.
+    pub fn duty(&self, slot: Slot, layout: Layout) -> IndexSet {
+        let lanes = self.epoch_of(slot).map(|epoch| epoch.lanes());
+        let duty = lanes.and_then(|lanes| Some(lanes.custody(lanes.lane_of(self.me?)?, layout)));
+        duty.unwrap_or_default()
+    }
+
+    /// How soon this node proposes in one epoch, leaving out the slots that are already `used`.
+    ///
+    /// A turn is next from the middle of the slot before: that slot's block is over by then, and
+    /// subscribers have time to move. A turn that is unused after half of its slot was skipped.
+    pub fn turn(&self, now: Time, epoch: Slot, used: impl Fn(Slot) -> bool) -> Turn {
+        let is_mine = |slot: Slot| {
+            let is_in_epoch = self.epoch_of(slot).is_some_and(|of| of.first_slot() == epoch);
+            is_in_epoch && self.is_my_slot(slot) && !used(slot)
+        };
+        let is_half_over = now - self.slot_began_at >= self.slot_duration / 2;
+        if is_mine(self.slot.saturating_add(is_half_over.into())) {
+            Turn::Next
+        } else if (self.slot..self.slot.saturating_add(NEAR_SLOTS)).any(is_mine) {
+            Turn::Near
+        } else {
+            Turn::Far
+        }
+    }
+
+    /// This node's first slot, from the current one on, that is not `used`. Anyone who can ask for
+    /// metrics can cause this call, so it looks far only once in a slot.
+    pub fn next_turn(&self, used: impl Fn(Slot) -> bool) -> Option<Slot> {
+        let near = self.slot.saturating_add(NEAR_SLOTS);
+        let far = self.slot.saturating_add(LOOKAHEAD);
+        let first_in = |from, to| (from..to).find(|&slot| self.is_my_slot(slot) && !used(slot));
+        first_in(self.slot, near).or_else(|| {
+            // The far turn may have been used since it was found.
+            first_in((*self.far_turn.get_or_init(|| first_in(near, far)))?, far)
+        })
+    }
+
+    /// Whether this node has a slot in which it could have published within the last `span`.
+    pub fn could_have_published(&self, span: Duration) -> bool {
+        let mut slots = self.first_slot_within(span)..self.slot.saturating_add(self.leeway);
+        slots.any(|slot| self.was_proposer(slot, self.key))
+    }
+
+    /// The first slot for which a block can have been published within the last `span`.
+    pub fn first_slot_within(&self, span: Duration) -> Slot {
+        let slots = span.div_duration_f64(self.slot_duration).ceil().min(LOOKAHEAD as f64) as Slot;
+        self.slot.saturating_sub(slots + self.leeway - 1)
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.epochs.is_sorted_by(|a, b| a.first_slot() < b.first_slot()));
+        assert!(self.epochs.iter().filter_map(|e| e.find(&self.key)).all(|me| Some(me) == self.me));
+    }
+}

@@ -1,0 +1,274 @@
+//! The members of each lane that this node relies on, in one epoch.
+//!
+//! A *contact* is a peer that the epoch's seed or this node picked. Providers, entries and witnesses
+//! are contacts, so a peer gains none of those roles by dialling in. In a small network everybody
+//! is a contact.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::Rng;
+use rustc_hash::FxHashMap;
+
+use super::cost::{CostModel, Tuning};
+use crate::cx::Cx;
+use crate::links::{LINGER, Links};
+use crate::network::Seat;
+use crate::peers::Peers;
+use crate::signal::Signal;
+use crate::wire::Load;
+use crate::{Epoch, PeerId, Time};
+
+/// The one-way delay assumed for another region until a link to it has been measured.
+const UNKNOWN_REGION_MS: f64 = 60.0;
+/// Members whose distances differ by about this much are equally good to pick.
+const SAME_DISTANCE_MS: f64 = 10.0;
+
+struct Contact {
+    peer: PeerId,
+    /// When it is dropped, unless it is used again.
+    until: Time,
+}
+
+pub(crate) struct Contacts {
+    epoch: Arc<Epoch>,
+    me: Option<PeerId>,
+    cost: CostModel,
+    by_lane: Vec<Vec<Contact>>,
+    /// The last report of each connected member.
+    loads: FxHashMap<PeerId, Load>,
+    /// Each lane's uplink by the roster.
+    declared: Vec<f64>,
+    /// How much of each lane's uplink is alive.
+    uplinks: Vec<f64>,
+    /// Each lane's part of the live uplink, which is the part of a block that it should carry.
+    shares: Vec<f64>,
+    /// The mean one-way delay to each region, over the contacts there.
+    region_ms: BTreeMap<usize, f64>,
+}
+
+/// Questions that other parts ask.
+impl Contacts {
+    pub fn epoch(&self) -> &Arc<Epoch> {
+        &self.epoch
+    }
+
+    pub fn cost(&self) -> &CostModel {
+        &self.cost
+    }
+
+    pub fn lane_count(&self) -> usize {
+        self.by_lane.len()
+    }
+
+    pub fn seat(&self, peer: PeerId) -> Option<&Seat> {
+        self.epoch.lanes().seat(peer)
+    }
+
+    pub fn my_seat(&self) -> Option<&Seat> {
+        self.seat(self.me?)
+    }
+
+    pub fn my_lane(&self) -> Option<usize> {
+        self.my_seat().map(|seat| seat.lane)
+    }
+
+    pub fn is_core(&self, peer: PeerId) -> bool {
+        self.seat(peer).is_some_and(|seat| seat.core)
+    }
+
+    /// Whether the network is so small that everybody links to everybody.
+    pub fn is_full_mesh(&self) -> bool {
+        self.epoch.roster().validators().len() as f64 <= self.cost.tuning.entries
+    }
+
+    /// The contacts in a lane, connected or not.
+    pub fn of_lane(&self, lane: usize) -> impl Iterator<Item = PeerId> {
+        self.by_lane[lane].iter().map(|contact| contact.peer)
+    }
+
+    /// The contacts in a lane that answer.
+    pub fn live(&self, lane: usize, links: &Links) -> impl Iterator<Item = PeerId> {
+        self.of_lane(lane).filter(|&peer| links.is_live(peer))
+    }
+
+    /// The contacts in every lane that answer.
+    pub fn all_live(&self, links: &Links) -> impl Iterator<Item = PeerId> {
+        (0..self.lane_count()).flat_map(|lane| self.live(lane, links))
+    }
+
+    pub fn contains(&self, peer: PeerId) -> bool {
+        self.seat(peer).is_some_and(|seat| self.of_lane(seat.lane).any(|other| other == peer))
+    }
+
+    /// How many subscribers a member says that it has.
+    pub fn subscribers(&self, peer: PeerId) -> u16 {
+        self.loads.get(&peer).map_or(0, |load| load.subscribers)
+    }
+
+    /// What a member has to offer, in bytes a second. It may claim less than the roster, not more.
+    pub fn uplink(&self, peer: PeerId) -> f64 {
+        let credited = self.seat(peer).map_or(0.0, |seat| seat.uplink);
+        let claimed = self.loads.get(&peer).map(|load| f64::from(load.uplink_kb_per_s) * 1e3);
+        claimed.map_or(credited, |claimed| credited.min(claimed))
+    }
+
+    /// The part of a block that a lane should carry.
+    pub fn share(&self, lane: usize) -> f64 {
+        self.shares[lane]
+    }
+
+    /// About how many members of a lane are alive.
+    pub fn live_members(&self, lane: usize) -> f64 {
+        self.epoch.lanes().members(lane).len() as f64 * self.uplinks[lane] / self.declared[lane]
+    }
+
+    /// The distance to a member: measured, or else that of its region.
+    pub fn one_way_ms(&self, peer: PeerId, links: &Links) -> f64 {
+        if let Some(rtt) = links.rtt(peer) {
+            return rtt.as_secs_f64() * 500.0;
+        }
+        let region = self.seat(peer).map(|seat| seat.region);
+        let is_local = region == self.my_seat().map(|seat| seat.region);
+        let measured = region.and_then(|region| self.region_ms.get(&region).copied());
+        measured.unwrap_or(if is_local { 0.0 } else { UNKNOWN_REGION_MS })
+    }
+}
+
+impl Contacts {
+    pub(super) fn new(epoch: Arc<Epoch>, me: Option<PeerId>, tuning: Tuning) -> Self {
+        let lanes = epoch.lanes();
+        let count = lanes.count();
+        let uplink = |peer: &PeerId| lanes.seat(*peer).map_or(0.0, |seat| seat.uplink);
+        let declared: Vec<f64> =
+            (0..count).map(|lane| lanes.members(lane).iter().map(uplink).sum()).collect();
+        let mut contacts = Self {
+            cost: CostModel::of(&epoch, tuning),
+            by_lane: (0..count).map(|_| Vec::new()).collect(),
+            loads: FxHashMap::default(),
+            uplinks: declared.clone(),
+            declared,
+            shares: vec![1.0 / count as f64; count],
+            region_ms: BTreeMap::new(),
+            epoch,
+            me,
+        };
+        for lane in 0..count {
+            let members = contacts.epoch.lanes().members(lane).iter().copied();
+            let standing = members.filter(|&peer| contacts.is_standing(peer));
+            contacts.by_lane[lane] =
+                standing.map(|peer| Contact { peer, until: Time::NEVER }).collect();
+        }
+        contacts
+    }
+
+    /// Whether the deal itself makes this member a contact.
+    fn is_standing(&self, peer: PeerId) -> bool {
+        let is_mate = self
+            .my_seat()
+            .zip(self.seat(peer))
+            .is_some_and(|(mine, theirs)| mine.lane == theirs.lane && (mine.core || theirs.core));
+        Some(peer) != self.me && (is_mate || self.is_full_mesh())
+    }
+
+    pub(super) fn on_load(&mut self, peer: PeerId, load: Load) {
+        if self.seat(peer).is_some() {
+            self.loads.insert(peer, load);
+        }
+    }
+
+    pub(super) fn on_link_down(&mut self, peer: PeerId) {
+        self.loads.remove(&peer);
+    }
+
+    /// Makes a member a contact, or keeps it as one, and links to it.
+    pub(super) fn keep(&mut self, cx: &mut Cx, peer: PeerId, peers: &Peers) {
+        let lane = self.seat(peer).expect("only members are contacts").lane;
+        let until = cx.now + LINGER;
+        match self.by_lane[lane].iter_mut().find(|contact| contact.peer == peer) {
+            Some(contact) => contact.until = contact.until.max(until),
+            None => self.by_lane[lane].push(Contact { peer, until }),
+        }
+        let signal =
+            if peers.can_dial(cx.now, &self.epoch, peer) { Signal::Connect } else { Signal::Keep };
+        cx.raise(signal(peer, LINGER));
+    }
+
+    /// Picks one more member, unless the lane has `enough` contacts that are usable or being dialled.
+    pub(super) fn widen(&mut self, cx: &mut Cx, lane: usize, enough: usize, peers: &Peers) {
+        let links = &peers.links;
+        let is_usable = |&peer: &PeerId| {
+            let is_coming = links.is_dialling(peer) && !links.seems_down(peer);
+            let is_ready = links.is_live(peer) && self.uplink(peer) > 0.0;
+            is_coming || (is_ready && !peers.scores.is_avoided(cx.now, peer))
+        };
+        if self.of_lane(lane).filter(is_usable).count() < enough
+            && let Some(peer) = self.stranger(cx, lane, peers)
+        {
+            self.keep(cx, peer, peers);
+        }
+    }
+
+    /// A member of the lane that could become a live contact now. Core members that have not failed
+    /// come first, and among those the near ones, drawn in proportion to uplink.
+    pub(super) fn stranger(&self, cx: &mut Cx, lane: usize, peers: &Peers) -> Option<PeerId> {
+        let now = cx.now;
+        let members = self.epoch.lanes().members(lane).iter().copied();
+        let strangers = members.filter(|&peer| {
+            peers.can_dial(now, &self.epoch, peer)
+                || (peers.links.is_live(peer) && !self.contains(peer))
+        });
+        let ranked = strangers.filter_map(|peer| {
+            let seat = self.seat(peer)?;
+            let has_failed = peers.links.seems_down(peer) || peers.scores.is_avoided(now, peer);
+            let draw = (-cx.rng.random::<f64>().ln() / seat.uplink).ln() * SAME_DISTANCE_MS;
+            Some(((has_failed, !seat.core), self.one_way_ms(peer, &peers.links) + draw, peer))
+        });
+        ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., peer)| peer)
+    }
+
+    /// Drops the contacts that are unused or gone, and brings shares and distances up to date.
+    pub(super) fn survey(&mut self, now: Time, links: &Links) {
+        for contacts in &mut self.by_lane {
+            contacts.retain(|&Contact { peer, until }| {
+                let is_there = links.get(peer).is_some() || links.is_dialling(peer);
+                until == Time::NEVER || (now < until && is_there)
+            });
+        }
+        let lanes = 0..self.lane_count();
+        self.uplinks = lanes.clone().map(|lane| self.lane_uplink(lane, links)).collect();
+        let alive = lanes.filter(|&lane| self.live(lane, links).next().is_some());
+        let total: f64 = alive.map(|lane| self.uplinks[lane]).sum();
+        self.shares = self.uplinks.iter().map(|uplink| uplink / total.max(*uplink)).collect();
+
+        let mut sums: BTreeMap<usize, (f64, f64)> = BTreeMap::new();
+        for peer in self.all_live(links) {
+            if let Some((seat, rtt)) = self.seat(peer).zip(links.rtt(peer)) {
+                let (total_ms, count) = sums.entry(seat.region).or_default();
+                *total_ms += rtt.as_secs_f64() * 500.0;
+                *count += 1.0;
+            }
+        }
+        self.region_ms.extend(sums.into_iter().map(|(region, (sum, count))| (region, sum / count)));
+    }
+
+    /// The median of the contacts' claims, so that one liar among three moves nothing. Of two it is
+    /// the greater, which the roster bounds.
+    fn lane_uplink(&self, lane: usize, links: &Links) -> f64 {
+        let loads = self.live(lane, links).filter_map(|peer| self.loads.get(&peer));
+        let mut claims: Vec<u32> = loads.map(|load| load.lane_kb_per_s).collect();
+        claims.sort_unstable();
+        let claim = claims.get(claims.len() / 2).map_or(f64::MAX, |&kb| f64::from(kb) * 1e3);
+        claim.clamp(self.declared[lane] / 10.0, self.declared[lane])
+    }
+
+    pub(super) fn check_invariants(&self) {
+        for lane in 0..self.lane_count() {
+            let mut peers: Vec<_> = self.of_lane(lane).collect();
+            peers.sort_unstable();
+            assert!(peers.is_sorted_by(|a, b| a < b), "a contact is listed twice");
+            assert!(peers.iter().all(|&peer| self.epoch.lanes().lane_of(peer) == Some(lane)));
+            assert!(self.shares[lane] > 0.0 && self.shares[lane] <= 1.0);
+        }
+    }
+}

@@ -1,0 +1,264 @@
+//! This node's own subscriptions: one provider in each other lane.
+//!
+//! Nobody coordinates them. Each subscriber moves to a cheaper provider when it sees one. A move is
+//! conditional ("take me unless you have more than so many already"), so a crowd that acts on the
+//! same old news cannot overshoot. The old subscription is kept until the new one stands.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tracing::debug;
+
+use super::contacts::Contacts;
+use crate::cx::Cx;
+use crate::peers::Peers;
+use crate::signal::{Demand, Service, Signal};
+use crate::wire::Message;
+use crate::{Incident, PeerId, Time};
+
+/// How long an answer to `Subscribe` is awaited: a few times the way round the world.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this many refusals in a row, a lane without a provider insists.
+const MAX_REFUSALS: u32 = 4;
+/// The limit of a `Subscribe` that insists.
+pub(super) const INSIST: u16 = u16::MAX;
+
+#[derive(Clone, Default)]
+struct Subscription {
+    provider: Option<PeerId>,
+    asked: Option<(PeerId, Time)>,
+    refusals: u32,
+}
+
+/// A member as a provider. The first field outweighs the second.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+struct Price {
+    /// It has lately failed, or has stopped answering.
+    is_suspect: bool,
+    ms: f64,
+}
+
+pub(super) struct Providers {
+    lanes: Vec<Subscription>,
+    /// The lane in which a better provider was last looked for.
+    explored: usize,
+}
+
+impl Providers {
+    pub fn new(lanes: usize) -> Self {
+        Self { lanes: vec![Subscription::default(); lanes], explored: 0 }
+    }
+
+    pub fn get(&self, lane: usize) -> Option<PeerId> {
+        self.lanes[lane].provider
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        for subscription in &mut self.lanes {
+            subscription.provider.take_if(|provider| *provider == peer);
+            subscription.asked.take_if(|(asked, _)| *asked == peer);
+        }
+    }
+
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        accepted: bool,
+        contacts: &mut Contacts,
+        peers: &Peers,
+    ) {
+        let Some(lane) = contacts.epoch().lanes().lane_of(peer) else { return };
+        let subscription = &mut self.lanes[lane];
+        if subscription.asked.take_if(|(asked, _)| *asked == peer).is_none() {
+            return;
+        }
+        if accepted {
+            cx.raise(Signal::Grant(peer, Demand::Standing(contacts.share(lane))));
+            if let Some(old) = subscription.provider.replace(peer) {
+                debug!(lane, ?old, new = ?peer, "a subscription moved");
+                cx.count(Incident::ProviderChanged);
+                cx.send(old, Message::Unsubscribe(contacts.epoch().first_slot()));
+            }
+            return;
+        }
+        subscription.refusals += 1;
+        if subscription.refusals <= MAX_REFUSALS && self.working(lane, contacts, peers).is_none() {
+            self.reconsider(cx, lane, contacts, peers);
+        }
+    }
+
+    /// Ends every subscription.
+    pub fn clear(&mut self, cx: &mut Cx, contacts: &Contacts) {
+        for subscription in &mut self.lanes {
+            let Subscription { provider, asked, .. } = std::mem::take(subscription);
+            for peer in provider.into_iter().chain(asked.map(|(peer, _)| peer)) {
+                cx.send(peer, Message::Unsubscribe(contacts.epoch().first_slot()));
+            }
+        }
+    }
+
+    /// Looks after one lane. Unless the network `is_quiet`, it only replaces a provider that is gone.
+    pub fn tend(
+        &mut self,
+        cx: &mut Cx,
+        lane: usize,
+        is_quiet: bool,
+        contacts: &mut Contacts,
+        peers: &Peers,
+    ) {
+        let now = cx.now;
+        let subscription = &mut self.lanes[lane];
+        subscription.refusals = subscription.refusals.saturating_sub(1);
+        if let Some((peer, _)) = subscription.asked.take_if(|(_, at)| now - *at > ANSWER_TIMEOUT) {
+            subscription.refusals += 1;
+            cx.send(peer, Message::Unsubscribe(contacts.epoch().first_slot()));
+            cx.raise(Signal::Service(peer, Service::Late));
+        }
+        let wanted = contacts.cost().tuning.contacts as usize;
+        let is_orphaned = self.working(lane, contacts, peers).is_none();
+        if is_quiet || is_orphaned {
+            self.reconsider(cx, lane, contacts, peers);
+            contacts.widen(cx, lane, wanted + usize::from(is_orphaned), peers);
+        }
+        for standby in self.alternatives(now, lane, contacts, peers).take(wanted - 1) {
+            contacts.keep(cx, standby, peers);
+        }
+        if let Some(provider) = self.get(lane) {
+            contacts.keep(cx, provider, peers);
+            cx.raise(Signal::Grant(provider, Demand::Standing(contacts.share(lane))));
+        }
+    }
+
+    /// The lane's provider, unless it is silent or is about to propose.
+    fn working(&self, lane: usize, contacts: &Contacts, peers: &Peers) -> Option<PeerId> {
+        self.get(lane).filter(|&peer| peers.links.is_live(peer) && contacts.uplink(peer) > 0.0)
+    }
+
+    /// The contacts that could take over a lane, cheapest first.
+    pub fn alternatives(
+        &self,
+        now: Time,
+        lane: usize,
+        contacts: &Contacts,
+        peers: &Peers,
+    ) -> impl Iterator<Item = PeerId> + use<> {
+        self.priced_alternatives(now, lane, contacts, peers).into_iter().map(|(_, peer)| peer)
+    }
+
+    fn priced_alternatives(
+        &self,
+        now: Time,
+        lane: usize,
+        contacts: &Contacts,
+        peers: &Peers,
+    ) -> Vec<(Price, PeerId)> {
+        let others = contacts.live(lane, &peers.links).filter(|&peer| Some(peer) != self.get(lane));
+        let mut priced: Vec<_> = (others.filter(|&peer| contacts.uplink(peer) > 0.0))
+            .map(|peer| {
+                let subscribers = contacts.subscribers(peer).saturating_add(1);
+                (price(now, lane, peer, subscribers, contacts, peers), peer)
+            })
+            .collect();
+        priced.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("a price is a number"));
+        priced
+    }
+
+    fn current_price(
+        &self,
+        now: Time,
+        lane: usize,
+        contacts: &Contacts,
+        peers: &Peers,
+    ) -> Option<Price> {
+        let provider = self.working(lane, contacts, peers)?;
+        let price = price(now, lane, provider, contacts.subscribers(provider), contacts, peers);
+        // A provider that has missed one probe is given the time until it falls silent.
+        Some(Price { is_suspect: peers.scores.is_avoided(now, provider), ..price })
+    }
+
+    /// Asks the cheapest alternative for the lane, if that is worth it.
+    fn reconsider(&mut self, cx: &mut Cx, lane: usize, contacts: &mut Contacts, peers: &Peers) {
+        let Subscription { asked: None, refusals, .. } = self.lanes[lane] else { return };
+        let now = cx.now;
+        let worth_moving_ms = contacts.cost().tuning.worth_moving_ms;
+        let alternatives = self.priced_alternatives(now, lane, contacts, peers);
+        // After refusals, others get a chance: the cheapest may be lying about its room.
+        let pick = refusals.saturating_sub(MAX_REFUSALS) as usize % alternatives.len().max(1);
+        let Some(&(offer, peer)) = alternatives.get(pick) else { return };
+        let current_ms = match self.current_price(now, lane, contacts, peers) {
+            Some(current) if offer.is_suspect && !current.is_suspect => return,
+            Some(current) if offer.is_suspect == current.is_suspect => {
+                // A provider's subscribers all see the same load. Only a few should act on it.
+                let gain = current.ms - offer.ms;
+                if gain < worth_moving_ms
+                    || !cx.rng.random_bool((gain / current.ms / 2.0).max(0.05))
+                {
+                    return;
+                }
+                current.ms
+            }
+            _ => f64::INFINITY,
+        };
+        let next_best = alternatives.get(pick + 1).filter(|(next, _)| !next.is_suspect);
+        let bar_ms =
+            next_best.map_or(f64::INFINITY, |(next, _)| next.ms).min(current_ms - worth_moving_ms);
+        let limit =
+            if current_ms.is_infinite() && (bar_ms.is_infinite() || refusals >= MAX_REFUSALS) {
+                INSIST
+            } else {
+                let known = contacts.subscribers(peer).min(INSIST - 1);
+                let is_acceptable =
+                    |&count: &u16| price(now, lane, peer, count + 1, contacts, peers).ms <= bar_ms;
+                (known..known.saturating_add(256)).take_while(is_acceptable).last().unwrap_or(known)
+            };
+        self.lanes[lane].asked = Some((peer, now));
+        contacts.keep(cx, peer, peers);
+        cx.send(peer, Message::Subscribe { epoch: contacts.epoch().first_slot(), limit });
+    }
+
+    /// Picks a stranger in the next lane, if it looks clearly better than the provider there.
+    pub fn explore(&mut self, cx: &mut Cx, contacts: &mut Contacts, peers: &Peers) {
+        self.explored = (self.explored + 1) % self.lanes.len();
+        let lane = self.explored;
+        let cost = *contacts.cost();
+        if cx.rng.random_bool(cost.tuning.exploration)
+            && let Some(current) = self.current_price(cx.now, lane, contacts, peers)
+            && let Some(peer) = contacts.stranger(cx, lane, peers)
+            && !peers.links.seems_down(peer)
+        {
+            let hope_ms =
+                contacts.one_way_ms(peer, &peers.links) + cost.load_ms(1.0, cost.mean_uplink);
+            if hope_ms + 4.0 * cost.tuning.worth_moving_ms < current.ms {
+                contacts.keep(cx, peer, peers);
+            }
+        }
+    }
+
+    pub fn check_invariants(&self, contacts: &Contacts, peers: &Peers) {
+        for (lane, subscription) in self.lanes.iter().enumerate() {
+            if let Some(provider) = subscription.provider {
+                assert_eq!(contacts.epoch().lanes().lane_of(provider), Some(lane));
+                assert_ne!(contacts.my_lane(), Some(lane));
+                assert!(peers.links.get(provider).is_some(), "a provider without a link");
+            }
+        }
+    }
+}
+
+/// What a member would cost as a provider, with this many subscribers in all.
+fn price(
+    now: Time,
+    lane: usize,
+    peer: PeerId,
+    subscribers: u16,
+    contacts: &Contacts,
+    peers: &Peers,
+) -> Price {
+    let blocks = f64::from(subscribers) * contacts.share(lane);
+    Price {
+        is_suspect: peers.scores.is_avoided(now, peer) || !peers.links.answers(peer),
+        ms: contacts.one_way_ms(peer, &peers.links)
+            + contacts.cost().load_ms(blocks, contacts.uplink(peer)),
+    }
+}

@@ -1,0 +1,136 @@
+//! The peers that take this node's lane from it, and the reports of load by which they choose it.
+
+use std::time::Duration;
+
+use super::contacts::Contacts;
+use super::providers::INSIST;
+use crate::cx::Cx;
+use crate::peers::Peers;
+use crate::wire::{Load, Message};
+use crate::{PeerId, Time};
+
+/// The least time between two reports to every link. It skips every second round.
+const REPORT_GAP: Duration = Duration::from_millis(450);
+/// The changes that are worth a report, in per cent: each is about what would move a subscriber.
+const SUBSCRIBERS_STEP: u64 = 4;
+const UPLINK_STEP: u64 = 20;
+const LANE_STEP: u64 = 7;
+/// Even the slowest member has room for this many subscribers.
+const MIN_ROOM: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Subscribers {
+    /// In order of seniority. There is one for each link at most.
+    peers: Vec<PeerId>,
+    /// Whether this node offers no uplink, because it is about to propose.
+    is_reserved: bool,
+    reported: Load,
+    reported_at: Time,
+}
+
+impl Subscribers {
+    /// Every subscriber, oldest first.
+    pub fn all(&self) -> &[PeerId] {
+        &self.peers
+    }
+
+    /// How many subscribers are served before those who merely ask.
+    pub fn room(contacts: &Contacts) -> usize {
+        let cost = contacts.cost();
+        contacts.my_seat().map_or(0, |seat| {
+            let fair = seat.uplink / cost.mean_uplink / contacts.share(seat.lane);
+            (cost.tuning.max_load * fair) as usize + MIN_ROOM
+        })
+    }
+
+    pub fn load(&self, contacts: &Contacts, peers: &Peers) -> Load {
+        let epoch = contacts.epoch();
+        let Some(seat) = contacts.my_seat() else {
+            return Load { epoch: epoch.first_slot(), ..Load::default() };
+        };
+        let uplink = if self.is_reserved { 0.0 } else { seat.uplink.min(peers.capacity.uplink()) };
+        let mates = contacts.live(seat.lane, &peers.links);
+        let mut lane_uplink = uplink + mates.map(|mate| contacts.uplink(mate)).sum::<f64>();
+        if !seat.core {
+            // A member outside the core sees only the core, and takes the rest to fare alike.
+            let seats =
+                || epoch.lanes().members(seat.lane).iter().filter_map(|&p| contacts.seat(p));
+            let seen: f64 = seats().filter(|other| other.core).map(|other| other.uplink).sum();
+            lane_uplink *= seats().map(|other| other.uplink).sum::<f64>() / (seen + seat.uplink);
+        }
+        // A subscriber that offers no uplink proposes the next block, and will take none of it.
+        let takes_blocks =
+            |&&peer: &&PeerId| peers.links.is_live(peer) && contacts.uplink(peer) > 0.0;
+        Load {
+            epoch: epoch.first_slot(),
+            subscribers: self.peers.iter().filter(takes_blocks).count() as u16,
+            uplink_kb_per_s: (uplink / 1e3) as u32,
+            lane_kb_per_s: (lane_uplink / 1e3) as u32,
+        }
+    }
+
+    pub fn on_subscribe(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        limit: u16,
+        contacts: &Contacts,
+        peers: &Peers,
+    ) {
+        self.remove(peer);
+        let count = self.load(contacts, peers).subscribers;
+        let has_room = count <= limit && usize::from(count) < Self::room(contacts);
+        let lanes = contacts.my_lane().zip(contacts.epoch().lanes().lane_of(peer));
+        let accepted = lanes.is_some_and(|(mine, theirs)| mine != theirs)
+            && (limit == INSIST || (has_room && !self.is_reserved));
+        if accepted {
+            self.peers.push(peer);
+        }
+        cx.send(peer, Message::Load(self.load(contacts, peers)));
+        cx.send(peer, Message::Subscribed { epoch: contacts.epoch().first_slot(), accepted });
+    }
+
+    pub fn remove(&mut self, peer: PeerId) {
+        self.peers.retain(|&other| other != peer);
+    }
+
+    /// Tells every link of this node's load, if it has changed and the network `is_quiet`.
+    ///
+    /// That the uplink `is_reserved` is told at once. It sends the subscribers away, and the
+    /// acknowledgements show which entries are alive.
+    pub fn report(
+        &mut self,
+        cx: &mut Cx,
+        is_reserved: bool,
+        is_quiet: bool,
+        contacts: &Contacts,
+        peers: &Peers,
+    ) {
+        let is_urgent = is_reserved && !self.is_reserved;
+        self.is_reserved = is_reserved;
+        if !is_urgent && (!is_quiet || cx.now - self.reported_at < REPORT_GAP) {
+            return;
+        }
+        let load = self.load(contacts, peers);
+        let old = self.reported;
+        let differs = |new: u32, old: u32, percent: u64| {
+            u64::from(new.abs_diff(old)) * 100 > u64::from(old) * percent
+        };
+        if is_urgent
+            || differs(load.subscribers.into(), old.subscribers.into(), SUBSCRIBERS_STEP)
+            || differs(load.uplink_kb_per_s, old.uplink_kb_per_s, UPLINK_STEP)
+            || differs(load.lane_kb_per_s, old.lane_kb_per_s, LANE_STEP)
+        {
+            self.reported = load;
+            self.reported_at = cx.now;
+            for peer in peers.links.live() {
+                cx.send(peer, Message::Load(load));
+            }
+        }
+    }
+
+    pub fn check_invariants(&self, peers: &Peers) {
+        assert!(self.peers.len() <= peers.links.linked().len());
+        assert!(self.peers.iter().all(|&peer| peers.links.get(peer).is_some()));
+    }
+}

@@ -1,0 +1,244 @@
+//! Getting the blocks that did not come by themselves: those that clients ask for, and custody.
+//!
+//! This part owns the clients' requests and the list of gaps in custody. It has the holders of
+//! those blocks sought, and starts a fetch only when the holders' claims are enough to finish it.
+//! Until then a block costs no memory and no timer. It raises [`Signal::Seek`] and
+//! [`Signal::Fetch`]. None of this is a mode: a node that was away simply finds more to do.
+
+mod requests;
+mod watchers;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swell_codec::Root;
+use tracing::debug;
+
+use self::requests::Requests;
+pub(crate) use self::watchers::Watchers;
+use crate::blocks::{Blocks, Env};
+use crate::catalog::{Catalog, Outcome, Record};
+use crate::cx::Cx;
+use crate::signal::{Goal, Seek, Signal};
+use crate::{Answer, BlockId, Output, Time};
+
+/// News that could start a fetch is acted on no more often than this, since peers can cause it.
+const PLAN_GAP: Duration = Duration::from_millis(10);
+/// A fetch that failed is tried again after this long, and twice as long each time.
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+/// The wait doubles so often at most: to 2 s while a client waits, and to a minute for custody.
+const CLIENT_DOUBLINGS: u32 = 2;
+const CUSTODY_DOUBLINGS: u32 = 7;
+/// Bytes that were published in several slots are fetched under one more slot after each of these.
+const OTHER_SLOT_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Default)]
+struct Attempts {
+    count: u32,
+    last_at: Time,
+}
+
+pub(crate) struct Recovery {
+    requests: Requests,
+    /// The blocks of which this node may lack some of its lane.
+    gaps: BTreeSet<BlockId>,
+    /// The fetches so far of each block that is still wanted.
+    attempts: BTreeMap<BlockId, Attempts>,
+    is_waiting_for_room: bool,
+    planned_at: Time,
+    plan_at: Time,
+}
+
+impl Recovery {
+    pub fn new() -> Self {
+        Self {
+            requests: Requests::new(),
+            gaps: BTreeSet::new(),
+            attempts: BTreeMap::new(),
+            is_waiting_for_room: false,
+            planned_at: Time::ZERO,
+            plan_at: Time::NEVER,
+        }
+    }
+
+    pub fn is_requested(&self, root: Root) -> bool {
+        self.requests.since(root).is_some()
+    }
+
+    /// When [`plan`](Self::plan) is next due, apart from each round.
+    pub fn deadline(&self) -> Time {
+        self.plan_at
+    }
+
+    /// Something has happened that may allow a fetch.
+    pub fn wake(&mut self) {
+        self.plan_at = self.plan_at.min(self.planned_at + PLAN_GAP);
+    }
+
+    /// Plans again if a fetch was waiting for room, and there is some.
+    pub fn on_tick(&mut self, now: Time, blocks: &Blocks) {
+        if self.is_waiting_for_room && blocks.has_room_to_fetch(now) {
+            self.wake();
+        }
+    }
+
+    pub fn on_request(&mut self, cx: &mut Cx, root: Root, until: Time) {
+        if self.requests.add(cx, root, until) {
+            self.wake();
+        }
+    }
+
+    /// Gives clients a verdict.
+    pub fn answer(&mut self, cx: &mut Cx, root: Root, answer: Answer) {
+        self.requests.remove(root);
+        cx.output(Output::Answer(root, answer));
+        self.wake();
+    }
+
+    /// A block's custody should be looked at: it is new, or damaged, or has a new epoch.
+    pub fn review_custody(&mut self, id: BlockId) {
+        self.gaps.insert(id);
+        self.attempts.remove(&id);
+        self.wake();
+    }
+
+    /// Seeks the holders of every block that is wanted, and starts the fetches that can finish.
+    /// Clients come first, in order of asking, and then custody, newest first.
+    pub fn plan(&mut self, cx: &mut Cx, catalog: &Catalog, blocks: &Blocks, env: &Env) {
+        self.planned_at = cx.now;
+        self.plan_at = Time::NEVER;
+        self.is_waiting_for_room = false;
+        self.gaps.retain(|&id| catalog.get(id).is_some_and(|record| gap(record, env).is_some()));
+        let requests = &self.requests;
+        self.attempts.retain(|id, _| self.gaps.contains(id) || requests.since(id.root).is_some());
+
+        let mut wanted = Vec::new();
+        for record in catalog.iter().rev() {
+            let id = record.header.id();
+            let since = self.requests.since(id.root);
+            let is_wanted = since.is_some() || self.gaps.contains(&id);
+            if is_wanted && !blocks.is_under_way(id, since.is_some()) {
+                let attempts = self.attempts.get(&id).map_or(0, |attempts| attempts.count);
+                let is_remote = !env.custody.can_rebuild(id);
+                wanted.push(((since.is_none(), is_remote, attempts, since), record));
+            }
+        }
+        wanted.sort_by_key(|&(order, _)| order);
+
+        // Whether a fetch has room shows only after the one before it has asked for its chunks.
+        let mut may_start = env.is_quiet && blocks.has_room_to_fetch(cx.now);
+        let mut may_read = blocks.has_room_to_read(cx.now);
+        for (_, record) in wanted {
+            let id = record.header.id();
+            if self.is_requested(id.root) && env.custody.can_rebuild(id) && self.is_first_try(id) {
+                if std::mem::take(&mut may_read) {
+                    self.start(cx, id, Goal::Block);
+                }
+            } else if self.is_requested(id.root) && record.outcome == Some(Outcome::Invalid) {
+                self.answer(cx, id.root, Answer::Invalid(None));
+            } else if let Some(goal) = self.pursue(cx, record, env) {
+                if std::mem::take(&mut may_start) {
+                    self.start(cx, id, goal);
+                } else {
+                    self.is_waiting_for_room = env.is_quiet;
+                }
+            }
+        }
+    }
+
+    /// Whether no slot's copy of these bytes is being tried, and this one has not been.
+    fn is_first_try(&self, id: BlockId) -> bool {
+        !self.attempts.contains_key(&id) && !self.is_tried_elsewhere(self.planned_at, id)
+    }
+
+    fn is_tried_elsewhere(&self, now: Time, id: BlockId) -> bool {
+        let mut others =
+            self.attempts.iter().filter(|(other, _)| other.root == id.root && **other != id);
+        others.any(|(_, attempts)| now - attempts.last_at < OTHER_SLOT_GAP)
+    }
+
+    /// Has a block's holders sought, and gives the goal of a fetch that could start now.
+    fn pursue(&self, cx: &mut Cx, record: &Record, env: &Env) -> Option<Goal> {
+        let id = record.header.id();
+        let is_urgent = self.is_requested(id.root);
+        let goal = reachable_goal(record, is_urgent, env);
+        let attempts = self.attempts.get(&id).copied().unwrap_or_default();
+        // After a failure the claims are in doubt, so the search goes on.
+        let is_short = env.is_quiet && (goal.is_none() || attempts.count > 0);
+        cx.raise(Signal::Seek(id, Seek { is_urgent, is_short }));
+        let doublings = if is_urgent { CLIENT_DOUBLINGS } else { CUSTODY_DOUBLINGS };
+        let is_due = attempts.count.checked_sub(1).is_none_or(|failures| {
+            cx.now - attempts.last_at >= FIRST_RETRY * (1 << failures.min(doublings))
+        });
+        goal.filter(|_| is_due && !(is_urgent && self.is_tried_elsewhere(cx.now, id)))
+    }
+
+    fn start(&mut self, cx: &mut Cx, id: BlockId, goal: Goal) {
+        let attempts = self.attempts.entry(id).or_default();
+        attempts.count += 1;
+        attempts.last_at = cx.now;
+        debug!(block = ?id, is_whole = goal == Goal::Block, attempts.count, "a fetch starts");
+        cx.raise(Signal::Fetch(id, goal));
+        self.wake();
+    }
+
+    /// One round: ends old requests, and looks further for the roots that are getting nowhere.
+    pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, blocks: &Blocks, env: &Env) {
+        self.requests.expire(cx.now);
+        self.plan(cx, catalog, blocks, env);
+        if env.is_quiet {
+            let mut coming = BTreeSet::new();
+            for id in catalog.iter().map(|record| record.header.id()) {
+                let is_untried = env.holders.get(id).is_none_or(|search| !search.is_exhausted());
+                if self.is_requested(id.root) && is_untried && !self.has_failed(id) {
+                    coming.insert(id.root);
+                }
+            }
+            self.requests.look_further(cx, &coming, env.peers);
+        }
+    }
+
+    fn has_failed(&self, id: BlockId) -> bool {
+        self.attempts.get(&id).is_some_and(|attempts| attempts.count > 1)
+    }
+
+    pub fn check_invariants(&self) {
+        self.requests.check_invariants();
+    }
+}
+
+/// The chunks of its lane that this node should have in custody and has not, if there are any.
+fn gap(record: &Record, env: &Env) -> Option<crate::IndexSet> {
+    let header = &record.header;
+    if !record.is_scheduled || record.outcome == Some(Outcome::Invalid) {
+        return None;
+    }
+    let duty = env.peers.members.duty(header.slot, header.commitment.layout());
+    Some(duty.without(env.custody.held(header.id()))).filter(|missing| !missing.is_empty())
+}
+
+/// What a fetch could bring, by the holders' claims. For custody that is this node's lane; or, if
+/// no link has all of that, the whole block, from which it follows; or else what there is.
+fn reachable_goal(record: &Record, is_urgent: bool, env: &Env) -> Option<Goal> {
+    let id = record.header.id();
+    let k = record.header.commitment.layout().k();
+    let is_local = env.custody.readable(id).len() >= k;
+    let Some(search) = env.holders.get(id) else { return is_local.then_some(Goal::Block) };
+    let held = env.custody.held(id);
+    let reachable = held.len() + search.offered().without(held).len();
+    let has_block = is_local || reachable >= k;
+    if is_urgent || is_local {
+        return has_block.then_some(Goal::Block);
+    }
+    let missing = gap(record, env)?;
+    if missing.is_within(search.offered()) {
+        Some(Goal::Chunks(missing))
+    } else if !search.is_exhausted() {
+        None
+    } else if has_block {
+        Some(Goal::Block)
+    } else {
+        let offered = missing.shared_with(search.offered());
+        (!offered.is_empty()).then_some(Goal::Chunks(offered))
+    }
+}

@@ -1,0 +1,74 @@
+//! The other side of a search: answering peers that look for a block, and telling them of more.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+
+use swell_codec::Root;
+
+use crate::catalog::{Catalog, Record};
+use crate::custody::Custody;
+use crate::cx::Cx;
+use crate::wire::Message;
+use crate::{BlockId, IndexSet, PeerId};
+
+/// The most watchers of one block that are told in a round. A list can take a few kilobytes.
+const REPORTS_PER_ROUND: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Watchers {
+    /// The peers that watch each block, in turn, with the count of chunks that each was last told.
+    /// There is one for each block of the catalog and each link at most.
+    blocks: BTreeMap<BlockId, VecDeque<(PeerId, u32)>>,
+}
+
+impl Watchers {
+    /// Answers [`Message::Find`]. Any proposer can sign a root again and send nothing, so the slots
+    /// of which most is held come first.
+    pub fn on_find(cx: &mut Cx, peer: PeerId, root: Root, catalog: &Catalog, custody: &Custody) {
+        let mut headers: Vec<_> = catalog.with_root(root).map(|record| record.header).collect();
+        headers.sort_by_key(|header| Reverse(custody.held(header.id()).len()));
+        headers.truncate(Message::MAX_BATCH);
+        if !headers.is_empty() {
+            cx.send(peer, Message::Headers(headers));
+        }
+    }
+
+    /// Answers [`Message::Watch`] with what is `held`, and remembers the peer unless that is enough.
+    pub fn on_watch(&mut self, cx: &mut Cx, peer: PeerId, record: &Record, held: IndexSet) {
+        let id = record.header.id();
+        let watchers = self.blocks.entry(id).or_default();
+        watchers.retain(|&(other, _)| other != peer);
+        if held.len() < record.header.commitment.layout().k() {
+            watchers.push_back((peer, held.len()));
+        }
+        cx.send(peer, Message::Holding(id, held));
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        for watchers in self.blocks.values_mut() {
+            watchers.retain(|&(other, _)| other != peer);
+        }
+    }
+
+    /// Tells watchers of the blocks of which more is `held` than they know.
+    pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, held: impl Fn(&Record) -> IndexSet) {
+        self.blocks.retain(|&id, watchers| {
+            let Some(record) = catalog.get(id) else { return false };
+            let held = held(record);
+            let count = held.len();
+            for _ in 0..REPORTS_PER_ROUND {
+                let due = watchers.iter().position(|&(_, told)| told < count);
+                let Some((peer, _)) = due.and_then(|at| watchers.remove(at)) else { break };
+                cx.send(peer, Message::Holding(id, held.clone()));
+                if count < record.header.commitment.layout().k() {
+                    watchers.push_back((peer, count));
+                }
+            }
+            !watchers.is_empty()
+        });
+    }
+
+    pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {
+        assert!(self.blocks.values().flatten().all(|&(peer, _)| is_linked(peer)));
+    }
+}

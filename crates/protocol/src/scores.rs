@@ -1,0 +1,88 @@
+//! The one record of how each peer has behaved.
+//!
+//! It holds only what this node has seen for itself. Nobody's word about a third party counts, so
+//! liars cannot steer a node towards themselves or away from the honest. An offence is proven, and
+//! earns a ban. Poor service cannot be proven, so it only makes a peer the last choice for a while.
+//! The table has one entry for each validator at most.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tracing::debug;
+
+use crate::signal::Service;
+use crate::{PeerId, Time};
+
+/// An offender is refused for this long, and twice as long each further time, up to half an hour.
+const FIRST_BAN: Duration = Duration::from_secs(30);
+const MAX_BAN_DOUBLINGS: u32 = 6;
+/// A peer is avoided for 4 to the power of its strikes, in seconds: 4 s after one missed deadline,
+/// a minute after withholding once, and 17 minutes at most.
+const WITHHOLDING_STRIKES: u32 = 3;
+const MAX_STRIKES: u32 = 5;
+
+#[derive(Default)]
+struct Record {
+    /// Failures, less the deliveries since.
+    strikes: u32,
+    struck_at: Time,
+    bans: u32,
+    banned_until: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Scores {
+    records: FxHashMap<PeerId, Record>,
+}
+
+impl Scores {
+    pub fn observe(&mut self, now: Time, peer: PeerId, service: Service) {
+        let strikes = match service {
+            Service::Delivered => {
+                if let Some(record) = self.records.get_mut(&peer) {
+                    record.strikes = record.strikes.saturating_sub(1);
+                }
+                return;
+            }
+            Service::Late => 1,
+            Service::Withheld => WITHHOLDING_STRIKES,
+        };
+        let record = self.records.entry(peer).or_default();
+        record.strikes = (record.strikes + strikes).min(MAX_STRIKES);
+        record.struck_at = now;
+        debug!(?peer, ?service, record.strikes, "a peer is avoided");
+    }
+
+    /// Bans a peer unless it is banned already, and says whether it did.
+    pub fn ban(&mut self, now: Time, peer: PeerId) -> bool {
+        if self.is_banned(now, peer) {
+            return false;
+        }
+        let record = self.records.entry(peer).or_default();
+        record.banned_until = now + FIRST_BAN * (1 << record.bans.min(MAX_BAN_DOUBLINGS));
+        record.bans += 1;
+        record.strikes = MAX_STRIKES;
+        record.struck_at = now;
+        true
+    }
+
+    pub fn is_banned(&self, now: Time, peer: PeerId) -> bool {
+        self.records.get(&peer).is_some_and(|record| now < record.banned_until)
+    }
+
+    /// The strikes that count against a peer now. With any, it is used only if nobody else will do.
+    pub fn strikes(&self, now: Time, peer: PeerId) -> u32 {
+        let in_force = self.records.get(&peer).filter(|record| {
+            now - record.struck_at < Duration::from_secs(4u64.pow(record.strikes))
+        });
+        in_force.map_or(0, |record| record.strikes)
+    }
+
+    pub fn is_avoided(&self, now: Time, peer: PeerId) -> bool {
+        self.strikes(now, peer) > 0
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.records.values().all(|record| record.strikes <= MAX_STRIKES));
+    }
+}

@@ -1,0 +1,124 @@
+//! What one part of the protocol can ask of another, or tell it.
+//!
+//! No part may change another. It raises a [`Signal`], and the router passes that on before the
+//! next input is handled or the next packet is chosen.
+
+use std::time::Duration;
+
+use crate::wire::{Hop, Message, PieceId};
+use crate::{BlockId, Header, IndexSet, Offence, PeerId, Slot, Time, ToSave};
+
+/// This node's short name for a block. Its pieces carry it on the wire.
+pub(crate) type Alias = u16;
+
+#[derive(Debug)]
+pub(crate) enum Signal {
+    /// Queue this message, if the peer is connected.
+    Send(PeerId, Message),
+    /// Ask the peer for a sign of life.
+    Probe(PeerId),
+    /// Keep the link to this peer open for this long, if there is one.
+    Keep(PeerId, Duration),
+    /// Keep the link to this peer open for this long, and dial if there is none.
+    Connect(PeerId, Duration),
+    /// The link to this peer has ended.
+    LinkDown(PeerId),
+    /// A piece that was sent to this peer did not arrive.
+    Lost(PeerId, Shipment),
+    /// The peer did something that no honest peer does.
+    Offence(PeerId, Offence),
+    /// The peer delivered what it owed, or did not.
+    Service(PeerId, Service),
+    /// The peer should get a share of the downlink.
+    Grant(PeerId, Demand),
+    /// The lane needs at least this many contacts.
+    NeedContacts { epoch: Slot, lane: usize, count: usize },
+    /// A header was admitted to the catalog, or became its slot's block.
+    Admitted(BlockId),
+    /// The k-th chunk of a block has come. The first came at this time.
+    Gathered(BlockId, Time),
+    /// The holders of this block are of interest.
+    Seek(BlockId, Seek),
+    /// The peer did not send the chunks of this block that it claims to hold.
+    ClaimFailed(BlockId, PeerId),
+    /// Start to fetch a block that is not live.
+    Fetch(BlockId, Goal),
+    /// Put these chunks into custody.
+    Save(Box<Header>, ToSave),
+    /// Read these chunks back from custody.
+    Load(BlockId, IndexSet),
+    /// Chunks of this block have been found damaged or gone.
+    CustodyLost(BlockId),
+    /// This node now keeps the first k chunks of the block on its disk.
+    KeptWhole(BlockId),
+    /// Most contacts hold this node's own block, so further seeds would be wasted.
+    Spread(BlockId),
+}
+
+/// Enough to send a piece again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Shipment {
+    pub alias: Alias,
+    pub id: PieceId,
+    pub hop: Hop,
+}
+
+/// How a peer did, by this node's own observation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Service {
+    /// It delivered what it owed.
+    Delivered,
+    /// It missed a deadline, as an honest peer does when it is busy.
+    Late,
+    /// It answered, and sent almost nothing of a lane that another member could deliver.
+    Withheld,
+}
+
+/// The share of the downlink that a peer should fill.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Demand {
+    /// A provider's or a lane-mate's share, which stands until it is changed.
+    Standing(f64),
+    /// A share for pieces that were asked for, until the given time.
+    Request(f64, Time),
+}
+
+/// Why the holders of a block are of interest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Seek {
+    /// Whether the whole block is needed, and not only this node's lane of it.
+    pub is_urgent: bool,
+    /// Whether the holders that are known so far are too few.
+    pub is_short: bool,
+}
+
+/// What a fetch must bring.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Goal {
+    /// Any k chunks.
+    Block,
+    /// These chunks, which this node should have in custody.
+    Chunks(IndexSet),
+}
+
+/// What a piece is sent for. The uplink serves the classes in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    /// This node's own block, to its entries.
+    Seed,
+    /// A live block, to lane-mates. Each of these pieces is awaited by a whole set of subscribers.
+    Copy,
+    /// A live block, to subscribers.
+    Relay,
+    /// A live block, to anybody else. Asking is free, so it must not take from the others.
+    Repair,
+    /// A live block that is one of several for its slot.
+    Contested,
+    /// An old block.
+    Background,
+}
+
+impl Class {
+    pub const ALL: [Self; 6] =
+        [Self::Seed, Self::Copy, Self::Relay, Self::Repair, Self::Contested, Self::Background];
+}
