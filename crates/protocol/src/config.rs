@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{ChainId, SecretKey, Tuning};
+use crate::{ChainId, LinkRates, SecretKey, Tuning};
 
 /// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended.
 pub const RETAINED_SLOTS: u64 = 100;
@@ -20,6 +20,13 @@ pub struct Config {
     pub slot_duration: Duration,
     /// Whether slots are read off a wall clock, which may be wrong. A chain's own word is trusted.
     pub slots_follow_clock: bool,
+    /// The most that this node sends, in bytes a second on the wire, whatever its uplink carries.
+    /// It must be within [`LinkRates::PLAUSIBLE`].
+    pub max_up: Option<f64>,
+    /// The most that it lets peers send to it, likewise.
+    pub max_down: Option<f64>,
+    /// The last [`Output::Remember`](crate::Output::Remember) of an earlier process.
+    pub remembered: Option<LinkRates>,
     /// Seeds every random choice. Peers should not be able to guess it.
     pub seed: [u8; 32],
     /// The values that were chosen by experiment.
@@ -35,6 +42,9 @@ impl Config {
             max_block_bytes: 32_000_000,
             slot_duration: Duration::from_secs(6),
             slots_follow_clock: true,
+            max_up: None,
+            max_down: None,
+            remembered: None,
             seed,
             tuning: Tuning::default(),
         }

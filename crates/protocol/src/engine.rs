@@ -13,8 +13,8 @@ use swell_codec::{Chunk, Commitment, Encoded, Evidence, Pieces, Root, Verdict};
 
 use crate::wire::Packet;
 use crate::{
-    BlockId, Certificate, Epoch, Header, IndexSet, Offence, PeerId, PublicKey, Receipt, Slot,
-    Swarm, Time,
+    BlockId, Certificate, Epoch, Header, IndexSet, LinkRates, Offence, PeerId, PublicKey, Receipt,
+    Slot, Swarm, Time,
 };
 
 /// A [`Swarm`], or something wrapped around one.
@@ -152,6 +152,9 @@ pub enum Output {
     Expire(Slot),
     /// Delete everything of the slots before this one.
     Prune(Slot),
+    /// Keep these rates on disk, for the next [`Config::remembered`](crate::Config::remembered).
+    /// They need no sync. It comes every few seconds at most.
+    Remember(LinkRates),
     /// The verdict on a root, for whichever clients are waiting. It also comes unasked.
     Answer(Root, Answer),
     /// Something to tell the chain.

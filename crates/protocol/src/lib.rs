@@ -41,6 +41,7 @@ mod membership;
 mod network;
 mod overlay;
 mod peers;
+mod rates;
 mod receipt;
 mod recovery;
 mod scores;
@@ -61,6 +62,7 @@ pub use network::{
     BYTES_PER_MBIT, Epoch, Lanes, Listed, PeerId, PublicKey, Roster, RosterError, Schedule,
     SecretKey, Signature, StakeWeighted, Validator,
 };
+pub use rates::{Confidence, LinkRates};
 pub use receipt::{BadCertificate, Certificate, Receipt};
 pub use set::IndexSet;
 pub use status::{BlockState, BlockStatus, LaneStatus, PeerStatus, Status};

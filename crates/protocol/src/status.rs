@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 
-use crate::{PublicKey, Slot};
+use crate::{Confidence, PublicKey, Slot};
 
 /// What a node knows and is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,10 +22,16 @@ pub struct Status {
     pub ready: bool,
     /// How many peers take its lane from it.
     pub subscribers: usize,
-    /// The rate at which it sends at most, which congestion lowers.
+    /// The rate that it believes its uplink to carry.
     pub up_mbps: f64,
+    /// What that rests on.
+    #[serde(default)]
+    pub up_confidence: Confidence,
     /// The rate that it believes its downlink to carry.
     pub down_mbps: f64,
+    /// What that rests on.
+    #[serde(default)]
+    pub down_confidence: Confidence,
     /// Where it gets each lane.
     pub lanes: Vec<LaneStatus>,
     /// Its links.

@@ -1,10 +1,11 @@
-//! What a validator keeps on disk: custody, the signing guard and the validator sets.
+//! What a validator keeps on disk: custody, the signing guard, the validator sets and its link's rates.
 //!
 //! | part | holds | promise |
 //! |---|---|---|
 //! | `custody` | the chunks that this node signs receipts for | synced before [`Store::save`] returns |
 //! | `guard` | the slots that this node has signed for | never two roots for one slot |
 //! | `epochs` | the validator sets given to the running node | synced before they are confirmed |
+//! | `rates` | what the link was last measured to carry | none: it is a hint |
 //!
 //! Every method blocks, and any may be called from any thread. The parts share no lock, and
 //! reads never wait for a write, so a driver that gives them threads of their own is never held up
@@ -19,6 +20,7 @@ mod frame;
 mod guard;
 mod identity;
 mod index;
+mod rates;
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -26,7 +28,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use rustix::io::Errno;
 use swell_codec::{Chunk, Pieces, Root};
 use swell_protocol::{
-    BlockId, ChainId, Header, IndexSet, Input, PublicKey, SecretKey, Slot, ToSave,
+    BlockId, ChainId, Header, IndexSet, Input, LinkRates, PublicKey, SecretKey, Slot, ToSave,
 };
 
 use custody::Custody;
@@ -161,6 +163,7 @@ pub struct Store {
     custody: Custody,
     guard: Guard,
     epochs: Epochs,
+    seal: Seal,
     health: Mutex<Health>,
     disk: Arc<dyn Disk>,
     owner: (ChainId, PublicKey),
@@ -201,9 +204,9 @@ impl Store {
             identity::write(&*disk, chain, &key.public())?;
         }
         let custody = Custody::open(disk.clone(), seal.clone(), &names)?;
-        let epochs = Epochs::new(disk.clone(), seal);
+        let epochs = Epochs::new(disk.clone(), seal.clone());
         let (owner, lock) = ((*chain, key.public()), Mutex::new(Some(lock)));
-        Ok(Self { custody, guard, epochs, health: Mutex::default(), disk, owner, lock })
+        Ok(Self { custody, guard, epochs, seal, health: Mutex::default(), disk, owner, lock })
     }
 
     /// Every block of which something is held, oldest first. Slots that were pruned may come back
@@ -355,6 +358,18 @@ impl Store {
     /// The validator sets that the node has been given.
     pub fn epochs(&self) -> &Epochs {
         &self.epochs
+    }
+
+    /// Keeps the link's rates for the next process, without a sync. A failure costs only the hint.
+    pub fn remember(&self, rates: LinkRates) {
+        if let Err(error) = rates::write(&*self.disk, &self.seal, rates) {
+            tracing::debug!(%error, "the link's rates were not kept");
+        }
+    }
+
+    /// The rates that were last [kept](Self::remember), unless they are damaged or implausible.
+    pub fn remembered(&self) -> Option<LinkRates> {
+        rates::read(&*self.disk, &self.seal)
     }
 
     /// The outcome of the last save. It does not touch the disk.

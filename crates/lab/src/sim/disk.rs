@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use rand::Rng;
 use swell_codec::{Chunk, Pieces, Root};
-use swell_protocol::{BlockId, Config, DiskError, Header, IndexSet, Input, Slot, ToSave};
+use swell_protocol::{
+    BlockId, Config, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave,
+};
 use swell_store::{GuardError, Options, Store};
 
 use super::Stage;
@@ -116,6 +118,20 @@ impl Disk {
         match self {
             Self::Real(real) => real.store().chunk(root, index).expect(IN_MEMORY),
             Self::Sketched(sketch) => sketch.chunk(root, index),
+        }
+    }
+
+    pub fn remember(&mut self, rates: LinkRates) {
+        match self {
+            Self::Real(real) => real.store().remember(rates),
+            Self::Sketched(sketch) => sketch.rates = Some(rates),
+        }
+    }
+
+    pub fn remembered(&self) -> Option<LinkRates> {
+        match self {
+            Self::Real(real) => real.store().remembered(),
+            Self::Sketched(sketch) => sketch.rates,
         }
     }
 

@@ -103,11 +103,12 @@ impl Machine {
         let origin = Time::from_nanos(self.rng.random_range(0..1 << 40));
         let drift_ppm = stage.plan.validators[self.me].clock_drift_ppm.unwrap_or(0);
         let clock = Clock { origin, drift_ppm };
-        let config = stage.chain.config(&stage.plan, self.me, self.rng.random());
+        let mut config = stage.chain.config(&stage.plan, self.me, self.rng.random());
         let loses_power = stage.plan.steps.iter().any(|step| {
             step.validator == self.me && step.at >= now && step.action == Action::PowerLoss
         });
         let restored = self.disk.boot(disk, loses_power, &config, &mut self.rng);
+        config.remembered = self.disk.remembered();
         // A node whose chain drives the slots starts from its disk's last, until it is told better.
         let slot = match stage.plan.node.slots {
             Slots::Clock => stage.slot_at(self.me, now),

@@ -250,6 +250,7 @@ impl Process {
             }
             Output::Expire(before) => host.disk.expire(before),
             Output::Prune(before) => self.use_disk(now, Duration::ZERO, Job::Prune(before)),
+            Output::Remember(rates) => host.disk.remember(rates),
             Output::Answer(root, answer) => self.answer(now, root, answer, host),
             Output::Event(event) => self.note(now, event, host),
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use swell_codec::{Chunk, Encoded, Pieces, Root};
-use swell_protocol::{BlockId, DiskError, Header, IndexSet, Input, Slot, ToSave};
+use swell_protocol::{BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave};
 
 use crate::plan::{DiskFault, DiskState};
 
@@ -35,6 +35,8 @@ impl Kept {
 pub(super) struct Sketch {
     blocks: BTreeMap<BlockId, Kept>,
     snapshot: BTreeMap<BlockId, Kept>,
+    pub rates: Option<LinkRates>,
+    snapshot_rates: Option<LinkRates>,
     pub fault: Option<DiskFault>,
     /// Earlier slots are not found by root.
     pub oldest: Slot,
@@ -43,11 +45,17 @@ pub(super) struct Sketch {
 impl Sketch {
     pub fn snapshot(&mut self) {
         self.snapshot = self.blocks.clone();
+        self.snapshot_rates = self.rates;
     }
 
     /// Leaves the disk in this state, and says what a starting node finds on it.
     pub fn restore(&mut self, state: DiskState) -> Vec<Input> {
         self.oldest = 0;
+        self.rates = match state {
+            DiskState::Kept => self.rates,
+            DiskState::RolledBack => self.snapshot_rates,
+            DiskState::Emptied | DiskState::BitFlipped => None,
+        };
         match state {
             DiskState::Kept => {}
             DiskState::Emptied => self.blocks.clear(),

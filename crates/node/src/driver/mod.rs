@@ -162,6 +162,7 @@ impl Driver {
                     self.workers.prune(before);
                     self.addresses.prune(before);
                 }
+                Output::Remember(rates) => self.workers.remember(rates),
                 Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
                 Output::Event(Event::Banned(peer, offence)) => {
                     let validator = self.addresses.epochs().iter().find_map(|e| e.validator(peer));

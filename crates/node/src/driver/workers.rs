@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
 use swell_codec::{Commitment, Layout, Pieces};
-use swell_protocol::{BlockId, DiskError, Header, IndexSet, Input, Slot, ToSave};
+use swell_protocol::{BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave};
 use swell_store::Store;
 
 use super::inbox::Mailer;
@@ -144,6 +144,12 @@ impl Workers {
     pub fn inspect(&mut self) {
         let store = self.store.clone();
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.inspect()));
+    }
+
+    /// If the queue is full, the next process starts from older rates, and soon corrects them.
+    pub fn remember(&mut self, rates: LinkRates) {
+        let store = self.store.clone();
+        self.dropped.custody += u64::from(!self.custody.spawn(move || store.remember(rates)));
     }
 
     pub fn prune(&mut self, before: Slot) {

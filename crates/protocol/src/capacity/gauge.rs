@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Sample;
-use crate::Time;
+use crate::{Confidence, Time};
 
 /// How often a link's rate is reconsidered while it is in use.
 const PERIOD: Duration = Duration::from_millis(50);
@@ -60,6 +60,9 @@ const LAG: usize = 3;
 /// Watches one direction of the access link, and estimates what it really carries.
 pub(crate) struct Gauge {
     declared: f64,
+    ceiling: f64,
+    remembered: Option<f64>,
+    is_measured: bool,
     capacity: f64,
     loss: f64,
     queue: Duration,
@@ -123,6 +126,9 @@ impl Gauge {
         let (samples, history) = Default::default();
         Self {
             declared,
+            ceiling: f64::INFINITY,
+            remembered: None,
+            is_measured: false,
             capacity: declared,
             loss: 0.0,
             queue: Duration::ZERO,
@@ -153,8 +159,29 @@ impl Gauge {
     }
 
     pub fn declare(&mut self, declared: f64) {
-        if declared != self.declared {
-            *self = Self::new(declared);
+        if declared.min(self.ceiling) != self.declared {
+            self.restart(declared);
+        }
+    }
+
+    pub fn configure(&mut self, ceiling: Option<f64>, remembered: Option<f64>) {
+        self.ceiling = ceiling.unwrap_or(f64::INFINITY);
+        self.remembered = remembered;
+        self.restart(self.declared);
+    }
+
+    fn restart(&mut self, declared: f64) {
+        let Self { ceiling, remembered, .. } = *self;
+        *self = Self { ceiling, remembered, ..Self::new(declared.min(ceiling)) };
+        self.capacity = self.capacity.min(remembered.unwrap_or(f64::INFINITY));
+    }
+
+    pub fn confidence(&self) -> Confidence {
+        match self.remembered {
+            _ if self.capacity >= self.ceiling => Confidence::Ceiling,
+            _ if self.is_measured => Confidence::Measured,
+            Some(_) => Confidence::Remembered,
+            None => Confidence::Guess,
         }
     }
 
@@ -252,6 +279,7 @@ impl Gauge {
     /// All that is on record happened at the old rate, and is forgotten.
     fn lower(&mut self, now: Time, capacity: f64) -> Reading {
         self.capacity = capacity.min(self.capacity).max(self.declared * MIN_CAPACITY);
+        self.is_measured = true;
         self.history = vec![Period { start: now, ..Period::default() }];
         self.busy = BusyPeriod {
             ignore_loss_until: now + PERIOD * HISTORY as u32,

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use self::gauge::{Downlink, Uplink};
 use crate::signal::Demand;
-use crate::{PeerId, Time};
+use crate::{Confidence, Config, PeerId, Time};
 
 /// The share of the downlink granted to a peer that is no provider or lane-mate, such as a proposer.
 const DEFAULT_SHARE: f64 = 0.5;
@@ -56,12 +56,20 @@ pub(crate) struct Capacity {
 }
 
 impl Capacity {
-    pub fn new() -> Self {
-        Self {
-            uplink: Uplink::new(UNDECLARED_RATE),
-            downlink: Downlink::new(UNDECLARED_RATE),
-            shares: FxHashMap::default(),
-        }
+    pub fn new(config: &Config) -> Self {
+        let mut uplink = Uplink::new(UNDECLARED_RATE);
+        let mut downlink = Downlink::new(UNDECLARED_RATE);
+        uplink.gauge.configure(config.max_up, config.remembered.map(|rates| rates.up));
+        downlink.gauge.configure(config.max_down, config.remembered.map(|rates| rates.down));
+        Self { uplink, downlink, shares: FxHashMap::default() }
+    }
+
+    pub fn up_confidence(&self) -> Confidence {
+        self.uplink.gauge.confidence()
+    }
+
+    pub fn down_confidence(&self) -> Confidence {
+        self.downlink.gauge.confidence()
     }
 
     pub fn declare(&mut self, up: f64, down: f64) {

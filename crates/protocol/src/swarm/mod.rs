@@ -23,12 +23,13 @@ use crate::links::Links;
 use crate::membership::{Membership, Turn};
 use crate::overlay::Overlays;
 use crate::peers::Peers;
+use crate::rates::Reminder;
 use crate::recovery::{Recovery, Watchers};
 use crate::scores::Scores;
 use crate::signal::{Alias, Signal};
 use crate::wire::{Message, Packet, Piece};
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Event, Header, IndexSet};
-use crate::{Input, Offence, Output, PeerId, Purpose, Slot, Time};
+use crate::{Input, LinkRates, Offence, Output, PeerId, Purpose, Slot, Time};
 
 /// The timers of moving blocks run this often, and only while there are any.
 const TICK: Duration = Duration::from_millis(25);
@@ -52,6 +53,7 @@ pub struct Swarm {
     holders: Holders,
     watchers: Watchers,
     egress: Egress,
+    reminder: Reminder,
     tick_at: Time,
     round_at: Time,
 }
@@ -130,12 +132,13 @@ impl Engine for Swarm {
 /// Inputs from the driver.
 impl Swarm {
     /// A node that starts at `now`, during `slot`. It need not be in the roster until a later epoch.
-    pub fn new(config: Config, epoch: Arc<Epoch>, slot: Slot, now: Time) -> Self {
+    pub fn new(mut config: Config, epoch: Arc<Epoch>, slot: Slot, now: Time) -> Self {
+        config.remembered = config.remembered.filter(LinkRates::is_plausible);
         let peers = Peers {
             members: Membership::new(now, &config, epoch.clone(), slot),
             links: Links::default(),
             scores: Scores::default(),
-            capacity: Capacity::new(),
+            capacity: Capacity::new(&config),
         };
         let mut swarm = Self {
             cx: Cx::new(now, config.seed),
@@ -151,6 +154,7 @@ impl Swarm {
             holders: Holders::new(),
             watchers: Watchers::default(),
             egress: Egress::new(now, config.tuning.egress, peers.capacity.send_rate()),
+            reminder: Reminder::new(now, config.remembered),
             tick_at: now,
             round_at: now,
             peers,
@@ -583,6 +587,7 @@ impl Swarm {
         self.route();
         self.peers.capacity.tend(ROUND);
         self.peers.links.tend(&mut self.cx, is_quiet);
+        self.reminder.tend(&mut self.cx, &self.peers.capacity);
         self.route();
         if now >= self.tick_at {
             self.tick();

@@ -1,0 +1,128 @@
+//! What a node says about its own link: the rates, how sure it is of them, and when they are worth
+//! keeping for its next start. How they are measured is the business of `capacity` alone.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::capacity::Capacity;
+use crate::cx::Cx;
+use crate::{BYTES_PER_MBIT, Output, Time};
+
+/// An estimate moves with every block. Once in this long is often enough for a restart.
+const MIN_INTERVAL: Duration = Duration::from_secs(5);
+/// A change by less than this factor is within what the next process finds out in its first block.
+const MIN_CHANGE: f64 = 1.1;
+
+/// The rates of a node's access link, in bytes a second on the wire.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LinkRates {
+    /// From this node to its peers.
+    pub up: f64,
+    /// From its peers to this node.
+    pub down: f64,
+}
+
+impl LinkRates {
+    /// From 0.1 Mbps, on which a node barely keeps its links up, to 1 Tbps.
+    pub const PLAUSIBLE: RangeInclusive<f64> = 0.1 * BYTES_PER_MBIT..=1e6 * BYTES_PER_MBIT;
+
+    /// Whether both are rates that a validator's link could have.
+    pub fn is_plausible(&self) -> bool {
+        Self::PLAUSIBLE.contains(&self.up) && Self::PLAUSIBLE.contains(&self.down)
+    }
+
+    fn differs_from(&self, other: &Self) -> bool {
+        let differ = |a: f64, b: f64| a.max(b) > MIN_CHANGE * a.min(b);
+        differ(self.up, other.up) || differ(self.down, other.down)
+    }
+}
+
+/// What the estimate of one direction of the link rests on.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Confidence {
+    /// Nothing yet.
+    #[default]
+    Guess,
+    /// An earlier process measured it, and this one has not.
+    Remembered,
+    /// The link has carried this much without filling, and may carry more.
+    AtLeast,
+    /// The link has been full at this rate.
+    Measured,
+    /// The operator allows no more.
+    Ceiling,
+}
+
+/// Decides when the driver is asked to keep the estimates.
+pub(crate) struct Reminder {
+    kept: Option<LinkRates>,
+    next_at: Time,
+}
+
+impl Reminder {
+    pub fn new(now: Time, kept: Option<LinkRates>) -> Self {
+        Self { kept, next_at: now }
+    }
+
+    pub fn tend(&mut self, cx: &mut Cx, capacity: &Capacity) {
+        let rates = LinkRates { up: capacity.uplink(), down: capacity.downlink() };
+        let confidences = [capacity.up_confidence(), capacity.down_confidence()];
+        if let Some(rates) = self.review(cx.now, rates, confidences) {
+            cx.output(Output::Remember(rates));
+        }
+    }
+
+    /// The rates, if this process has learnt something that the disk does not know.
+    fn review(
+        &mut self,
+        now: Time,
+        rates: LinkRates,
+        confidences: [Confidence; 2],
+    ) -> Option<LinkRates> {
+        let is_learnt = confidences
+            .iter()
+            .any(|confidence| !matches!(confidence, Confidence::Guess | Confidence::Remembered));
+        let is_news = self.kept.is_none_or(|kept| kept.differs_from(&rates));
+        if now < self.next_at || !is_learnt || !is_news {
+            return None;
+        }
+        self.next_at = now + MIN_INTERVAL;
+        self.kept = Some(rates);
+        self.kept
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_is_learnt_and_new_is_kept_and_not_too_often() {
+        let at = |seconds| Time::ZERO + Duration::from_secs(seconds);
+        let rates = |up| LinkRates { up, down: 1e7 };
+        let learnt = [Confidence::Measured, Confidence::Remembered];
+        let mut reminder = Reminder::new(at(0), Some(rates(1e6)));
+        let unsure = [Confidence::Guess, Confidence::Remembered];
+        assert_eq!(reminder.review(at(1), rates(2e6), unsure), None);
+        assert_eq!(reminder.review(at(1), rates(1.05e6), learnt), None);
+        assert_eq!(reminder.review(at(1), rates(2e6), learnt), Some(rates(2e6)));
+        assert_eq!(reminder.review(at(2), rates(1e6), learnt), None);
+        assert_eq!(reminder.review(at(6), rates(1e6), learnt), Some(rates(1e6)));
+        assert_eq!(reminder.review(at(60), rates(1e6), learnt), None);
+    }
+}
