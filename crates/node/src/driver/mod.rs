@@ -8,6 +8,7 @@ mod addresses;
 mod clients;
 pub mod inbox;
 mod prepare;
+mod snapshot;
 mod workers;
 
 use std::sync::Arc;

@@ -1,0 +1,49 @@
+//! Gathers a [`Status`] from the driver's parts.
+
+use super::Driver;
+use crate::RosterPrints;
+use crate::status::{Counters, Counts, Status, StoreStatus};
+
+impl Status {
+    pub(crate) fn of(driver: &Driver, max_block_bytes: u64, settings: String) -> Self {
+        let (swarm, store) = (driver.swarm(), driver.workers.store());
+        let (counters, usage) = (swarm.counters(), store.usage());
+        let next_turn = swarm.next_turn();
+        let until_turn = driver.timetable.as_ref().zip(next_turn).map(|(t, slot)| t.until(slot));
+        let (connections, narrow_paths) = driver.transport.connections();
+        Self {
+            swarm: swarm.status(),
+            next_turn,
+            next_turn_in_ms: until_turn.map(|span| span.as_millis() as u64),
+            max_block_bytes,
+            roster: RosterPrints { settings, epochs: driver.addresses.prints() },
+            connections,
+            narrow_paths,
+            store: StoreStatus {
+                fault: store.health().err().map(|fault| fault.to_string()),
+                custody_blocks: usage.custody_blocks,
+                custody_bytes: usage.custody_bytes,
+                archive_blocks: usage.whole_blocks,
+                archive_bytes: 0,
+                damaged_chunks: usage.damaged_chunks,
+                failed_saves: usage.failed_saves,
+                failed_reads: usage.failed_reads,
+                unarchived: 0,
+            },
+            counters: Counters {
+                sent_bytes: counts(counters.sent_bytes.iter()),
+                received_bytes: counts(counters.received_bytes.iter()),
+                dropped: counts(counters.dropped.iter()),
+                offences: counts(counters.offences.iter()),
+                incidents: counts(counters.incidents.iter()),
+                transport: driver.transport.counters(),
+                overflows: driver.workers.dropped,
+                shed: driver.clients.shed.by_name(),
+            },
+        }
+    }
+}
+
+fn counts(tally: impl Iterator<Item = (&'static str, u64)>) -> Counts {
+    tally.map(|(name, count)| (name.into(), count)).collect()
+}
