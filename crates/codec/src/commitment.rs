@@ -8,6 +8,8 @@ use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 
+#[cfg(feature = "pinning")]
+use crate::pinned::Pinned;
 use crate::{
     Layout, Root, TooLarge,
     hash::{self, Hash},
@@ -69,6 +71,11 @@ impl Commitment {
         if bytes.len() != self.layout.proof_bytes_of(group) {
             return Err(Rejected::Length);
         }
+        #[cfg(feature = "pinning")]
+        if let pinned @ Some(_) = Pinned::with_proof(self.root, group, &bytes) {
+            let Self { root, layout, .. } = *self;
+            return Ok(Proof(Arc::new(CheckedProof { root, layout, group, bytes, pinned })));
+        }
         let (leaves, path) = bytes.as_chunks().0.split_at(self.layout.chunks_of(group).len());
         if tree::climb(group, leaves, path) != self.tree {
             return Err(Rejected::Hash);
@@ -82,8 +89,15 @@ impl Commitment {
         (this, (0..).zip(tree.proofs()).map(|(group, bytes)| this.trust(group, bytes)).collect())
     }
 
-    fn trust(&self, group: u32, bytes: Bytes) -> Proof {
-        Proof(Arc::new(CheckedProof { root: self.root, layout: self.layout, group, bytes }))
+    pub(crate) fn trust(&self, group: u32, bytes: Bytes) -> Proof {
+        Proof(Arc::new(CheckedProof {
+            #[cfg(feature = "pinning")]
+            pinned: None,
+            root: self.root,
+            layout: self.layout,
+            group,
+            bytes,
+        }))
     }
 }
 
@@ -97,13 +111,23 @@ impl fmt::Debug for Commitment {
 #[derive(Clone, PartialEq, Eq)]
 pub struct Proof(Arc<CheckedProof>);
 
-#[derive(PartialEq, Eq)]
 struct CheckedProof {
     root: Root,
     layout: Layout,
     group: u32,
     bytes: Bytes,
+    #[cfg(feature = "pinning")]
+    pinned: Option<Pinned>,
 }
+
+/// A root has only one proof for each group.
+impl PartialEq for CheckedProof {
+    fn eq(&self, other: &Self) -> bool {
+        self.group == other.group && self.root == other.root
+    }
+}
+
+impl Eq for CheckedProof {}
 
 impl Proof {
     /// The root that this proof leads to.
@@ -128,6 +152,10 @@ impl Proof {
         }
         if bytes.len() != self.0.layout.chunk_bytes() {
             return Err(Rejected::Length);
+        }
+        #[cfg(feature = "pinning")]
+        if self.0.pinned.is_some_and(|pinned| pinned.has_chunk(self.0.layout, index, &bytes)) {
+            return Ok(self.trust(index, bytes));
         }
         if hash::leaf(&bytes) != *self.leaf(index) {
             return Err(Rejected::Hash);

@@ -22,10 +22,10 @@ const BATCH_CHUNKS: usize = 64;
 
 /// A block with all its chunks and proofs.
 pub struct Encoded {
-    commitment: Commitment,
-    block: Bytes,
-    chunks: Chunks,
-    proofs: Vec<Proof>,
+    pub(crate) commitment: Commitment,
+    pub(crate) block: Bytes,
+    pub(crate) chunks: Chunks,
+    pub(crate) proofs: Vec<Proof>,
 }
 
 /// All `n` chunks, end to end, in two buffers so that the first can be the block itself.

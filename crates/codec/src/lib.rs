@@ -41,6 +41,8 @@ mod encoded;
 mod evidence;
 mod hash;
 mod layout;
+#[cfg(feature = "pinning")]
+mod pinned;
 mod rebuild;
 mod root;
 mod tree;

@@ -3,6 +3,9 @@
 //! A thousand real rebuilds of 16 MB would take minutes and 32 GB. Any k checked chunks give the
 //! same verdict, which the codec's own tests show, so a large run reaches it once for each root
 //! and hands every node the same result. A node must still present k distinct chunks to get it.
+//!
+//! A large run also [pins](Encoded::pinned) each block, so that a piece which has come unchanged from
+//! the proposer is not hashed again at every node. A piece that a liar has touched is.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,8 +32,9 @@ impl Library {
         Self { shares, entries: BTreeMap::new() }
     }
 
-    /// Takes note of a block, and gives the digest of its bytes.
-    pub fn add(&mut self, encoded: &Arc<Encoded>, is_consistent: bool) -> Digest {
+    /// Takes note of a block. Gives it back as its proposer is to have it, with its digest.
+    pub fn add(&mut self, encoded: Encoded, is_consistent: bool) -> (Arc<Encoded>, Digest) {
+        let encoded = Arc::new(if self.shares { encoded.pinned() } else { encoded });
         let (commitment, block) = (encoded.commitment(), encoded.block());
         let digest = Digest::of(&block);
         let verdict = || {
@@ -42,7 +46,7 @@ impl Library {
         };
         let shared = self.shares.then(|| (verdict(), block));
         self.entries.insert(commitment.root(), Entry { shared, digest });
-        digest
+        (encoded, digest)
     }
 
     /// # Panics

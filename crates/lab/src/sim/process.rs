@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use swell_codec::{Commitment, Encoded, Pieces, Root};
-use swell_protocol::wire::Hop;
 use swell_protocol::{
     Answer, BlockId, Certificate, Engine, Event, Header, IndexSet, Input, Output, PeerId, Slot,
     ToSave,
@@ -177,8 +175,8 @@ impl Process {
 
         let (mut packets, mut checked_bytes) = (0, 0);
         loop {
-            while let Some(mut input) = self.transport.inputs.pop_front() {
-                checked_bytes += unshare(&mut input);
+            while let Some(input) = self.transport.inputs.pop_front() {
+                checked_bytes += piece_bytes(&input);
                 self.tell(now, input);
             }
             let Some(flight) = host.wire.receive(now) else { break };
@@ -382,15 +380,8 @@ fn bytes_of(pieces: &Pieces) -> usize {
     pieces.chunks.iter().map(|chunk| chunk.bytes().len()).sum()
 }
 
-/// Gives a piece from the proposer an allocation of its own, and says how long any piece is.
-///
-/// The proposer's pieces are slices of one buffer. Left so, every thread would count references to
-/// that buffer for every packet, and they would queue for its cache line.
-fn unshare(input: &mut Input) -> usize {
+/// How many bytes of an input must be hashed.
+fn piece_bytes(input: &Input) -> usize {
     let Input::Packet(_, packet) = input else { return 0 };
-    let Some(piece) = &mut packet.piece else { return 0 };
-    if piece.hop == Hop::Seed {
-        piece.bytes = Bytes::copy_from_slice(&piece.bytes);
-    }
-    piece.bytes.len()
+    packet.piece.as_ref().map_or(0, |piece| piece.bytes.len())
 }

@@ -224,10 +224,8 @@ impl World {
         self.schedule(now + Duration::from_secs_f64(TRAFFIC_WINDOW_S), Task::Close(index, before));
 
         let make = |variant| {
-            let encoded = Arc::new(adversary::encoding(&block, variant));
             let is_consistent = !matches!(block.conduct, Conduct::Inconsistent(_));
-            let digest = self.stage.library.add(&encoded, is_consistent);
-            (encoded, digest)
+            self.stage.library.add(adversary::encoding(&block, variant), is_consistent)
         };
         let variants = (0..block.variants()).map(make).collect();
         let takes = cost::HAND_OVER.of(block.size_bytes) + cost::ENCODE.of(block.size_bytes);
