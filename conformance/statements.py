@@ -83,10 +83,10 @@ class Roster:
 
     def header_is_valid(self, header):
         slot, root = header["slot"], header["root"]
-        return Layout(header["block_bytes"]).root(
-            bytes.fromhex(header["tree"])
-        ) == root and self._signed(
-            self.keys[self.proposer(slot)], header["signature"], b"swell header", slot, root
+        return (
+            Layout(header["block_bytes"]).root(bytes.fromhex(header["tree"])) == root
+            and header["proposer"] == self.keys[self.proposer(slot)]
+            and self._signed(header["proposer"], header["signature"], b"swell header", slot, root)
         )
 
     def receipt_is_valid(self, slot, root, receipt):

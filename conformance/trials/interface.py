@@ -23,6 +23,7 @@ def forgeries(certificate):
     yield changed(lambda c: c["receipts"][0].update(signature=c["header"]["signature"]))
     yield changed(lambda c: c["header"].update(slot=c["header"]["slot"] + 1))
     yield changed(lambda c: c["header"].update(block_bytes=c["header"]["block_bytes"] - 1))
+    yield changed(lambda c: c["header"].update(proposer=c["receipts"][0]["signer"]))
     yield changed(lambda c: c["header"].update(root="00" * 32))
 
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use arbitrary::Arbitrary;
 use bytes::Bytes;
-use swell_codec::{Encoded, Pieces, Verdict};
+use swell_codec::{Encoded, Pieces, Root, Verdict};
 use swell_protocol::{ChainId, Epoch, Header, Listed, Roster, SecretKey, Slot, Validator};
 
 /// Enough for two lanes.
@@ -13,9 +13,9 @@ pub const VALIDATORS: usize = 8;
 
 pub static CHAIN: LazyLock<ChainId> = LazyLock::new(|| ChainId::named("fuzz"));
 
-/// There is one more than the first epoch has validators.
+/// Those after the first epoch's validators can join later, which makes three lanes.
 pub static KEYS: LazyLock<Vec<SecretKey>> =
-    LazyLock::new(|| (0..=VALIDATORS as u8).map(|n| SecretKey::from_bytes([n; 32])).collect());
+    LazyLock::new(|| (0..13).map(|n| SecretKey::from_bytes([n; 32])).collect());
 
 /// Slot `s` belongs to validator `s mod 8`.
 pub static EPOCH: LazyLock<Arc<Epoch>> = LazyLock::new(|| {
@@ -43,6 +43,13 @@ pub static BLOCKS: LazyLock<Vec<Block>> = LazyLock::new(|| {
         Block::signed(1, encode(8, 500)),
         Block::signed(Slot::MAX, encode(9, 500)),
         Block::forged(201, encode(10, 500)),
+        // Signed out of turn, until an epoch changes the schedule. The first has a rival's bytes.
+        Block::signed_by(2, 201, encode(2, 100_000)),
+        Block::signed_by(1, 200, encode(11, 20_000)),
+        Block::signed_by(0, 201, encode(12, 500)),
+        // Soon to be live.
+        Block::signed(204, encode(13, 60_000)),
+        Block::signed(208, encode(14, 100_000)),
     ]
 });
 
@@ -62,16 +69,20 @@ pub struct Block {
     pub header: Header,
     pub encoded: Arc<Encoded>,
     pub verdict: Verdict,
-    /// Whether its slot's proposer signed it.
+    /// Whether the key that its header names has signed it.
     pub genuine: bool,
 }
 
 impl Block {
     fn signed(slot: Slot, encoded: Encoded) -> Self {
-        let (commitment, proposer) = (encoded.commitment(), &KEYS[slot as usize % VALIDATORS]);
+        Self::signed_by(slot as usize % VALIDATORS, slot, encoded)
+    }
+
+    fn signed_by(signer: usize, slot: Slot, encoded: Encoded) -> Self {
+        let commitment = encoded.commitment();
         let originals = (0..commitment.layout().k()).map(|index| encoded.chunk(index)).collect();
         Self {
-            header: Header::sign(&CHAIN, proposer, slot, commitment),
+            header: Header::sign(&CHAIN, &KEYS[signer], slot, commitment),
             encoded: Arc::new(encoded),
             verdict: swell_codec::rebuild(&commitment, originals).unwrap(),
             genuine: true,
@@ -79,8 +90,20 @@ impl Block {
     }
 
     fn forged(slot: Slot, encoded: Encoded) -> Self {
-        let header = Header::sign(&CHAIN, &KEYS[VALIDATORS], slot, encoded.commitment());
-        Self { header, genuine: false, ..Self::signed(slot, encoded) }
+        let signature =
+            Header::sign(&CHAIN, &KEYS[VALIDATORS], slot, encoded.commitment()).signature;
+        let block = Self::signed(slot, encoded);
+        Self { header: Header { signature, ..block.header }, genuine: false, ..block }
+    }
+
+    /// A genuine block with this root. All such have the same chunks and the same verdict.
+    pub fn with_root(root: Root) -> Option<&'static Self> {
+        BLOCKS.iter().find(|block| block.genuine && block.header.commitment.root() == root)
+    }
+
+    /// Whether its encoding is consistent.
+    pub fn is_good(&self) -> bool {
+        matches!(self.verdict, Verdict::Available(_))
     }
 
     pub fn pieces(&self, indexes: impl IntoIterator<Item = u32>) -> Pieces {

@@ -1,12 +1,20 @@
 //! What the fuzzer may have peers say and the driver do.
 
 use arbitrary::Arbitrary;
-use swell_fuzz::{Edit, Which};
-use swell_protocol::wire::{Ack, Load, Message};
-use swell_protocol::{IndexSet, Receipt, SecretKey, Slot};
+use swell_fuzz::{CHAIN, Edit, KEYS, Which};
+use swell_protocol::wire::{Load, Message};
+use swell_protocol::{BlockId, IndexSet, PublicKey, Receipt, SecretKey, Signature, Slot};
 
-/// The first slot of the second epoch, which has a newcomer in place of the last validator.
-pub const NEXT_EPOCH: Slot = 204;
+/// How the node starts.
+#[derive(Arbitrary, Debug)]
+pub struct Start {
+    pub short_slots: bool,
+    pub slots_follow_clock: bool,
+    /// It links only to the peers that it picks, as it does in a large network.
+    pub picks_contacts: bool,
+    /// A block of which the disk holds so many chunks.
+    pub restored: [Option<(Which, u8)>; 2],
+}
 
 #[derive(Arbitrary, Debug)]
 pub enum Step {
@@ -17,6 +25,8 @@ pub enum Step {
     ConnectAll,
     Disconnect(u8),
     Malformed(u8),
+    /// The transport has sent bytes of its own.
+    Overhead(Option<u8>, u16),
     /// A message, correctly numbered.
     Say(u8, Say),
     /// Everybody says the same.
@@ -29,6 +39,8 @@ pub enum Step {
         number: u16,
         say: Say,
     },
+    /// The peers whose bits are set answer all that they were asked, as if they held every block.
+    Oblige(u16),
     /// An announcement, and then a run of genuine chunks.
     Stream {
         peer: u8,
@@ -62,22 +74,42 @@ pub enum Step {
     Wait {
         ms: u16,
     },
-    /// Lets time pass from deadline to deadline, with every peer acknowledging.
+    /// Lets time pass from deadline to deadline, with every peer acknowledging. If `is_healthy`, the
+    /// peers also answer and the driver finishes its jobs.
     Run {
         rounds: u8,
+        is_healthy: bool,
     },
     NextSlot,
-    SkipSlots(u8),
-    NextEpoch,
-    Publish,
+    /// The slot moves forwards or back.
+    MoveSlot(i8),
+    SetSlot(Slot),
+    /// An epoch that begins this many slots from now, or began so long ago. Its validators are the
+    /// keys whose bits are not set, and its schedule is turned by `rotation`.
+    Epoch {
+        offset: i8,
+        absent: u16,
+        rotation: u8,
+    },
+    /// A client begins to publish these bytes in a slot near the current one. The rest is a job.
+    Publish(Which, i8),
     Fetch(Which, u16),
+    /// Chunks turn out to be damaged, and some reader of the disk may report that.
+    Damage {
+        which: Which,
+        chunks: Set,
+        is_reported: bool,
+    },
     /// The driver finishes one of the jobs that it was given.
     Finish {
         nth: u8,
         succeeds: bool,
     },
+    /// The next step comes before the driver has polled.
+    Batch,
 }
 
+/// Every message.
 #[derive(Arbitrary, Debug)]
 pub enum Say {
     Keep(bool),
@@ -89,17 +121,28 @@ pub enum Say {
     Stop(Which),
     Want(Which, Set, Set),
     NeedProof(Which, u16),
+    Refuse(Which),
+    Find(Which),
     Query(Which),
+    Watch(Which),
     Holding(Which, Set),
-    Sync(Epoch, Set),
-    Synced,
-    Receipt { which: Which, chunks: Set, genuine: bool },
+    Sync(Epoch, Set, bool),
+    Headers(Vec<Which>),
+    Synced(Epoch, bool),
+    WantReceipts(Which, bool),
+    /// The speaker's own receipt, and those of the other keys whose bits are set.
+    Receipts {
+        which: Which,
+        others: u16,
+        genuine: bool,
+    },
+    Optional(u8, Vec<u8>),
 }
 
+/// A slot, which may be the first of an epoch.
 #[derive(Arbitrary, Debug)]
 pub enum Epoch {
-    First,
-    Next,
+    Known(u8),
     Recent(u8),
     Any(Slot),
 }
@@ -112,10 +155,9 @@ pub enum Set {
 }
 
 impl Epoch {
-    fn slot(&self) -> Slot {
+    fn slot(&self, epochs: &[Slot]) -> Slot {
         match *self {
-            Self::First => 0,
-            Self::Next => NEXT_EPOCH,
+            Self::Known(nth) => epochs[usize::from(nth) % epochs.len()],
             Self::Recent(slot) => slot.into(),
             Self::Any(slot) => slot,
         }
@@ -123,7 +165,7 @@ impl Epoch {
 }
 
 impl Set {
-    fn indexes(&self) -> IndexSet {
+    pub fn indexes(&self) -> IndexSet {
         match *self {
             Self::Bits(bits) => (0..64).filter(|index| bits >> index & 1 == 1).collect(),
             Self::Run(start, end) => (start.into()..end.into()).into(),
@@ -133,25 +175,41 @@ impl Set {
 }
 
 impl Say {
-    pub fn message(&self, speaker: &SecretKey) -> Message {
-        let id = |which: &Which| which.block().header.id();
+    /// Whether saying this, or what follows from it, can earn a ban.
+    pub fn may_offend(&self) -> bool {
         match self {
-            &Self::Keep(keep) => Message::Keep(keep),
+            // An alias that is given to another block makes genuine pieces corrupt.
+            Self::Announce(..) => true,
+            Self::Want(which, proofs, chunks) => {
+                let layout = which.block().header.commitment.layout();
+                proofs.indexes().end() > layout.groups() || chunks.indexes().end() > layout.n()
+            }
+            Self::Watch(which) => !which.block().genuine,
+            Self::Headers(all) => all.iter().any(|which| !which.block().genuine),
+            Self::Receipts { genuine, .. } => !genuine,
+            _ => false,
+        }
+    }
+
+    /// The message, given the first slots of the node's `epochs`.
+    pub fn message(&self, speaker: &SecretKey, epochs: &[Slot]) -> Message {
+        let header = |which: &Which| which.block().header;
+        let id = |which: &Which| header(which).id();
+        match self {
+            Self::Keep(keep) => Message::Keep(*keep),
             &Self::Load(ref epoch, subscribers, uplink_kb_per_s, lane_kb_per_s) => {
-                Message::Load(Load {
-                    epoch: epoch.slot(),
-                    subscribers,
-                    uplink_kb_per_s,
-                    lane_kb_per_s,
-                })
+                let epoch = epoch.slot(epochs);
+                Message::Load(Load { epoch, subscribers, uplink_kb_per_s, lane_kb_per_s })
             }
-            &Self::Subscribe(ref epoch, limit) => Message::Subscribe { epoch: epoch.slot(), limit },
-            &Self::Subscribed(ref epoch, accepted) => {
-                Message::Subscribed { epoch: epoch.slot(), accepted }
+            Self::Subscribe(epoch, limit) => {
+                Message::Subscribe { epoch: epoch.slot(epochs), limit: *limit }
             }
-            Self::Unsubscribe(epoch) => Message::Unsubscribe(epoch.slot()),
-            &Self::Announce(alias, which) => {
-                Message::Announce(alias.into(), Box::new(which.block().header))
+            Self::Subscribed(epoch, accepted) => {
+                Message::Subscribed { epoch: epoch.slot(epochs), accepted: *accepted }
+            }
+            Self::Unsubscribe(epoch) => Message::Unsubscribe(epoch.slot(epochs)),
+            Self::Announce(alias, which) => {
+                Message::Announce((*alias).into(), header(which).into())
             }
             Self::Stop(which) => Message::Stop(id(which)),
             Self::Want(which, proofs, chunks) => Message::Want {
@@ -160,23 +218,41 @@ impl Say {
                 chunks: chunks.indexes(),
             },
             Self::NeedProof(which, group) => Message::NeedProof(id(which), *group),
-            Self::Query(which) => Message::Query(id(which).root),
+            Self::Refuse(which) => Message::Refuse(id(which)),
+            Self::Find(which) => Message::Find(id(which).root),
+            Self::Query(which) => Message::Query(id(which)),
+            Self::Watch(which) => Message::Watch(header(which).into()),
             Self::Holding(which, chunks) => Message::Holding(id(which), chunks.indexes()),
-            Self::Sync(first, known) => {
-                Message::Sync { first: first.slot(), known: known.indexes() }
+            Self::Sync(first, known, own) => {
+                Message::Sync { first: first.slot(epochs), known: known.indexes(), own: *own }
             }
-            Self::Synced => Message::Synced,
-            Self::Receipt { which, chunks, genuine } => {
-                let mut receipt =
-                    Receipt::sign(&swell_fuzz::CHAIN, speaker, id(which), chunks.indexes());
-                receipt.signature.0[0] ^= u8::from(!genuine);
-                Message::Receipt(id(which), receipt.chunks, Box::new(receipt.signature))
+            Self::Headers(all) => {
+                Message::Headers(all.iter().take(Message::MAX_BATCH).map(header).collect())
             }
+            Self::Synced(slot, has_blocks) => {
+                Message::Synced { slot: slot.slot(epochs), has_blocks: *has_blocks }
+            }
+            Self::WantReceipts(which, lane) => {
+                Message::WantReceipts { block: id(which), lane: *lane }
+            }
+            Self::Receipts { which, others, genuine } => {
+                let others =
+                    KEYS.iter().enumerate().skip(1).filter(|(nth, _)| others >> nth & 1 == 1);
+                let signers = [speaker].into_iter().chain(others.map(|(_, key)| key));
+                let k = header(which).commitment.layout().k();
+                let mut receipts: Vec<_> = (signers.take(Message::MAX_BATCH))
+                    .map(|signer| receipt(signer, id(which), k))
+                    .collect();
+                receipts[0].1.0[0] ^= u8::from(!genuine);
+                Message::Receipts(id(which), receipts)
+            }
+            Self::Optional(tag, bytes) => Message::Optional(tag | 128, bytes.clone().into()),
         }
     }
 }
 
-/// Reports on the packet `newest` and on every one before it.
-pub fn full_ack(newest: u16, grant_kb_per_s: u32) -> Ack {
-    Ack { newest, grant_kb_per_s, earlier: vec![0xff; Ack::MAX_EARLIER_BYTES], ..Ack::default() }
+/// A receipt for the first `k` chunks, as it goes on the wire.
+pub fn receipt(signer: &SecretKey, block: BlockId, k: u32) -> (PublicKey, Signature) {
+    let receipt = Receipt::sign(&CHAIN, signer, block, (0..k).into());
+    (receipt.signer, receipt.signature)
 }

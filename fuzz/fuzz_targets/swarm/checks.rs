@@ -1,0 +1,160 @@
+//! Polling the swarm, and what it must never do.
+//!
+//! It must not spin, or ask to be woken at once when it has nothing to do. It must not send what is
+//! not genuine, give a wrong verdict, sign for a chunk that it has not saved, or ban an honest peer.
+
+use swell_fuzz::{BLOCKS, Block, CHAIN, KEYS};
+use swell_protocol::wire::{Message, Packet};
+use swell_protocol::{Answer, BlockId, Engine, Event, Header, IndexSet, Output, PeerId, ToSave};
+
+use crate::peers::piece_bytes;
+use crate::{Job, World, genuine};
+
+/// More packets or outputs than this at one instant mean a loop.
+const MAX_BURST: usize = 100_000;
+
+fn check_header(header: &Header) {
+    assert!(header.is_signed_by(&CHAIN, &header.proposer), "it passes on a forged header");
+}
+
+impl World {
+    /// Polls as a driver does, after which the driver must be able to sleep.
+    pub fn poll(&mut self) {
+        for sent in 0.. {
+            let Some((peer, packet)) = self.swarm.poll_transmit(self.now) else { break };
+            assert!(sent < MAX_BURST, "it sends without end");
+            self.check_packet(peer, packet);
+        }
+        self.take_outputs();
+        self.swarm.check_invariants();
+        assert!(self.swarm.deadline() > self.now, "it asks to be woken with nothing to do");
+    }
+
+    pub fn take_outputs(&mut self) {
+        for given in 0.. {
+            let Some(output) = self.swarm.poll_output() else { break };
+            assert!(given < MAX_BURST, "its outputs have no end");
+            self.check_output(output);
+        }
+    }
+
+    fn check_packet(&mut self, peer: PeerId, packet: Packet) {
+        let mut bytes = Vec::new();
+        packet.encode(&mut bytes);
+        let decoded = Packet::decode(bytes.into());
+        assert_eq!(decoded.as_ref(), Ok(&packet), "a peer would blame it for this");
+        for (_, message) in &packet.messages {
+            self.check_message(message);
+        }
+        let link = self.links.get_mut(&peer).expect("it sends where it has no connection");
+        link.newest_heard = packet.stamp.map(|stamp| stamp.number).or(link.newest_heard);
+        for (_, message) in packet.messages {
+            if let Message::Announce(alias, header) = &message {
+                let earlier = link.aliases.insert(*alias, header.id());
+                assert!(earlier.is_none_or(|id| id == header.id()), "an alias has two meanings");
+            }
+            link.unanswered.push(message);
+        }
+        // A piece may overtake its header. It must be of some signed block at once, and of the right
+        // one when its alias is announced.
+        link.unnamed.extend(packet.piece);
+        link.unnamed.retain(|piece| {
+            let is_of = |block: &Block| piece_bytes(block, piece.id).as_ref() == Some(&piece.bytes);
+            let named = link.aliases.get(&piece.alias);
+            let is_genuine = match named {
+                Some(&id) => is_of(genuine(id)),
+                None => BLOCKS.iter().any(|block| block.genuine && is_of(block)),
+            };
+            assert!(is_genuine, "it sent a piece that is not genuine: {piece:?}");
+            named.is_none()
+        });
+    }
+
+    fn check_message(&self, message: &Message) {
+        let layout = |id: &BlockId| genuine(*id).header.commitment.layout();
+        match message {
+            Message::Announce(_, header) | Message::Watch(header) => check_header(header),
+            Message::Headers(headers) => headers.iter().for_each(check_header),
+            Message::Want { block, proofs, chunks } => {
+                assert!(
+                    proofs.end() <= layout(block).groups() && chunks.end() <= layout(block).n()
+                );
+            }
+            Message::Receipts(id, receipts) => {
+                for &(signer, signature) in receipts {
+                    let key = KEYS.iter().find(|key| key.public() == signer).unwrap();
+                    let expected = crate::script::receipt(key, *id, layout(id).k());
+                    assert_eq!(signature, expected.1, "it passes on a forged receipt");
+                    if signer == KEYS[0].public() {
+                        self.check_saved(*id, &(0..layout(id).k()).into());
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn check_saved(&self, id: BlockId, chunks: &IndexSet) {
+        let saved = self.saved.get(&id).cloned().unwrap_or_default();
+        assert!(chunks.is_within(&saved), "it signed for chunks that are not saved");
+    }
+
+    fn check_output(&mut self, output: Output) {
+        match &output {
+            Output::Close(peer) => drop(self.links.remove(peer)),
+            Output::Rebuild(id, commitment, pieces) => {
+                let ours = pieces.chunks.iter().filter(|chunk| chunk.proof().root() == id.root);
+                let indexes: IndexSet = ours.map(|chunk| chunk.index()).collect();
+                assert!(indexes.len() >= commitment.layout().k());
+            }
+            Output::Save(header, chunks) => {
+                check_header(header);
+                let commitment = header.commitment;
+                assert!(chunks.indexes().end() <= commitment.layout().n());
+                assert!(match chunks {
+                    ToSave::Pieces(pieces) => {
+                        pieces.chunks.iter().all(|chunk| chunk.proof().root() == commitment.root())
+                    }
+                    ToSave::FromBlock(block, _) => block.commitment() == commitment,
+                });
+            }
+            Output::Answer(root, answer) => {
+                let block = Block::with_root(*root).expect("a verdict on a forged block");
+                match answer {
+                    Answer::Available(bytes) => {
+                        assert!(block.is_good() && *bytes == block.encoded.block())
+                    }
+                    Answer::Invalid(_) => assert!(!block.is_good()),
+                }
+            }
+            Output::Event(event) => self.check_event(event),
+            _ => {}
+        }
+        if let Output::Dial(_) | Output::Rebuild(..) | Output::Save(..) | Output::Load(..) = output
+        {
+            self.jobs.push(Job::Asked(output));
+        }
+    }
+
+    fn check_event(&self, event: &Event) {
+        match event {
+            Event::Announced(header, _) => check_header(header),
+            Event::Available(id, _) => assert!(genuine(*id).is_good()),
+            Event::Invalid(id) => assert!(!genuine(*id).is_good()),
+            Event::Missing(_) => {}
+            Event::Custody(id, receipt) => self.check_saved(*id, &receipt.chunks),
+            Event::Dispersed(certificate) => {
+                assert!(self.epochs.iter().any(|epoch| certificate.verify(&CHAIN, epoch).is_ok()));
+            }
+            Event::Equivocation(headers) => {
+                let [first, second] = &**headers;
+                headers.iter().for_each(check_header);
+                assert!(first.slot == second.slot && first.proposer == second.proposer);
+                assert_ne!(first.id(), second.id());
+            }
+            Event::Banned(peer, _) => {
+                assert!(self.offenders.contains(peer), "an honest peer is banned")
+            }
+        }
+    }
+}

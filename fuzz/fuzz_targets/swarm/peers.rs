@@ -1,0 +1,218 @@
+//! The other end of each connection: it numbers its packets, and can play an honest peer.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use swell_fuzz::{BLOCKS, Block, KEYS, edited};
+use swell_protocol::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp, VERSIONS};
+use swell_protocol::{BlockId, Dropped, IndexSet, Input, PeerId, SecretKey};
+
+use crate::World;
+use crate::script::{Say, Step, receipt};
+
+#[derive(Default)]
+pub struct Link {
+    next_stamp: u16,
+    next_message: u16,
+    pub newest_heard: Option<u16>,
+    /// The messages that have come and are yet to be answered.
+    pub unanswered: Vec<Message>,
+    /// The aliases that the swarm has announced here.
+    pub aliases: BTreeMap<u16, BlockId>,
+    /// Pieces that came before their alias.
+    pub unnamed: Vec<Piece>,
+}
+
+fn hop(nth: u8) -> Hop {
+    [Hop::Seed, Hop::Copy, Hop::Relay][usize::from(nth) % 3]
+}
+
+pub fn piece_bytes(block: &Block, id: PieceId) -> Option<Bytes> {
+    let layout = block.header.commitment.layout();
+    match id {
+        PieceId::Proof(group) => (u32::from(group) < layout.groups())
+            .then(|| block.encoded.proof(group.into()).bytes().clone()),
+        PieceId::Chunk(index) => {
+            (u32::from(index) < layout.n()).then(|| block.encoded.chunk_bytes(index.into()))
+        }
+    }
+}
+
+impl World {
+    fn peers(&self) -> impl Iterator<Item = PeerId> + use<> {
+        (1..self.keys.len() as u32).map(PeerId)
+    }
+
+    pub fn peer(&self, nth: u8) -> PeerId {
+        PeerId(1 + u32::from(nth) % (self.keys.len() as u32 - 1))
+    }
+
+    fn key(&self, peer: PeerId) -> &'static SecretKey {
+        &KEYS[self.keys[peer.index()]]
+    }
+
+    pub fn connect(&mut self, peer: PeerId, packet_bytes: usize) {
+        self.links.insert(peer, Link::default());
+        self.give(Input::Connected { peer, packet_bytes, version: *VERSIONS.end() });
+    }
+
+    fn deliver(&mut self, peer: PeerId, packet: Packet) {
+        if self.links.contains_key(&peer) {
+            self.give(Input::Packet(peer, packet));
+        }
+    }
+
+    /// Delivers a packet with the right numbers. A message that is declined is not sent again, and
+    /// the next one takes its number.
+    fn send(&mut self, peer: PeerId, message: Option<Message>, piece: Option<Piece>) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let ticks = (self.now.as_nanos() >> 18) as u16;
+        let urgent = message.is_some();
+        let stamp = Some(Stamp { number: link.next_stamp, ticks, urgent });
+        let messages = Vec::from_iter(message.map(|message| (link.next_message, message)));
+        link.next_stamp = link.next_stamp.wrapping_add(1);
+        let declined = self.swarm.counters().dropped.get(Dropped::FloodMessage);
+        self.deliver(peer, Packet { stamp, ack: None, messages, piece });
+        let is_taken = self.swarm.counters().dropped.get(Dropped::FloodMessage) == declined;
+        if let Some(link) = self.links.get_mut(&peer).filter(|_| urgent && is_taken) {
+            link.next_message = link.next_message.wrapping_add(1);
+        }
+    }
+
+    fn message(&mut self, peer: PeerId, say: &Say) -> Message {
+        if say.may_offend() {
+            self.offenders.insert(peer);
+        }
+        let epochs: Vec<_> = self.epochs.iter().map(|epoch| epoch.first_slot()).collect();
+        say.message(self.key(peer), &epochs)
+    }
+
+    fn say(&mut self, peer: PeerId, say: &Say) {
+        let message = self.message(peer, say);
+        self.send(peer, Some(message), None);
+    }
+
+    fn acknowledge(&mut self, peer: PeerId, ack: impl FnOnce(u16) -> Ack) {
+        if let Some(newest) = self.links.get(&peer).and_then(|link| link.newest_heard) {
+            self.deliver(peer, Packet { ack: Some(Box::new(ack(newest))), ..Packet::default() });
+        }
+    }
+
+    fn stream(
+        &mut self,
+        peer: PeerId,
+        block: &Block,
+        proofs: &IndexSet,
+        chunks: &IndexSet,
+        hop: Hop,
+    ) {
+        if !block.genuine {
+            self.offenders.insert(peer);
+        }
+        let alias = BLOCKS.iter().position(|other| std::ptr::eq(other, block)).unwrap() as u16;
+        self.send(peer, Some(Message::Announce(alias, Box::new(block.header))), None);
+        let proofs = proofs.iter().map(|group| PieceId::Proof(group as u16));
+        for id in proofs.chain(chunks.iter().map(|index| PieceId::Chunk(index as u16))) {
+            if let Some(bytes) = piece_bytes(block, id) {
+                self.send(peer, None, Some(Piece { alias, id, hop, bytes }));
+            }
+        }
+    }
+
+    /// Answers as a peer would that holds every block.
+    fn answer(&mut self, peer: PeerId, question: Message) {
+        let layout = |id| crate::genuine(id).header.commitment.layout();
+        let holding = |id| Message::Holding(id, (0..layout(id).n()).into());
+        let answer = match question {
+            Message::Subscribe { epoch, .. } => Message::Subscribed { epoch, accepted: true },
+            Message::Sync { .. } => Message::Synced { slot: self.swarm.slot(), has_blocks: true },
+            Message::Query(id) => holding(id),
+            Message::Watch(header) => holding(header.id()),
+            Message::Find(root) => {
+                Message::Headers(Vec::from_iter(Block::with_root(root).map(|block| block.header)))
+            }
+            Message::WantReceipts { block, .. } => {
+                Message::Receipts(block, vec![receipt(self.key(peer), block, layout(block).k())])
+            }
+            Message::Want { block, proofs, chunks } => {
+                if let Some(block) = BLOCKS.iter().find(|known| known.header.id() == block) {
+                    self.stream(peer, block, &proofs, &chunks, Hop::Relay);
+                }
+                return;
+            }
+            _ => return,
+        };
+        self.send(peer, Some(answer), None);
+    }
+
+    /// Takes a step that is a peer's.
+    pub fn peer_step(&mut self, step: Step) {
+        match step {
+            Step::Connect { peer, small_packets } => {
+                self.connect(self.peer(peer), if small_packets { 1_150 } else { 1_440 });
+            }
+            Step::ConnectAll => self.peers().for_each(|peer| self.connect(peer, 1_440)),
+            Step::Disconnect(peer) => {
+                self.links.remove(&self.peer(peer));
+                self.give(Input::Disconnected(self.peer(peer)));
+            }
+            Step::Malformed(peer) => {
+                self.offenders.insert(self.peer(peer));
+                self.give(Input::Malformed(self.peer(peer)));
+            }
+            Step::Say(peer, say) => self.say(self.peer(peer), &say),
+            Step::Chorus(say) => self.peers().for_each(|peer| self.say(peer, &say)),
+            Step::Blurt { peer, stamp, ticks, number, say } => {
+                let peer = self.peer(peer);
+                let stamp = Some(Stamp { number: stamp, ticks, urgent: false });
+                let messages = vec![(number, self.message(peer, &say))];
+                self.deliver(peer, Packet { stamp, messages, ..Packet::default() });
+            }
+            Step::Oblige(chosen) => {
+                for peer in self.peers().filter(|peer| chosen >> peer.0 & 1 == 1) {
+                    let link = self.links.get_mut(&peer);
+                    let questions = link.map(|link| std::mem::take(&mut link.unanswered));
+                    for question in questions.unwrap_or_default() {
+                        self.answer(peer, question);
+                    }
+                }
+            }
+            Step::Stream { peer, which, first, count, hop: nth, with_proofs } => {
+                let layout = which.block().header.commitment.layout();
+                let end = layout.n().min(u32::from(first) + u32::from(count));
+                let chunks = IndexSet::from(first.into()..end);
+                let groups = chunks.iter().map(|index| layout.group_of(index));
+                let proofs = groups.filter(|_| with_proofs).collect();
+                self.stream(self.peer(peer), which.block(), &proofs, &chunks, hop(nth));
+            }
+            Step::Piece { peer, which, alias, proof, index, hop: nth, edits } => {
+                let id = if proof { PieceId::Proof(index) } else { PieceId::Chunk(index) };
+                let bytes = edited(&piece_bytes(which.block(), id).unwrap_or_default(), &edits);
+                let piece = Piece { alias: alias.into(), id, hop: hop(nth), bytes: bytes.into() };
+                self.offenders.insert(self.peer(peer));
+                self.send(self.peer(peer), None, Some(piece));
+            }
+            Step::AckAll { grant_kb_per_s } => {
+                for peer in self.peers() {
+                    self.acknowledge(peer, |newest| Ack {
+                        newest,
+                        grant_kb_per_s: grant_kb_per_s.into(),
+                        earlier: vec![0xff; Ack::MAX_EARLIER_BYTES],
+                        ..Ack::default()
+                    });
+                }
+            }
+            Step::Ack { peer, behind, held_ticks, queue_ms, grant_kb_per_s, mut earlier } => {
+                earlier.truncate(Ack::MAX_EARLIER_BYTES);
+                self.acknowledge(self.peer(peer), |newest| Ack {
+                    newest: newest.wrapping_add_signed(behind),
+                    held_ticks,
+                    queue_ms,
+                    grant_kb_per_s,
+                    earlier,
+                });
+            }
+            _ => unreachable!("this step is the driver's"),
+        }
+    }
+}
