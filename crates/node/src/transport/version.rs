@@ -35,14 +35,14 @@ impl Version {
 
     pub fn encode(self, packet: &Packet, buffer: &mut BytesMut) {
         match self.0 {
-            1 => packet.encode(buffer),
+            2 => packet.encode(buffer),
             other => unreachable!("wire version {other} was offered, but has no encoder"),
         }
     }
 
     pub fn decode(self, bytes: Bytes) -> Result<Packet, Malformed> {
         match self.0 {
-            1 => Packet::decode(bytes),
+            2 => Packet::decode(bytes),
             other => unreachable!("wire version {other} was offered, but has no decoder"),
         }
     }

@@ -19,7 +19,7 @@ use crate::{BlockId, Header, IndexSet, PublicKey, Signature, Slot, Time};
 pub use primitives::Malformed;
 
 /// The wire versions that this build speaks. Each connection uses the highest that both ends do.
-pub const VERSIONS: RangeInclusive<u8> = 1..=1;
+pub const VERSIONS: RangeInclusive<u8> = 2..=2;
 
 /// No packet is longer. The longest chunk and the longest control message both fit.
 pub const MAX_PACKET_BYTES: usize = 16 * 1024;
