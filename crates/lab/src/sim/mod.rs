@@ -65,7 +65,7 @@ pub struct Args {
     /// For each block, show the slowest receivers and where the bytes went
     #[arg(long)]
     diagnose: bool,
-    /// Print every message and piece that this validator sends or receives
+    /// Print every message and piece that this validator sends or receives, and its decisions
     #[arg(long, value_name = "VALIDATOR")]
     trace: Option<usize>,
     /// Share no work between validators however large the run, at a great cost in time and memory
@@ -96,6 +96,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut simulation = Simulation::new(plan);
     simulation.is_exact |= args.exact;
     simulation.traced = args.trace;
+    if args.trace.is_some() {
+        trace::print_decisions();
+    }
     let started = Instant::now();
     let history = simulation.watch(&mut |window| diagnose::print(&window, args.diagnose));
     let (virtual_s, wall_s) = (history.run.plan.end.as_secs_f64(), started.elapsed().as_secs_f64());

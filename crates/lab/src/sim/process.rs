@@ -104,7 +104,7 @@ impl Process {
         if self.is_traced {
             trace::input(now, &input);
         }
-        self.engine.handle(self.clock.read(now), input);
+        trace::decisions(now, self.is_traced, || self.engine.handle(self.clock.read(now), input));
     }
 
     /// Tells the engine of the validator sets announced so far. It ignores those that it knows.
@@ -200,7 +200,9 @@ impl Process {
 
     fn poll(&mut self, now: Duration, host: &mut Host) {
         while !self.is_doomed
-            && let Some((peer, packet)) = self.engine.poll_transmit(self.clock.read(now))
+            && let Some((peer, packet)) = trace::decisions(now, self.is_traced, || {
+                self.engine.poll_transmit(self.clock.read(now))
+            })
         {
             if self.is_traced {
                 trace::packet(now, "to", peer, &packet);

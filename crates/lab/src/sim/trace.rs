@@ -1,9 +1,36 @@
-//! Everything that one validator's engine hears and says, a line each, for debugging a seed.
+//! Everything that one validator's engine hears, decides and says, a line each, for debugging a seed.
 
+use std::cell::Cell;
+use std::fmt;
 use std::time::Duration;
 
 use swell_protocol::wire::{Message, Packet};
 use swell_protocol::{Event, Input, Output, PeerId};
+use tracing_subscriber::filter::dynamic_filter_fn;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::prelude::*;
+
+thread_local! {
+    /// The virtual time, while this thread is inside the traced validator's engine.
+    static TRACED_AT: Cell<Option<Duration>> = const { Cell::new(None) };
+}
+
+/// From now on, prints the `tracing` events that are raised within [`decisions`].
+pub(super) fn print_decisions() {
+    let clock: fn(&mut Writer) -> fmt::Result =
+        |line| write!(line, "{:9.3}", TRACED_AT.get().unwrap_or_default().as_secs_f64());
+    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_timer(clock);
+    let is_traced = dynamic_filter_fn(|_, _| TRACED_AT.get().is_some());
+    tracing_subscriber::registry().with(lines.with_filter(is_traced)).init();
+}
+
+/// Makes a call into an engine, whose events are printed if it `is_traced`.
+pub(super) fn decisions<T>(now: Duration, is_traced: bool, call: impl FnOnce() -> T) -> T {
+    TRACED_AT.set(is_traced.then_some(now));
+    let result = call();
+    TRACED_AT.set(None);
+    result
+}
 
 pub(super) fn input(now: Duration, input: &Input) {
     match input {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use tracing::debug;
 
 use super::{Catalog, Refusal};
 use crate::cx::Cx;
@@ -113,6 +114,7 @@ impl Announcements {
         if let Some(reason) = refusal
             && names.refused.insert(theirs.into())
         {
+            debug!(block = ?header.id(), ?peer, ?reason, "a header is refused");
             cx.count_drop(reason);
             cx.send(peer, Message::Refuse(header.id()));
         }

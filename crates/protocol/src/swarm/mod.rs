@@ -78,7 +78,10 @@ impl Engine for Swarm {
         match input {
             Input::Packet(peer, packet) => self.on_packet(peer, packet),
             Input::Malformed(peer) => cx.raise(Signal::Offence(peer, Offence::Malformed)),
-            Input::Connected { peer, packet_bytes, .. } => self.on_connected(peer, packet_bytes),
+            Input::Connected { peer, packet_bytes, version } => {
+                debug!(?peer, key = ?self.peers.members.key_of(peer), version, "a peer has connected");
+                self.on_connected(peer, packet_bytes);
+            }
             Input::Disconnected(peer) => self.peers.links.on_disconnected(cx, peer),
             Input::Overhead { peer, wire_bytes } => {
                 self.egress.charge_transport(cx, peer, wire_bytes)

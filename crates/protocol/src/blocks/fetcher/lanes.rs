@@ -302,7 +302,7 @@ impl LaneMonitor {
             return;
         }
 
-        debug!(block = ?self.block, lane = at, ?trouble, to = ?peer, "a lane moves");
+        debug!(block = ?self.block, lane = at, ?trouble, from = ?lane.source, to = ?peer, "a lane moves");
         let lane = &mut self.lanes[at];
         if let Some(old) = lane.source.replace(peer) {
             lane.left.push((old, trouble == Trouble::Withheld && env.peers.links.answers(old)));

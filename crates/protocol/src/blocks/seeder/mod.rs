@@ -418,7 +418,7 @@ impl Seeder {
         if withheld.is_empty() {
             return;
         }
-        debug!(block = ?self.block, lane, chunks = withheld.len(), "an entry is accused");
+        debug!(block = ?self.block, lane, witness = ?peer, chunks = withheld.len(), "an entry is accused");
         cx.count(Incident::EntryAbandoned);
         for index in withheld {
             self.take_back(index, false);
