@@ -91,6 +91,9 @@ pub struct Args {
     /// The first port. Each validator takes one, and then each machine.
     #[arg(long, default_value_t = 12_000, value_parser = clap::value_parser!(u16).range(1..))]
     pub port: u16,
+    /// Another build of swell. Each restart moves a validator to it, or back to this one.
+    #[arg(long, value_name = "PROGRAM")]
+    pub upgrade_to: Option<PathBuf>,
     /// Settings for every node.
     #[command(flatten)]
     pub tuning: Tuning,
@@ -185,6 +188,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         loopback,
         first_port: args.port,
         namespaces: fabric.as_ref().map(Fabric::namespaces).unwrap_or_default(),
+        upgrade_to: args.upgrade_to.clone(),
         dir: std::path::absolute(workspace.path())?,
         plan,
     };

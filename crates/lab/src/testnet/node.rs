@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -29,6 +29,8 @@ pub struct Node {
     pub epochs_known: tokio::sync::Mutex<usize>,
     /// Tells its client's open calls to give up.
     pub give_up: Notify,
+    /// How often its process has been started.
+    pub starts: AtomicUsize,
     /// The run is over, and it is not to be started again.
     pub retired: AtomicBool,
 }
@@ -51,6 +53,7 @@ impl Node {
             running: tokio::sync::Mutex::default(),
             epochs_known: tokio::sync::Mutex::new(1),
             give_up: Notify::new(),
+            starts: AtomicUsize::new(0),
             retired: AtomicBool::new(false),
         }
     }

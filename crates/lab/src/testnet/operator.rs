@@ -35,7 +35,9 @@ impl Harness {
         if node.retired.load(Ordering::Relaxed) {
             return Ok(());
         }
-        let mut process = Process::spawn(&self.setup.dir, index, &self.log_file(index))
+        let is_upgraded = node.starts.fetch_add(1, Ordering::Relaxed) % 2 == 1;
+        let program = self.setup.upgrade_to.as_deref().filter(|_| is_upgraded);
+        let mut process = Process::spawn(program, &self.setup.dir, index, &self.log_file(index))
             .with_context(|| format!("cannot start validator {index}"))?;
         let began = Instant::now();
         let events = loop {

@@ -36,13 +36,18 @@ pub struct Usage {
 }
 
 impl Process {
-    /// Starts this same program as a validator of the testnet in `dir`.
+    /// Starts a `program`, or else this same one, as a validator of the testnet in `dir`.
     ///
     /// The process dies with the thread that calls this, so that must be one that lasts.
-    pub fn spawn(dir: &Path, validator: usize, log: &Path) -> io::Result<Self> {
+    pub fn spawn(
+        program: Option<&Path>,
+        dir: &Path,
+        validator: usize,
+        log: &Path,
+    ) -> io::Result<Self> {
         let log = File::options().create(true).append(true).open(log)?;
         // This path still names the running program after a rebuild has replaced its file.
-        let mut command = Command::new("/proc/self/exe");
+        let mut command = Command::new(program.unwrap_or(Path::new("/proc/self/exe")));
         command.arg0("swell").arg("testnet-validator").arg(dir).arg(validator.to_string());
         command.arg(std::process::id().to_string());
         // In a group of its own, Ctrl-C does not reach it and pass for a crash.

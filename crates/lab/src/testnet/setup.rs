@@ -67,6 +67,8 @@ pub struct Setup {
     pub first_port: u16,
     /// On kernel links, each validator's network namespace.
     pub namespaces: Vec<PathBuf>,
+    /// The program that a validator runs after its first restart, and after every second one.
+    pub upgrade_to: Option<PathBuf>,
     /// The directory that holds all this.
     pub dir: PathBuf,
 }

@@ -22,6 +22,8 @@ use swell_node::{Socket, UdpSocket};
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Offence, Output, PeerId, Purpose, Swarm, Time};
 use swell_store::Directory;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 use super::board::{Board, Count};
 use super::clock::RunClock;
@@ -48,6 +50,9 @@ pub struct Args {
     dir: PathBuf,
     index: usize,
     harness: i32,
+    /// What to log, as for `swell run`. It is inherited from the harness's environment.
+    #[arg(long, env = "SWELL_LOG", default_value = "warn")]
+    log: Targets,
 }
 
 /// Runs a validator until it is told to stop, or the harness dies.
@@ -56,8 +61,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     prctl::set_name(c"swell")?;
     prctl::set_pdeathsig(Signal::SIGKILL)?;
     ensure!(nix::unistd::getppid().as_raw() == args.harness, "the harness has gone");
-    let logs = tracing_subscriber::fmt().with_writer(std::io::stderr);
-    logs.with_max_level(tracing_subscriber::filter::LevelFilter::WARN).init();
+    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+    tracing_subscriber::registry().with(lines).with(args.log).init();
     let (builder, config) = assemble(Setup::load(&args.dir)?, args.index)?;
     swell_node::daemon::run(builder, &config)?;
     Ok(ExitCode::SUCCESS)

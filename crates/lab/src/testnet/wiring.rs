@@ -41,6 +41,7 @@ impl Wiring {
             loopback,
             first_port: FIRST_PORT,
             namespaces: Vec::new(),
+            upgrade_to: None,
             dir: std::path::absolute(dir)?,
         };
         setup.check_ports()?;

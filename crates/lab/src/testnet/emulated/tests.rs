@@ -50,6 +50,7 @@ impl Bed {
             loopback,
             first_port,
             namespaces,
+            upgrade_to: None,
             dir: path,
         };
         let link = |index| {
