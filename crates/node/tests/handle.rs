@@ -152,7 +152,9 @@ async fn a_slot_gets_one_block_even_if_the_disk_is_lost_and_the_slot_is_told_lat
     nodes[0].shutdown().await;
     std::fs::remove_dir_all(cluster.data_dir(0)).unwrap();
     nodes[0] = cluster.builder(0).start().unwrap();
-    ready(&nodes[..1]).await;
+    // Its peers have told it of the block, which is far ahead of its slot.
+    eventually(async || nodes[0].status().await.unwrap().counters.dropped["future_header"] > 2)
+        .await;
     advance(&nodes[..1], 8).await;
     for _ in 0..2 {
         let message = nodes[0].publish(8, "another").await.map(drop).unwrap_err().to_string();

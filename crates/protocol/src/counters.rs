@@ -36,10 +36,8 @@ pub enum Purpose {
 pub enum Dropped {
     /// A header for a slot that is too old.
     StaleHeader,
-    /// A header for a slot that is too far ahead, or whose proposer is not known.
+    /// A header for a slot that is too far ahead, or whose signer is not known to have the slot.
     FutureHeader,
-    /// A header whose signer does not have its slot, by the epochs that this node knows.
-    UnscheduledHeader,
     /// A header for a block above the configured maximum.
     OversizedHeader,
     /// A third or later root for one slot.

@@ -161,12 +161,15 @@ impl Holders {
         let Some(ask_again_at) = search.asked.get_mut(&peer) else { return false };
         *ask_again_at = Time::NEVER;
         let chunks = chunks.shared_with(&(0..search.header.commitment.layout().n()).into());
+        if search.claims.get(&peer).is_some_and(|old| !old.is_within(&chunks)) {
+            search.forget(peer);
+        }
         if chunks.is_empty() {
             return false;
         }
         let is_news = !chunks.is_within(&search.offered);
         search.offered.add_all(&chunks);
-        search.claims.entry(peer).or_default().add_all(&chunks);
+        search.claims.insert(peer, chunks);
         if search.claims.len() > MAX_CLAIMS {
             cx.count_drop(Dropped::Claim);
             // A claim that adds nothing goes itself, so that copies do not push out rare chunks.

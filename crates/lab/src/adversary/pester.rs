@@ -145,6 +145,7 @@ impl Pest {
                 Message::Query(block) if role.does(Behaviour::FalseHoldings, peer) => {
                     tap.say(swarm.header(block.root).iter().map(hold_all).collect());
                 }
+                Message::Subscribed { accepted: false, .. } => self.notes(peer).wanted = None,
                 Message::Watch(header) if role.does(Behaviour::FalseHoldings, peer) => {
                     tap.say(vec![hold_all(header)]);
                 }

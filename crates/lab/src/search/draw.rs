@@ -27,6 +27,7 @@ const FIRST_CUSTODY_SEED: u64 = 500_000;
 /// Seeds from here on, instead, have too many validators for all to be linked, and each costs some seconds.
 const FIRST_LARGE_SEED: u64 = 1_000_000;
 /// Seeds from here on are small again, and all draw what a [`chain`] and its clients can do as well.
+/// So does the second half of every other thousand.
 const FIRST_WIDE_SEED: u64 = 2_000_000;
 /// Seeds from here on are like the first, but draw every kind of [`links`].
 const FIRST_REAL_LINKS_SEED: u64 = 4_000_000;
@@ -35,7 +36,7 @@ const DEALS: u64 = 16;
 
 /// The scenario of one seed. It is the same on every machine, until this function changes.
 pub fn scenario(seed: u64) -> Scenario {
-    let is_wide = (FIRST_WIDE_SEED..FIRST_REAL_LINKS_SEED).contains(&seed);
+    let is_wide = (FIRST_WIDE_SEED..FIRST_REAL_LINKS_SEED).contains(&seed) || seed % 1000 >= 500;
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let mut scenario = draw(seed, is_wide, rng);
     let is_calm = scenario.expect.deadline_s < REPAIR_DEADLINE_S;

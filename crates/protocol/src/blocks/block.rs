@@ -136,6 +136,11 @@ impl Block {
         matches!(&self.state, State::Publishing(seeder) if seeder.has_work())
     }
 
+    /// Whether its custody has been read back, where that was needed.
+    pub fn has_read(&self) -> bool {
+        self.read == Read::Done
+    }
+
     /// Whether a fetch waits for this node's own disk.
     pub fn is_reading(&self) -> bool {
         self.fetcher().is_some() && self.read != Read::Done
@@ -249,7 +254,13 @@ impl Block {
     /// Reads back what is on disk. The next receipt will cover that too, so it must be sound.
     fn read_custody(&mut self, cx: &mut Cx, env: &Env) {
         if self.read == Read::Needed && !env.custody.is_loading(self.id()) {
-            let unread = env.custody.readable(self.id()).without(self.held.chunks());
+            let id = self.id();
+            let on_disk = if self.is_serving() {
+                env.custody.held(id).clone()
+            } else {
+                env.custody.readable(id)
+            };
+            let unread = on_disk.without(self.held.chunks());
             self.read = if unread.is_empty() { Read::Done } else { Read::Pending };
             if self.read == Read::Pending {
                 cx.raise(Signal::Load(self.id(), unread));
@@ -519,6 +530,13 @@ impl Block {
         }
     }
 
+    /// A peer that looks for the block has its header, even if it refused that earlier.
+    pub fn on_watch(&mut self, peer: PeerId) {
+        if let State::Publishing(seeder) = &mut self.state {
+            seeder.readmit(peer);
+        }
+    }
+
     pub fn on_stop(&mut self, peer: PeerId) {
         self.feeds.stop(peer);
     }
@@ -555,18 +573,30 @@ impl Block {
         }
     }
 
-    /// When it may next have a piece to send, and of which class. Seeds are a better use of a
-    /// proposer's allowance than askers, who wait until there are none.
-    pub fn deadline(&self) -> (Time, Class) {
+    /// Seeds are a better use of a proposer's allowance than askers, who wait while any go out.
+    pub fn askers_wait_until(&self) -> Time {
         match &self.state {
-            State::Publishing(seeder) if seeder.has_work() => (seeder.deadline(), Class::Seed),
-            _ => (self.feeds.deadline(), self.feed_class()),
+            State::Publishing(seeder) => seeder.busy_until(),
+            _ => Time::ZERO,
         }
+    }
+
+    /// When it may next have a seed to send, and when any other piece, each with its class.
+    pub fn deadlines(&self) -> [(Time, Class); 2] {
+        let seed_at = match &self.state {
+            State::Publishing(seeder) => seeder.deadline(),
+            _ => Time::NEVER,
+        };
+        [
+            (seed_at, Class::Seed),
+            (self.feeds.deadline().max(self.askers_wait_until()), self.feed_class()),
+        ]
     }
 
     /// Its next piece of this class. The header follows at once if the peer lacks it.
     pub fn next(&mut self, cx: &mut Cx, class: Class, env: &Env) -> Option<(Pick, Piece)> {
         let ranks: &[Rank] = match (class, self.feed_class()) {
+            _ if cx.now < self.askers_wait_until() => &[],
             (Class::Copy, Class::Copy) => &[Rank::Mate],
             (Class::Relay, Class::Copy) => &[Rank::Subscriber],
             (Class::Repair, Class::Copy) => &[Rank::Asker],
@@ -574,9 +604,7 @@ impl Block {
             _ => &[],
         };
         let pick = match &mut self.state {
-            State::Publishing(seeder) if seeder.has_work() => {
-                (class == Class::Seed).then(|| seeder.next(cx.now, env))??
-            }
+            State::Publishing(seeder) if class == Class::Seed => seeder.next(cx.now, env)?,
             _ => ranks
                 .iter()
                 .find_map(|&rank| self.feeds.next(cx.now, rank, &self.held, &env.peers.links))?,
@@ -633,14 +661,26 @@ impl Block {
         }
     }
 
-    /// Some of its custody is damaged, and is saved again if it is in memory.
+    /// Some of its custody is damaged. It is saved again if it is in memory. Damage seldom comes
+    /// alone, so the rest is checked before more of it is offered.
     pub fn on_custody_lost(&mut self) {
         self.is_saved = false;
+        if self.is_serving() && self.read == Read::Done {
+            self.read = Read::Needed;
+        }
     }
 
-    /// Reads from disk what askers want next, and says whether it did.
+    /// Reads from disk what askers want next, and says whether it did. An asker that wants what is
+    /// not there is told what is.
     pub fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
         let id = self.id();
+        if self.is_serving() {
+            let mut obtainable = env.custody.held(id).clone();
+            obtainable.add_all(self.held.chunks());
+            for peer in self.feeds.drop_impossible(&obtainable) {
+                cx.send(peer, Message::Holding(id, obtainable.clone()));
+            }
+        }
         let wanted = self.feeds.next_wanted(env.custody.held(id), READ_AHEAD);
         let unread: IndexSet = wanted.without(self.held.chunks()).iter().take(MAX_READ).collect();
         let is_due = !unread.is_empty();

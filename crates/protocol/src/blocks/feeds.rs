@@ -212,6 +212,19 @@ impl Feeds {
         wanted
     }
 
+    /// Drops the requests for chunks that are not `obtainable`, and returns who made them.
+    pub fn drop_impossible(&mut self, obtainable: &IndexSet) -> Vec<PeerId> {
+        let mut askers = Vec::new();
+        for (&peer, feed) in
+            self.feeds.iter_mut().filter(|(_, f)| !f.wanted_chunks.is_within(obtainable))
+        {
+            feed.wanted_chunks = feed.wanted_chunks.shared_with(obtainable);
+            askers.push(peer);
+        }
+        askers.sort_unstable();
+        askers
+    }
+
     pub fn stop(&mut self, peer: PeerId) {
         let feed = self.feed(peer, Rank::Asker);
         feed.wanted_proofs = IndexSet::EMPTY;

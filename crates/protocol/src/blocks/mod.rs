@@ -90,14 +90,14 @@ impl Blocks {
         self.memory.iter().any(Block::is_seeding)
     }
 
-    /// Whether this block has seeds still to send, which askers must wait for.
-    pub fn is_seeding_block(&self, id: BlockId) -> bool {
-        self.memory.get(id).is_some_and(Block::is_seeding)
+    /// Whether this block's seeds are going out, which askers must wait for.
+    pub fn askers_wait(&self, now: Time, id: BlockId) -> bool {
+        self.memory.get(id).is_some_and(|block| now < block.askers_wait_until())
     }
 
-    /// Our alias for a block that is in memory.
-    pub fn alias_of(&self, id: BlockId) -> Option<Alias> {
-        self.memory.get(id).map(Block::alias)
+    /// Our alias for a block, if it is live.
+    pub fn live_alias(&self, id: BlockId) -> Option<Alias> {
+        self.memory.get(id).filter(|block| block.is_live()).map(Block::alias)
     }
 
     pub fn answer(&self, root: Root) -> Option<Answer> {
@@ -144,9 +144,9 @@ impl Blocks {
 
     /// When a piece may next be sent. `allowed_at` gives the scheduler's word on a block and class.
     pub fn deadline(&self, allowed_at: impl Fn(Alias, Class) -> Time) -> Time {
-        let deadlines = self.memory.iter().filter_map(|block| {
-            let (due, class) = block.deadline();
-            (due < Time::NEVER).then(|| due.max(allowed_at(block.alias(), class)))
+        let deadlines = self.memory.iter().flat_map(|block| {
+            let pending = block.deadlines().into_iter().filter(|&(due, _)| due < Time::NEVER);
+            pending.map(|(due, class)| due.max(allowed_at(block.alias(), class)))
         });
         deadlines.min().unwrap_or(Time::NEVER)
     }
@@ -310,6 +310,12 @@ impl Blocks {
         }
     }
 
+    pub fn on_watch(&mut self, peer: PeerId, id: BlockId) {
+        if let Some(block) = self.memory.get_mut(id) {
+            block.on_watch(peer);
+        }
+    }
+
     pub fn on_stop(&mut self, peer: PeerId, id: BlockId) {
         if let Some(block) = self.memory.get_mut(id) {
             block.on_stop(peer);
@@ -386,7 +392,7 @@ impl Blocks {
         for &class in classes {
             let first = if class == Class::Background { self.ticks } else { 0 };
             for block in self.memory.iter_mut_from(first) {
-                if block.deadline().0 <= cx.now
+                if block.deadlines().iter().any(|&(due, _)| due <= cx.now)
                     && is_allowed(block.alias())
                     && let Some((pick, piece)) = block.next(cx, class, env)
                 {
@@ -460,7 +466,7 @@ impl Blocks {
         let is_loading = |block: &Block| block.is_serving() && env.custody.is_loading(block.id());
         let mut reads = self.memory.iter().filter(|block| is_loading(block)).count();
         let mut is_sending = false;
-        for block in self.memory.iter_mut_from(self.ticks).filter(|block| !block.is_reading()) {
+        for block in self.memory.iter_mut_from(self.ticks).filter(|block| block.has_read()) {
             let is_idle = !env.custody.is_loading(block.id()) && block.answer().is_none();
             if env.is_quiet && reads < MAX_READS && is_idle {
                 reads += usize::from(block.read_for_askers(cx, env));

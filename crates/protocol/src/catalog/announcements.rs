@@ -100,12 +100,12 @@ impl Announcements {
                 None
             }
             Err(Refusal::Unwanted(reason)) => Some(reason),
-            Err(Refusal::Early(reason)) => {
+            Err(Refusal::Early) => {
                 if cx.now - since < HOLD {
                     held.drain(..(held.len() + 1).saturating_sub(MAX_HELD));
                     held.push(Held { alias: theirs, header, since });
                 }
-                (is_behind || cx.now - since >= PATIENCE).then_some(reason)
+                (is_behind || cx.now - since >= PATIENCE).then_some(Dropped::FutureHeader)
             }
         };
         if held.is_empty() {

@@ -46,7 +46,7 @@ pub(crate) enum Refusal {
     /// The key that it names did not sign it.
     Forged,
     /// It may be admitted once this node's chain has told it of a slot, a proposer or an epoch.
-    Early(Dropped),
+    Early,
     /// It is of no use here.
     Unwanted(Dropped),
 }
@@ -170,10 +170,8 @@ impl Catalog {
             Err(Refusal::Unwanted(Dropped::StaleHeader))
         } else if header.commitment.layout().block_bytes() > self.max_block_bytes {
             Err(Refusal::Unwanted(Dropped::OversizedHeader))
-        } else if slot > *members.live_slots().end() {
-            Err(Refusal::Early(Dropped::FutureHeader))
-        } else if !is_scheduled && !is_superseded_request {
-            Err(Refusal::Early(Dropped::UnscheduledHeader))
+        } else if slot > *members.live_slots().end() || !(is_scheduled || is_superseded_request) {
+            Err(Refusal::Early)
         } else if rivals >= if is_requested { MAX_ROOTS } else { UNASKED_ROOTS } {
             Err(Refusal::Unwanted(Dropped::ExtraRoot))
         } else {

@@ -41,6 +41,7 @@ pub(crate) struct Sync {
     /// How many of those knew of a block.
     informed: usize,
     is_synced: bool,
+    asked_at: Time,
     ask_at: Time,
     /// The current slots of the last peers that answered.
     peer_slots: VecDeque<(PeerId, Slot)>,
@@ -54,6 +55,7 @@ impl Sync {
             answered: BTreeSet::new(),
             informed: 0,
             is_synced: false,
+            asked_at: now,
             ask_at: now,
             peer_slots: VecDeque::new(),
         }
@@ -104,6 +106,7 @@ impl Sync {
         let is_new = |peer: &PeerId| !self.asked.contains(peer) && !self.answered.contains(peer);
         for peer in peers.links.live().filter(is_new).choose_multiple(&mut cx.rng, count) {
             self.asked.insert(peer);
+            self.asked_at = cx.now;
             self.ask_at = cx.now + SYNC_GAP;
             cx.send(peer, Message::Sync { first, known: known.clone(), own: !self.is_synced });
         }
@@ -126,6 +129,17 @@ impl Sync {
         self.answered.insert(peer);
         self.informed += usize::from(has_blocks);
         self.review(now, peers);
+    }
+
+    /// A peer relays a block, so its own slot is about that block's. If that is ahead of ours, the
+    /// next peer is asked sooner.
+    pub fn on_announce(&mut self, peer: PeerId, slot: Slot, peers: &Peers) {
+        if slot > *peers.members.live_slots().end() {
+            self.ask_at = self.ask_at.min(self.asked_at + SYNC_GAP / 3);
+            for (_, known) in self.peer_slots.iter_mut().filter(|(other, _)| *other == peer) {
+                *known = slot.max(*known);
+            }
+        }
     }
 
     fn review(&mut self, now: Time, peers: &Peers) {

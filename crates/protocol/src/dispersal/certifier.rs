@@ -120,7 +120,7 @@ impl Certifier {
         let contacts = overlays.of(epoch).contacts();
         let live: Vec<_> = contacts.all_live(&peers.links).collect();
         let signed = live.iter().filter(|peer| self.signers.contains(peer.0)).count();
-        if !self.has_spread && 3 * signed > 2 * live.len() {
+        if !self.has_spread && self.have_most_signed(&live, epoch) {
             self.has_spread = true;
             cx.raise(Signal::Spread(self.header.id()));
         }
@@ -135,6 +135,17 @@ impl Certifier {
         } else if cx.now >= self.round_at || (self.rounds == 0 && 2 * signed > live.len()) {
             self.ask(cx, contacts, peers);
         }
+    }
+
+    /// Whether over two thirds of these contacts have signed, both by count and by stake. Liars
+    /// may have many keys, or a few rich ones.
+    fn have_most_signed(&self, contacts: &[PeerId], epoch: &Epoch) -> bool {
+        let weights: [&dyn Fn(PeerId) -> u128; 2] = [&|_| 1, &|peer| epoch.stake(peer).into()];
+        weights.iter().all(|weight| {
+            let signed = contacts.iter().filter(|peer| self.signers.contains(peer.0));
+            3 * signed.map(|&peer| weight(peer)).sum::<u128>()
+                > 2 * contacts.iter().map(|&peer| weight(peer)).sum::<u128>()
+        })
     }
 
     fn certify(&mut self, cx: &mut Cx, epoch: &Epoch) {

@@ -32,6 +32,7 @@ pub(super) struct Allowance {
     bytes: usize,
     spent: usize,
     renew_at: Time,
+    has_begun: bool,
 }
 
 impl Allowance {
@@ -41,7 +42,11 @@ impl Allowance {
         let cap = CAP_IN_BLOCKS * block_bytes as f64 + fixed;
         let overhead = OVERHEAD_BURST + overhead_rate(block_bytes) * WINDOW.as_secs_f64();
         let bytes = (cap - overhead - SLACK_BYTES - block_bytes as f64 / 200.0) as usize;
-        Self { bytes, spent: bytes, renew_at: start }
+        Self { bytes, spent: bytes, renew_at: start, has_begun: false }
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.has_begun
     }
 
     pub fn allowed_at(&self) -> Time {
@@ -52,6 +57,7 @@ impl Allowance {
     /// allowance: a late block is better than a lost one.
     pub fn spend(&mut self, cx: &mut Cx, bytes: usize) {
         if cx.now >= self.renew_at {
+            self.has_begun = true;
             self.spent = 0;
             self.renew_at = cx.now + WINDOW;
         }

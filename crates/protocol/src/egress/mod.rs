@@ -120,9 +120,14 @@ impl Egress {
     }
 
     /// When one of this node's own blocks may next send a piece. Any other block always may.
+    /// Beyond its allowance, a block may have the overhead that nobody has needed.
     pub fn allowed_at(&self, block: Alias) -> Time {
         let allowance = self.accounts.get(&block).and_then(|account| account.allowance.as_ref());
-        allowance.map_or(Time::ZERO, Allowance::allowed_at)
+        match allowance {
+            None => Time::ZERO,
+            Some(allowance) if !allowance.has_begun() => allowance.allowed_at(),
+            Some(allowance) => allowance.allowed_at().min(self.overhead.surplus_at()),
+        }
     }
 
     /// When a control packet may next go to a peer. `is_needed` says that this node chose it.
@@ -301,8 +306,10 @@ impl Egress {
         self.count(cx, purpose, bytes);
         let account = self.accounts.entry(block).or_default();
         account.sent_bytes += bytes as u64;
-        if let Some(allowance) = &mut account.allowance {
-            allowance.spend(cx, bytes);
+        match &mut account.allowance {
+            Some(allowance) if cx.now >= allowance.allowed_at() => allowance.spend(cx, bytes),
+            Some(_) => self.overhead.charge(cx.now, None, bytes),
+            None => {}
         }
     }
 

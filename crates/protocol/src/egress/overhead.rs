@@ -114,7 +114,16 @@ impl Overhead {
     pub fn allowed_at(&self, peer: PeerId, is_needed: bool) -> Time {
         let used = self.used.get(&peer).map_or(0.0, |&bytes| bytes as f64);
         let floor = if is_needed { 0.0 } else { UNASKED_LEVEL };
-        let lacking = (floor + used * TOKENS_PER_BYTE).min(MAX_LEVEL) - self.tokens;
+        self.reaches((floor + used * TOKENS_PER_BYTE).min(MAX_LEVEL))
+    }
+
+    /// When the bucket has more than even the greediest peer needs.
+    pub fn surplus_at(&self) -> Time {
+        self.reaches((MAX_LEVEL + OVERHEAD_BURST) / 2.0)
+    }
+
+    fn reaches(&self, level: f64) -> Time {
+        let lacking = level - self.tokens;
         if lacking <= 0.0 {
             return Time::ZERO;
         }

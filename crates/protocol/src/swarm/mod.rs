@@ -354,6 +354,7 @@ impl Swarm {
             }
             Message::Watch(header) => {
                 self.on_header(peer, *header);
+                self.blocks.on_watch(peer, header.id());
                 if let Some(record) = self.catalog.get(header.id()) {
                     let held =
                         servable(self.cx.now, record, &self.blocks, &self.custody, &self.egress);
@@ -416,12 +417,14 @@ impl Swarm {
         match self.admit(header) {
             Ok(_) => {}
             Err(Refusal::Forged) => self.cx.raise(Signal::Offence(peer, Offence::BadHeader)),
-            Err(Refusal::Early(reason) | Refusal::Unwanted(reason)) => self.cx.count_drop(reason),
+            Err(Refusal::Early) => self.cx.count_drop(Dropped::FutureHeader),
+            Err(Refusal::Unwanted(reason)) => self.cx.count_drop(reason),
         }
     }
 
     fn on_announce(&mut self, peer: PeerId, theirs: Alias, header: Header) {
         let judged = self.admit(header);
+        self.sync.on_announce(peer, header.slot, &self.peers);
         let cx = &mut self.cx;
         let was = self.announcements.meaning(peer, theirs);
         self.announcements.on_judged(
@@ -432,7 +435,7 @@ impl Swarm {
             self.sync.is_behind(&self.peers),
         );
         let meaning = self.announcements.meaning(peer, theirs);
-        if let Some(alias) = self.blocks.alias_of(header.id()).filter(|_| meaning != was) {
+        if let Some(alias) = self.blocks.live_alias(header.id()).filter(|_| meaning != was) {
             self.egress.credit(cx.now, peer, alias, 0);
         }
         self.blocks.on_meaning(cx, peer, theirs, meaning, env!(self));
@@ -462,7 +465,7 @@ impl Swarm {
             Signal::Send(peer, _) | Signal::Grant(peer, _)
                 if self.peers.links.get(peer).is_none() => {}
             Signal::Send(peer, message) => {
-                if let Some(alias) = message.block().and_then(|id| self.blocks.alias_of(id)) {
+                if let Some(alias) = message.block().and_then(|id| self.blocks.live_alias(id)) {
                     self.egress.credit(now, peer, alias, message.wire_bytes());
                 }
                 self.peers.links.send(cx, peer, message);
@@ -652,7 +655,7 @@ fn servable(
     egress: &Egress,
 ) -> IndexSet {
     let id = record.header.id();
-    if now < egress.allowed_at(record.alias) || blocks.is_seeding_block(id) {
+    if now < egress.allowed_at(record.alias) || blocks.askers_wait(now, id) {
         return IndexSet::EMPTY;
     }
     let mut held = custody.held(id).clone();

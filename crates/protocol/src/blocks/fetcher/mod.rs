@@ -141,6 +141,13 @@ impl Fetcher {
     ) {
         if let Some(lanes) = &mut self.lanes {
             lanes.on_holding(cx, peer, theirs, held, env);
+        } else if let Some(request) = self.requests.get(&peer)
+            && !request.chunks.is_within(theirs)
+        {
+            // The holder takes its claim back. Others are asked at once, without the timeout.
+            self.requests.remove(&peer);
+            cx.send(peer, Message::Stop(self.id()));
+            cx.raise(Signal::Service(peer, Service::Late));
         }
     }
 

@@ -145,6 +145,10 @@ impl Entries {
         entry.chunks.drain(..).map(|(_, index)| index).collect()
     }
 
+    pub fn readmit(&mut self, peer: PeerId) {
+        self.entries.entry(peer).and_modify(|entry| entry.has_refused = false);
+    }
+
     /// Takes a witness's list of what it holds as its word on each entry of its lane. Returns the
     /// chunks of the accused that it lacks, which no longer count as theirs.
     pub fn hear(

@@ -74,6 +74,7 @@ pub(super) struct Seeder {
     pace: Bucket,
     /// Proofs for entries that got chunks of a group, and not its proof from their lane-mate.
     owed_proofs: VecDeque<(PeerId, u16)>,
+    last_seed_at: Time,
     blocked_until: Time,
     is_stopped: bool,
 }
@@ -135,6 +136,7 @@ impl Seeder {
             burst: None,
             pace: Bucket::new(tuning.max_pace * contacts.cost().mean_uplink, 4 * RETRY),
             owed_proofs: VecDeque::new(),
+            last_seed_at: now,
             blocked_until: now,
             is_stopped: false,
         }
@@ -144,6 +146,20 @@ impl Seeder {
     pub fn has_work(&self) -> bool {
         !self.is_stopped
             && (!self.owed_proofs.is_empty() || self.lanes.iter().any(|lane| !lane.is_empty()))
+    }
+
+    /// Until when more seeds are expected to follow the last. If none has, the entries are gone.
+    pub fn busy_until(&self) -> Time {
+        if self.has_work() {
+            self.last_seed_at.max(self.held_until()) + ORPHAN_AFTER + TRIAL
+        } else {
+            Time::ZERO
+        }
+    }
+
+    /// An entry that refused the block may be used again.
+    pub fn readmit(&mut self, peer: PeerId) {
+        self.entries.readmit(peer);
     }
 
     /// The block has spread, and needs no more seeds.
@@ -193,6 +209,7 @@ impl Seeder {
         };
         let pick = self.take(now, &mut burst, contacts, env.peers);
         self.burst = Some(burst);
+        self.last_seed_at = now;
         Some(pick)
     }
 
