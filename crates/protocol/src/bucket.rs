@@ -46,3 +46,6 @@ impl Bucket {
         is_free
     }
 }
+
+#[cfg(test)]
+mod tests;

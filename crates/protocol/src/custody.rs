@@ -183,3 +183,6 @@ impl Custody {
 fn indexes_of(pieces: &Pieces) -> IndexSet {
     pieces.chunks.iter().map(|chunk| chunk.index()).collect()
 }
+
+#[cfg(test)]
+mod tests;

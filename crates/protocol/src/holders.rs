@@ -210,3 +210,6 @@ impl Holders {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -34,6 +34,8 @@ mod cx;
 mod dispersal;
 mod egress;
 mod engine;
+#[cfg(test)]
+mod fixture;
 mod header;
 mod holders;
 mod links;

@@ -236,3 +236,6 @@ impl Membership {
         assert!(self.epochs.iter().filter_map(|e| e.find(&self.key)).all(|me| Some(me) == self.me));
     }
 }
+
+#[cfg(test)]
+mod tests;

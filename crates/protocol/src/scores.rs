@@ -86,3 +86,6 @@ impl Scores {
         assert!(self.records.values().all(|record| record.strikes <= MAX_STRIKES));
     }
 }
+
+#[cfg(test)]
+mod tests;

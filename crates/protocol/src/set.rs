@@ -184,3 +184,6 @@ impl TryFrom<Vec<(u32, u32)>> for IndexSet {
         Ok(set)
     }
 }
+
+#[cfg(test)]
+mod tests;

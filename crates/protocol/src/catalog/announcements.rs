@@ -148,3 +148,6 @@ impl Announcements {
         assert!(self.held.values().all(|held| (1..=MAX_HELD).contains(&held.len())));
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -291,3 +291,6 @@ impl Catalog {
 fn still_stands(header: &Header, members: &Membership) -> bool {
     members.proposer(header.slot).is_none_or(|proposer| proposer == header.proposer)
 }
+
+#[cfg(test)]
+mod tests;

@@ -187,3 +187,6 @@ impl Sync {
         assert!(self.answered.len() < ANY_ANSWERS && self.peer_slots.len() <= SLOT_SAMPLE);
     }
 }
+
+#[cfg(test)]
+mod tests;

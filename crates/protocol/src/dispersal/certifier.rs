@@ -194,3 +194,6 @@ impl Certifier {
 fn stake_of(epoch: &Epoch, key: &PublicKey) -> u64 {
     epoch.find(key).map_or(0, |peer| epoch.stake(peer))
 }
+
+#[cfg(test)]
+mod tests;

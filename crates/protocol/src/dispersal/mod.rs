@@ -194,3 +194,6 @@ fn lane_mates(header: &Header, peers: &Peers) -> impl Iterator<Item = PeerId> {
     let members = lanes.and_then(|lanes| Some(lanes.members(lanes.lane_of(peers.members.me()?)?)));
     members.into_iter().flatten().copied().filter(|&mate| peers.links.get(mate).is_some())
 }
+
+#[cfg(test)]
+mod tests;

@@ -322,3 +322,6 @@ impl Egress {
         assert!(self.credits.keys().all(|&peer| is_linked(peer)));
     }
 }
+
+#[cfg(test)]
+mod tests;

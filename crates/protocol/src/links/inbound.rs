@@ -136,3 +136,6 @@ impl Inbound {
         TICK * u32::from(offset.wrapping_sub(base.least))
     }
 }
+
+#[cfg(test)]
+mod tests;

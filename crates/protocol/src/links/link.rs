@@ -242,3 +242,6 @@ impl Link {
             .then(|| (self.inbound.receive(now, stamp, wire_bytes), self.control.receive(messages)))
     }
 }
+
+#[cfg(test)]
+mod tests;

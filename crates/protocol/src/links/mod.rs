@@ -413,3 +413,6 @@ fn report_lost(cx: &mut Cx, peer: PeerId, lost: impl IntoIterator<Item = Shipmen
         cx.raise(Signal::Lost(peer, shipment));
     }
 }
+
+#[cfg(test)]
+mod tests;

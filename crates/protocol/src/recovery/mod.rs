@@ -242,3 +242,6 @@ fn reachable_goal(record: &Record, is_urgent: bool, env: &Env) -> Option<Goal> {
         (!offered.is_empty()).then_some(Goal::Chunks(offered))
     }
 }
+
+#[cfg(test)]
+mod tests;

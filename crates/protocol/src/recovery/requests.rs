@@ -113,3 +113,6 @@ fn dial_stranger(cx: &mut Cx, peers: &Peers) {
         cx.raise(Signal::Connect(peer, STRANGER_LINGER));
     }
 }
+
+#[cfg(test)]
+mod tests;

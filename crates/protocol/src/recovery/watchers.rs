@@ -72,3 +72,6 @@ impl Watchers {
         assert!(self.blocks.values().flatten().all(|&(peer, _)| is_linked(peer)));
     }
 }
+
+#[cfg(test)]
+mod tests;

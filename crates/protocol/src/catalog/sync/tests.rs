@@ -1,0 +1,165 @@
+use super::*;
+use crate::fixture::*;
+
+struct Rig {
+    world: World,
+    sync: Sync,
+}
+
+impl Rig {
+    fn new(size: u32) -> Self {
+        Self { world: World::linked(size), sync: Sync::new(START) }
+    }
+
+    fn synced() -> Self {
+        let mut rig = Self::new(40);
+        for peer in rig.ask() {
+            rig.hear(peer, SLOT, true);
+        }
+        assert!(rig.sync.is_synced());
+        rig
+    }
+
+    fn tend(&mut self) -> Vec<(PeerId, Message)> {
+        let World { cx, is_quiet, catalog, peers, .. } = &mut self.world;
+        self.sync.tend(cx, *is_quiet, catalog, peers);
+        self.sync.check_invariants(peers);
+        self.world.sent()
+    }
+
+    fn ask(&mut self) -> Vec<PeerId> {
+        self.tend().into_iter().map(|(peer, _)| peer).collect()
+    }
+
+    fn hear(&mut self, peer: PeerId, slot: Slot, has_blocks: bool) {
+        self.sync.on_synced(self.world.now(), peer, slot, has_blocks, &self.world.peers);
+    }
+}
+
+#[test]
+fn a_starting_node_asks_for_its_own_headers_and_is_cleared_by_a_few_informed_peers() {
+    let mut rig = Rig::new(40);
+    rig.world.is_quiet = false;
+    let asked = pick!(rig.tend(), (peer, Message::Sync { own: true, .. }) => *peer);
+    assert_eq!(asked.len(), INFORMED_ANSWERS);
+    for volunteer in (1..40).map(PeerId).filter(|peer| !asked.contains(peer)) {
+        rig.hear(volunteer, SLOT, true);
+    }
+    for (answers, &peer) in asked.iter().enumerate() {
+        assert!(!rig.sync.is_synced());
+        let further = rig.ask();
+        assert_eq!(further.len(), INFORMED_ANSWERS - answers);
+        assert!(further.iter().all(|peer| !asked.contains(peer)));
+        rig.hear(peer, SLOT, true);
+        rig.hear(peer, SLOT, true);
+    }
+    assert!(rig.sync.is_synced());
+}
+
+#[test]
+fn peers_that_know_of_no_block_clear_a_node_only_if_they_are_many_or_all() {
+    for (size, needed) in [(40, ANY_ANSWERS), (6, 5)] {
+        let mut rig = Rig::new(size);
+        for peer in rig.ask() {
+            rig.hear(peer, SLOT, false);
+        }
+        let further = rig.ask();
+        assert_eq!(further.len(), needed - INFORMED_ANSWERS);
+        for peer in further {
+            assert!(!rig.sync.is_synced());
+            rig.hear(peer, SLOT, false);
+        }
+        assert!(rig.sync.is_synced());
+    }
+}
+
+#[test]
+fn after_a_while_one_answer_will_do_but_never_none() {
+    let mut rig = Rig::new(40);
+    let peer = rig.ask()[0];
+    rig.world.wait(PATIENCE);
+    rig.hear(peer, SLOT, false);
+    assert!(!rig.sync.is_synced());
+    rig.world.wait(NANO);
+    rig.tend();
+    assert!(rig.sync.is_synced());
+
+    let mut rig = Rig::new(2);
+    rig.world.wait(PATIENCE * 100);
+    assert_eq!([rig.ask(), rig.ask()], [vec![PeerId(1)], vec![]]);
+    assert!(!rig.sync.is_synced());
+    rig.sync.on_link_down(PeerId(1));
+    assert_eq!(rig.ask(), [PeerId(1)], "the question went with the old connection");
+}
+
+#[test]
+fn a_synced_node_tells_one_peer_now_and_then_which_slots_it_has_if_no_block_flows() {
+    let mut rig = Rig::synced();
+    let first = rig.world.peers.members.oldest_slot();
+    for slot in [first - 1, first, first + 5, first + SPAN - 1, first + SPAN] {
+        rig.world.know(header(slot));
+    }
+    rig.world.know(header_by(PeerId(2), first + 6, 9, 0));
+    rig.world.wait(SYNC_GAP - NANO);
+    assert_eq!(rig.tend(), []);
+    rig.world.wait(NANO);
+    rig.world.is_quiet = false;
+    assert_eq!(rig.tend(), []);
+    rig.world.is_quiet = true;
+    let known = [0, 5, SPAN as u32 - 1].into_iter().collect();
+    let said = pick!(rig.tend(), (_, message) => message.clone());
+    assert_eq!(said, [Message::Sync { first, known, own: false }]);
+}
+
+#[test]
+fn a_node_is_behind_only_if_over_three_quarters_of_the_last_peers_are_beyond_its_live_slots() {
+    let mut rig = Rig::synced();
+    let last_live = *rig.world.peers.members.live_slots().end();
+    let mut hear = |peer: usize, slot| {
+        rig.sync.asked.insert(PeerId(peer as u32));
+        rig.hear(PeerId(peer as u32), slot, true);
+        rig.sync.is_behind(&rig.world.peers)
+    };
+    assert!(!(1..30).any(|peer| hear(peer, last_live)));
+    assert!(!(1..30).any(|_| hear(1, Slot::MAX)), "one peer counts once");
+    let needed = (1..30).find(|&peer| hear(peer, last_live + 1));
+    assert_eq!(needed, Some(SLOT_SAMPLE * 3 / 4 + 1));
+    assert!(!Sync::new(START).is_behind(&rig.world.peers));
+}
+
+#[test]
+fn a_node_may_have_published_until_a_header_has_had_time_to_come_back() {
+    let may_have = |sync: &Sync, slot, slots_follow_clock, after| {
+        let config = Config { slots_follow_clock, ..config(ME) };
+        let world = World::with(config, epoch(validators(0..4)), slot);
+        sync.may_have_published(START + after, ms(6000), &world.config, &world.peers)
+    };
+    let synced = Rig::synced().sync;
+    assert!(may_have(&synced, MY_SLOT, true, HEADER_TIME - NANO));
+    assert!(!may_have(&synced, MY_SLOT, true, HEADER_TIME));
+    let unsynced = Sync::new(START);
+    assert!(may_have(&unsynced, MY_SLOT, true, HEADER_TIME));
+    assert!(!may_have(&unsynced, SLOT, true, HEADER_TIME));
+    assert!(may_have(&unsynced, SLOT, false, HEADER_TIME), "the chain may not have told the slot");
+}
+
+#[test]
+fn an_answer_has_the_slots_that_the_peer_lacks_and_if_asked_all_that_it_signed() {
+    let mut world = World::new(4);
+    let peer = PeerId(2);
+    let answer = |world: &mut World, first, own| {
+        Sync::answer(&mut world.cx, peer, (first, &set(0..2), own), &world.catalog, &world.peers);
+        let mut sent = world.sent();
+        let Some((_, Message::Synced { slot: SLOT, has_blocks })) = sent.pop() else { panic!() };
+        let batches = pick!(sent, (_, Message::Headers(batch)) => batch.clone());
+        assert!(batches.iter().all(|batch| batch.len() <= Message::MAX_BATCH));
+        (batches.concat().iter().map(|header| header.slot).collect::<Vec<_>>(), has_blocks)
+    };
+    assert_eq!(answer(&mut world, 0, true), (vec![], false));
+    for slot in (9..25).chain([10 + SPAN]) {
+        world.know(header(slot));
+    }
+    world.know(header_by(peer, 30, 9, 0));
+    assert_eq!(answer(&mut world, 10, false), (sorted(12..25), true));
+    assert_eq!(answer(&mut world, Slot::MAX, true), (vec![30], true));
+}

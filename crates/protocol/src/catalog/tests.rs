@@ -1,0 +1,197 @@
+use super::*;
+use crate::PeerId;
+use crate::fixture::*;
+
+const OTHER: PeerId = PeerId(2);
+
+fn admit(world: &mut World, header: Header, is_requested: bool) -> Result<Alias, Refusal> {
+    let judged = world.catalog.admit(&mut world.cx, header, is_requested, &world.peers);
+    world.catalog.check_invariants();
+    judged
+}
+
+fn forged(mut header: Header) -> Header {
+    header.signature.0[0] ^= 1;
+    header
+}
+
+fn slots<'a>(records: impl Iterator<Item = &'a Record>) -> Vec<Slot> {
+    records.map(|record| record.header.slot).collect()
+}
+
+fn give_slots_to_other(world: &mut World) {
+    world.add_epoch(SLOT, validators(0..4), OTHER.index());
+    world.catalog.reschedule(&world.peers.members);
+}
+
+#[test]
+fn a_header_is_announced_once_and_keeps_its_alias() {
+    let mut world = World::new(4);
+    let alias = admit(&mut world, header(SLOT), false).unwrap();
+    let effects = world.effects();
+    assert!(matches!(effects.signals[..], [Signal::Admitted(id)] if id == header(SLOT).id()));
+    assert!(matches!(effects.events()[..], [Event::Announced(..)]));
+    assert_eq!(admit(&mut world, header(SLOT), false), Ok(alias));
+    assert!(world.effects().is_empty());
+    assert_ne!(admit(&mut world, header(SLOT - 1), false), Ok(alias));
+}
+
+#[test]
+fn headers_are_taken_from_the_oldest_slot_to_the_last_live_one_and_up_to_the_largest_size() {
+    let mut world = World::new(4);
+    let oldest = world.peers.members.oldest_slot();
+    let last = *world.peers.members.live_slots().end();
+    let sized = |extra| header_by(PROPOSER, SLOT, config(ME).max_block_bytes + extra, 0);
+    let mut refusal = |header| admit(&mut world, header, false).err();
+    assert_eq!(refusal(header(oldest - 1)), Some(Refusal::Unwanted(Dropped::StaleHeader)));
+    assert_eq!(refusal(header(last + 1)), Some(Refusal::Early(Dropped::FutureHeader)));
+    assert_eq!(refusal(header(Slot::MAX)), Some(Refusal::Early(Dropped::FutureHeader)));
+    assert_eq!(refusal(sized(1)), Some(Refusal::Unwanted(Dropped::OversizedHeader)));
+    assert_eq!([header(oldest), header(last), sized(0)].map(refusal), [None; 3]);
+}
+
+#[test]
+fn a_forgery_is_refused_whether_or_not_its_block_is_known_or_is_our_own() {
+    let mut world = World::new(4);
+    for slot in [SLOT, MY_SLOT] {
+        assert_eq!(admit(&mut world, forged(header(slot)), false), Err(Refusal::Forged));
+        assert_eq!(world.catalog.signed_here(slot), None);
+        admit(&mut world, header(slot), false).unwrap();
+        assert_eq!(admit(&mut world, forged(header(slot)), false), Err(Refusal::Forged));
+    }
+    assert!(world.catalog.restore(START, forged(header(7)), &world.peers.members).is_none());
+}
+
+#[test]
+fn a_header_from_the_wrong_key_is_no_offence_and_cannot_replace_the_right_one() {
+    let mut world = World::new(4);
+    let [right, wrong] = [PROPOSER, OTHER].map(|signer| header_by(signer, SLOT, 9, 0));
+    assert_eq!(admit(&mut world, wrong, true), Err(Refusal::Early(Dropped::UnscheduledHeader)));
+    let alias = admit(&mut world, right, false);
+    assert_eq!(admit(&mut world, wrong, true), alias);
+    assert_eq!(world.catalog.get(right.id()).unwrap().header, right);
+}
+
+#[test]
+fn a_second_root_is_equivocation_which_every_link_hears_of_once() {
+    let mut world = World::linked(4);
+    let roots: Vec<_> = (0..3).map(|tag| header_by(PROPOSER, SLOT, 9, tag)).collect();
+    for &header in &roots {
+        admit(&mut world, header, true).unwrap();
+    }
+    let effects = world.effects();
+    assert_eq!(pick!(effects.events(), Event::Equivocation(pair) => pair.to_vec()), [&roots[..2]]);
+    let told = [1, 2, 3].map(|peer| (PeerId(peer), Message::Headers(roots[..2].to_vec())));
+    assert_eq!(effects.sent(), told);
+    assert_eq!(world.incidents(Incident::Equivocation), 1);
+}
+
+#[test]
+fn a_slot_gets_few_roots_unasked_and_a_limited_number_for_clients() {
+    for (is_requested, most) in [(false, UNASKED_ROOTS), (true, MAX_ROOTS)] {
+        let mut world = World::new(4);
+        for tag in 0..=most {
+            let refusal = (tag == most).then_some(Refusal::Unwanted(Dropped::ExtraRoot));
+            let header = header_by(PROPOSER, SLOT, 9, tag as u8);
+            assert_eq!(admit(&mut world, header, is_requested).err(), refusal);
+        }
+    }
+}
+
+#[test]
+fn a_block_that_a_late_epoch_unseats_is_still_found_by_root_and_is_no_rival() {
+    let mut world = World::new(4);
+    let [first, second] = [1, 2].map(|tag| header_by(PROPOSER, SLOT, 9, tag));
+    admit(&mut world, header(SLOT - 1), false).unwrap();
+    admit(&mut world, first, false).unwrap();
+    give_slots_to_other(&mut world);
+    assert_eq!(slots(world.catalog.blocks_of(SLOT)), [0; 0]);
+    assert_eq!(slots(world.catalog.blocks_of(SLOT - 1)), [SLOT - 1]);
+    assert_eq!(slots(world.catalog.with_root(first.id().root)), [SLOT]);
+
+    world.effects();
+    assert!(admit(&mut world, second, false).is_err() && admit(&mut world, second, true).is_ok());
+    assert!(world.effects().events().is_empty());
+    let same_bytes = header_by(OTHER, SLOT, 9, 1);
+    admit(&mut world, same_bytes, false).unwrap();
+    assert!(matches!(world.effects().events()[..], [Event::Announced(..)]));
+    assert_eq!(world.catalog.blocks_of(SLOT).next().unwrap().header, same_bytes);
+}
+
+#[test]
+fn what_this_node_signed_is_remembered_however_it_hears_of_it() {
+    let mut world = World::new(4);
+    let [restored, early, added] = [MY_SLOT - 100, MY_SLOT + 100, MY_SLOT].map(header);
+    world.know(restored);
+    world.know(header(SLOT));
+    admit(&mut world, header(SLOT + 1), false).unwrap();
+    assert!(admit(&mut world, early, false).is_err());
+    world.effects();
+    for _ in 0..2 {
+        world.catalog.add_own(&mut world.cx, added, &world.peers);
+    }
+    assert_eq!(world.effects().events().len(), 1);
+    for header in [restored, early, added] {
+        assert_eq!(world.catalog.signed_here(header.slot), Some(header.id().root));
+    }
+    assert_eq!([SLOT, SLOT + 1].map(|slot| world.catalog.signed_here(slot)), [None; 2]);
+    world.catalog.prune(MY_SLOT);
+    assert_eq!(world.catalog.signed_here(restored.slot), None);
+    assert!(world.catalog.signed_here(MY_SLOT).is_some());
+}
+
+#[test]
+fn an_expired_slot_is_hidden_until_it_is_pruned_and_can_come_back() {
+    let mut world = World::new(4);
+    let aliases = [1, 2, 3].map(|slot| world.know(header_by(PROPOSER, slot, 9, 0)).alias);
+    let root = header_by(PROPOSER, 1, 9, 0).id().root;
+    world.know(header(4));
+    let catalog = &mut world.catalog;
+    catalog.expire(2);
+    assert_eq!(slots(catalog.iter()), [2, 3, 4]);
+    assert_eq!(slots(catalog.with_root(root)), [3, 2]);
+    assert_eq!(slots(catalog.in_slots(0..=2)), [1, 2]);
+    assert_eq!(catalog.prune(2), [aliases[0].into()].into_iter().collect());
+    catalog.expire(0);
+    assert_eq!(slots(catalog.iter()), [2, 3, 4]);
+}
+
+#[test]
+fn only_the_first_verdict_is_reported_with_its_times_from_the_first_sight_of_the_header() {
+    let mut world = World::new(4);
+    let [sound, invalid] = [Sample::new(SLOT, 32), Sample::invalid(SLOT + 1)];
+    world.know(sound.header);
+    world.know(invalid.header);
+    for extra in [0, 100] {
+        world.catalog.on_gathered(START + ms(20 + extra), sound.id(), START + ms(10 + extra));
+        world.wait(ms(30));
+        for block in [&sound, &invalid] {
+            world.catalog.on_verdict(&mut world.cx, block.id(), &block.verdict());
+        }
+    }
+    let timing = Timing { first_chunk: ms(10), last_chunk: ms(20), verdict: ms(30) };
+    let events = world.effects().events();
+    assert!(matches!(events[..], [Event::Available(_, t), Event::Invalid(_)] if t == timing));
+    assert_eq!(world.catalog.get(sound.id()).unwrap().timing, timing);
+    assert_eq!(world.catalog.get(invalid.id()).unwrap().outcome, Some(Outcome::Invalid));
+}
+
+#[test]
+fn a_slot_is_deleted_on_the_chains_word_but_not_on_that_of_a_clock_that_has_leapt() {
+    let mut world = World::new(4);
+    let first_kept = |world: &World, follows_clock| {
+        let mut retention = Retention::new(START, SLOT, follows_clock);
+        retention.first_kept(world.now(), &world.peers.members, &world.catalog)
+    };
+    let kept = crate::membership::KEPT_SLOTS;
+    world.begin_slot(SLOT + 5000);
+    assert_eq!(first_kept(&world, false), SLOT + 5000 - kept);
+    assert_eq!(first_kept(&world, true), 0);
+    for slot in SLOT - kept - 10..SLOT {
+        world.know(header(slot));
+    }
+    world.know(header_by(PROPOSER, SLOT - 1, 9, 9));
+    assert_eq!(first_kept(&world, true), SLOT - kept, "later blocks are a witness");
+    world.wait(world.config.slot_duration * 5000);
+    assert_eq!(first_kept(&world, true), SLOT + 5000 - kept, "so is the monotonic clock");
+}

@@ -1,0 +1,166 @@
+use super::*;
+use crate::fixture::*;
+
+/// One block with k = 32, and its custody.
+struct Disk {
+    world: World,
+    custody: Custody,
+    block: Sample,
+    id: BlockId,
+}
+
+impl Disk {
+    fn new() -> Self {
+        let block = Sample::new(SLOT, 32);
+        Self { world: World::new(2), custody: Custody::default(), id: block.id(), block }
+    }
+
+    fn holding(chunks: IndexSet) -> Self {
+        let mut disk = Self::new();
+        disk.custody.restore(&disk.block.header, chunks);
+        disk
+    }
+
+    fn begin_save(&mut self, chunks: IndexSet) {
+        let to_save = ToSave::FromBlock(self.block.encoded.clone(), chunks.clone());
+        self.custody.save(&mut self.world.cx, Box::new(self.block.header), to_save);
+        let outputs = self.world.effects().outputs;
+        assert_eq!(pick!(outputs, Output::Save(_, saved) => saved.indexes()), [chunks]);
+    }
+
+    fn end_save(&mut self, result: Result<(), DiskError>) -> Effects {
+        self.custody.on_saved(&mut self.world.cx, self.id, result, &self.world.config);
+        self.custody.check_invariants(|id| id == self.id);
+        self.world.effects()
+    }
+
+    fn save(&mut self, chunks: IndexSet) -> Effects {
+        self.begin_save(chunks);
+        self.end_save(Ok(()))
+    }
+
+    /// Says whether the read showed a loss.
+    fn read(&mut self, asked: IndexSet, result: Result<IndexSet, DiskError>) -> bool {
+        self.custody.load(&mut self.world.cx, self.id, asked.clone());
+        let outputs = self.world.effects().outputs;
+        assert_eq!(pick!(outputs, Output::Load(_, chunks) => chunks.clone()), [asked]);
+        assert!(self.custody.is_loading(self.id));
+        let result = result.map(|chunks| self.block.pieces(&chunks));
+        self.custody.on_loaded(&mut self.world.cx, self.id, &result);
+        assert!(!self.custody.is_loading(self.id));
+        matches!(self.world.effects().signals[..], [Signal::CustodyLost(_)])
+    }
+
+    fn lose(&mut self, chunks: IndexSet) -> bool {
+        self.custody.on_lost(&mut self.world.cx, self.id, &chunks);
+        matches!(self.world.effects().signals[..], [Signal::CustodyLost(_)])
+    }
+
+    fn held(&self) -> IndexSet {
+        self.custody.held(self.id).clone()
+    }
+
+    fn may_save(&self, is_partial: bool) -> bool {
+        self.custody.may_save(self.world.now(), self.id, is_partial)
+    }
+}
+
+fn receipts(effects: &Effects) -> Vec<Receipt> {
+    pick!(effects.events(), Event::Custody(_, receipt) => (**receipt).clone())
+}
+
+#[test]
+fn a_receipt_comes_only_after_the_sync_and_covers_all_that_is_held() {
+    let mut disk = Disk::holding(set(0..4));
+    disk.begin_save(set(4..9));
+    assert_eq!(disk.held(), set(0..4));
+    assert!(!disk.may_save(false), "there is one save at a time");
+    let receipt = receipts(&disk.end_save(Ok(()))).remove(0);
+    assert!(receipt.is_valid(&disk.world.config.chain, &disk.block.header));
+    assert_eq!(receipt.chunks, set(0..9));
+    assert!(disk.end_save(Ok(())).is_empty(), "an answer that nothing asked for");
+}
+
+#[test]
+fn any_k_chunks_can_rebuild_but_only_the_first_k_count_for_a_certificate() {
+    let mut disk = Disk::holding(set(1..32));
+    assert!(!disk.custody.can_rebuild(disk.id));
+    assert!(disk.save(set(40..41)).signals.is_empty());
+    assert!(disk.custody.can_rebuild(disk.id) && !disk.custody.has_first_k(disk.id));
+    assert!(matches!(disk.save(set(0..1)).signals[..], [Signal::KeptWhole(_)]));
+}
+
+#[test]
+fn a_failed_save_signs_nothing_and_is_retried_ever_later_until_one_succeeds() {
+    let mut disk = Disk::new();
+    for failures in (0..40).chain(0..2) {
+        if failures == 0 {
+            disk.save(IndexSet::EMPTY);
+        }
+        disk.begin_save(set(0..32));
+        assert!(disk.end_save(Err(DiskError)).is_empty() && disk.held().is_empty());
+        disk.world.wait(FIRST_RETRY * 2u32.pow(failures.min(MAX_RETRY_DOUBLINGS)) - NANO);
+        assert!(!disk.may_save(false));
+        disk.world.wait(NANO);
+        assert!(disk.may_save(false));
+    }
+    assert_eq!(disk.world.incidents(Incident::SaveFailed), 42);
+}
+
+#[test]
+fn a_dripped_block_gets_few_partial_saves_but_always_its_last() {
+    let mut disk = Disk::new();
+    for index in 0..MAX_PARTIAL_SAVES {
+        assert!(disk.may_save(true));
+        disk.save(set(index..index + 1));
+    }
+    assert!(!disk.may_save(true) && disk.may_save(false));
+}
+
+#[test]
+fn what_a_read_leaves_out_is_lost_and_a_read_that_fails_proves_nothing() {
+    let mut disk = Disk::holding(set(0..20));
+    assert!(!disk.read(set(0..10), Err(DiskError)));
+    assert!(!disk.read(set(0..10), Ok(set(0..30))));
+    assert_eq!(disk.held(), set(0..20));
+    assert_eq!(disk.world.incidents(Incident::LoadFailed), 1);
+    assert!(disk.read(set(0..10), Ok(set(3..10))));
+    assert_eq!(disk.held(), set(3..20));
+    assert_eq!(disk.custody.readable(disk.id), set(3..20));
+}
+
+#[test]
+fn chunks_in_doubt_are_not_claimed_until_a_read_finds_them() {
+    let mut disk = Disk::holding(set(0..20));
+    assert!(!disk.lose(IndexSet::EMPTY));
+    assert!(disk.lose(set(10..30)));
+    assert_eq!(disk.held(), set(0..10));
+    assert_eq!(disk.custody.readable(disk.id), set(0..20));
+    assert!(!disk.read(set(10..20), Ok(set(10..15))), "that loss was known");
+    assert_eq!(disk.held(), set(0..15));
+    assert_eq!(disk.custody.readable(disk.id), set(0..15));
+}
+
+#[test]
+fn news_of_a_loss_that_overtakes_the_save_keeps_those_chunks_out_of_the_receipt() {
+    let mut disk = Disk::new();
+    disk.begin_save(set(0..32));
+    disk.lose(set(0..2));
+    assert_eq!(receipts(&disk.end_save(Ok(())))[0].chunks, set(2..32));
+    disk.begin_save(set(0..2));
+    disk.lose(set(0..2));
+    assert!(disk.end_save(Ok(())).is_empty());
+}
+
+#[test]
+fn pruning_forgets_earlier_slots_and_the_saves_under_way_for_them() {
+    let mut disk = Disk::holding(set(0..4));
+    disk.begin_save(set(4..8));
+    for slot in [0, SLOT, SLOT + 1] {
+        assert_eq!(disk.held(), set(0..4));
+        disk.custody.prune(&mut disk.world.cx, slot);
+    }
+    let outputs = disk.world.effects().outputs;
+    assert_eq!(pick!(outputs, Output::Prune(slot) => *slot), [SLOT, SLOT + 1]);
+    assert!(disk.end_save(Ok(())).is_empty() && disk.held().is_empty());
+}

@@ -1,0 +1,175 @@
+use super::*;
+use crate::Validator;
+use crate::dispersal::{Dispersal, LIFETIME};
+use crate::fixture::*;
+
+/// A proposer that has just published.
+struct Rig {
+    world: World,
+    dispersal: Dispersal,
+}
+
+fn signed(peer: PeerId) -> (PublicKey, Signature) {
+    let receipt = Receipt::sign(&config(peer).chain, &key(peer), header(MY_SLOT).id(), set(0..32));
+    (receipt.signer, receipt.signature)
+}
+
+fn certificates(effects: &Effects) -> Vec<Arc<Certificate>> {
+    pick!(effects.events(), Event::Dispersed(certificate) => certificate.clone())
+}
+
+fn asked(effects: &Effects, to_collect: bool) -> Vec<PeerId> {
+    pick!(effects.sent(), (peer, Message::WantReceipts { lane, .. }) if *lane == to_collect => *peer)
+}
+
+fn has_spread(effects: &Effects) -> bool {
+    effects.signals.iter().any(|signal| matches!(signal, Signal::Spread(_)))
+}
+
+impl Rig {
+    /// It is linked to the first `links` others.
+    fn new(validators: Vec<Validator>, links: u32) -> Self {
+        let mut world = World::with(config(ME), epoch(validators), MY_SLOT);
+        world.link((1..=links).map(PeerId));
+        let mut rig = Self { world, dispersal: Dispersal::default() };
+        assert!(rig.publish().is_empty());
+        rig
+    }
+
+    fn publish(&mut self) -> Effects {
+        self.dispersal.on_publish(&mut self.world.cx, header(MY_SLOT), &self.world.peers);
+        self.world.effects()
+    }
+
+    fn hear(&mut self, peer: u32, receipts: Vec<(PublicKey, Signature)>) -> Effects {
+        let World { cx, config, overlays, peers, .. } = &mut self.world;
+        let receipts = (header(MY_SLOT).id(), receipts);
+        self.dispersal.on_receipts(cx, PeerId(peer), receipts, config, overlays, peers);
+        self.world.effects()
+    }
+
+    fn sign(&mut self, peer: u32) -> Effects {
+        self.hear(peer, vec![signed(PeerId(peer))])
+    }
+
+    fn tend_at(&mut self, after: Duration) -> Effects {
+        self.world.cx.now = START + after;
+        self.dispersal.tend(&mut self.world.cx, &self.world.overlays, &self.world.peers);
+        self.world.effects()
+    }
+}
+
+#[test]
+fn a_certificate_comes_once_with_over_half_of_the_stake_and_again_if_the_client_asks() {
+    let mut rig = Rig::new(validators(0..12), 11);
+    assert!((1..=6).all(|peer| certificates(&rig.sign(peer)).is_empty()));
+    assert!(rig.dispersal.is_needed());
+    let certificate = certificates(&rig.sign(7)).remove(0);
+    assert_eq!(certificate.verify(&rig.world.config.chain, &rig.world.epoch), Ok(()));
+    assert_eq!(certificate.signed_stake(&rig.world.epoch), 7);
+    assert!(!rig.dispersal.is_needed() && certificates(&rig.sign(8)).is_empty());
+    assert_eq!(certificates(&rig.publish()), [certificate]);
+}
+
+#[test]
+fn over_a_third_will_do_after_a_while_or_if_every_contact_has_signed() {
+    let mut rig = Rig::new(validators(0..12), 11);
+    (1..=5).for_each(|peer| _ = rig.sign(peer));
+    assert!(certificates(&rig.tend_at(PATIENCE - NANO)).is_empty());
+    assert_eq!(certificates(&rig.tend_at(PATIENCE)).len(), 1);
+    for (links, count) in [(4, 0), (5, 1)] {
+        let mut rig = Rig::new(validators(0..12), links);
+        assert_eq!((1..=links).flat_map(|peer| certificates(&rig.sign(peer))).count(), count);
+    }
+}
+
+#[test]
+fn the_proposer_strangers_repeats_and_validators_without_stake_count_for_nothing() {
+    let mut list = validators(0..4);
+    list[1].stake = 0;
+    let mut rig = Rig::new(list, 3);
+    let receipts = [0, 99, 1, 2, 2].map(|peer| signed(PeerId(peer))).to_vec();
+    let effects = rig.hear(1, receipts);
+    assert!(certificates(&effects).is_empty() && effects.offences().is_empty());
+    assert_eq!(certificates(&rig.sign(3))[0].receipts.len(), 2);
+}
+
+#[test]
+fn a_forged_receipt_is_the_offence_of_whoever_passed_it_on() {
+    let mut rig = Rig::new(validators(0..4), 3);
+    let forged = (signed(PeerId(2)).0, signed(PeerId(3)).1);
+    assert_eq!(rig.hear(1, vec![forged]).offences(), [(PeerId(1), Offence::BadReceipt)]);
+}
+
+#[test]
+fn a_block_has_spread_when_over_two_thirds_of_the_contacts_have_signed_for_themselves() {
+    let mut rig = Rig::new(validators(0..13), 12);
+    assert!(!(1..=8).any(|peer| has_spread(&rig.sign(peer))));
+    assert!(!rig.dispersal.is_needed());
+    assert!(rig.hear(1, vec![signed(PeerId(9))]).is_empty());
+    assert!(has_spread(&rig.sign(9)) && !has_spread(&rig.sign(10)));
+
+    let mut rig = Rig::new(validators(0..12), 3);
+    assert_eq!((1..=3).filter(|&peer| has_spread(&rig.sign(peer))).count(), 1);
+    assert!(!has_spread(&rig.tend_at(NANO)));
+    let rest = [4, 5].map(|peer| signed(PeerId(peer))).to_vec();
+    assert_eq!(certificates(&rig.hear(1, rest)).len(), 1, "receipts still count after that");
+}
+
+#[test]
+fn overdue_receipts_are_asked_of_ever_more_collectors_and_then_of_every_link() {
+    let mut rig = Rig::new(validators(0..100), 85);
+    let lanes = rig.world.epoch.lanes().clone();
+    let mut short = sorted((86..100).map(|peer| rig.world.lane_of(PeerId(peer))));
+    short.dedup();
+    assert!(short.len() < lanes.count());
+    let lanes_of = |peers: &[PeerId]| sorted(peers.iter().map(|&p| lanes.lane_of(p).unwrap()));
+    rig.sign(1);
+    assert!(rig.tend_at(DUE - NANO).is_empty());
+    let first = rig.tend_at(DUE);
+    assert_eq!(lanes_of(&asked(&first, true)), short);
+    assert_eq!(first.signals.len(), short.len());
+
+    assert!(rig.tend_at(DUE + RETRY - NANO).is_empty());
+    let second = rig.tend_at(DUE + RETRY);
+    assert_eq!(lanes_of(&asked(&second, true)), sorted(short.repeat(2)));
+    let widened = pick!(second.signals, Signal::NeedContacts { lane, count: 3.., .. } => *lane);
+    assert_eq!(widened, short);
+    let mut all = [asked(&first, true), asked(&second, true), asked(&second, false)].concat();
+    all.retain(|&peer| peer != PeerId(1));
+    assert_eq!(sorted(all), sorted((2..=85).map(PeerId)), "each is asked once");
+
+    let relinked = asked(&second, false)[0];
+    rig.dispersal.on_link_down(relinked);
+    let third = rig.tend_at(DUE + RETRY * 2);
+    assert!(asked(&third, false).iter().all(|&peer| peer == relinked));
+    assert!([asked(&third, true), asked(&third, false)].concat().contains(&relinked));
+}
+
+#[test]
+fn collectors_are_asked_early_once_over_half_of_the_contacts_have_signed() {
+    let mut rig = Rig::new(validators(0..100), 10);
+    let asking = (1..=9).filter(|&peer| !asked(&rig.sign(peer), true).is_empty());
+    assert_eq!(sorted(asking), [6]);
+}
+
+#[test]
+fn a_proposer_is_not_needed_for_ever_or_for_a_certificate_that_cannot_exist() {
+    let mut rig = Rig::new(validators(0..4), 0);
+    rig.tend_at(LIFETIME - NANO);
+    assert!(rig.dispersal.is_needed());
+    rig.tend_at(LIFETIME);
+    assert!(!rig.dispersal.is_needed());
+    for (stake, is_needed) in [(5, true), (6, false)] {
+        let mut list = validators(0..4);
+        list[0].stake = stake;
+        assert_eq!(Rig::new(list, 3).dispersal.is_needed(), is_needed);
+    }
+}
+
+#[test]
+fn a_proposer_that_has_lost_its_slot_to_a_late_epoch_certifies_nothing() {
+    let mut rig = Rig::new(validators(0..4), 3);
+    rig.world.add_epoch(MY_SLOT, validators(0..4), 2);
+    assert!((1..=3).all(|peer| certificates(&rig.sign(peer)).is_empty()));
+}

@@ -1,0 +1,108 @@
+use super::*;
+use crate::fixture::*;
+
+/// A node that others ask for receipts. Its mates are not the proposer.
+struct Rig {
+    world: World,
+    dispersal: Dispersal,
+    header: Header,
+}
+
+fn signed(peer: PeerId, header: &Header) -> (PublicKey, Signature) {
+    let receipt = Receipt::sign(&config(peer).chain, &key(peer), header.id(), set(0..32));
+    (receipt.signer, receipt.signature)
+}
+
+impl Rig {
+    fn new(size: u32, slot: u64) -> Self {
+        let mut world = World::linked(size);
+        world.know(header(slot));
+        Self { world, dispersal: Dispersal::default(), header: header(slot) }
+    }
+
+    fn want(&mut self, peer: PeerId, lane: bool) -> Vec<(PeerId, Message)> {
+        let World { cx, config, custody, peers, .. } = &mut self.world;
+        self.dispersal.on_want(cx, peer, (&self.header, lane), config, custody, peers);
+        self.world.sent()
+    }
+
+    /// Returns the peers that get this node's receipt.
+    fn keep_whole(&mut self) -> Vec<PeerId> {
+        let World { cx, config, catalog, custody, peers, .. } = &mut self.world;
+        custody.restore(&self.header, set(0..32));
+        self.dispersal.on_kept_whole(cx, catalog.get(self.header.id()).unwrap(), config, peers);
+        let receipt = Message::Receipts(self.header.id(), vec![signed(ME, &self.header)]);
+        pick!(self.world.sent(), (peer, message) if *message == receipt => *peer)
+    }
+
+    fn hear(&mut self, peer: PeerId, receipt: (PublicKey, Signature)) -> Effects {
+        let World { cx, config, overlays, peers, .. } = &mut self.world;
+        let receipts = (self.header.id(), vec![receipt]);
+        self.dispersal.on_receipts(cx, peer, receipts, config, overlays, peers);
+        self.dispersal.check_invariants();
+        self.world.effects()
+    }
+
+    fn tend(&mut self) -> Vec<(PeerId, Message)> {
+        self.dispersal.tend(&mut self.world.cx, &self.world.overlays, &self.world.peers);
+        self.world.sent()
+    }
+}
+
+#[test]
+fn a_receipt_goes_unasked_only_to_the_proposer_of_a_live_slot() {
+    let first_live = SLOT - config(ME).leeway();
+    assert_eq!(Rig::new(16, first_live).keep_whole(), [PROPOSER]);
+    assert_eq!(Rig::new(16, first_live - 1).keep_whole(), []);
+}
+
+#[test]
+fn a_peer_that_asks_gets_the_receipt_only_when_the_chunks_are_synced() {
+    let mut rig = Rig::new(16, SLOT - 10);
+    assert_eq!(rig.want(PeerId(2), false), []);
+    assert_eq!(rig.want(PeerId(3), false), []);
+    rig.world.peers.links.end_session(&mut rig.world.cx, PeerId(3));
+    rig.world.wait(LIFETIME - NANO);
+    rig.tend();
+    assert_eq!([rig.keep_whole(), rig.keep_whole()], [vec![PeerId(2)], vec![]]);
+    assert!(matches!(rig.want(PeerId(4), false)[..], [(PeerId(4), Message::Receipts(..))]));
+}
+
+#[test]
+fn a_request_does_not_stand_for_ever() {
+    let mut rig = Rig::new(16, SLOT - 10);
+    rig.want(PeerId(2), false);
+    rig.world.wait(LIFETIME);
+    rig.tend();
+    assert_eq!(rig.keep_whole(), []);
+}
+
+#[test]
+fn only_the_proposer_can_make_a_node_ask_its_lane_and_only_once() {
+    let mut rig = Rig::new(16, SLOT);
+    assert_eq!(rig.want(PeerId(2), true), []);
+    assert_eq!(rig.want(PROPOSER, false), []);
+    let question = Message::WantReceipts { block: rig.header.id(), lane: false };
+    let expected = pick!(rig.world.mates(), mate => (*mate, question.clone()));
+    assert_eq!(rig.want(PROPOSER, true), expected);
+    assert_eq!(rig.want(PROPOSER, true), []);
+}
+
+#[test]
+fn a_collector_passes_on_one_checked_receipt_from_each_mate_in_batches() {
+    let mut rig = Rig::new(100, SLOT);
+    let header = rig.header;
+    rig.want(PROPOSER, true);
+    let mut mates = rig.world.mates();
+    let liar = mates.pop().unwrap();
+    let forged = (key(liar).public(), header.signature);
+    assert_eq!(rig.hear(liar, forged).offences(), [(liar, Offence::BadReceipt)]);
+    let stranger = rig.world.members(rig.world.far_lane())[0];
+    for &peer in mates.iter().chain(&mates).chain([&stranger]) {
+        assert!(rig.hear(peer, signed(peer, &header)).is_empty());
+    }
+    let batches = pick!(rig.tend(), (PROPOSER, Message::Receipts(_, batch)) => batch.clone());
+    assert_eq!(batches.len(), mates.len().div_ceil(Message::MAX_BATCH));
+    assert_eq!(batches.concat(), pick!(mates, mate => signed(*mate, &header)));
+    assert_eq!(rig.tend(), []);
+}

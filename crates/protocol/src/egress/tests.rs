@@ -1,0 +1,352 @@
+use swell_codec::Layout;
+
+use super::allowance::{OVERHEAD_BURST, overhead_rate};
+use super::*;
+use crate::Dropped;
+use crate::fixture::*;
+use crate::wire::{Hop, Packet, Piece, PieceId, Stamp};
+
+/// A byte a microsecond.
+const RATE: f64 = 1e6;
+const FAST: f64 = 1e10;
+const OWN: Alias = 1;
+const OTHER: Alias = 2;
+const PEER: PeerId = PeerId(2);
+const PIECE_BYTES: usize = 1490;
+
+/// What the guarantees allow a proposer in the 6 s from the start of publishing.
+fn cap(block_bytes: u64) -> u64 {
+    block_bytes * 12 / 5 + if block_bytes < 2_000_000 { 256_000 } else { 0 }
+}
+
+struct Rig {
+    world: World,
+    egress: Egress,
+    rate: f64,
+}
+
+impl Rig {
+    fn new(rate: f64) -> Self {
+        let world = World::with(config(ME), epoch(validators(0..2)), MY_SLOT);
+        let mut egress = Egress::new(START, Tuning::default(), rate);
+        egress.update(START, rate, false);
+        Self { world, egress, rate }
+    }
+
+    fn publish(&mut self, block_bytes: u64) {
+        self.egress.on_publishing(self.world.now(), block_bytes);
+        self.egress.open_allowance(OWN, block_bytes, self.world.now());
+    }
+
+    /// A new process, which finds the header of a block of its own.
+    fn restart(&mut self, slot: u64, block_bytes: u64) {
+        let now = self.world.now();
+        self.egress = Egress::new(now, Tuning::default(), self.rate);
+        let id = self.world.know(header_by(ME, slot, block_bytes, 0)).header.id();
+        let record = self.world.catalog.get(id).unwrap();
+        assert_eq!(record.alias, OWN);
+        self.egress.on_header(now, record, &self.world.peers.members);
+    }
+
+    fn wait(&mut self, span: Duration, is_flowing: bool) {
+        self.world.wait(span);
+        self.egress.update(self.world.now(), self.rate, is_flowing);
+    }
+
+    fn piece(&mut self, block: Alias, bytes: usize) {
+        self.egress.charge_piece(&mut self.world.cx, PEER, block, Purpose::Seed, bytes);
+    }
+
+    fn try_control(&mut self, peer: PeerId, is_needed: bool, bytes: usize) -> bool {
+        let is_allowed = self.egress.control_allowed_at(peer, is_needed) <= self.world.now();
+        if is_allowed {
+            self.egress.charge_control(&mut self.world.cx, peer, bytes);
+        }
+        is_allowed
+    }
+
+    /// Twenty peers take all the control that they may.
+    fn be_greedy(&mut self) {
+        for peer in (100..120).map(PeerId) {
+            assert!((0..100).any(|_| !self.try_control(peer, peer.0 % 2 == 0, PIECE_BYTES)));
+        }
+    }
+
+    /// For this long, pieces, control and handshakes all go as soon as they may.
+    fn send_all(&mut self, span: Duration) {
+        for _ in 0..span.as_millis() / 50 {
+            self.wait(ms(50), true);
+            let now = self.world.now();
+            let handshakes = self.egress.affordable_handshakes(now).expect("the cap is in force");
+            self.egress.charge_transport(&mut self.world.cx, None, handshakes * 6500);
+            self.be_greedy();
+            for _ in 0..2000 {
+                if self.egress.allowed_at(OWN) > now {
+                    break;
+                }
+                self.piece(OWN, PIECE_BYTES);
+                self.egress.charge_transport(&mut self.world.cx, Some(PEER), 90);
+            }
+        }
+    }
+
+    fn sent(&self, purpose: Purpose) -> u64 {
+        self.world.cx.counters.sent_bytes.get(purpose)
+    }
+
+    fn total(&self) -> u64 {
+        self.world.cx.counters.sent_bytes.iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    /// The control that greedy peers get each second, once they have had the burst.
+    fn greedy_rate(&mut self, is_flowing: bool) -> f64 {
+        let mut run = |steps| {
+            for _ in 0..steps {
+                self.wait(ms(10), is_flowing);
+                self.be_greedy();
+            }
+            self.total() as f64
+        };
+        let before = run(250);
+        (run(300) - before) / 3.0
+    }
+}
+
+#[test]
+fn a_proposer_keeps_its_cap_and_can_use_most_of_it_however_greedy_its_peers_are() {
+    for block_bytes in [0, 100_000, 1_999_999, 2_000_000, 16_000_000] {
+        let mut rig = Rig::new(FAST);
+        rig.publish(block_bytes);
+        rig.send_all(ms(6000));
+        let most = cap(block_bytes);
+        assert!((most * 3 / 4..=most).contains(&rig.total()), "{} of {most}", rig.total());
+        assert_eq!(rig.world.dropped(Dropped::OverAllowance), 1);
+    }
+}
+
+#[test]
+fn a_proposer_keeps_its_cap_however_often_it_is_restarted_and_publishes_again() {
+    for life in [ms(200), ms(1000), ms(3000)] {
+        let mut rig = Rig::new(FAST);
+        for _ in 0..6000 / life.as_millis() {
+            rig.publish(100_000);
+            rig.send_all(life);
+            rig.restart(MY_SLOT, 100_000);
+        }
+        assert!(rig.total() <= cap(100_000), "{} with lives of {life:?}", rig.total());
+    }
+}
+
+#[test]
+fn every_piece_of_a_block_can_be_sent_once_within_its_allowance() {
+    let wire_bytes = |bytes| {
+        let bytes = vec![0; bytes].into();
+        let piece = Piece { alias: OWN, id: PieceId::Chunk(0), hop: Hop::Seed, bytes };
+        let stamp = Stamp { number: 0, ticks: 0, urgent: false };
+        Packet { stamp: Some(stamp), piece: Some(piece), ..Packet::default() }.wire_bytes()
+    };
+    for block_bytes in [0, 2049, 45_056, 89_000, 350_000, 1_400_000, 2_000_000, 256 << 20] {
+        let layout = Layout::of(block_bytes).unwrap();
+        let mut rig = Rig::new(FAST);
+        rig.publish(block_bytes);
+        rig.piece(OWN, layout.n() as usize * wire_bytes(layout.chunk_bytes()));
+        rig.piece(OWN, layout.groups() as usize * wire_bytes(layout.proof_bytes()));
+        assert_eq!(rig.egress.allowed_at(OWN), Time::ZERO, "{block_bytes} bytes");
+    }
+}
+
+#[test]
+fn a_spent_allowance_is_renewed_after_a_window_and_not_by_publishing_again() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(0);
+    rig.piece(OWN, cap(0) as usize);
+    rig.piece(OWN, 1);
+    rig.publish(0);
+    rig.piece(OTHER, 1 << 30);
+    assert_eq!(rig.egress.allowed_at(OWN), START + WINDOW);
+    assert_eq!(rig.egress.allowed_at(OTHER), Time::ZERO);
+    assert_eq!(rig.world.dropped(Dropped::OverAllowance), 1);
+    rig.wait(WINDOW, false);
+    rig.piece(OWN, PIECE_BYTES);
+    assert_eq!(rig.egress.allowed_at(OWN), Time::ZERO);
+}
+
+#[test]
+fn only_a_recent_block_of_its_last_life_makes_a_node_wait_and_no_peer_can_end_that() {
+    let mut rig = Rig::new(FAST);
+    rig.restart(MY_SLOT - 100, 0);
+    let id = rig.world.know(header(MY_SLOT + 1)).header.id();
+    rig.egress.on_header(START, rig.world.catalog.get(id).unwrap(), &rig.world.peers.members);
+    assert_eq!([OWN, OTHER].map(|block| rig.egress.allowed_at(block)), [Time::ZERO; 2]);
+    assert_eq!(rig.egress.affordable_handshakes(START), None);
+
+    let mut rig = Rig::new(FAST);
+    rig.restart(MY_SLOT, 0);
+    assert_eq!(rig.egress.allowed_at(OWN), START + WINDOW);
+    rig.egress.set_may_have_published(START, false);
+    assert_eq!(rig.egress.affordable_handshakes(START), Some(0));
+    rig.wait(WINDOW, false);
+    rig.egress.set_may_have_published(START + WINDOW, true);
+    assert_eq!(rig.egress.affordable_handshakes(START + WINDOW), None);
+}
+
+#[test]
+fn a_node_that_may_have_published_starts_with_no_burst_until_its_peers_clear_it() {
+    let mut rig = Rig::new(FAST);
+    rig.egress.set_may_have_published(START, true);
+    assert!(!rig.try_control(PEER, false, 100));
+    let later = START + ms(3000);
+    rig.egress.set_may_have_published(later, true);
+    let handshakes = rig.egress.affordable_handshakes(later).unwrap();
+    assert!(handshakes > 1);
+    assert_eq!(rig.egress.affordable_dials(later), Some(handshakes - 1));
+    rig.egress.set_may_have_published(later, false);
+    assert_eq!(rig.egress.affordable_dials(later), None);
+
+    rig.egress.on_publishing(later, 0);
+    let beside_a_block = rig.egress.affordable_handshakes(later).unwrap();
+    assert!((1..handshakes).contains(&beside_a_block), "a block's control comes first");
+}
+
+#[test]
+fn overhead_gets_a_share_of_the_uplink_but_under_the_cap_only_what_the_smallest_block_allows() {
+    let rate = |uplink, published: &[u64], is_flowing| {
+        let mut rig = Rig::new(uplink);
+        published.iter().for_each(|&block_bytes| rig.publish(block_bytes));
+        rig.greedy_rate(is_flowing)
+    };
+    let is_near = |rate: f64, expected: f64| (rate / expected - 1.0).abs() < 0.1;
+    let busy = rate(3e6, &[], true);
+    assert!(busy > 1.5 * overhead_rate(0) && busy < 0.05 * 3e6);
+    assert!((4.0 * busy..0.5 * 3e6).contains(&rate(3e6, &[], false)));
+    assert!(is_near(rate(1e4, &[], true), overhead_rate(0)));
+    assert!(is_near(rate(FAST, &[16_000_000], true), overhead_rate(16_000_000)));
+    assert!(is_near(rate(FAST, &[0, 16_000_000], false), overhead_rate(0)));
+}
+
+#[test]
+fn the_cap_ends_a_window_after_the_last_call_to_publish() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(0);
+    rig.wait(ms(1000), true);
+    rig.publish(0);
+    rig.wait(WINDOW - NANO, true);
+    assert!(rig.egress.affordable_handshakes(rig.world.now()).is_some());
+    rig.wait(NANO, true);
+    assert_eq!(rig.egress.affordable_handshakes(rig.world.now()), None);
+}
+
+#[test]
+fn greedy_peers_never_hold_up_a_modest_one() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(0);
+    for nth in 0..120 {
+        rig.wait(ms(50), true);
+        rig.be_greedy();
+        assert!(rig.try_control(PeerId(200 + nth), true, 300), "a header for an entry");
+        assert!(nth % 20 != 0 || rig.try_control(PEER, true, 100), "one acknowledgement a second");
+    }
+}
+
+#[test]
+fn strangers_leave_a_reserve_for_the_peers_that_this_node_chose() {
+    let mut rig = Rig::new(FAST);
+    let mut fresh = (100..999).map(PeerId);
+    let mut take_all = |is_needed| {
+        fresh.by_ref().take_while(|&peer| rig.try_control(peer, is_needed, 300)).count() as f64
+    };
+    assert!(take_all(false) * 300.0 > OVERHEAD_BURST / 3.0);
+    assert!(take_all(true) * 300.0 > OVERHEAD_BURST / 3.0);
+}
+
+#[test]
+fn the_transports_own_packets_hold_up_control_only_under_the_cap() {
+    let mut rig = Rig::new(FAST);
+    rig.egress.charge_transport(&mut rig.world.cx, None, 100_000);
+    assert!(rig.try_control(PEER, true, 100));
+    rig.publish(0);
+    rig.egress.charge_transport(&mut rig.world.cx, None, 100_000);
+    assert!(!rig.try_control(PEER, true, 100));
+    assert_eq!(rig.sent(Purpose::Transport), 200_000);
+}
+
+#[test]
+fn classes_close_as_the_queue_fills_and_are_open_again_when_the_node_wakes_for_them() {
+    let tuning = Tuning::default();
+    let mut rig = Rig::new(RATE);
+    rig.piece(OTHER, 500_000);
+    let empty_at = START + ms(500);
+    let open = |queue: Duration| rig.egress.open_classes(empty_at.before(queue));
+    assert_eq!(open(millis(tuning.seed_queue_ms)), []);
+    assert_eq!(open(millis(tuning.seed_queue_ms) - NANO), [Class::Seed]);
+    assert_eq!(open(millis(tuning.queue_ms)), [Class::Seed]);
+    assert_eq!(open(millis(tuning.queue_ms) - NANO), Class::ALL);
+    let wakes_with = |class| empty_at - rig.egress.room_at(class);
+    assert_eq!(wakes_with(Class::Background), millis(tuning.queue_ms / 2.0));
+    assert_eq!(wakes_with(Class::Seed), millis(tuning.seed_queue_ms - tuning.queue_ms / 2.0));
+}
+
+#[test]
+fn background_work_waits_for_a_live_block_but_not_for_ever() {
+    let deferral = millis(Tuning::default().max_deferral_ms);
+    let mut rig = Rig::new(RATE);
+    rig.wait(ms(60_000), true);
+    rig.wait(deferral, true);
+    assert!(!rig.egress.open_classes(rig.world.now()).contains(&Class::Background));
+    assert_eq!(rig.egress.room_at(Class::Background), Time::NEVER);
+    assert!(rig.egress.room_at(Class::Contested) <= START);
+    rig.wait(NANO, true);
+    assert!(rig.egress.is_quiet());
+
+    let mut is_quiet_after = |pause| {
+        rig.wait(deferral * 100, false);
+        rig.wait(pause, true);
+        rig.egress.is_quiet()
+    };
+    assert!(is_quiet_after(deferral / PAUSE_WORTH / 2), "a mere gap is not a pause");
+    assert!(!is_quiet_after(deferral / PAUSE_WORTH));
+}
+
+#[test]
+fn a_block_pays_for_its_messages_and_an_acknowledgement_of_each_and_no_more() {
+    let mut rig = Rig::new(FAST);
+    rig.egress.credit(START, PEER, OTHER, 200);
+    rig.piece(OTHER, 1000);
+    assert!(rig.try_control(PeerId(3), true, 7) && rig.try_control(PEER, true, 200));
+    assert!(rig.try_control(PEER, true, 2 * ACK_BYTES) && rig.try_control(PEER, true, 1));
+    let control = 200 + 2 * ACK_BYTES as u64;
+    assert_eq!([Purpose::Control, Purpose::Upkeep].map(|p| rig.sent(p)), [control, 8]);
+    assert_eq!(rig.egress.sent_bytes(OTHER), 1000 + control);
+    rig.egress.prune(&set(0..OTHER.into()));
+    assert_ne!(rig.egress.sent_bytes(OTHER), 0);
+    rig.egress.prune(&set(0..9));
+    assert_eq!(rig.egress.sent_bytes(OTHER), 0);
+}
+
+#[test]
+fn a_nodes_own_block_pays_for_its_fragments_but_for_no_control() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(0);
+    rig.egress.credit(START, PEER, OTHER, 200);
+    rig.piece(OWN, 100 * FRAGMENT_PART);
+    rig.piece(OWN, 100 * FRAGMENT_PART);
+    assert!(rig.try_control(PEER, true, 5));
+    rig.egress.charge_transport(&mut rig.world.cx, Some(PEER), 200);
+    rig.egress.charge_transport(&mut rig.world.cx, Some(PEER), 1);
+    let sent = [Purpose::Upkeep, Purpose::Control, Purpose::Transport].map(|p| rig.sent(p));
+    assert_eq!(sent, [5, 200, 1]);
+}
+
+#[test]
+fn credit_lapses_and_cannot_be_saved_up_or_outlive_its_link() {
+    let mut rig = Rig::new(FAST);
+    rig.piece(OTHER, 100_000);
+    rig.egress.credit(START, PEER, OTHER, 1000);
+    rig.wait(CREDIT_LIFE, false);
+    assert!(rig.try_control(PEER, true, 10));
+    rig.egress.credit(rig.world.now(), PEER, OTHER, 0);
+    rig.egress.charge_transport(&mut rig.world.cx, Some(PEER), ACK_BYTES + 1);
+    rig.egress.on_link_down(PEER);
+    rig.egress.check_invariants(|_| false);
+    assert_eq!(rig.sent(Purpose::Control), 0);
+}

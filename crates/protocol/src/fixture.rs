@@ -1,0 +1,421 @@
+//! What the parts' tests share: one node's view of a small world, which a test changes by hand.
+//!
+//! The node is validator 0. Every hundredth slot is its own, and [`PROPOSER`] has all the others.
+//! Nothing is routed: a test calls one part, and looks at the [`Effects`].
+
+#![allow(dead_code)]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use swell_codec::{Commitment, Encoded, Layout, Pieces, Root, Verdict};
+
+use crate::blocks::Env;
+use crate::capacity::Capacity;
+use crate::catalog::{Catalog, Record};
+use crate::custody::Custody;
+use crate::cx::Cx;
+use crate::holders::Holders;
+use crate::links::Links;
+use crate::membership::Membership;
+use crate::overlay::Overlays;
+use crate::peers::Peers;
+use crate::scores::Scores;
+use crate::signal::{Seek, Service, Signal};
+use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId};
+use crate::{BlockId, ChainId, Config, Dropped, Epoch, Event, Header, Incident, IndexSet, Listed};
+use crate::{Offence, Output, PeerId, Roster, SecretKey, Slot, Time, Validator};
+
+/// Late enough for every bucket to have filled.
+pub const START: Time = Time::from_nanos(1_000_000_000_000);
+/// The least step of time, for testing both sides of a limit.
+pub const NANO: Duration = Duration::from_nanos(1);
+pub const ME: PeerId = PeerId(0);
+pub const PROPOSER: PeerId = PeerId(1);
+/// The slot in which a world begins. It is far from this node's turns.
+pub const SLOT: Slot = 1050;
+pub const MY_SLOT: Slot = 1000;
+pub const PACKET_BYTES: usize = 1440;
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub fn set(range: std::ops::Range<u32>) -> IndexSet {
+    range.into()
+}
+
+pub fn key(peer: PeerId) -> SecretKey {
+    SecretKey::from_bytes(*blake3::hash(&peer.0.to_be_bytes()).as_bytes())
+}
+
+pub fn config(peer: PeerId) -> Config {
+    Config::new(ChainId::named("test"), key(peer), [peer.0 as u8; 32])
+}
+
+pub fn validators(numbers: std::ops::Range<u32>) -> Vec<Validator> {
+    let validator = |number| Validator {
+        key: key(PeerId(number)).public(),
+        address: Some("host:1".into()),
+        stake: 1,
+        up_mbps: None,
+        down_mbps: None,
+        region: None,
+    };
+    numbers.map(validator).collect()
+}
+
+pub fn epoch(validators: Vec<Validator>) -> Arc<Epoch> {
+    let schedule = Listed((0..100).map(|slot| usize::from(slot > 0)).collect());
+    Arc::new(Epoch::first(0, Roster::new(validators).unwrap(), [0; 32], Arc::new(schedule)))
+}
+
+/// The header of a block that has no bytes behind it. Another `tag` gives another root.
+pub fn header_by(signer: PeerId, slot: Slot, block_bytes: u64, tag: u8) -> Header {
+    let commitment = Commitment::new(block_bytes, [tag; 32]).unwrap();
+    Header::sign(&config(signer).chain, &key(signer), slot, commitment)
+}
+
+fn proposer_of(slot: Slot) -> PeerId {
+    if slot.is_multiple_of(100) { ME } else { PROPOSER }
+}
+
+/// Such a header from the slot's proposer, with k = 32 and a root that no other slot has.
+pub fn header(slot: Slot) -> Header {
+    header_by(proposer_of(slot), slot, slot % 2000, 0)
+}
+
+pub fn root(number: usize) -> Root {
+    Root::from_bytes(*blake3::hash(&number.to_be_bytes()).as_bytes())
+}
+
+/// A real block.
+#[derive(Clone)]
+pub struct Sample {
+    pub header: Header,
+    pub encoded: Arc<Encoded>,
+}
+
+impl Sample {
+    /// A block of `k` full chunks from the slot's proposer. It has 64 groups up to k = 1,024.
+    pub fn new(slot: Slot, k: usize) -> Self {
+        let bytes = (0..k * swell_codec::PACKET_CHUNK_BYTES / 8)
+            .flat_map(|word| (word as u64 ^ slot << 32).to_le_bytes());
+        Self::of(slot, swell_codec::encode(bytes.collect::<Vec<_>>().into()).unwrap())
+    }
+
+    /// A block whose parity does not match its bytes.
+    pub fn invalid(slot: Slot) -> Self {
+        let sound = Self::new(slot, 32);
+        let mut chunks: Vec<_> = (0..64).map(|index| sound.encoded.chunk_bytes(index)).collect();
+        chunks[0] = vec![9; chunks[0].len()].into();
+        Self::of(slot, Encoded::commit_unchecked(sound.layout().block_bytes(), chunks).unwrap())
+    }
+
+    fn of(slot: Slot, encoded: Encoded) -> Self {
+        let config = config(proposer_of(slot));
+        let header = Header::sign(&config.chain, &config.key, slot, encoded.commitment());
+        Self { header, encoded: Arc::new(encoded) }
+    }
+
+    pub fn id(&self) -> BlockId {
+        self.header.id()
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.header.commitment.layout()
+    }
+
+    pub fn bytes(&self, id: PieceId) -> Bytes {
+        match id {
+            PieceId::Proof(group) => self.encoded.proof(group.into()).bytes().clone(),
+            PieceId::Chunk(index) => self.encoded.chunk_bytes(index.into()),
+        }
+    }
+
+    pub fn piece(&self, id: PieceId, hop: Hop) -> Piece {
+        Piece { alias: 7, id, hop, bytes: self.bytes(id) }
+    }
+
+    pub fn pieces(&self, chunks: &IndexSet) -> Pieces {
+        chunks.iter().map(|index| self.encoded.chunk(index)).collect()
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        let pieces = self.pieces(&set(0..self.layout().k()));
+        swell_codec::rebuild(&self.header.commitment, pieces).unwrap()
+    }
+}
+
+/// The parts that others read, and the context that they are called with.
+pub struct World {
+    pub cx: Cx,
+    pub config: Config,
+    pub epoch: Arc<Epoch>,
+    pub peers: Peers,
+    pub overlays: Overlays,
+    pub catalog: Catalog,
+    pub custody: Custody,
+    pub holders: Holders,
+    pub is_quiet: bool,
+}
+
+impl World {
+    /// A network of `size` in [`SLOT`], with no links. Sixteen make four lanes of four.
+    pub fn new(size: u32) -> Self {
+        Self::with(config(ME), epoch(validators(0..size)), SLOT)
+    }
+
+    /// The same, with a link to everybody.
+    pub fn linked(size: u32) -> Self {
+        let mut world = Self::new(size);
+        world.link((1..size).map(PeerId));
+        world
+    }
+
+    pub fn with(config: Config, epoch: Arc<Epoch>, slot: Slot) -> Self {
+        let peers = Peers {
+            members: Membership::new(START, &config, epoch.clone(), slot),
+            links: Links::default(),
+            scores: Scores::default(),
+            capacity: Capacity::new(&config),
+        };
+        let mut cx = Cx::new(START, config.seed);
+        let mut overlays = Overlays::new(config.tuning.overlay);
+        overlays.add(&mut cx, epoch.clone(), &peers);
+        Self {
+            catalog: Catalog::new(&config),
+            custody: Custody::default(),
+            holders: Holders::new(),
+            is_quiet: true,
+            cx,
+            config,
+            epoch,
+            peers,
+            overlays,
+        }
+    }
+
+    /// Calls a part with the context and its view of the others.
+    pub fn call<T>(&mut self, call: impl FnOnce(&mut Cx, &Env) -> T) -> T {
+        self.call_with_catalog(|cx, _, env| call(cx, env))
+    }
+
+    pub fn call_with_catalog<T>(&mut self, call: impl FnOnce(&mut Cx, &Catalog, &Env) -> T) -> T {
+        let env = Env {
+            peers: &self.peers,
+            overlays: &self.overlays,
+            custody: &self.custody,
+            holders: &self.holders,
+            is_quiet: self.is_quiet,
+        };
+        call(&mut self.cx, &self.catalog, &env)
+    }
+
+    /// All that has been raised or put out since this was last called.
+    pub fn effects(&mut self) -> Effects {
+        Effects {
+            signals: std::iter::from_fn(|| self.cx.next_signal()).collect(),
+            outputs: std::iter::from_fn(|| self.cx.next_output()).collect(),
+        }
+    }
+
+    pub fn sent(&mut self) -> Vec<(PeerId, Message)> {
+        self.effects().sent()
+    }
+
+    pub fn dropped(&self, kind: Dropped) -> u64 {
+        self.cx.counters.dropped.get(kind)
+    }
+
+    pub fn incidents(&self, kind: Incident) -> u64 {
+        self.cx.counters.incidents.get(kind)
+    }
+
+    pub fn now(&self) -> Time {
+        self.cx.now
+    }
+
+    pub fn wait(&mut self, span: Duration) {
+        self.cx.now += span;
+    }
+
+    pub fn begin_slot(&mut self, slot: Slot) {
+        assert!(self.peers.members.begin_slot(self.cx.now, slot));
+    }
+
+    /// Announces an epoch in which the validator at `position` has every slot.
+    pub fn add_epoch(&mut self, first: Slot, list: Vec<Validator>, position: usize) -> Arc<Epoch> {
+        let roster = Roster::new(list).unwrap();
+        let newest = self.peers.members.epochs().last().unwrap();
+        let epoch = Arc::new(newest.next(first, roster, [1; 32], Arc::new(Listed(vec![position]))));
+        assert!(self.peers.members.add_epoch(&epoch));
+        self.overlays.add(&mut self.cx, epoch.clone(), &self.peers);
+        epoch
+    }
+
+    /// Puts a header in the catalog, with no checks but that of its signature and no effects.
+    pub fn know(&mut self, header: Header) -> &Record {
+        self.catalog.restore(self.cx.now, header, &self.peers.members).unwrap()
+    }
+
+    /// Has the holders of a block sought, and these peers claim these chunks.
+    pub fn claim(&mut self, header: &Header, claims: &[(PeerId, IndexSet)]) {
+        let seek = Seek { is_urgent: true, is_short: true };
+        self.holders.seek(&mut self.cx, header, seek, &self.peers);
+        for (peer, chunks) in claims {
+            self.holders.on_holding(&mut self.cx, *peer, header.id(), chunks);
+        }
+        self.effects();
+    }
+}
+
+/// Lanes and links.
+impl World {
+    pub fn lane_of(&self, peer: PeerId) -> usize {
+        self.epoch.lanes().lane_of(peer).unwrap()
+    }
+
+    /// The members of a lane, other than this node and the proposer.
+    pub fn members(&self, lane: usize) -> Vec<PeerId> {
+        let members = self.epoch.lanes().members(lane).iter().copied();
+        members.filter(|&peer| peer != ME && peer != PROPOSER).collect()
+    }
+
+    pub fn mates(&self) -> Vec<PeerId> {
+        self.members(self.lane_of(ME))
+    }
+
+    /// A lane that has neither this node nor the proposer.
+    pub fn far_lane(&self) -> usize {
+        let taken = [self.lane_of(ME), self.lane_of(PROPOSER)];
+        (0..self.epoch.lanes().count()).find(|lane| !taken.contains(lane)).unwrap()
+    }
+
+    pub fn link(&mut self, peers: impl IntoIterator<Item = PeerId>) {
+        for peer in peers {
+            self.peers.links.on_connected(self.cx.now, peer, PACKET_BYTES);
+            self.grant(peer, 1 << 20);
+        }
+    }
+
+    /// The peer is heard from, and lets this node send so many kilobytes a second.
+    pub fn grant(&mut self, peer: PeerId, grant_kb_per_s: u32) {
+        let ack = Ack { newest: u16::MAX, grant_kb_per_s, ..Ack::default() };
+        self.peers.links.on_ack(&mut self.cx, peer, &ack);
+    }
+
+    /// Counts a failure against a peer, so that it is avoided for a minute.
+    pub fn distrust(&mut self, peer: PeerId) {
+        self.peers.scores.observe(self.cx.now, peer, Service::Withheld);
+    }
+
+    /// The control packets that are due, if the budget holds none back.
+    pub fn poll_links(&mut self) -> Vec<(PeerId, Packet)> {
+        let Peers { links, capacity, .. } = &mut self.peers;
+        let packets =
+            std::iter::from_fn(|| links.poll_control(&mut self.cx, capacity, |_, _| Time::ZERO));
+        let packets: Vec<_> = packets.take(1000).collect();
+        assert!(links.deadline() > self.cx.now, "the links never let the driver sleep");
+        links.check_invariants();
+        packets
+    }
+
+    /// The peer acknowledges this packet and all before it.
+    pub fn acknowledge(&mut self, peer: PeerId, packet: &Packet) {
+        let newest = packet.stamp.unwrap().number;
+        let earlier = vec![0xff; Ack::MAX_EARLIER_BYTES];
+        let ack = Ack { newest, grant_kb_per_s: 1 << 20, earlier, ..Ack::default() };
+        self.peers.links.on_ack(&mut self.cx, peer, &ack);
+    }
+
+    /// Measures the way to a peer. That takes the round trip's time.
+    pub fn measure(&mut self, peer: PeerId, rtt: Duration) {
+        self.peers.links.probe(self.cx.now, peer);
+        let (_, probe) = self.poll_links().into_iter().find(|(to, _)| *to == peer).unwrap();
+        self.wait(rtt);
+        self.acknowledge(peer, &probe);
+    }
+
+    /// Lets time pass until a peer has left this many probes unanswered.
+    pub fn miss_probes(&mut self, peer: PeerId, count: u32) {
+        self.peers.links.probe(self.cx.now, peer);
+        for _ in 0..100 {
+            if self.peers.links.get(peer).unwrap().unanswered_probes() >= count {
+                return;
+            }
+            self.cx.now = self.cx.now.max(self.peers.links.deadline());
+            self.poll_links();
+        }
+        panic!("the link does not probe");
+    }
+
+    /// Lets time pass until a peer's link is silent.
+    pub fn silence(&mut self, peer: PeerId) {
+        let is_silent = (1..20).any(|count| {
+            self.miss_probes(peer, count);
+            !self.peers.links.is_live(peer)
+        });
+        assert!(is_silent);
+    }
+}
+
+/// What a call has caused.
+#[derive(Debug, Default)]
+pub struct Effects {
+    pub signals: Vec<Signal>,
+    pub outputs: Vec<Output>,
+}
+
+/// The values of the items of a list that match a pattern.
+macro_rules! pick {
+    ($list:expr, $pattern:pat $(if $guard:expr)? => $value:expr) => {
+        ($list.iter())
+            .filter_map(|item| match item {
+                $pattern $(if $guard)? => Some($value),
+                #[allow(unreachable_patterns)]
+                _ => None,
+            })
+            .collect::<Vec<_>>()
+    };
+}
+pub(crate) use pick;
+
+impl Effects {
+    pub fn is_empty(&self) -> bool {
+        self.signals.is_empty() && self.outputs.is_empty()
+    }
+
+    pub fn sent(&self) -> Vec<(PeerId, Message)> {
+        pick!(self.signals, Signal::Send(peer, message) => (*peer, message.clone()))
+    }
+
+    /// The peers that were told to stop sending a block, in order of their numbers.
+    pub fn stopped(&self) -> Vec<PeerId> {
+        sorted(pick!(self.signals, Signal::Send(peer, Message::Stop(_)) => *peer))
+    }
+
+    pub fn services(&self) -> Vec<(PeerId, Service)> {
+        pick!(self.signals, Signal::Service(peer, service) => (*peer, *service))
+    }
+
+    pub fn offences(&self) -> Vec<(PeerId, Offence)> {
+        pick!(self.signals, Signal::Offence(peer, offence) => (*peer, *offence))
+    }
+
+    pub fn events(&self) -> Vec<Event> {
+        pick!(self.outputs, Output::Event(event) => event.clone())
+    }
+}
+
+pub fn sorted<T: Ord>(items: impl IntoIterator<Item = T>) -> Vec<T> {
+    let mut items: Vec<_> = items.into_iter().collect();
+    items.sort();
+    items
+}
+
+#[track_caller]
+pub fn assert_near(value: f64, expected: f64) {
+    assert!((value - expected).abs() <= expected.abs() * 1e-3, "{value} is not {expected}");
+}

@@ -1,0 +1,143 @@
+use super::*;
+use crate::fixture::*;
+
+const URGENT: Seek = Seek { is_urgent: true, is_short: true };
+const CUSTODY: Seek = Seek { is_urgent: false, is_short: true };
+
+fn id() -> BlockId {
+    header(SLOT).id()
+}
+
+/// The peers that are asked.
+fn seek_slot(world: &mut World, slot: u64, seek: Seek) -> Vec<PeerId> {
+    world.holders.seek(&mut world.cx, &header(slot), seek, &world.peers);
+    world.holders.check_invariants(&world.peers);
+    pick!(world.sent(), (peer, Message::Watch(_)) => *peer)
+}
+
+fn seek_after(world: &mut World, wait: Duration) -> Vec<PeerId> {
+    world.wait(wait);
+    seek_slot(world, SLOT, URGENT)
+}
+
+fn claim(world: &mut World, peer: u32, chunks: IndexSet) -> bool {
+    let is_news = world.holders.on_holding(&mut world.cx, PeerId(peer), id(), &chunks);
+    world.holders.check_invariants(&world.peers);
+    is_news
+}
+
+fn search(world: &World) -> &Search {
+    world.holders.get(id()).unwrap()
+}
+
+#[test]
+fn a_search_starts_with_one_peer_in_each_lane_and_widens_while_it_is_short() {
+    let mut world = World::linked(100);
+    let lanes = world.epoch.lanes().count();
+    assert_eq!(seek_slot(&mut world, SLOT, Seek { is_short: false, ..URGENT }), []);
+    let mut asked = seek_after(&mut world, NANO);
+    assert_eq!(sorted(asked.iter().map(|&peer| world.lane_of(peer))), sorted(0..lanes));
+    assert_eq!(seek_after(&mut world, ROUND_GAP - NANO), []);
+    for count in [2 * lanes, 4 * lanes, 99 - 7 * lanes] {
+        let round = seek_after(&mut world, ROUND_GAP);
+        assert_eq!(round.len(), count);
+        assert!(!search(&world).is_exhausted());
+        asked.extend(round);
+    }
+    assert_eq!(sorted(asked), sorted((1..100).map(PeerId)));
+    seek_after(&mut world, ROUND_GAP);
+    assert!(search(&world).is_exhausted());
+}
+
+#[test]
+fn a_search_with_nobody_to_ask_is_not_exhausted() {
+    let mut world = World::new(4);
+    seek_after(&mut world, ROUND_GAP);
+    seek_after(&mut world, ROUND_GAP);
+    assert!(!search(&world).is_exhausted());
+}
+
+#[test]
+fn custody_is_first_sought_among_lane_mates_and_last_among_peers_that_have_failed() {
+    let mut world = World::linked(100);
+    let failed = world.mates()[0];
+    world.distrust(failed);
+    let asked = seek_slot(&mut world, SLOT, CUSTODY);
+    assert_eq!(asked.len(), FIRST_ROUND_PEERS);
+    assert!(asked.iter().all(|&peer| world.lane_of(peer) == world.lane_of(ME) && peer != failed));
+}
+
+#[test]
+fn a_peer_is_asked_again_only_if_it_did_not_answer_or_its_claim_failed_or_it_has_reconnected() {
+    let mut world = World::linked(5);
+    assert_eq!(seek_after(&mut world, NANO).len(), 4);
+    claim(&mut world, 1, IndexSet::EMPTY);
+    claim(&mut world, 2, set(0..10));
+    claim(&mut world, 3, set(5..20));
+    world.wait(ASK_AGAIN - NANO);
+    assert_eq!(seek_after(&mut world, Duration::ZERO), []);
+    assert_eq!(seek_after(&mut world, ROUND_GAP), [PeerId(4)]);
+    world.holders.on_claim_failed(world.cx.now, id(), PeerId(2));
+    assert_eq!(*search(&world).offered(), set(5..20));
+    assert_eq!(seek_after(&mut world, ROUND_GAP), [PeerId(2)]);
+    world.holders.on_link_down(PeerId(3));
+    assert_eq!(search(&world).claims().count(), 0);
+    assert_eq!(seek_after(&mut world, ROUND_GAP), [PeerId(3)]);
+}
+
+#[test]
+fn a_claim_counts_only_from_a_peer_that_was_asked_and_for_chunks_that_exist() {
+    let mut world = World::linked(3);
+    assert!(!claim(&mut world, 1, set(0..9)));
+    seek_after(&mut world, NANO);
+    assert!(!claim(&mut world, 7, set(0..9)) && !claim(&mut world, 1, set(64..99)));
+    assert_eq!(search(&world).claims().count(), 0);
+    assert!(claim(&mut world, 1, set(60..99)) && claim(&mut world, 1, set(50..60)));
+    assert!(!claim(&mut world, 2, set(55..60)), "it adds nothing");
+    let claims: Vec<_> = search(&world).claims().map(|(_, chunks)| chunks.clone()).collect();
+    assert_eq!(claims, [set(50..64), set(55..60)]);
+}
+
+#[test]
+fn when_claims_are_too_many_a_copy_is_dropped_and_a_rare_chunk_pushes_out_the_smallest() {
+    let most = MAX_CLAIMS as u32;
+    let mut world = World::linked(most + 3);
+    while !world.holders.get(id()).is_some_and(Search::is_exhausted) && world.now() < START + LINGER
+    {
+        seek_after(&mut world, ROUND_GAP);
+    }
+    for peer in 1..=most {
+        claim(&mut world, peer, set(0..if peer == 9 { 2 } else { 30 }));
+    }
+    assert_eq!(world.dropped(Dropped::Claim), 0);
+    claim(&mut world, most + 1, set(0..20));
+    claim(&mut world, most + 2, set(40..41));
+    let has_claim = |peer| search(&world).claims().any(|(other, _)| other == PeerId(peer));
+    assert_eq!([9, most + 1, most + 2].map(has_claim), [false, false, true]);
+    assert_eq!(world.dropped(Dropped::Claim), 2);
+    assert_eq!(seek_after(&mut world, LINGER - ROUND_GAP), []);
+    assert_eq!(seek_after(&mut world, ROUND_GAP).len(), 2);
+}
+
+#[test]
+fn many_searches_share_one_budget_and_custody_cannot_spend_that_of_clients() {
+    let mut world = World::linked(16);
+    for (seek, rate, first) in
+        [(CUSTODY, CUSTODY_QUESTIONS_PER_S, 100), (URGENT, URGENT_QUESTIONS_PER_S, 200)]
+    {
+        let slots = first..first + 50;
+        let questions: usize = slots.map(|slot| seek_slot(&mut world, slot, seek).len()).sum();
+        assert!((rate as usize..=rate as usize + FIRST_ROUND_PEERS).contains(&questions));
+    }
+}
+
+#[test]
+fn a_search_ends_when_nobody_has_been_interested_for_a_while() {
+    let mut world = World::linked(2);
+    seek_after(&mut world, NANO);
+    seek_after(&mut world, LINGER);
+    world.holders.tend(world.now() + (LINGER - NANO));
+    assert!(world.holders.get(id()).is_some());
+    world.holders.tend(world.now() + LINGER);
+    assert!(world.holders.get(id()).is_none());
+}

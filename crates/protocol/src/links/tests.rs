@@ -1,0 +1,260 @@
+use bytes::Bytes;
+
+use super::*;
+use crate::fixture::*;
+use crate::peers::Peers;
+use crate::wire::{Hop, PieceId, ticks};
+
+const PEER: PeerId = PeerId(2);
+
+fn one_link() -> World {
+    let mut world = World::new(4);
+    world.link([PEER]);
+    world
+}
+
+fn dial(world: &mut World, peer: PeerId) -> bool {
+    world.peers.links.connect(&mut world.cx, peer, LINGER);
+    world.peers.links.check_invariants();
+    matches!(world.effects().outputs[..], [Output::Dial(to)] if to == peer)
+}
+
+/// One round, in which every packet is acknowledged. Returns those packets.
+fn round(world: &mut World, is_quiet: bool) -> Vec<(PeerId, Packet)> {
+    world.peers.links.tend(&mut world.cx, is_quiet);
+    let packets = world.poll_links();
+    packets.iter().for_each(|(peer, packet)| world.acknowledge(*peer, packet));
+    packets
+}
+
+fn said(packets: Vec<(PeerId, Packet)>) -> Vec<Message> {
+    packets.into_iter().flat_map(|(_, packet)| packet.messages).map(|(_, said)| said).collect()
+}
+
+fn probed(world: &mut World, is_quiet: bool) -> Vec<u32> {
+    for peer in world.peers.links.linked.clone() {
+        world.peers.links.keep(world.cx.now, peer, LINGER);
+    }
+    sorted(round(world, is_quiet).into_iter().map(|(peer, _)| peer.0))
+}
+
+/// The peer sends its `nth` packet, with its `nth` message if any. Says whether it was taken.
+fn receive(world: &mut World, nth: u16, urgent: bool, message: Option<Message>) -> bool {
+    let stamp = Stamp { number: nth, ticks: ticks(world.now()), urgent };
+    let messages = message.map(|message| (nth, message)).into_iter().collect();
+    world.peers.links.on_stamped(&mut world.cx, PEER, stamp, 100, messages).is_some()
+}
+
+fn carry(world: &mut World, index: u16) -> Packet {
+    let piece = Piece { alias: 1, id: PieceId::Chunk(index), hop: Hop::Relay, bytes: Bytes::new() };
+    world.peers.links.carry(world.cx.now, &world.peers.capacity, PEER, piece)
+}
+
+fn lost(effects: &Effects) -> Vec<PieceId> {
+    pick!(effects.signals, Signal::Lost(PEER, shipment) => shipment.id)
+}
+
+#[test]
+fn a_peer_is_dialled_only_while_it_has_no_link_and_no_dial() {
+    let mut world = World::new(4);
+    assert!(dial(&mut world, PEER) && !dial(&mut world, PEER));
+    assert!(world.peers.links.is_dialling(PEER) && !world.peers.links.is_live(PEER));
+    world.link([PEER]);
+    assert!(!dial(&mut world, PEER) && !world.peers.links.is_dialling(PEER));
+    assert_eq!(world.peers.links.linked(), [PEER]);
+}
+
+#[test]
+fn failed_dials_back_off_up_to_a_limit_until_one_succeeds() {
+    let mut world = World::new(4);
+    for failures in 0..40 {
+        assert_eq!(world.peers.links.seems_down(PEER), failures > 0);
+        assert!(dial(&mut world, PEER));
+        world.peers.links.on_disconnected(&mut world.cx, PEER);
+        let wait = FIRST_REDIAL.mul_f64(2f64.powi(failures)).min(MAX_REDIAL);
+        assert!(!world.peers.links.may_dial(world.now() + wait.mul_f64(0.74), PEER));
+        world.wait(wait.mul_f64(1.25));
+    }
+    world.link([PEER]);
+    assert!(!world.peers.links.seems_down(PEER));
+}
+
+#[test]
+fn dials_under_way_are_capped_and_the_upload_cap_lowers_that() {
+    for (limit, most) in [(None, MAX_DIALS), (Some(3), 3), (Some(9999), MAX_DIALS)] {
+        let mut world = World::new(4);
+        world.peers.links.limit_dials(limit);
+        assert_eq!((1..300).filter(|&peer| dial(&mut world, PeerId(peer))).count(), most);
+        world.link([PeerId(1)]);
+        assert!(dial(&mut world, PeerId(300)) && !dial(&mut world, PeerId(301)));
+    }
+}
+
+#[test]
+fn only_a_reachable_member_that_is_not_banned_can_be_dialled() {
+    let mut list = validators(0..4);
+    list[1].address = None;
+    let mut world = World::with(config(ME), epoch(list), SLOT);
+    world.peers.scores.ban(START, PeerId(3));
+    let can_dial = |peer| world.peers.can_dial(START, &world.epoch, PeerId(peer));
+    assert_eq!([0, 1, 2, 3, 4].map(can_dial), [false, false, true, false, false]);
+}
+
+#[test]
+fn a_link_closes_only_when_neither_end_has_a_use_for_it_and_that_is_no_failure() {
+    let mut world = one_link();
+    world.wait(FIRST_LINGER - NANO);
+    assert_eq!(said(round(&mut world, true)), []);
+    world.wait(NANO);
+    assert_eq!(said(round(&mut world, false)), [], "it can wait until the block is over");
+    assert_eq!(said(round(&mut world, true)), [Message::Keep(false)]);
+    assert_eq!(said(round(&mut world, true)), []);
+
+    world.peers.links.on_keep(PEER, false);
+    world.peers.links.keep(world.cx.now, PEER, LINGER);
+    world.peers.links.keep(world.cx.now, PEER, Duration::ZERO);
+    assert_eq!(said(round(&mut world, false)), [Message::Keep(true)]);
+    world.wait(LINGER);
+    assert_eq!(said(round(&mut world, true)), [Message::Keep(false)]);
+    round(&mut world, true);
+    let effects = world.effects();
+    assert!(matches!(effects.outputs[..], [Output::Close(PEER)]));
+    assert!(matches!(effects.signals[..], [Signal::LinkDown(PEER)]));
+    assert!(!world.peers.links.seems_down(PEER));
+}
+
+#[test]
+fn a_link_that_dies_while_one_end_needs_it_is_a_failure_and_gives_back_its_pieces() {
+    let mut world = one_link();
+    world.link([PeerId(3)]);
+    world.peers.links.on_keep(PEER, false);
+    carry(&mut world, 5);
+    world.peers.links.on_disconnected(&mut world.cx, PEER);
+    assert_eq!(lost(&world.effects()), [PieceId::Chunk(5)]);
+    assert!(world.peers.links.seems_down(PEER));
+    assert_eq!(world.peers.links.linked(), [PeerId(3)]);
+    assert!(world.poll_links().is_empty());
+    assert_eq!(world.peers.links.deadline(), Time::NEVER);
+}
+
+#[test]
+fn a_peer_that_stops_answering_is_doubted_then_silent_and_at_last_closed() {
+    let mut world = one_link();
+    world.peers.links.keep(START, PEER, ms(99_000));
+    carry(&mut world, 5);
+    world.miss_probes(PEER, 1);
+    assert!(world.peers.links.answers(PEER));
+    let since = world.now();
+    world.miss_probes(PEER, 2);
+    assert!(!world.peers.links.answers(PEER) && world.peers.links.is_live(PEER));
+    assert_eq!(world.incidents(Incident::PeerSilent), 0);
+    world.silence(PEER);
+    assert_eq!(world.peers.links.live().count(), 0);
+    assert_eq!(lost(&world.effects()), [PieceId::Chunk(5)]);
+    world.miss_probes(PEER, 8);
+    assert_eq!(world.incidents(Incident::PeerSilent), 1);
+    for (after, is_open) in [(SILENCE_LIMIT, true), (SILENCE_LIMIT + NANO, false)] {
+        world.cx.now = since + after;
+        world.peers.links.tend(&mut world.cx, true);
+        assert_eq!(world.peers.links.get(PEER).is_some(), is_open);
+    }
+}
+
+#[test]
+fn each_quiet_round_probes_the_links_that_were_heard_least_lately() {
+    let mut world = World::new(2);
+    for peer in 1..=2 * SAMPLED_LINKS as u32 {
+        world.link([PeerId(peer)]);
+        world.wait(NANO);
+    }
+    assert_eq!(probed(&mut world, true), [0; 0]);
+    world.wait(SAMPLE_AFTER);
+    assert_eq!(probed(&mut world, false), [0; 0]);
+    let count = SAMPLED_LINKS as u32;
+    assert_eq!(probed(&mut world, true), sorted(1..=count));
+    assert_eq!(probed(&mut world, true), sorted(count + 1..=2 * count));
+    world.wait(HEARTBEAT);
+    assert_eq!(probed(&mut world, false), sorted(1..=2 * count), "a NAT must not forget a link");
+}
+
+#[test]
+fn one_silent_link_has_all_others_probed_but_not_again_and_again() {
+    let mut world = World::linked(12);
+    world.silence(PeerId(1));
+    assert_eq!(probed(&mut world, true), sorted(2..12));
+    world.peers.links.should_probe_all = true;
+    assert_eq!(probed(&mut world, true), [0; 0]);
+    world.wait(PROBE_ALL_GAP);
+    assert_eq!(probed(&mut world, true), sorted(1..12));
+    world.wait(PROBE_ALL_GAP);
+    assert_eq!(probed(&mut world, true).len(), SAMPLED_LINKS);
+}
+
+#[test]
+fn an_acknowledgement_gives_the_round_trip_and_the_pieces_that_were_lost() {
+    let mut world = one_link();
+    carry(&mut world, 0);
+    let last = carry(&mut world, 1);
+    world.wait(ms(40));
+    let ack = Ack { newest: last.stamp.unwrap().number, ..Ack::default() };
+    assert!(world.peers.links.on_ack(&mut world.cx, PeerId(3), &ack).is_none());
+    assert!(world.peers.links.on_ack(&mut world.cx, PEER, &ack).is_some());
+    assert_eq!(lost(&world.effects()), [PieceId::Chunk(0)]);
+    assert_eq!(world.incidents(Incident::PacketLost), 1);
+    assert_eq!(world.peers.links.rtt(PEER), Some(ms(40)));
+    world.poll_links();
+    assert_eq!(world.peers.links.deadline(), Time::NEVER, "nothing is left to wake up for");
+}
+
+#[test]
+fn requests_beyond_a_peers_rate_are_declined_but_its_pieces_are_not() {
+    let burst = (REQUESTS_PER_S * REQUEST_BURST.as_secs_f64()) as usize;
+    let sync = Message::Sync { first: 0, known: set(0..0), own: false };
+    let headers = Message::Headers(vec![header(1); 5]);
+    for (message, price) in [(None, 1), (Some(headers), 5), (Some(sync.clone()), sync.price())] {
+        let mut world = one_link();
+        let urgent = message.is_none();
+        let taken = (0..999).take_while(|&nth| receive(&mut world, nth, urgent, message.clone()));
+        assert_eq!(taken.count(), burst / price + 1);
+        assert_eq!(world.dropped(Dropped::FloodMessage), 1);
+        assert!(receive(&mut world, 999, false, None));
+    }
+    assert!(sync.price() > 5, "it can cost many packets");
+}
+
+#[test]
+fn a_message_that_is_far_too_early_is_declined_and_not_acknowledged() {
+    let mut world = one_link();
+    assert!(!receive(&mut world, 1000, true, Some(Message::Keep(true))));
+    assert_eq!(world.dropped(Dropped::EarlyMessage), 1);
+    assert!(world.poll_links().is_empty());
+}
+
+#[test]
+fn a_peer_whose_answers_pile_up_is_asked_to_wait_and_at_last_loses_its_link() {
+    let mut world = one_link();
+    for nth in 0..MAX_BACKLOG as u16 {
+        assert!(receive(&mut world, nth, true, Some(Message::Keep(true))));
+        world.peers.links.send(&mut world.cx, PEER, Message::Keep(true));
+    }
+    assert!(!receive(&mut world, MAX_BACKLOG as u16, true, Some(Message::Keep(true))));
+    assert!(receive(&mut world, 99, true, None), "a probe is still answered");
+    for _ in 0..1000 {
+        world.peers.links.send(&mut world.cx, PEER, Message::Keep(true));
+    }
+    assert_eq!(world.dropped(Dropped::ClogLink), 1);
+    assert!(world.peers.links.get(PEER).is_none());
+}
+
+#[test]
+fn control_that_the_budget_holds_back_goes_when_it_is_allowed() {
+    let mut world = one_link();
+    world.peers.links.send(&mut world.cx, PEER, Message::Keep(true));
+    let allowed_at = |_, is_needed| if is_needed { START + ms(50) } else { Time::NEVER };
+    let Peers { links, capacity, .. } = &mut world.peers;
+    assert!(links.poll_control(&mut world.cx, capacity, allowed_at).is_none());
+    assert_eq!(links.deadline(), START + ms(50));
+    world.cx.now = links.deadline();
+    assert!(links.poll_control(&mut world.cx, capacity, allowed_at).is_some());
+    assert_eq!(world.incidents(Incident::ControlHeld), 1);
+}

@@ -1,0 +1,256 @@
+use super::*;
+use crate::fixture::*;
+use crate::wire::Message;
+use crate::{Header, IndexSet, PeerId, Slot};
+
+const OLD: Slot = SLOT - 20;
+const HOLDER: PeerId = PeerId(2);
+
+struct Rig {
+    world: World,
+    recovery: Recovery,
+    blocks: Blocks,
+}
+
+fn fetches(effects: &Effects) -> Vec<(Slot, Goal)> {
+    pick!(effects.signals, Signal::Fetch(id, goal) => (id.slot, goal.clone()))
+}
+
+/// Whether each search is urgent, and whether it is short of holders.
+fn seeks(effects: &Effects) -> Vec<(bool, bool)> {
+    pick!(effects.signals, Signal::Seek(_, seek) => (seek.is_urgent, seek.is_short))
+}
+
+impl Rig {
+    fn new() -> Self {
+        let mut world = World::new(16);
+        world.link([HOLDER]);
+        Self { blocks: Blocks::new(&world.config), recovery: Recovery::new(), world }
+    }
+
+    fn admit(&mut self, header: Header) {
+        self.world.know(header);
+        self.recovery.review_custody(header.id());
+    }
+
+    fn request(&mut self, header: Header) {
+        self.admit(header);
+        self.recovery.on_request(&mut self.world.cx, header.id().root, Time::NEVER);
+    }
+
+    fn offer(&mut self, header: Header, chunks: IndexSet) {
+        self.world.claim(&header, &[(HOLDER, chunks)]);
+    }
+
+    /// Every link has been asked, and has had its time.
+    fn exhaust(&mut self, header: Header) {
+        self.world.wait(ms(1000));
+        self.world.claim(&header, &[]);
+    }
+
+    fn duty(&self) -> IndexSet {
+        self.world.peers.members.duty(OLD, header(OLD).commitment.layout())
+    }
+
+    fn plan(&mut self) -> Effects {
+        let Self { world, recovery, blocks } = self;
+        world.call_with_catalog(|cx, catalog, env| recovery.plan(cx, catalog, blocks, env));
+        world.effects()
+    }
+
+    /// Whether a round asks peers for a root's headers.
+    fn looks_further(&mut self) -> bool {
+        let Self { world, recovery, blocks } = self;
+        world.wait(ms(5000));
+        world.call_with_catalog(|cx, catalog, env| recovery.tend(cx, catalog, blocks, env));
+        recovery.check_invariants();
+        world.sent().iter().any(|(_, message)| matches!(message, Message::Find(_)))
+    }
+
+    fn start(&mut self, header: Header, goal: Goal) {
+        self.world.call_with_catalog(|cx, catalog, env| {
+            self.blocks.fetch(cx, catalog.get(header.id()).unwrap(), goal, env)
+        });
+    }
+}
+
+#[test]
+fn a_clients_fetch_starts_only_when_the_claims_and_the_disk_together_make_k_chunks() {
+    let mut rig = Rig::new();
+    rig.request(header(OLD));
+    assert_eq!(seeks(&rig.plan()), [(true, true)]);
+    rig.world.custody.restore(&header(OLD), set(0..10));
+    rig.offer(header(OLD), set(5..31));
+    assert_eq!(fetches(&rig.plan()), []);
+    rig.offer(header(OLD), set(60..61));
+    let effects = rig.plan();
+    assert_eq!(
+        (fetches(&effects), seeks(&effects)),
+        (vec![(OLD, Goal::Block)], vec![(true, false)])
+    );
+    assert_eq!(seeks(&rig.plan()), [(true, true)], "after a failure the claims are in doubt");
+}
+
+#[test]
+fn custody_fetches_just_the_missing_chunks_of_its_lane_and_then_no_more() {
+    let mut rig = Rig::new();
+    rig.admit(header(OLD));
+    rig.world.custody.restore(&header(OLD), set(0..20));
+    assert_eq!(seeks(&rig.plan()), [(false, true)]);
+    rig.offer(header(OLD), set(0..64));
+    assert_eq!(fetches(&rig.plan()), [(OLD, Goal::Chunks(rig.duty().without(&set(0..20))))]);
+    rig.world.custody.restore(&header(OLD), rig.duty());
+    assert!(rig.plan().is_empty() && rig.recovery.gaps.is_empty());
+    assert!(rig.recovery.attempts.is_empty());
+}
+
+#[test]
+fn when_nobody_has_the_whole_lane_custody_takes_the_block_or_else_what_there_is() {
+    let part = Goal::Chunks(Rig::new().duty().shared_with(&set(0..31)));
+    for (offered, goal) in
+        [(set(0..32), Some(Goal::Block)), (set(0..31), Some(part)), (set(0..0), None)]
+    {
+        let mut rig = Rig::new();
+        rig.admit(header(OLD));
+        rig.offer(header(OLD), offered);
+        assert_eq!(fetches(&rig.plan()), []);
+        rig.exhaust(header(OLD));
+        assert_eq!(fetches(&rig.plan()).pop().map(|(_, goal)| goal), goal);
+    }
+}
+
+#[test]
+fn a_lane_is_rebuilt_from_the_nodes_own_disk_if_that_has_k_chunks() {
+    for has_search in [false, true] {
+        let mut rig = Rig::new();
+        rig.admit(header(OLD));
+        rig.world.custody.restore(&header(OLD), set(0..32));
+        if has_search {
+            rig.offer(header(OLD), set(0..64));
+        }
+        assert_eq!(fetches(&rig.plan()), [(OLD, Goal::Block)]);
+    }
+}
+
+#[test]
+fn a_live_block_holds_up_fetches_from_peers_but_not_a_clients_first_read_of_the_disk() {
+    let mut rig = Rig::new();
+    rig.world.is_quiet = false;
+    for slot in [OLD, OLD + 1, OLD + 2, OLD + 3] {
+        rig.request(header(slot));
+    }
+    rig.offer(header(OLD + 2), set(0..64));
+    rig.world.custody.restore(&header(OLD), set(0..64));
+    rig.world.custody.restore(&header(OLD + 1), set(0..64));
+    assert_eq!(fetches(&rig.plan()), [(OLD + 1, Goal::Block)]);
+    assert_eq!(fetches(&rig.plan()), [(OLD, Goal::Block)]);
+    assert!(!rig.looks_further());
+    let effects = rig.plan();
+    assert!(fetches(&effects).is_empty() && seeks(&effects) == [(true, false); 4]);
+}
+
+#[test]
+fn clients_go_first_in_order_of_asking_and_then_custody_newest_first_one_at_a_time() {
+    let mut rig = Rig::new();
+    for slot in OLD..OLD + 4 {
+        if slot < OLD + 2 {
+            rig.request(header(slot))
+        } else {
+            rig.admit(header(slot))
+        }
+        rig.offer(header(slot), set(0..64));
+        rig.world.wait(NANO);
+    }
+    for slot in [OLD, OLD + 1, OLD + 3, OLD + 2] {
+        assert_eq!(pick!(fetches(&rig.plan()), (slot, _) => *slot), [slot]);
+        assert_eq!(rig.recovery.deadline(), rig.world.now() + PLAN_GAP);
+    }
+    assert_eq!(fetches(&rig.plan()), []);
+    rig.recovery.on_tick(rig.world.now(), &rig.blocks);
+    assert_eq!(rig.recovery.deadline(), Time::NEVER);
+}
+
+#[test]
+fn a_fetch_that_waits_for_the_window_is_planned_when_there_is_room() {
+    let mut rig = Rig::new();
+    for slot in [OLD, OLD + 1] {
+        rig.request(header(slot));
+        rig.offer(header(slot), set(0..64));
+    }
+    rig.start(header(OLD), Goal::Block);
+    let effects = rig.plan();
+    assert_eq!((fetches(&effects).len(), seeks(&effects).len()), (0, 1));
+    rig.recovery.on_tick(START, &rig.blocks);
+    assert_eq!(rig.recovery.deadline(), Time::NEVER);
+    rig.world.call(|cx, env| rig.blocks.tick(cx, env));
+    rig.recovery.on_tick(START, &rig.blocks);
+    assert_eq!(rig.recovery.deadline(), START + PLAN_GAP);
+}
+
+#[test]
+fn a_fetch_that_failed_is_tried_ever_later_and_sooner_for_a_client() {
+    for (is_requested, doublings) in [(true, CLIENT_DOUBLINGS), (false, CUSTODY_DOUBLINGS)] {
+        let mut rig = Rig::new();
+        if is_requested {
+            rig.request(header(OLD));
+            rig.world.custody.restore(&header(OLD), rig.duty());
+        } else {
+            rig.admit(header(OLD));
+        }
+        rig.offer(header(OLD), set(0..64));
+        for failures in 0..40 {
+            assert_eq!(fetches(&rig.plan()).len(), 1);
+            rig.world.wait(FIRST_RETRY * 2u32.pow(failures.min(doublings)) - NANO);
+            assert_eq!(fetches(&rig.plan()), []);
+            rig.world.wait(NANO);
+        }
+    }
+}
+
+#[test]
+fn bytes_that_were_published_in_several_slots_are_tried_under_one_more_now_and_then() {
+    let mut rig = Rig::new();
+    for slot in [OLD, OLD + 1] {
+        rig.request(header_by(PROPOSER, slot, 9, 0));
+        rig.world.custody.restore(&header_by(PROPOSER, slot, 9, 0), set(0..64));
+    }
+    let first = fetches(&rig.plan()).remove(0).0;
+    rig.start(header_by(PROPOSER, first, 9, 0), Goal::Block);
+    rig.world.call(|cx, env| rig.blocks.tick(cx, env));
+    rig.world.wait(OTHER_SLOT_GAP - NANO);
+    assert_eq!(fetches(&rig.plan()), []);
+    rig.world.wait(NANO);
+    assert_eq!(fetches(&rig.plan()), [(2 * OLD + 1 - first, Goal::Block)]);
+}
+
+#[test]
+fn an_invalid_or_unseated_block_needs_no_custody_and_a_client_is_told_what_is_known() {
+    let mut rig = Rig::new();
+    let invalid = Sample::invalid(OLD);
+    rig.admit(invalid.header);
+    rig.admit(header_by(HOLDER, OLD + 1, 9, 0));
+    rig.world.catalog.on_verdict(&mut rig.world.cx, invalid.id(), &invalid.verdict());
+    assert!(rig.plan().signals.is_empty());
+    rig.recovery.on_request(&mut rig.world.cx, invalid.id().root, Time::NEVER);
+    assert_eq!(rig.recovery.deadline(), START + PLAN_GAP);
+    assert!(matches!(rig.plan().outputs[..], [Output::Answer(_, Answer::Invalid(None))]));
+    assert!(!rig.recovery.is_requested(invalid.id().root));
+}
+
+#[test]
+fn a_root_is_looked_for_further_if_it_is_unknown_or_no_link_has_it_or_fetches_keep_failing() {
+    let mut rig = Rig::new();
+    rig.recovery.on_request(&mut rig.world.cx, header(OLD).id().root, Time::NEVER);
+    assert!(rig.looks_further());
+    rig.admit(header(OLD));
+    assert!(!rig.looks_further());
+    rig.offer(header(OLD), set(0..1));
+    assert!(!rig.looks_further());
+    rig.exhaust(header(OLD));
+    assert!(rig.looks_further());
+
+    let mut rig = Rig::new();
+    rig.request(header(OLD));
+    rig.offer(header(OLD), set(0..64));
+    assert_eq!([(); 3].map(|()| rig.looks_further()), [false, true, true]);
+}
