@@ -304,7 +304,10 @@ impl Links {
         let session = self.sessions.get_mut(&peer)?;
         if stamp.urgent || !messages.is_empty() {
             let price: usize = messages.iter().map(|(_, message)| message.price()).sum();
-            let is_backed_up = !messages.is_empty() && session.link.backlog() >= MAX_BACKLOG;
+            // A peer that declines our messages may be waiting for us to take its own.
+            let is_backed_up = !messages.is_empty()
+                && session.link.backlog() >= MAX_BACKLOG
+                && session.link.unanswered_probes() == 0;
             if is_backed_up || !session.requests.try_spend(cx.now, price.max(1)) {
                 cx.count_drop(Dropped::FloodMessage);
                 return None;

@@ -247,6 +247,27 @@ fn a_peer_whose_answers_pile_up_is_asked_to_wait_and_at_last_loses_its_link() {
 }
 
 #[test]
+fn two_peers_that_both_have_a_backlog_do_not_wait_for_each_other_for_ever() {
+    let mut ends = [one_link(), one_link()];
+    for end in &mut ends {
+        for _ in 0..2 * MAX_BACKLOG {
+            end.peers.links.send(&mut end.cx, PEER, Message::Keep(true));
+        }
+    }
+    let mut delivered = [0; 2];
+    for from in [0, 1].repeat(250) {
+        ends[from].wait(ms(20));
+        for (_, Packet { stamp, ack, messages, .. }) in ends[from].poll_links() {
+            let World { cx, peers: Peers { links, .. }, .. } = &mut ends[1 - from];
+            ack.map(|ack| links.on_ack(cx, PEER, &ack));
+            let taken = stamp.and_then(|stamp| links.on_stamped(cx, PEER, stamp, 100, messages));
+            delivered[from] += taken.map_or(0, |(_, messages)| messages.len());
+        }
+    }
+    assert_eq!(delivered, [2 * MAX_BACKLOG; 2]);
+}
+
+#[test]
 fn control_that_the_budget_holds_back_goes_when_it_is_allowed() {
     let mut world = one_link();
     world.peers.links.send(&mut world.cx, PEER, Message::Keep(true));
