@@ -26,6 +26,9 @@ const TOKENS_PER_BYTE: f64 = 16.0;
 /// The tokens that a peer needs if this node did not choose it, and the most that any peer needs.
 const UNASKED_LEVEL: f64 = OVERHEAD_BURST / 2.0;
 const MAX_LEVEL: f64 = OVERHEAD_BURST * 0.75;
+/// Beyond that, up to this many more put the peer that has had less first. If all needed the same, the
+/// one with the lowest number would win every time.
+const TURN_TOKENS: f64 = 1000.0;
 /// What a handshake costs if the other end does not answer, which is the most that it can.
 const HANDSHAKE_BYTES: f64 = 6500.0;
 
@@ -114,7 +117,8 @@ impl Overhead {
     pub fn allowed_at(&self, peer: PeerId, is_needed: bool) -> Time {
         let used = self.used.get(&peer).map_or(0.0, |&bytes| bytes as f64);
         let floor = if is_needed { 0.0 } else { UNASKED_LEVEL };
-        self.reaches((floor + used * TOKENS_PER_BYTE).min(MAX_LEVEL))
+        let turn = TURN_TOKENS * used / (used + OVERHEAD_BURST);
+        self.reaches((floor + used * TOKENS_PER_BYTE).min(MAX_LEVEL) + turn)
     }
 
     /// When the bucket has more than even the greediest peer needs.

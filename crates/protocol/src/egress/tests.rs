@@ -260,6 +260,21 @@ fn strangers_leave_a_reserve_for_the_peers_that_this_node_chose() {
 }
 
 #[test]
+fn of_two_peers_that_both_want_much_the_one_that_has_had_less_goes_first() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(0);
+    rig.egress.charge_control(&mut rig.world.cx, PeerId(1), 30_000);
+    rig.egress.charge_control(&mut rig.world.cx, PeerId(2), 10_000);
+    let allowed_at = |rig: &Rig, peer| rig.egress.control_allowed_at(PeerId(peer), true);
+    assert!(allowed_at(&rig, 2) < allowed_at(&rig, 1));
+    assert!(allowed_at(&rig, 1) < START + ms(3000));
+
+    rig.wait(WINDOW, false);
+    rig.egress.charge_control(&mut rig.world.cx, PeerId(3), 40_000);
+    assert_eq!(allowed_at(&rig, 1), Time::ZERO, "its past is forgotten after a window");
+}
+
+#[test]
 fn the_transports_own_packets_hold_up_control_only_under_the_cap() {
     let mut rig = Rig::new(FAST);
     rig.egress.charge_transport(&mut rig.world.cx, None, 100_000);
