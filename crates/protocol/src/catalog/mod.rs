@@ -54,7 +54,7 @@ pub(crate) enum Refusal {
 /// Other parts can read a record, and only the catalog changes one.
 pub(crate) struct Record {
     pub header: Header,
-    /// It repeats only after 65,536 others, long after this record is pruned.
+    /// No other record has it, and it is used again only after 65,536 others.
     pub alias: Alias,
     /// False if a later epoch gave the slot to another key. The block can still be fetched by root.
     pub is_scheduled: bool,
@@ -198,21 +198,27 @@ impl Catalog {
     }
 
     fn record(&mut self, now: Time, header: Header, is_scheduled: bool) -> &Record {
-        let record = self.records.entry(header.id()).or_insert_with(|| {
-            self.last_alias = self.last_alias.wrapping_add(1);
-            let alias = self.last_alias;
-            Record {
-                header,
-                alias,
-                is_scheduled,
-                seen_at: now,
-                outcome: None,
-                timing: Timing::default(),
-            }
+        let known = self.get(header.id()).map(|record| record.alias);
+        let alias = known.unwrap_or_else(|| self.next_alias());
+        let record = self.records.entry(header.id()).or_insert(Record {
+            header,
+            alias,
+            is_scheduled,
+            seen_at: now,
+            outcome: None,
+            timing: Timing::default(),
         });
         record.header = header;
         record.is_scheduled = is_scheduled;
         record
+    }
+
+    /// A block of a slot far ahead, from a clock that leapt, can outlive a whole round of aliases.
+    fn next_alias(&mut self) -> Alias {
+        let mut in_turn = (1..=Alias::MAX).map(|step| self.last_alias.wrapping_add(step));
+        let free = in_turn.find(|&alias| self.records.values().all(|record| record.alias != alias));
+        self.last_alias = free.expect("there are far fewer records than aliases");
+        self.last_alias
     }
 
     fn insert(&mut self, cx: &mut Cx, header: Header, is_scheduled: bool, peers: &Peers) -> Alias {

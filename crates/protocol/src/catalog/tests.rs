@@ -157,6 +157,14 @@ fn an_expired_slot_is_hidden_until_it_is_pruned_and_can_come_back() {
 }
 
 #[test]
+fn a_block_from_a_clock_that_leapt_ahead_keeps_its_alias_to_itself_when_aliases_wrap() {
+    let mut world = World::new(4);
+    let taken = world.know(header(SLOT + 1_000_001)).alias;
+    world.catalog.last_alias = taken.wrapping_sub(1);
+    assert_ne!(world.know(header(SLOT)).alias, taken);
+}
+
+#[test]
 fn only_the_first_verdict_is_reported_with_its_times_from_the_first_sight_of_the_header() {
     let mut world = World::new(4);
     let [sound, invalid] = [Sample::new(SLOT, 32), Sample::invalid(SLOT + 1)];
