@@ -44,8 +44,8 @@ fn headers_are_taken_from_the_oldest_slot_to_the_last_live_one_and_up_to_the_lar
     let sized = |extra| header_by(PROPOSER, SLOT, config(ME).max_block_bytes + extra, 0);
     let mut refusal = |header| admit(&mut world, header, false).err();
     assert_eq!(refusal(header(oldest - 1)), Some(Refusal::Unwanted(Dropped::StaleHeader)));
-    assert_eq!(refusal(header(last + 1)), Some(Refusal::Early(Dropped::FutureHeader)));
-    assert_eq!(refusal(header(Slot::MAX)), Some(Refusal::Early(Dropped::FutureHeader)));
+    assert_eq!(refusal(header(last + 1)), Some(Refusal::Early));
+    assert_eq!(refusal(header(Slot::MAX)), Some(Refusal::Early));
     assert_eq!(refusal(sized(1)), Some(Refusal::Unwanted(Dropped::OversizedHeader)));
     assert_eq!([header(oldest), header(last), sized(0)].map(refusal), [None; 3]);
 }
@@ -66,7 +66,7 @@ fn a_forgery_is_refused_whether_or_not_its_block_is_known_or_is_our_own() {
 fn a_header_from_the_wrong_key_is_no_offence_and_cannot_replace_the_right_one() {
     let mut world = World::new(4);
     let [right, wrong] = [PROPOSER, OTHER].map(|signer| header_by(signer, SLOT, 9, 0));
-    assert_eq!(admit(&mut world, wrong, true), Err(Refusal::Early(Dropped::UnscheduledHeader)));
+    assert_eq!(admit(&mut world, wrong, true), Err(Refusal::Early));
     let alias = admit(&mut world, right, false);
     assert_eq!(admit(&mut world, wrong, true), alias);
     assert_eq!(world.catalog.get(right.id()).unwrap().header, right);

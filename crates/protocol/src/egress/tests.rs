@@ -151,7 +151,7 @@ fn every_piece_of_a_block_can_be_sent_once_within_its_allowance() {
         rig.publish(block_bytes);
         rig.piece(OWN, layout.n() as usize * wire_bytes(layout.chunk_bytes()));
         rig.piece(OWN, layout.groups() as usize * wire_bytes(layout.proof_bytes()));
-        assert_eq!(rig.egress.allowed_at(OWN), Time::ZERO, "{block_bytes} bytes");
+        assert_eq!(rig.world.dropped(Dropped::OverAllowance), 0, "{block_bytes} bytes");
     }
 }
 
@@ -163,6 +163,14 @@ fn a_spent_allowance_is_renewed_after_a_window_and_not_by_publishing_again() {
     rig.piece(OWN, 1);
     rig.publish(0);
     rig.piece(OTHER, 1 << 30);
+    assert_eq!(
+        rig.egress.allowed_at(OWN),
+        Time::ZERO,
+        "it may have the overhead that nobody needs"
+    );
+    rig.piece(OWN, OVERHEAD_BURST as usize / 5);
+    assert!(rig.egress.allowed_at(OWN) > START && rig.try_control(PeerId(9), false, 100));
+    rig.piece(OWN, cap(0) as usize);
     assert_eq!(rig.egress.allowed_at(OWN), START + WINDOW);
     assert_eq!(rig.egress.allowed_at(OTHER), Time::ZERO);
     assert_eq!(rig.world.dropped(Dropped::OverAllowance), 1);

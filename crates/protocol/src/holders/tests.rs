@@ -92,10 +92,12 @@ fn a_claim_counts_only_from_a_peer_that_was_asked_and_for_chunks_that_exist() {
     seek_after(&mut world, NANO);
     assert!(!claim(&mut world, 7, set(0..9)) && !claim(&mut world, 1, set(64..99)));
     assert_eq!(search(&world).claims().count(), 0);
-    assert!(claim(&mut world, 1, set(60..99)) && claim(&mut world, 1, set(50..60)));
+    assert!(claim(&mut world, 1, set(60..99)) && claim(&mut world, 1, set(50..99)));
     assert!(!claim(&mut world, 2, set(55..60)), "it adds nothing");
     let claims: Vec<_> = search(&world).claims().map(|(_, chunks)| chunks.clone()).collect();
     assert_eq!(claims, [set(50..64), set(55..60)]);
+    claim(&mut world, 1, IndexSet::EMPTY);
+    assert_eq!(*search(&world).offered(), set(55..60), "a claim can be taken back");
 }
 
 #[test]

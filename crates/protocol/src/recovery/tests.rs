@@ -82,7 +82,7 @@ fn a_clients_fetch_starts_only_when_the_claims_and_the_disk_together_make_k_chun
     rig.world.custody.restore(&header(OLD), set(0..10));
     rig.offer(header(OLD), set(5..31));
     assert_eq!(fetches(&rig.plan()), []);
-    rig.offer(header(OLD), set(60..61));
+    rig.offer(header(OLD), set(5..32));
     let effects = rig.plan();
     assert_eq!(
         (fetches(&effects), seeks(&effects)),

@@ -2,7 +2,7 @@ use super::*;
 use crate::fixture::*;
 
 const PEER: PeerId = PeerId(2);
-const EARLY: Result<Alias, Refusal> = Err(Refusal::Early(Dropped::FutureHeader));
+const EARLY: Result<Alias, Refusal> = Err(Refusal::Early);
 const UNWANTED: Result<Alias, Refusal> = Err(Refusal::Unwanted(Dropped::StaleHeader));
 
 struct Rig {

@@ -163,3 +163,21 @@ fn an_answer_has_the_slots_that_the_peer_lacks_and_if_asked_all_that_it_signed()
     assert_eq!(answer(&mut world, 10, false), (sorted(12..25), true));
     assert_eq!(answer(&mut world, Slot::MAX, true), (vec![30], true));
 }
+
+#[test]
+fn a_header_from_beyond_the_live_slots_counts_as_its_senders_slot_and_hurries_the_next_question() {
+    let mut rig = Rig::synced();
+    let last_live = *rig.world.peers.members.live_slots().end();
+    let peers: Vec<_> = rig.sync.peer_slots.iter().map(|&(peer, _)| peer).collect();
+    rig.sync.on_announce(peers[0], last_live, &rig.world.peers);
+    rig.world.wait(SYNC_GAP / 2);
+    assert_eq!(rig.ask(), []);
+    for peer in peers {
+        assert!(!rig.sync.is_behind(&rig.world.peers));
+        rig.sync.on_announce(peer, last_live + 1, &rig.world.peers);
+    }
+    assert!(rig.sync.is_behind(&rig.world.peers));
+    assert_eq!(rig.ask().len(), 1);
+    rig.sync.on_announce(PROPOSER, last_live + 1, &rig.world.peers);
+    assert_eq!(rig.ask(), []);
+}

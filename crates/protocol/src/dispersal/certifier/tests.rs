@@ -173,3 +173,13 @@ fn a_proposer_that_has_lost_its_slot_to_a_late_epoch_certifies_nothing() {
     rig.world.add_epoch(MY_SLOT, validators(0..4), 2);
     assert!((1..=3).all(|peer| certificates(&rig.sign(peer)).is_empty()));
 }
+
+#[test]
+fn neither_many_poor_contacts_nor_a_few_rich_ones_show_that_a_block_has_spread() {
+    for signers in [1..=1, 2..=9] {
+        let mut list = validators(0..11);
+        list[1].stake = 1000;
+        let mut rig = Rig::new(list, 10);
+        assert!(!signers.into_iter().any(|peer| has_spread(&rig.sign(peer))));
+    }
+}
