@@ -41,26 +41,14 @@ class Roster:
         return next(node for node, total in enumerate(sums) if total > ticket)
 
     def _deal(self):
-        weights = [int(validator.get("up_mbps", 100) * 125000) for validator in self.validators]
-        cap = 8 * sorted(weights)[len(weights) // 2]
-        weights = [min(weight, cap) for weight in weights]
-        regions = [validator.get("region") for validator in self.validators]
-
         def turn(node):
-            tie = blake3(bytes.fromhex(self.keys[node]), key=self.seed).digest()
-            return "address" not in self.validators[node], -weights[node], tie
+            validator = self.validators[node]
+            region = blake3(validator.get("region", "").encode(), key=self.seed).digest()
+            lot = blake3(bytes.fromhex(self.keys[node]), key=self.seed).digest()
+            return "address" not in validator, region, lot
 
-        lanes = [[] for _ in range(self.lane_count)]
-        for node in sorted(range(len(weights)), key=turn):
-            min(
-                lanes,
-                key=lambda lane: (
-                    sum(regions[mate] == regions[node] for mate in lane),
-                    len(lane) >= 4,
-                    sum(weights[mate] for mate in lane),
-                ),
-            ).append(node)
-        return {node: number for number, lane in enumerate(lanes) for node in lane}
+        order = sorted(range(len(self.validators)), key=turn)
+        return {node: place % self.lane_count for place, node in enumerate(order)}
 
     def lane_chunks(self, node, layout):
         groups = range(self.lane[node], layout.groups, self.lane_count)

@@ -80,7 +80,7 @@ impl Reminder {
     }
 
     pub fn tend(&mut self, cx: &mut Cx, capacity: &Capacity) {
-        let rates = LinkRates { up: capacity.uplink(), down: capacity.downlink() };
+        let rates = capacity.rates();
         let confidences = [capacity.up_confidence(), capacity.down_confidence()];
         if let Some(rates) = self.review(cx.now, rates, confidences) {
             cx.output(Output::Remember(rates));

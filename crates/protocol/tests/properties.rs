@@ -120,13 +120,6 @@ fn the_seed_changes_the_deal() {
     assert_ne!(deal(&[(100.0, 0); 100], 1), deal(&[(100.0, 0); 100], 2));
 }
 
-#[test]
-fn claiming_a_huge_uplink_does_not_buy_a_lane_of_ones_own() {
-    let mut links = [(100.0, 0); 12];
-    links[0].0 = 1e6;
-    assert!(deal(&links, 0).iter().all(|lane| lane.len() == 4));
-}
-
 /// From home links to one that is a lie.
 fn skewed_mbps() -> impl Strategy<Value = f64> {
     prop_oneof![4 => Just(100.0), 4 => 10.0..500.0, 1 => Just(0.1), 1 => Just(1e6)]
@@ -195,21 +188,13 @@ proptest! {
     }
 
     #[test]
-    fn no_lane_is_left_with_one_member(
-        links in prop_oneof![vec((skewed_mbps(), 0..6u8), 2..200), vec((skewed_mbps(), any::<u8>()), 2..60)],
+    fn declared_rates_change_nothing_and_lanes_differ_by_one_member_at_most(
+        links in vec((skewed_mbps(), any::<u8>()), 1..300),
         seed: u8,
     ) {
         let lanes = deal(&links, seed);
-        prop_assert!(lanes.iter().all(|lane| lane.len() >= 2), "{lanes:?}");
-    }
-
-    #[test]
-    fn lanes_differ_in_uplink_by_about_one_validator(
-        links in vec((100.0..=500.0, 0..10u8), 16..1_000),
-        seed: u8,
-    ) {
-        let uplink = |lane: &Vec<usize>| lane.iter().map(|&nth| links[nth].0).sum();
-        let lanes = deal(&links, seed);
-        prop_assert!(spread(lanes.iter().map(uplink)) <= 2.0 * 500.0);
+        let plain: Vec<_> = links.iter().map(|&(_, region)| (100.0, region)).collect();
+        prop_assert_eq!(&lanes, &deal(&plain, seed));
+        prop_assert!(spread(lanes.iter().map(|lane| lane.len() as f64)) <= 1.0);
     }
 }

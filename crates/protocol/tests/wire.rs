@@ -66,8 +66,13 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
     let carrying = |id, hop| Packet { piece: piece(id, hop), ..stamped.clone() };
     let saying = |message| Packet { messages: vec![(10, message)], ..stamped.clone() };
     let block = header.id();
-    let load =
-        Load { epoch: 256, subscribers: 31, uplink_kb_per_s: 12_500, lane_kb_per_s: 900_000 };
+    let load = Load {
+        epoch: 256,
+        subscribers: 31,
+        uplink_kb_per_s: 12_500,
+        lane_kb_per_s: 900_000,
+        downlink_kb_per_s: 62_500,
+    };
     let receipts = Message::Receipts(block, vec![(receipt.signer, receipt.signature)]);
     let messages = vec![(65_535, Message::Keep(false)), (0, Message::Keep(true))];
     vec![
@@ -238,7 +243,13 @@ fn message() -> impl Strategy<Value = Message> {
             let (block, epoch) = (header.id(), header.slot);
             let all = [
                 Message::Keep(flag),
-                Message::Load(Load { epoch, subscribers: short, uplink_kb_per_s, lane_kb_per_s }),
+                Message::Load(Load {
+                    epoch,
+                    subscribers: short,
+                    uplink_kb_per_s,
+                    lane_kb_per_s,
+                    downlink_kb_per_s: short.into(),
+                }),
                 Message::Subscribe { epoch, limit: short },
                 Message::Subscribed { epoch, accepted: flag },
                 Message::Unsubscribe(epoch),

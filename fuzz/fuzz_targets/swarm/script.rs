@@ -199,7 +199,7 @@ impl Say {
             Self::Keep(keep) => Message::Keep(*keep),
             &Self::Load(ref epoch, subscribers, uplink_kb_per_s, lane_kb_per_s) => {
                 let epoch = epoch.slot(epochs);
-                Message::Load(Load { epoch, subscribers, uplink_kb_per_s, lane_kb_per_s })
+                Message::Load(Load { epoch, subscribers, uplink_kb_per_s, lane_kb_per_s, downlink_kb_per_s: uplink_kb_per_s.rotate_left(16) })
             }
             Self::Subscribe(epoch, limit) => {
                 Message::Subscribe { epoch: epoch.slot(epochs), limit: *limit }

@@ -223,7 +223,7 @@ impl Block {
         self.join(cx.now, header, overlay);
         let fetcher = Fetcher::live(cx, header, overlay, tuning);
         self.begin_fetch(cx, fetcher, env);
-        let room = overlay.room();
+        let room = overlay.room(env.peers);
         for (seniority, &peer) in overlay.subscribers().iter().enumerate() {
             let rank = if seniority < room { Rank::Subscriber } else { Rank::Asker };
             self.open_feed(cx, peer, Hop::Relay, rank);
@@ -509,7 +509,7 @@ impl Block {
         if let Some(live) = &self.live
             && chunks.is_within(&live.epoch.lanes().chunks(live.my_lane, layout))
         {
-            self.feeds.promote(peer, env.overlays.of(&live.epoch).room() / MOVED_PART);
+            self.feeds.promote(peer, env.overlays.of(&live.epoch).room(env.peers) / MOVED_PART);
         }
         if self.feeds.want(cx.now, peer, layout, proofs, chunks) {
             self.used_at = cx.now;

@@ -82,6 +82,10 @@ impl Capacity {
         self.uplink.gauge.capacity()
     }
 
+    pub fn rates(&self) -> crate::LinkRates {
+        crate::LinkRates { up: self.uplink(), down: self.downlink() }
+    }
+
     /// The rate at which to send now, in bytes a second.
     pub fn send_rate(&self) -> f64 {
         self.uplink.rate()

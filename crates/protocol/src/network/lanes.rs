@@ -1,15 +1,13 @@
 //! Dealing validators into lanes.
 //!
-//! Every node computes the same deal from the roster and the epoch's seed. Lanes get about equal
-//! total uplink, so that they can carry equal shares of a block. Each region is spread evenly over
-//! the lanes, so that everyone finds a provider nearby and a region's outage kills no lane.
-
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+//! Every node computes the same deal from the roster and the epoch's seed. Lanes get equal numbers of
+//! members. Each region is spread evenly over them, so that everyone finds a provider nearby and a
+//! region's outage kills no lane. Nothing that a validator declares decides its lane, or puts it in
+//! the core.
 
 use swell_codec::Layout;
 
-use super::{BYTES_PER_MBIT, PeerId, Validator};
+use super::{PeerId, Validator};
 use crate::IndexSet;
 
 /// More lanes mean more links for every node, and a thinner trickle on each.
@@ -21,8 +19,6 @@ const MIN_MEMBERS: usize = 4;
 /// Only this many members of a lane link to all its other members, so that a node's links stop
 /// growing with the network.
 const MAX_CORE: usize = 40;
-/// A declared uplink counts for no more than this many times the median: it may be a lie.
-const MAX_WEIGHT: u64 = 8;
 
 /// The validators of each lane. Group `g` of every block belongs to lane `g mod count`.
 #[derive(Clone, Debug)]
@@ -39,54 +35,39 @@ pub(crate) struct Seat {
     pub lane: usize,
     /// Whether it links to every lane-mate, and so can be an entry.
     pub core: bool,
-    /// The number of its region's label.
+    /// A number that it shares with the validators of its region.
     pub region: usize,
-    /// The uplink that it is credited with, in bytes a second.
-    pub uplink: f64,
-    /// Its declared downlink, in bytes a second.
-    pub downlink: f64,
 }
 
 impl Lanes {
     pub(super) fn deal(validators: &[(PeerId, &Validator)], seed: &[u8; 32]) -> Self {
         let count = lane_count(validators.len());
-        let bytes_per_s = |mbps: f64| (mbps * BYTES_PER_MBIT) as u64;
-        let mut declared: Vec<u64> =
-            validators.iter().map(|v| bytes_per_s(v.1.assumed_up_mbps())).collect();
-        declared.sort_unstable();
-        let cap = declared[declared.len() / 2] * MAX_WEIGHT;
-        let weight = |validator: &Validator| bytes_per_s(validator.assumed_up_mbps()).min(cap);
-
-        // Fastest first, so that the slow ones even out what is left. The seed breaks ties.
-        let mut order = validators.to_vec();
-        order.sort_by_cached_key(|(_, validator)| {
-            let lot = *blake3::keyed_hash(seed, &validator.key.0).as_bytes();
-            (validator.address.is_none(), Reverse(weight(validator)), lot)
-        });
+        let lot = |bytes: &[u8]| *blake3::keyed_hash(seed, bytes).as_bytes();
+        // Dealing in turn, region after region, spreads each of them. Validators with no address
+        // come last, so that every lane gets some that can be dialled.
+        let mut order: Vec<_> = (validators.iter())
+            .map(|&(peer, validator)| {
+                let region = lot(validator.region.as_deref().unwrap_or_default().as_bytes());
+                (validator.address.is_none(), region, lot(&validator.key.0), peer)
+            })
+            .collect();
+        order.sort_unstable();
+        let mut regions: Vec<_> = order.iter().map(|&(_, region, ..)| region).collect();
+        regions.sort_unstable();
+        regions.dedup();
 
         let peers = validators.iter().map(|(peer, _)| peer.index() + 1).max().unwrap_or(0);
         let mut lanes = Self { members: vec![vec![]; count], seats: vec![None; peers] };
-        let mut uplinks = vec![0; count];
-        let mut regions = BTreeMap::new();
-        for (peer, validator) in order {
-            let next = regions.len();
-            let (region, locals) =
-                regions.entry(&validator.region).or_insert_with(|| (next, vec![0; count]));
-            // Members come before uplink, or a large claim would buy a lane all to oneself.
-            let is_manned = |lane: usize| lanes.members[lane].len() >= MIN_MEMBERS;
-            let lane =
-                (0..count).min_by_key(|&l| (locals[l], is_manned(l), uplinks[l])).unwrap_or(0);
-            locals[lane] += 1;
-            uplinks[lane] += weight(validator);
-            lanes.seats[peer.index()] = Some(Seat {
-                lane,
-                // Two validators with no address can never link, and those with one come first.
-                core: lanes.members[lane].len() < MAX_CORE && validator.address.is_some(),
-                region: *region,
-                uplink: weight(validator) as f64,
-                downlink: bytes_per_s(validator.assumed_down_mbps()) as f64,
-            });
-            lanes.members[lane].push(peer);
+        for lane in 0..count {
+            let mut members: Vec<_> = order.iter().skip(lane).step_by(count).collect();
+            members.sort_unstable_by_key(|&&(is_hidden, _, key, _)| (is_hidden, key));
+            for (place, &(is_hidden, region, _, peer)) in members.into_iter().enumerate() {
+                // Two validators with no address can never link.
+                let core = place < MAX_CORE && !is_hidden;
+                let region = regions.partition_point(|&other| other < region);
+                lanes.seats[peer.index()] = Some(Seat { lane, core, region });
+                lanes.members[lane].push(peer);
+            }
         }
         lanes
     }

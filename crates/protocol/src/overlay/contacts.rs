@@ -10,7 +10,7 @@ use std::sync::Arc;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use super::cost::{CostModel, Tuning};
+use super::cost::{CostModel, Tuning, quantile};
 use crate::cx::Cx;
 use crate::links::{LINGER, Links};
 use crate::network::Seat;
@@ -23,6 +23,11 @@ use crate::{Epoch, PeerId, Time};
 const UNKNOWN_REGION_MS: f64 = 60.0;
 /// Members whose distances differ by about this much are equally good to pick.
 const SAME_DISTANCE_MS: f64 = 10.0;
+
+/// A lane is believed to have between these shares of the median lane's uplink. Honest lanes differ
+/// by less even in a storm, and its two or three contacts may all be liars.
+const MIN_LANE: f64 = 0.25;
+const MAX_LANE: f64 = 1.6;
 
 struct Contact {
     peer: PeerId,
@@ -37,9 +42,7 @@ pub(crate) struct Contacts {
     by_lane: Vec<Vec<Contact>>,
     /// The last report of each connected member.
     loads: FxHashMap<PeerId, Load>,
-    /// Each lane's uplink by the roster.
-    declared: Vec<f64>,
-    /// How much of each lane's uplink is alive.
+    /// Each lane's live uplink.
     uplinks: Vec<f64>,
     /// Each lane's part of the live uplink, which is the part of a block that it should carry.
     shares: Vec<f64>,
@@ -106,11 +109,10 @@ impl Contacts {
         self.loads.get(&peer).map_or(0, |load| load.subscribers)
     }
 
-    /// What a member has to offer, in bytes a second. It may claim less than the roster, not more.
+    /// What a member has to offer, in bytes a second, as far as its claim is believed.
     pub fn uplink(&self, peer: PeerId) -> f64 {
-        let credited = self.seat(peer).map_or(0.0, |seat| seat.uplink);
-        let claimed = self.loads.get(&peer).map(|load| f64::from(load.uplink_kb_per_s) * 1e3);
-        claimed.map_or(credited, |claimed| credited.min(claimed))
+        let claim = self.loads.get(&peer).map(|load| f64::from(load.uplink_kb_per_s) * 1e3);
+        claim.map_or(self.cost.mean_uplink, |claim| claim.min(self.cost.max_uplink))
     }
 
     /// The part of a block that a lane should carry.
@@ -120,7 +122,8 @@ impl Contacts {
 
     /// About how many members of a lane are alive.
     pub fn live_members(&self, lane: usize) -> f64 {
-        self.epoch.lanes().members(lane).len() as f64 * self.uplinks[lane] / self.declared[lane]
+        (self.uplinks[lane] / self.cost.mean_uplink)
+            .min(self.epoch.lanes().members(lane).len() as f64)
     }
 
     /// The distance to a member: measured, or else that of its region.
@@ -136,22 +139,17 @@ impl Contacts {
 }
 
 impl Contacts {
-    pub(super) fn new(epoch: Arc<Epoch>, me: Option<PeerId>, tuning: Tuning) -> Self {
-        let lanes = epoch.lanes();
-        let count = lanes.count();
-        let uplink = |peer: &PeerId| lanes.seat(*peer).map_or(0.0, |seat| seat.uplink);
-        let declared: Vec<f64> =
-            (0..count).map(|lane| lanes.members(lane).iter().map(uplink).sum()).collect();
+    pub(super) fn new(epoch: Arc<Epoch>, tuning: Tuning, peers: &Peers) -> Self {
+        let count = epoch.lanes().count();
         let mut contacts = Self {
-            cost: CostModel::of(&epoch, tuning),
+            cost: CostModel::of(tuning, peers.capacity.rates(), std::iter::empty()),
             by_lane: (0..count).map(|_| Vec::new()).collect(),
             loads: FxHashMap::default(),
-            uplinks: declared.clone(),
-            declared,
+            uplinks: vec![0.0; count],
             shares: vec![1.0 / count as f64; count],
             region_ms: BTreeMap::new(),
             epoch,
-            me,
+            me: peers.members.me(),
         };
         for lane in 0..count {
             let members = contacts.epoch.lanes().members(lane).iter().copied();
@@ -210,7 +208,7 @@ impl Contacts {
     }
 
     /// A member of the lane that could become a live contact now. Core members that have not failed
-    /// come first, and among those the near ones, drawn in proportion to uplink.
+    /// come first, and among those the near ones, with some chance.
     pub(super) fn stranger(&self, cx: &mut Cx, lane: usize, peers: &Peers) -> Option<PeerId> {
         let now = cx.now;
         let members = self.epoch.lanes().members(lane).iter().copied();
@@ -221,14 +219,15 @@ impl Contacts {
         let ranked = strangers.filter_map(|peer| {
             let seat = self.seat(peer)?;
             let has_failed = peers.links.seems_down(peer) || peers.scores.is_avoided(now, peer);
-            let draw = (-cx.rng.random::<f64>().ln() / seat.uplink).ln() * SAME_DISTANCE_MS;
+            let draw = (-cx.rng.random::<f64>().ln()).ln() * SAME_DISTANCE_MS;
             Some(((has_failed, !seat.core), self.one_way_ms(peer, &peers.links) + draw, peer))
         });
         ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., peer)| peer)
     }
 
     /// Drops the contacts that are unused or gone, and brings shares and distances up to date.
-    pub(super) fn survey(&mut self, now: Time, links: &Links) {
+    pub(super) fn survey(&mut self, now: Time, peers: &Peers) {
+        let links = &peers.links;
         for contacts in &mut self.by_lane {
             contacts.retain(|&Contact { peer, until }| {
                 let is_there = links.get(peer).is_some() || links.is_dialling(peer);
@@ -236,7 +235,9 @@ impl Contacts {
             });
         }
         let lanes = 0..self.lane_count();
-        self.uplinks = lanes.clone().map(|lane| self.lane_uplink(lane, links)).collect();
+        let loads = self.all_live(links).filter_map(|peer| self.loads.get(&peer).copied());
+        self.cost = CostModel::of(self.cost.tuning, peers.capacity.rates(), loads);
+        self.uplinks = self.lane_uplinks(links);
         let alive = lanes.filter(|&lane| self.live(lane, links).next().is_some());
         let total: f64 = alive.map(|lane| self.uplinks[lane]).sum();
         self.shares = self.uplinks.iter().map(|uplink| uplink / total.max(*uplink)).collect();
@@ -252,14 +253,22 @@ impl Contacts {
         self.region_ms.extend(sums.into_iter().map(|(region, (sum, count))| (region, sum / count)));
     }
 
-    /// The median of the contacts' claims, so that one liar among three moves nothing. Of two it is
-    /// the greater, which the roster bounds.
-    fn lane_uplink(&self, lane: usize, links: &Links) -> f64 {
-        let loads = self.live(lane, links).filter_map(|peer| self.loads.get(&peer));
-        let mut claims: Vec<u32> = loads.map(|load| load.lane_kb_per_s).collect();
-        claims.sort_unstable();
-        let claim = claims.get(claims.len() / 2).map_or(f64::MAX, |&kb| f64::from(kb) * 1e3);
-        claim.clamp(self.declared[lane] / 10.0, self.declared[lane])
+    /// For each lane, the median of its contacts' claims, so that one liar among three moves nothing.
+    fn lane_uplinks(&self, links: &Links) -> Vec<f64> {
+        let claimed = |lane| {
+            let loads = self.live(lane, links).filter_map(|peer| self.loads.get(&peer));
+            let mut claims: Vec<_> =
+                loads.map(|load| f64::from(load.lane_kb_per_s) * 1e3).collect();
+            (!claims.is_empty()).then(|| quantile(&mut claims, 0.5))
+        };
+        let claims: Vec<_> = (0..self.lane_count()).map(claimed).collect();
+        let mut known: Vec<_> = claims.iter().flatten().copied().collect();
+        let usual = if known.is_empty() { 0.0 } else { quantile(&mut known, 0.5) }
+            .max(self.cost.mean_uplink);
+        claims
+            .iter()
+            .map(|claim| claim.unwrap_or(usual).clamp(MIN_LANE * usual, MAX_LANE * usual))
+            .collect()
     }
 
     pub(super) fn check_invariants(&self) {

@@ -3,8 +3,9 @@
 //! Distance and load trade against each other. Where uplink is plentiful the nearest member wins.
 //! Where it is scarce, a few per cent of overload outweigh an ocean, and load evens out.
 
-use crate::Epoch;
+use crate::LinkRates;
 use crate::tunable::tunable;
+use crate::wire::Load;
 
 tunable! {
     /// What a member with its fair load costs. Load counts by its square, so upload follows capacity.
@@ -13,6 +14,9 @@ tunable! {
     comfortable_load = 0.75;
     /// What the square of the load beyond `comfortable_load` costs.
     overload_ms = 1500.0;
+    /// A member is taken to have at least this share of its fair load, whatever it claims. So a
+    /// liar that says it is idle gains little, and neither does one that everybody avoids.
+    usual_load = 0.7;
     /// A subscription moves only if that gains this much.
     worth_moving_ms = 8.0;
     /// Contacts kept in each lane: a provider, and others to fall back on.
@@ -27,25 +31,44 @@ tunable! {
     exploration = 1.0;
 }
 
+/// A claim of uplink counts for no more than this many times the median claim.
+const MAX_CLAIM: f64 = 4.0;
+/// The pace is that of the slowest downlinks but for this share. The slowest of all may be liars.
+const SLOW_SHARE: f64 = 0.1;
+/// A third of liars can make the pace seem as low as they like, but it is taken to be at least this
+/// share of the mean uplink.
+const MIN_PACE: f64 = 0.2;
+
 /// The facts about a network that costs depend on.
 #[derive(Clone, Copy)]
 pub(crate) struct CostModel {
     pub tuning: Tuning,
-    /// In bytes a second.
+    /// The most uplink that a member is believed to have. Rates are in bytes a second.
+    pub max_uplink: f64,
     pub mean_uplink: f64,
     /// The rate at which a block must flow for the slowest validators not to wait.
     pub pace: f64,
 }
 
 impl CostModel {
-    pub(super) fn of(epoch: &Epoch, tuning: Tuning) -> Self {
-        let lanes = epoch.lanes();
-        let members = (0..lanes.count()).flat_map(|lane| lanes.members(lane));
-        let seats: Vec<_> = members.filter_map(|&peer| lanes.seat(peer)).collect();
-        let mean_uplink = seats.iter().map(|seat| seat.uplink).sum::<f64>() / seats.len() as f64;
-        let mut downlinks: Vec<f64> = seats.iter().map(|seat| seat.downlink).collect();
-        let (_, slow, _) = downlinks.select_nth_unstable_by(seats.len() / 10, f64::total_cmp);
-        Self { tuning, mean_uplink, pace: slow.min(mean_uplink) }
+    /// The model that this node's own link and its contacts' reports give.
+    pub(super) fn of(tuning: Tuning, own: LinkRates, loads: impl Iterator<Item = Load>) -> Self {
+        let mut uplinks = vec![own.up];
+        let mut downlinks = vec![own.down];
+        for load in loads.filter(|load| load.uplink_kb_per_s > 0) {
+            uplinks.push(f64::from(load.uplink_kb_per_s) * 1e3);
+            downlinks.push(f64::from(load.downlink_kb_per_s) * 1e3);
+        }
+        let max_uplink = MAX_CLAIM * quantile(&mut uplinks, 0.5);
+        let total: f64 = uplinks.iter().map(|uplink| uplink.min(max_uplink)).sum();
+        let mean_uplink = total / uplinks.len() as f64;
+        let pace = quantile(&mut downlinks, SLOW_SHARE).clamp(MIN_PACE * mean_uplink, mean_uplink);
+        Self { tuning, max_uplink, mean_uplink, pace }
+    }
+
+    /// The blocks that a member uploads as a provider, if it `claims` so many.
+    pub fn relayed(&self, claims: f64, uplink: f64) -> f64 {
+        claims.max(self.tuning.usual_load * uplink / self.mean_uplink)
     }
 
     /// How scarce uplink is: 1 where every validator must upload flat out, less where there is slack.
@@ -60,4 +83,9 @@ impl CostModel {
         self.tuning.fair_load_ms * (busy_per_byte * self.mean_uplink).powi(2)
             + self.tuning.overload_ms * overload.powi(2)
     }
+}
+
+/// The value below which this share of some values lies. Of two, the median is the greater.
+pub(super) fn quantile(values: &mut [f64], share: f64) -> f64 {
+    *values.select_nth_unstable_by((values.len() as f64 * share) as usize, f64::total_cmp).1
 }

@@ -8,6 +8,7 @@ mod cost;
 mod providers;
 mod subscribers;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub(crate) struct Overlays {
     tuning: Tuning,
     /// One for each epoch that [`Membership`](crate::membership::Membership) has, oldest first.
     overlays: Vec<Overlay>,
+    /// Each peer's last report for an epoch that this node has yet to be told of.
+    early_loads: BTreeMap<PeerId, Load>,
 }
 
 /// One epoch's routes.
@@ -43,7 +46,7 @@ pub(crate) struct Overlay {
 
 impl Overlays {
     pub fn new(tuning: Tuning) -> Self {
-        Self { tuning, overlays: Vec::new() }
+        Self { tuning, overlays: Vec::new(), early_loads: BTreeMap::new() }
     }
 
     /// The overlay of an epoch that the membership still has.
@@ -58,7 +61,11 @@ impl Overlays {
     }
 
     pub fn add(&mut self, cx: &mut Cx, epoch: Arc<Epoch>, peers: &Peers) {
-        let contacts = Contacts::new(epoch, peers.members.me(), self.tuning);
+        let first_slot = epoch.first_slot();
+        let mut contacts = Contacts::new(epoch, self.tuning, peers);
+        for (peer, load) in self.early_loads.extract_if(.., |_, load| load.epoch == first_slot) {
+            contacts.on_load(peer, load);
+        }
         let overlay = Overlay {
             providers: Providers::new(contacts.lane_count()),
             subscribers: Subscribers::default(),
@@ -80,6 +87,7 @@ impl Overlays {
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
+        self.early_loads.remove(&peer);
         for overlay in &mut self.overlays {
             overlay.contacts.on_link_down(peer);
             overlay.providers.on_link_down(peer);
@@ -88,8 +96,9 @@ impl Overlays {
     }
 
     pub fn on_load(&mut self, peer: PeerId, load: Load) {
-        if let Some(overlay) = self.named(load.epoch) {
-            overlay.contacts.on_load(peer, load);
+        match self.named(load.epoch) {
+            Some(overlay) => overlay.contacts.on_load(peer, load),
+            None => _ = self.early_loads.insert(peer, load),
         }
     }
 
@@ -191,12 +200,12 @@ impl Overlay {
     }
 
     /// How many subscribers are served before those who merely ask.
-    pub fn room(&self) -> usize {
-        Subscribers::room(&self.contacts)
+    pub fn room(&self, peers: &Peers) -> usize {
+        Subscribers::room(&self.contacts, peers)
     }
 
     fn tend(&mut self, cx: &mut Cx, is_quiet: bool, turn: Turn, peers: &Peers) {
-        self.contacts.survey(cx.now, &peers.links);
+        self.contacts.survey(cx.now, peers);
         let Some(my_lane) = self.contacts.my_lane() else { return };
         for lane in 0..self.contacts.lane_count() {
             if lane == my_lane || self.contacts.is_full_mesh() {

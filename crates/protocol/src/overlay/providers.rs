@@ -255,7 +255,9 @@ fn price(
     contacts: &Contacts,
     peers: &Peers,
 ) -> Price {
-    let blocks = f64::from(subscribers) * contacts.share(lane);
+    let blocks = contacts
+        .cost()
+        .relayed(f64::from(subscribers) * contacts.share(lane), contacts.uplink(peer));
     Price {
         is_suspect: peers.scores.is_avoided(now, peer) || !peers.links.answers(peer),
         ms: contacts.one_way_ms(peer, &peers.links)

@@ -13,7 +13,8 @@ use crate::{PeerId, Time};
 const REPORT_GAP: Duration = Duration::from_millis(450);
 /// The changes that are worth a report, in per cent: each is about what would move a subscriber.
 const SUBSCRIBERS_STEP: u64 = 4;
-const UPLINK_STEP: u64 = 20;
+const UPLINK_STEP: u64 = 5;
+const DOWNLINK_STEP: u64 = 25;
 const LANE_STEP: u64 = 7;
 /// Even the slowest member has room for this many subscribers.
 const MIN_ROOM: usize = 4;
@@ -35,10 +36,12 @@ impl Subscribers {
     }
 
     /// How many subscribers are served before those who merely ask.
-    pub fn room(contacts: &Contacts) -> usize {
+    pub fn room(contacts: &Contacts, peers: &Peers) -> usize {
         let cost = contacts.cost();
         contacts.my_seat().map_or(0, |seat| {
-            let fair = seat.uplink / cost.mean_uplink / contacts.share(seat.lane);
+            let fair = peers.capacity.uplink().min(cost.max_uplink)
+                / cost.mean_uplink
+                / contacts.share(seat.lane);
             (cost.tuning.max_load * fair) as usize + MIN_ROOM
         })
     }
@@ -48,15 +51,14 @@ impl Subscribers {
         let Some(seat) = contacts.my_seat() else {
             return Load { epoch: epoch.first_slot(), ..Load::default() };
         };
-        let uplink = if self.is_reserved { 0.0 } else { seat.uplink.min(peers.capacity.uplink()) };
+        let uplink = if self.is_reserved { 0.0 } else { peers.capacity.uplink() };
         let mates = contacts.live(seat.lane, &peers.links);
-        let mut lane_uplink = uplink + mates.map(|mate| contacts.uplink(mate)).sum::<f64>();
+        let mut lane_uplink = uplink.min(contacts.cost().max_uplink)
+            + mates.map(|mate| contacts.uplink(mate)).sum::<f64>();
         if !seat.core {
             // A member outside the core sees only the core, and takes the rest to fare alike.
-            let seats =
-                || epoch.lanes().members(seat.lane).iter().filter_map(|&p| contacts.seat(p));
-            let seen: f64 = seats().filter(|other| other.core).map(|other| other.uplink).sum();
-            lane_uplink *= seats().map(|other| other.uplink).sum::<f64>() / (seen + seat.uplink);
+            let members = epoch.lanes().members(seat.lane).len();
+            lane_uplink *= members as f64 / (contacts.of_lane(seat.lane).count() + 1) as f64;
         }
         // A subscriber that offers no uplink proposes the next block, and will take none of it.
         let takes_blocks =
@@ -65,6 +67,7 @@ impl Subscribers {
             epoch: epoch.first_slot(),
             subscribers: self.peers.iter().filter(takes_blocks).count() as u16,
             uplink_kb_per_s: (uplink / 1e3) as u32,
+            downlink_kb_per_s: (peers.capacity.downlink() / 1e3) as u32,
             lane_kb_per_s: (lane_uplink / 1e3) as u32,
         }
     }
@@ -79,7 +82,7 @@ impl Subscribers {
     ) {
         self.remove(peer);
         let count = self.load(contacts, peers).subscribers;
-        let has_room = count <= limit && usize::from(count) < Self::room(contacts);
+        let has_room = count <= limit && usize::from(count) < Self::room(contacts, peers);
         let lanes = contacts.my_lane().zip(contacts.epoch().lanes().lane_of(peer));
         let accepted = lanes.is_some_and(|(mine, theirs)| mine != theirs)
             && (limit == INSIST || (has_room && !self.is_reserved));
@@ -119,6 +122,7 @@ impl Subscribers {
         if is_urgent
             || differs(load.subscribers.into(), old.subscribers.into(), SUBSCRIBERS_STEP)
             || differs(load.uplink_kb_per_s, old.uplink_kb_per_s, UPLINK_STEP)
+            || differs(load.downlink_kb_per_s, old.downlink_kb_per_s, DOWNLINK_STEP)
             || differs(load.lane_kb_per_s, old.lane_kb_per_s, LANE_STEP)
         {
             self.reported = load;

@@ -135,9 +135,19 @@ impl Field for Message {
     fn write(&self, sink: &mut impl Sink) {
         match self {
             Self::Keep(keep) => sink.put(&0u8).put(keep),
-            Self::Load(Load { epoch, subscribers, uplink_kb_per_s, lane_kb_per_s }) => {
-                sink.put(&1u8).put(epoch).put(subscribers).put(uplink_kb_per_s).put(lane_kb_per_s)
-            }
+            Self::Load(Load {
+                epoch,
+                subscribers,
+                uplink_kb_per_s,
+                lane_kb_per_s,
+                downlink_kb_per_s,
+            }) => sink
+                .put(&1u8)
+                .put(epoch)
+                .put(subscribers)
+                .put(uplink_kb_per_s)
+                .put(lane_kb_per_s)
+                .put(downlink_kb_per_s),
             Self::Subscribe { epoch, limit } => sink.put(&2u8).put(epoch).put(limit),
             Self::Subscribed { epoch, accepted } => sink.put(&3u8).put(epoch).put(accepted),
             Self::Unsubscribe(epoch) => sink.put(&4u8).put(epoch),
@@ -169,6 +179,7 @@ impl Field for Message {
                 subscribers: get(input)?,
                 uplink_kb_per_s: get(input)?,
                 lane_kb_per_s: get(input)?,
+                downlink_kb_per_s: get(input)?,
             }),
             2 => Self::Subscribe { epoch: get(input)?, limit: get(input)? },
             3 => Self::Subscribed { epoch: get(input)?, accepted: get(input)? },

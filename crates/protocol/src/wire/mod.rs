@@ -233,11 +233,13 @@ pub struct Load {
     pub epoch: Slot,
     /// How many live subscribers the sender has.
     pub subscribers: u16,
-    /// The uplink that it has to offer, in kilobytes a second: less than declared if it has met
-    /// congestion, and zero when it is about to propose.
+    /// The uplink that it has to offer, in kilobytes a second: what it has measured, or zero when it
+    /// is about to propose.
     pub uplink_kb_per_s: u32,
     /// The same, summed over the live members of its lane.
     pub lane_kb_per_s: u32,
+    /// What it has measured of its own downlink, in kilobytes a second.
+    pub downlink_kb_per_s: u32,
 }
 
 impl Packet {

@@ -30,9 +30,6 @@ tunable! {
     scarce_rounds = 160.0;
     /// Where uplink is plentiful, they go in this many. Longer bursts cost less CPU at every hop.
     min_rounds = 32.0;
-    /// An entry is taken to have at least this share of its fair load as a provider. A member that
-    /// everybody avoids looks idle, which is no reason to choose it.
-    usual_load = 0.7;
     /// What it costs to give one entry the whole of a lane. It might be withholding.
     concentration_ms = 100.0;
     /// An entry that loses this much more than the others do is used only if they are busy.
@@ -351,8 +348,8 @@ impl Seeder {
         let given = f64::from(self.entries.count(peer) + self.burst_chunks);
         let part = (given / f64::from(self.lanes[lane].sent + self.burst_chunks)).min(1.0);
         let copied = part * (contacts.live_members(lane) - 1.0).max(0.0) * contacts.share(lane);
-        let relayed = (f64::from(contacts.subscribers(peer)) * contacts.share(lane))
-            .max(self.tuning.usual_load * contacts.uplink(peer) / cost.mean_uplink);
+        let claimed = f64::from(contacts.subscribers(peer)) * contacts.share(lane);
+        let relayed = cost.relayed(claimed, contacts.uplink(peer));
         contacts.one_way_ms(peer, &peers.links)
             + cost.load_ms(relayed + copied, contacts.uplink(peer))
             + self.tuning.concentration_ms * part
