@@ -15,6 +15,7 @@ use super::Stage;
 use super::client::Client;
 use super::clock::Clock;
 use super::disk::Disk;
+use super::post::{Bag, Post};
 use super::process::{Host, Process};
 use super::transport::Transport;
 use super::wire::{Wire, tick_at, time_of};
@@ -71,20 +72,18 @@ impl Machine {
         self.wakes.min(self.wire.wakes)
     }
 
-    /// Does whatever is due at this tick, and says how many datagrams it sent.
-    pub fn step(&mut self, stage: &Stage, tick: u64) -> usize {
-        let before = self.wire.traffic.datagrams;
-        self.wire.admit(stage, tick);
-        self.run_process(stage, tick);
-        self.wire.end_tick(stage, tick);
-        (self.wire.traffic.datagrams - before) as usize
+    /// Takes in this tick's arrivals, which are in order, and does whatever is due.
+    pub fn step(&mut self, stage: &Stage, tick: u64, arrivals: &mut Bag, post: &mut Post) {
+        self.wire.admit(stage, tick, arrivals, post);
+        self.run_process(stage, tick, post);
+        self.wire.end_tick(stage, tick, post);
     }
 
-    fn run_process(&mut self, stage: &Stage, tick: u64) {
+    fn run_process(&mut self, stage: &Stage, tick: u64, post: &mut Post) {
         let (now, is_woken) = (time_of(tick), self.wakes <= tick);
         self.wakes = u64::MAX;
         let is_up = stage.conditions[self.me].is_up();
-        let Some((process, mut host)) = self.parts(stage).filter(|_| is_up) else { return };
+        let Some((process, mut host)) = self.parts(stage, post).filter(|_| is_up) else { return };
         let mut deadline = if is_woken { now } else { process.deadline(&host) };
         if deadline <= now {
             process.turn(now, &mut host);
@@ -93,9 +92,13 @@ impl Machine {
         self.wakes = tick_at(deadline).max(tick + 1);
     }
 
-    fn parts<'a>(&'a mut self, stage: &'a Stage) -> Option<(&'a mut Process, Host<'a>)> {
+    fn parts<'a>(
+        &'a mut self,
+        stage: &'a Stage,
+        post: &'a mut Post,
+    ) -> Option<(&'a mut Process, Host<'a>)> {
         let Self { process, wire, disk, client, .. } = self;
-        Some((process.as_mut()?, Host { stage, wire, disk, client }))
+        Some((process.as_mut()?, Host { stage, post, wire, disk, client }))
     }
 
     pub fn start(&mut self, stage: &Stage, now: Duration, disk: DiskState) {
@@ -132,12 +135,12 @@ impl Machine {
     }
 
     /// Carries out a step of the plan. The stage's conditions already show it.
-    pub fn apply(&mut self, stage: &Stage, now: Duration, action: Action) {
+    pub fn apply(&mut self, stage: &Stage, now: Duration, action: Action, post: &mut Post) {
         self.client.record(now, Event::Applied { action });
         self.wakes = tick_at(now);
         match action {
             Action::Stop => {
-                if let Some((process, mut host)) = self.parts(stage) {
+                if let Some((process, mut host)) = self.parts(stage, post) {
                     process.transport.close_all();
                     process.transmit(now, &mut host);
                 }

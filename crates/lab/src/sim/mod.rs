@@ -5,7 +5,8 @@
 //!
 //! | module | what it plays |
 //! |---|---|
-//! | `world` | the harness: the plan's steps and blocks, and the ticks between them |
+//! | `world` | the harness: the plan's steps and blocks |
+//! | `ticker`, `post` | time and the network: the machines that are due, and the datagrams between them |
 //! | `machine` | one validator: `wire`, `disk` and `client`, and a `process` while it is up |
 //! | `bottlenecks`, `bulk` | the caps that several machines share, and TCP on one machine's link |
 //! | `process` | the node around the engine, with `transport` for QUIC and `cost` for CPU time |
@@ -21,8 +22,10 @@ mod diagnose;
 mod disk;
 mod library;
 mod machine;
+mod post;
 mod process;
 mod sketch;
+mod ticker;
 mod trace;
 mod transport;
 mod wire;
@@ -42,7 +45,6 @@ use crate::links::Routes;
 use crate::plan::{Condition, Overrides, Plan, Slots};
 use crate::scenario::Scenario;
 use library::Library;
-use wire::Mailbox;
 use world::World;
 
 /// A run is exact if its validators, between them, receive no more than this of any one block.
@@ -149,8 +151,6 @@ impl Simulation {
         let mut world = World::new(Stage {
             chain: Chain::of(&plan),
             conditions: plan.validators.iter().map(|v| Condition::new(v.link)).collect(),
-            mailboxes: plan.validators.iter().map(|_| Mailbox::new()).collect(),
-            bottleneck_mailboxes: plan.network.bottlenecks.iter().map(|_| Mailbox::new()).collect(),
             routes: Routes::new(&plan),
             library: Library::new(!is_exact),
             plan: Arc::new(plan.clone()),
@@ -164,13 +164,11 @@ impl Simulation {
     }
 }
 
-/// What all machines share. Only its mailboxes change during a tick.
+/// What all machines share. It does not change during a tick.
 struct Stage {
     plan: Arc<Plan>,
     chain: Chain,
     conditions: Vec<Condition>,
-    mailboxes: Vec<Mailbox>,
-    bottleneck_mailboxes: Vec<Mailbox>,
     routes: Routes,
     library: Library,
     /// Whether every node parses, rebuilds and stores for itself.
@@ -185,11 +183,6 @@ impl Stage {
     fn leg(&self, from: usize, to: usize, passed: Option<usize>) -> (Option<usize>, Duration) {
         let leg = self.routes.leg(from, to, passed);
         (leg.bottleneck, if leg.is_delayed { self.plan.delay(from, to) } else { Duration::ZERO })
-    }
-
-    /// The mailbox of a bottleneck, or with `None` that of the receiver.
-    fn mailbox(&self, bottleneck: Option<usize>, to: usize) -> &Mailbox {
-        bottleneck.map_or(&self.mailboxes[to], |index| &self.bottleneck_mailboxes[index])
     }
 
     /// The slot that a validator's clock shows, or that its chain has begun.

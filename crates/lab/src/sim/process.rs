@@ -17,6 +17,7 @@ use swell_protocol::{
 use super::client::Client;
 use super::clock::Clock;
 use super::disk::Disk;
+use super::post::Post;
 use super::transport::{NOISE_BYTES, Transport};
 use super::wire::{TICK, Wire};
 use super::{Stage, cost, trace};
@@ -35,6 +36,7 @@ const DISPERSAL_TIMEOUT: Duration = Duration::from_secs(12);
 pub(super) struct Host<'a> {
     pub stage: &'a Stage,
     pub wire: &'a mut Wire,
+    pub post: &'a mut Post,
     pub disk: &'a mut Disk,
     pub client: &'a mut Client,
 }
@@ -180,7 +182,7 @@ impl Process {
                 self.tell(now, input);
             }
             let Some(flight) = host.wire.receive(now) else { break };
-            self.transport.receive(now, flight.from, flight.frame);
+            self.transport.receive(now, flight.from.into(), flight.frame);
             packets += 1;
             if packets % BATCH_PACKETS == 0 {
                 self.poll(now, host);
@@ -220,10 +222,9 @@ impl Process {
 
     /// Puts what the transport has ready on the wire.
     pub fn transmit(&mut self, now: Duration, host: &mut Host) {
-        for (peer, bytes, frame) in self.transport.outgoing.drain(..) {
-            host.wire.send(host.stage, now, peer, bytes, frame);
+        for datagram in self.transport.outgoing.drain(..) {
+            host.wire.send(host.stage, now, datagram, host.post);
         }
-        host.wire.flush(host.stage);
         while let Some((peer, wire_bytes)) = self.transport.overhead_bytes.pop_first() {
             self.tell(now, Input::Overhead { peer, wire_bytes });
         }

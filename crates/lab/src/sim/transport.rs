@@ -48,6 +48,13 @@ pub(super) struct ConnectionId {
     dialler: u32,
 }
 
+/// A datagram to send.
+pub(super) struct Datagram {
+    pub to: usize,
+    pub wire_bytes: usize,
+    pub frame: Frame,
+}
+
 /// The content of one datagram.
 pub(super) struct Frame {
     connection: ConnectionId,
@@ -118,8 +125,7 @@ pub(super) struct Transport {
     handshakes: BTreeMap<(u32, Phase), Handshake>,
     packets_split: u32,
     next_sweep: Duration,
-    /// Datagrams to send: to whom, and their wire bytes.
-    pub outgoing: Vec<(usize, usize, Frame)>,
+    pub outgoing: Vec<Datagram>,
     /// What the engine must be told, in order.
     pub inputs: VecDeque<Input>,
     /// Wire bytes that the engine has not been told of, by the peer whose connection needed them.
@@ -177,7 +183,7 @@ impl Transport {
         let mut packet = if self.through_bytes { reparsed(&packet) } else { Some(packet) };
         if length <= PACKET_BYTES {
             let frame = Frame { connection, kind: Kind::Whole(packet) };
-            return self.outgoing.push((peer as usize, length + FRAMING_BYTES, frame));
+            return self.emit(peer as usize, length + FRAMING_BYTES, frame);
         }
         let room = PACKET_BYTES - FRAGMENT_HEADER_BYTES;
         let count = length.div_ceil(room);
@@ -188,7 +194,7 @@ impl Transport {
             let bytes = room.min(length - start) + FRAGMENT_HEADER_BYTES + FRAMING_BYTES;
             let (number, packet) = (self.packets_split, packet.take().map(Box::new));
             let kind = Kind::Fragment { number, count: count as u8, packet };
-            self.outgoing.push((peer as usize, bytes, Frame { connection, kind }));
+            self.emit(peer as usize, bytes, Frame { connection, kind });
         }
     }
 
@@ -248,7 +254,7 @@ impl Transport {
     pub fn make_noise(&mut self, peer: usize, is_handshake: bool) {
         let connection = ConnectionId { dialled_ms: u32::MAX, dialler: self.me };
         let kind = if is_handshake { Kind::Stranger } else { Kind::Junk };
-        self.outgoing.push((peer, NOISE_BYTES, Frame { connection, kind }));
+        self.emit(peer, NOISE_BYTES, Frame { connection, kind });
     }
 
     pub fn deadline(&self) -> Duration {
@@ -257,6 +263,9 @@ impl Transport {
     }
 
     pub fn run_timers(&mut self, now: Duration) {
+        if now < self.deadline() {
+            return;
+        }
         let is_due = |_: &_, shake: &mut Handshake| shake.next_retry.min(shake.gives_up) <= now;
         let due: Vec<_> = self.handshakes.extract_if(.., is_due).collect();
         for ((peer, phase), mut shake) in due {
@@ -321,7 +330,11 @@ impl Transport {
         };
         let carrier = matches!(kind, Kind::Ack).then_some(PeerId(peer));
         *self.overhead_bytes.entry(carrier).or_default() += bytes;
-        self.outgoing.push((peer as usize, bytes, Frame { connection, kind }));
+        self.emit(peer as usize, bytes, Frame { connection, kind });
+    }
+
+    fn emit(&mut self, to: usize, wire_bytes: usize, frame: Frame) {
+        self.outgoing.push(Datagram { to, wire_bytes, frame });
     }
 }
 

@@ -1,19 +1,17 @@
 //! Datagrams on their way: through the sender's cap, across the world, through the receiver's.
 //!
 //! Machines wake only at whole ticks, and a datagram always arrives after the tick that sent it.
-//! So within a tick no machine can affect another, and they may all run at once. Each takes its
-//! arrivals in order of time and sender, so the order in which threads posted them leaves no trace.
+//! The links keep time to the nanosecond.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
 
 use super::Stage;
 use super::bulk::Bulk;
-use super::transport::Frame;
+use super::post::{Bag, Flight, Post};
+use super::transport::Datagram;
 use crate::links::{Downlink, Fate, MAX_WIRE_BYTES, Packet, Shaper, jittered};
 use crate::plan::{Direction, Link, Plan};
 
@@ -32,22 +30,6 @@ pub(super) fn tick_at(time: Duration) -> u64 {
 /// When a tick is.
 pub(super) fn time_of(tick: u64) -> Duration {
     Duration::from_nanos(tick * TICK.as_nanos() as u64)
-}
-
-/// One datagram.
-pub(super) struct Flight {
-    /// When it reaches the next cap; once past the receiver's, when it is in the socket.
-    pub arrives: Duration,
-    pub from: u32,
-    pub to: u16,
-    wire_bytes: u16,
-    pub frame: Frame,
-}
-
-impl Packet for Flight {
-    fn wire_bytes(&self) -> usize {
-        self.wire_bytes.into()
-    }
 }
 
 /// What passes a machine's own links.
@@ -79,49 +61,6 @@ impl Load {
     }
 }
 
-/// The datagrams that are crossing the network to one machine or bottleneck, by the tick that will see them.
-pub(super) struct Mailbox {
-    flights: Mutex<BTreeMap<u64, Vec<Flight>>>,
-    /// The first of those ticks, so that finding who is due takes no lock.
-    first_tick: AtomicU64,
-}
-
-impl Mailbox {
-    pub fn new() -> Self {
-        Self { flights: Mutex::default(), first_tick: AtomicU64::new(u64::MAX) }
-    }
-
-    pub fn first_tick(&self) -> u64 {
-        self.first_tick.load(Relaxed)
-    }
-
-    pub fn post(&self, batch: impl Iterator<Item = Flight>) {
-        let mut flights = self.flights.lock().expect("nothing panics under this lock");
-        for flight in batch {
-            flights.entry(tick_at(flight.arrives)).or_default().push(flight);
-        }
-        self.note_first(&flights);
-    }
-
-    /// The arrivals of this tick, in order.
-    pub fn take(&self, tick: u64) -> Vec<Flight> {
-        if self.first_tick() > tick {
-            return Vec::new();
-        }
-        let mut flights = self.flights.lock().expect("nothing panics under this lock");
-        let mut due = flights.pop_first().map(|(_, due)| due).unwrap_or_default();
-        self.note_first(&flights);
-        drop(flights);
-        // Stable, so that one sender's datagrams keep their order if jitter makes them tie.
-        due.sort_by_key(|flight| (flight.arrives, flight.from));
-        due
-    }
-
-    fn note_first(&self, flights: &BTreeMap<u64, Vec<Flight>>) {
-        self.first_tick.store(flights.keys().next().copied().unwrap_or(u64::MAX), Relaxed);
-    }
-}
-
 /// What one machine's links have carried and dropped.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Traffic {
@@ -144,55 +83,11 @@ pub(super) struct Wire {
     upload: Option<Bulk>,
     download: Option<Bulk>,
     rng: ChaCha8Rng,
-    outbox: Outbox,
     /// What the downlink has accepted, in order of arrival.
     socket: VecDeque<Flight>,
     pub traffic: Traffic,
     /// The next tick at which a link has a datagram to let go.
     pub wakes: u64,
-}
-
-/// Consecutive datagrams for one machine, which are posted under one lock.
-#[derive(Default)]
-struct Outbox {
-    flights: Vec<Flight>,
-    /// The first bottleneck on their way, if there is one.
-    via: Option<usize>,
-    /// The delay until that bottleneck, or until the machine.
-    delay: Duration,
-}
-
-impl Outbox {
-    /// Takes a datagram that the uplink has done with.
-    fn settle(
-        &mut self,
-        stage: &Stage,
-        mut flight: Flight,
-        fate: Fate,
-        rng: &mut ChaCha8Rng,
-        traffic: &mut Traffic,
-    ) {
-        let Fate::Delivered(departs) = fate else {
-            traffic.uplink_overflows += 1;
-            return;
-        };
-        traffic.egress_bytes += u64::from(flight.wire_bytes);
-        traffic.datagrams += 1;
-        if self.flights.last().is_none_or(|last| last.to != flight.to) {
-            self.flush(stage);
-            let (via, delay) = stage.leg(flight.from as usize, flight.to.into(), None);
-            self.via = via;
-            self.delay = delay;
-        }
-        flight.arrives = departs + jittered(self.delay, stage.plan.network.jitter, rng);
-        self.flights.push(flight);
-    }
-
-    fn flush(&mut self, stage: &Stage) {
-        if let Some(first) = self.flights.first() {
-            stage.mailbox(self.via, first.to.into()).post(self.flights.drain(..));
-        }
-    }
 }
 
 impl Wire {
@@ -207,7 +102,6 @@ impl Wire {
             upload: bulk.filter(|&way| way != Direction::Inbound).map(|_| Bulk::new()),
             download: bulk.filter(|&way| way != Direction::Outbound).map(|_| Bulk::new()),
             rng,
-            outbox: Outbox::default(),
             socket: VecDeque::new(),
             traffic: Traffic::default(),
             wakes: u64::MAX,
@@ -219,46 +113,52 @@ impl Wire {
         self.downlink.shaper.set_rate(link.down_bps);
     }
 
-    /// Sends a datagram. It is not on its way until [`flush`](Self::flush).
-    pub fn send(&mut self, stage: &Stage, now: Duration, to: usize, bytes: usize, frame: Frame) {
-        self.traffic.offered_bytes += bytes as u64;
+    /// Hands a datagram to the uplink.
+    pub fn send(&mut self, stage: &Stage, now: Duration, datagram: Datagram, post: &mut Post) {
+        self.traffic.offered_bytes += datagram.wire_bytes as u64;
+        let index = |index: usize| index.try_into().expect("there are at most 65,535 validators");
         let flight = Flight {
             arrives: now,
-            from: self.me as u32,
-            to: to.try_into().expect("a scenario has at most 65,535 validators"),
-            wire_bytes: bytes.try_into().expect("a datagram fits the MTU"),
-            frame,
+            number: 0,
+            from: index(self.me),
+            to: index(datagram.to),
+            wire_bytes: datagram.wire_bytes.try_into().expect("a datagram fits the MTU"),
+            frame: datagram.frame,
         };
-        let (uplink, settle) = self.uplink(stage, now);
-        uplink.offer(now, to, Load::Datagram(flight), settle);
+        let (uplink, settle) = self.uplink(stage, now, post);
+        uplink.offer(now, datagram.to, Load::Datagram(flight), settle);
     }
 
-    /// The uplink, and what takes the packets that it has done with.
+    /// The uplink, and what posts the packets that it has done with.
     fn uplink<'a>(
         &'a mut self,
         stage: &'a Stage,
         now: Duration,
+        post: &'a mut Post,
     ) -> (&'a mut Shaper<Load>, impl FnMut(Load, Fate)) {
-        let Self { uplink, upload, outbox, rng, traffic, .. } = self;
+        let Self { uplink, upload, rng, traffic, .. } = self;
         let settle = move |load: Load, fate| {
-            if let Some(flight) = load.into_flight(now, fate, upload) {
-                outbox.settle(stage, flight, fate, rng, traffic);
-            }
+            let Some(mut flight) = load.into_flight(now, fate, upload) else { return };
+            let Fate::Delivered(departs) = fate else {
+                traffic.uplink_overflows += 1;
+                return;
+            };
+            let (bottleneck, delay) = stage.leg(flight.from.into(), flight.to.into(), None);
+            flight.arrives = departs + jittered(delay, stage.plan.network.jitter, rng);
+            flight.number = traffic.datagrams as u32;
+            traffic.egress_bytes += u64::from(flight.wire_bytes);
+            traffic.datagrams += 1;
+            post.send(bottleneck, flight);
         };
         (uplink, settle)
     }
 
-    pub fn flush(&mut self, stage: &Stage) {
-        self.outbox.flush(stage);
-    }
-
     /// Lets go all that starts to leave the uplink before the next tick. The machine can send
     /// nothing more until then, so nothing can overtake it.
-    pub fn end_tick(&mut self, stage: &Stage, tick: u64) {
+    pub fn end_tick(&mut self, stage: &Stage, tick: u64, post: &mut Post) {
         const INSTANT: Duration = Duration::from_nanos(1);
-        let (uplink, settle) = self.uplink(stage, time_of(tick));
+        let (uplink, settle) = self.uplink(stage, time_of(tick), post);
         uplink.advance(time_of(tick + 1) - INSTANT, settle);
-        self.flush(stage);
         let transfers = [&self.upload, &self.download].map(Option::as_ref);
         self.traffic.bulk_bytes = transfers.map(|bulk| bulk.map_or(0, |bulk| bulk.delivered_bytes));
         let sends = self.uplink.next_due().map(|due| tick_at(due + INSTANT) - 1);
@@ -269,7 +169,7 @@ impl Wire {
 
     /// Puts this tick's arrivals through loss and the downlink. It must run at every tick that has
     /// any, whether or not a process is there to read them. Bulk transfers send here too.
-    pub fn admit(&mut self, stage: &Stage, tick: u64) {
+    pub fn admit(&mut self, stage: &Stage, tick: u64, arrivals: &mut Bag, post: &mut Post) {
         let now = time_of(tick);
         let here = &stage.conditions[self.me];
         let downloaded = self.download.as_mut().map_or(0, |bulk| bulk.send(now));
@@ -288,8 +188,8 @@ impl Wire {
                 Fate::Lost => {}
             }
         };
-        for flight in stage.mailboxes[self.me].take(tick) {
-            let (arrives, sender) = (flight.arrives, flight.from as usize);
+        for flight in arrivals.drain(..) {
+            let (arrives, sender) = (flight.arrives, usize::from(flight.from));
             if stage.conditions[sender].reaches(here) {
                 let load = Load::Datagram(flight);
                 self.downlink.offer(arrives, sender, load, &mut self.rng, &mut settle);
@@ -301,7 +201,7 @@ impl Wire {
         self.downlink.advance(now, &mut self.rng, settle);
 
         let uploaded = self.upload.as_mut().map_or(0, |bulk| bulk.send(now));
-        let (uplink, mut settle) = self.uplink(stage, now);
+        let (uplink, mut settle) = self.uplink(stage, now, post);
         for _ in 0..uploaded {
             uplink.offer(now, BULK_PEER, Load::Bulk, &mut settle);
         }

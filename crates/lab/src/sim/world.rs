@@ -1,26 +1,20 @@
 //! The harness: it plays the plan, and runs the machines tick by tick in between.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::{Encoded, Root};
 use swell_protocol::{BlockId, Input, PublishError, Purpose, RETAINED_SLOTS};
 
-use super::bottlenecks::Bottlenecks;
 use super::machine::{Machine, Totals};
-use super::wire::{Mailbox, Traffic, tick_at, time_of};
+use super::ticker::Ticker;
+use super::wire::{Traffic, tick_at, time_of};
 use super::{Stage, cost};
 use crate::adversary::{self, Checked};
 use crate::history::{Digest, Event, ROOTLESS, Record, TRAFFIC_WINDOW_S};
 use crate::plan::{Action, Conduct, DiskState, Step};
 
-/// A tick gets one thread for this many due machines and datagrams: about a third of a millisecond
-/// of work. Waking every thread for every tick would spend more on waking than on working.
-const WORK_PER_THREAD: usize = 128;
-/// How many machines a thread takes at a time.
-const MACHINES_PER_TAKE: usize = 4;
 /// A node that has only just started says to try again in a moment. The block's clock runs on.
 const PUBLISH_RETRY: Duration = Duration::from_millis(100);
 
@@ -55,14 +49,13 @@ pub(super) struct Window<'a> {
 pub(super) struct World {
     stage: Stage,
     pub machines: Vec<Machine>,
-    bottlenecks: Bottlenecks,
+    ticker: Ticker,
     honest: Vec<bool>,
     live_since: Vec<Option<Duration>>,
     /// The roots of each block's variants, once they are signed.
     roots: Vec<Vec<Root>>,
     agenda: BTreeMap<(u64, usize), Task>,
     tasks_added: usize,
-    datagrams_last_tick: usize,
 }
 
 impl World {
@@ -74,15 +67,15 @@ impl World {
             machine.start(&stage, Duration::ZERO, DiskState::Kept);
             machine
         };
+        let machines: Vec<_> = (0..count).map(start).collect();
         let mut world = Self {
-            machines: (0..count).map(start).collect(),
-            bottlenecks: Bottlenecks::new(&plan),
+            ticker: Ticker::new(&stage, &machines),
+            machines,
             honest: plan.honest(),
             live_since: vec![Some(Duration::ZERO); count],
             roots: vec![Vec::new(); plan.blocks.len()],
             agenda: BTreeMap::new(),
             tasks_added: 0,
-            datagrams_last_tick: 0,
             stage,
         };
         for &step in &plan.steps {
@@ -102,14 +95,14 @@ impl World {
             while let Some(task) = self.agenda.first_entry().filter(|task| task.key().0 <= tick) {
                 let task = task.remove();
                 self.perform(time_of(tick), task, watch);
+                self.ticker.review(&self.machines);
             }
-            self.step(tick);
-            let machines = self.machines.iter().zip(&self.stage.mailboxes);
-            let wakes =
-                machines.map(|(machine, mailbox)| machine.next_tick().min(mailbox.first_tick()));
-            let wakes =
-                wakes.chain(self.stage.bottleneck_mailboxes.iter().map(Mailbox::first_tick));
-            tick = wakes.chain(self.agenda.keys().next().map(|key| key.0)).fold(u64::MAX, u64::min);
+            for validator in self.ticker.run(&self.stage, &mut self.machines, tick) {
+                self.apply(time_of(tick), validator, Action::Kill);
+                self.ticker.review(&self.machines);
+            }
+            let next_task = self.agenda.keys().next().map_or(u64::MAX, |key| key.0);
+            tick = self.ticker.next_tick().min(next_task);
         }
     }
 
@@ -137,34 +130,6 @@ impl World {
         records
     }
 
-    fn step(&mut self, tick: u64) {
-        let stage = &self.stage;
-        self.bottlenecks.step(stage, tick);
-        let machines = self.machines.iter_mut().zip(&stage.mailboxes);
-        let due =
-            machines.filter(|(machine, box_)| machine.next_tick().min(box_.first_tick()) <= tick);
-        let mut due: Vec<_> = due.map(|(machine, _)| machine).collect();
-        let work = due.len() + self.datagrams_last_tick;
-        let threads = (work / WORK_PER_THREAD).min(rayon::current_num_threads());
-        let (queue, datagrams) =
-            (Mutex::new(due.chunks_mut(MACHINES_PER_TAKE)), AtomicUsize::new(0));
-        let take = || queue.lock().expect("nothing panics under this lock").next();
-        let run = || {
-            let machines = std::iter::from_fn(take).flatten();
-            datagrams.fetch_add(machines.map(|machine| machine.step(stage, tick)).sum(), Relaxed);
-        };
-        rayon::in_place_scope(|scope| {
-            (1..threads).for_each(|_| scope.spawn(|_| run()));
-            run();
-        });
-        self.datagrams_last_tick = datagrams.into_inner();
-
-        let doomed = due.iter().filter(|m| m.process.as_ref().is_some_and(|p| p.is_doomed));
-        for validator in doomed.map(|machine| machine.index()).collect::<Vec<_>>() {
-            self.apply(time_of(tick), validator, Action::Kill);
-        }
-    }
-
     fn schedule(&mut self, at: Duration, task: Task) {
         self.tasks_added += 1;
         self.agenda.insert((tick_at(at), self.tasks_added), task);
@@ -189,7 +154,7 @@ impl World {
         condition.apply(action);
         let since = &mut self.live_since[validator];
         *since = since.or(Some(now)).filter(|_| condition.is_live());
-        self.machines[validator].apply(&self.stage, now, action);
+        self.machines[validator].apply(&self.stage, now, action, self.ticker.post());
         match action {
             Action::Fetch { block } => self.ask(now, validator, block),
             Action::Publish { block, other_bytes } => {

@@ -1,0 +1,143 @@
+//! Runs one tick of all the machines that are due, on as many threads as it is worth.
+//!
+//! A datagram always arrives after the tick that sent it. So within a tick no machine can affect
+//! another, and they may run at once and in any order.
+
+use std::sync::Mutex;
+
+use super::Stage;
+use super::bottlenecks::Bottlenecks;
+use super::machine::Machine;
+use super::post::{self, Bag, Post};
+
+/// A tick gets one thread for this many due machines and datagrams: about a third of a millisecond
+/// of work. Waking every thread for every tick would spend more on waking than on working.
+const WORK_PER_THREAD: usize = 256;
+
+pub(super) struct Ticker {
+    bottlenecks: Bottlenecks,
+    /// The first is the calling thread's.
+    workers: Vec<Worker>,
+    /// Each machine's [next tick](Machine::next_tick), so that an idle one's memory is not touched.
+    wakes: Vec<u64>,
+    group_machines: usize,
+}
+
+/// What one thread works with.
+struct Worker {
+    post: Post,
+    /// The arrivals at each machine of the group that it is running.
+    arrivals: Vec<Bag>,
+    /// The machines that it ran in this tick, and that the plan says die now.
+    doomed: Vec<usize>,
+}
+
+/// Consecutive machines, with their arrivals from each thread's post.
+struct Group<'a> {
+    first: usize,
+    machines: &'a mut [Machine],
+    wakes: &'a mut [u64],
+    bags: Vec<Bag>,
+}
+
+impl Ticker {
+    pub fn new(stage: &Stage, machines: &[Machine]) -> Self {
+        let group_machines = post::group_machines(&stage.plan);
+        let worker = |_| Worker {
+            post: Post::new(&stage.plan),
+            arrivals: (0..group_machines).map(|_| Bag::new()).collect(),
+            doomed: Vec::new(),
+        };
+        let threads = rayon::current_num_threads().min(machines.len().div_ceil(group_machines));
+        Self {
+            bottlenecks: Bottlenecks::new(&stage.plan),
+            workers: (0..threads).map(worker).collect(),
+            wakes: machines.iter().map(Machine::next_tick).collect(),
+            group_machines,
+        }
+    }
+
+    /// For what is sent between ticks.
+    pub fn post(&mut self) -> &mut Post {
+        &mut self.workers[0].post
+    }
+
+    /// Must be called when any machine has been changed between ticks.
+    pub fn review(&mut self, machines: &[Machine]) {
+        self.wakes = machines.iter().map(Machine::next_tick).collect();
+    }
+
+    /// The next tick at which a machine is due or a datagram arrives.
+    pub fn next_tick(&self) -> u64 {
+        let arrivals = self.workers.iter().filter_map(|worker| worker.post.first_tick());
+        self.wakes.iter().copied().chain(arrivals).fold(u64::MAX, u64::min)
+    }
+
+    /// Runs a tick, and gives the machines that must now be killed, in order.
+    pub fn run(&mut self, stage: &Stage, machines: &mut [Machine], tick: u64) -> Vec<usize> {
+        self.pass_bottlenecks(stage, tick);
+        let posts = self.workers.iter_mut().map(|worker| &mut worker.post);
+        let mut posted: Vec<_> = posts.filter_map(|post| post.take_for_groups(tick)).collect();
+        let size = self.group_machines;
+        let mut groups = Vec::new();
+        let mut work = 0;
+        for (index, (machines, wakes)) in
+            machines.chunks_mut(size).zip(self.wakes.chunks_mut(size)).enumerate()
+        {
+            let bags = posted.iter_mut().map(|bags| std::mem::take(&mut bags[index]));
+            let bags: Vec<_> = bags.filter(|bag| !bag.is_empty()).collect();
+            let due = wakes.iter().filter(|&&wake| wake <= tick).count();
+            if due > 0 || !bags.is_empty() {
+                work += due + bags.iter().map(Bag::len).sum::<usize>();
+                groups.push(Group { first: index * size, machines, wakes, bags });
+            }
+        }
+
+        let queue = Mutex::new(groups.into_iter());
+        let take = || queue.lock().expect("nothing panics under this lock").next();
+        let run = |worker: &mut Worker| {
+            std::iter::from_fn(take).for_each(|group| worker.run(stage, group, tick));
+        };
+        let threads = (work / WORK_PER_THREAD).clamp(1, self.workers.len());
+        match &mut self.workers[..threads] {
+            [own] => run(own),
+            workers => rayon::in_place_scope(|scope| {
+                let (own, others) = workers.split_first_mut().expect("there are several");
+                others.iter_mut().for_each(|worker| scope.spawn(|_| run(worker)));
+                run(own);
+            }),
+        }
+        let mut doomed: Vec<_> =
+            self.workers.iter_mut().flat_map(|worker| worker.doomed.drain(..)).collect();
+        doomed.sort_unstable();
+        doomed
+    }
+
+    fn pass_bottlenecks(&mut self, stage: &Stage, tick: u64) {
+        for index in 0..stage.plan.network.bottlenecks.len() {
+            let posts = self.workers.iter_mut().map(|worker| &mut worker.post);
+            let mut bag = posts.flat_map(|post| post.take_for_bottleneck(tick, index)).collect();
+            post::sort(&mut bag);
+            self.bottlenecks.pass(stage, index, bag, &mut self.workers[0].post);
+        }
+    }
+}
+
+impl Worker {
+    fn run(&mut self, stage: &Stage, group: Group, tick: u64) {
+        for flight in group.bags.into_iter().flatten() {
+            self.arrivals[usize::from(flight.to) - group.first].push(flight);
+        }
+        let machines = group.machines.iter_mut().zip(group.wakes).zip(&mut self.arrivals);
+        for ((machine, wake), arrivals) in machines {
+            if *wake <= tick || !arrivals.is_empty() {
+                post::sort(arrivals);
+                machine.step(stage, tick, arrivals, &mut self.post);
+                *wake = machine.next_tick();
+                if machine.process.as_ref().is_some_and(|process| process.is_doomed) {
+                    self.doomed.push(machine.index());
+                }
+            }
+        }
+    }
+}
