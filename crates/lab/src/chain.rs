@@ -82,6 +82,8 @@ impl Chain {
             max_block_bytes: defaults.max_block_bytes.max(plan.max_block_bytes() as u64),
             slot_duration: plan.slot_length(),
             slots_follow_clock: plan.node.slots == Slots::Clock,
+            max_up: plan.validators[validator].max_up_bps.map(|bps| bps as f64 / 8.0),
+            max_down: plan.validators[validator].max_down_bps.map(|bps| bps as f64 / 8.0),
             ..defaults
         }
     }

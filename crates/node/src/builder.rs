@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swell_protocol::{
-    ChainId, Config, Engine, Epoch, Input, RETAINED_SLOTS, SecretKey, Slot, Swarm,
+    BYTES_PER_MBIT, ChainId, Config, Engine, Epoch, Input, LinkRates, RETAINED_SLOTS, SecretKey,
+    Slot, Swarm,
 };
 use swell_store::{Disk, OpenError, Options, Store};
 use tokio::sync::watch;
@@ -159,6 +160,8 @@ impl Builder {
         for setting in file.ignored_settings() {
             tracing::warn!(setting, "this setting no longer has any effect; remove it");
         }
+        builder.config.max_up = file.max_up_mbps.map(|mbps| mbps * BYTES_PER_MBIT);
+        builder.config.max_down = file.max_down_mbps.map(|mbps| mbps * BYTES_PER_MBIT);
         builder.coding_threads = file.coding_threads.unwrap_or(builder.coding_threads);
         builder.tick = file.tick_us.map_or(builder.tick, Duration::from_micros);
         Ok(builder)
@@ -192,6 +195,19 @@ impl Builder {
     /// The longest block, on which all validators must agree. The default is 32 MB.
     pub fn max_block_bytes(mut self, max_block_bytes: u64) -> Self {
         self.config.max_block_bytes = max_block_bytes.min(swell_codec::MAX_BLOCK_BYTES);
+        self
+    }
+
+    /// The most that the node sends, with all headers, however much its uplink carries. It must be
+    /// at least 1 Mbps. By default the node uses what it measures.
+    pub fn max_up_mbps(mut self, mbps: f64) -> Self {
+        self.config.max_up = Some(mbps * BYTES_PER_MBIT);
+        self
+    }
+
+    /// The most that it lets its peers send to it, likewise.
+    pub fn max_down_mbps(mut self, mbps: f64) -> Self {
+        self.config.max_down = Some(mbps * BYTES_PER_MBIT);
         self
     }
 
@@ -242,6 +258,8 @@ impl Builder {
         check_range("tick", self.tick, TICKS)?;
         check_range("number of coding threads", self.coding_threads, CODING_THREADS)?;
         check_range("clock's stretch", self.clock.stretch(), STRETCHES)?;
+        check_ceiling("max_up_mbps", self.config.max_up)?;
+        check_ceiling("max_down_mbps", self.config.max_down)?;
         let Self { mut config, clock, .. } = self;
         config.slots_follow_clock = self.genesis_unix_ms.is_some();
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
@@ -320,6 +338,12 @@ fn check_range<T: PartialOrd + std::fmt::Debug>(
         return Ok(());
     }
     Err(StartError::OutOfRange { setting, range: format!("{range:?}") })
+}
+
+fn check_ceiling(setting: &'static str, rate: Option<f64>) -> Result<(), StartError> {
+    let range = LinkRates::CEILINGS;
+    let mbps = range.start() / BYTES_PER_MBIT..=range.end() / BYTES_PER_MBIT;
+    rate.map_or(Ok(()), |rate| check_range(setting, rate / BYTES_PER_MBIT, mbps))
 }
 
 fn bind(address: SocketAddr) -> Result<Box<dyn Socket>, StartError> {

@@ -54,6 +54,12 @@ pub struct ConfigFile {
     /// Where monitors on other hosts find the probes and metrics, if anywhere.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub monitor: Option<SocketAddr>,
+    /// See [`Builder::max_up_mbps`](crate::Builder::max_up_mbps).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_up_mbps: Option<f64>,
+    /// See [`Builder::max_down_mbps`](crate::Builder::max_down_mbps).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_down_mbps: Option<f64>,
     /// See [`Builder::coding_threads`](crate::Builder::coding_threads).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub coding_threads: Option<usize>,
@@ -85,6 +91,8 @@ impl ConfigFile {
             api,
             token_file: "token".into(),
             monitor: None,
+            max_up_mbps: None,
+            max_down_mbps: None,
             coding_threads: None,
             tick_us: None,
             dispersal_margin: None,

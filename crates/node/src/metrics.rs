@@ -6,11 +6,12 @@ use std::os::fd::BorrowedFd;
 
 use prometheus::core::Collector;
 use prometheus::{
-    Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
+    Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGaugeVec, Opts, Registry,
+    TextEncoder,
 };
 use serde::Serialize;
 use swell_protocol::wire::VERSIONS;
-use swell_protocol::{BYTES_PER_MBIT, BlockId, Event as News, Slot};
+use swell_protocol::{BYTES_PER_MBIT, BlockId, Confidence, Event as News, Slot};
 use swell_store::FORMAT_VERSION;
 
 use crate::Status;
@@ -83,6 +84,7 @@ impl Metrics {
             gauge.set(value);
             add(Box::new(gauge));
         }
+        add(Box::new(link_confidence(status)));
         let help = "Datagrams that the kernel dropped because the socket's buffer was full";
         let drops = socket.and_then(SocketId::drops).map(|drops| ("socket_dropped", help, drops));
         for (name, help, value) in totals(status).into_iter().chain(drops) {
@@ -109,6 +111,18 @@ fn family(name: &str, help: &str, label: &str, counts: Counts) -> IntCounterVec 
     let family = family.expect(WELL_FORMED);
     for (kind, count) in counts {
         family.with_label_values(&[kind]).inc_by(count);
+    }
+    family
+}
+
+fn link_confidence(Status { swarm, .. }: &Status) -> IntGaugeVec {
+    let options = options("link_confidence", "1 for what each direction's estimate rests on");
+    let family = IntGaugeVec::new(options, &["direction", "confidence"]).expect(WELL_FORMED);
+    for (direction, present) in [("up", swarm.up_confidence), ("down", swarm.down_confidence)] {
+        for confidence in Confidence::ALL {
+            let gauge = family.with_label_values(&[direction, confidence.into()]);
+            gauge.set((confidence == present).into());
+        }
     }
     family
 }
@@ -149,8 +163,8 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 17] {
         ("lanes", "Lanes in the current epoch", swarm.lanes.len() as f64),
         ("subscribed_lanes", "Other lanes for which the node has a provider", provided as f64),
         ("subscribers", "Peers that take this node's lane from it", swarm.subscribers as f64),
-        ("uplink_bytes_per_second", "The rate at which it may send", swarm.up_mbps * BYTES_PER_MBIT),
-        ("downlink_bytes_per_second", "The rate that it grants", swarm.down_mbps * BYTES_PER_MBIT),
+        ("uplink_bytes_per_second", "What the uplink is believed to carry", swarm.up_mbps * BYTES_PER_MBIT),
+        ("downlink_bytes_per_second", "What the downlink is believed to carry", swarm.down_mbps * BYTES_PER_MBIT),
         ("known_blocks", "Blocks of the retained slots", swarm.blocks.len() as f64),
         ("store_healthy", "Whether the disk takes custody", store.fault.is_none().into()),
         ("custody_blocks", "Blocks of which chunks are in custody", store.custody_blocks as f64),

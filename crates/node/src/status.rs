@@ -13,7 +13,7 @@ pub type Counts = BTreeMap<String, u64>;
 /// What a node knows and is doing.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Status {
-    /// Its key, slot, readiness, lanes, peers and blocks.
+    /// Its key, slot, readiness, link rates with their confidence, lanes, peers and blocks.
     #[serde(flatten)]
     #[schema(value_type = Object)]
     pub swarm: swell_protocol::Status,

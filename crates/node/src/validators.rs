@@ -125,7 +125,7 @@ pub struct EpochFile {
     /// repeats. Without it, proposers are drawn by stake.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<Vec<usize>>,
-    /// Each with `key`, `address` and `stake`, and perhaps `region`, `up_mbps` and `down_mbps`.
+    /// Each with `key`, `address` and `stake`, and perhaps `region`. Link rates are not needed.
     #[schema(value_type = Vec<Object>)]
     pub validators: Vec<Validator>,
 }

@@ -21,7 +21,7 @@ pub struct Config {
     /// Whether slots are read off a wall clock, which may be wrong. A chain's own word is trusted.
     pub slots_follow_clock: bool,
     /// The most that this node sends, in bytes a second on the wire, whatever its uplink carries.
-    /// It must be within [`LinkRates::PLAUSIBLE`].
+    /// It must be within [`LinkRates::CEILINGS`].
     pub max_up: Option<f64>,
     /// The most that it lets peers send to it, likewise.
     pub max_down: Option<f64>,

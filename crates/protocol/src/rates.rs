@@ -1,11 +1,13 @@
-//! What a node says about its own link: the rates, how sure it is of them, and when they are worth
-//! keeping for its next start. How they are measured is the business of `capacity` alone.
+//! What surrounds the measuring of a node's own link: the rates, how sure it is of them, when they
+//! are worth keeping for its next start, and the operator's ceiling on the downlink. How they are
+//! measured is the business of `capacity` alone.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::bucket::Bucket;
 use crate::capacity::Capacity;
 use crate::cx::Cx;
 use crate::{BYTES_PER_MBIT, Output, Time};
@@ -14,6 +16,11 @@ use crate::{BYTES_PER_MBIT, Output, Time};
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
 /// A change by less than this factor is within what the next process finds out in its first block.
 const MIN_CHANGE: f64 = 1.1;
+/// Grants reach nothing when arrivals are this far ahead of the ceiling. Peers hear of a grant a
+/// round trip late, so a shorter lead would stop and start them.
+const MAX_LEAD: Duration = Duration::from_millis(300);
+/// What arrives beyond this lead is forgiven, so that a flood does not hold grants down long after it.
+const MAX_DEBT: Duration = Duration::from_secs(1);
 
 /// The rates of a node's access link, in bytes a second on the wire.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,6 +35,9 @@ impl LinkRates {
     /// From 0.1 Mbps, on which a node barely keeps its links up, to 1 Tbps.
     pub const PLAUSIBLE: RangeInclusive<f64> = 0.1 * BYTES_PER_MBIT..=1e6 * BYTES_PER_MBIT;
 
+    /// What an operator may set as a ceiling. Control is never held back, and would fill a lower one.
+    pub const CEILINGS: RangeInclusive<f64> = BYTES_PER_MBIT..=*Self::PLAUSIBLE.end();
+
     /// Whether both are rates that a validator's link could have.
     pub fn is_plausible(&self) -> bool {
         Self::PLAUSIBLE.contains(&self.up) && Self::PLAUSIBLE.contains(&self.down)
@@ -41,16 +51,7 @@ impl LinkRates {
 
 /// What the estimate of one direction of the link rests on.
 #[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    strum::IntoStaticStr,
-    strum::VariantArray,
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr,
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -66,6 +67,37 @@ pub enum Confidence {
     Measured,
     /// The operator allows no more.
     Ceiling,
+}
+
+impl Confidence {
+    /// Every value, from the least sure to the most.
+    pub const ALL: [Self; 5] =
+        [Self::Guess, Self::Remembered, Self::AtLeast, Self::Measured, Self::Ceiling];
+}
+
+/// Holds arrivals to the operator's ceiling on the downlink.
+///
+/// Grants add up to more than the estimate, since some always go unused, and a real queue brings
+/// them down. Below the link's true rate none forms. So arrivals are counted against the ceiling,
+/// and every grant shrinks as they run ahead of it.
+pub(crate) struct DownlinkCeiling(Option<Bucket>);
+
+impl DownlinkCeiling {
+    pub fn new(rate: Option<f64>) -> Self {
+        Self(rate.map(|rate| Bucket::new(rate, Duration::ZERO)))
+    }
+
+    pub fn on_arrival(&mut self, now: Time, wire_bytes: usize) {
+        if let Some(bucket) = self.0.as_mut().filter(|bucket| bucket.free_at() - now < MAX_DEBT) {
+            bucket.spend(now, wire_bytes);
+        }
+    }
+
+    /// The part of each grant that may be given now.
+    pub fn scale(&self, now: Time) -> f64 {
+        let lead = self.0.as_ref().map_or(Duration::ZERO, |bucket| bucket.free_at() - now);
+        1.0 - lead.div_duration_f64(MAX_LEAD).min(1.0)
+    }
 }
 
 /// Decides when the driver is asked to keep the estimates.

@@ -22,7 +22,7 @@ pub struct Args {
     /// The first validator's port, for both UDP and its API; the others follow
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
-    /// A link rate to declare for every validator, each way [default: none]
+    /// Not needed, since links are measured; for a ceiling, see `swell run --max-up-mbps`
     #[arg(long)]
     mbps: Option<f64>,
     #[command(flatten)]

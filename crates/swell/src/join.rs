@@ -24,7 +24,7 @@ pub struct Args {
     /// Nobody can reach this validator; it dials out to everyone that it needs
     #[arg(long, group = "place")]
     behind_nat: bool,
-    /// An uplink rate to declare in the roster [default: none]
+    /// Not needed, since links are measured; for a ceiling, see `swell run --max-up-mbps`
     #[arg(long, value_name = "MBPS")]
     up_mbps: Option<f64>,
     /// The same, downwards

@@ -48,6 +48,12 @@ pub struct Settings {
     /// A second address, for metrics and probes alone
     #[arg(long, env = "SWELL_MONITOR", value_name = "IP:PORT")]
     monitor: Option<SocketAddr>,
+    /// Send no faster than this, whatever the uplink carries
+    #[arg(long, env = "SWELL_MAX_UP_MBPS", value_name = "MBPS")]
+    max_up_mbps: Option<f64>,
+    /// Let peers send no faster than this, whatever the downlink carries
+    #[arg(long, env = "SWELL_MAX_DOWN_MBPS", value_name = "MBPS")]
+    max_down_mbps: Option<f64>,
     /// Ignored: whole blocks are always kept
     #[arg(long, env = "SWELL_ARCHIVE_BYTES", value_name = "BYTES")]
     archive_bytes: Option<u64>,
@@ -73,6 +79,8 @@ impl Settings {
             api: self.api.unwrap_or(file.api),
             token_file: self.token_file.unwrap_or(file.token_file),
             monitor: self.monitor.or(file.monitor),
+            max_up_mbps: self.max_up_mbps.or(file.max_up_mbps),
+            max_down_mbps: self.max_down_mbps.or(file.max_down_mbps),
             archive_bytes: self.archive_bytes.or(file.archive_bytes),
             coding_threads: self.coding_threads.or(file.coding_threads),
             tick_us: self.tick_us.or(file.tick_us),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use swell_node::Status;
-use swell_protocol::PeerStatus;
+use swell_protocol::{Confidence, PeerStatus};
 
 use crate::client::{Client, Target};
 
@@ -80,7 +80,7 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
     let (linked, subscribers) = (swarm.peers.len(), swarm.subscribers);
     writeln!(out, "peers      {linked} linked, {silent} silent, {subscribers} subscribed here")?;
-    writeln!(out, "link       {:.1} Mbps up, {:.1} Mbps down", swarm.up_mbps, swarm.down_mbps)?;
+    writeln!(out, "link       {}", link(status))?;
     let wire = &status.counters.transport;
     writeln!(
         out,
@@ -91,6 +91,19 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     let (bytes, blocks) = (size(store.custody_bytes), store.custody_blocks);
     writeln!(out, "custody    {bytes} of {blocks} blocks, {} of them whole", store.archive_blocks)?;
     store.fault.iter().try_for_each(|fault| writeln!(out, "DISK       {fault}"))
+}
+
+/// Both estimates, and what each rests on.
+pub fn link(Status { swarm, .. }: &Status) -> String {
+    let basis = |confidence| match confidence {
+        Confidence::Guess => "a guess",
+        Confidence::Remembered => "from its last run",
+        Confidence::AtLeast => "or more",
+        Confidence::Measured => "measured",
+        Confidence::Ceiling => "its ceiling",
+    };
+    let up = format!("{:.1} Mbps up ({})", swarm.up_mbps, basis(swarm.up_confidence));
+    format!("{up}, {:.1} Mbps down ({})", swarm.down_mbps, basis(swarm.down_confidence))
 }
 
 fn lanes(out: &mut impl Write, status: &Status) -> io::Result<()> {

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use common::{Network, Running, eventually};
 use rustix::process::Signal;
 use serde_json::Value;
+use swell_node::Confidence;
 use swell_protocol::BlockState;
 
 fn block(number: usize, bytes: usize) -> Vec<u8> {
@@ -261,9 +262,37 @@ fn flags_override_the_environment_which_overrides_the_file() {
 }
 
 #[test]
+fn a_ceiling_is_shown_everywhere_and_the_rates_outlast_a_restart() {
+    let network = Network::init(4, "--slot-ms 3600000");
+    network.edit_roster(|roster| roster.epochs[0].schedule = Some(vec![0]));
+    network.fails("run --max-up-mbps 0 @0", "max_up_mbps is out of range");
+    assert_says(&doctor(&network, "--max-down-mbps NaN @0"), &["fail config: `max_down_mbps`"]);
+
+    let limited = Running::spawn(&mut network.command("run --max-up-mbps 2 @0"));
+    let others = network.start(1..4);
+    network.succeeds("status --wait-ready 60 @0");
+    fs::write(network.path("block"), block(0, 500_000)).unwrap();
+    network.succeeds("publish block @0");
+    // A busy host may lower the estimate for a while.
+    eventually("the ceiling", || {
+        network.succeeds("status @0").contains("2.0 Mbps up (its ceiling)")
+    });
+    assert_says(&doctor(&network, "@0"), &["ok link: ", "warn link: a recent block of 500.0 kB"]);
+    eventually("kept rates", || network.path("net/validator-0/data/rates").exists());
+    limited.terminate();
+
+    drop(others);
+    let _alone = Running::spawn(&mut network.command("run @0"));
+    eventually("a start", || network.output("status @0").status.success());
+    let status = network.status(0).swarm;
+    assert!(status.up_confidence == Confidence::Remembered && status.up_mbps < 2.5, "{status:?}");
+}
+
+#[test]
 fn sigterm_lets_a_proposer_finish_its_block() {
     // At this rate the block takes over a second to leave, and the signal comes long before.
-    let network = Network::init(4, "--slot-ms 3600000 --mbps 8");
+    let network = Network::init(4, "--slot-ms 3600000");
+    network.set_ceilings(0..4, 8.0);
     network.edit_roster(|roster| roster.epochs[0].schedule = Some(vec![0]));
     let mut running = network.start(0..4);
     let block = block(0, 1_000_000);
@@ -281,7 +310,8 @@ fn sigterm_lets_a_proposer_finish_its_block() {
 fn a_rolling_restart_under_load_loses_no_block() {
     const VALIDATORS: usize = 8;
     const BLOCK_BYTES: usize = 400_000;
-    let network = Network::init(VALIDATORS, "--slot-ms 1000 --mbps 20");
+    let network = Network::init(VALIDATORS, "--slot-ms 1000");
+    network.set_ceilings(0..VALIDATORS, 20.0);
     network.edit_roster(|roster| roster.epochs[0].schedule = Some((0..VALIDATORS).collect()));
     let running = network.start(0..VALIDATORS);
 

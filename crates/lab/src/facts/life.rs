@@ -5,11 +5,13 @@
 
 use std::ops::Range;
 
-use crate::plan::{Action, Condition, DiskState, Link};
+use crate::plan::{Action, Condition, DiskState, Link, Validator};
 
 pub(crate) struct Life {
     /// Each condition with the time that it began. The first began before the run.
     changes: Vec<(f64, Condition)>,
+    /// The most that its operator lets it use.
+    ceiling: Link,
     /// When the process was started again.
     starts: Vec<f64>,
     /// When its disk was emptied, rolled back or damaged.
@@ -21,10 +23,14 @@ pub(crate) struct Life {
 }
 
 impl Life {
-    pub fn new(link: Link) -> Self {
-        let changes = vec![(f64::NEG_INFINITY, Condition::new(link))];
+    pub fn new(validator: &Validator) -> Self {
+        let changes = vec![(f64::NEG_INFINITY, Condition::new(validator.link))];
         Self {
             changes,
+            ceiling: Link {
+                up_bps: validator.max_up_bps.unwrap_or(u64::MAX),
+                down_bps: validator.max_down_bps.unwrap_or(u64::MAX),
+            },
             starts: Vec::new(),
             damage: Vec::new(),
             crashes: Vec::new(),
@@ -62,10 +68,9 @@ impl Life {
         self.during(from_s, to_s).all(Condition::is_live)
     }
 
-    /// The least of each of its true rates over that time.
+    /// The least of each of its true rates over that time, or its ceiling if that is lower.
     pub fn link(&self, from_s: f64, to_s: f64) -> Link {
-        let fastest = Link { up_bps: u64::MAX, down_bps: u64::MAX };
-        self.during(from_s, to_s).fold(fastest, |least, condition| Link {
+        self.during(from_s, to_s).fold(self.ceiling, |least, condition| Link {
             up_bps: least.up_bps.min(condition.link.up_bps),
             down_bps: least.down_bps.min(condition.link.down_bps),
         })

@@ -107,7 +107,7 @@ impl Dialogue<'_> {
 impl<'a> Facts<'a> {
     pub fn of(history: &'a History) -> Self {
         let plan = &history.run.plan;
-        let mut lives: Vec<_> = plan.validators.iter().map(|v| Life::new(v.link)).collect();
+        let mut lives: Vec<_> = plan.validators.iter().map(Life::new).collect();
         let mut ends = BTreeMap::new();
         for record in &history.records {
             match record.event {

@@ -88,6 +88,12 @@ pub struct Validator {
     pub link: Link,
     /// What the roster says that its link carries, if it says anything.
     pub declared: Option<Link>,
+    /// The ceiling that its operator has set on its uplink.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_up_bps: Option<u64>,
+    /// The same for its downlink.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_down_bps: Option<u64>,
     /// Its queues, if they are not the network's usual one. See [`Plan::queues`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub queues: Option<Queues>,

@@ -22,6 +22,10 @@ pub struct Class {
     pub down_mbps: Option<Amount>,
     /// What the roster says of its rates. The default is the truth.
     pub declared: Option<Declared>,
+    /// The ceiling that its members' operators set on their uplinks.
+    pub max_up_mbps: Option<f64>,
+    /// The same for their downlinks.
+    pub max_down_mbps: Option<f64>,
     /// Divides the uplink, by a log-uniform draw that has nothing to do with the downlink's.
     pub asymmetry: Option<Amount>,
     /// The kinds of queue that its members draw from, instead of the network's.

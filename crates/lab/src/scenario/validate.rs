@@ -14,6 +14,7 @@ type Range = RangeInclusive<f64>;
 
 const SHARE: Range = 0.0..=1.0;
 const MBPS: Range = 0.01..=1e6;
+const CEILING_MBPS: Range = 1.0..=1e6;
 const MILLISECONDS: Range = 0.0..=60_000.0;
 const QUEUE_MS: Range = 1.0..=60_000.0;
 /// A week: longer than any run, and far from overflowing a `Duration`.
@@ -198,6 +199,8 @@ impl Scenario {
             if let Some(Declared::Times(factor)) = class.declared {
                 both_within(&field("declared"), factor, FACTOR)?;
             }
+            within(&field("max_up_mbps"), class.max_up_mbps, CEILING_MBPS)?;
+            within(&field("max_down_mbps"), class.max_down_mbps, CEILING_MBPS)?;
             within(&field("stake"), class.stake, 0.0..=*FACTOR.end())?;
             both_within(&field("access_ms"), class.access_ms, MILLISECONDS)?;
             both_within(&field("asymmetry"), class.asymmetry, FACTOR)?;

@@ -9,6 +9,7 @@ mod harness;
 mod incidents;
 mod links;
 mod planted;
+mod rates;
 mod repair;
 mod seeds;
 mod shapes;

@@ -4,6 +4,7 @@ mod custody;
 mod damage;
 mod guard;
 mod power;
+mod rates;
 mod reads;
 
 use std::sync::Arc;

@@ -37,8 +37,7 @@ impl Driver {
         }
         let least_s = layout.block_bytes() as f64 / (swarm.status().down_mbps * BYTES_PER_MBIT);
         let part = 0.2 + 0.6 * f64::from(crate::config::random_bytes()[0]) / 255.0;
-        // A node that is in no roster has no rate, and then this is not a time.
-        let Ok(wait) = Duration::try_from_secs_f64(least_s * part) else { return };
+        let wait = Duration::from_secs_f64(least_s * part);
         let at = self.now.real + self.clock.real(wait);
         self.preparation.arrival = Some((at, layout));
         self.next_chores = self.next_chores.min(at);

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use self::gauge::{Downlink, Uplink};
+use crate::rates::DownlinkCeiling;
 use crate::signal::Demand;
 use crate::{Confidence, Config, PeerId, Time};
 
@@ -51,6 +52,7 @@ struct Shares {
 pub(crate) struct Capacity {
     uplink: Uplink,
     downlink: Downlink,
+    ceiling: DownlinkCeiling,
     /// One for each link at most.
     shares: FxHashMap<PeerId, Shares>,
 }
@@ -61,7 +63,8 @@ impl Capacity {
         let mut downlink = Downlink::new(UNDECLARED_RATE);
         uplink.gauge.configure(config.max_up, config.remembered.map(|rates| rates.up));
         downlink.gauge.configure(config.max_down, config.remembered.map(|rates| rates.down));
-        Self { uplink, downlink, shares: FxHashMap::default() }
+        let ceiling = DownlinkCeiling::new(config.max_down);
+        Self { uplink, downlink, ceiling, shares: FxHashMap::default() }
     }
 
     pub fn up_confidence(&self) -> Confidence {
@@ -108,7 +111,8 @@ impl Capacity {
             (Some(standing), Some(request)) => standing.max(request),
             (standing, request) => standing.or(request).unwrap_or(DEFAULT_SHARE),
         };
-        Intake { grant: self.downlink.grant(share), own_queue: self.downlink.queue() }
+        let grant = self.downlink.grant(share) * self.ceiling.scale(now);
+        Intake { grant, own_queue: self.downlink.queue() }
     }
 
     pub fn on_demand(&mut self, peer: PeerId, demand: Demand) {
@@ -139,6 +143,11 @@ impl Capacity {
         if sample.arrived + sample.lost > 0 {
             self.uplink.gauge.observe(now, peer.0, sample, sample.queue);
         }
+    }
+
+    /// A packet of any kind has arrived.
+    pub fn on_arrival(&mut self, now: Time, wire_bytes: usize) {
+        self.ceiling.on_arrival(now, wire_bytes);
     }
 
     pub fn on_received(&mut self, now: Time, peer: PeerId, sample: Sample) {

@@ -267,6 +267,7 @@ impl Swarm {
     fn on_packet(&mut self, peer: PeerId, packet: Packet) {
         let now = self.cx.now;
         let wire_bytes = packet.wire_bytes();
+        self.peers.capacity.on_arrival(now, wire_bytes);
         let Packet { stamp, ack, messages, piece } = packet;
         if piece.is_none() {
             self.cx.counters.received_bytes.add(Purpose::Control, wire_bytes);

@@ -4,6 +4,7 @@
 //! the API only for the status, and never shows the validator's key to a peer.
 
 mod host;
+mod link;
 mod peers;
 
 use std::fmt::Display;
@@ -154,6 +155,7 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
         findings.warn("config", format!("`{setting}` no longer has any effect"), "remove it");
     }
     check_node(findings, config, status);
+    link::check(findings, config, status);
     host::check_clock(findings, roster.as_ref(), status);
     host::check_disk(findings, config, roster.as_ref(), status);
     host::check_buffers(findings);

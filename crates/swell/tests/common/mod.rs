@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use swell_node::{RosterFile, Status};
+use swell_node::{ConfigFile, RosterFile, Status};
 use tempfile::TempDir;
 
 pub struct Network {
@@ -86,6 +86,17 @@ impl Network {
         let mut roster = RosterFile::load(&path).unwrap();
         edit(&mut roster);
         roster.save(&path).unwrap();
+    }
+
+    /// Holds these validators to a rate in both directions.
+    pub fn set_ceilings(&self, validators: std::ops::Range<usize>, mbps: f64) {
+        for index in validators {
+            let path = self.path(format!("net/validator-{index}/config.toml"));
+            let config = ConfigFile::load(&path).unwrap();
+            let limited =
+                ConfigFile { max_up_mbps: Some(mbps), max_down_mbps: Some(mbps), ..config };
+            limited.save(&path).unwrap();
+        }
     }
 
     pub fn status(&self, validator: usize) -> Status {
