@@ -353,8 +353,11 @@ impl Feeds {
     fn take(&mut self, peer: PeerId, held: &Verified) -> Option<Pick> {
         let feed = self.feeds.get_mut(&peer).expect("a ready feed exists");
         let pick = |id, hop, purpose| Some(Pick { peer, id, hop, purpose });
-        if let Some((id, hop)) = feed.lost.pop_front() {
-            return pick(id, hop, Purpose::Resend);
+        while let Some((id, hop)) = feed.lost.pop_front() {
+            // The peer decides when to report a loss, and the piece may have left memory since.
+            if held.get(id).is_some() {
+                return pick(id, hop, Purpose::Resend);
+            }
         }
         if let Some(id) = feed.take_wanted(held) {
             return pick(id, Hop::Relay, Purpose::Repair);

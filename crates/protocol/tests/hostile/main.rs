@@ -3,10 +3,13 @@
 mod rig;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use swell_codec::Encoded;
-use swell_protocol::wire::{Hop, Message, Packet, Stamp};
-use swell_protocol::{Answer, IndexSet, Input, PeerId, PublishError, Receipt, Time};
+use swell_protocol::wire::{Ack, Hop, Message, Packet, Stamp};
+use swell_protocol::{
+    Answer, Engine, IndexSet, Input, Output, PeerId, PublishError, Receipt, Time,
+};
 
 use self::rig::{Block, Rig, chain, key, roster, schedule};
 
@@ -234,4 +237,50 @@ fn a_block_that_is_published_again_after_a_restart_waits_for_a_new_allowance() {
     assert!(rig.delivered.is_empty());
     rig.run(1000);
     assert!(!rig.delivered.is_empty());
+}
+
+#[test]
+fn a_piece_that_is_reported_lost_after_it_has_left_memory_is_not_sent_from_there() {
+    let mut rig = Rig::new(8, 0, 8);
+    let block = rig.block(9, 100_000);
+    let id = block.header.id();
+    let chunks = IndexSet::from(0..4);
+    rig.handle(Input::Restored { header: Box::new(block.header), chunks: chunks.clone() });
+    let lanes = rig.epoch.lanes();
+    let liar = (2..8).map(PeerId).find(|&peer| lanes.lane_of(peer) != lanes.lane_of(PeerId(0)));
+    let liar = liar.unwrap();
+    rig.connect(liar);
+    rig.say(liar, Message::Subscribe { epoch: 0, limit: u16::MAX });
+
+    // Time passes with no acknowledgement, and then one admits only to the newest packet.
+    let mut has_sent_piece = false;
+    let mut wait = |rig: &mut Rig, millis: u64| {
+        let mut newest = 0;
+        for _ in 0..millis / 10 {
+            rig.now += Duration::from_millis(10);
+            for (_, packet) in rig.drain() {
+                newest = packet.stamp.map_or(newest, |stamp| stamp.number);
+                has_sent_piece |= packet.piece.is_some();
+            }
+            while let Some(output) = rig.swarm.poll_output() {
+                if let Output::Load(_, wanted) = output {
+                    let pieces = wanted.iter().map(|index| block.encoded.chunk(index)).collect();
+                    rig.handle(Input::Loaded(id, Ok(pieces)));
+                }
+            }
+        }
+        let ack = Ack { newest, grant_kb_per_s: 1_000, ..Ack::default() };
+        Input::Packet(liar, Packet { ack: Some(Box::new(ack)), ..Packet::default() })
+    };
+    // A long round trip keeps the link from falling silent while the block idles out of memory.
+    let slow_ack = wait(&mut rig, 10);
+    wait(&mut rig, 900);
+    rig.handle(slow_ack);
+    rig.say(liar, Message::Want { block: id, proofs: IndexSet::EMPTY, chunks });
+    let report_of_loss = wait(&mut rig, 2_000);
+    assert!(has_sent_piece);
+
+    rig.say(liar, block.announcement());
+    rig.handle(report_of_loss);
+    assert!(rig.drain().iter().all(|(_, packet)| packet.piece.is_none()));
 }
