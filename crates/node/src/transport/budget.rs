@@ -83,11 +83,12 @@ pub enum Priority {
 }
 
 impl Priority {
-    /// What must be left of the cap afterwards.
+    /// What must be left of the cap afterwards. A proposer affords three handshakes at most, so with
+    /// a larger reserve no validator behind a NAT could ever reach it.
     fn reserve_bytes(self) -> usize {
         match self {
-            Self::Low => 4 * HANDSHAKE_BYTES,
-            Self::Medium => 2 * HANDSHAKE_BYTES,
+            Self::Low => 2 * HANDSHAKE_BYTES,
+            Self::Medium => HANDSHAKE_BYTES,
             // For the few bytes of QUIC's that go with each packet, and cannot be withheld.
             Self::High => 1000,
         }

@@ -397,6 +397,17 @@ fn strangers_cannot_take_the_last_handshakes_that_a_node_can_afford() {
 }
 
 #[test]
+fn a_validator_behind_a_nat_can_reach_a_proposer_whose_upload_is_capped() {
+    let mut network = Network::new(2);
+    network.unlist_addresses(0);
+    let affordable = network.affordable_while_publishing();
+    network.transport(0).limit_handshakes(Some(affordable));
+    network.dial(1, 0);
+    network.run(ms(200));
+    assert_eq!(network.take_heard(0), [Heard::Connected(1)]);
+}
+
+#[test]
 fn a_retry_never_names_an_identifier_that_a_connection_could_have() {
     let mut network = Network::new(1);
     let source = address(1000, false);

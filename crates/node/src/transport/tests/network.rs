@@ -159,6 +159,21 @@ impl Network {
         self.nodes[node].0 = self.start_with(node, node, settings);
     }
 
+    /// From now on the node takes every address for one that is not in the roster.
+    pub fn unlist_addresses(&mut self, node: usize) {
+        let epochs = vec![self.epoch.clone()];
+        self.transport(node).admit(epochs, Default::default());
+    }
+
+    /// The most handshakes that the real protocol affords while its upload is capped.
+    pub fn affordable_while_publishing(&self) -> usize {
+        use swell_protocol::{Config, Engine, Swarm};
+        let config = Config::new(ChainId::named("test"), key(999), [0; 32]);
+        let mut swarm = Swarm::new(config, self.epoch.clone(), 0, Time::ZERO);
+        swarm.handle(Time::ZERO, Input::Publishing { block_bytes: 1 });
+        swarm.affordable_handshakes().unwrap()
+    }
+
     pub fn conditions(&self) -> MutexGuard<'_, Conditions> {
         self.conditions.lock().unwrap()
     }
