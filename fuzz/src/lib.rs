@@ -136,13 +136,13 @@ fn inconsistent(seed: u8, len: usize) -> Encoded {
     Encoded::commit_unchecked(len as u64, chunks.collect()).unwrap()
 }
 
-/// One of [`BLOCKS`].
+/// One of [`BLOCKS`]. Half of all values name the same one, so that steps tend to build on each other.
 #[derive(Arbitrary, Clone, Copy, Debug)]
 pub struct Which(u8);
 
 impl Which {
     pub fn block(self) -> &'static Block {
-        &BLOCKS[usize::from(self.0) % BLOCKS.len()]
+        &BLOCKS[if self.0 >= 128 { 1 } else { usize::from(self.0) % BLOCKS.len() }]
     }
 }
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use peers::Link;
-use script::{Start, Step};
+use script::{Say, Start, Step};
 use swell_codec::Root;
 use swell_fuzz::{Block, CHAIN, EPOCH, KEYS, VALIDATORS, roster};
 use swell_protocol::{
@@ -53,7 +53,7 @@ fn genuine(id: BlockId) -> &'static Block {
 
 impl World {
     /// Validator 0, in its own slot.
-    fn new(start: Start) -> Self {
+    fn new(start: &Start) -> Self {
         let mut config = Config::new(*CHAIN, KEYS[0].clone(), [0; 32]);
         config.slots_follow_clock = start.slots_follow_clock;
         if start.short_slots {
@@ -103,7 +103,8 @@ impl World {
                 let peer = peer.map(|nth| self.peer(nth));
                 self.give(Input::Overhead { peer, wire_bytes: bytes.into() });
             }
-            Step::Wait { ms } => self.now += Duration::from_millis(ms.into()),
+            Step::Wait(root) => self.now += Duration::from_millis(u64::from(root).pow(2) / 16),
+            Step::WaitLong { seconds } => self.now += Duration::from_secs((seconds / 4).into()),
             Step::Run { rounds, is_healthy } => self.run(rounds % 32, is_healthy),
             Step::NextSlot => self.give(Input::Slot(slot.saturating_add(1))),
             Step::MoveSlot(by) => self.give(Input::Slot(slot.saturating_add_signed(by.into()))),
@@ -132,6 +133,7 @@ impl World {
                 let job = self.jobs.remove(usize::from(nth) % self.jobs.len());
                 self.finish(job, succeeds);
             }
+            Step::FinishAll => self.finish_all(),
             Step::Finish { .. } | Step::Batch => {}
             other => self.peer_step(other),
         }
@@ -144,9 +146,7 @@ impl World {
             self.peer_step(Step::AckAll { grant_kb_per_s: 5_000 });
             if is_healthy {
                 self.peer_step(Step::Oblige(u16::MAX));
-                for job in std::mem::take(&mut self.jobs) {
-                    self.finish(job, true);
-                }
+                self.finish_all();
             }
             self.poll();
         }
@@ -186,6 +186,12 @@ impl World {
         }
     }
 
+    fn finish_all(&mut self) {
+        for job in std::mem::take(&mut self.jobs) {
+            self.finish(job, true);
+        }
+    }
+
     fn finish(&mut self, job: Job, succeeds: bool) {
         let output = match job {
             Job::Encode(slot, block) => {
@@ -217,8 +223,12 @@ impl World {
 
 libfuzzer_sys::fuzz_target!(|input: (Start, Vec<Step>)| {
     let (start, steps) = input;
-    let mut world = World::new(start);
+    let mut world = World::new(&start);
     world.step(Step::ConnectAll);
+    if start.is_warm {
+        world.step(Step::Chorus(Say::Subscribe(script::Epoch::Known(0), u16::MAX)));
+        world.step(Step::Run { rounds: 6, is_healthy: true });
+    }
     let mut is_batched = false;
     for step in steps {
         let skips_poll = std::mem::replace(&mut is_batched, matches!(step, Step::Batch));

@@ -202,6 +202,15 @@ impl World {
                     });
                 }
             }
+            Step::DenyAll => {
+                for peer in self.peers() {
+                    self.acknowledge(peer, |newest| Ack {
+                        newest,
+                        grant_kb_per_s: 5_000,
+                        ..Ack::default()
+                    });
+                }
+            }
             Step::Ack { peer, behind, held_ticks, queue_ms, grant_kb_per_s, mut earlier } => {
                 earlier.truncate(Ack::MAX_EARLIER_BYTES);
                 self.acknowledge(self.peer(peer), |newest| Ack {

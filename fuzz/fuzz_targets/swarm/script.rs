@@ -12,6 +12,8 @@ pub struct Start {
     pub slots_follow_clock: bool,
     /// It links only to the peers that it picks, as it does in a large network.
     pub picks_contacts: bool,
+    /// Before the first step, every peer subscribes and answers for a while.
+    pub is_warm: bool,
     /// A block of which the disk holds so many chunks.
     pub restored: [Option<(Which, u8)>; 2],
 }
@@ -63,6 +65,8 @@ pub enum Step {
     AckAll {
         grant_kb_per_s: u16,
     },
+    /// Every peer reports all but the newest packet as lost.
+    DenyAll,
     Ack {
         peer: u8,
         behind: i16,
@@ -71,8 +75,10 @@ pub enum Step {
         grant_kb_per_s: u32,
         earlier: Vec<u8>,
     },
-    Wait {
-        ms: u16,
+    /// The square of this many milliseconds, divided by 16, passes without a poll: up to 4 s.
+    Wait(u8),
+    WaitLong {
+        seconds: u8,
     },
     /// Lets time pass from deadline to deadline, with every peer acknowledging. If `is_healthy`, the
     /// peers also answer and the driver finishes its jobs.
@@ -105,6 +111,7 @@ pub enum Step {
         nth: u8,
         succeeds: bool,
     },
+    FinishAll,
     /// The next step comes before the driver has polled.
     Batch,
 }
@@ -120,6 +127,8 @@ pub enum Say {
     Announce(u8, Which),
     Stop(Which),
     Want(Which, Set, Set),
+    /// Asks for those of these chunks that the block has, and for every proof.
+    WantValid(Which, Set),
     NeedProof(Which, u16),
     Refuse(Which),
     Find(Which),
@@ -199,7 +208,13 @@ impl Say {
             Self::Keep(keep) => Message::Keep(*keep),
             &Self::Load(ref epoch, subscribers, uplink_kb_per_s, lane_kb_per_s) => {
                 let epoch = epoch.slot(epochs);
-                Message::Load(Load { epoch, subscribers, uplink_kb_per_s, lane_kb_per_s, downlink_kb_per_s: uplink_kb_per_s.rotate_left(16) })
+                Message::Load(Load {
+                    epoch,
+                    subscribers,
+                    uplink_kb_per_s,
+                    lane_kb_per_s,
+                    downlink_kb_per_s: uplink_kb_per_s.rotate_left(16),
+                })
             }
             Self::Subscribe(epoch, limit) => {
                 Message::Subscribe { epoch: epoch.slot(epochs), limit: *limit }
@@ -217,6 +232,11 @@ impl Say {
                 proofs: proofs.indexes(),
                 chunks: chunks.indexes(),
             },
+            Self::WantValid(which, chunks) => {
+                let layout = header(which).commitment.layout();
+                let chunks = chunks.indexes().shared_with(&(0..layout.n()).into());
+                Message::Want { block: id(which), proofs: (0..layout.groups()).into(), chunks }
+            }
             Self::NeedProof(which, group) => Message::NeedProof(id(which), *group),
             Self::Refuse(which) => Message::Refuse(id(which)),
             Self::Find(which) => Message::Find(id(which).root),
