@@ -36,6 +36,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use swell_protocol::{Engine, Slot, Tuning};
 
 use crate::chain::Chain;
@@ -54,7 +55,8 @@ const EXACT_BYTES: usize = 64_000_000;
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The scenario file
-    scenario: PathBuf,
+    #[arg(required_unless_present = "tune")]
+    scenario: Option<PathBuf>,
     /// How many blocks to publish, instead of the scenario's number
     #[arg(long)]
     blocks: Option<usize>,
@@ -83,15 +85,16 @@ pub struct Args {
 
 /// The `swell sim` command.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if args.tune == ["list"] {
+        for (name, value) in Tuning::default().values() {
+            println!("{name}={value}");
+        }
+        return Ok(ExitCode::SUCCESS);
+    }
     let overrides = Overrides { seed: args.seed, blocks: args.blocks };
-    let mut scenario = Scenario::load(&args.scenario)?;
+    let mut scenario = Scenario::load(&args.scenario.context("name a scenario")?)?;
     for change in &args.tune {
-        let Some((name, value)) = change.split_once('=') else {
-            for (name, value) in Tuning::default().values() {
-                println!("{name}={value}");
-            }
-            return Ok(ExitCode::SUCCESS);
-        };
+        let (name, value) = change.split_once('=').context("write --tune NAME=VALUE")?;
         scenario.node.tuning.insert(name.to_owned(), value.parse()?);
     }
     let plan = Plan::resolve(&scenario, overrides)?;
