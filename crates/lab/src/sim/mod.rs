@@ -31,8 +31,9 @@ mod transport;
 mod wire;
 mod world;
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -91,6 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         return Ok(ExitCode::SUCCESS);
     }
+    restart_on_huge_pages();
     let overrides = Overrides { seed: args.seed, blocks: args.blocks };
     let mut scenario = Scenario::load(&args.scenario.context("name a scenario")?)?;
     for change in &args.tune {
@@ -111,6 +113,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let run_dir = args.out.unwrap_or_else(|| format!("runs/{}-sim", history.run.plan.name).into());
     history.save(&run_dir)?;
     Ok(finish(&history, &run_dir, args.json)?.exit_code())
+}
+
+/// A large run touches a gigabyte at random, and spends a sixth of its time on translating addresses
+/// unless the heap has huge pages. glibc takes that setting only as a program starts. Another
+/// allocator would do too, but would also be that of the testnet's nodes, which are this program.
+fn restart_on_huge_pages() {
+    const SETTINGS: &str = "GLIBC_TUNABLES";
+    if cfg!(all(target_os = "linux", target_env = "gnu"))
+        && std::env::var_os(SETTINGS).is_none()
+        && let Ok(program) = std::env::current_exe()
+    {
+        let mut again = Command::new(program);
+        again.args(std::env::args_os().skip(1)).env(SETTINGS, "glibc.malloc.hugetlb=1");
+        // It returns only if it fails, and then the run is merely slower.
+        _ = again.exec();
+    }
 }
 
 type Wrapper = Box<dyn Fn(usize, Box<dyn Engine>) -> Box<dyn Engine> + Send + Sync>;
