@@ -96,7 +96,9 @@ impl Log {
             return Vec::new();
         }
         self.order.push(id);
-        std::mem::take(&mut self.idle)
+        // Most of them will be idle again before the next piece comes.
+        let room = Vec::with_capacity(self.idle.len());
+        std::mem::replace(&mut self.idle, room)
     }
 }
 

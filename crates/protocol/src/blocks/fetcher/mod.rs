@@ -7,6 +7,7 @@
 
 mod lanes;
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -266,11 +267,12 @@ impl Fetcher {
         }
         let sought = deficit.min((*window / layout.chunk_bytes()) as u32);
         let batch = sought.div_ceil(trusted.len().max(1) as u32).max(MIN_BATCH);
-        let duty = env.peers.members.duty(self.header.slot, layout);
+        let slot = self.header.slot;
+        let duty = LazyCell::new(|| env.peers.members.duty(slot, layout));
         for (peer, claim) in trusted {
             let owed = self.requests.get(&peer).map_or(0, |request| request.chunks.len());
             let count = (batch.saturating_sub(owed)).min(sought.saturating_sub(in_flight));
-            if owed <= batch / 2 && count > 0 {
+            if owed <= batch / 2 && count > 0 && claim.first_shared_with(&open).is_some() {
                 let chunks = self.choose(claim.shared_with(&open), &duty, &common, count);
                 open = open.without(&chunks);
                 in_flight += chunks.len();
@@ -279,8 +281,8 @@ impl Fetcher {
         }
         *window = window.saturating_sub(in_flight as usize * layout.chunk_bytes());
         for (peer, claim) in doubted.into_iter().filter(|_| is_short) {
-            if !self.requests.contains_key(&peer) {
-                let offer = claim.shared_with(&open).without(&offered);
+            let offer = claim.shared_with(&open).without(&offered);
+            if !offer.is_empty() && !self.requests.contains_key(&peer) {
                 let asked = self.requests.values().fold(IndexSet::EMPTY, |mut all, request| {
                     all.add_all(&request.chunks);
                     all
