@@ -53,6 +53,7 @@ mod shed;
 mod socket;
 mod status;
 mod transport;
+pub mod turn;
 mod validators;
 
 pub use builder::{Builder, StartError};

@@ -1,24 +1,23 @@
 //! One validator's machine: links, a disk and a client that last, and a process that may not.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use swell_codec::{Encoded, Root};
+use swell_codec::Root;
 use swell_protocol::{BlockId, Counters, Engine, Input, Slot, Swarm, Time};
 
-use super::Stage;
 use super::client::Client;
 use super::clock::Clock;
 use super::disk::Disk;
 use super::post::{Bag, Post};
-use super::process::{Host, Process};
+use super::process::{Parts, Process, Running};
 use super::transport::Transport;
 use super::wire::{Wire, tick_at, time_of};
+use super::{Stage, trace};
 use crate::adversary::{self, Probe};
 use crate::history::{Event, Found};
 use crate::plan::{Action, DiskState, Slots};
@@ -82,23 +81,38 @@ impl Machine {
     fn run_process(&mut self, stage: &Stage, tick: u64, post: &mut Post) {
         let (now, is_woken) = (time_of(tick), self.wakes <= tick);
         self.wakes = u64::MAX;
-        let is_up = stage.conditions[self.me].is_up();
-        let Some((process, mut host)) = self.parts(stage, post).filter(|_| is_up) else { return };
-        let mut deadline = if is_woken { now } else { process.deadline(&host) };
+        let Some(mut node) = self.responsive(stage, now, post) else { return };
+        let mut deadline = if is_woken { now } else { node.process.deadline(&node.parts) };
         if deadline <= now {
-            process.turn(now, &mut host);
-            deadline = process.deadline(&host);
+            node.turn();
+            deadline = node.process.deadline(&node.parts);
         }
         self.wakes = tick_at(deadline).max(tick + 1);
     }
 
-    fn parts<'a>(
+    fn running<'a>(
         &'a mut self,
         stage: &'a Stage,
+        now: Duration,
         post: &'a mut Post,
-    ) -> Option<(&'a mut Process, Host<'a>)> {
+    ) -> Option<Running<'a>> {
         let Self { process, wire, disk, client, .. } = self;
-        Some((process.as_mut()?, Host { stage, post, wire, disk, client }))
+        Some(Running {
+            process: process.as_mut()?,
+            parts: Parts { stage, post, wire, disk, client },
+            now,
+        })
+    }
+
+    /// Its process, unless that is dead or paused.
+    fn responsive<'a>(
+        &'a mut self,
+        stage: &'a Stage,
+        now: Duration,
+        post: &'a mut Post,
+    ) -> Option<Running<'a>> {
+        let is_up = stage.conditions[self.me].is_up();
+        self.running(stage, now, post).filter(|_| is_up)
     }
 
     pub fn start(&mut self, stage: &Stage, now: Duration, disk: DiskState) {
@@ -124,9 +138,11 @@ impl Machine {
         }
         engine = adversary::wrap(engine, &stage.plan, self.me, &stage.chain);
         engine = self.probe.wrap(engine);
+        if stage.traced == Some(self.me) {
+            engine = trace::wrap(engine, clock);
+        }
         let transport = Transport::new(self.me, stage.is_exact, now);
         let mut process = Process::new(self.me, engine, transport, clock, slot);
-        process.is_traced = stage.traced == Some(self.me);
         process.announce_epochs(now, stage);
         restored.into_iter().for_each(|input| process.tell(now, input));
         process.make_noise(now, 0, stage);
@@ -140,9 +156,8 @@ impl Machine {
         self.wakes = tick_at(now);
         match action {
             Action::Stop => {
-                if let Some((process, mut host)) = self.parts(stage, post) {
-                    process.transport.close_all();
-                    process.transmit(now, &mut host);
+                if let Some(mut node) = self.running(stage, now, post) {
+                    node.stop();
                 }
                 self.die();
             }
@@ -182,18 +197,15 @@ impl Machine {
         self.wakes = tick_at(now);
     }
 
-    pub fn publish(
-        &mut self,
-        stage: &Stage,
+    /// Its process, for a client's call. The process has a turn afterwards.
+    pub fn call<'a>(
+        &'a mut self,
+        stage: &'a Stage,
         now: Duration,
-        slot: Slot,
-        encoded: Arc<Encoded>,
-    ) -> anyhow::Result<&mut Process> {
-        let process = self.process.as_mut().filter(|_| stage.conditions[self.me].is_up());
-        let process = process.context("the proposer is down")?;
+        post: &'a mut Post,
+    ) -> anyhow::Result<Running<'a>> {
         self.wakes = tick_at(now);
-        process.publish(now, slot, encoded, &self.disk)?;
-        Ok(process)
+        self.responsive(stage, now, post).context("the proposer is down")
     }
 
     fn audit(&mut self, now: Duration, chunks_per_root: usize) {

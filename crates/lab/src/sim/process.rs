@@ -1,6 +1,6 @@
 //! One run of a node, from its start until it dies: what `swell-node` does around the engine.
 //!
-//! Each wake-up is one turn of the node's network loop. Coding, the disk and the HTTP API are
+//! Each wake-up is one [`turn`] of the node's own network loop. Coding, the disk and the HTTP API are
 //! threads of their own there; here they are jobs that finish after a [`cost`](super::cost), one
 //! after another on each thread. A job takes effect when it finishes, so it dies with its process.
 
@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::{Commitment, Encoded, Pieces, Root};
+use swell_node::turn::{self, Host};
+use swell_protocol::wire::Packet;
 use swell_protocol::{
     Answer, BlockId, Certificate, Engine, Event, Header, IndexSet, Input, Output, PeerId, Slot,
-    ToSave,
+    Time, ToSave,
 };
 
 use super::client::Client;
@@ -20,12 +22,10 @@ use super::disk::Disk;
 use super::post::Post;
 use super::transport::{NOISE_BYTES, Transport};
 use super::wire::{TICK, Wire};
-use super::{Stage, cost, trace};
+use super::{Stage, cost};
 use crate::history;
 use crate::plan::{Behaviour, Conduct, DiskFault, Slots};
 
-/// The engine is polled after this many packets at most, as its contract asks.
-const BATCH_PACKETS: usize = 128;
 /// The engine's invariants are checked once in so many turns, and less often in a large run. A
 /// broken one stays broken for far longer.
 const CHECK_TURNS: u32 = 8;
@@ -33,7 +33,7 @@ const CHECK_TURNS: u32 = 8;
 const DISPERSAL_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// Everything of a machine that its process can touch.
-pub(super) struct Host<'a> {
+pub(super) struct Parts<'a> {
     pub stage: &'a Stage,
     pub wire: &'a mut Wire,
     pub post: &'a mut Post,
@@ -63,6 +63,8 @@ pub(super) struct Process {
     jobs: BTreeMap<(Duration, u64), Job>,
     jobs_begun: u64,
     turns: u32,
+    /// The bytes of the pieces that this turn has checked, which keep it from the next.
+    checked_bytes: usize,
     network_free: Duration,
     coder_free: Duration,
     disk_free: Duration,
@@ -72,7 +74,6 @@ pub(super) struct Process {
     announced: BTreeMap<BlockId, Duration>,
     /// The plan says that it dies now that its block is dispersed.
     pub is_doomed: bool,
-    pub is_traced: bool,
 }
 
 impl Process {
@@ -92,21 +93,19 @@ impl Process {
             jobs: BTreeMap::new(),
             jobs_begun: 0,
             turns: 0,
+            checked_bytes: 0,
             network_free: Duration::ZERO,
             coder_free: Duration::ZERO,
             disk_free: Duration::ZERO,
             publishing: BTreeMap::new(),
             announced: BTreeMap::new(),
             is_doomed: false,
-            is_traced: false,
         }
     }
 
+    /// Tells the engine something. What it asks in return waits for the next turn.
     pub fn tell(&mut self, now: Duration, input: Input) {
-        if self.is_traced {
-            trace::input(now, &input);
-        }
-        trace::decisions(now, self.is_traced, || self.engine.handle(self.clock.read(now), input));
+        self.engine.handle(self.clock.read(now), input);
     }
 
     /// Tells the engine of the validator sets announced so far. It ignores those that it knows.
@@ -114,22 +113,6 @@ impl Process {
         for epoch in &stage.chain.epochs[1..stage.plan.epochs_told(self.me, now)] {
             self.tell(now, Input::Epoch(epoch.clone()));
         }
-    }
-
-    /// Hands an encoded block to the engine, if it agrees to publish it.
-    pub fn publish(
-        &mut self,
-        now: Duration,
-        slot: Slot,
-        encoded: Arc<Encoded>,
-        disk: &Disk,
-    ) -> anyhow::Result<()> {
-        let commitment = encoded.commitment();
-        let (bytes, root) = (commitment.layout().block_bytes(), commitment.root());
-        self.engine.swarm().may_publish(slot, bytes, Some(root))?;
-        disk.guard(slot, root)?;
-        self.tell(now, Input::Publish(slot, encoded));
-        Ok(())
     }
 
     /// Keeps the call that published one of the plan's blocks open until the block is dispersed. As
@@ -145,92 +128,19 @@ impl Process {
     }
 
     /// When it next has something to do.
-    pub fn deadline(&self, host: &Host) -> Duration {
+    pub fn deadline(&self, parts: &Parts) -> Duration {
         let others = [
             Some(self.transport.deadline()),
-            Some(host.stage.slot_start(self.me, self.slot + 1)),
+            Some(parts.stage.slot_start(self.me, self.slot + 1)),
             self.jobs.keys().next().map(|&(finishes, _)| finishes),
-            host.wire.next_arrival(),
-            host.client.deadline(),
+            parts.wire.next_arrival(),
+            parts.client.deadline(),
         ];
         let engine = self.clock.when(self.engine.deadline());
         others.into_iter().flatten().fold(engine, Duration::min).max(self.network_free)
     }
 
-    /// One turn of the network loop.
-    pub fn turn(&mut self, now: Duration, host: &mut Host) {
-        let slot = host.stage.slot_at(self.me, now);
-        if slot > self.slot || (slot < self.slot && host.stage.plan.node.slots == Slots::Clock) {
-            self.slot = slot;
-            self.tell(now, Input::Slot(slot));
-        }
-        while let Some(job) = self.jobs.first_entry().filter(|job| job.key().0 <= now) {
-            let job = job.remove();
-            self.finish(now, job, host);
-        }
-        let timeout = host.stage.plan.get_timeout();
-        for root in host.client.ask(now, timeout) {
-            self.tell(now, Input::Fetch(root, self.clock.read(now + timeout)));
-        }
-        self.transport.run_timers(now);
-        self.transport.affordable_handshakes = self.engine.swarm().affordable_handshakes();
-
-        let (mut packets, mut checked_bytes) = (0, 0);
-        loop {
-            while let Some(input) = self.transport.inputs.pop_front() {
-                checked_bytes += piece_bytes(&input);
-                self.tell(now, input);
-            }
-            let Some(flight) = host.wire.receive(now) else { break };
-            self.transport.receive(now, flight.from.into(), flight.frame);
-            packets += 1;
-            if packets % BATCH_PACKETS == 0 {
-                self.poll(now, host);
-            }
-        }
-        self.poll(now, host);
-        self.turns += 1;
-        if self.turns.is_multiple_of(if host.stage.is_exact {
-            CHECK_TURNS
-        } else {
-            16 * CHECK_TURNS
-        }) {
-            self.engine.swarm().check_invariants();
-        }
-        self.network_free = now + cost::CHECK.of(checked_bytes);
-    }
-
-    fn poll(&mut self, now: Duration, host: &mut Host) {
-        while !self.is_doomed
-            && let Some((peer, packet)) = trace::decisions(now, self.is_traced, || {
-                self.engine.poll_transmit(self.clock.read(now))
-            })
-        {
-            if self.is_traced {
-                trace::packet(now, "to", peer, &packet);
-            }
-            self.transport.send(peer, packet);
-        }
-        while let Some(output) = self.engine.poll_output() {
-            if self.is_traced {
-                trace::output(now, &output);
-            }
-            self.obey(now, output, host);
-        }
-        self.transmit(now, host);
-    }
-
-    /// Puts what the transport has ready on the wire.
-    pub fn transmit(&mut self, now: Duration, host: &mut Host) {
-        for datagram in self.transport.outgoing.drain(..) {
-            host.wire.send(host.stage, now, datagram, host.post);
-        }
-        while let Some((peer, wire_bytes)) = self.transport.overhead_bytes.pop_first() {
-            self.tell(now, Input::Overhead { peer, wire_bytes });
-        }
-    }
-
-    fn obey(&mut self, now: Duration, output: Output, host: &mut Host) {
+    fn obey(&mut self, now: Duration, output: Output, parts: &mut Parts) {
         match output {
             Output::Dial(peer) => self.transport.dial(now, peer),
             Output::Close(peer) => self.transport.close(peer),
@@ -241,7 +151,7 @@ impl Process {
             Output::Save(header, chunks) => {
                 let chunk_bytes = header.commitment.layout().chunk_bytes();
                 let mut takes = cost::SAVE.of(chunks.indexes().len() as usize * chunk_bytes);
-                if let Some(DiskFault::Slow(delay)) = host.stage.conditions[self.me].disk_fault {
+                if let Some(DiskFault::Slow(delay)) = parts.stage.conditions[self.me].disk_fault {
                     takes += delay;
                 }
                 self.use_disk(now, takes, Job::Save(header, chunks));
@@ -249,31 +159,31 @@ impl Process {
             Output::Load(block, chunks) => {
                 self.use_disk(now, Duration::ZERO, Job::Load(block, chunks));
             }
-            Output::Expire(before) => host.disk.expire(before),
+            Output::Expire(before) => parts.disk.expire(before),
             Output::Prune(before) => self.use_disk(now, Duration::ZERO, Job::Prune(before)),
-            Output::Remember(rates) => host.disk.remember(rates),
-            Output::Answer(root, answer) => self.answer(now, root, answer, host),
-            Output::Event(event) => self.note(now, event, host),
+            Output::Remember(rates) => parts.disk.remember(rates),
+            Output::Answer(root, answer) => self.answer(now, root, answer, parts),
+            Output::Event(event) => self.note(now, event, parts),
         }
     }
 
-    fn answer(&mut self, now: Duration, root: Root, answer: Answer, host: &mut Host) {
+    fn answer(&mut self, now: Duration, root: Root, answer: Answer, parts: &mut Parts) {
         let (answer, size_bytes) = match answer {
             Answer::Available(bytes) => {
-                let (digest, size_bytes) = (host.stage.library.digest(root, &bytes), bytes.len());
+                let (digest, size_bytes) = (parts.stage.library.digest(root, &bytes), bytes.len());
                 (history::Answer::Available { digest, size_bytes }, size_bytes)
             }
             Answer::Invalid(_) => (history::Answer::Invalid, 0),
         };
-        if host.client.begin_receiving(root) {
+        if parts.client.begin_receiving(root) {
             self.begin(now + cost::HAND_OVER.of(size_bytes), Job::HandOver(root, answer));
         } else {
             let at = now + cost::HAND_OVER.of(size_bytes);
-            host.client.record(at, history::Event::Report { root: root.into(), answer });
+            parts.client.record(at, history::Event::Report { root: root.into(), answer });
         }
     }
 
-    fn note(&mut self, now: Duration, event: Event, host: &mut Host) {
+    fn note(&mut self, now: Duration, event: Event, parts: &mut Parts) {
         match event {
             Event::Announced(header, _) => _ = self.announced.insert(header.id(), now),
             Event::Available(block, timing) => {
@@ -285,12 +195,12 @@ impl Process {
                     k_chunks_s: at(timing.last_chunk),
                     rebuilt_s: at(timing.verdict),
                 };
-                host.client.record(now, timing);
+                parts.client.record(now, timing);
             }
-            Event::Custody(block, receipt) => host.client.acknowledge(now, block, &receipt.chunks),
+            Event::Custody(block, receipt) => parts.client.acknowledge(now, block, &receipt.chunks),
             Event::Dispersed(certificate) => {
                 let Some(block) = self.publishing.remove(&certificate.header.slot) else { return };
-                let Stage { plan, chain, .. } = host.stage;
+                let Stage { plan, chain, .. } = parts.stage;
                 // It stands under any epoch that the proposer has believed in since it published.
                 let planned = &plan.blocks[block];
                 let last = plan.epoch_of(planned);
@@ -299,44 +209,46 @@ impl Process {
                 let checked = epochs.map(|epoch| certificate.verify(&chain.id, epoch));
                 let error = checked.reduce(Result::or).and_then(Result::err);
                 let error = error.map(|error| error.to_string());
-                host.client.record(now, history::Event::PubDone { block, error });
+                parts.client.record(now, history::Event::PubDone { block, error });
                 self.is_doomed |=
-                    host.stage.plan.blocks[block].conduct == Conduct::DiesWhenDispersed;
+                    parts.stage.plan.blocks[block].conduct == Conduct::DiesWhenDispersed;
             }
             Event::Banned(peer, offence) => {
                 let (peer, offence) = (peer.index(), <&str>::from(offence).to_owned());
-                host.client.record(now, history::Event::Banned { peer, offence });
+                parts.client.record(now, history::Event::Banned { peer, offence });
             }
             Event::Invalid(_) | Event::Missing(_) | Event::Equivocation(_) => {}
         }
     }
 
-    fn finish(&mut self, now: Duration, job: Job, host: &mut Host) {
+    /// Gives what the engine must be told of it.
+    fn finish(&mut self, now: Duration, job: Job, parts: &mut Parts) -> Option<Input> {
         match job {
             Job::Rebuild(block, commitment, pieces) => {
-                let verdict = host.stage.library.rebuild(&commitment, pieces);
-                self.tell(now, Input::Rebuilt(block, verdict));
+                let verdict = parts.stage.library.rebuild(&commitment, pieces);
+                return Some(Input::Rebuilt(block, verdict));
             }
             Job::Save(header, chunks) => {
-                let saved = host.disk.save(*header, chunks);
-                self.tell(now, Input::Saved(header.id(), saved));
+                let saved = parts.disk.save(*header, chunks);
+                return Some(Input::Saved(header.id(), saved));
             }
             Job::Load(block, chunks) => {
-                let read = host.disk.load(block, &chunks);
+                let read = parts.disk.load(block, &chunks);
                 let takes = cost::LOAD.of(read.as_ref().map_or(0, bytes_of));
                 self.begin(now + takes, Job::Tell(Input::Loaded(block, read)));
             }
-            Job::Prune(before) => host.disk.prune(before),
-            Job::MakeNoise(sent) => self.make_noise(now, sent, host.stage),
-            Job::Tell(input) => self.tell(now, input),
-            Job::HandOver(root, answer) => host.client.received(now, root, answer),
+            Job::Prune(before) => parts.disk.prune(before),
+            Job::MakeNoise(sent) => self.make_noise(now, sent, parts.stage),
+            Job::Tell(input) => return Some(input),
+            Job::HandOver(root, answer) => parts.client.received(now, root, answer),
             Job::GiveUpPublishing(slot, reason) => {
                 if let Some(block) = self.publishing.remove(&slot) {
                     let error = Some(reason.into());
-                    host.client.record(now, history::Event::PubDone { block, error });
+                    parts.client.record(now, history::Event::PubDone { block, error });
                 }
             }
         }
+        None
     }
 
     /// Attacks the transport, if that is how this validator lies, with a quarter of its uplink.
@@ -379,12 +291,117 @@ impl Process {
     }
 }
 
-fn bytes_of(pieces: &Pieces) -> usize {
-    pieces.chunks.iter().map(|chunk| chunk.bytes().len()).sum()
+/// A process at one instant, with its machine.
+pub(super) struct Running<'a> {
+    pub process: &'a mut Process,
+    pub parts: Parts<'a>,
+    pub now: Duration,
 }
 
-/// How many bytes of an input must be hashed.
-fn piece_bytes(input: &Input) -> usize {
-    let Input::Packet(_, packet) = input else { return 0 };
-    packet.piece.as_ref().map_or(0, |piece| piece.bytes.len())
+impl Running<'_> {
+    /// One turn of the network loop.
+    pub fn turn(&mut self) {
+        let now = self.now;
+        let stage = self.parts.stage;
+        let slot = stage.slot_at(self.process.me, now);
+        let was = self.process.slot;
+        if slot > was || (slot < was && stage.plan.node.slots == Slots::Clock) {
+            self.process.slot = slot;
+            turn::handle(self, Input::Slot(slot));
+        }
+        while let Some(job) = self.process.jobs.first_entry().filter(|job| job.key().0 <= now) {
+            let job = job.remove();
+            if let Some(input) = self.process.finish(now, job, &mut self.parts) {
+                turn::handle(self, input);
+            }
+        }
+        let timeout = stage.plan.get_timeout();
+        let until = self.process.clock.read(now + timeout);
+        for root in self.parts.client.ask(now, timeout) {
+            turn::handle(self, Input::Fetch(root, until));
+        }
+        turn::exchange(self);
+
+        let process = &mut *self.process;
+        process.network_free = now + cost::CHECK.of(std::mem::take(&mut process.checked_bytes));
+        process.turns += 1;
+        if process.turns.is_multiple_of(if stage.is_exact { CHECK_TURNS } else { 16 * CHECK_TURNS })
+        {
+            process.engine.swarm().check_invariants();
+        }
+    }
+
+    /// Says goodbye to every peer.
+    pub fn stop(&mut self) {
+        self.process.transport.close_all();
+        self.flush();
+        while let Some(overhead) = self.poll_overhead() {
+            self.process.tell(self.now, overhead);
+        }
+    }
+
+    /// Hands an encoded block to the engine, if it agrees to publish it.
+    pub fn publish(&mut self, slot: Slot, encoded: Arc<Encoded>) -> anyhow::Result<()> {
+        let commitment = encoded.commitment();
+        turn::may_publish(self, slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
+        self.parts.disk.guard(slot, commitment.root())?;
+        turn::handle(self, Input::Publish(slot, encoded));
+        Ok(())
+    }
+}
+
+impl Host for Running<'_> {
+    fn engine(&mut self) -> (&mut dyn Engine, Time) {
+        (&mut *self.process.engine, self.process.clock.read(self.now))
+    }
+
+    /// Virtual time stands still during a turn.
+    fn read_clock(&mut self) {}
+
+    fn limit_handshakes(&mut self, affordable: Option<usize>) {
+        self.process.transport.affordable_handshakes = affordable;
+    }
+
+    /// Datagrams are taken from the socket only as their inputs are needed, which saves copying them.
+    fn receive(&mut self) -> bool {
+        self.process.transport.run_timers(self.now);
+        false
+    }
+
+    fn poll_input(&mut self) -> Option<Input> {
+        let transport = &mut self.process.transport;
+        while transport.inputs.is_empty() {
+            let flight = self.parts.wire.receive(self.now)?;
+            transport.receive(self.now, flight.from.into(), flight.frame);
+        }
+        let input = transport.inputs.pop_front();
+        if let Some(Input::Packet(_, Packet { piece: Some(piece), .. })) = &input {
+            self.process.checked_bytes += piece.bytes.len();
+        }
+        input
+    }
+
+    fn send(&mut self, peer: PeerId, packet: Packet) {
+        self.process.transport.send(peer, packet);
+    }
+
+    fn flush(&mut self) {
+        for datagram in self.process.transport.outgoing.drain(..) {
+            self.parts.wire.send(self.parts.stage, self.now, datagram, self.parts.post);
+        }
+    }
+
+    fn poll_overhead(&mut self) -> Option<Input> {
+        let (peer, wire_bytes) = self.process.transport.overhead_bytes.pop_first()?;
+        Some(Input::Overhead { peer, wire_bytes })
+    }
+
+    fn obey(&mut self, output: Output) -> Option<Input> {
+        self.process.obey(self.now, output, &mut self.parts);
+        None
+    }
+}
+
+fn bytes_of(pieces: &Pieces) -> usize {
+    pieces.chunks.iter().map(|chunk| chunk.bytes().len()).sum()
 }

@@ -5,10 +5,12 @@ use std::fmt;
 use std::time::Duration;
 
 use swell_protocol::wire::{Message, Packet};
-use swell_protocol::{Event, Input, Output, PeerId};
+use swell_protocol::{Engine, Event, Input, Output, PeerId, Swarm, Time};
 use tracing_subscriber::filter::dynamic_filter_fn;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::prelude::*;
+
+use super::clock::Clock;
 
 thread_local! {
     /// The virtual time, while this thread is inside the traced validator's engine.
@@ -24,15 +26,53 @@ pub(super) fn print_decisions() {
     tracing_subscriber::registry().with(lines.with_filter(is_traced)).init();
 }
 
-/// Makes a call into an engine, whose events are printed if it `is_traced`.
-pub(super) fn decisions<T>(now: Duration, is_traced: bool, call: impl FnOnce() -> T) -> T {
-    TRACED_AT.set(is_traced.then_some(now));
+/// Prints all that passes between this engine and its process, whose clock this is.
+pub(super) fn wrap(inner: Box<dyn Engine>, clock: Clock) -> Box<dyn Engine> {
+    Box::new(Traced { inner, clock, now: Duration::ZERO })
+}
+
+struct Traced {
+    inner: Box<dyn Engine>,
+    clock: Clock,
+    /// The true time of the last call.
+    now: Duration,
+}
+
+impl Engine for Traced {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.now = self.clock.when(now);
+        self::input(self.now, &input);
+        decisions(self.now, || self.inner.handle(now, input));
+    }
+
+    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        self.now = self.clock.when(now);
+        let next = decisions(self.now, || self.inner.poll_transmit(now));
+        next.inspect(|(peer, sent)| packet(self.now, "to", *peer, sent))
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.inner.poll_output().inspect(|next| output(self.now, next))
+    }
+
+    fn deadline(&self) -> Time {
+        self.inner.deadline()
+    }
+
+    fn swarm(&self) -> &Swarm {
+        self.inner.swarm()
+    }
+}
+
+/// Makes a call into the engine, and prints the events that it raises.
+fn decisions<T>(now: Duration, call: impl FnOnce() -> T) -> T {
+    TRACED_AT.set(Some(now));
     let result = call();
     TRACED_AT.set(None);
     result
 }
 
-pub(super) fn input(now: Duration, input: &Input) {
+fn input(now: Duration, input: &Input) {
     match input {
         Input::Packet(peer, packet) => self::packet(now, "from", *peer, packet),
         Input::Overhead { .. } => {}
@@ -43,7 +83,7 @@ pub(super) fn input(now: Duration, input: &Input) {
     }
 }
 
-pub(super) fn output(now: Duration, output: &Output) {
+fn output(now: Duration, output: &Output) {
     let text = match output {
         Output::Rebuild(block, ..) => format!("Rebuild({block:?})"),
         Output::Save(header, kept) => format!("Save({:?}, {})", header.id(), kept.indexes().len()),
@@ -59,7 +99,7 @@ pub(super) fn output(now: Duration, output: &Output) {
 }
 
 /// Acknowledgements and probes are left out.
-pub(super) fn packet(now: Duration, way: &str, PeerId(peer): PeerId, packet: &Packet) {
+fn packet(now: Duration, way: &str, PeerId(peer): PeerId, packet: &Packet) {
     for (_, message) in &packet.messages {
         let text = match message {
             Message::Announce(alias, header) => format!("Announce({alias}, {:?})", header.id()),

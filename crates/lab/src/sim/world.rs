@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::{Encoded, Root};
-use swell_protocol::{BlockId, Input, PublishError, Purpose, RETAINED_SLOTS};
+use swell_node::turn;
+use swell_protocol::{BlockId, PublishError, Purpose, RETAINED_SLOTS};
 
 use super::machine::{Machine, Totals};
 use super::ticker::Ticker;
@@ -173,15 +174,19 @@ impl World {
         let encoded = swell_codec::encode(planned.extra_bytes(other_bytes).into());
         let encoded = Arc::new(encoded.expect("a plan's blocks are not too large"));
         let machine = &mut self.machines[validator];
-        let accepted = machine.publish(&self.stage, now, planned.slot, encoded).is_ok();
+        let node = machine.call(&self.stage, now, self.ticker.post());
+        let accepted = node.and_then(|mut node| node.publish(planned.slot, encoded)).is_ok();
         machine.client.record(now, Event::ExtraPublish { block, other_bytes, accepted });
     }
 
     fn begin(&mut self, now: Duration, index: usize) {
         let block = self.stage.plan.blocks[index].clone();
         self.machines[block.proposer].client.record(now, Event::PubStart { block: index });
-        if let Some(process) = &mut self.machines[block.proposer].process {
-            process.tell(now, Input::Publishing { block_bytes: block.size_bytes as u64 });
+        if let Ok(mut node) =
+            self.machines[block.proposer].call(&self.stage, now, self.ticker.post())
+        {
+            // A refusal is recorded when the node is asked again, with the encoded block.
+            turn::may_publish(&mut node, block.slot, block.size_bytes as u64, None).ok();
         }
         let read =
             |machine: &Machine| Reading { traffic: machine.wire.traffic, totals: machine.totals() };
@@ -201,10 +206,12 @@ impl World {
         let plan = self.stage.plan.clone();
         let planned = &plan.blocks[block];
         let proposer = &mut self.machines[planned.proposer];
-        let published = proposer.publish(&self.stage, now, planned.slot, variants[0].0.clone());
-        if let Err(error) =
-            published.map(|node| node.await_dispersal(now, planned.slot, block, &self.stage))
-        {
+        let published = proposer.call(&self.stage, now, self.ticker.post()).and_then(|mut node| {
+            node.publish(planned.slot, variants[0].0.clone())?;
+            node.process.await_dispersal(now, planned.slot, block, &self.stage);
+            Ok(())
+        });
+        if let Err(error) = published {
             if error.downcast_ref() == Some(&PublishError::CatchingUp) {
                 return self.schedule(now + PUBLISH_RETRY, Task::Publish(block, variants));
             }

@@ -16,11 +16,15 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use swell_codec::{Encoded, Root};
-use swell_protocol::{Answer, BlockId, Engine, Event, Input, Output, PublishError, Slot, Swarm};
+use swell_protocol::wire::Packet;
+use swell_protocol::{
+    Answer, BlockId, Engine, Event, Input, Output, PeerId, PublishError, Slot, Swarm, Time,
+};
 use tokio::sync::oneshot;
 
 use crate::clock::{Now, Timetable};
 use crate::transport::Transport;
+use crate::turn::{self, Host};
 use crate::{Clock, Error, Publication, ValidatorSet};
 pub use addresses::AddressBook;
 use clients::MAX_WAITING;
@@ -28,9 +32,6 @@ pub use clients::{Clients, FETCH_LEASE, Holding};
 use inbox::Inbox;
 pub use prepare::Preparation;
 pub use workers::{QueueDrops, Workers};
-
-/// The protocol must be polled after so many packets, or its acknowledgements fall behind.
-const MAX_BATCH_PACKETS: usize = 128;
 
 /// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come
 /// before its timers judge a peer.
@@ -95,92 +96,14 @@ impl Driver {
             errand(self);
             errands += 1;
         }
-        self.transport.limit_handshakes(self.engine.swarm().affordable_handshakes());
-        let more = (0..READS_PER_TURN).all(|_| self.transport.receive(self.now));
-        loop {
-            self.take_inputs();
-            self.transmit();
-            match self.transport.poll_input() {
-                Some(input) => self.handle(input),
-                None => break,
-            }
-        }
+        let more = turn::exchange(self);
         self.transport.socket().flush(self.now.real);
         more || errands == inbox::CAPACITY
     }
 
-    fn take_inputs(&mut self) {
-        let mut batch = 0;
-        while let Some(input) = self.transport.poll_input() {
-            self.handle(input);
-            batch += 1;
-            if batch % MAX_BATCH_PACKETS == 0 {
-                self.transmit();
-            }
-        }
-    }
-
-    fn transmit(&mut self) {
-        self.now = self.clock.now();
-        while let Some((peer, packet)) = self.engine.poll_transmit(self.now.time) {
-            self.transport.send(self.now, peer, &packet);
-        }
-        self.take_outputs();
-        self.transport.limit_handshakes(self.engine.swarm().affordable_handshakes());
-        self.transport.flush(self.now);
-        while let Some(overhead) = self.transport.poll_overhead() {
-            self.engine.handle(self.now.time, overhead);
-        }
-    }
-
     /// Tells the protocol something, and does what it asks in return.
     pub fn handle(&mut self, input: Input) {
-        self.engine.handle(self.now.time, input);
-        self.take_outputs();
-    }
-
-    fn take_outputs(&mut self) {
-        while let Some(output) = self.engine.poll_output() {
-            let mut refusal = None;
-            match output {
-                Output::Dial(peer) => {
-                    let slot = self.engine.swarm().slot();
-                    self.addresses.dial(slot, peer, &mut self.transport);
-                }
-                Output::Close(peer) => self.transport.close(self.now, peer),
-                Output::Rebuild(block, commitment, pieces) => {
-                    self.workers.rebuild(block, commitment, pieces);
-                }
-                Output::Save(header, chunks) => refusal = self.workers.save(header, chunks),
-                Output::Load(block, chunks) => refusal = self.workers.load(block, chunks),
-                Output::Expire(before) => {
-                    self.workers.store().expire(before);
-                    if self.addresses.expire(before) {
-                        self.addresses.brief(&mut self.transport);
-                    }
-                }
-                Output::Prune(before) => {
-                    self.workers.prune(before);
-                    self.addresses.prune(before);
-                }
-                Output::Remember(rates) => self.workers.remember(rates),
-                Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
-                Output::Event(Event::Banned(peer, offence)) => {
-                    let validator = self.addresses.epochs().iter().find_map(|e| e.validator(peer));
-                    let key = validator.map(|validator| validator.key.to_string());
-                    tracing::warn!(key, ?offence, "a validator is banned for a time");
-                }
-                Output::Event(event) => {
-                    if let Event::Announced(header, _) = &event {
-                        self.expect(header);
-                    }
-                    self.clients.tell(self.engine.swarm().slot(), event);
-                }
-            }
-            if let Some(input) = refusal {
-                self.engine.handle(self.now.time, input);
-            }
-        }
+        turn::handle(self, input);
     }
 
     /// Tells the protocol of the damage that any reader of the disk has come across.
@@ -243,6 +166,79 @@ impl Driver {
     }
 }
 
+impl Host for Driver {
+    fn engine(&mut self) -> (&mut dyn Engine, Time) {
+        (&mut *self.engine, self.now.time)
+    }
+
+    fn read_clock(&mut self) {
+        self.now = self.clock.now();
+    }
+
+    fn limit_handshakes(&mut self, affordable: Option<usize>) {
+        self.transport.limit_handshakes(affordable);
+    }
+
+    fn receive(&mut self) -> bool {
+        (0..READS_PER_TURN).all(|_| self.transport.receive(self.now))
+    }
+
+    fn poll_input(&mut self) -> Option<Input> {
+        self.transport.poll_input()
+    }
+
+    fn send(&mut self, peer: PeerId, packet: Packet) {
+        self.transport.send(self.now, peer, &packet);
+    }
+
+    fn flush(&mut self) {
+        self.transport.flush(self.now);
+    }
+
+    fn poll_overhead(&mut self) -> Option<Input> {
+        self.transport.poll_overhead()
+    }
+
+    fn obey(&mut self, output: Output) -> Option<Input> {
+        match output {
+            Output::Dial(peer) => {
+                let slot = self.engine.swarm().slot();
+                self.addresses.dial(slot, peer, &mut self.transport);
+            }
+            Output::Close(peer) => self.transport.close(self.now, peer),
+            Output::Rebuild(block, commitment, pieces) => {
+                self.workers.rebuild(block, commitment, pieces);
+            }
+            Output::Save(header, chunks) => return self.workers.save(header, chunks),
+            Output::Load(block, chunks) => return self.workers.load(block, chunks),
+            Output::Expire(before) => {
+                self.workers.store().expire(before);
+                if self.addresses.expire(before) {
+                    self.addresses.brief(&mut self.transport);
+                }
+            }
+            Output::Prune(before) => {
+                self.workers.prune(before);
+                self.addresses.prune(before);
+            }
+            Output::Remember(rates) => self.workers.remember(rates),
+            Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
+            Output::Event(Event::Banned(peer, offence)) => {
+                let validator = self.addresses.epochs().iter().find_map(|e| e.validator(peer));
+                let key = validator.map(|validator| validator.key.to_string());
+                tracing::warn!(key, ?offence, "a validator is banned for a time");
+            }
+            Output::Event(event) => {
+                if let Event::Announced(header, _) = &event {
+                    self.expect(header);
+                }
+                self.clients.tell(self.engine.swarm().slot(), event);
+            }
+        }
+        None
+    }
+}
+
 /// What the handle asks for.
 impl Driver {
     pub fn swarm(&self) -> &Swarm {
@@ -273,11 +269,7 @@ impl Driver {
     ) -> Result<(), PublishError> {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
-        let answer = self.swarm().may_publish(slot, bytes, root);
-        if let Ok(()) | Err(PublishError::CatchingUp) = answer {
-            self.handle(Input::Publishing { block_bytes: bytes });
-        }
-        answer
+        turn::may_publish(self, slot, bytes, root)
     }
 
     pub fn publish(&mut self, slot: Slot, encoded: Arc<Encoded>) -> Result<Publication, Error> {

@@ -1,0 +1,115 @@
+//! The order in which a node tells its engine things and does what the engine asks.
+//!
+//! Nothing here does I/O or reads a clock. The network thread runs it over QUIC, threads and a disk,
+//! and the simulator runs the same code over its stand-ins for those.
+
+use swell_codec::Root;
+use swell_protocol::wire::Packet;
+use swell_protocol::{Engine, Input, Output, PeerId, PublishError, Slot, Time};
+
+/// The engine must be polled after so many inputs, or its acknowledgements fall behind.
+const MAX_BATCH_INPUTS: usize = 128;
+
+/// An engine, and all that surrounds it.
+pub trait Host {
+    /// The engine, and the time to give it.
+    fn engine(&mut self) -> (&mut dyn Engine, Time);
+
+    /// Brings that time up to date.
+    fn read_clock(&mut self);
+
+    /// Lets the transport have only so many handshakes under way, if there is a limit.
+    fn limit_handshakes(&mut self, affordable: Option<usize>);
+
+    /// Has the transport read its socket, and says whether it left anything there.
+    fn receive(&mut self) -> bool;
+
+    /// The next thing that the transport has received or noticed.
+    fn poll_input(&mut self) -> Option<Input>;
+
+    /// Gives the transport a packet.
+    fn send(&mut self, peer: PeerId, packet: Packet);
+
+    /// Has the transport send all that it has.
+    fn flush(&mut self);
+
+    /// The next [`Input::Overhead`] for what the transport has sent by itself.
+    fn poll_overhead(&mut self) -> Option<Input>;
+
+    /// Does, or starts, what the engine asks. If that cannot even be started, it gives the answer.
+    fn obey(&mut self, output: Output) -> Option<Input>;
+}
+
+/// Tells the engine something, and does what it asks in return.
+pub fn handle(host: &mut impl Host, input: Input) {
+    tell(host, input);
+    take_outputs(host);
+}
+
+/// Takes in what has arrived and sends what is ready. Says whether more is waiting in the socket.
+pub fn exchange(host: &mut impl Host) -> bool {
+    limit_handshakes(host);
+    let more = host.receive();
+    let mut batch = 0;
+    loop {
+        while let Some(input) = host.poll_input() {
+            handle(host, input);
+            batch += 1;
+            if batch % MAX_BATCH_INPUTS == 0 {
+                transmit(host);
+            }
+        }
+        transmit(host);
+        // Sending can end a connection, which the engine must hear of before it sleeps.
+        let Some(input) = host.poll_input() else { return more };
+        handle(host, input);
+    }
+}
+
+/// Asks whether a block may be published. The cap on the upload counts from the first time that the
+/// answer is yes, or that it soon may be.
+pub fn may_publish(
+    host: &mut impl Host,
+    slot: Slot,
+    block_bytes: u64,
+    root: Option<Root>,
+) -> Result<(), PublishError> {
+    let answer = host.engine().0.swarm().may_publish(slot, block_bytes, root);
+    if let Ok(()) | Err(PublishError::CatchingUp) = answer {
+        handle(host, Input::Publishing { block_bytes });
+    }
+    answer
+}
+
+fn transmit(host: &mut impl Host) {
+    host.read_clock();
+    while let (engine, now) = host.engine()
+        && let Some((peer, packet)) = engine.poll_transmit(now)
+    {
+        host.send(peer, packet);
+    }
+    take_outputs(host);
+    limit_handshakes(host);
+    host.flush();
+    while let Some(overhead) = host.poll_overhead() {
+        tell(host, overhead);
+    }
+}
+
+fn take_outputs(host: &mut impl Host) {
+    while let Some(output) = host.engine().0.poll_output() {
+        if let Some(refusal) = host.obey(output) {
+            tell(host, refusal);
+        }
+    }
+}
+
+fn limit_handshakes(host: &mut impl Host) {
+    let affordable = host.engine().0.swarm().affordable_handshakes();
+    host.limit_handshakes(affordable);
+}
+
+fn tell(host: &mut impl Host, input: Input) {
+    let (engine, now) = host.engine();
+    engine.handle(now, input);
+}
