@@ -82,6 +82,25 @@ fn sharing_rebuilds_and_sketching_the_store_leave_the_history_as_it_was() {
 }
 
 #[test]
+fn a_large_run_catches_the_same_corrupt_pieces_as_an_exact_one() {
+    for (lie, expected) in [("corrupt-chunk", "bad_chunk"), ("corrupt-proof", "bad_proof")] {
+        let liars = format!("[[adversaries]]\nwho = {{ count = 4 }}\ndo = ['{lie}']");
+        let plan = plan(20, &format!("[blocks]\ncount = 1\nsize_mb = 0.3\n{liars}"));
+        let bans = |is_exact| {
+            let mut records = Simulation::new(plan.clone()).exact(is_exact).run().records;
+            records.retain(|record| match &record.event {
+                Event::Banned { offence, .. } => offence == expected,
+                _ => false,
+            });
+            records
+        };
+        let shared = bans(false);
+        assert!(!shared.is_empty(), "nobody was banned for {expected}");
+        assert!(shared == bans(true));
+    }
+}
+
+#[test]
 fn no_block_arrives_faster_than_its_links_allow() {
     let outcome = run(plan(12, "[blocks]\ncount = 1\nsize_mb = 1")).holds(&["P2a"]);
     let plan = &outcome.history.run.plan;
