@@ -3,8 +3,6 @@
 //! The node is validator 0. Every hundredth slot is its own, and [`PROPOSER`] has all the others.
 //! Nothing is routed: a test calls one part, and looks at the [`Effects`].
 
-#![allow(dead_code)]
-
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +16,7 @@ use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::holders::Holders;
 use crate::links::Links;
-use crate::membership::Membership;
+use crate::membership::{Membership, Turn};
 use crate::overlay::Overlays;
 use crate::peers::Peers;
 use crate::scores::Scores;
@@ -100,9 +98,9 @@ pub struct Sample {
 impl Sample {
     /// A block of `k` full chunks from the slot's proposer. It has 64 groups up to k = 1,024.
     pub fn new(slot: Slot, k: usize) -> Self {
-        let bytes = (0..k * swell_codec::PACKET_CHUNK_BYTES / 8)
-            .flat_map(|word| (word as u64 ^ slot << 32).to_le_bytes());
-        Self::of(slot, swell_codec::encode(bytes.collect::<Vec<_>>().into()).unwrap())
+        let mut bytes = vec![0; k * swell_codec::PACKET_CHUNK_BYTES];
+blake3::Hasher::new().update(&slot.to_be_bytes()).finalize_xof().fill(&mut bytes);
+Self::of(slot, swell_codec::encode(bytes.into()).unwrap())
     }
 
     /// A block whose parity does not match its bytes.
@@ -304,6 +302,26 @@ impl World {
     pub fn grant(&mut self, peer: PeerId, grant_kb_per_s: u32) {
         let ack = Ack { newest: u16::MAX, grant_kb_per_s, ..Ack::default() };
         self.peers.links.on_ack(&mut self.cx, peer, &ack);
+    }
+
+    /// One round of the overlay, in which every member that is asked for its lane agrees.
+    pub fn subscribe(&mut self) {
+        self.overlays.tend(&mut self.cx, true, |_| Turn::Far, &self.peers);
+        for (peer, message) in self.sent() {
+            if let Message::Subscribe { epoch, .. } = message {
+                self.overlays.on_subscribed(&mut self.cx, peer, epoch, true, &self.peers);
+            }
+        }
+        self.effects();
+    }
+
+    pub fn provider(&self, lane: usize) -> PeerId {
+        self.overlays.of(&self.epoch).provider(lane).unwrap()
+    }
+
+    pub fn add_subscriber(&mut self, peer: PeerId) {
+        self.overlays.on_subscribe(&mut self.cx, peer, 0, u16::MAX, &self.peers);
+        self.effects();
     }
 
     /// Counts a failure against a peer, so that it is avoided for a minute.

@@ -420,3 +420,6 @@ fn push_once(peers: &mut Vec<PeerId>, peer: PeerId) {
         peers.push(peer);
     }
 }
+
+#[cfg(test)]
+mod tests;

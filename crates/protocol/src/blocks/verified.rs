@@ -233,3 +233,6 @@ impl Verified {
         );
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -118,3 +118,6 @@ impl Waiting {
         assert_eq!(self.bytes, self.peer_bytes.values().sum::<usize>());
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -345,3 +345,6 @@ impl Lane {
         self.source == Some(peer) || self.left.iter().any(|&(old, _)| old == peer)
     }
 }
+
+#[cfg(test)]
+mod tests;

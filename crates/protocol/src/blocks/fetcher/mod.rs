@@ -359,3 +359,6 @@ fn peer_is_proposer(peer: PeerId, header: &Header, env: &Env) -> bool {
     let members = &env.peers.members;
     members.live_slots().contains(&header.slot) && members.key_of(peer) == Some(header.proposer)
 }
+
+#[cfg(test)]
+mod tests;

@@ -201,3 +201,6 @@ impl Entries {
         );
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -490,3 +490,6 @@ impl Lane {
         self.queue.is_empty() && self.lost.is_empty()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,226 @@
+use super::*;
+use crate::fixture::*;
+use crate::wire::PieceId::{Chunk, Proof};
+
+const A: PeerId = PeerId(2);
+const B: PeerId = PeerId(3);
+
+/// The feeds of a block with k = 32, all of which is held.
+struct Rig {
+    world: World,
+    block: Sample,
+    held: Verified,
+    feeds: Feeds,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let block = Sample::new(SLOT, 32);
+        let mut held = Verified::new(block.header.commitment);
+        held.complete(block.encoded.clone());
+        Self { world: World::linked(6), block, held, feeds: Feeds::new(Tuning::default()) }
+    }
+
+    fn empty() -> Self {
+        let rig = Self::new();
+        Self { held: Verified::new(rig.block.header.commitment), ..rig }
+    }
+
+    fn add_to_lane(&mut self, chunks: std::ops::Range<u16>) {
+        chunks.for_each(|index| self.feeds.add_to_lane(Chunk(index)));
+    }
+
+    fn want(&mut self, peer: PeerId, proofs: IndexSet, chunks: IndexSet) -> bool {
+        self.feeds.want(self.world.now(), peer, self.block.layout(), &proofs, &chunks)
+    }
+
+    fn next(&mut self, rank: Rank) -> Option<Pick> {
+        let pick = self.feeds.next(self.world.now(), rank, &self.held, &self.world.peers.links);
+        self.feeds.check_invariants(&self.world.peers.links);
+        pick
+    }
+
+    fn picks(&mut self, rank: Rank) -> Vec<Pick> {
+        std::iter::from_fn(|| self.next(rank)).take(999).collect()
+    }
+
+    fn ids(&mut self, rank: Rank) -> Vec<PieceId> {
+        self.picks(rank).iter().map(|pick| pick.id).collect()
+    }
+}
+
+#[test]
+fn a_standing_feed_gets_each_piece_of_its_log_once_however_late_it_opens() {
+    let mut rig = Rig::new();
+    rig.add_to_lane(0..2);
+    assert!(!rig.feeds.has_seeds() && rig.feeds.deadline() == Time::NEVER);
+    assert!(rig.feeds.open(A, Hop::Relay, Rank::Subscriber) && rig.feeds.open(B, Hop::Copy, Rank::Mate));
+    assert!(!rig.feeds.open(A, Hop::Copy, Rank::Mate));
+    assert_eq!(rig.feeds.deadline(), Time::ZERO);
+    assert_eq!([rig.ids(Rank::Mate), rig.ids(Rank::Subscriber)], [vec![], vec![Chunk(0), Chunk(1)]]);
+    assert_eq!(rig.feeds.deadline(), Time::NEVER);
+
+    rig.add_to_lane(1..3);
+    rig.feeds.add_seed(Proof(9));
+    rig.feeds.add_seed(Proof(9));
+    let relayed = Pick { peer: A, id: Chunk(2), hop: Hop::Relay, purpose: Purpose::Relay };
+    let copied = Pick { peer: B, id: Proof(9), hop: Hop::Copy, purpose: Purpose::Copy };
+    assert_eq!([rig.picks(Rank::Subscriber), rig.picks(Rank::Mate)], [[relayed], [copied]]);
+    assert!(rig.feeds.has_seeds());
+}
+
+#[test]
+fn feeds_take_turns_in_bursts_which_are_shorter_where_uplink_is_scarce() {
+    let longest = Tuning::default().max_burst as usize;
+    for (scarcity, burst) in [(0.01, longest), (0.5, longest.min(4)), (1.0, 1)] {
+        let mut rig = Rig::new();
+        rig.feeds.set_scarcity(scarcity);
+        rig.add_to_lane(0..2 * burst as u16);
+        for peer in [A, B] {
+            rig.feeds.open(peer, Hop::Relay, Rank::Subscriber);
+        }
+        let order = pick!(rig.picks(Rank::Subscriber), pick => pick.peer);
+        assert_eq!(order, [A, B, A, B].map(|peer| vec![peer; burst]).concat());
+    }
+}
+
+#[test]
+fn what_was_lost_goes_first_then_what_was_asked_for_with_proofs_ahead_then_the_log() {
+    let mut rig = Rig::new();
+    rig.add_to_lane(0..1);
+    rig.feeds.open(A, Hop::Relay, Rank::Subscriber);
+    rig.want(A, set(9..10), set(5..6));
+    rig.feeds.on_lost(A, Chunk(7), Hop::Copy);
+    let picks = pick!(rig.picks(Rank::Subscriber), pick => (pick.id, pick.hop, pick.purpose));
+    let expected = [
+        (Chunk(7), Hop::Copy, Purpose::Resend),
+        (Proof(9), Hop::Relay, Purpose::Repair),
+        (Chunk(5), Hop::Relay, Purpose::Repair),
+        (Chunk(0), Hop::Relay, Purpose::Relay),
+    ];
+    assert_eq!(picks, expected);
+}
+
+#[test]
+fn a_piece_that_was_lost_before_its_block_left_memory_and_came_back_is_not_picked() {
+    let mut rig = Rig::empty();
+    rig.feeds.open(A, Hop::Relay, Rank::Subscriber);
+    rig.feeds.on_lost(A, Chunk(7), Hop::Relay);
+    assert_eq!(rig.ids(Rank::Subscriber), []);
+}
+
+#[test]
+fn an_asker_gets_what_it_wants_as_that_comes_to_be_held_and_again_if_it_is_lost() {
+    for (proofs, chunks, id) in [(set(5..6), set(0..0), Proof(5)), (set(0..0), set(5..6), Chunk(5))] {
+        let mut rig = Rig::empty();
+        rig.want(A, proofs, chunks);
+        assert_eq!(rig.ids(Rank::Asker), []);
+        assert_eq!((rig.feeds.is_asking(A), rig.feeds.is_asking(B)), (id == Chunk(5), false));
+        rig.held.add(&rig.block.pieces(&set(0..9)));
+        rig.feeds.on_new_pieces();
+        assert_eq!(rig.ids(Rank::Asker), [id]);
+        rig.feeds.on_new_pieces();
+        assert!(!rig.feeds.is_asking(A) && rig.feeds.deadline() == Time::NEVER);
+        rig.feeds.on_lost(A, id, Hop::Relay);
+        assert_eq!(rig.ids(Rank::Asker), [id]);
+    }
+}
+
+#[test]
+fn the_disk_is_read_a_little_ahead_of_each_asker_and_impossible_requests_are_dropped() {
+    let mut rig = Rig::empty();
+    rig.want(A, set(0..0), set(0..20));
+    rig.want(B, set(0..0), set(12..30));
+    assert_eq!(rig.feeds.next_wanted(&set(10..64), 3), set(10..15));
+    assert_eq!(rig.feeds.drop_impossible(&set(10..64)), [A]);
+    assert_eq!(rig.feeds.next_wanted(&set(0..64), 99), set(10..30));
+}
+
+#[test]
+fn a_peer_that_said_stop_gets_nothing_more_until_it_asks() {
+    let mut rig = Rig::new();
+    rig.add_to_lane(0..9);
+    rig.feeds.open(A, Hop::Relay, Rank::Asker);
+    rig.want(A, set(0..9), set(0..9));
+    rig.feeds.on_lost(A, Chunk(1), Hop::Relay);
+    rig.feeds.stop(A);
+    rig.feeds.on_lost(A, Chunk(2), Hop::Relay);
+    rig.feeds.stop(B);
+    assert!(!rig.feeds.open(B, Hop::Relay, Rank::Asker), "its stop came before the block did");
+    assert_eq!(rig.ids(Rank::Asker), []);
+    rig.want(A, set(0..0), set(4..5));
+    assert_eq!(rig.ids(Rank::Asker), [Chunk(4)]);
+}
+
+#[test]
+fn a_peer_is_sent_by_name_a_little_more_than_rebuilds_the_block_in_each_period() {
+    let mut rig = Rig::new();
+    for _ in 0..2 {
+        assert!(rig.want(A, set(0..64), set(0..64)));
+        assert_eq!(rig.picks(Rank::Asker).len(), 64 + 32 + 8);
+        rig.world.wait(QUOTA_PERIOD - NANO);
+        assert!(!rig.feeds.is_asking(A) && !rig.want(A, set(0..0), set(0..1)));
+        rig.world.wait(NANO);
+    }
+}
+
+#[test]
+fn a_feed_that_takes_too_much_beyond_its_own_log_is_served_last() {
+    for (hop, rank, log) in [(Hop::Copy, Rank::Mate, 4), (Hop::Relay, Rank::Subscriber, 20)] {
+        let mut rig = Rig::new();
+        (0..4).for_each(|index| rig.feeds.add_seed(Chunk(index)));
+        rig.add_to_lane(0..20);
+        rig.feeds.open(A, hop, rank);
+        assert_eq!(rig.picks(rank).len(), log);
+        (0..200).for_each(|_| rig.feeds.on_lost(A, Chunk(0), hop));
+        let allowed = (log as f64 * Tuning::default().max_extras) as usize + FREE_EXTRAS + 1;
+        assert_eq!([rank, Rank::Asker].map(|r| rig.picks(r).len()), [allowed, 200 - allowed]);
+    }
+}
+
+#[test]
+fn only_so_many_new_askers_are_ranked_with_the_subscribers() {
+    let mut rig = Rig::new();
+    rig.feeds.stop(PeerId(1));
+    for peer in (1..6).map(PeerId) {
+        rig.feeds.promote(peer, 2);
+        rig.want(peer, set(0..0), set(0..1));
+    }
+    assert_eq!(pick!(rig.picks(Rank::Subscriber), pick => pick.peer), [A, B]);
+}
+
+#[test]
+fn a_feed_sleeps_while_its_grant_is_used_up_or_its_link_is_silent_and_holds_up_nobody() {
+    let mut rig = Rig::new();
+    rig.world.silence(B);
+    rig.world.grant(A, 0);
+    let World { cx, peers, .. } = &mut rig.world;
+    peers.links.carry(cx.now, &peers.capacity, A, rig.block.piece(Chunk(0), Hop::Relay));
+    let ready_at = peers.links.get(A).unwrap().ready_at().unwrap();
+    for peer in [B, A, PeerId(4)] {
+        rig.want(peer, set(0..0), set(0..1));
+    }
+    assert_eq!(pick!(rig.picks(Rank::Asker), pick => pick.peer), [PeerId(4)]);
+    let looks_again_at = rig.world.now() + SILENT_SLEEP;
+    assert_eq!(rig.feeds.deadline(), ready_at + millis(Tuning::default().batching_ms));
+    rig.world.cx.now = rig.feeds.deadline();
+    assert_eq!(pick!(rig.picks(Rank::Asker), pick => pick.peer), [A]);
+    assert_eq!(rig.feeds.deadline(), looks_again_at);
+    rig.feeds.on_link_down(B);
+    assert_eq!(rig.feeds.deadline(), Time::NEVER);
+}
+
+#[test]
+fn a_feed_goes_with_its_link_and_all_logs_go_with_their_pieces() {
+    let mut rig = Rig::new();
+    rig.add_to_lane(0..1);
+    for peer in [A, B] {
+        rig.feeds.open(peer, Hop::Relay, Rank::Subscriber);
+    }
+    rig.feeds.on_link_down(A);
+    assert_eq!(pick!(rig.picks(Rank::Subscriber), pick => pick.peer), [B]);
+    assert!(rig.feeds.open(A, Hop::Relay, Rank::Subscriber));
+    rig.feeds.on_lost(B, Chunk(0), Hop::Relay);
+    rig.feeds.end_standing();
+    assert_eq!(rig.ids(Rank::Subscriber), []);
+}

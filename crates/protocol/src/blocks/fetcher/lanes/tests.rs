@@ -1,0 +1,331 @@
+use super::*;
+use crate::fixture::*;
+
+const TICK: Duration = ms(25);
+/// The chunks that a healthy lane brings in a tick. Each of the four lanes has 512.
+const FULL: usize = 8;
+
+struct Rig {
+    world: World,
+    block: Sample,
+    held: Verified,
+    monitor: LaneMonitor,
+    /// The chunks that each lane has yet to bring.
+    coming: Vec<VecDeque<u32>>,
+    /// The lane under test, its provider, and its other members.
+    lane: usize,
+    source: PeerId,
+    others: Vec<PeerId>,
+    is_source_heard: bool,
+}
+
+/// With no grace, a lane is compared with where the others are now.
+fn strict() -> Tuning {
+    Tuning { grace_ms: 0.0, scarce_grace_ms: 0.0, ..Tuning::default() }
+}
+
+fn graced(grace_ms: f64) -> Tuning {
+    Tuning { grace_ms, ..strict() }
+}
+
+fn queried(effects: &Effects) -> Vec<PeerId> {
+    sorted(pick!(effects.sent(), (peer, Message::Query(_)) => *peer))
+}
+
+impl Rig {
+    fn new(tuning: Tuning) -> Self {
+        let mut world = World::new(16);
+        world.link((2..16).map(PeerId));
+        world.subscribe();
+        world.link([PROPOSER]);
+        world.wait(NANO);
+        let block = Sample::new(SLOT, 1024);
+        let lane = world.far_lane();
+        let source = world.provider(lane);
+        let chunks = |lane| world.epoch.lanes().chunks(lane, block.layout()).iter().collect();
+        let overlay = world.overlays.of(&world.epoch);
+        Self {
+            monitor: LaneMonitor::new(world.now(), &block.header, overlay, tuning),
+            held: Verified::new(block.header.commitment),
+            coming: (0..4).map(chunks).collect(),
+            others: sorted(world.members(lane).into_iter().filter(|&peer| peer != source)),
+            is_source_heard: true,
+            world,
+            block,
+            lane,
+            source,
+        }
+    }
+
+    /// Runs ticks in which each lane brings as many chunks as `rate` says.
+    fn run_with(&mut self, ticks: usize, rate: impl Fn(usize) -> usize) -> Effects {
+        for _ in 0..ticks {
+            self.world.wait(TICK);
+            for lane in 0..4 {
+                let chunks: IndexSet = self.coming[lane].drain(..rate(lane)).collect();
+                self.held.add(&self.block.pieces(&chunks));
+                chunks.iter().for_each(|_| self.monitor.on_chunk(lane));
+            }
+            for peer in self.world.peers.links.linked().to_vec() {
+                if peer != self.source || self.is_source_heard {
+                    self.world.grant(peer, 1000);
+                }
+            }
+            self.world.call(|cx, env| self.monitor.tick(cx, &self.held, env));
+        }
+        self.world.effects()
+    }
+
+    /// The lane under test brings `rate` in each tick, and all others are healthy.
+    fn run(&mut self, ticks: usize, rate: usize) -> Effects {
+        let tested = self.lane;
+        self.run_with(ticks, |lane| if lane == tested { rate } else { FULL })
+    }
+
+    fn trouble(&self) -> Option<Trouble> {
+        self.monitor.lanes[self.lane].trouble
+    }
+
+    /// A member says that it has so many of the lane's missing chunks.
+    fn offer(&mut self, peer: PeerId, ahead: usize) -> Effects {
+        let mut theirs: IndexSet = self.coming[self.lane].iter().copied().take(ahead).collect();
+        theirs.add_all(self.held.chunks());
+        self.world.call(|cx, env| self.monitor.on_holding(cx, peer, &theirs, &self.held, env));
+        self.world.effects()
+    }
+
+    /// How the members of the lane under test did.
+    fn finish(&mut self) -> Vec<(PeerId, Service)> {
+        self.world.call(|cx, env| self.monitor.finish(cx, env));
+        let mut services = self.world.effects().services();
+        services.retain(|&(peer, _)| self.world.lane_of(peer) == self.lane);
+        services
+    }
+}
+
+#[test]
+fn lanes_that_keep_pace_with_each_other_blame_nobody_however_slow_they_are() {
+    for rate in [0, 1, FULL] {
+        let mut rig = Rig::new(Tuning::default());
+        assert!(rig.run_with(50, |_| rate).is_empty());
+        assert_eq!(rig.finish().len(), usize::from(rate > 0));
+        assert_eq!(rig.monitor.sources().count(), 3);
+        assert!(rig.monitor.history.len() as u32 <= 1 + MEMORY.div_duration_f64(TICK) as u32);
+    }
+}
+
+#[test]
+fn a_lane_is_slow_or_withheld_by_its_share_of_what_the_others_brought() {
+    let tuning = strict();
+    for rate in 0..=FULL {
+        let mut rig = Rig::new(tuning);
+        let asked = queried(&rig.run(30, rate));
+        let expected = match rate as f64 / FULL as f64 {
+            share if share < tuning.withholding => Some(Trouble::Withheld),
+            share if share < tuning.lagging => Some(Trouble::Slow),
+            _ => None,
+        };
+        assert_eq!((rig.trouble(), asked.is_empty()), (expected, expected.is_none()));
+    }
+}
+
+#[test]
+fn a_difference_of_a_few_chunks_is_noise() {
+    let mut rig = Rig::new(Tuning { lagging: 0.5, ..strict() });
+    let tested = rig.lane;
+    let ticks = (1..20).find(|_| !rig.run_with(1, |lane| usize::from(lane != tested)).is_empty());
+    assert_eq!(ticks, Some(2 * NOISE as usize + 1));
+}
+
+#[test]
+fn a_lane_has_a_grace_which_is_longer_for_a_far_source_and_where_uplink_is_scarce() {
+    let noticed_after = |tuning, rtt| {
+        let mut rig = Rig::new(tuning);
+        rig.world.measure(rig.source, rtt);
+        TICK * (0..40).find(|_| !rig.run(1, 0).is_empty()).unwrap()
+    };
+    assert_eq!(noticed_after(graced(100.0), ms(0)), ms(100));
+    assert_eq!(noticed_after(graced(100.0), ms(200)), ms(200));
+    let world = World::new(16);
+    let scarcity = world.overlays.of(&world.epoch).contacts().cost().scarcity();
+    let scarce = Tuning { scarce_grace_ms: 40.0 / scarcity, ..graced(100.0) };
+    assert_eq!(noticed_after(scarce, ms(0)), ms(150));
+}
+
+#[test]
+fn a_source_that_begins_to_withhold_late_is_noticed_unless_its_lane_is_nearly_done() {
+    let most = (NEARLY_DONE * 512.0) as usize / FULL;
+    for (good_ticks, is_noticed) in [(most - 1, true), (most + 1, false)] {
+        let mut rig = Rig::new(strict());
+        assert!(rig.run(good_ticks, FULL).is_empty());
+        rig.run(64 - good_ticks, 0);
+        rig.run_with(16, |_| 0);
+        assert_eq!(rig.trouble().is_some(), is_noticed);
+    }
+}
+
+#[test]
+fn one_lane_that_flows_shows_up_all_others_but_one_that_is_merely_fast_does_not() {
+    for (slow, is_noticed) in [(0, true), (FULL / 3 + 1, false)] {
+        let mut rig = Rig::new(strict());
+        let mine = rig.world.lane_of(ME);
+        rig.run_with(20, |lane| if lane == mine { FULL } else { slow });
+        assert_eq!(rig.trouble().is_some(), is_noticed);
+    }
+}
+
+#[test]
+fn a_lagging_lanes_other_members_are_asked_ever_less_often() {
+    let mut rig = Rig::new(strict());
+    let asked_at = (0..60).filter(|_| {
+        let effects = rig.run(1, 0);
+        assert!(effects.is_empty() || queried(&effects) == rig.others);
+        assert_eq!(effects.signals.len(), effects.sent().len(), "it needs no more contacts");
+        !effects.is_empty()
+    });
+    let expected = [0, 1, 2, 3, 5, 7, 9].map(|gaps| QUERY_GAP * gaps);
+    let expected = expected.into_iter().filter(|&at| at < TICK * 60);
+    assert_eq!(sorted(asked_at.map(|tick| TICK * tick)), sorted(expected));
+}
+
+#[test]
+fn a_lane_moves_only_to_a_member_that_was_asked_and_is_further_on_than_the_path_explains() {
+    let mut rig = Rig::new(graced(100.0));
+    let member = rig.others[0];
+    assert!(rig.offer(member, 500).is_empty());
+    rig.run(12, 0);
+    let in_transit = 4 * FULL;
+    assert!(rig.offer(member, in_transit - 1).is_empty());
+    assert!(rig.offer(rig.source, 500).is_empty() && rig.offer(PeerId(99), 500).is_empty());
+    rig.monitor.lanes[rig.lane].queried.retain(|&peer| peer == member);
+    assert!(rig.offer(rig.others[1], 500).is_empty(), "a volunteer is most likely a liar");
+
+    let effects = rig.offer(member, in_transit);
+    let missing = rig.coming[rig.lane].iter().copied().collect();
+    let want = rig.held.want(rig.block.id(), missing);
+    assert_eq!(effects.sent(), [(rig.source, Message::Stop(rig.block.id())), (member, want)]);
+    let grant = Demand::Request(strict().catch_up_share / 4.0, rig.world.now() + CATCH_UP);
+    assert_eq!(pick!(effects.signals, Signal::Grant(peer, d) => (*peer, *d)), [(member, grant)]);
+    assert_eq!(rig.world.incidents(Incident::LaneMoved), 1);
+    assert!(rig.offer(member, 500).is_empty());
+    assert!(rig.run(20, FULL).is_empty(), "the new source is not blamed for the old one's lag");
+}
+
+#[test]
+fn a_lane_that_has_tried_every_contact_asks_for_more() {
+    let mut rig = Rig::new(strict());
+    for tried in 0..rig.others.len() {
+        assert_eq!(queried(&rig.run(1, 0)), rig.others[tried..]);
+        assert!(!rig.offer(rig.others[tried], 500).is_empty());
+    }
+    let signals = rig.run(1, 0).signals;
+    let counts = pick!(signals, Signal::NeedContacts { lane, count, .. } if *lane == rig.lane => *count);
+    assert_eq!(counts, [rig.others.len() + 2 + QUERIED_MEMBERS]);
+}
+
+#[test]
+fn a_source_is_blamed_only_if_it_answered_and_sent_almost_nothing_and_another_then_delivered() {
+    let outcome = |old_rate, is_source_heard, new_rate| {
+        let mut rig = Rig { is_source_heard, ..Rig::new(strict()) };
+        rig.run(20, old_rate);
+        assert!(!rig.offer(rig.others[0], 500).is_empty());
+        rig.run(10, new_rate);
+        pick!(rig.finish(), (peer, service) => (*peer == rig.source, *service))
+    };
+    let delivered = (false, Service::Delivered);
+    assert_eq!(outcome(0, true, FULL * 3 / 4), [delivered, (true, Service::Withheld)]);
+    assert_eq!(outcome(0, false, FULL), [delivered]);
+    assert_eq!(outcome(FULL / 2, true, FULL), [delivered]);
+    assert_eq!(outcome(1, true, FULL / 2), []);
+}
+
+#[test]
+fn a_source_is_probed_if_it_has_not_been_heard_in_this_block_or_has_gone_quiet_while_it_lags() {
+    let is_probed = |effects: Effects| effects.signals.iter().any(|s| matches!(s, Signal::Probe(_)));
+    let tuning = Tuning { probe_after_ms: 50.0, ..graced(100.0) };
+    let mut rig = Rig { is_source_heard: false, ..Rig::new(tuning) };
+    assert_eq!([1, 1].map(|ticks| is_probed(rig.run(ticks, FULL))), [false, true]);
+    for (rate, expected) in [(0, true), (FULL, false)] {
+        let mut rig = Rig::new(tuning);
+        assert!(!is_probed(rig.run(10, rate)));
+        rig.is_source_heard = false;
+        assert_eq!([4, 1].map(|ticks| is_probed(rig.run(ticks, rate))), [false, expected]);
+    }
+}
+
+#[test]
+fn a_source_that_misses_probes_is_given_up_and_sooner_if_it_was_never_heard() {
+    for (is_source_heard, probes) in [(false, 2), (true, 3)] {
+        let mut rig = Rig { is_source_heard, ..Rig::new(strict()) };
+        for (missed, trouble) in [(probes - 1, None), (probes, Some(Trouble::NoSource))] {
+            rig.world.miss_probes(rig.source, missed);
+            rig.run(1, FULL);
+            assert_eq!(rig.trouble(), trouble);
+        }
+    }
+}
+
+#[test]
+fn a_lane_without_a_source_takes_any_member_that_answers_and_looks_for_more_if_none_does() {
+    let mut rig = Rig::new(strict());
+    rig.world.peers.links.end_session(&mut rig.world.cx, rig.source);
+    let needs = |effects: Effects| pick!(effects.signals, Signal::NeedContacts { .. } => ()).len();
+    assert_eq!(needs(rig.run_with(1, |_| 0)), 0);
+    assert_eq!(needs(rig.run_with(QUERY_GAP.div_duration_f64(TICK).ceil() as usize, |_| 0)), 1);
+    assert!(!rig.offer(rig.others[0], 0).is_empty());
+}
+
+#[test]
+fn a_second_sender_of_a_lane_is_stopped_once_but_only_when_the_first_delivers() {
+    let mut rig = Rig::new(strict());
+    let second = rig.others[0];
+    let stopped = [second, rig.source, second, second, rig.source].map(|peer| {
+        rig.monitor.on_relayed(&mut rig.world.cx, peer, rig.lane);
+        rig.world.effects().stopped().len()
+    });
+    assert_eq!(stopped, [0, 0, 1, 0, 0]);
+    (100..200).for_each(|peer| rig.monitor.on_relayed(&mut rig.world.cx, PeerId(peer), rig.lane));
+    assert_eq!(rig.monitor.lanes[rig.lane].left.len(), MAX_SOURCES);
+}
+
+#[test]
+fn a_block_that_waited_behind_another_is_judged_afresh() {
+    let mut rig = Rig::new(strict());
+    rig.run(20, 0);
+    rig.monitor.reset();
+    assert!(rig.offer(rig.others[0], 500).is_empty() && rig.run(20, FULL).is_empty());
+}
+
+fn complaints(effects: &Effects) -> Vec<IndexSet> {
+    pick!(effects.sent(), (PROPOSER, Message::Holding(_, held)) => held.clone())
+}
+
+#[test]
+fn a_linked_proposer_is_told_a_few_times_if_this_nodes_own_lane_lags() {
+    for rate in [1, FULL / 2, FULL * 3 / 4] {
+        let mut rig = Rig::new(strict());
+        rig.lane = rig.world.lane_of(ME);
+        let lags = (rate as f64) < strict().lagging * FULL as f64;
+        let told_at = sorted((0..60).filter(|_| !complaints(&rig.run(1, rate)).is_empty()));
+        assert_eq!(told_at.len(), if lags { MAX_COMPLAINTS as usize } else { 0 });
+        assert!(told_at.windows(2).all(|pair| TICK * (pair[1] - pair[0]) == QUERY_GAP));
+    }
+    let mut rig = Rig::new(strict());
+    rig.lane = rig.world.lane_of(ME);
+    rig.world.peers.links.end_session(&mut rig.world.cx, PROPOSER);
+    assert_eq!(rig.run(20, 0).sent(), []);
+}
+
+#[test]
+fn the_proposer_is_told_if_this_nodes_own_lane_has_enough_holes() {
+    let tuning = Tuning { holes: 0.125, ..strict() };
+    for (before, holes, is_told) in [(0, 2, false), (0, 3, true), (6, 8, false), (6, 9, true)] {
+        let mut rig = Rig::new(tuning);
+        let mine = rig.world.lane_of(ME);
+        rig.run(before, FULL);
+        rig.coming[mine].drain(..holes);
+        let told = complaints(&rig.run(1, FULL));
+        let own = rig.world.epoch.lanes().chunks(mine, rig.block.layout());
+        assert_eq!(told, Vec::from_iter(is_told.then(|| own.shared_with(rig.held.chunks()))));
+    }
+}

@@ -1,0 +1,230 @@
+use super::*;
+use crate::fixture::*;
+
+const OLD: u64 = SLOT - 20;
+const K: u32 = 512;
+const A: PeerId = PeerId(2);
+const B: PeerId = PeerId(3);
+const C: PeerId = PeerId(4);
+
+struct Rig {
+    world: World,
+    block: Sample,
+    held: Verified,
+    fetcher: Fetcher,
+    /// In chunks: what each tick is given, and what the last one left.
+    window: usize,
+    window_left: usize,
+}
+
+fn wants(effects: &Effects) -> Vec<(PeerId, IndexSet)> {
+    pick!(effects.sent(), (peer, Message::Want { chunks, .. }) => (*peer, chunks.clone()))
+}
+
+fn sizes(effects: &Effects) -> Vec<(PeerId, u32)> {
+    pick!(wants(effects), (peer, chunks) => (*peer, chunks.len()))
+}
+
+fn seeks(effects: &Effects) -> Vec<Seek> {
+    pick!(effects.signals, Signal::Seek(_, seek) => *seek)
+}
+
+impl Rig {
+    fn new(slot: u64, goal: Goal, claims: &[(PeerId, IndexSet)]) -> Self {
+        let mut world = World::new(16);
+        world.link([PROPOSER, A, B, C]);
+        let block = Sample::new(slot, K as usize);
+        world.claim(&block.header, claims);
+        let fetcher = Fetcher::by_name(&mut world.cx, block.header, goal, Tuning::default());
+        let held = Verified::new(block.header.commitment);
+        Self { world, block, held, fetcher, window: 9999, window_left: 0 }
+    }
+
+    /// These peers claim every chunk.
+    fn from(holders: &[PeerId]) -> Self {
+        Self::new(OLD, Goal::Block, &pick!(holders, peer => (*peer, set(0..2 * K))))
+    }
+
+    fn tick(&mut self) -> Effects {
+        let mut bytes = self.window * 1408;
+        self.world.call(|cx, env| {
+            self.fetcher.tick(cx, &self.held, &mut bytes, env);
+            self.fetcher.check_invariants(env);
+        });
+        self.window_left = bytes / 1408;
+        self.world.effects()
+    }
+
+    fn receive(&mut self, peer: PeerId, chunks: impl IntoIterator<Item = u32>) {
+        self.held.add(&self.block.pieces(&chunks.into_iter().collect()));
+        self.fetcher.on_chunk(self.world.now(), peer, None);
+    }
+}
+
+#[test]
+fn only_the_deficit_is_asked_for_each_chunk_of_one_holder_nearest_first() {
+    let mut rig = Rig::from(&[A, B, C]);
+    rig.world.measure(C, ms(10));
+    rig.world.measure(B, ms(20));
+    rig.receive(A, 0..12);
+    let effects = rig.tick();
+    assert_eq!(sizes(&effects), [(C, 167), (B, 167), (A, 166)]);
+    assert_eq!(seeks(&effects), [Seek { is_urgent: true, is_short: false }]);
+    assert_eq!(rig.fetcher.requests().collect::<Vec<_>>(), [(A, 166), (B, 167), (C, 167)]);
+    assert_eq!(sorted(rig.fetcher.sources()), [A, B, C]);
+    assert_eq!((sizes(&rig.tick()), rig.window_left), (vec![], rig.window - 500));
+    for (peer, chunks) in wants(&effects) {
+        rig.receive(peer, chunks.iter());
+    }
+    assert_eq!((rig.held.count(), rig.fetcher.deficit(&rig.held)), (K, 0));
+}
+
+#[test]
+fn a_window_limits_what_is_on_its_way_and_is_filled_again_when_half_a_batch_has_come() {
+    let mut rig = Rig { window: 100, ..Rig::from(&[A]) };
+    let asked = wants(&rig.tick()).remove(0).1;
+    assert_eq!((asked.len(), rig.window_left), (100, 0));
+    rig.receive(A, asked.iter().take(49));
+    assert_eq!((sizes(&rig.tick()), rig.window_left), (vec![], 49));
+    rig.receive(A, asked.iter().take(50));
+    let more = wants(&rig.tick()).remove(0).1;
+    assert_eq!((more.without(&asked).len(), more.len(), rig.window_left), (50, 50, 0));
+
+    let mut rig = Rig { window: MIN_BATCH as usize + 2, ..Rig::from(&[A, B, C]) };
+    assert_eq!(sizes(&rig.tick()), [(A, MIN_BATCH), (B, 2)], "small windows are not split finely");
+}
+
+#[test]
+fn exactly_k_chunks_anywhere_are_enough_since_rare_ones_are_asked_for_first() {
+    for (last, is_short) in [(K, false), (K - 1, true)] {
+        let mut rig = Rig::new(OLD, Goal::Block, &[(A, set(0..200)), (B, set(100..last))]);
+        for _ in 0..3 {
+            let effects = rig.tick();
+            assert_eq!(seeks(&effects)[0].is_short, is_short);
+            wants(&effects).iter().for_each(|(peer, chunks)| rig.receive(*peer, chunks.iter()));
+        }
+        assert_eq!(rig.held.count(), last);
+    }
+    let mut rig = Rig::new(OLD, Goal::Block, &[(A, set(0..K)), (B, set(0..K / 2))]);
+    assert_eq!(wants(&rig.tick()), [(A, set(K / 2..K)), (B, set(0..K / 2))]);
+}
+
+#[test]
+fn a_node_asks_for_its_own_lane_first_and_others_begin_elsewhere_so_that_they_can_trade() {
+    let mut rig = Rig { window: 300, ..Rig::from(&[A]) };
+    let first = rig.fetcher.first_index;
+    let duty = rig.world.peers.members.duty(OLD, rig.block.layout());
+    let others = set(first..2 * K).without(&duty);
+    let mut expected: IndexSet = others.iter().take(300 - duty.len() as usize).collect();
+    expected.add_all(&duty);
+    assert_eq!(wants(&rig.tick()), [(A, expected)]);
+
+    let mut fetcher = || Fetcher::by_name(&mut rig.world.cx, rig.block.header, Goal::Block, Tuning::default());
+    let starts: IndexSet = (0..100).map(|_| fetcher().first_index).collect();
+    assert!(starts.len() > 16 && starts.iter().all(|index| index < K && index % 16 == 0));
+}
+
+#[test]
+fn a_fetch_for_custody_asks_for_just_its_chunks_until_a_client_wants_the_block() {
+    let mut rig = Rig::new(OLD, Goal::Chunks(set(600..640)), &[(A, set(0..2 * K))]);
+    rig.receive(A, 590..610);
+    let effects = rig.tick();
+    assert_eq!(wants(&effects), [(A, set(610..640))]);
+    assert!(!seeks(&effects)[0].is_urgent);
+    rig.fetcher.go_for_block();
+    assert_eq!(sizes(&rig.tick()), [(A, K - 50)]);
+}
+
+#[test]
+fn a_holder_is_late_if_it_falls_silent_or_drips() {
+    let is_late = |effects: Effects| {
+        let failed = pick!(effects.signals, Signal::ClaimFailed(_, peer) => *peer);
+        effects.stopped() == [A] && effects.services() == [(A, Service::Late)] && failed == [A]
+    };
+    let mut rig = Rig::from(&[A]);
+    rig.world.measure(A, ms(50));
+    rig.tick();
+    rig.world.wait(SILENCE + ms(100));
+    assert!(!is_late(rig.tick()));
+    rig.world.wait(NANO);
+    assert!(is_late(rig.tick()));
+    for (wait, expected) in [(BATCH_TIME, false), (NANO, true)] {
+        rig.world.wait(wait);
+        rig.receive(A, []);
+        assert_eq!(is_late(rig.tick()), expected);
+    }
+}
+
+#[test]
+fn a_holder_is_credited_only_when_all_of_its_batch_has_come() {
+    let mut rig = Rig::from(&[A, B]);
+    let asked = wants(&rig.tick()).remove(0).1;
+    rig.receive(A, asked.iter());
+    rig.world.call(|cx, env| rig.fetcher.finish(cx, &rig.held, env));
+    assert_eq!(rig.world.effects().services(), [(A, Service::Delivered)]);
+    assert_eq!(rig.tick().services(), [(A, Service::Delivered)]);
+}
+
+#[test]
+fn holders_that_have_failed_get_a_small_batch_each_and_only_for_what_no_other_has() {
+    let mut rig = Rig::from(&[A, B]);
+    rig.world.distrust(A);
+    assert_eq!(sizes(&rig.tick()), [(B, K)]);
+
+    let claims = [(A, set(0..K)), (B, set(0..K)), (C, set(0..K - 2 * MIN_BATCH))];
+    let mut rig = Rig::new(OLD, Goal::Block, &claims);
+    rig.world.distrust(A);
+    rig.world.distrust(B);
+    let effects = rig.tick();
+    assert_eq!(sizes(&effects), [(C, K - 2 * MIN_BATCH), (A, MIN_BATCH), (B, MIN_BATCH)]);
+    assert_eq!(sizes(&rig.tick()), []);
+    assert_eq!(rig.window - rig.window_left, (K - 2 * MIN_BATCH) as usize, "they take no window");
+    wants(&effects).iter().for_each(|(peer, chunks)| rig.receive(*peer, chunks.iter()));
+    assert_eq!(*rig.held.chunks(), set(0..K));
+}
+
+#[test]
+fn the_proposer_of_a_live_slot_is_asked_only_if_nobody_else_will_do() {
+    let asked = |slot, holders: &[PeerId]| {
+        let claims = pick!(holders, peer => (*peer, set(0..2 * K)));
+        sizes(&Rig::new(slot, Goal::Block, &claims).tick())
+    };
+    assert_eq!(asked(SLOT, &[PROPOSER, A]), [(A, K)]);
+    assert_eq!(asked(SLOT, &[PROPOSER]), [(PROPOSER, K)]);
+    assert_eq!(asked(OLD, &[PROPOSER, A]), [(PROPOSER, K / 2), (A, K / 2)]);
+}
+
+#[test]
+fn requests_end_when_the_claim_is_taken_back_or_the_link_ends_or_the_fetch_is_paused() {
+    let mut rig = Rig::from(&[A, B, C]);
+    rig.tick();
+    for theirs in [set(0..2 * K), set(0..0)] {
+        rig.world.call(|cx, env| rig.fetcher.on_holding(cx, A, &theirs, &rig.held, env));
+        assert_eq!(rig.world.effects().stopped().len(), usize::from(theirs.is_empty()));
+    }
+    rig.fetcher.on_link_down(B);
+    rig.fetcher.pause(&mut rig.world.cx);
+    assert_eq!(rig.world.effects().stopped(), [C]);
+    assert_eq!(rig.fetcher.sources().count(), 0);
+}
+
+#[test]
+fn a_live_block_is_asked_for_by_name_only_once_its_lanes_have_stalled() {
+    let mut rig = Rig::from(&[A]);
+    let overlay = rig.world.overlays.of(&rig.world.epoch);
+    rig.fetcher = Fetcher::live(&mut rig.world.cx, rig.block.header, overlay, Tuning::default());
+    let stall = millis(rig.fetcher.tuning.stall_ms);
+    let least = K / STALL_PART;
+    rig.world.wait(stall);
+    rig.fetcher.pause(&mut rig.world.cx);
+    for chunks in [0..least, least..2 * least - 1] {
+        rig.world.wait(stall - NANO);
+        assert!(wants(&rig.tick()).is_empty() && rig.fetcher.follows_lanes());
+        rig.receive(A, chunks);
+        rig.world.wait(NANO);
+        rig.tick();
+    }
+    assert!(!rig.fetcher.follows_lanes() && rig.fetcher.requests().count() == 1);
+    rig.fetcher.leave_lanes(&mut rig.world.cx);
+    assert_eq!(rig.world.incidents(Incident::Repair), 1);
+}

@@ -1,0 +1,131 @@
+use super::*;
+use crate::fixture::*;
+
+/// One entry, and its lane-mates as witnesses. The block's groups have 16 chunks.
+struct Rig {
+    world: World,
+    entries: Entries,
+    entry: PeerId,
+    witnesses: Vec<PeerId>,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let world = World::linked(16);
+        let mut witnesses = world.members(world.far_lane());
+        Self { entry: witnesses.pop().unwrap(), witnesses, world, entries: Entries::default() }
+    }
+
+    /// The entry was given a proof and so many of its chunks, which are now due.
+    fn given(count: u16) -> Self {
+        let mut rig = Self::new();
+        rig.entries.give_proof(rig.entry, 0);
+        rig.give(0..count);
+        rig.world.wait(COPY_TIME);
+        rig
+    }
+
+    fn give(&mut self, chunks: Range<u16>) {
+        chunks.for_each(|index| self.entries.give_chunk(self.world.now(), self.entry, index));
+    }
+
+    fn hear_from(&mut self, witness: PeerId, held: IndexSet) -> Vec<u16> {
+        let World { cx, epoch, peers, .. } = &self.world;
+        let layout = Layout::of(512 * 1408).unwrap();
+        let withheld = self.entries.hear(cx.now, (witness, &held), layout, epoch.lanes(), peers);
+        self.entries.check_invariants();
+        withheld
+    }
+
+    fn hear(&mut self, nth: usize, held: IndexSet) -> Vec<u16> {
+        self.hear_from(self.witnesses[nth], held)
+    }
+
+    fn testimony(&self) -> Testimony {
+        self.entries.testimony(self.entry)
+    }
+}
+
+#[test]
+fn a_witness_vouches_for_an_entry_or_accuses_it_by_how_much_of_its_chunks_it_has() {
+    for held in 0..=10 {
+        let mut rig = Rig::given(10);
+        let withheld = rig.hear(0, set(0..held));
+        let expected = match f64::from(held) / 10.0 {
+            VOUCH_FROM.. => (Testimony::Vouched, vec![]),
+            ACCUSE_BELOW.. => (Testimony::Unknown, vec![]),
+            _ => (Testimony::Accused, sorted(held as u16..10)),
+        };
+        assert_eq!(rig.entries.count(rig.entry) as usize, 10 - withheld.len());
+        assert_eq!((rig.testimony(), withheld), expected);
+    }
+}
+
+#[test]
+fn one_missing_chunk_or_the_word_of_the_entry_or_of_another_lane_proves_nothing() {
+    for count in [0, 1] {
+        let mut rig = Rig::given(count);
+        rig.hear(0, set(0..0));
+        assert_eq!(rig.testimony(), Testimony::Unknown);
+    }
+    let mut rig = Rig::given(2);
+    rig.hear_from(rig.entry, set(0..9));
+    rig.hear_from(rig.world.mates()[0], set(0..0));
+    assert_eq!(rig.testimony(), Testimony::Unknown);
+    assert_eq!(rig.hear(0, set(0..0)), [0, 1]);
+}
+
+#[test]
+fn a_chunk_is_due_only_after_both_round_trips_and_only_if_its_proof_was_to_be_had() {
+    let mut rig = Rig::new();
+    rig.world.measure(rig.entry, ms(30));
+    rig.world.measure(rig.witnesses[0], ms(50));
+    rig.give(0..4);
+    rig.world.wait(NANO);
+    rig.give(4..8);
+    rig.world.wait(ms(80) + COPY_TIME - 2 * NANO);
+    assert_eq!(rig.hear(0, set(15..16)), [0; 0]);
+    rig.world.wait(NANO);
+    assert_eq!(rig.hear(0, set(16..17)), [0; 0], "another entry may sit on the proof");
+    assert_eq!(rig.hear(0, set(15..16)), [0, 1, 2, 3]);
+}
+
+#[test]
+fn the_majority_of_witnesses_decides_and_a_conviction_takes_two() {
+    let mut rig = Rig::given(10);
+    rig.hear(0, set(0..10));
+    assert_eq!((rig.hear(1, set(0..0)), rig.testimony()), (vec![], Testimony::Unknown));
+    assert_eq!(rig.hear(2, set(0..0)).len(), 10);
+    assert!(rig.entries.is_convicted(rig.entry));
+
+    let mut rig = Rig::given(10);
+    rig.hear(0, set(0..0));
+    assert!(rig.testimony() == Testimony::Accused && !rig.entries.is_convicted(rig.entry));
+}
+
+#[test]
+fn a_lost_chunk_counts_once_and_only_against_the_entry_that_was_given_it() {
+    let mut rig = Rig::given(8);
+    let Rig { entries, entry, witnesses, .. } = &mut rig;
+    (8..16).for_each(|index| entries.give_chunk(START, witnesses[0], index));
+    assert!((0..4).all(|index| entries.on_lost(*entry, index)));
+    assert!(!entries.on_lost(*entry, 0) && !entries.on_lost(*entry, 8) && !entries.on_lost(ME, 8));
+    assert_eq!((entries.placed(), entries.count(*entry)), (12, 4));
+    assert_near(entries.excess_loss(*entry), 4.0 / f64::from(8 + LOSS_PRIOR) - 0.25);
+    assert_near(entries.excess_loss(witnesses[0]), -0.25);
+    assert!(entries.has_chunk_in(*entry, 0..5) && !entries.has_chunk_in(*entry, 0..4));
+    entries.check_invariants();
+}
+
+#[test]
+fn an_entry_that_refuses_gives_back_everything_until_it_is_readmitted() {
+    let mut rig = Rig::given(2);
+    rig.give(2..5);
+    let Rig { entries, entry, .. } = &mut rig;
+    assert_eq!([START, START + NANO].map(|since| entries.count_since(*entry, since)), [5, 3]);
+    assert!(entries.has_proof(*entry, 0) && !entries.has_refused(*entry));
+    assert_eq!(entries.on_refuse(*entry), [0, 1, 2, 3, 4]);
+    assert!(entries.has_refused(*entry) && !entries.has_proof(*entry, 0) && entries.placed() == 0);
+    entries.readmit(*entry);
+    assert!(!entries.has_refused(*entry));
+}

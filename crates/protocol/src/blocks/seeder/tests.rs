@@ -1,0 +1,344 @@
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::fixture::*;
+use crate::wire::PieceId::{Chunk, Proof};
+
+/// A proposer among 16. Its block has groups of 16 chunks, unless a test says otherwise.
+struct Rig {
+    world: World,
+    seeder: Seeder,
+    /// A lane that is not the proposer's, and its members.
+    lane: usize,
+    members: Vec<PeerId>,
+    /// All that has been sent.
+    log: Vec<Pick>,
+}
+
+const K: usize = 512;
+
+fn chunks<'a>(picks: impl IntoIterator<Item = &'a Pick>) -> Vec<u16> {
+    pick!(Vec::from_iter(picks), Pick { id: Chunk(index), .. } => *index)
+}
+
+fn count(picks: &[Pick], peer: PeerId) -> usize {
+    chunks(picks.iter().filter(|pick| pick.peer == peer)).len()
+}
+
+impl Rig {
+    fn new() -> Self {
+        Self::with(K, Tuning::default(), |_, _| {})
+    }
+
+    /// `prepare` is given the members of the lane before the block begins.
+    fn with(k: usize, tuning: Tuning, prepare: impl FnOnce(&mut World, &[PeerId])) -> Self {
+        let mut world = World::linked(16);
+        let lane = world.far_lane();
+        let members = world.members(lane);
+        prepare(&mut world, &members);
+        world.effects();
+        let header = header_by(ME, MY_SLOT, k as u64 * 1408, 0);
+        let contacts = world.overlays.of(&world.epoch).contacts();
+        let seeder = Seeder::new(world.now(), &header, contacts, tuning);
+        Self { world, seeder, lane, members, log: Vec::new() }
+    }
+
+    fn prepared(prepare: impl FnOnce(&mut World, &[PeerId])) -> Self {
+        Self::with(K, Tuning::default(), prepare)
+    }
+
+    /// Sends so many more chunks, each as soon as it may go, unless that takes longer than `span`.
+    fn send_within(&mut self, count: usize, span: Duration) -> Vec<Pick> {
+        let end = self.world.now() + span;
+        let mut picks = Vec::new();
+        let mut left = count;
+        while left > 0 && self.seeder.deadline() <= end {
+            self.world.cx.now = self.world.now().max(self.seeder.deadline());
+            let pick = self.world.call(|cx, env| self.seeder.next(cx.now, env));
+            assert!(pick.is_some() || self.seeder.deadline() > self.world.now(), "a busy loop");
+            left -= chunks(&pick).len();
+            picks.extend(pick);
+            assert!(picks.len() < 9999, "it sends without end");
+        }
+        self.seeder.check_invariants();
+        self.log.extend(&picks);
+        picks
+    }
+
+    fn send(&mut self, count: usize) -> Vec<Pick> {
+        self.send_within(count, ms(5000))
+    }
+
+    fn given_to(&self, peer: PeerId) -> Vec<u16> {
+        chunks(self.log.iter().filter(|pick| pick.peer == peer))
+    }
+
+    /// A witness says that it has all that was sent, except through these entries.
+    fn testify(&mut self, witness: PeerId, liars: &[PeerId]) -> Effects {
+        let copied = chunks(self.log.iter().filter(|pick| !liars.contains(&pick.peer)));
+        let held = copied.into_iter().map(u32::from).collect();
+        self.world.call(|cx, env| self.seeder.on_holding(cx, witness, &held, env));
+        self.world.effects()
+    }
+
+    fn tick(&mut self) -> Effects {
+        self.world.call(|cx, env| self.seeder.tick(cx, env));
+        self.world.effects()
+    }
+
+    fn lane_of(&self, id: PieceId) -> usize {
+        self.world.epoch.lanes().lane_of_group(self.seeder.group_of(id))
+    }
+}
+
+fn queried(effects: &Effects) -> Vec<PeerId> {
+    pick!(effects.sent(), (peer, Message::Query(_)) => *peer)
+}
+
+#[test]
+fn every_piece_goes_once_to_a_member_of_its_lane_with_each_proof_before_its_chunks() {
+    for k in [32, 100, K] {
+        let mut rig = Rig::with(k, Tuning::default(), |_, _| {});
+        let picks = rig.send(usize::MAX);
+        assert_eq!(sorted(chunks(&picks)), sorted(0..2 * k as u16));
+        let mut proofs = IndexSet::default();
+        for &Pick { peer, id, hop, purpose } in &picks {
+            assert_eq!((hop, purpose), (Hop::Seed, Purpose::Seed));
+            assert_eq!(rig.world.lane_of(peer), rig.lane_of(id));
+            assert_eq!(proofs.insert(rig.seeder.group_of(id)), matches!(id, Proof(_)));
+        }
+        assert!(!rig.seeder.has_work() && rig.seeder.deadline() == Time::NEVER);
+        assert!(rig.seeder.busy_until() == Time::ZERO && rig.tick().is_empty());
+    }
+}
+
+#[test]
+fn lanes_are_fed_side_by_side_so_the_blocks_own_bytes_go_first_and_equal_entries_share_them() {
+    let mut rig = Rig::new();
+    let first = rig.send(K);
+    assert_eq!(sorted(chunks(&first)), sorted(0..K as u16));
+    for &peer in &rig.members {
+        assert!((K / 24..=K / 12).contains(&count(&first, peer)));
+    }
+}
+
+#[test]
+fn bursts_grow_with_the_block_up_to_a_limit_and_a_small_group_is_not_split() {
+    let tuning = Tuning { scarce_rounds: 0.0, min_rounds: 32.0, ..Tuning::default() };
+    let scarce = Tuning { scarce_rounds: 1000.0, ..tuning };
+    let cases = [(128, tuning, 4), (640, tuning, 5), (640, scarce, 1), (9000, tuning, MAX_BURST)];
+    for (k, tuning, burst) in cases {
+        let picks = Rig::with(k, tuning, |_, _| {}).send(MAX_BURST as usize + 1);
+        let first = picks.iter().take_while(|pick| pick.peer == picks[0].peer);
+        assert_eq!(chunks(first).len(), burst as usize);
+    }
+}
+
+#[test]
+fn seeds_are_paced_and_wait_for_witnesses_once_there_are_enough() {
+    let mut rig = Rig::with(K, Tuning { witness_ms: 3000.0, ..Tuning::default() }, |_, _| {});
+    let enough = (ENOUGH * K as f64).ceil() as usize;
+    assert_eq!(chunks(&rig.send_within(usize::MAX, ms(2999))).len(), enough);
+    let cost = *rig.world.overlays.of(&rig.world.epoch).contacts().cost();
+    let paced = (enough - 1) as f64 * 1408.0 / (rig.seeder.tuning.max_pace * cost.mean_uplink);
+    assert_near((rig.world.now() + 4 * RETRY - START).as_secs_f64(), paced);
+    assert!(rig.seeder.busy_until() > START + ms(3000));
+    let mut asked_at = |before_end| {
+        rig.world.cx.now = START + (ms(3000) - before_end);
+        queried(&rig.tick()).len()
+    };
+    assert_eq!([INQUIRY_GAP, INQUIRY_GAP - NANO, NANO].map(&mut asked_at), [0, 15, 0]);
+    assert_eq!(chunks(&rig.send(usize::MAX)).len(), 2 * K - enough);
+    assert!(rig.tick().is_empty());
+}
+
+#[test]
+fn a_near_entry_gets_more_than_a_far_one_but_not_everything() {
+    let mut rig = Rig::prepared(|world, members| {
+        for (&peer, rtt) in members.iter().zip([2, 60, 60, 900]) {
+            world.measure(peer, ms(rtt));
+        }
+    });
+    let picks = rig.send(K);
+    let counts = pick!(rig.members, peer => count(&picks, *peer));
+    assert!(counts[0] > counts[1] && counts[1] > 0 && counts[3] == 0, "{counts:?}");
+}
+
+#[test]
+fn an_entry_that_has_failed_or_may_be_dead_is_used_only_if_no_better_one_is_ready() {
+    let mut rig = Rig::prepared(|world, members| {
+        world.miss_probes(members[1], 2);
+        world.miss_probes(members[0], 1);
+        world.distrust(members[2]);
+    });
+    for best in [3, 0, 2] {
+        let picks = rig.send(K / 4);
+        let used = (0..4).filter(|&nth| count(&picks, rig.members[nth]) > 0);
+        assert_eq!(sorted(used), [best]);
+        rig.world.peers.links.end_session(&mut rig.world.cx, rig.members[best]);
+    }
+}
+
+#[test]
+fn an_entry_is_passed_over_while_its_grant_is_used_up() {
+    let mut rig = Rig::prepared(|world, members| {
+        world.grant(members[0], 0);
+        let piece = Sample::new(SLOT, 32).piece(Chunk(0), Hop::Seed);
+        for _ in 0..50 {
+            world.peers.links.carry(START, &world.peers.capacity, members[0], piece.clone());
+        }
+    });
+    assert_eq!(count(&rig.send(K), rig.members[0]), 0);
+}
+
+#[test]
+fn a_lost_piece_goes_again_before_any_other_of_its_lane_and_a_lossy_entry_gets_no_more() {
+    let mut rig = Rig::new();
+    rig.send(K / 2);
+    let lossy = rig.members[0];
+    let lost = rig.given_to(lossy);
+    let proof = Proof(rig.lane as u16);
+    for id in lost.iter().map(|&index| Chunk(index)).chain([proof, proof, Chunk(lost[0])]) {
+        rig.seeder.on_lost(lossy, id);
+    }
+    let mut picks = rig.send(K / 2);
+    picks.retain(|pick| rig.lane_of(pick.id) == rig.lane);
+    let resent = picks.iter().take_while(|pick| pick.purpose == Purpose::Resend);
+    let expected: Vec<_> = [proof].into_iter().chain(lost.iter().map(|&i| Chunk(i))).collect();
+    assert_eq!(resent.map(|pick| pick.id).collect::<Vec<_>>(), expected);
+    assert_eq!(count(&picks, lossy), 0);
+}
+
+#[test]
+fn what_an_entry_refuses_goes_to_others_and_it_gets_no_more_until_it_is_readmitted() {
+    let mut rig = Rig::new();
+    let entry = rig.members[0];
+    rig.seeder.on_refuse(&mut rig.world.cx, entry);
+    assert!(rig.world.effects().is_empty(), "it had been given nothing");
+    rig.seeder.readmit(entry);
+    rig.send(K / 2);
+    rig.seeder.on_refuse(&mut rig.world.cx, entry);
+    assert_eq!(rig.world.effects().services(), [(entry, Service::Late)]);
+    let needs = pick!(rig.tick().signals, Signal::NeedContacts { lane, count: 2, .. } => *lane);
+    assert_eq!(needs, [rig.lane]);
+    let picks = rig.send(K / 2);
+    assert!(rig.given_to(entry).iter().all(|index| chunks(&picks).contains(index)));
+    assert_eq!(count(&picks, entry), 0);
+    rig.seeder.readmit(entry);
+    assert!(count(&rig.send(K), entry) > 0);
+}
+
+#[test]
+fn an_entry_that_lacks_a_proof_gets_it_once_and_only_for_chunks_that_it_was_given() {
+    let mut rig = Rig::new();
+    rig.send(usize::MAX);
+    let has_no_proof = |pick: &&Pick| !rig.seeder.entries.has_proof(pick.peer, rig.seeder.group_of(pick.id));
+    let &Pick { peer, id, .. } = rig.log.iter().find(has_no_proof).unwrap();
+    let group = rig.seeder.group_of(id) as u16;
+    for asked in [group, group, group + 1, u16::MAX] {
+        rig.seeder.on_need_proof(peer, asked);
+    }
+    let proof = Pick { peer, id: Proof(group), hop: Hop::Seed, purpose: Purpose::Resend };
+    assert_eq!(rig.send(1), [proof]);
+}
+
+#[test]
+fn a_dead_lanes_chunks_go_to_anybody_but_only_last_and_after_time_for_a_handshake() {
+    let tuning = Tuning { witness_ms: 0.0, max_pace: 1000.0, ..Tuning::default() };
+    let mut rig = Rig::with(K, tuning, |world, members| {
+        members.iter().for_each(|&peer| world.peers.links.end_session(&mut world.cx, peer));
+    });
+    assert_eq!(chunks(&rig.send_within(usize::MAX, ORPHAN_AFTER - NANO)).len(), 2 * K * 3 / 4);
+    assert!(rig.seeder.has_work() && rig.seeder.busy_until() > START + ORPHAN_AFTER);
+    let orphans = rig.send(usize::MAX);
+    assert_eq!(chunks(&orphans).len(), 2 * K / 4);
+    assert!(orphans.iter().map(|pick| pick.peer).collect::<BTreeSet<_>>().len() > 4);
+    for group in orphans.chunks(17) {
+        assert!(group.iter().all(|pick| pick.peer == group[0].peer), "a group goes with its proof");
+    }
+}
+
+#[test]
+fn an_accused_entry_gets_no_more_and_its_chunks_go_again_last_and_its_lane_is_asked() {
+    let mut rig = Rig::new();
+    rig.send(K / 2);
+    rig.world.wait(ms(100));
+    let liar = rig.members[0];
+    let withheld = rig.given_to(liar);
+    assert!(rig.testify(rig.world.mates()[0], &[]).is_empty());
+    rig.testify(rig.members[1], &[liar]);
+    assert_eq!(rig.world.incidents(Incident::EntryAbandoned), 1);
+    rig.world.wait(INQUIRY_GAP);
+    let needs = pick!(rig.tick().signals, Signal::NeedContacts { lane, count: 2, .. } => *lane);
+    assert_eq!(needs, [rig.lane]);
+    let mut picks = rig.send(usize::MAX);
+    picks.retain(|pick| rig.lane_of(pick.id) == rig.lane);
+    assert!(chunks(&picks).ends_with(&withheld));
+    assert_eq!(count(&picks, liar), 0);
+    assert_eq!(count(&picks, rig.members[1]), 0, "nobody has vouched for the witness itself");
+}
+
+/// A lane in which the first member has been given chunks twice, and two witnesses have accused it.
+fn with_convict() -> Rig {
+    let mut rig = Rig::new();
+    rig.send(K / 2);
+    let [liar, first, second, _] = rig.members[..] else { panic!() };
+    rig.world.wait(ms(100));
+    rig.send(K / 2);
+    assert_eq!(queried(&rig.testify(first, &[liar])), rig.members);
+    rig.world.wait(ms(100));
+    assert_eq!(queried(&rig.testify(second, &[liar])), [], "they have just been asked");
+    rig
+}
+
+#[test]
+fn once_a_liar_is_found_entries_that_nobody_vouches_for_get_only_a_trial_at_a_time() {
+    let mut rig = with_convict();
+    let tuning = Tuning { witness_ms: 0.0, ..rig.seeder.tuning };
+    rig.seeder.tuning = tuning;
+    rig.world.wait(TRIAL + NANO);
+    let picks = rig.send_within(usize::MAX, TRIAL - NANO);
+    let trial = ((tuning.trial_share * K as f64) as usize).max(MAX_BURST as usize);
+    for mate in rig.world.mates() {
+        assert!((trial..trial + rig.seeder.burst_chunks as usize + 4).contains(&count(&picks, mate)));
+    }
+    assert!(count(&picks, rig.members[3]) > 2 * trial, "it has been vouched for");
+    let asked = queried(&rig.tick());
+    assert!(rig.world.mates().iter().all(|mate| asked.contains(mate)));
+    assert!(!asked.contains(&rig.members[3]));
+    assert!(!rig.send_within(1, TRIAL).is_empty());
+}
+
+#[test]
+fn in_a_lane_with_a_liar_every_entry_gets_its_own_proofs() {
+    let mut rig = with_convict();
+    for pick in rig.send(usize::MAX) {
+        let has_proof = rig.seeder.entries.has_proof(pick.peer, rig.seeder.group_of(pick.id));
+        assert!(has_proof || rig.lane_of(pick.id) != rig.lane);
+    }
+}
+
+#[test]
+fn a_lane_whose_every_entry_is_accused_is_still_fed() {
+    let mut rig = Rig::new();
+    rig.send(K / 2);
+    rig.world.wait(ms(100));
+    let members = rig.members.clone();
+    for &witness in &members {
+        let held = set(0..1024).without(&chunks(&rig.log).into_iter().map(u32::from).collect());
+        rig.world.call(|cx, env| rig.seeder.on_holding(cx, witness, &held, env));
+    }
+    rig.send(usize::MAX);
+    assert!(!rig.seeder.has_work());
+}
+
+#[test]
+fn a_block_that_has_spread_gets_no_more_seeds_whatever_witnesses_say() {
+    let mut rig = Rig::new();
+    rig.send(K / 2);
+    assert_eq!(rig.seeder.busy_until(), rig.world.now() + ORPHAN_AFTER + TRIAL);
+    rig.seeder.stop();
+    rig.world.wait(ms(100));
+    assert!(rig.testify(rig.members[1], &[rig.members[0]]).is_empty());
+    assert_eq!(rig.send(1), []);
+}
