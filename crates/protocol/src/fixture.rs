@@ -99,8 +99,8 @@ impl Sample {
     /// A block of `k` full chunks from the slot's proposer. It has 64 groups up to k = 1,024.
     pub fn new(slot: Slot, k: usize) -> Self {
         let mut bytes = vec![0; k * swell_codec::PACKET_CHUNK_BYTES];
-blake3::Hasher::new().update(&slot.to_be_bytes()).finalize_xof().fill(&mut bytes);
-Self::of(slot, swell_codec::encode(bytes.into()).unwrap())
+        blake3::Hasher::new().update(&slot.to_be_bytes()).finalize_xof().fill(&mut bytes);
+        Self::of(slot, swell_codec::encode(bytes.into()).unwrap())
     }
 
     /// A block whose parity does not match its bytes.

@@ -720,3 +720,6 @@ impl Block {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

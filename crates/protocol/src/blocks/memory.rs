@@ -233,3 +233,6 @@ impl Memory {
         assert!(aliases.is_sorted_by(|a, b| a < b), "a block is in memory twice");
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -529,3 +529,6 @@ fn accept(
     }
     is_needed
 }
+
+#[cfg(test)]
+mod tests;

@@ -663,3 +663,6 @@ fn servable(
     held.add_all(blocks.chunks(id).unwrap_or(&IndexSet::EMPTY));
     held
 }
+
+#[cfg(test)]
+mod tests;

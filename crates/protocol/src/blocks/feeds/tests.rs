@@ -54,10 +54,15 @@ fn a_standing_feed_gets_each_piece_of_its_log_once_however_late_it_opens() {
     let mut rig = Rig::new();
     rig.add_to_lane(0..2);
     assert!(!rig.feeds.has_seeds() && rig.feeds.deadline() == Time::NEVER);
-    assert!(rig.feeds.open(A, Hop::Relay, Rank::Subscriber) && rig.feeds.open(B, Hop::Copy, Rank::Mate));
+    assert!(
+        rig.feeds.open(A, Hop::Relay, Rank::Subscriber) && rig.feeds.open(B, Hop::Copy, Rank::Mate)
+    );
     assert!(!rig.feeds.open(A, Hop::Copy, Rank::Mate));
     assert_eq!(rig.feeds.deadline(), Time::ZERO);
-    assert_eq!([rig.ids(Rank::Mate), rig.ids(Rank::Subscriber)], [vec![], vec![Chunk(0), Chunk(1)]]);
+    assert_eq!(
+        [rig.ids(Rank::Mate), rig.ids(Rank::Subscriber)],
+        [vec![], vec![Chunk(0), Chunk(1)]]
+    );
     assert_eq!(rig.feeds.deadline(), Time::NEVER);
 
     rig.add_to_lane(1..3);
@@ -111,7 +116,8 @@ fn a_piece_that_was_lost_before_its_block_left_memory_and_came_back_is_not_picke
 
 #[test]
 fn an_asker_gets_what_it_wants_as_that_comes_to_be_held_and_again_if_it_is_lost() {
-    for (proofs, chunks, id) in [(set(5..6), set(0..0), Proof(5)), (set(0..0), set(5..6), Chunk(5))] {
+    for (proofs, chunks, id) in [(set(5..6), set(0..0), Proof(5)), (set(0..0), set(5..6), Chunk(5))]
+    {
         let mut rig = Rig::empty();
         rig.want(A, proofs, chunks);
         assert_eq!(rig.ids(Rank::Asker), []);

@@ -98,7 +98,7 @@ fn a_window_limits_what_is_on_its_way_and_is_filled_again_when_half_a_batch_has_
 fn exactly_k_chunks_anywhere_are_enough_since_rare_ones_are_asked_for_first() {
     for (last, is_short) in [(K, false), (K - 1, true)] {
         let mut rig = Rig::new(OLD, Goal::Block, &[(A, set(0..200)), (B, set(100..last))]);
-        for _ in 0..3 {
+        for _ in 0..6 {
             let effects = rig.tick();
             assert_eq!(seeks(&effects)[0].is_short, is_short);
             wants(&effects).iter().for_each(|(peer, chunks)| rig.receive(*peer, chunks.iter()));
@@ -119,7 +119,8 @@ fn a_node_asks_for_its_own_lane_first_and_others_begin_elsewhere_so_that_they_ca
     expected.add_all(&duty);
     assert_eq!(wants(&rig.tick()), [(A, expected)]);
 
-    let mut fetcher = || Fetcher::by_name(&mut rig.world.cx, rig.block.header, Goal::Block, Tuning::default());
+    let mut fetcher =
+        || Fetcher::by_name(&mut rig.world.cx, rig.block.header, Goal::Block, Tuning::default());
     let starts: IndexSet = (0..100).map(|_| fetcher().first_index).collect();
     assert!(starts.len() > 16 && starts.iter().all(|index| index < K && index % 16 == 0));
 }

@@ -232,7 +232,8 @@ fn what_an_entry_refuses_goes_to_others_and_it_gets_no_more_until_it_is_readmitt
 fn an_entry_that_lacks_a_proof_gets_it_once_and_only_for_chunks_that_it_was_given() {
     let mut rig = Rig::new();
     rig.send(usize::MAX);
-    let has_no_proof = |pick: &&Pick| !rig.seeder.entries.has_proof(pick.peer, rig.seeder.group_of(pick.id));
+    let has_no_proof =
+        |pick: &&Pick| !rig.seeder.entries.has_proof(pick.peer, rig.seeder.group_of(pick.id));
     let &Pick { peer, id, .. } = rig.log.iter().find(has_no_proof).unwrap();
     let group = rig.seeder.group_of(id) as u16;
     for asked in [group, group, group + 1, u16::MAX] {
@@ -300,7 +301,9 @@ fn once_a_liar_is_found_entries_that_nobody_vouches_for_get_only_a_trial_at_a_ti
     let picks = rig.send_within(usize::MAX, TRIAL - NANO);
     let trial = ((tuning.trial_share * K as f64) as usize).max(MAX_BURST as usize);
     for mate in rig.world.mates() {
-        assert!((trial..trial + rig.seeder.burst_chunks as usize + 4).contains(&count(&picks, mate)));
+        assert!(
+            (trial..trial + rig.seeder.burst_chunks as usize + 4).contains(&count(&picks, mate))
+        );
     }
     assert!(count(&picks, rig.members[3]) > 2 * trial, "it has been vouched for");
     let asked = queried(&rig.tick());

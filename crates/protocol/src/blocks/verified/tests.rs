@@ -23,7 +23,10 @@ fn a_chunk_is_kept_only_once_its_proof_has_checked_it() {
     for id in [Proof(3), Chunk(6), Chunk(7)] {
         assert_eq!(held.get(id), Some(block.bytes(id)));
     }
-    assert_eq!([Proof(2), Chunk(8), Proof(999), Chunk(999)].map(|id| held.get(id)), [const { None }; 4]);
+    assert_eq!(
+        [Proof(2), Chunk(8), Proof(999), Chunk(999)].map(|id| held.get(id)),
+        [const { None }; 4]
+    );
     assert!(held.answer().is_none() && held.verdict_chunks().is_none());
     held.check_invariants();
 }

@@ -158,9 +158,7 @@ fn a_source_that_begins_to_withhold_late_is_noticed_unless_its_lane_is_nearly_do
     for (good_ticks, is_noticed) in [(most - 1, true), (most + 1, false)] {
         let mut rig = Rig::new(strict());
         assert!(rig.run(good_ticks, FULL).is_empty());
-        rig.run(64 - good_ticks, 0);
-        rig.run_with(16, |_| 0);
-        assert_eq!(rig.trouble().is_some(), is_noticed);
+        assert_eq!(!queried(&rig.run(64 - good_ticks, 0)).is_empty(), is_noticed);
     }
 }
 
@@ -219,7 +217,8 @@ fn a_lane_that_has_tried_every_contact_asks_for_more() {
         assert!(!rig.offer(rig.others[tried], 500).is_empty());
     }
     let signals = rig.run(1, 0).signals;
-    let counts = pick!(signals, Signal::NeedContacts { lane, count, .. } if *lane == rig.lane => *count);
+    let counts =
+        pick!(signals, Signal::NeedContacts { lane, count, .. } if *lane == rig.lane => *count);
     assert_eq!(counts, [rig.others.len() + 2 + QUERIED_MEMBERS]);
 }
 
@@ -241,7 +240,8 @@ fn a_source_is_blamed_only_if_it_answered_and_sent_almost_nothing_and_another_th
 
 #[test]
 fn a_source_is_probed_if_it_has_not_been_heard_in_this_block_or_has_gone_quiet_while_it_lags() {
-    let is_probed = |effects: Effects| effects.signals.iter().any(|s| matches!(s, Signal::Probe(_)));
+    let is_probed =
+        |effects: Effects| effects.signals.iter().any(|s| matches!(s, Signal::Probe(_)));
     let tuning = Tuning { probe_after_ms: 50.0, ..graced(100.0) };
     let mut rig = Rig { is_source_heard: false, ..Rig::new(tuning) };
     assert_eq!([1, 1].map(|ticks| is_probed(rig.run(ticks, FULL))), [false, true]);

@@ -1,0 +1,380 @@
+use super::*;
+use crate::blocks::tests::{OLD, Rig, loads, saves};
+use crate::fixture::*;
+use crate::wire::PieceId::{Chunk, Proof};
+use crate::{DiskError, Purpose};
+
+/// A live block with k = 32, in which each chunk has a proof of its own.
+fn live(rig: &mut Rig) -> Sample {
+    let block = Sample::new(SLOT, 32);
+    rig.announce(block.header);
+    block
+}
+
+fn first(chunks: &IndexSet, count: usize) -> IndexSet {
+    chunks.iter().take(count).collect()
+}
+
+/// These chunks on their way to one peer, each after its proof.
+fn going_to(peer: PeerId, chunks: &IndexSet) -> Vec<(PeerId, PieceId)> {
+    chunks
+        .iter()
+        .flat_map(|index| [(peer, Proof(index as u16)), (peer, Chunk(index as u16))])
+        .collect()
+}
+
+fn announced(effects: &Effects) -> Vec<PeerId> {
+    sorted(pick!(effects.sent(), (peer, Message::Announce(..)) => *peer))
+}
+
+fn is_rebuilt(effects: &Effects) -> bool {
+    effects.outputs.iter().any(|output| matches!(output, Output::Rebuild(..)))
+}
+
+#[test]
+fn subscribers_get_the_header_at_once_and_then_this_nodes_lane_and_no_other() {
+    let mut rig = Rig::new();
+    let subscriber = rig.stranger;
+    rig.world.add_subscriber(subscriber);
+    rig.world.add_subscriber(PROPOSER);
+    let block = Sample::new(SLOT, 32);
+    assert_eq!(announced(&rig.announce(block.header)), [subscriber]);
+    let mate = rig.world.mates()[0];
+    rig.give(mate, &block, set(0..8), Hop::Copy);
+    let own = first(&rig.own_lane(&block), 2);
+    assert_eq!([Class::Copy, Class::Repair].map(|class| rig.drain(class)), [[], []]);
+    assert_eq!(rig.drain(Class::Relay), going_to(subscriber, &own));
+
+    rig.verdict(&block);
+    let rest = rig.own_lane(&block).without(&own);
+    assert_eq!(rig.drain(Class::Relay), going_to(subscriber, &rest), "it need not wait for those");
+}
+
+#[test]
+fn subscribers_beyond_the_room_are_served_with_the_askers() {
+    let mut rig = Rig::new();
+    rig.world = World::linked(100);
+    let room = rig.world.overlays.of(&rig.world.epoch).room(&rig.world.peers);
+    let others = (2..100).map(PeerId).filter(|peer| !rig.world.mates().contains(peer));
+    let subscribers: Vec<_> = others.take(room + 1).collect();
+    subscribers.iter().for_each(|&peer| rig.world.add_subscriber(peer));
+    let block = rig.complete(SLOT);
+    assert_eq!(rig.drain(Class::Repair), going_to(subscribers[room], &rig.own_lane(&block)));
+}
+
+#[test]
+fn only_a_seed_of_this_nodes_lane_from_the_proposer_is_copied_to_its_mates() {
+    let mut rig = Rig::new();
+    let block = live(&mut rig);
+    let own = rig.own_lane(&block);
+    let mates = sorted(rig.world.mates());
+    rig.world.peers.links.end_session(&mut rig.world.cx, mates[0]);
+    rig.give(rig.stranger, &block, first(&own, 2), Hop::Seed);
+    rig.give(PROPOSER, &block, first(&own, 3), Hop::Relay);
+    rig.give(PROPOSER, &block, set(0..8).without(&own), Hop::Seed);
+    assert!(rig.call(|blocks, cx, _| blocks.on_link_up(cx, mates[1])).is_empty());
+    assert_eq!(rig.drain(Class::Copy), []);
+
+    assert_eq!(announced(&rig.give(PROPOSER, &block, first(&own, 1), Hop::Seed)), mates[1..]);
+    assert_eq!(rig.drain(Class::Copy).len(), 2 * (mates.len() - 1));
+    rig.world.link([mates[0]]);
+    for peer in [mates[0], rig.stranger] {
+        rig.call(|blocks, cx, _| blocks.on_link_up(cx, peer));
+    }
+    assert_eq!(rig.drain(Class::Copy), going_to(mates[0], &first(&own, 1)), "it was late");
+}
+
+#[test]
+fn this_nodes_own_lane_goes_on_while_the_block_is_rebuilt_and_stops_at_the_verdict() {
+    let mut rig = Rig::new();
+    let block = live(&mut rig);
+    let own = rig.own_lane(&block);
+    let mates = rig.world.mates();
+    rig.world.wait(ms(10));
+    rig.give(mates[0], &block, own.shared_with(&set(0..32)), Hop::Copy);
+    rig.world.wait(ms(10));
+    assert!(!is_rebuilt(&rig.give(PROPOSER, &block, set(0..31).without(&own), Hop::Seed)));
+    rig.give(PROPOSER, &block, first(&set(40..64).without(&own), 1), Hop::Seed);
+    assert!(rig.get(block.header).unwrap().is_decoding());
+    let late = first(&own.without(&set(0..32)), 1);
+    assert_eq!(rig.give(mates[1], &block, late, Hop::Copy).stopped(), []);
+    assert_eq!(rig.give(rig.stranger, &block, set(0..8), Hop::Relay).stopped(), [rig.stranger]);
+    assert_eq!(rig.verdict(&block).stopped(), sorted([mates[0], mates[1]]));
+    assert_eq!(rig.give(PROPOSER, &block, own.clone(), Hop::Seed).stopped(), []);
+    assert_eq!(rig.give(PROPOSER, &block, own, Hop::Copy).stopped(), [PROPOSER]);
+}
+
+#[test]
+fn providers_are_stopped_at_the_kth_chunk_even_if_they_have_sent_nothing() {
+    let mut rig = Rig::new();
+    let block = live(&mut rig);
+    rig.world.wait(ms(10));
+    assert!(!is_rebuilt(&rig.give(PROPOSER, &block, set(0..31), Hop::Seed)));
+    rig.world.wait(ms(10));
+    let effects = rig.give(PROPOSER, &block, set(31..34), Hop::Seed);
+    assert_eq!(pick!(effects.outputs, Output::Rebuild(_, _, pieces) => pieces.chunks.len()), [32]);
+    assert_eq!(pick!(effects.signals, Signal::Gathered(_, at) => *at), [START + ms(10)]);
+    let lanes = (0..4).filter(|&lane| lane != rig.world.lane_of(ME));
+    assert_eq!(effects.stopped(), sorted(lanes.map(|lane| rig.world.provider(lane))));
+}
+
+#[test]
+fn a_member_that_relays_a_lane_beside_its_provider_is_stopped() {
+    let mut rig = Rig::new();
+    let block = live(&mut rig);
+    let lane = rig.world.epoch.lanes().chunks(rig.far_lane, block.layout());
+    let chunk = first(&lane, 1);
+    rig.give(rig.world.provider(rig.far_lane), &block, chunk.clone(), Hop::Relay);
+    assert_eq!(rig.give(rig.world.mates()[0], &block, chunk.clone(), Hop::Relay).stopped(), []);
+    assert_eq!(rig.give(rig.stranger, &block, chunk.clone(), Hop::Copy).stopped(), []);
+    assert_eq!(rig.give(rig.stranger, &block, chunk, Hop::Relay).stopped(), [rig.stranger]);
+}
+
+#[test]
+fn a_block_that_is_only_being_served_takes_no_pieces() {
+    let mut rig = Rig::new();
+    let block = Sample::new(OLD, 32);
+    rig.want(rig.stranger, block.header, set(0..1));
+    assert_eq!(rig.give(PROPOSER, &block, set(0..9), Hop::Seed).stopped(), [PROPOSER]);
+    assert_eq!(rig.blocks.chunks(block.id()), Some(&IndexSet::EMPTY));
+}
+
+#[test]
+fn a_verdict_saves_k_chunks_and_the_lane_until_the_disk_has_them_and_again_if_it_loses_some() {
+    for block in [Sample::new(SLOT, 32), Sample::invalid(SLOT)] {
+        let mut rig = Rig::new();
+        rig.announce(block.header);
+        let mut owed = set(0..32);
+        if matches!(block.verdict(), Verdict::Available(_)) {
+            owed.add_all(&rig.own_lane(&block));
+        }
+        assert_eq!(saves(&rig.verdict(&block)), [owed.clone()]);
+        assert_eq!(saves(&rig.tick_after(NANO)), []);
+        rig.saved(&block, Err(DiskError));
+        assert_eq!(saves(&rig.tick_after(ms(1000))), [owed]);
+        rig.saved(&block, Ok(()));
+        assert_eq!(saves(&rig.tick_after(NANO)), []);
+        assert!(!rig.get(block.header).unwrap().is_unsaved());
+
+        rig.world.custody.on_lost(&mut rig.world.cx, block.id(), &set(3..5));
+        rig.blocks.on_custody_lost(block.id());
+        assert_eq!(saves(&rig.tick_after(NANO)), [set(3..5)]);
+    }
+}
+
+#[test]
+fn an_overdue_blocks_lane_is_saved_as_far_as_it_has_come_but_only_a_few_times_until_it_is_whole() {
+    let mut rig = Rig::new();
+    let block = live(&mut rig);
+    let own = rig.own_lane(&block);
+    rig.give(PROPOSER, &block, set(0..9).without(&own), Hop::Seed);
+    let saved = [1, 2, 3, 4, 16].map(|count| {
+        rig.give(PROPOSER, &block, first(&own, count), Hop::Seed);
+        let mut saved = saves(&rig.tick_after(PARTIAL_SAVE_AFTER - NANO));
+        assert!(saved.is_empty() || count == 16);
+        saved.extend(saves(&rig.tick_after(NANO)));
+        rig.saved(&block, Ok(()));
+        saved.iter().map(IndexSet::len).sum::<u32>()
+    });
+    assert_eq!(saved, [1, 1, 0, 0, 14]);
+}
+
+#[test]
+fn a_fetch_reads_the_disk_before_it_asks_anybody_and_rebuilds_from_it_if_that_is_enough() {
+    for (on_disk, is_enough) in [(set(0..31), false), (set(0..32), true)] {
+        let mut rig = Rig::new();
+        let block = Sample::new(OLD, 32);
+        rig.world.custody.restore(&block.header, on_disk.clone());
+        rig.world.custody.on_lost(&mut rig.world.cx, block.id(), &set(0..4));
+        assert_eq!(loads(&rig.fetch(block.header, Goal::Block)), std::slice::from_ref(&on_disk));
+        assert!(rig.tick_after(ms(9000)).is_empty());
+        assert_eq!(is_rebuilt(&rig.loaded(&block, &on_disk)), is_enough);
+        let signals = rig.tick_after(NANO).signals;
+        assert_eq!(matches!(signals[..], [Signal::Seek(..)]), !is_enough);
+    }
+}
+
+#[test]
+fn a_fetch_that_begins_during_a_read_for_an_asker_never_has_two_reads_under_way() {
+    let mut rig = Rig::new();
+    let block = Sample::new(OLD, 32);
+    rig.world.custody.restore(&block.header, set(0..40));
+    rig.want(rig.stranger, block.header, set(0..32));
+    assert_eq!(loads(&rig.tick_after(NANO)), [set(0..32)]);
+    assert_eq!(loads(&rig.fetch(block.header, Goal::Block)), []);
+    rig.want(rig.stranger, block.header, set(32..40));
+    assert!(is_rebuilt(&rig.loaded(&block, &set(0..32))));
+    assert_eq!(loads(&rig.tick_after(NANO)), [set(32..40)]);
+}
+
+#[test]
+fn a_fetch_for_custody_saves_its_chunks_as_soon_as_they_are_there_and_then_ends() {
+    let mut rig = Rig::new();
+    let block = Sample::new(OLD, 32);
+    let own = rig.own_lane(&block);
+    rig.fetch(block.header, Goal::Chunks(own.clone()));
+    rig.give(rig.stranger, &block, own.clone(), Hop::Relay);
+    let effects = rig.tick_after(NANO);
+    assert_eq!((saves(&effects), effects.stopped()), (vec![own], vec![rig.stranger]));
+    assert!(!rig.blocks.is_under_way(block.id(), false));
+}
+
+#[test]
+fn an_asker_is_served_from_the_disk_a_little_ahead_and_is_told_if_it_wants_what_is_not_there() {
+    let mut rig = Rig::new();
+    let block = Sample::new(OLD, 512);
+    let asker = rig.stranger;
+    let ahead = READ_AHEAD as u32;
+    rig.world.custody.restore(&block.header, set(0..ahead + 9));
+    assert_eq!(announced(&rig.want(asker, block.header, set(0..512))), [asker]);
+    assert_eq!(rig.drain(Class::Background), []);
+    let effects = rig.tick_after(NANO);
+    assert_eq!(effects.sent(), [(asker, Message::Holding(block.id(), set(0..ahead + 9)))]);
+    assert_eq!(loads(&effects), [set(0..ahead)]);
+    rig.loaded(&block, &set(0..ahead));
+    assert!(rig.tick_after(NANO).is_empty());
+    assert_eq!(rig.drain(Class::Repair), []);
+    assert_eq!(rig.drain(Class::Background).len(), READ_AHEAD);
+    assert_eq!(loads(&rig.tick_after(NANO)), [set(ahead..ahead + 9)]);
+}
+
+#[test]
+fn damage_that_a_read_for_an_asker_finds_has_the_rest_of_the_block_checked() {
+    let mut rig = Rig::new();
+    let block = Sample::new(OLD, 32);
+    rig.world.custody.restore(&block.header, set(0..32));
+    rig.want(rig.stranger, block.header, set(0..4));
+    rig.tick_after(NANO);
+    rig.loaded(&block, &set(0..3));
+    rig.blocks.on_custody_lost(block.id());
+    assert_eq!(loads(&rig.tick_after(NANO)), [set(4..32)]);
+}
+
+#[test]
+fn a_few_peers_that_ask_for_just_this_nodes_lane_of_a_live_block_rank_with_its_subscribers() {
+    let mut rig = Rig::new();
+    let block = rig.complete(SLOT);
+    rig.want(PeerId(2), block.header, set(0..4));
+    for peer in (3..16).map(PeerId) {
+        rig.want(peer, block.header, first(&rig.own_lane(&block), 1));
+    }
+    let room = rig.world.overlays.of(&rig.world.epoch).room(&rig.world.peers) / MOVED_PART;
+    let served = pick!(rig.drain(Class::Relay), (peer, _) => peer.0 as usize);
+    assert_eq!(served, sorted(3..3 + room));
+    assert_eq!(rig.drain(Class::Repair).len(), 4 + 13 - room);
+}
+
+#[test]
+fn the_blocks_of_a_proposer_that_equivocates_are_sent_after_all_other_live_ones() {
+    let mut rig = Rig::new();
+    let blocks = [rig.complete(SLOT), rig.complete(SLOT + 1)];
+    rig.announce(header(SLOT));
+    for (block, chunks) in blocks.iter().zip([set(0..2), set(2..4)]) {
+        rig.want(rig.stranger, block.header, chunks);
+    }
+    assert_eq!(rig.drain(Class::Repair), [2, 3].map(|index| (rig.stranger, Chunk(index))));
+    assert_eq!(rig.drain(Class::Contested), [0, 1].map(|index| (rig.stranger, Chunk(index))));
+    let is_contested = blocks.map(|block| rig.get(block.header).unwrap().is_contested());
+    assert_eq!(is_contested, [true, false]);
+}
+
+#[test]
+fn a_peer_gets_a_proof_that_it_needs_only_if_it_has_been_sent_the_header() {
+    let mut rig = Rig::new();
+    let block = rig.complete(SLOT);
+    rig.want(PeerId(2), block.header, set(0..0));
+    for (peer, group) in [(2, 5), (2, 64), (3, 6)] {
+        rig.blocks.on_need_proof(START, PeerId(peer), block.id(), group);
+    }
+    let next = [(); 2].map(|()| rig.next(&Class::ALL).map(|next| (next.piece.id, next.purpose)));
+    assert_eq!(next, [Some((Proof(5), Purpose::Proof)), None]);
+}
+
+#[test]
+fn a_peer_that_stops_or_refuses_or_leaves_gets_no_more_and_the_header_again_if_it_needs_it() {
+    let mut rig = Rig::new();
+    let block = rig.complete(SLOT);
+    let peers = [2, 3, 4].map(PeerId);
+    peers.iter().for_each(|&peer| _ = rig.want(peer, block.header, set(0..9)));
+    rig.call(|blocks, cx, _| {
+        blocks.on_stop(peers[0], block.id());
+        blocks.on_refuse(cx, peers[1], block.id());
+        blocks.on_link_down(cx, peers[2]);
+    });
+    assert!(rig.next(&Class::ALL).is_none());
+    let told = peers.map(|peer| announced(&rig.want(peer, block.header, set(0..0))).len());
+    assert_eq!(told, [0, 1, 1]);
+
+    let alias = rig.blocks.live_alias(block.id()).unwrap();
+    for (id, hop) in [(Chunk(1), Hop::Seed), (Chunk(2), Hop::Relay)] {
+        rig.blocks.on_lost(peers[0], crate::signal::Shipment { alias, id, hop });
+    }
+    assert_eq!(rig.drain(Class::Repair), [(peers[0], Chunk(2))]);
+}
+
+/// Sends seeds until there are none.
+fn seed(rig: &mut Rig) -> Vec<(PeerId, PieceId)> {
+    let steps = (0..200).flat_map(|_| {
+        rig.world.wait(ms(5));
+        rig.drain(Class::Seed)
+    });
+    steps.collect()
+}
+
+#[test]
+fn a_proposers_askers_wait_for_its_seeds_and_publishing_again_changes_nothing() {
+    let mut rig = Rig::new();
+    let block = Sample::new(MY_SLOT, 32);
+    rig.publish(&block);
+    rig.verdict(&block);
+    rig.want(rig.stranger, block.header, set(0..4));
+    assert!(rig.blocks.is_seeding() && rig.blocks.askers_wait(START, block.id()));
+    assert_eq!(rig.drain(Class::Repair), []);
+    assert_eq!(saves(&rig.tick_after(NANO)).len(), 1);
+    let seeds = seed(&mut rig);
+    assert_eq!(seeds.len(), 2 * 64);
+    let mut entries =
+        sorted(seeds.iter().map(|&(peer, _)| peer).filter(|&peer| peer != rig.stranger));
+    entries.dedup();
+    assert_eq!(announced(&rig.world.effects()), entries);
+    rig.publish(&block);
+    assert!(!rig.blocks.is_seeding() && !rig.blocks.askers_wait(rig.world.now(), block.id()));
+    assert_eq!(rig.drain(Class::Repair).len(), 4);
+
+    let alias = rig.blocks.live_alias(block.id()).unwrap();
+    let (peer, id) = seeds[1];
+    rig.blocks.on_lost(peer, crate::signal::Shipment { alias, id, hop: Hop::Relay });
+    assert!(!rig.blocks.is_seeding());
+    rig.blocks.on_lost(peer, crate::signal::Shipment { alias, id, hop: Hop::Seed });
+    assert!(rig.blocks.is_seeding() && rig.needs_ticks());
+    rig.blocks.on_spread(block.id());
+    assert!(!rig.blocks.is_seeding());
+}
+
+#[test]
+fn a_proposer_whose_entries_all_refuse_serves_askers_and_seeds_again_to_those_that_come_back() {
+    let mut rig = Rig::new();
+    let block = Sample::new(MY_SLOT, 32);
+    rig.publish(&block);
+    rig.call(|blocks, cx, _| {
+        (1..16).for_each(|peer| blocks.on_refuse(cx, PeerId(peer), block.id()))
+    });
+    rig.want(rig.stranger, block.header, set(0..4));
+    assert_eq!(seed(&mut rig), []);
+    assert_eq!(rig.drain(Class::Repair).len(), 4);
+    rig.blocks.on_watch(rig.stranger, block.id());
+    assert_eq!(seed(&mut rig).len(), 2 * 64);
+}
+
+#[test]
+fn a_block_that_is_published_again_in_a_late_epoch_is_seeded_along_the_new_lanes() {
+    let mut rig = Rig::new();
+    let block = Sample::new(MY_SLOT, 32);
+    rig.publish(&block);
+    seed(&mut rig);
+    let epoch = rig.world.add_epoch(MY_SLOT, validators(0..16), 0);
+    rig.publish(&block);
+    let seeds = pick!(seed(&mut rig), (peer, Chunk(index)) => (*peer, usize::from(*index)));
+    assert_eq!(seeds.len(), 64);
+    assert!(seeds.iter().all(|&(peer, index)| epoch.lanes().lane_of(peer) == Some(index % 4)));
+}

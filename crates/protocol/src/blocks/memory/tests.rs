@@ -1,0 +1,216 @@
+use super::*;
+use crate::blocks::tests::{OLD, Rig};
+use crate::fixture::*;
+use crate::signal::Goal;
+use crate::wire::Hop;
+use crate::{Header, PeerId, Slot};
+
+/// What a whole block with k = 32 takes.
+const WHOLE: u64 = 64 * 1408;
+
+fn slots(rig: &Rig) -> Vec<Slot> {
+    rig.blocks.memory.iter().map(|block| block.id().slot).collect()
+}
+
+fn is_missing(effects: Effects) -> bool {
+    matches!(effects.events()[..], [Event::Missing(_)])
+}
+
+fn is_fetching(rig: &Rig, header: Header) -> bool {
+    rig.get(header).is_some_and(|block| block.fetcher().is_some())
+}
+
+/// An old block that an asker has had read from the disk.
+fn cache(rig: &mut Rig, slot: Slot) -> Sample {
+    let block = Sample::new(slot, 32);
+    rig.world.custody.restore(&block.header, set(0..32));
+    rig.want(rig.stranger, block.header, set(0..32));
+    rig.tick_after(NANO);
+    rig.loaded(&block, &set(0..32));
+    block
+}
+
+#[test]
+fn memory_holds_a_few_of_the_largest_blocks_and_many_small_ones() {
+    let max_bytes = |largest| Memory::new(largest, feeds::Tuning::default()).max_bytes;
+    assert_eq!([1 << 30, u64::MAX].map(max_bytes), [BLOCKS_OF_MEMORY << 30, u64::MAX]);
+    assert!(max_bytes(0) > 100 * WHOLE);
+}
+
+#[test]
+fn a_live_block_always_gets_room_from_the_cache_first_and_from_what_is_awaited_last() {
+    let mut rig = Rig::new();
+    let awaited = Sample::new(SLOT - 2, 32);
+    rig.announce(awaited.header);
+    rig.give(PROPOSER, &awaited, set(0..16), Hop::Seed);
+    let unsaved = rig.complete(SLOT - 1);
+    let saved = rig.complete(SLOT);
+    rig.saved(&saved, Ok(()));
+    let cached = cache(&mut rig, OLD);
+    for (nth, evicted) in [cached, saved, unsaved, awaited].iter().enumerate() {
+        let rival = header_by(PROPOSER, SLOT + 1, 9, nth as u8);
+        rig.world.wait(NANO);
+        rig.blocks.memory.max_bytes = rig.blocks.memory.iter().map(Block::bytes).sum();
+        assert_eq!(rig.world.dropped(Dropped::Transfer), 0);
+        rig.announce(rival);
+        assert!(rig.is_live(rival) && rig.get(evicted.header).is_none());
+        assert_eq!(slots(&rig).len(), 4);
+    }
+    assert_eq!(rig.world.dropped(Dropped::Transfer), 1);
+}
+
+#[test]
+fn fetches_share_half_of_the_memory_and_one_makes_way_only_when_it_has_had_its_turn() {
+    let mut rig = Rig::new();
+    rig.blocks.memory.max_bytes = 4 * WHOLE;
+    rig.complete(SLOT);
+    let blocks = [OLD, OLD + 1].map(|slot| Sample::new(slot, 32));
+    for block in &blocks {
+        assert!(rig.blocks.has_room_to_read(START));
+        rig.world.custody.restore(&block.header, set(0..32));
+        rig.fetch(block.header, Goal::Block);
+    }
+    rig.loaded(&blocks[0], &set(0..32));
+    rig.world.wait(FETCH_TURN);
+    assert!(!rig.blocks.has_room_to_read(rig.world.now()));
+    rig.fetch(header(OLD + 2), Goal::Block);
+    assert_eq!(slots(&rig), [SLOT, OLD, OLD + 1]);
+    rig.world.wait(NANO);
+    assert!(rig.blocks.has_room_to_read(rig.world.now()));
+    rig.fetch(header(OLD + 2), Goal::Block);
+    assert_eq!(slots(&rig), [SLOT, OLD, OLD + 2], "one that is with the codec never does");
+}
+
+#[test]
+fn a_fetched_block_makes_way_as_soon_as_it_is_on_disk() {
+    let mut rig = Rig::new();
+    rig.blocks.memory.max_bytes = 2 * WHOLE;
+    let block = Sample::new(OLD, 32);
+    rig.fetch(block.header, Goal::Block);
+    rig.verdict(&block);
+    assert!(!rig.blocks.has_room_to_read(START));
+    rig.saved(&block, Ok(()));
+    rig.tick_after(NANO);
+    assert!(rig.blocks.has_room_to_read(START));
+}
+
+#[test]
+fn askers_can_open_only_so_many_blocks_and_push_out_only_each_others() {
+    let mut rig = Rig::new();
+    rig.fetch(header(OLD), Goal::Block);
+    for slot in 0..=MAX_BLOCKS as Slot {
+        rig.want(PeerId(2), header(slot), set(0..0));
+        rig.world.wait(NANO);
+    }
+    assert_eq!(sorted(slots(&rig)), sorted((1..=MAX_BLOCKS as Slot).chain([OLD])));
+}
+
+#[test]
+fn the_cache_for_askers_lets_go_of_its_coldest_chunks_and_reads_them_again() {
+    let mut rig = Rig::new();
+    rig.blocks.memory.max_bytes = WHOLE * CACHE_PART;
+    rig.complete(SLOT);
+    rig.want(PeerId(2), header(OLD - 1), set(0..0));
+    let blocks = [OLD, OLD + 1, OLD + 2].map(|slot| cache(&mut rig, slot));
+    let effects = rig.tick_after(NANO);
+    let held = blocks.map(|block| rig.blocks.chunks(block.id()).unwrap().len());
+    assert_eq!(held, [0, 32, 32]);
+    assert_eq!(crate::blocks::tests::loads(&effects), [set(0..32)]);
+}
+
+#[test]
+fn a_live_block_is_reported_missing_once_after_a_slot_and_given_up_when_it_gains_nothing() {
+    for (slot_duration, live_for) in [(LIVE_FOR * 2, LIVE_FOR * 2), (ms(1000), LIVE_FOR)] {
+        let mut rig = Rig::new();
+        let config = crate::Config { slot_duration, ..config(ME) };
+        rig.world = World::with(config, rig.world.epoch, SLOT);
+        let block = Sample::new(SLOT, 32);
+        rig.announce(block.header);
+        let steps = [live_for, NANO, NANO];
+        assert_eq!(steps.map(|step| is_missing(rig.tick_after(step))), [false, true, false]);
+        rig.tick_after(LIVE_GIVE_UP - live_for - 2 * NANO);
+        rig.give(PeerId(2), &block, set(0..1), Hop::Relay);
+        rig.tick_after(IDLE);
+        assert!(rig.is_live(block.header));
+        assert!(!is_missing(rig.tick_after(NANO)));
+        assert!(!rig.is_live(block.header) && is_fetching(&rig, block.header));
+        rig.tick_after(NANO);
+        assert_eq!(slots(&rig), [0; 0]);
+    }
+}
+
+#[test]
+fn an_unfinished_block_stops_being_live_only_when_both_the_slot_and_a_newer_block_have_passed_it() {
+    let leeway = config(ME).leeway();
+    for (slot, newest, stays) in
+        [(leeway, leeway + 1, true), (leeway + 1, leeway, true), (leeway + 1, leeway + 1, false)]
+    {
+        let mut rig = Rig::new();
+        rig.announce(header(SLOT));
+        rig.world.begin_slot(SLOT + slot);
+        rig.announce(header(SLOT + newest));
+        let effects = rig.tick_after(NANO);
+        assert_eq!((rig.is_live(header(SLOT)), effects.stopped().is_empty()), (stays, stays));
+        assert_eq!(is_missing(effects), !stays);
+    }
+}
+
+#[test]
+fn a_finished_block_stays_live_for_stragglers_and_in_memory_until_it_is_saved_and_idle() {
+    let mut rig = Rig::new();
+    let [idle, used] = [SLOT, SLOT + 1].map(|slot| rig.complete(slot));
+    rig.tick_after(LIVE_FOR);
+    assert!(rig.is_live(idle.header));
+    rig.saved(&used, Ok(()));
+    rig.want(PeerId(2), used.header, set(0..0));
+    rig.tick_after(NANO);
+    assert!(!rig.is_live(idle.header) && rig.is_live(used.header));
+    rig.tick_after(IDLE - NANO);
+    assert!(rig.is_live(used.header));
+    rig.world.cx.now = START + rig.world.config.slot_duration;
+    rig.want(PeerId(2), used.header, set(0..0));
+    assert!(rig.tick_after(Duration::ZERO).is_empty() && rig.is_live(used.header));
+    rig.tick_after(IDLE);
+    assert!(!rig.is_live(used.header), "a leech cannot keep it live");
+    assert_eq!(slots(&rig), [SLOT, SLOT + 1]);
+    rig.tick_after(NANO);
+    assert_eq!(slots(&rig), [SLOT], "this may be the last copy");
+}
+
+#[test]
+fn a_block_that_is_with_the_codec_waits_for_it_however_long_that_takes() {
+    let mut rig = Rig::new();
+    let [live, old] = [SLOT, OLD].map(|slot| Sample::new(slot, 32));
+    rig.announce(live.header);
+    rig.fetch(old.header, Goal::Block);
+    for block in [&live, &old] {
+        rig.give(PeerId(2), block, set(0..32), Hop::Relay);
+    }
+    rig.tick_after(ms(99_000));
+    assert!(rig.is_live(live.header) && slots(&rig) == [SLOT, OLD]);
+}
+
+#[test]
+fn a_proposer_that_cannot_place_its_seeds_goes_on_trying_for_long() {
+    let mut rig = Rig::new();
+    rig.publish(&Sample::new(MY_SLOT, 32));
+    rig.tick_after(2 * LIVE_GIVE_UP);
+    assert!(rig.blocks.is_seeding());
+    rig.tick_after(NANO);
+    assert!(!rig.blocks.is_seeding());
+}
+
+#[test]
+fn a_block_leaves_when_its_slot_expires_and_is_retired_when_its_epoch_is_forgotten() {
+    let mut rig = Rig::new();
+    let oldest = rig.world.peers.members.oldest_slot();
+    rig.fetch(header(oldest - 1), Goal::Block);
+    rig.fetch(header(oldest), Goal::Block);
+    rig.announce(header(SLOT));
+    rig.call(|blocks, cx, env| blocks.prune(cx, env));
+    assert!(slots(&rig) == [oldest, SLOT] && rig.is_live(header(SLOT)));
+    rig.world.add_epoch(oldest, validators(0..16), 1);
+    rig.world.peers.members.prune(oldest);
+    rig.call(|blocks, cx, env| blocks.prune(cx, env));
+    assert!(!rig.is_live(header(SLOT)) && is_fetching(&rig, header(SLOT)));
+}

@@ -1,0 +1,435 @@
+//! The rig for all of a block's life, and the tests of what blocks compete for.
+
+use super::*;
+use crate::fixture::*;
+use crate::wire::PieceId::{Chunk, Proof};
+use crate::{Header, Output, Slot};
+
+pub const OLD: Slot = SLOT - 20;
+
+/// A node among 16 that is linked to all, and has a provider for each lane.
+pub struct Rig {
+    pub world: World,
+    pub blocks: Blocks,
+    /// A lane that has neither this node nor the proposer, and a member that is not its provider.
+    pub far_lane: usize,
+    pub stranger: PeerId,
+}
+
+pub fn saves(effects: &Effects) -> Vec<IndexSet> {
+    pick!(effects.outputs, Output::Save(_, chunks) => chunks.indexes())
+}
+
+pub fn loads(effects: &Effects) -> Vec<IndexSet> {
+    pick!(effects.outputs, Output::Load(_, chunks) => chunks.clone())
+}
+
+/// How many chunks of each slot are asked for by name.
+pub fn wanted(effects: &Effects) -> Vec<(Slot, usize)> {
+    pick!(effects.sent(), (_, Message::Want { block, chunks, .. }) => (block.slot, chunks.len() as usize))
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        let mut world = World::new(16);
+        world.link((2..16).map(PeerId));
+        world.subscribe();
+        world.link([PROPOSER]);
+        let far_lane = world.far_lane();
+        let mut members = world.members(far_lane).into_iter();
+        let stranger = members.find(|&peer| peer != world.provider(far_lane)).unwrap();
+        Self { blocks: Blocks::new(&world.config), world, far_lane, stranger }
+    }
+
+    /// Calls the blocks, and passes their saves and reads on to custody.
+    pub fn call(&mut self, call: impl FnOnce(&mut Blocks, &mut Cx, &Env)) -> Effects {
+        self.world.call(|cx, env| call(&mut self.blocks, cx, env));
+        self.settle()
+    }
+
+    fn settle(&mut self) -> Effects {
+        let mut effects = self.world.effects();
+        let World { cx, custody, .. } = &mut self.world;
+        for signal in std::mem::take(&mut effects.signals) {
+            match signal {
+                Signal::Save(header, chunks) => custody.save(cx, header, chunks),
+                Signal::Load(id, chunks) => custody.load(cx, id, chunks),
+                other => effects.signals.push(other),
+            }
+        }
+        effects.outputs.extend(self.world.effects().outputs);
+        self.world.call_with_catalog(|_, catalog, env| self.blocks.check_invariants(catalog, env));
+        effects
+    }
+
+    fn open(
+        &mut self,
+        header: Header,
+        open: impl FnOnce(&mut Blocks, &mut Cx, &Record, &Catalog, &Env),
+    ) -> Effects {
+        self.world.know(header);
+        self.world.call_with_catalog(|cx, catalog, env| {
+            open(&mut self.blocks, cx, catalog.get(header.id()).unwrap(), catalog, env)
+        });
+        self.settle()
+    }
+
+    pub fn announce(&mut self, header: Header) -> Effects {
+        self.open(header, Blocks::on_header)
+    }
+
+    pub fn fetch(&mut self, header: Header, goal: Goal) -> Effects {
+        self.open(header, |blocks, cx, record, _, env| blocks.fetch(cx, record, goal, env))
+    }
+
+    pub fn publish(&mut self, block: &Sample) -> Effects {
+        let encoded = block.encoded.clone();
+        self.open(block.header, |blocks, cx, record, _, env| {
+            blocks.publish(cx, record, encoded, env)
+        })
+    }
+
+    pub fn want(&mut self, peer: PeerId, header: Header, chunks: IndexSet) -> Effects {
+        self.open(header, |blocks, cx, record, _, env| {
+            blocks.on_want(cx, peer, record, (&IndexSet::EMPTY, &chunks), env)
+        })
+    }
+
+    pub fn meaning(&self, block: &Sample) -> Meaning {
+        Meaning::Block(self.world.catalog.get(block.id()).unwrap().alias)
+    }
+
+    pub fn piece(&mut self, peer: PeerId, meaning: Meaning, piece: Piece) -> Option<Purpose> {
+        self.world.call(|cx, env| self.blocks.on_piece(cx, peer, meaning, piece, env))
+    }
+
+    /// A peer sends these chunks, each after its proof.
+    pub fn give(&mut self, peer: PeerId, block: &Sample, chunks: IndexSet, hop: Hop) -> Effects {
+        for index in chunks.iter() {
+            for id in [Proof(block.layout().group_of(index) as u16), Chunk(index as u16)] {
+                self.piece(peer, self.meaning(block), block.piece(id, hop));
+            }
+        }
+        self.settle()
+    }
+
+    pub fn own_lane(&self, block: &Sample) -> IndexSet {
+        self.world.peers.members.duty(block.header.slot, block.layout())
+    }
+
+    pub fn verdict(&mut self, block: &Sample) -> Effects {
+        self.call(|blocks, cx, env| blocks.on_verdict(cx, block.id(), &block.verdict(), env))
+    }
+
+    /// A live block that has just got its verdict.
+    pub fn complete(&mut self, slot: Slot) -> Sample {
+        let block = Sample::new(slot, 32);
+        self.announce(block.header);
+        self.verdict(&block);
+        block
+    }
+
+    pub fn saved(&mut self, block: &Sample, result: Result<(), crate::DiskError>) {
+        let World { cx, custody, config, .. } = &mut self.world;
+        custody.on_saved(cx, block.id(), result, config);
+        self.world.effects();
+    }
+
+    pub fn loaded(&mut self, block: &Sample, chunks: &IndexSet) -> Effects {
+        let result = Ok(block.pieces(chunks));
+        self.world.custody.on_loaded(&mut self.world.cx, block.id(), &result);
+        self.call(|blocks, cx, env| blocks.on_loaded(cx, block.id(), result.as_ref().ok(), env))
+    }
+
+    pub fn tick_after(&mut self, span: Duration) -> Effects {
+        self.world.wait(span);
+        self.call(|blocks, cx, env| _ = blocks.tick(cx, env))
+    }
+
+    pub fn needs_ticks(&mut self) -> bool {
+        let is_busy = self.world.call(|cx, env| self.blocks.tick(cx, env));
+        self.settle();
+        is_busy
+    }
+
+    pub fn next(&mut self, classes: &[Class]) -> Option<Outgoing> {
+        self.world.call(|cx, env| self.blocks.next(cx, classes, |_| true, env))
+    }
+
+    /// The pieces of one class that can go now.
+    pub fn drain(&mut self, class: Class) -> Vec<(PeerId, PieceId)> {
+        let all = std::iter::from_fn(|| self.next(&[class])).take(9999);
+        all.map(|next| (next.peer, next.piece.id)).collect()
+    }
+
+    pub fn get(&self, header: Header) -> Option<&Block> {
+        self.blocks.memory.get(header.id())
+    }
+
+    pub fn is_live(&self, header: Header) -> bool {
+        self.blocks.live_alias(header.id()).is_some()
+    }
+}
+
+#[test]
+fn a_header_goes_live_only_if_it_is_new_and_its_slots_and_this_node_needs_it_and_has_a_lane() {
+    let goes_live = |header, prepare: &dyn Fn(&mut Rig)| {
+        let mut rig = Rig::new();
+        rig.world.know(header);
+        prepare(&mut rig);
+        rig.announce(header);
+        rig.is_live(header)
+    };
+    let block = Sample::new(SLOT, 32);
+    let fresh = block.header;
+    assert!(goes_live(fresh, &|rig| rig.world.wait(LIVE_FOR - NANO)));
+    assert!(goes_live(fresh, &|rig| _ = rig.want(rig.stranger, fresh, set(0..1))));
+    assert!(!goes_live(fresh, &|rig| rig.world.wait(LIVE_FOR)));
+    assert!(!goes_live(header(OLD), &|_| {}));
+    assert!(!goes_live(header_by(PeerId(2), SLOT, 9, 0), &|_| {}));
+    assert!(!goes_live(fresh, &|rig| _ = rig.fetch(fresh, Goal::Block)));
+    assert!(!goes_live(fresh, &|rig| rig.world.custody.restore(&fresh, set(0..32))));
+    assert!(!goes_live(fresh, &|rig| _ = rig.world.add_epoch(SLOT, validators(1..9), 0)));
+    assert!(!goes_live(fresh, &|rig| {
+        rig.world.catalog.on_verdict(&mut rig.world.cx, block.id(), &block.verdict())
+    }));
+}
+
+#[test]
+fn a_piece_is_counted_by_its_hop_unless_it_is_of_no_use() {
+    let mut rig = Rig::new();
+    let block = Sample::new(SLOT, 256);
+    rig.world.know(block.header);
+    let known = rig.meaning(&block);
+    assert_eq!(rig.piece(PROPOSER, known, block.piece(Proof(0), Hop::Seed)), None);
+    rig.announce(block.header);
+    let cases = [
+        (known, Proof(0), Hop::Seed, Purpose::Proof),
+        (known, Chunk(0), Hop::Seed, Purpose::Seed),
+        (known, Chunk(1), Hop::Copy, Purpose::Copy),
+        (known, Chunk(99), Hop::Relay, Purpose::Relay),
+        (known, Chunk(1), Hop::Relay, Purpose::Surplus),
+        (Meaning::Refused, Chunk(2), Hop::Relay, Purpose::Surplus),
+    ];
+    for (meaning, id, hop, purpose) in cases {
+        assert_eq!(rig.piece(PROPOSER, meaning, block.piece(id, hop)), Some(purpose));
+    }
+    assert_eq!(rig.blocks.chunks(block.id()), Some(&set(0..2)));
+}
+
+#[test]
+fn a_piece_that_overtakes_its_header_and_its_proof_waits_for_both_and_a_bad_one_blames_its_sender()
+{
+    let mut rig = Rig::new();
+    let block = Sample::new(SLOT, 256);
+    let [honest, liar] = [PeerId(2), PeerId(3)];
+    let piece = block.piece(Chunk(0), Hop::Relay);
+    let theirs = piece.alias;
+    rig.piece(honest, Meaning::Unknown, piece.clone());
+    rig.call(|blocks, cx, _| blocks.on_link_down(cx, liar));
+    assert!(rig.needs_ticks());
+    rig.announce(block.header);
+    let known = rig.meaning(&block);
+    rig.call(|blocks, cx, env| blocks.on_meaning(cx, honest, theirs, known, env));
+    rig.piece(liar, known, Piece { id: Chunk(1), ..piece });
+    rig.piece(honest, known, block.piece(Proof(0), Hop::Relay));
+    assert_eq!(rig.world.effects().offences(), [(liar, Offence::BadChunk)]);
+    assert_eq!(rig.blocks.chunks(block.id()), Some(&set(0..1)));
+}
+
+#[test]
+fn when_a_peers_room_is_full_only_what_would_have_to_wait_is_declined() {
+    let mut rig = Rig::new();
+    let block = Sample::new(SLOT, 32);
+    rig.announce(block.header);
+    let peer = rig.stranger;
+    rig.give(peer, &block, set(0..1), Hop::Relay);
+    let piece = |id| block.piece(id, Hop::Relay);
+    let mut taken = 0;
+    while rig.blocks.can_take(peer, Meaning::Unknown, &piece(Chunk(0))) && taken < 9999 {
+        rig.piece(peer, Meaning::Unknown, piece(Chunk(0)));
+        taken += 1;
+    }
+    let can_take = |meaning, id| rig.blocks.can_take(peer, meaning, &piece(id));
+    let known = rig.meaning(&block);
+    assert!(can_take(known, Chunk(0)) && can_take(known, Proof(1)) && !can_take(known, Chunk(1)));
+    assert!(can_take(Meaning::Refused, Chunk(1)) && can_take(Meaning::Block(99), Chunk(1)));
+    rig.call(|blocks, cx, _| blocks.on_link_down(cx, peer));
+    assert!(taken > 0 && rig.world.dropped(Dropped::UncheckablePiece) == taken);
+}
+
+#[test]
+fn a_chunks_sender_is_asked_for_an_overdue_proof_and_at_last_the_chunk_is_dropped() {
+    let mut rig = Rig::new();
+    let block = Sample::new(SLOT, 32);
+    let peer = rig.stranger;
+    rig.world.measure(peer, ms(10));
+    rig.announce(block.header);
+    rig.piece(peer, rig.meaning(&block), block.piece(Chunk(5), Hop::Relay));
+    let question = (peer, Message::NeedProof(block.id(), 5));
+    assert!(!rig.tick_after(PROOF_PATIENCE + ms(10)).sent().contains(&question));
+    assert!(rig.tick_after(NANO).sent().contains(&question));
+    rig.tick_after(ms(3000));
+    assert_eq!(rig.world.dropped(Dropped::UncheckablePiece), 1);
+}
+
+#[test]
+fn a_request_for_pieces_that_the_block_does_not_have_is_an_offence() {
+    for (proofs, chunks, offences) in [(64, 64, 0), (65, 0, 1), (0, 65, 1)] {
+        let mut rig = Rig::new();
+        let effects = rig.open(header(OLD), |blocks, cx, record, _, env| {
+            blocks.on_want(cx, PROPOSER, record, (&set(0..proofs), &set(0..chunks)), env)
+        });
+        assert_eq!(effects.offences().len(), offences);
+    }
+}
+
+#[test]
+fn one_peer_can_have_requests_open_for_only_so_many_blocks() {
+    let mut rig = Rig::new();
+    for slot in (1..=MAX_OPEN_REQUESTS as Slot + 1).chain([1]) {
+        rig.want(PeerId(2), header(slot), set(0..1));
+    }
+    rig.want(PeerId(3), header(99), set(0..1));
+    assert_eq!(rig.world.dropped(Dropped::Request), 1);
+    assert_eq!(rig.blocks.memory.iter().count(), MAX_OPEN_REQUESTS + 1);
+}
+
+#[test]
+fn a_block_flows_while_pieces_move_but_a_peer_that_keeps_asking_cannot_prolong_that() {
+    let mut rig = Rig::new();
+    rig.want(rig.stranger, header(OLD), set(0..1));
+    assert!(!rig.blocks.is_flowing(START));
+    let block = rig.complete(SLOT);
+    assert!(
+        rig.blocks.is_flowing(START + (FLOWING - NANO)) && !rig.blocks.is_flowing(START + FLOWING)
+    );
+    rig.world.wait(STRAGGLERS - NANO);
+    rig.want(rig.stranger, block.header, set(0..1));
+    assert!(rig.blocks.is_flowing(rig.world.now()) && !rig.blocks.is_flowing(START + STRAGGLERS));
+}
+
+#[test]
+fn pieces_go_by_class_and_within_one_the_earlier_block_goes_first_if_the_scheduler_allows_it() {
+    let mut rig = Rig::new();
+    let old = Sample::new(OLD, 32);
+    rig.fetch(old.header, Goal::Block);
+    rig.verdict(&old);
+    let blocks = [old, rig.complete(SLOT), rig.complete(SLOT - 1), rig.complete(SLOT + 1)];
+    assert_eq!(rig.blocks.deadline(|_, _| START), Time::NEVER);
+    for block in &blocks {
+        rig.want(rig.stranger, block.header, set(0..2));
+    }
+    let allowed_at =
+        |alias, class| START + ms(if class == Class::Background { 9 } else { u64::from(alias) });
+    assert_eq!(rig.blocks.deadline(allowed_at), START + ms(2));
+    let next =
+        || rig.world.call(|cx, env| rig.blocks.next(cx, &Class::ALL, |alias| alias != 3, env));
+    let order: Vec<_> = std::iter::from_fn(next).map(|next| next.piece.alias).take(99).collect();
+    assert_eq!(order, [2, 2, 4, 4, 1, 1]);
+}
+
+#[test]
+fn old_blocks_take_turns_on_the_uplink() {
+    let mut rig = Rig::new();
+    for block in [OLD, OLD + 1].map(|slot| Sample::new(slot, 32)) {
+        rig.fetch(block.header, Goal::Block);
+        rig.verdict(&block);
+        rig.want(rig.stranger, block.header, set(0..30));
+    }
+    let served = [(); 4].map(|()| {
+        rig.tick_after(NANO);
+        rig.next(&Class::ALL).unwrap().piece.alias
+    });
+    assert_eq!(sorted(served), [1, 1, 2, 2]);
+}
+
+#[test]
+fn old_blocks_share_one_window_and_holders_share_the_downlink_by_what_they_owe() {
+    let mut rig = Rig::new();
+    let tuning = FetcherTuning::default();
+    let window = rig.world.peers.capacity.downlink() * tuning.window_ms / 1e3 / 1408.0;
+    let [small, large] =
+        [window as u64 / 2, 2 * window as u64].map(|k| header_by(PROPOSER, OLD, k * 1408, 0));
+    for (header, holder) in [(small, PeerId(2)), (large, PeerId(3))] {
+        for _ in 0..2 {
+            rig.world.wait(ms(400));
+            rig.world.claim(&header, &[(holder, set(0..60_000))]);
+        }
+    }
+    rig.fetch(small, Goal::Block);
+    assert!(!rig.blocks.has_room_to_fetch(rig.world.now()), "it has yet to take its part");
+    assert_eq!(wanted(&rig.tick_after(NANO)), [(OLD, window as usize / 2)]);
+    assert!(rig.blocks.has_room_to_fetch(rig.world.now()));
+
+    rig.fetch(large, Goal::Block);
+    let effects = rig.tick_after(NANO);
+    assert_eq!(wanted(&effects), [(OLD, window as usize - window as usize / 2)]);
+    assert!(!rig.blocks.has_room_to_fetch(rig.world.now()));
+    let grants = pick!(effects.signals, Signal::Grant(_, Demand::Request(share, until)) if *until > rig.world.now() => *share);
+    assert_eq!(grants.len(), 2);
+    assert!(grants.iter().all(|share| (share / REQUEST_OVERCOMMIT - 0.5).abs() < 0.02));
+
+    rig.world.is_quiet = false;
+    assert_eq!(rig.tick_after(NANO).stopped(), [PeerId(2), PeerId(3)], "a live block goes first");
+}
+
+#[test]
+fn a_live_block_is_not_taken_to_have_stalled_while_an_earlier_one_arrives() {
+    let mut rig = Rig::new();
+    let first = Sample::new(SLOT, 256);
+    let second = header(SLOT + 1);
+    rig.announce(first.header);
+    rig.announce(second);
+    let follows_lanes =
+        |rig: &Rig, header| rig.get(header).unwrap().fetcher().unwrap().follows_lanes();
+    for step in 0..20 {
+        rig.give(PROPOSER, &first, set(step * 8..step * 8 + 8), Hop::Seed);
+        rig.tick_after(ms(100));
+    }
+    assert!(follows_lanes(&rig, first.header) && follows_lanes(&rig, second));
+    for _ in 0..20 {
+        rig.tick_after(ms(100));
+    }
+    assert!(!follows_lanes(&rig, first.header) && !follows_lanes(&rig, second));
+}
+
+#[test]
+fn only_a_few_reads_for_askers_are_under_way_and_none_starts_beside_a_live_block() {
+    let mut rig = Rig::new();
+    assert!(!rig.needs_ticks());
+    for slot in 1..10 {
+        rig.world.custody.restore(&header(slot), set(0..32));
+        rig.want(rig.stranger, header(slot), set(0..5));
+    }
+    rig.world.is_quiet = false;
+    assert_eq!(loads(&rig.tick_after(NANO)), []);
+    assert!(rig.needs_ticks());
+    rig.world.wait(FLOWING);
+    assert!(!rig.needs_ticks());
+    rig.world.is_quiet = true;
+    assert_eq!(loads(&rig.tick_after(NANO)), vec![set(0..5); MAX_READS]);
+    assert_eq!(loads(&rig.tick_after(NANO)), []);
+    assert!(rig.needs_ticks());
+}
+
+#[test]
+fn a_block_is_under_way_only_if_its_fetch_will_bring_what_is_needed() {
+    let mut rig = Rig::new();
+    let block = Sample::new(OLD, 32);
+    let under_way =
+        |rig: &Rig| [false, true].map(|whole| rig.blocks.is_under_way(block.id(), whole));
+    rig.want(rig.stranger, block.header, set(0..1));
+    assert_eq!(under_way(&rig), [false, false]);
+    rig.fetch(block.header, Goal::Chunks(set(0..1)));
+    rig.fetch(block.header, Goal::Chunks(set(0..2)));
+    assert_eq!(under_way(&rig), [true, false]);
+    rig.world.wait(FLOWING);
+    assert!(rig.needs_ticks());
+    rig.fetch(block.header, Goal::Block);
+    assert_eq!(under_way(&rig), [true, true]);
+    assert!(rig.blocks.answer(block.id().root).is_none());
+    rig.verdict(&block);
+    assert_eq!(under_way(&rig), [true, true]);
+    assert!(rig.blocks.answer(block.id().root).is_some() && rig.blocks.answer(root(0)).is_none());
+}

@@ -1,0 +1,281 @@
+//! A driver for a few swarms: paths of 10 ms with no limit on rate, and disks in memory.
+//!
+//! Node `i` has validator `i`'s key. The lab's simulator is the real thing; this one is small enough
+//! to run for every mutant.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use swell_codec::{Chunk, Root, rebuild};
+
+use crate::fixture::*;
+use crate::wire::Packet;
+use crate::{Answer, BlockId, DiskError, Engine, Epoch, Event, Header, Input, Listed, Output};
+use crate::{PeerId, Roster, Slot, Swarm, Time, ToSave};
+
+const DELAY: Duration = ms(10);
+/// The driver wakes no more often than this.
+const STEP: Duration = ms(2);
+
+type Disk = BTreeMap<BlockId, (Header, BTreeMap<u32, Chunk>)>;
+
+pub struct Network {
+    pub now: Time,
+    pub slot: Slot,
+    pub epochs: Vec<Arc<Epoch>>,
+    pub loss: f64,
+    /// The node that nothing reaches or leaves.
+    pub cut_off: Option<usize>,
+    /// How long the codec and the disk take, and how often the disk fails.
+    pub work_time: Duration,
+    pub disk_errors: f64,
+    pub disks: Vec<Disk>,
+    pub events: Vec<Vec<Event>>,
+    pub sent_bytes: Vec<u64>,
+    pub received_bytes: Vec<u64>,
+    swarms: Vec<Swarm>,
+    answers: BTreeMap<(usize, Root), Answer>,
+    /// Each connection, in both directions.
+    links: BTreeSet<(usize, usize)>,
+    /// The inputs that are on their way, by time and in order of posting.
+    queue: BTreeMap<(Time, usize), (usize, Input)>,
+    posted: usize,
+    rng: ChaCha8Rng,
+}
+
+fn peer(node: usize) -> PeerId {
+    PeerId(node as u32)
+}
+
+impl Network {
+    pub fn with(size: usize, epoch: Arc<Epoch>) -> Self {
+        let swarm = |node| Swarm::new(config(peer(node)), epoch.clone(), SLOT, START);
+        Self {
+            now: START,
+            slot: SLOT,
+            loss: 0.0,
+            cut_off: None,
+            work_time: ms(5),
+            disk_errors: 0.0,
+            disks: vec![Disk::new(); size],
+            events: vec![Vec::new(); size],
+            sent_bytes: vec![0; size],
+            received_bytes: vec![0; size],
+            swarms: (0..size).map(swarm).collect(),
+            epochs: vec![epoch],
+            answers: BTreeMap::new(),
+            links: BTreeSet::new(),
+            queue: BTreeMap::new(),
+            posted: 0,
+            rng: ChaCha8Rng::seed_from_u64(1),
+        }
+    }
+
+    /// A network that has had the time to settle.
+    pub fn ready(size: usize) -> Self {
+        let mut network = Self::with(size, epoch(validators(0..size as u32)));
+        assert!(size == 1 || !network.swarm(0).is_ready());
+        network.run(ms(4100));
+        assert!(network.swarms.iter().all(Swarm::is_ready));
+        network
+    }
+
+    pub fn swarm(&self, node: usize) -> &Swarm {
+        self.swarms[node].swarm()
+    }
+
+    pub fn has(&self, node: usize, block: &Sample) -> bool {
+        pick!(self.events[node], Event::Available(id, _) => *id).contains(&block.id())
+    }
+
+    pub fn handle(&mut self, node: usize, input: Input) {
+        self.swarms[node].handle(self.now, input);
+        self.perform_all(node);
+    }
+
+    pub fn publish(&mut self, node: usize, block: &Sample) {
+        self.handle(node, Input::Publish(block.header.slot, block.encoded.clone()));
+    }
+
+    /// What a client is told within two seconds.
+    pub fn fetch(&mut self, node: usize, block: &Sample) -> Option<Answer> {
+        let root = block.id().root;
+        self.answers.clear();
+        self.handle(node, Input::Fetch(root, self.now + ms(2000)));
+        (0..20).find_map(|_| {
+            self.run(ms(100));
+            self.answers.remove(&(node, root))
+        })
+    }
+
+    pub fn begin_slot(&mut self, slot: Slot) {
+        self.slot = slot;
+        (0..self.swarms.len()).for_each(|node| self.handle(node, Input::Slot(slot)));
+    }
+
+    /// Announces an epoch in which one validator has every slot, unless a later one is known.
+    pub fn add_epoch(&mut self, first_slot: Slot, members: Range<u32>, proposer: usize) {
+        let roster = Roster::new(validators(members)).unwrap();
+        let newest = self.epochs.last().unwrap();
+        let schedule = Arc::new(Listed(vec![proposer]));
+        let epoch = Arc::new(newest.next(first_slot, roster, [first_slot as u8; 32], schedule));
+        if first_slot > newest.first_slot() {
+            self.epochs.push(epoch.clone());
+        }
+        (0..self.swarms.len()).for_each(|node| self.handle(node, Input::Epoch(epoch.clone())));
+    }
+
+    pub fn restart(&mut self, node: usize) {
+        (0..self.swarms.len()).for_each(|other| self.disconnect(node, other));
+        self.queue.retain(|_, (to, _)| *to != node);
+        self.swarms[node] =
+            Swarm::new(config(peer(node)), self.epochs[0].clone(), self.slot, self.now);
+        for epoch in self.epochs.clone() {
+            self.handle(node, Input::Epoch(epoch));
+        }
+        for (header, chunks) in self.disks[node].clone().into_values() {
+            let chunks = chunks.into_keys().collect();
+            self.handle(node, Input::Restored { header: Box::new(header), chunks });
+        }
+    }
+
+    pub fn disconnect(&mut self, one: usize, other: usize) {
+        for (from, to) in [(one, other), (other, one)] {
+            self.queue.retain(|_, (node, input)| {
+                !matches!(input, Input::Packet(sender, _) if (*node, *sender) == (to, peer(from)))
+            });
+            if self.links.remove(&(from, to)) {
+                self.handle(to, Input::Disconnected(peer(from)));
+            }
+        }
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        let mut is_woken = vec![true; self.swarms.len()];
+        loop {
+            while let Some(due) = self.queue.first_entry().filter(|due| due.key().0 <= self.now) {
+                let (node, input) = due.remove();
+                if let Input::Packet(_, packet) = &input {
+                    self.received_bytes[node] += packet.wire_bytes() as u64;
+                }
+                self.handle(node, input);
+                is_woken[node] = true;
+            }
+            for (node, is_woken) in is_woken.iter_mut().enumerate() {
+                if std::mem::take(is_woken) || self.swarms[node].deadline() <= self.now {
+                    self.poll(node);
+                }
+            }
+            if self.now >= end {
+                return;
+            }
+            let arrival = self.queue.keys().next().map_or(end, |&(at, _)| at);
+            let next = self.swarms.iter().map(Swarm::deadline).fold(arrival, Time::min);
+            self.now = next.max(self.now + STEP).min(end);
+        }
+    }
+
+    fn poll(&mut self, node: usize) {
+        for count in 0.. {
+            assert!(count < 10_000, "it sends without end");
+            let Some((to, packet)) = self.swarms[node].poll_transmit(self.now) else { break };
+            self.sent_bytes[node] += packet.wire_bytes() as u64;
+            if self.links.contains(&(node, to.index()))
+                && self.has_path(node, to.index())
+                && !self.rng.random_bool(self.loss)
+            {
+                self.post(DELAY, to.index(), Input::Packet(peer(node), through_the_wire(&packet)));
+            }
+        }
+        self.swarms[node].check_invariants();
+        assert!(self.swarms[node].deadline() > self.now, "it never lets its driver sleep");
+        self.perform_all(node);
+    }
+
+    fn has_path(&self, one: usize, other: usize) -> bool {
+        self.cut_off.is_none_or(|node| node != one && node != other)
+    }
+
+    fn post(&mut self, after: Duration, node: usize, input: Input) {
+        self.posted += 1;
+        self.queue.insert((self.now + after, self.posted), (node, input));
+    }
+
+    fn perform_all(&mut self, node: usize) {
+        while let Some(output) = self.swarms[node].poll_output() {
+            self.perform(node, output);
+        }
+    }
+
+    fn perform(&mut self, node: usize, output: Output) {
+        match output {
+            Output::Dial(to) => self.dial(node, to.index()),
+            Output::Close(to) => self.disconnect(node, to.index()),
+            Output::Rebuild(id, commitment, pieces) => {
+                let verdict = rebuild(&commitment, pieces).unwrap();
+                self.post(self.work_time, node, Input::Rebuilt(id, verdict));
+            }
+            Output::Save(header, chunks) => {
+                let result = self.use_disk().map(|()| save(&mut self.disks[node], *header, chunks));
+                self.post(self.work_time, node, Input::Saved(header.id(), result));
+            }
+            Output::Load(id, asked) => {
+                let result = self.use_disk().map(|()| {
+                    let chunk = |index| self.disks[node].get(&id)?.1.get(&index).cloned();
+                    asked.iter().filter_map(chunk).collect()
+                });
+                self.post(self.work_time, node, Input::Loaded(id, result));
+            }
+            Output::Prune(slot) => self.disks[node].retain(|id, _| id.slot >= slot),
+            Output::Answer(root, answer) => _ = self.answers.insert((node, root), answer),
+            Output::Event(Event::Banned(peer, offence)) => {
+                panic!("{peer:?} is honest: {offence:?}")
+            }
+            Output::Event(event) => self.events[node].push(event),
+            _ => {}
+        }
+    }
+
+    fn use_disk(&mut self) -> Result<(), DiskError> {
+        if self.rng.random_bool(self.disk_errors) { Err(DiskError) } else { Ok(()) }
+    }
+
+    /// A handshake takes no time.
+    fn dial(&mut self, node: usize, to: usize) {
+        if self.links.contains(&(node, to)) {
+            return;
+        }
+        if !self.has_path(node, to) {
+            return self.handle(node, Input::Disconnected(peer(to)));
+        }
+        for (from, to) in [(node, to), (to, node)] {
+            self.links.insert((from, to));
+            let input =
+                Input::Connected { peer: peer(from), packet_bytes: PACKET_BYTES, version: 1 };
+            self.swarms[to].handle(self.now, input);
+        }
+        self.perform_all(to);
+    }
+}
+
+fn through_the_wire(packet: &Packet) -> Packet {
+    let mut bytes = Vec::new();
+    packet.encode(&mut bytes);
+    Packet::decode(bytes.into()).unwrap()
+}
+
+fn save(disk: &mut Disk, header: Header, to_save: ToSave) {
+    let chunks = match to_save {
+        ToSave::Pieces(pieces) => pieces.chunks,
+        ToSave::FromBlock(block, indexes) => {
+            indexes.iter().map(|index| block.chunk(index)).collect()
+        }
+    };
+    let (_, saved) = disk.entry(header.id()).or_insert((header, BTreeMap::new()));
+    saved.extend(chunks.into_iter().map(|chunk| (chunk.index(), chunk)));
+}
