@@ -281,10 +281,15 @@ impl Swarm {
             }
         }
         let Some(stamp) = stamp else { return };
-        if let Some(piece) = &piece
-            && !self.blocks.can_take(peer, self.announcements.meaning(peer, piece.alias), piece)
-        {
-            return self.cx.count_drop(Dropped::UncheckablePiece);
+        if let Some(piece) = &piece {
+            // The packet's own messages could change what the alias means.
+            let meaning = match messages[..] {
+                [] => self.announcements.meaning(peer, piece.alias),
+                _ => Meaning::Unknown,
+            };
+            if !self.blocks.can_take(peer, meaning, piece) {
+                return self.cx.count_drop(Dropped::UncheckablePiece);
+            }
         }
         let taken = self.peers.links.on_stamped(&mut self.cx, peer, stamp, wire_bytes, messages);
         let Some((sample, messages)) = taken else { return };
