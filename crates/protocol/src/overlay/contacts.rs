@@ -281,3 +281,6 @@ impl Contacts {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -89,3 +89,6 @@ impl CostModel {
 pub(super) fn quantile(values: &mut [f64], share: f64) -> f64 {
     *values.select_nth_unstable_by((values.len() as f64 * share) as usize, f64::total_cmp).1
 }
+
+#[cfg(test)]
+mod tests;

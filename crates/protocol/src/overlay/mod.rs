@@ -261,3 +261,6 @@ impl Overlay {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

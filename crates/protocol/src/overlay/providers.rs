@@ -264,3 +264,6 @@ fn price(
             + contacts.cost().load_ms(blocks, contacts.uplink(peer)),
     }
 }
+
+#[cfg(test)]
+mod tests;

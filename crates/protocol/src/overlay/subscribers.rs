@@ -138,3 +138,6 @@ impl Subscribers {
         assert!(self.peers.iter().all(|&peer| peers.links.get(peer).is_some()));
     }
 }
+
+#[cfg(test)]
+mod tests;

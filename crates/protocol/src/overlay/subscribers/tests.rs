@@ -1,0 +1,117 @@
+use super::*;
+use crate::fixture::*;
+use crate::membership::Turn;
+use crate::overlay::tests::Rig;
+
+fn subscribe(rig: &mut Rig, peer: PeerId, limit: u16) -> bool {
+    rig.world.overlays.on_subscribe(&mut rig.world.cx, peer, 0, limit, &rig.world.peers);
+    match rig.world.sent()[..] {
+        [(_, Message::Load(_)), (_, Message::Subscribed { accepted, .. })] => accepted,
+        _ => panic!("the answer comes after a fresh report"),
+    }
+}
+
+fn load(rig: &Rig) -> Load {
+    rig.overlay().subscribers.load(rig.contacts(), &rig.world.peers)
+}
+
+fn reports(rig: &mut Rig, wait: Duration, is_quiet: bool, turn: Turn) -> usize {
+    rig.world.wait(wait);
+    pick!(rig.round(is_quiet, turn).sent(), (_, Message::Load(_)) => ()).len()
+}
+
+#[test]
+fn only_a_member_of_another_lane_can_subscribe_and_only_within_its_own_limit() {
+    let mut rig = Rig::mesh(16);
+    let [first, second, third, _] = rig.members[..] else { panic!() };
+    let mate = rig.world.mates()[0];
+    assert!(!subscribe(&mut rig, mate, INSIST) && !subscribe(&mut rig, PeerId(99), INSIST));
+    assert!(subscribe(&mut rig, first, 0) && subscribe(&mut rig, first, 0));
+    assert!(!subscribe(&mut rig, second, 0) && subscribe(&mut rig, second, 1));
+    assert!(subscribe(&mut rig, third, 9));
+    rig.world.overlays.on_unsubscribe(second, 0);
+    assert_eq!(rig.overlay().subscribers(), [first, third]);
+    rig.unlink(first);
+    assert_eq!(rig.overlay().subscribers(), [third]);
+}
+
+#[test]
+fn the_room_is_a_few_times_a_fair_load_and_only_a_peer_that_insists_gets_in_beyond_it() {
+    let mut rig = Rig::mesh(64);
+    let max_load = rig.contacts().cost().tuning.max_load;
+    let room = (max_load * 8.0) as usize + MIN_ROOM;
+    let lanes = rig.world.epoch.lanes().clone();
+    let others = (1..64).map(PeerId).filter(|&peer| lanes.lane_of(peer) != lanes.lane_of(ME));
+    let refused: Vec<_> = others.filter(|&peer| !subscribe(&mut rig, peer, INSIST - 1)).collect();
+    assert_eq!(rig.overlay().subscribers().len(), room);
+    assert!(subscribe(&mut rig, refused[0], INSIST));
+
+    (1..64).for_each(|peer| rig.report(PeerId(peer), |load| load.uplink_kb_per_s *= 2));
+    rig.survey();
+    let slow_room = rig.overlay().room(&rig.world.peers);
+    assert_eq!(slow_room, (max_load * 4.0) as usize + MIN_ROOM, "a slow member has less");
+}
+
+#[test]
+fn a_report_counts_the_subscribers_that_will_take_a_block_and_the_mates_that_are_alive() {
+    let mut rig = Rig::mesh(16);
+    let [_, proposing, silent, _] = rig.members[..] else { panic!() };
+    rig.members.clone().into_iter().for_each(|peer| rig.world.add_subscriber(peer));
+    rig.report(proposing, |load| load.uplink_kb_per_s = 0);
+    rig.world.silence(silent);
+    rig.unlink(rig.world.mates()[0]);
+    let usual = rig.usual_load();
+    let downlink_kb_per_s = (rig.world.peers.capacity.downlink() / 1e3) as u32;
+    let lane_kb_per_s = 3 * usual.uplink_kb_per_s;
+    assert_eq!(load(&rig), Load { subscribers: 2, lane_kb_per_s, downlink_kb_per_s, ..usual });
+}
+
+#[test]
+fn a_member_outside_the_core_reports_for_the_mates_that_it_cannot_see() {
+    let mut list = validators(0..16);
+    list[..8].iter_mut().for_each(|validator| validator.address = None);
+    let mut rig = Rig::large(list);
+    rig.world.link((8..16).map(PeerId));
+    assert_near(load(&rig).lane_kb_per_s.into(), rig.usual_load().lane_kb_per_s.into());
+}
+
+#[test]
+fn a_change_is_reported_to_all_between_blocks_and_not_too_often() {
+    let mut rig = Rig::mesh(16);
+    assert_eq!(reports(&mut rig, NANO, true, Turn::Far), 15);
+    rig.world.add_subscriber(rig.members[0]);
+    assert_eq!(reports(&mut rig, REPORT_GAP - NANO, true, Turn::Far), 0);
+    assert_eq!(reports(&mut rig, NANO, false, Turn::Far), 0);
+    assert_eq!(reports(&mut rig, Duration::ZERO, true, Turn::Far), 15);
+    assert_eq!(reports(&mut rig, REPORT_GAP, true, Turn::Far), 0);
+}
+
+#[test]
+fn only_a_change_beyond_its_step_is_worth_a_report() {
+    type Field = fn(&mut Load) -> &mut u32;
+    let fields: [(Field, u64); 3] = [
+        (|load| &mut load.uplink_kb_per_s, UPLINK_STEP),
+        (|load| &mut load.downlink_kb_per_s, DOWNLINK_STEP),
+        (|load| &mut load.lane_kb_per_s, LANE_STEP),
+    ];
+    for (field, step) in fields {
+        for (percent, count) in [(step - 1, 0), (step + 1, 15)] {
+            let mut rig = Rig::mesh(16);
+            let mut old = load(&rig);
+            *field(&mut old) = (u64::from(*field(&mut old)) * 100 / (100 + percent)) as u32;
+            rig.change(|overlay, _, _| overlay.subscribers.reported = old);
+            assert_eq!(reports(&mut rig, NANO, true, Turn::Far), count);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_proposes_next_says_at_once_that_it_offers_nothing_and_takes_no_new_subscribers() {
+    let mut rig = Rig::mesh(16);
+    let peer = rig.members[0];
+    assert_eq!([(); 2].map(|()| reports(&mut rig, NANO, false, Turn::Next)), [15, 0]);
+    assert_eq!(load(&rig).uplink_kb_per_s, 0);
+    assert!(!subscribe(&mut rig, peer, 9) && subscribe(&mut rig, peer, INSIST));
+    assert_eq!(reports(&mut rig, REPORT_GAP, true, Turn::Far), 15);
+    assert_eq!(load(&rig).uplink_kb_per_s, rig.usual_load().uplink_kb_per_s);
+}

@@ -1,0 +1,191 @@
+//! The rig for an overlay's tests, and the tests of whom it links to.
+
+use super::*;
+use crate::Validator;
+use crate::fixture::*;
+
+pub struct Rig {
+    pub world: World,
+    /// A lane that is not this node's, and its members.
+    pub lane: usize,
+    pub members: Vec<PeerId>,
+}
+
+pub fn dialled(effects: &Effects) -> Vec<PeerId> {
+    sorted(pick!(effects.signals, Signal::Connect(peer, _) => *peer))
+}
+
+impl Rig {
+    /// Everybody is a contact, and is linked.
+    pub fn mesh(size: u32) -> Self {
+        Self::of(World::linked(size))
+    }
+
+    /// A network that counts as large, so that contacts are picked. Nobody is linked.
+    pub fn large(validators: Vec<Validator>) -> Self {
+        let mut config = config(ME);
+        config.tuning.overlay.entries = (validators.len() - 1) as f64;
+        Self::of(World::with(config, epoch(validators), SLOT))
+    }
+
+    pub fn of(world: World) -> Self {
+        let lane = world.far_lane();
+        Self { members: world.members(lane), lane, world }
+    }
+
+    pub fn overlay(&self) -> &Overlay {
+        self.world.overlays.of(&self.world.epoch)
+    }
+
+    pub fn contacts(&self) -> &Contacts {
+        self.overlay().contacts()
+    }
+
+    pub fn change<T>(&mut self, change: impl FnOnce(&mut Overlay, &mut Cx, &Peers) -> T) -> T {
+        let World { overlays, cx, peers, .. } = &mut self.world;
+        change(overlays.named(0).unwrap(), cx, peers)
+    }
+
+    pub fn round(&mut self, is_quiet: bool, turn: Turn) -> Effects {
+        let World { overlays, cx, peers, .. } = &mut self.world;
+        overlays.tend(cx, is_quiet, |_| turn, peers);
+        overlays.check_invariants(peers);
+        self.world.effects()
+    }
+
+    pub fn survey(&mut self) {
+        self.change(|overlay, cx, peers| overlay.contacts.survey(cx.now, peers));
+    }
+
+    /// The report of a member that is like this node, in a lane of four such.
+    pub fn usual_load(&self) -> Load {
+        let uplink_kb_per_s = (self.world.peers.capacity.uplink() / 1e3) as u32;
+        let lane_kb_per_s = 4 * uplink_kb_per_s;
+        let downlink_kb_per_s = uplink_kb_per_s;
+        Load { epoch: 0, subscribers: 0, uplink_kb_per_s, lane_kb_per_s, downlink_kb_per_s }
+    }
+
+    /// A member sends the usual report with a change.
+    pub fn report(&mut self, peer: PeerId, change: impl FnOnce(&mut Load)) {
+        let mut load = self.usual_load();
+        change(&mut load);
+        self.world.overlays.on_load(peer, load);
+    }
+
+    pub fn unlink(&mut self, peer: PeerId) {
+        self.world.peers.links.on_disconnected(&mut self.world.cx, peer);
+        self.world.overlays.on_link_down(peer);
+        self.world.effects();
+    }
+}
+
+#[test]
+fn of_two_standing_contacts_the_lower_key_dials_first_unless_it_cannot_reach_the_other() {
+    let everybody = sorted((1..16).map(PeerId));
+    let higher = pick!(everybody, peer if key(*peer).public() > key(ME).public() => *peer);
+    assert!(higher.len() < 15);
+    let mut rig = Rig::of(World::new(16));
+    let mut dials_after = |wait| {
+        rig.world.wait(wait);
+        rig.change(|overlay, cx, peers| {
+            (0..4).for_each(|lane| overlay.link_standing(cx, lane, true, peers))
+        });
+        dialled(&rig.world.effects())
+    };
+    assert_eq!([DIAL_PATIENCE - NANO, NANO].map(&mut dials_after), [higher, everybody.clone()]);
+
+    let mut list = validators(0..16);
+    list[0].address = None;
+    let mut dials =
+        dialled(&Rig::of(World::with(config(ME), epoch(list), SLOT)).round(true, Turn::Far));
+    dials.dedup();
+    assert_eq!(dials, everybody);
+}
+
+#[test]
+fn a_dead_mate_is_dialled_again_between_blocks_and_other_dead_contacts_before_this_nodes_turn() {
+    let mut rig = Rig::mesh(16);
+    let [mate, other] = [rig.world.mates()[0], rig.members[0]];
+    rig.world.subscribe();
+    let other = if rig.world.provider(rig.lane) == other { rig.members[1] } else { other };
+    rig.unlink(mate);
+    rig.unlink(other);
+    rig.world.wait(ms(9000));
+    assert_eq!(dialled(&rig.round(false, Turn::Near)), []);
+    assert_eq!(dialled(&rig.round(true, Turn::Far)), [mate]);
+    assert_eq!(dialled(&rig.round(true, Turn::Near)), sorted([mate, other]));
+}
+
+#[test]
+fn a_node_in_a_large_network_keeps_a_few_contacts_in_each_lane_and_more_for_its_turn() {
+    let mut rig = Rig::large(validators(0..64));
+    let settle = |rig: &mut Rig, is_quiet, turn| {
+        for _ in 0..20 {
+            rig.world.wait(LINGER / 8);
+            let effects = rig.round(is_quiet, turn);
+            let mut dials = dialled(&effects);
+            dials.dedup();
+            rig.world.link(dials);
+            for peer in pick!(effects.sent(), (peer, Message::Subscribe { .. }) => *peer) {
+                let World { overlays, cx, peers, .. } = &mut rig.world;
+                overlays.on_subscribed(cx, peer, 0, true, peers);
+            }
+        }
+        rig.contacts().of_lane(rig.lane).count()
+    };
+    let usual = settle(&mut rig, true, Turn::Far);
+    let wanted = Tuning::default().contacts as usize;
+    assert!((wanted..=wanted + 2).contains(&usual), "{usual}");
+    assert!(rig.world.mates().iter().all(|&mate| rig.world.peers.links.is_live(mate)));
+    assert!(settle(&mut rig, false, Turn::Near) <= usual);
+    assert_eq!(settle(&mut rig, true, Turn::Near), 63 / 8);
+    assert_eq!(settle(&mut rig, false, Turn::Next), 63 / 8);
+    assert!(settle(&mut rig, false, Turn::Far) <= usual);
+}
+
+#[test]
+fn providers_and_mates_are_granted_their_lanes_share_and_nobody_else_is() {
+    let mut rig = Rig::mesh(16);
+    rig.world.subscribe();
+    let signals = rig.round(false, Turn::Far).signals;
+    let grants = pick!(signals, Signal::Grant(peer, Demand::Standing(share)) => (*peer, *share));
+    assert_eq!(grants.len(), 3 + 3);
+    for (peer, share) in grants {
+        let is_mate = rig.world.lane_of(peer) == rig.world.lane_of(ME);
+        assert_near(share, if is_mate { Tuning::default().mate_share } else { 1.0 } / 4.0);
+    }
+}
+
+#[test]
+fn a_report_for_an_epoch_that_is_yet_to_be_told_is_kept_for_it_while_the_link_lasts() {
+    let mut rig = Rig::mesh(16);
+    for (peer, epoch) in [(2, SLOT + 5), (3, SLOT + 6), (4, SLOT + 5)] {
+        rig.report(PeerId(peer), |load| *load = Load { epoch, subscribers: 7, ..*load });
+    }
+    rig.unlink(PeerId(4));
+    let next = rig.world.add_epoch(SLOT + 5, validators(0..16), 1);
+    let contacts = rig.world.overlays.of(&next).contacts();
+    assert_eq!([2, 3, 4].map(|peer| contacts.subscribers(PeerId(peer))), [7, 0, 0]);
+    assert_eq!(rig.contacts().subscribers(PeerId(2)), 0);
+}
+
+#[test]
+fn an_epoch_that_is_over_gives_up_its_subscriptions_and_is_no_longer_reported_on() {
+    let mut rig = Rig::mesh(16);
+    rig.world.subscribe();
+    let provider = rig.world.provider(rig.lane);
+    rig.world.add_epoch(SLOT + 1, validators(0..16), 1);
+    let reported = |rig: &mut Rig| {
+        rig.world.overlays.on_link_up(&mut rig.world.cx, provider, &rig.world.peers);
+        pick!(rig.world.sent(), (_, Message::Load(load)) => load.epoch)
+    };
+    assert_eq!(reported(&mut rig), [0, SLOT + 1]);
+    rig.world.begin_slot(SLOT + 50);
+    assert_eq!(reported(&mut rig), [SLOT + 1]);
+    assert!(rig.round(true, Turn::Far).sent().contains(&(provider, Message::Unsubscribe(0))));
+    assert_eq!(rig.overlay().provider(rig.lane), None);
+    rig.world.peers.members.prune(SLOT + 1);
+    rig.world.overlays.prune(&rig.world.peers);
+    rig.world.overlays.on_subscribe(&mut rig.world.cx, provider, 0, u16::MAX, &rig.world.peers);
+    assert_eq!(rig.world.sent(), [(provider, Message::Subscribed { epoch: 0, accepted: false })]);
+}
