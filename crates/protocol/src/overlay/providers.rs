@@ -74,6 +74,7 @@ impl Providers {
             return;
         }
         if accepted {
+            subscription.refusals = subscription.refusals.min(MAX_REFUSALS);
             cx.raise(Signal::Grant(peer, Demand::Standing(contacts.share(lane))));
             if let Some(old) = subscription.provider.replace(peer) {
                 debug!(lane, ?old, new = ?peer, "a subscription moved");
@@ -108,15 +109,16 @@ impl Providers {
         peers: &Peers,
     ) {
         let now = cx.now;
+        let is_orphaned = self.working(lane, contacts, peers).is_none();
         let subscription = &mut self.lanes[lane];
-        subscription.refusals = subscription.refusals.saturating_sub(1);
+        // Refusals fade only with a provider, or one member that kept refusing would be asked for ever.
+        subscription.refusals = subscription.refusals.saturating_sub((!is_orphaned).into());
         if let Some((peer, _)) = subscription.asked.take_if(|(_, at)| now - *at > ANSWER_TIMEOUT) {
             subscription.refusals += 1;
             cx.send(peer, Message::Unsubscribe(contacts.epoch().first_slot()));
             cx.raise(Signal::Service(peer, Service::Late));
         }
         let wanted = contacts.cost().tuning.contacts as usize;
-        let is_orphaned = self.working(lane, contacts, peers).is_none();
         if is_quiet || is_orphaned {
             self.reconsider(cx, lane, contacts, peers);
             contacts.widen(cx, lane, wanted + usize::from(is_orphaned), peers);
