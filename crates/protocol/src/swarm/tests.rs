@@ -344,7 +344,7 @@ fn do_odd_things(seed: u64) {
             11 | 12 => network.handle(node, Input::Fetch(block.id().root, network.now + ms(5000))),
             13 => network.publish(1, block),
             _ => {
-                blocks.push(if seed % 3 == 0 {
+                blocks.push(if seed.is_multiple_of(3) {
                     Sample::invalid(near)
                 } else {
                     Sample::new(near, 64)

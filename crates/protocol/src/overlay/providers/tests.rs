@@ -66,12 +66,12 @@ fn the_cheapest_member_is_asked_once_and_only_its_answer_counts() {
 
 #[test]
 fn a_member_is_passed_over_if_it_is_busy_or_proposing_or_suspect() {
-    let changes: [&dyn Fn(&mut Rig, PeerId); 5] = [
-        &|rig, peer| rig.report(peer, |load| load.subscribers = u16::MAX),
-        &|rig, peer| rig.report(peer, |load| load.subscribers = 8),
-        &|rig, peer| rig.report(peer, |load| load.uplink_kb_per_s = 0),
-        &|rig, peer| rig.world.distrust(peer),
-        &|rig, peer| rig.world.miss_probes(peer, 2),
+    let changes: [fn(&mut Rig, PeerId); 5] = [
+        |rig, peer| rig.report(peer, |load| load.subscribers = u16::MAX),
+        |rig, peer| rig.report(peer, |load| load.subscribers = 8),
+        |rig, peer| rig.report(peer, |load| load.uplink_kb_per_s = 0),
+        |rig, peer| rig.world.distrust(peer),
+        |rig, peer| rig.world.miss_probes(peer, 2),
     ];
     for change in changes {
         let mut rig = at([10, 50, 90, 90]);
@@ -128,10 +128,11 @@ fn only_some_of_a_providers_subscribers_act_on_a_gain_and_more_on_a_large_one() 
 
 #[test]
 fn a_provider_that_is_gone_or_proposing_is_replaced_at_once_even_during_a_block() {
-    let changes: [&dyn Fn(&mut Rig, PeerId); 3] =
-        [&|rig, peer| rig.unlink(peer), &|rig, peer| rig.world.silence(peer), &|rig, peer| {
-            rig.report(peer, |load| load.uplink_kb_per_s = 0)
-        }];
+    let changes: [fn(&mut Rig, PeerId); 3] = [
+        |rig, peer| rig.unlink(peer),
+        |rig, peer| rig.world.silence(peer),
+        |rig, peer| rig.report(peer, |load| load.uplink_kb_per_s = 0),
+    ];
     for change in changes {
         let mut rig = subscribed([10, 500, 600, 600]);
         let provider = rig.members[0];
