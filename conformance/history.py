@@ -10,6 +10,8 @@ from commitment import root_of
 from statements import Roster, chunks_of
 
 CUSTODY_SLOTS = 100
+# A get that ends so is asked again: the block is missing, or the node is overloaded.
+NO_VERDICT = (404, 429, 503)
 ROUTES = {
     "publish": r"/v1/slots/(?P<slot>\d+)/block",
     "get": r"/v1/blocks/(?P<root>\w{64})",
@@ -24,6 +26,10 @@ ROUTES = {
 @cache
 def _root_of_file(path):
     return root_of(path.read_bytes())
+
+
+def _is_continued(last, entry):
+    return last["status"] in NO_VERDICT and entry["began"] < last["t"] + 0.5
 
 
 def read(directory):
@@ -162,7 +168,7 @@ class History:
             if "expect" in entry:
                 continue
             mine = runs[entry["node"], entry["root"]]
-            if mine and mine[-1][-1]["status"] == 404 and entry["began"] < mine[-1][-1]["t"] + 0.5:
+            if mine and _is_continued(mine[-1][-1], entry):
                 mine[-1].append(entry)
             else:
                 mine.append([entry])

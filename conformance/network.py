@@ -23,6 +23,7 @@ import aiohttp
 from blake3 import blake3
 
 from commitment import Layout
+from history import NO_VERDICT
 from statements import Roster
 
 # How long a crowded machine may take over anything, before the suite gives up on it.
@@ -322,8 +323,10 @@ class Network:
         give_up = time.time() + KEEP_ASKING_S
         while node in self.live and time.time() < give_up:
             status, _ = await self.call(node, f"/v1/blocks/{root}?timeout_ms=2000")
-            if status != 404:
+            if status not in NO_VERDICT:
                 return status
+            if status != 404:
+                await asyncio.sleep(0.1)
         return None
 
     async def custody(self, node, root):

@@ -8,7 +8,7 @@ import re
 from collections import defaultdict
 
 from commitment import Layout, chunk_is_proven, root_shown_invalid
-from history import CUSTODY_SLOTS
+from history import CUSTODY_SLOTS, NO_VERDICT
 
 # docs/guarantees.md: a client that keeps asking has its answer within this long.
 OWED_S = 12
@@ -100,11 +100,14 @@ def answer_due(get):
 
 @promise("2b", timing=True)
 def answers_in_time(h):
-    """A live node gives the bytes, invalid, or missing within the client's timeout."""
+    """Within the timeout, a live node gives the bytes, invalid or missing; 503 needs a bad disk."""
     for e in h.all("get"):
         # A fault that comes when the answer is already overdue is no excuse.
         if "expect" not in e and h.live(e["node"], e["began"], min(e["t"], answer_due(e))):
-            yield e["status"] in (200, 404, 422) and e["t"] <= answer_due(e), e
+            # No trial comes near a limit on clients, so nothing excuses a 429.
+            is_unreadable = e["status"] == 503 and h.damage(e["node"], e["began"] - MEND_S, e["t"])
+            is_answer = e["status"] in (200, 404, 422) or bool(is_unreadable)
+            yield is_answer and e["t"] <= answer_due(e), e
 
 
 def _answered(run, status):
@@ -116,7 +119,8 @@ def _judged_askings(h):
     for run in h.askings():
         start = run[0]["began"]
         end = min(run[-1]["t"], start + OWED_S)
-        if h.live(run[0]["node"], start, end) and (run[-1]["status"] != 404 or end < run[-1]["t"]):
+        is_over = run[-1]["status"] not in NO_VERDICT or end < run[-1]["t"]
+        if h.live(run[0]["node"], start, end) and is_over:
             yield run, run[0]["root"], start, end
 
 

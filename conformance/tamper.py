@@ -42,7 +42,7 @@ def _late(h, e):
 
 
 def _never(h, case):
-    _find(h, case).update(status=503)
+    _find(h, case).update(status=500)
 
 
 def _all_late(h, _):

@@ -37,6 +37,52 @@ A third reader took the last changes. These were judged by reading, with no bug 
 | M3, custody after power loss | new | stricter than P5a: every owed chunk, with no peer and no retry |
 | M4, a full disk | new | it allows 10 s for the fault to show and for receipts to stop, where the suite's 5e allows receipts no time. Its forgery tests the status, and not the two clauses on receipts |
 
+## After the core was rebuilt
+
+A fourth reader took every change since a64efa2. "Now" marks what was tightened. With all of it,
+`swell search` breaks no promise in seeds 0..300, 500000..500100 and 2000000..2000500.
+
+| change | was the old check wrong? | as strict? |
+|---|---|---|
+| ffadebf: the testnet records 429 and 503 as "missing" | yes: a refusal at a documented limit counted as a call that hung | **no**, and now it is; see [below](#a-node-that-says-it-is-overloaded) |
+| 602d68a: a node whose clock is over 6 s out is not live | for P2a, yes: the 2 s assume a right clock | **no**: it also stopped counting as a holder and as an asker under P2c, P2d, P3c and P3d. Now it counts whenever its own clock puts the block within retention. A node whose chain lags is still excused; that fault is new |
+| 602d68a: late epochs, superseded blocks, clients that give up | they are new faults | yes: a history without them is judged as before. P5 became stricter |
+| fcd07a7: P3e allows "missing" from a clock past retention | yes: the node has rightly let go of the block | yes: only "missing", and only during the leap |
+| fcd07a7: P4 uses the counters once a client has given up or published again | yes: other roots may then be on the wire | **no**: it held for the rest of the run. Now it lapses after 12 s, like the other causes |
+| fcd07a7: the probe counts a block that is published twice once | yes: it counted each packet twice | yes |
+| f2b7ac4: P2d is not owed if liars hold over a third of the stake | yes: no certificate promises that | yes; P2c still demands what honest nodes acknowledged |
+| P2e, a certificate within 5 s | new | it can fail, and a late block earns it no time. It excuses a slow disk that P5c does not, and judges nothing that is due after 12 s |
+| ffeaa11: `run_on_lanes_only` replaces `Evicting` | there is no archive to evict from | yes, and harsher: the node believes in chunks that it lacks. The hundred seeds on lanes did not assert that P2c was tested, and now 90 must |
+| ffeaa11: the root with a rival | the same | now: the last holder also loses power, so memory cannot stand in for its disk |
+| ffeaa11: an empty disk restores "at least 16 chunks" | the same | **no**: any chunks would do, from peers that all had the whole block. Now it must be exactly its lane, also when peers have only lanes |
+| ffeaa11: the archive's tests are deleted | so is the archive | yes. Whole blocks are now in the power-cut test, and are written as the chunks of the damage tests are |
+| ffeaa11: two tests of real nodes lose `archive_bytes(0)` | the setting is gone | **less**: one disk now suffices, so they no longer piece a block together. The simulator does, and so does `survivors` on real nodes |
+| ffeaa11: the suite's `survivors`, `chaos`, `last_copy` and 2d | they dropped the archive | yes. `survivors` overwrites other lanes, and asserts that one disk was not enough. 2e now lets all signers but one fail |
+| 05bb6dd: the transport's count is within 0.1%, and 2% for short packets | yes: there are no rebates | the first **no**: it allowed a count that is too low, and P4 rests on it. Now both may err only upwards |
+| 3cf419a: a shorter message is expected for another chain | versions have a message of their own | yes |
+| 69106b4: the liars are rebuilt from tactics | | yes, by reading: each old behaviour makes the same edits and adds the same traffic |
+| the hostile tests, on the new messages | | **no**; see below |
+
+Five hostile tests passed on any answer, "invalid" included, and now compare the bytes. The test of a
+root that is signed again had stopped checking which chunks are offered, and does so again. It also began
+to fail when the overlay changed, since it asked during a process's first 6 s, when answers are rationed
+and came 145 ms later. It now starts after those 6 s, and still allows the answer no time. The test of 300
+false receipts would have passed with a threshold of a quarter, because a proposer holds out for more during its
+first 3 s. It now waits those out, and shows that the 334th of 1,000 receipts ends the seeding and the 333rd does not.
+
+### A node that says it is overloaded
+
+With 429 and 503 recorded as "missing", a node that always refused still broke P2a and P2c, which ask for
+the block. But it kept P2b, and P3e would have blamed an honest refusal after "invalid". A refusal now has
+its own record. It keeps P2b only if it is in time and the harness gave cause: the node was stopped or its
+disk was faulty during the call, or its client wanted more than 256 roots at once. A host that is merely
+starved of CPU breaks P2b, as its late answer did before. On real processes, `odd-clients` with 300 absent
+roots drew 44 refusals, all with cause.
+
+The conformance suite's 2b follows the same rule. No trial nears a limit on clients, so a 429 always breaks
+it, and a 503 does unless the suite damaged that node's disk in the last 30 s. Its clients ask again after
+either, and the 12 s of 2c run on.
+
 ## P4 left out control traffic
 
 Whenever the proposer's own counters were used, which is in every run with liars, only pieces of the

@@ -126,7 +126,7 @@ impl<'a> Repair<'a> {
             for wait in waits.iter().filter(|wait| chosen(node, &wait.span)) {
                 let long = wait.span.end - wait.span.start > LIMIT_S;
                 let due = || wait.span.start.max(facts.owed_from_s(node, block))..wait.span.end;
-                match long.then(|| self.starved(node, &due(), &owed)).flatten() {
+                match long.then(|| self.starved(node, block, &due(), &owed)).flatten() {
                     Some(Span { start, end }) => verdict.case(false, || {
                         let name = facts.name(root);
                         format!("validator {node} asked for {name} from {start:.1} s to {end:.1} s")
@@ -138,9 +138,9 @@ impl<'a> Repair<'a> {
     }
 
     /// A part of a wait, longer than the limit, in which the node was live and owed an answer.
-    fn starved(&self, node: usize, wait: &Span, owed: &[Span]) -> Option<Span> {
+    fn starved(&self, node: usize, block: usize, wait: &Span, owed: &[Span]) -> Option<Span> {
         let life = &self.facts.lives[node];
-        let live = life.spans(Condition::is_live);
+        let live = self.facts.in_touch(node, block);
         let parts = live.iter().filter_map(|live| overlap(live, wait));
         let mut parts = parts.flat_map(|part| owed.iter().filter_map(move |o| overlap(o, &part)));
         parts.find(|part| {
@@ -167,7 +167,7 @@ impl<'a> Repair<'a> {
         let kept = self.facts.plan.blocks[origin.block].variants() <= 2;
         for (&node, dialogue) in said.dialogues.iter().filter(|_| kept) {
             let life = &self.facts.lives[node];
-            let live = life.spans(Condition::is_live);
+            let live = self.facts.in_touch(node, origin.block);
             for &(t_s, indexes) in &dialogue.acks {
                 let on_disk = t_s..life.next_damage_s(t_s);
                 for span in live.iter().filter_map(|live| overlap(live, &on_disk)) {
@@ -181,12 +181,13 @@ impl<'a> Repair<'a> {
 
     /// When a node that had given such an answer was live, and had stayed up since.
     fn verdict_holders(&self, said: &RootFacts, such: impl Fn(Answer) -> bool) -> Vec<Span> {
+        let block = said.origin.expect("only published roots are judged").block;
         let mut spans = Vec::new();
         for (&node, dialogue) in &said.dialogues {
             let life = &self.facts.lives[node];
+            let live = self.facts.in_touch(node, block);
             for report in dialogue.reports.iter().filter(|report| such(report.answer)) {
                 let up = report.t_s..life.next_exit_s(report.t_s);
-                let live = life.spans(Condition::is_live);
                 spans.extend(live.iter().filter_map(|live| overlap(live, &up)));
             }
         }

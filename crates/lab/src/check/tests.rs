@@ -127,6 +127,8 @@ impl Script {
     }
 }
 
+mod excuses;
+
 const NONE: [&str; 0] = [];
 
 #[test]

@@ -1,12 +1,16 @@
 //! Blocks come on time (P2a), calls return (P2b), and certificates come (P2e).
 
 use super::Verdict;
-use crate::facts::{Facts, LIVE_BEFORE_S, Pair};
+use crate::facts::{Facts, Get, LIVE_BEFORE_S, Pair};
 use crate::history::Runner;
 use crate::plan::Condition;
 
 /// How long after its timeout a `get` may return.
 pub(super) const GRACE_S: f64 = 0.5;
+/// A node searches for this many unannounced roots at once, and may refuse a get for another.
+const MAX_SEARCHES: usize = 256;
+/// A search goes on for this long after its last caller has gone.
+const SEARCH_LEASE_S: f64 = 2.0;
 
 /// A certificate is due this long after the start of publishing...
 const CERTIFICATE_S: f64 = 5.0;
@@ -99,13 +103,30 @@ pub(super) fn answers(facts: &Facts) -> Verdict {
                 let answered = get.end.is_some_and(|(end_s, _)| end_s <= due_s);
                 let stayed_up = facts.lives[node].during(get.start_s, due_s).all(Condition::is_up);
                 if answered || (stayed_up && due_s <= facts.end_s) {
-                    verdict.case(answered, || {
+                    let is_shirked = get.is_refused && !may_refuse(facts, node, get, due_s);
+                    verdict.case(answered && !is_shirked, || {
                         let name = facts.name(root);
-                        format!("validator {node} had not answered for {name} by {due_s:.2} s")
+                        let failure =
+                            if answered { "refused without cause" } else { "not answered" };
+                        format!("validator {node} had {failure} for {name} by {due_s:.2} s")
                     });
                 }
             }
         }
     }
     verdict
+}
+
+/// Whether the harness had given a node cause to say that it is overloaded: it stopped the node or
+/// troubled its disk during the call, or asked it for more roots than it searches for at once.
+fn may_refuse(facts: &Facts, node: usize, get: &Get, due_s: f64) -> bool {
+    let mut conditions = facts.lives[node].during(get.start_s, due_s);
+    let overlaps = |other: &Get| {
+        let end_s = other.end.map_or(other.start_s + other.timeout_s, |(end_s, _)| end_s);
+        other.start_s <= due_s && get.start_s <= end_s + SEARCH_LEASE_S
+    };
+    let dialogues = facts.roots.values().filter_map(|said| said.dialogues.get(&node));
+    let mut sought = dialogues.filter(|dialogue| dialogue.gets.iter().any(overlaps));
+    conditions.any(|condition| !condition.is_up() || condition.disk_fault.is_some())
+        || sought.nth(MAX_SEARCHES).is_some()
 }

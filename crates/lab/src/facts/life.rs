@@ -100,6 +100,29 @@ impl Life {
         spans
     }
 
+    /// The longest stretches of time in which it was live, or would have been but for a clock that
+    /// showed a time within `shown`.
+    pub fn in_touch_with(&self, shown: Range<f64>) -> Vec<Range<f64>> {
+        let ends = self.changes.iter().skip(1).map(|&(t_s, _)| t_s).chain([f64::INFINITY]);
+        let mut spans: Vec<Range<f64>> = Vec::new();
+        for (&(start_s, condition), end_s) in self.changes.iter().zip(ends) {
+            let ahead_s = condition.clock_ahead_ms as f64 / 1e3;
+            let span = if condition.is_live() {
+                start_s..end_s
+            } else if condition.is_connected() && !condition.lagging {
+                start_s.max(shown.start - ahead_s)..end_s.min(shown.end - ahead_s)
+            } else {
+                continue;
+            };
+            match spans.last_mut() {
+                _ if span.is_empty() => {}
+                Some(last) if last.end == span.start => last.end = span.end,
+                _ => spans.push(span),
+            }
+        }
+        spans
+    }
+
     /// When the process that was the latest at `t_s` began.
     pub fn last_start_s(&self, t_s: f64) -> f64 {
         let earlier = self.starts.iter().rev().find(|&&start_s| start_s <= t_s);

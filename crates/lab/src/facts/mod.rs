@@ -87,6 +87,8 @@ pub(crate) struct Get {
     pub start_s: f64,
     pub timeout_s: f64,
     pub end: Option<(f64, Answer)>,
+    /// Whether that end was the node saying that it is overloaded.
+    pub is_refused: bool,
 }
 
 pub(crate) struct Report {
@@ -155,7 +157,8 @@ impl<'a> Facts<'a> {
                 self.publishes[block].counters = Some((root_bytes, other_bytes));
             }
             Event::GetStart { root, timeout_s } if self.honest[node] => {
-                self.dialogue(root, node).gets.push(Get { start_s: t_s, timeout_s, end: None });
+                let get = Get { start_s: t_s, timeout_s, end: None, is_refused: false };
+                self.dialogue(root, node).gets.push(get);
             }
             Event::GetEnd { root, answer } if self.honest[node] => {
                 // An answer belongs to the oldest open call, but calls do not outlive a process.
@@ -171,7 +174,10 @@ impl<'a> Facts<'a> {
             }
             Event::GetRefused { root } if self.honest[node] => {
                 let open = self.dialogue(root, node).gets.iter_mut().rfind(|get| get.end.is_none());
-                open.into_iter().for_each(|get| get.end = Some((t_s, Answer::Missing)));
+                if let Some(get) = open {
+                    get.end = Some((t_s, Answer::Missing));
+                    get.is_refused = true;
+                }
             }
             Event::Applied { action: Action::GiveUp } => {
                 // Calls of an earlier process ended with it.
@@ -239,6 +245,13 @@ impl<'a> Facts<'a> {
         let stake = |&validator: &usize| u128::from(self.plan.validators[validator].stake);
         let lying: u128 = members.iter().filter(|&&v| !self.honest[v]).map(stake).sum();
         3 * lying > members.iter().map(stake).sum()
+    }
+
+    /// When a validator must serve a block and can be expected to fetch it. That needs no right
+    /// clock, only one by which the block has begun and has not expired.
+    pub fn in_touch(&self, validator: usize, block: usize) -> Vec<Range<f64>> {
+        let begins_s = self.plan.slot_start(self.plan.blocks[block].slot).as_secs_f64();
+        self.lives[validator].in_touch_with(begins_s..self.expiry_s(block))
     }
 
     /// When nodes may forget a block.

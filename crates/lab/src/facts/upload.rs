@@ -35,7 +35,8 @@ impl Facts<'_> {
         let restoring = returns.any(|live| recent.contains(&live.start));
         let has_liars = self.plan.validators.iter().any(|v| v.adversary.is_some());
         // So do nodes whose clients have given up, and a block that is published again is sent again.
-        let mut steps = self.plan.steps.iter().filter(|step| step.at.as_secs_f64() < recent.end);
+        let mut steps =
+            self.plan.steps.iter().filter(|step| recent.contains(&step.at.as_secs_f64()));
         let has_odd_clients =
             steps.any(|step| matches!(step.action, Action::GiveUp | Action::Publish { .. }));
         Some(match (publish.counters, shares_window(self, block)) {

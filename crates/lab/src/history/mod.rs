@@ -116,7 +116,7 @@ pub enum Event {
     GetStart { root: Digest, timeout_s: f64 },
     /// A client had its answer, and any bytes, in hand. A call that broke off has no such record.
     GetEnd { root: Digest, answer: Answer },
-    /// A node said that it was too busy to look for a root that nobody has published.
+    /// A node ended a get by saying that it was overloaded, which is neither a verdict nor "missing".
     GetRefused { root: Digest },
     /// A node gave a verdict other than in answer to a `get`, as in its stream of events.
     Report { root: Digest, answer: Answer },

@@ -117,10 +117,7 @@ impl Api {
                 }
                 return Ok(comparison.finish());
             }
-            // An overloaded node, too, has ended the call with no verdict.
-            StatusCode::NOT_FOUND
-            | StatusCode::TOO_MANY_REQUESTS
-            | StatusCode::SERVICE_UNAVAILABLE => Answer::Missing,
+            StatusCode::NOT_FOUND => Answer::Missing,
             StatusCode::UNPROCESSABLE_ENTITY => Answer::Invalid,
             _ => return refusal(response).await,
         };

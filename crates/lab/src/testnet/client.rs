@@ -36,13 +36,7 @@ impl Harness {
             while self.clock.now() < plan.end {
                 node.up().await;
                 let asked = self.record(index, Event::GetStart { root: root.into(), timeout_s });
-                let ended = match node.api.block(root, timeout, &nothing).await {
-                    Ok(answer) => Some(Event::GetEnd { root: root.into(), answer }),
-                    Err(error) => {
-                        let is_busy = error.downcast_ref().is_some_and(Refusal::is_overload);
-                        is_busy.then_some(Event::GetRefused { root: root.into() })
-                    }
-                };
+                let ended = ending(root, node.api.block(root, timeout, &nothing).await);
                 ended.into_iter().for_each(|event| _ = self.record(index, event));
                 self.clock.until(asked + plan.get_timeout()).await;
             }
@@ -66,9 +60,11 @@ impl Harness {
             node.up().await;
             let expected = publication.expected(planned, variant).await;
             let asked = self.record(index, Event::GetStart { root: root.into(), timeout_s });
-            if let Ok(answer) = node.api.block(root, timeout, &expected).await {
-                let now = self.record(index, Event::GetEnd { root: root.into(), answer });
-                if answer != Answer::Missing {
+            if let Some(ended) = ending(root, node.api.block(root, timeout, &expected).await) {
+                let has_verdict =
+                    matches!(ended, Event::GetEnd { answer, .. } if answer != Answer::Missing);
+                let now = self.record(index, ended);
+                if has_verdict {
                     return Some(now);
                 }
             }
@@ -119,5 +115,17 @@ impl Harness {
             Notice::Announced { .. } | Notice::Dispersed { .. } => return,
         };
         self.record(node.index, event);
+    }
+}
+
+/// How a get ended, unless the call broke off.
+fn ending(root: Root, outcome: anyhow::Result<Answer>) -> Option<Event> {
+    let root = root.into();
+    match outcome {
+        Ok(answer) => Some(Event::GetEnd { root, answer }),
+        Err(error) => {
+            let is_busy = error.downcast_ref().is_some_and(Refusal::is_overload);
+            is_busy.then_some(Event::GetRefused { root })
+        }
     }
 }

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use swell_codec::Layout;
 use swell_lab::chain::Chain;
 use swell_lab::history::{Answer, Event};
 use swell_lab::plan::{Action, DiskFault, DiskState, Plan};
+use swell_protocol::IndexSet;
 
 use crate::harness::{Outcome, add_step, plan, run, run_on_lanes_only};
 
@@ -89,6 +91,9 @@ fn a_root_that_has_a_rival_is_kept_whole() {
         "list = [{ slot = 0, proposer = 0, size_mb = 0.04, conduct = { equivocate = 2 } }]";
     let mut plan = plan(16, &format!("[blocks]\n{blocks}"));
     add_step(&mut plan, 7.0, 1, Action::Fetch { block: 0 });
+    // Only its disk is left to tell.
+    add_step(&mut plan, 28.0, 1, Action::PowerLoss);
+    add_step(&mut plan, 29.0, 1, Action::Restart(DiskState::Kept));
     outlive_the_rest(&mut plan, 1, 2);
     assert!(run(plan).holds(&["P2c"]).held_at(2, 0).unwrap() > 31.0);
 }
@@ -148,9 +153,19 @@ fn a_node_with_an_empty_disk_restores_its_custody_unasked() {
     let forgetful = lanes[0][0];
     add_step(&mut plan, 7.0, forgetful, Action::Kill);
     add_step(&mut plan, 20.0, forgetful, Action::Restart(DiskState::Emptied));
-    let outcome = run(plan).holds(&[]);
-    let blocks = &outcome.remains[&forgetful].status.blocks;
-    assert!(matches!(&blocks[..], [block] if block.custody_chunks >= 16), "{blocks:?}");
+    let layout = Layout::of(plan.blocks[0].size_bytes as u64).unwrap();
+    let lane = Chain::of(&plan).epochs[0].lanes().custody(0, layout);
+    let restored = |outcome: Outcome| -> IndexSet {
+        let own = outcome.history.records.iter().filter(|record| record.node == forgetful);
+        let since = own.rev().take_while(|record| !matches!(record.event, Event::Applied { .. }));
+        let acknowledged = since.filter_map(|record| match &record.event {
+            Event::CustodyAck { indexes, .. } => Some(indexes.iter().cloned().flatten()),
+            _ => None,
+        });
+        acknowledged.flatten().collect()
+    };
+    assert_eq!(restored(run_on_lanes_only(plan.clone()).holds(&[])), lane);
+    assert_eq!(restored(run(plan).holds(&[])), lane);
 }
 
 #[test]

@@ -48,8 +48,8 @@ fn a_hundred_seeds_that_leave_nothing_but_custody_break_no_promise() {
 fn a_hundred_seeds_that_leave_nothing_but_lanes_break_no_promise() {
     let plans = (500_000..500_100).map(|seed| Plan::resolve(&scenario(seed), Overrides::default()));
     let plans: Vec<_> = plans.flatten().collect();
-    assert!(plans.len() >= 90);
-    plans.into_iter().for_each(|plan| _ = run_on_lanes_only(plan).holds(&[]));
+    let outcomes = plans.into_iter().map(|plan| run_on_lanes_only(plan).holds(&[]));
+    assert!(outcomes.filter(|run| run.verdicts.get("P2c").unwrap().cases > 0).count() >= 90);
 }
 
 /// A node that is told that its disk has a block lets go of it, and must then do without.

@@ -93,7 +93,8 @@ fn quic_adds_next_to_nothing_at_any_rate_and_the_protocol_is_told_of_it() {
         assert!(arrived as f64 >= 2000.0 * (1.0 - 1.5 * loss));
         assert_eq!(network.counters(0).split_packets, 0);
         let told = network.accounted_bytes - told_before;
-        assert!(told.abs_diff(bytes) < bytes / 1000, "{told}, {bytes}");
+        // The proposer's cap rests on this count, so it may err only upwards.
+        assert!((bytes..bytes + bytes / 1000).contains(&told), "{told}, {bytes}");
     }
 }
 

@@ -70,7 +70,7 @@ fn a_proposer_that_drips_its_block_does_not_hold_up_old_ones() {
     rig.say(LIAR, dripped.announcement());
     let mut indexes = 0..;
     let drip = |rig: &mut Rig| rig.give(LIAR, &dripped, indexes.next().unwrap(), Hop::Relay);
-    assert!(rig.fetch(missed.root(), drip).is_some());
+    rig.obtain(&missed, drip);
 }
 
 #[test]
@@ -78,14 +78,16 @@ fn signing_a_root_again_without_its_chunks_does_not_hide_it_from_a_fetch() {
     let mut rig = Rig::new(16, 15, NOW);
     let missed = missed_block(&mut rig);
     rig.say(LIAR, rig.sign(NOW - 16, missed.encoded.clone()).announcement());
-    assert!(rig.fetch(missed.root(), |_| {}).is_some());
+    rig.obtain(&missed, |_| {});
 }
 
 #[test]
 fn signing_a_root_again_without_its_chunks_does_not_hide_it_from_a_query() {
     let mut rig = eight();
+    // For its first 6 s a process rations its answers, in case it has just published.
+    rig.run(7_000);
     let held = missed_block(&mut rig);
-    rig.fetch(held.root(), |_| {}).unwrap();
+    rig.obtain(&held, |_| {});
     for slot in [NOW - 16, NOW - 8] {
         rig.say(LIAR, rig.sign(slot, held.encoded.clone()).announcement());
     }
@@ -94,6 +96,10 @@ fn signing_a_root_again_without_its_chunks_does_not_hide_it_from_a_query() {
     assert!(
         said.any(|(_, said)| matches!(said, Message::Headers(found) if found[0] == held.header))
     );
+    rig.say(PeerId(1), Message::Query(held.header.id()));
+    let mut said = rig.drain().into_iter().flat_map(|(_, packet)| packet.messages);
+    let holding = Message::Holding(held.header.id(), held.every_chunk());
+    assert!(said.any(|(_, message)| message == holding));
 }
 
 #[test]
@@ -107,7 +113,7 @@ fn headers_without_blocks_do_not_fill_the_room_for_old_ones() {
         rig.handle(Input::Fetch(withheld.root(), Time::NEVER));
     }
     rig.run(7_000);
-    assert!(rig.fetch(missed.root(), |_| {}).is_some());
+    rig.obtain(&missed, |_| {});
 }
 
 #[test]
@@ -122,7 +128,7 @@ fn old_blocks_that_drip_in_do_not_keep_a_client_waiting() {
         let index = indexes.next().unwrap();
         dripped.iter().for_each(|block| rig.give(LIAR, block, index, Hop::Relay));
     };
-    assert!(rig.fetch(missed.root(), drip).is_some());
+    rig.obtain(&missed, drip);
 }
 
 #[test]
@@ -131,12 +137,12 @@ fn a_leech_cannot_keep_the_room_for_old_blocks_to_itself() {
     let pinned: Vec<_> = (10..26).map(|slot| rig.block(slot, 100_000)).collect();
     for block in &pinned {
         rig.library = vec![block.clone()];
-        rig.fetch(block.root(), |_| {}).unwrap();
+        rig.obtain(block, |_| {});
         pinned.iter().for_each(|block| sip(&mut rig, block));
     }
     let missed = missed_block(&mut rig);
     let sips = |rig: &mut Rig| pinned.iter().for_each(|block| sip(rig, block));
-    assert!(rig.fetch(missed.root(), sips).is_some());
+    rig.obtain(&missed, sips);
 }
 
 /// Asks for one chunk, which keeps the block in use.
@@ -217,13 +223,21 @@ fn liars_that_crowd_a_proposer_cannot_end_its_seeding_with_false_receipts() {
     let mut rig = Rig::new(1_000, honest + liars, 0);
     let block = rig.block(0, 1_000_000);
     rig.handle(Input::Publish(0, block.encoded.clone()));
-    for liar in 1..=liars {
+    let sign = |rig: &mut Rig, liar| {
         let id = block.header.id();
         let first_k = (0..block.header.commitment.layout().k()).into();
         let receipt = Receipt::sign(&chain(), &key(liar), id, first_k);
         rig.say(PeerId(liar), Message::Receipts(id, vec![(receipt.signer, receipt.signature)]));
-    }
+    };
+    (1..=liars).for_each(|liar| sign(&mut rig, liar));
+    // At first a proposer holds out for half of the stake, which would hide too low a threshold.
+    rig.run(4_000);
     assert!(rig.swarm.is_needed());
+    // Those receipts were heard: the seeding ends at just over a third of the stake.
+    (liars + 1..=333).for_each(|signer| sign(&mut rig, signer));
+    assert!(rig.swarm.is_needed());
+    sign(&mut rig, 334);
+    assert!(!rig.swarm.is_needed());
 }
 
 #[test]

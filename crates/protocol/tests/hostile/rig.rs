@@ -182,6 +182,17 @@ impl Rig {
         })
     }
 
+    /// Asserts that a [`fetch`](Self::fetch) of the block gives its bytes.
+    #[track_caller]
+    pub fn obtain(&mut self, block: &Block, meanwhile: impl FnMut(&mut Self)) {
+        match self.fetch(block.root(), meanwhile) {
+            Some(Answer::Available(bytes)) => {
+                assert!(bytes == block.encoded.block(), "wrong bytes")
+            }
+            other => panic!("the client was told {other:?}"),
+        }
+    }
+
     fn receive(&mut self, peer: PeerId, packet: Packet) {
         let Some(stamp) = packet.stamp else { return };
         let denies = self.deniers.contains(&peer);

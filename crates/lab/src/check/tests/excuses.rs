@@ -1,0 +1,49 @@
+//! Neither a refusal nor a wrong clock excuses more than the promises allow.
+
+use super::*;
+
+impl Script {
+    fn refuse(&mut self, t_s: f64, node: usize) -> &mut Self {
+        let root = self.root;
+        self.add(t_s, node, Event::GetStart { root, timeout_s: 4.0 });
+        self.add(t_s + 0.1, node, Event::GetRefused { root })
+    }
+
+    fn seek_absent(&mut self, t_s: f64, node: usize, roots: u16) -> &mut Self {
+        for number in 0..roots {
+            let mut root = Digest([9; 32]);
+            root.0[..2].copy_from_slice(&number.to_be_bytes());
+            self.add(t_s, node, Event::GetStart { root, timeout_s: 4.0 });
+            self.add(t_s + 4.0, node, Event::GetEnd { root, answer: Answer::Missing });
+        }
+        self
+    }
+}
+
+#[test]
+fn a_refusal_breaks_p2b_unless_the_harness_gave_cause() {
+    assert_eq!(Script::calm().refuse(30.0, 3).broken(), ["P2b"]);
+    assert_eq!(Script::calm().seek_absent(29.0, 3, 255).refuse(30.0, 3).broken(), ["P2b"]);
+    assert_eq!(Script::calm().seek_absent(20.0, 3, 256).refuse(30.0, 3).broken(), ["P2b"]);
+    assert_eq!(Script::calm().seek_absent(29.0, 3, 256).refuse(30.0, 3).broken(), NONE);
+    let fault = Action::SetDiskFault(Some(crate::plan::DiskFault::Full));
+    assert_eq!(Script::calm().apply(25.0, 3, fault).refuse(30.0, 3).broken(), NONE);
+}
+
+#[test]
+fn a_node_that_only_refuses_breaks_p2a_and_p2c_whatever_its_cause() {
+    let mut script = Script::calm();
+    let fault = Action::SetDiskFault(Some(crate::plan::DiskFault::Full));
+    script.forget(3).apply(0.0, 3, fault);
+    (0..15).for_each(|second| _ = script.refuse(T0 + f64::from(second), 3));
+    assert_eq!(script.broken(), ["P2a", "P2c"]);
+}
+
+#[test]
+fn a_wrong_clock_excuses_a_fetch_only_if_the_block_seems_to_be_outside_retention() {
+    for (ahead_s, broken) in [(60, &["P2c"][..]), (-7, &["P2c"]), (1000, &[]), (-1000, &[])] {
+        let mut script = Script::calm();
+        script.apply(25.0, 3, Action::SetClockSkew { ahead_ms: ahead_s * 1000 });
+        assert_eq!(script.ask(3, 30.0, 50.0, Answer::Missing).broken(), broken, "{ahead_s} s");
+    }
+}
