@@ -34,3 +34,6 @@ impl Tuning {
         found.map(|(_, value)| *value = new).is_some()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -12,3 +12,6 @@ pub use lanes::Lanes;
 pub(crate) use lanes::Seat;
 pub use roster::{BYTES_PER_MBIT, Roster, RosterError, Validator};
 pub use schedule::{Listed, Schedule, StakeWeighted};
+
+#[cfg(test)]
+mod tests;

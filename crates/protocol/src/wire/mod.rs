@@ -248,3 +248,6 @@ impl Packet {
         self.encoded_len() + FRAMING_BYTES
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -146,6 +146,9 @@ fn a_provider_that_has_failed_is_left_for_any_that_has_not_and_never_the_other_w
     let mut rig = subscribed([10, 500, 600, 600]);
     rig.world.distrust(rig.members[0]);
     assert!(matches!(ask(&mut rig, true), Some((1, _))));
+    let mut rig = subscribed([10, 500, 600, 600]);
+    rig.world.miss_probes(rig.members[0], 2);
+    assert_eq!(moves_to(&mut rig, true), None, "a missed probe is not yet a failure");
     for (distrusted, rtt, expected) in [(1..4, 900, None), (0..4, 900, Some(1)), (0..4, 10, None)] {
         let mut rig = subscribed([rtt, 10, 20, 20]);
         distrusted.for_each(|nth| rig.world.distrust(rig.members[nth]));
