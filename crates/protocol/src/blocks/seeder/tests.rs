@@ -21,6 +21,10 @@ fn chunks<'a>(picks: impl IntoIterator<Item = &'a Pick>) -> Vec<u16> {
     pick!(Vec::from_iter(picks), Pick { id: Chunk(index), .. } => *index)
 }
 
+fn unpaced() -> Tuning {
+    Tuning { witness_ms: 0.0, max_pace: 1000.0, ..Tuning::default() }
+}
+
 fn count(picks: &[Pick], peer: PeerId) -> usize {
     chunks(picks.iter().filter(|pick| pick.peer == peer)).len()
 }
@@ -245,8 +249,7 @@ fn an_entry_that_lacks_a_proof_gets_it_once_and_only_for_chunks_that_it_was_give
 
 #[test]
 fn a_dead_lanes_chunks_go_to_anybody_but_only_last_and_after_time_for_a_handshake() {
-    let tuning = Tuning { witness_ms: 0.0, max_pace: 1000.0, ..Tuning::default() };
-    let mut rig = Rig::with(K, tuning, |world, members| {
+    let mut rig = Rig::with(K, unpaced(), |world, members| {
         members.iter().for_each(|&peer| world.peers.links.end_session(&mut world.cx, peer));
     });
     assert_eq!(chunks(&rig.send_within(usize::MAX, ORPHAN_AFTER - NANO)).len(), 2 * K * 3 / 4);
@@ -281,7 +284,7 @@ fn an_accused_entry_gets_no_more_and_its_chunks_go_again_last_and_its_lane_is_as
 
 /// A lane in which the first member has been given chunks twice, and two witnesses have accused it.
 fn with_convict() -> Rig {
-    let mut rig = Rig::new();
+    let mut rig = Rig::with(K, unpaced(), |_, _| {});
     rig.send(K / 2);
     let [liar, first, second, _] = rig.members[..] else { panic!() };
     rig.world.wait(ms(100));
@@ -295,8 +298,7 @@ fn with_convict() -> Rig {
 #[test]
 fn once_a_liar_is_found_entries_that_nobody_vouches_for_get_only_a_trial_at_a_time() {
     let mut rig = with_convict();
-    let tuning = Tuning { witness_ms: 0.0, ..rig.seeder.tuning };
-    rig.seeder.tuning = tuning;
+    let tuning = rig.seeder.tuning;
     rig.world.wait(TRIAL + NANO);
     let picks = rig.send_within(usize::MAX, TRIAL - NANO);
     let trial = ((tuning.trial_share * K as f64) as usize).max(MAX_BURST as usize);

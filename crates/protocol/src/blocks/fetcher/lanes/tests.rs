@@ -21,7 +21,13 @@ struct Rig {
 
 /// With no grace, a lane is compared with where the others are now.
 fn strict() -> Tuning {
-    Tuning { grace_ms: 0.0, scarce_grace_ms: 0.0, ..Tuning::default() }
+    Tuning {
+        grace_ms: 0.0,
+        scarce_grace_ms: 0.0,
+        lagging: 0.6,
+        withholding: 0.25,
+        ..Tuning::default()
+    }
 }
 
 fn graced(grace_ms: f64) -> Tuning {
