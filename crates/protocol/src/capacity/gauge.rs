@@ -148,11 +148,6 @@ impl Gauge {
         self.queue
     }
 
-    /// The share of pieces that is lost, averaged over a second or so of traffic.
-    pub fn loss(&self) -> f64 {
-        self.loss
-    }
-
     /// How many paths have carried pieces since the link was last idle.
     pub fn paths(&self) -> usize {
         self.busy.paths.len()

@@ -94,11 +94,6 @@ impl Capacity {
         self.uplink.rate()
     }
 
-    /// The share of sent pieces that is lost.
-    pub fn uplink_loss(&self) -> f64 {
-        self.uplink.gauge.loss()
-    }
-
     /// What the downlink is believed to carry, in bytes a second.
     pub fn downlink(&self) -> f64 {
         self.downlink.gauge.capacity()

@@ -52,7 +52,7 @@ const CATCH_UP: Duration = Duration::from_secs(2);
 /// A lane is judged on what it brought in the last two or three of these, so a lie that begins late shows.
 const STRETCH: Duration = Duration::from_millis(200);
 /// The most complaints about one block. The proposer must acknowledge each.
-const MAX_COMPLAINTS: u32 = 6;
+const MAX_COMPLAINTS: u32 = 10;
 /// The most earlier sources that a lane keeps track of.
 const MAX_SOURCES: usize = 32;
 /// The lanes' progress is remembered for this long, which is more than any grace and path.

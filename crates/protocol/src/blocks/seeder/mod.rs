@@ -13,7 +13,7 @@ use std::time::Duration;
 use swell_codec::Layout;
 use tracing::debug;
 
-use self::entries::{Entries, Testimony};
+use self::entries::Entries;
 use super::env::Env;
 use super::feeds::Pick;
 use crate::bucket::Bucket;
@@ -22,7 +22,7 @@ use crate::overlay::{Contacts, CostModel};
 use crate::peers::Peers;
 use crate::signal::{Service, Signal};
 use crate::tunable::{millis, tunable};
-use crate::wire::{Hop, Message, PieceId};
+use crate::wire::{Hop, PieceId};
 use crate::{BlockId, Epoch, Header, Incident, IndexSet, PeerId, Purpose, Time};
 
 tunable! {
@@ -31,11 +31,18 @@ tunable! {
     /// Where uplink is plentiful, they go in this many. Longer bursts cost less CPU at every hop.
     min_rounds = 32.0;
     /// What it costs to give one entry the whole of a lane. It might be withholding.
-    concentration_ms = 100.0;
-    /// An entry that loses this much more than the others do is used only if they are busy.
-    excess_loss = 0.2;
-    /// Once a liar has been found, an entry that nobody vouches for gets this share of k in a trial.
-    trial_share = 0.03;
+    concentration_ms = 300.0;
+    /// What that costs once several lanes have a liar. Claims and distance then count for little.
+    wary_concentration_ms = 2000.0;
+    /// In a lane with a liar, entries that have had seeds for this long are preferred to new ones.
+    tested_ms = 400.0;
+    /// An entry is taken to have at least this share of its fair load, so that claims of being idle
+    /// win no seeds.
+    usual_load = 0.8;
+    /// An entry's uplink counts for no more than this many times the mean, for the same reason.
+    max_uplink = 1.5;
+    /// An entry that loses more than this share is used only if the others are busy.
+    max_loss = 0.3;
     /// Seeds go no faster than this many times the mean uplink. The swarm could not spread them.
     max_pace = 1.2;
     /// Beyond `ENOUGH` chunks, seeds wait until witnesses have had this long to speak. Otherwise a
@@ -47,12 +54,10 @@ tunable! {
 const MAX_BURST: u32 = 12;
 /// A group of up to this many chunks goes whole to one entry, or they would mostly wait for its proof.
 const SMALL_GROUP: u32 = 4;
+/// The seeder is wary once one lane in this many has a liar. Fewer are accused by mistake in a storm.
+const WARY_PART: usize = 4;
 /// With this many times k chunks placed, stragglers on the way hold nobody up.
 const ENOUGH: f64 = 1.2;
-/// How often a lane's witnesses may be asked: a usual round trip, and a copy.
-const INQUIRY_GAP: Duration = Duration::from_millis(200);
-/// A trial lasts for two inquiries.
-const TRIAL: Duration = Duration::from_millis(400);
 /// A lane with no entry has the time of a far handshake to find one. Then anybody gets its chunks.
 const ORPHAN_AFTER: Duration = Duration::from_millis(500);
 /// If no entry is ready, the seeder looks again after this long, which is under half of its queue.
@@ -82,8 +87,6 @@ struct Lane {
     lost: VecDeque<PieceId>,
     /// Chunks sent, less those that came back.
     sent: u32,
-    /// When its witnesses were last asked.
-    inquired_at: Option<Time>,
     /// Whether one of its entries has been found to withhold.
     has_liar: bool,
 }
@@ -99,7 +102,7 @@ struct Burst {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Tier {
     Good,
-    /// It may be dead, or it loses seeds, or the witnesses have not vouched for it.
+    /// It may be dead, or it loses seeds, or it is untested where another has lied.
     Doubtful,
     /// It has failed this node lately, or is outside the core and cannot reach all of its lane.
     Poor,
@@ -148,7 +151,7 @@ impl Seeder {
     /// Until when more seeds are expected to follow the last. If none has, the entries are gone.
     pub fn busy_until(&self) -> Time {
         if self.has_work() {
-            self.last_seed_at.max(self.held_until()) + ORPHAN_AFTER + TRIAL
+            self.last_seed_at.max(self.held_until()) + 2 * ORPHAN_AFTER
         } else {
             Time::ZERO
         }
@@ -225,7 +228,7 @@ impl Seeder {
             lane.lost.pop_front().or_else(|| lane.queue.pop_front());
         }
         match id {
-            PieceId::Proof(group) => self.entries.give_proof(peer, group),
+            PieceId::Proof(group) => self.entries.give_proof(now, peer, group),
             PieceId::Chunk(index) => {
                 self.entries.give_chunk(now, peer, index);
                 self.pace.spend(now, self.layout.chunk_bytes());
@@ -245,10 +248,8 @@ impl Seeder {
         contacts: &Contacts,
         peers: &Peers,
     ) -> bool {
-        let will_copy = |mate| {
-            self.entries.has_proof(mate, group)
-                && self.entries.testimony(mate) != Testimony::Accused
-        };
+        let will_copy =
+            |mate| self.entries.has_proof(mate, group) && !self.entries.is_accused(mate);
         self.entries.has_proof(burst.entry, group)
             || (!self.lanes[burst.lane].has_liar
                 && contacts.live(burst.lane, &peers.links).any(will_copy))
@@ -312,7 +313,7 @@ impl Seeder {
         let has_hope = tiers.iter().any(|&(tier, _)| tier < Tier::Accused);
         (tiers.into_iter())
             .filter(|&(tier, _)| tier < Tier::Accused || !has_hope)
-            .filter(|&(_, peer)| self.is_ready(now, peer, peers) && !self.is_on_trial(now, peer))
+            .filter(|&(_, peer)| self.is_ready(now, peer, peers))
             .map(|(tier, peer)| (tier, self.cost_ms(peer, lane, contacts, peers), peer))
             .min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))
             .map(|(.., peer)| peer)
@@ -326,14 +327,14 @@ impl Seeder {
         contacts: &Contacts,
         peers: &Peers,
     ) -> Tier {
-        let testimony = self.entries.testimony(peer);
-        if testimony == Testimony::Accused {
+        if self.entries.is_accused(peer) {
             Tier::Accused
         } else if peers.scores.is_avoided(now, peer) || !contacts.is_core(peer) {
             Tier::Poor
         } else if peers.links.get(peer).is_some_and(|link| link.unanswered_probes() > 0)
-            || self.entries.excess_loss(peer) > self.tuning.excess_loss
-            || (testimony == Testimony::Unknown && self.lanes[lane].inquired_at.is_some())
+            || self.entries.loss(peer) > self.tuning.max_loss
+            || (self.lanes[lane].has_liar
+                && !self.entries.was_tested_by(peer, now.before(millis(self.tuning.tested_ms))))
         {
             Tier::Doubtful
         } else {
@@ -349,19 +350,17 @@ impl Seeder {
         let part = (given / f64::from(self.lanes[lane].sent + self.burst_chunks)).min(1.0);
         let copied = part * (contacts.live_members(lane) - 1.0).max(0.0) * contacts.share(lane);
         let claimed = f64::from(contacts.subscribers(peer)) * contacts.share(lane);
-        let relayed = cost.relayed(claimed, contacts.uplink(peer));
+        let load = (claimed * cost.mean_uplink / contacts.uplink(peer).max(1.0))
+            .max(self.tuning.usual_load);
+        let uplink = contacts.uplink(peer).min(self.tuning.max_uplink * cost.mean_uplink);
+        let relayed = load * uplink / cost.mean_uplink;
+        let is_wary =
+            WARY_PART * self.lanes.iter().filter(|lane| lane.has_liar).count() >= self.lanes.len();
+        let concentration_ms =
+            if is_wary { self.tuning.wary_concentration_ms } else { self.tuning.concentration_ms };
         contacts.one_way_ms(peer, &peers.links)
-            + cost.load_ms(relayed + copied, contacts.uplink(peer))
-            + self.tuning.concentration_ms * part
-    }
-
-    /// Whether an entry must wait to be vouched for. The ones that are tried after a liar may lie
-    /// too, and a fast proposer would spend the rest of its allowance before it heard of that.
-    fn is_on_trial(&self, now: Time, peer: PeerId) -> bool {
-        let most = (self.tuning.trial_share * f64::from(self.layout.k())) as u32;
-        self.lanes.iter().any(|lane| lane.has_liar)
-            && self.entries.testimony(peer) != Testimony::Vouched
-            && self.entries.count_since(peer, now.before(TRIAL)) >= most.max(MAX_BURST)
+            + cost.load_ms(relayed + copied, uplink)
+            + concentration_ms * part
     }
 
     fn lane_of(&mut self, id: PieceId) -> &mut Lane {
@@ -406,66 +405,45 @@ impl Seeder {
     }
 
     /// Owes an entry a group's proof, once, if it was given chunks of that group.
-    pub fn on_need_proof(&mut self, peer: PeerId, group: u16) {
+    pub fn on_need_proof(&mut self, now: Time, peer: PeerId, group: u16) {
         let chunks = self.layout.chunks_of(group.into());
         if self.entries.has_chunk_in(peer, chunks) && !self.entries.has_proof(peer, group.into()) {
-            self.entries.give_proof(peer, group);
+            self.entries.give_proof(now, peer, group);
             self.owed_proofs.push_back((peer, group));
             self.blocked_until = Time::ZERO;
         }
     }
 
-    /// A contact has said which chunks it holds, as a complaint or because it was asked. What was
-    /// withheld goes to the back of its lane: new chunks are as good, and the accusation may be false.
+    /// A contact complains that its lane has holes, and says which chunks it holds. What was withheld
+    /// goes to the back of its lane: new chunks are as good, and the accusation may be false.
     pub fn on_holding(&mut self, cx: &mut Cx, peer: PeerId, held: &IndexSet, env: &Env) {
+        let Some(lane) = self.epoch.lanes().lane_of(peer).filter(|_| !self.is_stopped) else {
+            return;
+        };
         let contacts = env.overlays.of(&self.epoch).contacts();
-        let lane = self
-            .epoch
-            .lanes()
-            .lane_of(peer)
-            .filter(|_| contacts.contains(peer) && !self.is_stopped);
-        let Some(lane) = lane else { return };
-        let withheld =
-            self.entries.hear(cx.now, (peer, held), self.layout, self.epoch.lanes(), env.peers);
-        self.lanes[lane].has_liar |=
-            contacts.of_lane(lane).any(|entry| self.entries.is_convicted(entry));
-        if withheld.is_empty() {
+        let witnesses: Vec<_> =
+            contacts.of_lane(lane).filter(|&p| self.is_usable(p, env.peers)).collect();
+        if !witnesses.contains(&peer) {
             return;
         }
-        debug!(block = ?self.block, lane, witness = ?peer, chunks = withheld.len(), "an entry is accused");
-        cx.count(Incident::EntryAbandoned);
+        let withheld =
+            self.entries.hear(cx.now, peer, held, &witnesses, self.layout, &env.peers.links);
+        if !withheld.is_empty() {
+            debug!(block = ?self.block, lane, chunks = withheld.len(), "an entry is accused");
+            cx.count(Incident::EntryAbandoned);
+            self.lanes[lane].has_liar = true;
+        }
         for index in withheld {
             self.take_back(index, false);
         }
-        self.inquire(cx, lane, contacts, env.peers);
     }
 
-    /// Asks a lane's witnesses what they hold.
-    fn inquire(&mut self, cx: &mut Cx, lane: usize, contacts: &Contacts, peers: &Peers) {
-        if self.lanes[lane].inquired_at.is_none_or(|at| cx.now - at >= INQUIRY_GAP) {
-            self.lanes[lane].inquired_at = Some(cx.now);
-            for witness in contacts.live(lane, &peers.links) {
-                cx.send(witness, Message::Query(self.block));
-            }
-        }
-    }
-
-    /// Asks the witnesses that a decision waits for, and has a lane without entries given one.
+    /// Has each lane that has run out of entries given one more.
     pub fn tick(&mut self, cx: &mut Cx, env: &Env) {
-        if !self.has_work() {
-            return;
-        }
         let contacts = env.overlays.of(&self.epoch).contacts();
-        let hold_left = self.held_until() - cx.now;
-        let is_hold_ending = !hold_left.is_zero() && hold_left < INQUIRY_GAP;
-        for lane in 0..self.lanes.len() {
-            if is_hold_ending || contacts.of_lane(lane).any(|entry| self.is_on_trial(cx.now, entry))
-            {
-                self.inquire(cx, lane, contacts, env.peers);
-            }
-            let is_unfit = |&peer: &PeerId| {
-                self.entries.has_refused(peer) || self.entries.testimony(peer) == Testimony::Accused
-            };
+        for lane in (0..self.lanes.len()).filter(|_| self.has_work()) {
+            let is_unfit =
+                |&peer: &PeerId| self.entries.has_refused(peer) || self.entries.is_accused(peer);
             let count = 1 + contacts.of_lane(lane).filter(is_unfit).count();
             cx.raise(Signal::NeedContacts { epoch: self.epoch.first_slot(), lane, count });
         }

@@ -95,10 +95,6 @@ impl Rig {
     }
 }
 
-fn queried(effects: &Effects) -> Vec<PeerId> {
-    pick!(effects.sent(), (peer, Message::Query(_)) => *peer)
-}
-
 #[test]
 fn every_piece_goes_once_to_a_member_of_its_lane_with_each_proof_before_its_chunks() {
     for k in [32, 100, K] {
@@ -147,11 +143,6 @@ fn seeds_are_paced_and_wait_for_witnesses_once_there_are_enough() {
     let paced = (enough - 1) as f64 * 1408.0 / (rig.seeder.tuning.max_pace * cost.mean_uplink);
     assert_near((rig.world.now() + 4 * RETRY - START).as_secs_f64(), paced);
     assert!(rig.seeder.busy_until() > START + ms(3000));
-    let mut asked_at = |before_end| {
-        rig.world.cx.now = START + (ms(3000) - before_end);
-        queried(&rig.tick()).len()
-    };
-    assert_eq!([INQUIRY_GAP, INQUIRY_GAP - NANO, NANO].map(&mut asked_at), [0, 15, 0]);
     assert_eq!(chunks(&rig.send(usize::MAX)).len(), 2 * K - enough);
     assert!(rig.tick().is_empty());
 }
@@ -241,7 +232,7 @@ fn an_entry_that_lacks_a_proof_gets_it_once_and_only_for_chunks_that_it_was_give
     let &Pick { peer, id, .. } = rig.log.iter().find(has_no_proof).unwrap();
     let group = rig.seeder.group_of(id) as u16;
     for asked in [group, group, group + 1, u16::MAX] {
-        rig.seeder.on_need_proof(peer, asked);
+        rig.seeder.on_need_proof(rig.world.now(), peer, asked);
     }
     let proof = Pick { peer, id: Proof(group), hop: Hop::Seed, purpose: Purpose::Resend };
     assert_eq!(rig.send(1), [proof]);
@@ -262,61 +253,37 @@ fn a_dead_lanes_chunks_go_to_anybody_but_only_last_and_after_time_for_a_handshak
     }
 }
 
-#[test]
-fn an_accused_entry_gets_no_more_and_its_chunks_go_again_last_and_its_lane_is_asked() {
+/// A lane in which the first member has been given chunks, and most of the others have accused it.
+fn with_liar() -> Rig {
     let mut rig = Rig::new();
     rig.send(K / 2);
     rig.world.wait(ms(100));
+    let [liar, first, second, _] = rig.members[..] else { panic!() };
+    for witness in [rig.world.mates()[0], liar, first, first] {
+        rig.testify(witness, &[liar]);
+    }
+    assert_eq!(rig.world.incidents(Incident::EntryAbandoned), 0, "only one witness has spoken");
+    rig.testify(second, &[liar]);
+    assert_eq!(rig.world.incidents(Incident::EntryAbandoned), 1);
+    rig
+}
+
+#[test]
+fn an_accused_entry_gets_no_more_and_its_chunks_go_again_last() {
+    let mut rig = with_liar();
     let liar = rig.members[0];
     let withheld = rig.given_to(liar);
-    assert!(rig.testify(rig.world.mates()[0], &[]).is_empty());
-    rig.testify(rig.members[1], &[liar]);
-    assert_eq!(rig.world.incidents(Incident::EntryAbandoned), 1);
-    rig.world.wait(INQUIRY_GAP);
     let needs = pick!(rig.tick().signals, Signal::NeedContacts { lane, count: 2, .. } => *lane);
     assert_eq!(needs, [rig.lane]);
     let mut picks = rig.send(usize::MAX);
     picks.retain(|pick| rig.lane_of(pick.id) == rig.lane);
     assert!(chunks(&picks).ends_with(&withheld));
     assert_eq!(count(&picks, liar), 0);
-    assert_eq!(count(&picks, rig.members[1]), 0, "nobody has vouched for the witness itself");
-}
-
-/// A lane in which the first member has been given chunks twice, and two witnesses have accused it.
-fn with_convict() -> Rig {
-    let mut rig = Rig::with(K, unpaced(), |_, _| {});
-    rig.send(K / 2);
-    let [liar, first, second, _] = rig.members[..] else { panic!() };
-    rig.world.wait(ms(100));
-    rig.send(K / 2);
-    assert_eq!(queried(&rig.testify(first, &[liar])), rig.members);
-    rig.world.wait(ms(100));
-    assert_eq!(queried(&rig.testify(second, &[liar])), [], "they have just been asked");
-    rig
-}
-
-#[test]
-fn once_a_liar_is_found_entries_that_nobody_vouches_for_get_only_a_trial_at_a_time() {
-    let mut rig = with_convict();
-    let tuning = rig.seeder.tuning;
-    rig.world.wait(TRIAL + NANO);
-    let picks = rig.send_within(usize::MAX, TRIAL - NANO);
-    let trial = ((tuning.trial_share * K as f64) as usize).max(MAX_BURST as usize);
-    for mate in rig.world.mates() {
-        assert!(
-            (trial..trial + rig.seeder.burst_chunks as usize + 4).contains(&count(&picks, mate))
-        );
-    }
-    assert!(count(&picks, rig.members[3]) > 2 * trial, "it has been vouched for");
-    let asked = queried(&rig.tick());
-    assert!(rig.world.mates().iter().all(|mate| asked.contains(mate)));
-    assert!(!asked.contains(&rig.members[3]));
-    assert!(!rig.send_within(1, TRIAL).is_empty());
 }
 
 #[test]
 fn in_a_lane_with_a_liar_every_entry_gets_its_own_proofs() {
-    let mut rig = with_convict();
+    let mut rig = with_liar();
     for pick in rig.send(usize::MAX) {
         let has_proof = rig.seeder.entries.has_proof(pick.peer, rig.seeder.group_of(pick.id));
         assert!(has_proof || rig.lane_of(pick.id) != rig.lane);
@@ -341,7 +308,7 @@ fn a_lane_whose_every_entry_is_accused_is_still_fed() {
 fn a_block_that_has_spread_gets_no_more_seeds_whatever_witnesses_say() {
     let mut rig = Rig::new();
     rig.send(K / 2);
-    assert_eq!(rig.seeder.busy_until(), rig.world.now() + ORPHAN_AFTER + TRIAL);
+    assert_eq!(rig.seeder.busy_until(), rig.world.now() + 2 * ORPHAN_AFTER);
     rig.seeder.stop();
     rig.world.wait(ms(100));
     assert!(rig.testify(rig.members[1], &[rig.members[0]]).is_empty());

@@ -19,7 +19,7 @@ impl Rig {
     /// The entry was given a proof and so many of its chunks, which are now due.
     fn given(count: u16) -> Self {
         let mut rig = Self::new();
-        rig.entries.give_proof(rig.entry, 0);
+        rig.entries.give_proof(START, rig.entry, 0);
         rig.give(0..count);
         rig.world.wait(COPY_TIME);
         rig
@@ -30,9 +30,10 @@ impl Rig {
     }
 
     fn hear_from(&mut self, witness: PeerId, held: IndexSet) -> Vec<u16> {
-        let World { cx, epoch, peers, .. } = &self.world;
+        let World { cx, peers, .. } = &self.world;
         let layout = Layout::of(512 * 1408).unwrap();
-        let withheld = self.entries.hear(cx.now, (witness, &held), layout, epoch.lanes(), peers);
+        let contacts = [&self.witnesses[..], &[self.entry]].concat();
+        let withheld = self.entries.hear(cx.now, witness, &held, &contacts, layout, &peers.links);
         self.entries.check_invariants();
         withheld
     }
@@ -41,43 +42,37 @@ impl Rig {
         self.hear_from(self.witnesses[nth], held)
     }
 
-    fn testimony(&self) -> Testimony {
-        self.entries.testimony(self.entry)
+    fn is_accused(&self) -> bool {
+        self.entries.is_accused(self.entry)
     }
 }
 
 #[test]
-fn a_witness_vouches_for_an_entry_or_accuses_it_by_how_much_of_its_chunks_it_has() {
+fn a_witness_accuses_an_entry_if_it_has_less_than_half_of_its_chunks() {
     for held in 0..=10 {
         let mut rig = Rig::given(10);
-        let withheld = rig.hear(0, set(0..held));
-        let expected = match f64::from(held) / 10.0 {
-            VOUCH_FROM.. => (Testimony::Vouched, vec![]),
-            ACCUSE_BELOW.. => (Testimony::Unknown, vec![]),
-            _ => (Testimony::Accused, sorted(held as u16..10)),
-        };
-        assert_eq!(rig.entries.count(rig.entry) as usize, 10 - withheld.len());
-        assert_eq!((rig.testimony(), withheld), expected);
+        rig.witnesses.truncate(1);
+        let expected = if held < 5 { sorted(held as u16..10) } else { vec![] };
+        assert_eq!((rig.hear(0, set(0..held)), rig.is_accused()), (expected, held < 5));
+        assert_eq!(rig.hear(0, set(0..held)), [0; 0], "a chunk is taken back once");
     }
 }
 
 #[test]
-fn one_missing_chunk_or_the_word_of_the_entry_or_of_another_lane_proves_nothing() {
-    for count in [0, 1] {
+fn one_missing_chunk_or_the_word_of_the_entry_proves_nothing() {
+    for count in 0..=2 {
         let mut rig = Rig::given(count);
+        rig.witnesses.truncate(1);
         rig.hear(0, set(0..0));
-        assert_eq!(rig.testimony(), Testimony::Unknown);
+        rig.hear_from(rig.entry, set(0..9));
+        assert_eq!(rig.is_accused(), count == 2);
     }
-    let mut rig = Rig::given(2);
-    rig.hear_from(rig.entry, set(0..9));
-    rig.hear_from(rig.world.mates()[0], set(0..0));
-    assert_eq!(rig.testimony(), Testimony::Unknown);
-    assert_eq!(rig.hear(0, set(0..0)), [0, 1]);
 }
 
 #[test]
 fn a_chunk_is_due_only_after_both_round_trips_and_only_if_its_proof_was_to_be_had() {
     let mut rig = Rig::new();
+    rig.witnesses.truncate(1);
     rig.world.measure(rig.entry, ms(30));
     rig.world.measure(rig.witnesses[0], ms(50));
     rig.give(0..4);
@@ -91,16 +86,15 @@ fn a_chunk_is_due_only_after_both_round_trips_and_only_if_its_proof_was_to_be_ha
 }
 
 #[test]
-fn the_majority_of_witnesses_decides_and_a_conviction_takes_two() {
+fn an_entry_is_accused_only_while_most_of_all_the_witnesses_lack_its_chunks() {
     let mut rig = Rig::given(10);
+    for _ in 0..3 {
+        assert_eq!((rig.hear(0, set(0..0)), rig.is_accused()), (vec![], false));
+    }
+    assert_eq!((rig.hear(1, set(0..0)).len(), rig.is_accused()), (10, true));
     rig.hear(0, set(0..10));
-    assert_eq!((rig.hear(1, set(0..0)), rig.testimony()), (vec![], Testimony::Unknown));
-    assert_eq!(rig.hear(2, set(0..0)).len(), 10);
-    assert!(rig.entries.is_convicted(rig.entry));
-
-    let mut rig = Rig::given(10);
-    rig.hear(0, set(0..0));
-    assert!(rig.testimony() == Testimony::Accused && !rig.entries.is_convicted(rig.entry));
+    assert!(!rig.is_accused());
+    assert!(!rig.entries.on_lost(rig.entry, 0), "it has gone back into the queue already");
 }
 
 #[test]
@@ -111,8 +105,8 @@ fn a_lost_chunk_counts_once_and_only_against_the_entry_that_was_given_it() {
     assert!((0..4).all(|index| entries.on_lost(*entry, index)));
     assert!(!entries.on_lost(*entry, 0) && !entries.on_lost(*entry, 8) && !entries.on_lost(ME, 8));
     assert_eq!((entries.placed(), entries.count(*entry)), (12, 4));
-    assert_near(entries.excess_loss(*entry), 4.0 / f64::from(8 + LOSS_PRIOR) - 0.25);
-    assert_near(entries.excess_loss(witnesses[0]), -0.25);
+    assert_near(entries.loss(*entry), 4.0 / f64::from(8 + LOSS_PRIOR));
+    assert_near(entries.loss(witnesses[0]), 0.0);
     assert!(entries.has_chunk_in(*entry, 0..5) && !entries.has_chunk_in(*entry, 0..4));
     entries.check_invariants();
 }
@@ -122,7 +116,7 @@ fn an_entry_that_refuses_gives_back_everything_until_it_is_readmitted() {
     let mut rig = Rig::given(2);
     rig.give(2..5);
     let Rig { entries, entry, .. } = &mut rig;
-    assert_eq!([START, START + NANO].map(|since| entries.count_since(*entry, since)), [5, 3]);
+    assert!(entries.was_tested_by(*entry, START));
     assert!(entries.has_proof(*entry, 0) && !entries.has_refused(*entry));
     assert_eq!(entries.on_refuse(*entry), [0, 1, 2, 3, 4]);
     assert!(entries.has_refused(*entry) && !entries.has_proof(*entry, 0) && entries.placed() == 0);
