@@ -35,6 +35,8 @@ enum Step {
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     let (mut sender, mut receiver) = (Path::new(WIDE_BYTES), Path::new(WIDE_BYTES));
     let (mut now, mut sent, mut in_flight) = (Time::ZERO, Vec::new(), Vec::<Bytes>::new());
+    // The length that the sender last asked about, until that is answered.
+    let mut open_question = None;
     for step in steps.into_iter().take(128) {
         match step {
             Step::Send { len } => {
@@ -51,8 +53,9 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                     sender.split(&packet, limit)
                 };
                 assert!(parts.iter().all(|part| part.len() <= limit));
-                in_flight
-                    .extend(parts.into_iter().chain(sender.question(now, packet.len().min(limit))));
+                let question = sender.question(now, packet.len().min(limit));
+                open_question = question.as_ref().map(|frame| frame.slice(1..)).or(open_question);
+                in_flight.extend(parts.into_iter().chain(question));
                 sent.push(packet);
             }
             Step::Deliver { nth, again } if !in_flight.is_empty() => {
@@ -61,14 +64,21 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 match receiver.receive(now, datagram).expect("an honest peer would be blamed") {
                     Received::Packet(packet) => assert!(sent.contains(&packet)),
                     Received::Reply(reply) => {
-                        assert!(matches!(sender.receive(now, reply), Ok(Received::Answer { .. })))
+                        // Only the first answer to the last question counts.
+                        let counts = open_question.take_if(|asked| *asked == reply[1..]).is_some();
+                        let received = sender.receive(now, reply).expect("an answer is no offence");
+                        assert_eq!(matches!(received, Received::Answer { .. }), counts);
                     }
                     Received::Answer { .. } => panic!("the receiver asked nothing"),
                     Received::Displaced | Received::Noted => {}
                 }
             }
             Step::Deliver { .. } => {}
-            Step::Junk(bytes) => _ = sender.receive(now, bytes.into()),
+            Step::Junk(bytes) => {
+                if let Ok(Received::Answer { .. }) = sender.receive(now, bytes.into()) {
+                    assert!(open_question.take().is_some(), "an answer to no question counts");
+                }
+            }
             Step::Wait { ms } => now += Duration::from_millis(ms.into()),
         }
     }

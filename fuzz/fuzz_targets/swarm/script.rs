@@ -142,7 +142,7 @@ pub enum Say {
     /// The speaker's own receipt, and those of the other keys whose bits are set.
     Receipts {
         which: Which,
-        others: u16,
+        others: Option<u16>,
         genuine: bool,
     },
     Optional(u8, Vec<u8>),
@@ -256,6 +256,7 @@ impl Say {
                 Message::WantReceipts { block: id(which), lane: *lane }
             }
             Self::Receipts { which, others, genuine } => {
+                let others = others.unwrap_or(0);
                 let others =
                     KEYS.iter().enumerate().skip(1).filter(|(nth, _)| others >> nth & 1 == 1);
                 let signers = [speaker].into_iter().chain(others.map(|(_, key)| key));
