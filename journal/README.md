@@ -14,6 +14,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
 - [Liars that withhold](withholding.md), and [keeping the proposer under its cap](the-upload-cap.md).
 - [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).
+- [Upgrading one node at a time](upgrades.md).
 - [Clients that take too much](clients-that-take-too-much.md).
 - [What a certificate proves](certificates.md), and why every node keeps the whole block.
 - [What a real chain needed](chain-api.md), and [NAT, IPv6 and small MTUs](awkward-networks.md).
