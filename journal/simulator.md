@@ -32,8 +32,68 @@ overloaded throughout. The wall times show that load more than they show the sim
 | the same, a later commit | 54 | 42 s | 93 s | 1.5 GB |
 | `ten-thousand`, 8 threads at low priority | 45-90 | 261 s | 917 s | 6.1 GB |
 
+These figures are of the first version. [The next section](#making-it-cheaper) has later ones.
+
 **Liars cut pieces out of packets.** Dropping the packet would look like loss, which the protocol
 already survives. To add traffic, a liar renumbers the whole link and translates acknowledgements back.
+
+## Making it cheaper
+
+A run of one block at full size cost about 100 CPU-seconds, which is too dear for long runs. The aim was 30 for a
+block, and **we missed it: each further block costs 41, down from 80**. The protocol was rewritten between the two commits too. These are user and system seconds of release builds, from
+`RAYON_NUM_THREADS=1 swell sim scenarios/NAME.toml --blocks N`. Old and new ran side by side, on a 32-core
+machine with a load average of about 30. Such figures move by a third with the load, so compare only within a row.
+
+| | `a64efa2` | `7ffecd7` |
+|---|--:|--:|
+| `tidewater`, no block: 31 s of starting and idling | 22 | 30 |
+| `tidewater`, 1 block | 106 | 65 |
+| `tidewater`, 3 blocks | 266 | 146 |
+| so each further block, with its 6 s slot | **80** | **41** |
+| `scaled`, each further block (1 against 6) | 5.5 | 2.9 |
+
+The steps, each side by side with the one before, on `tidewater` with one block in the dev profile:
+
+| change | gain | history |
+|---|--:|---|
+| do not hash the proposer's own buffer again, and do not count references to it | 115 s to 76 s | the same |
+| file datagrams by thread and by group of machines, with no lock; do not touch idle machines | 74 s to 67 s | the same |
+| huge pages for the heap | 55 s to 46 s | the same |
+| run the node's own turn | not measured alone | can change: outputs are now obeyed after each input, as in the node |
+
+We had judged hashing to be 15% of the time. It was 32%, and counting references to shared chunks was 4% more.
+A cache of hashes would have had to read each chunk to know it. An address needs no reading, and is a
+safe name for bytes only if they can never change or be freed. So a large run leaks its blocks on purpose.
+
+What is left is flat: no function of ours has over 4%. A node wakes every 2 ms to handle some 17 packets from as many
+peers, and by then 999 others have pushed its state out of the cache. These did not help, or were not worth it:
+
+| tried | result |
+|---|---|
+| a bitmap of live links, and four code units for the protocol | 75 s to 73 s, and nothing when idle: the same cache lines are missed a little later |
+| no debug assertions, and no incremental build | 13% on `tidewater`, none on `scaled`; it would slow each edit of the lab |
+| mimalloc | 10-15% more; but it would also be the allocator of the testnet's nodes, which must be the operator's |
+| larger thresholds and caches for glibc's allocator | 91 s to 100 s against 96 s, which is noise |
+| running each region for several ticks at a time | not built; regions are uneven, and `brief` has no delay to look ahead by |
+
+**Idling is the protocol's cost, not the simulator's.** With the overlay that uses no declared rates, a
+node of `tidewater` sends 562 kB of handshakes in its first 31 s, against 250 kB before. Setting the
+overlay's `exploration` to 0 brings that to 244 kB, and the idle run from 37 s to 22 s.
+
+**The tests.** The simulator's tests cost 990 CPU-seconds, each run alone on one thread. 610 of those are six
+runs of 1,000 validators that certify a 50 kB block, which are exact runs and idle nearly throughout. They gain
+little from the above, and we did not shorten them. The test of dripped seeds spent about 40% of its time in the
+fetcher, which worked out requests to holders that had nothing to offer. It no longer does, in real nodes either.
+
+## Sharing the node's turn
+
+The simulator had its own copy of the node's loop, and the two had drifted apart. The node obeyed outputs after
+each input and renewed the limit on handshakes after each batch; the simulator did neither. The simulator also
+started the upload cap for a publish call that the node would have refused.
+
+Now there is one loop, `swell_node::turn`. It did not make the code shorter: a trait and its two
+implementations are some 180 lines more than the two copies were. We did not go on to a trait method for each
+output. What an output causes is I/O in one and a model in the other, so that would have shared only the `match`.
 
 ## Agreement with real processes
 

@@ -10,7 +10,7 @@ use super::bottlenecks::Bottlenecks;
 use super::machine::Machine;
 use super::post::{self, Bag, Post};
 
-/// A tick gets one thread for this many due machines and datagrams: about a third of a millisecond
+/// A tick gets one thread for this many due machines and datagrams: under a millisecond
 /// of work. Waking every thread for every tick would spend more on waking than on working.
 const WORK_PER_THREAD: usize = 256;
 
