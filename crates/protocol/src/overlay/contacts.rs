@@ -3,11 +3,15 @@
 //! A *contact* is a peer that the epoch's seed or this node picked. Providers, entries and witnesses
 //! are contacts, so a peer gains none of those roles by dialling in. In a small network everybody
 //! is a contact.
+//!
+//! Most contacts are picked for being near or idle, which an attacker can arrange to seem. The
+//! proposer's *panel* is drawn by lot instead, so attackers have only their share of it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
 use super::cost::{CostModel, Tuning, quantile};
@@ -33,6 +37,8 @@ struct Contact {
     peer: PeerId,
     /// When it is dropped, unless it is used again.
     until: Time,
+    /// Until when it is on the panel.
+    drawn_until: Time,
 }
 
 pub(crate) struct Contacts {
@@ -88,6 +94,12 @@ impl Contacts {
     /// The contacts in a lane, connected or not.
     pub fn of_lane(&self, lane: usize) -> impl Iterator<Item = PeerId> {
         self.by_lane[lane].iter().map(|contact| contact.peer)
+    }
+
+    /// The contacts in a lane that only chance has picked, connected or not.
+    pub fn panel(&self, now: Time, lane: usize) -> impl Iterator<Item = PeerId> {
+        let drawn = self.by_lane[lane].iter().filter(move |contact| now < contact.drawn_until);
+        drawn.map(|contact| contact.peer)
     }
 
     /// The contacts in a lane that answer.
@@ -154,8 +166,9 @@ impl Contacts {
         for lane in 0..count {
             let members = contacts.epoch.lanes().members(lane).iter().copied();
             let standing = members.filter(|&peer| contacts.is_standing(peer));
-            contacts.by_lane[lane] =
-                standing.map(|peer| Contact { peer, until: Time::NEVER }).collect();
+            contacts.by_lane[lane] = standing
+                .map(|peer| Contact { peer, until: Time::NEVER, drawn_until: Time::NEVER })
+                .collect();
         }
         contacts
     }
@@ -185,25 +198,52 @@ impl Contacts {
         let until = cx.now + LINGER;
         match self.by_lane[lane].iter_mut().find(|contact| contact.peer == peer) {
             Some(contact) => contact.until = contact.until.max(until),
-            None => self.by_lane[lane].push(Contact { peer, until }),
+            None => self.by_lane[lane].push(Contact { peer, until, drawn_until: Time::ZERO }),
         }
         let signal =
             if peers.can_dial(cx.now, &self.epoch, peer) { Signal::Connect } else { Signal::Keep };
         cx.raise(signal(peer, LINGER));
     }
 
-    /// Picks one more member, unless the lane has `enough` contacts that are usable or being dialled.
-    pub(super) fn widen(&mut self, cx: &mut Cx, lane: usize, enough: usize, peers: &Peers) {
+    /// Whether a member could serve as a contact now, or is being dialled.
+    fn is_usable(&self, now: Time, peer: PeerId, peers: &Peers) -> bool {
         let links = &peers.links;
-        let is_usable = |&peer: &PeerId| {
-            let is_coming = links.is_dialling(peer) && !links.seems_down(peer);
-            let is_ready = links.is_live(peer) && self.uplink(peer) > 0.0;
-            is_coming || (is_ready && !peers.scores.is_avoided(cx.now, peer))
-        };
-        if self.of_lane(lane).filter(is_usable).count() < enough
+        let is_coming = links.is_dialling(peer) && !links.seems_down(peer);
+        let is_ready = links.is_live(peer) && self.uplink(peer) > 0.0;
+        is_coming || (is_ready && !peers.scores.is_avoided(now, peer))
+    }
+
+    /// Picks one more member, unless the lane has `enough` usable contacts.
+    pub(super) fn widen(&mut self, cx: &mut Cx, lane: usize, enough: usize, peers: &Peers) {
+        if self.of_lane(lane).filter(|&peer| self.is_usable(cx.now, peer, peers)).count() < enough
             && let Some(peer) = self.stranger(cx, lane, peers)
         {
             self.keep(cx, peer, peers);
+        }
+    }
+
+    /// Keeps a lane's panel, and draws one more member for it unless `enough` are usable.
+    pub(super) fn draw(&mut self, cx: &mut Cx, lane: usize, enough: usize, peers: &Peers) {
+        let now = cx.now;
+        let links = &peers.links;
+        let mut panel: Vec<_> = self.panel(now, lane).collect();
+        if panel.iter().filter(|&&peer| self.is_usable(now, peer, peers)).count() < enough {
+            let members = self.epoch.lanes().members(lane).iter().copied();
+            let is_reachable = |peer| {
+                links.is_live(peer)
+                    || (peers.can_dial(now, &self.epoch, peer) && !links.seems_down(peer))
+            };
+            let eligible = members
+                .filter(|&peer| self.is_core(peer) && !panel.contains(&peer) && is_reachable(peer));
+            let drawn = eligible.choose(&mut cx.rng);
+            panel.extend(drawn);
+            drawn.into_iter().for_each(|peer| self.keep(cx, peer, peers));
+        }
+        for &peer in panel.iter().filter(|&&peer| links.is_live(peer)) {
+            self.keep(cx, peer, peers);
+        }
+        for contact in self.by_lane[lane].iter_mut().filter(|c| panel.contains(&c.peer)) {
+            contact.drawn_until = contact.until;
         }
     }
 
@@ -229,7 +269,7 @@ impl Contacts {
     pub(super) fn survey(&mut self, now: Time, peers: &Peers) {
         let links = &peers.links;
         for contacts in &mut self.by_lane {
-            contacts.retain(|&Contact { peer, until }| {
+            contacts.retain(|&Contact { peer, until, .. }| {
                 let is_there = links.get(peer).is_some() || links.is_dialling(peer);
                 until == Time::NEVER || (now < until && is_there)
             });

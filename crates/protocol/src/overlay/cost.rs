@@ -21,7 +21,7 @@ tunable! {
     worth_moving_ms = 8.0;
     /// Contacts kept in each lane: a provider, and others to fall back on.
     contacts = 2.0;
-    /// A proposer links to about this many entries. In a smaller network everybody links to everybody.
+    /// A proposer draws about this many entries. In a smaller network everybody links to everybody.
     entries = 128.0;
     /// Subscribers beyond this many times a fair load are served after all others.
     max_load = 3.0;

@@ -255,10 +255,8 @@ impl Overlay {
         for peer in self.contacts.live(lane, &peers.links).collect::<Vec<_>>() {
             self.contacts.keep(cx, peer, peers);
         }
-        if is_quiet {
-            let count = self.contacts.cost().tuning.entries as usize / self.contacts.lane_count();
-            self.contacts.widen(cx, lane, count, peers);
-        }
+        let count = self.contacts.cost().tuning.entries as usize / self.contacts.lane_count();
+        self.contacts.draw(cx, lane, if is_quiet { count } else { 0 }, peers);
     }
 }
 

@@ -138,9 +138,33 @@ fn a_node_in_a_large_network_keeps_a_few_contacts_in_each_lane_and_more_for_its_
     assert!((wanted..=wanted + 2).contains(&usual), "{usual}");
     assert!(rig.world.mates().iter().all(|&mate| rig.world.peers.links.is_live(mate)));
     assert!(settle(&mut rig, false, Turn::Near) <= usual);
-    assert_eq!(settle(&mut rig, true, Turn::Near), 63 / 8);
-    assert_eq!(settle(&mut rig, false, Turn::Next), 63 / 8);
+    let panel = |rig: &Rig| rig.contacts().panel(rig.world.now(), rig.lane).count();
+    assert_eq!(panel(&rig), 0);
+    for (is_quiet, turn) in [(true, Turn::Near), (false, Turn::Next)] {
+        assert!(settle(&mut rig, is_quiet, turn) >= 63 / 8);
+        assert_eq!(panel(&rig), 63 / 8);
+    }
     assert!(settle(&mut rig, false, Turn::Far) <= usual);
+}
+
+#[test]
+fn a_member_gains_no_seat_on_the_panel_by_dialling_in_or_by_being_near() {
+    let mut rig = Rig::large(validators(0..64));
+    let suitor = rig.members[0];
+    rig.world.link([suitor]);
+    rig.world.measure(suitor, ms(1));
+    let lane = rig.lane;
+    let mut seats = 0;
+    for _ in 0..400 {
+        seats += rig.change(|overlay, cx, peers| {
+            let epoch = overlay.contacts.epoch().clone();
+            let mut contacts = Contacts::new(epoch, overlay.contacts.cost().tuning, peers);
+            contacts.keep(cx, suitor, peers);
+            contacts.draw(cx, lane, 1, peers);
+            contacts.panel(cx.now, lane).filter(|&peer| peer == suitor).count()
+        });
+    }
+    assert!((25..75).contains(&seats), "it is one of 8, and had {seats} seats of 400");
 }
 
 #[test]

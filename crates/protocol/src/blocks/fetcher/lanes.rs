@@ -236,7 +236,7 @@ impl LaneMonitor {
             || brought + NOISE < self.tuning.lagging * owed
         {
             self.lanes[at].rounds += 1;
-            self.lanes[at].query_at = cx.now + QUERY_GAP;
+            self.lanes[at].query_at = cx.now + QUERY_GAP * self.lanes[at].rounds.div_ceil(3);
             cx.send(proposer, Message::Holding(self.block, own.shared_with(held.chunks())));
         }
     }

@@ -1,7 +1,7 @@
 //! The proposer's record of what each entry was given, and of whether it passed that on.
 //!
 //! An entry that acknowledges and withholds looks perfect to the proposer. Only its lane-mates can
-//! tell, so the proposer's contacts among them are its witnesses. They say nothing while their lane
+//! tell, so those that the proposer drew by lot are its witnesses. They say nothing while their lane
 //! flows, and say what they hold when it has holes. An entry is accused while most of *all* the
 //! witnesses lack its chunks, so liars gain nothing by speaking first or often. That lasts for one
 //! block at most, and only moves seeds to other entries.
@@ -49,6 +49,15 @@ struct Seed {
     given_at: Time,
     /// Whether it went back into its lane's queue, on the witnesses' word.
     is_taken_back: bool,
+}
+
+/// What one of a lane's witnesses says that it holds.
+#[derive(Clone, Copy)]
+pub(super) struct Testimony<'a> {
+    pub witness: PeerId,
+    pub held: &'a IndexSet,
+    /// All of the lane's witnesses.
+    pub panel: &'a [PeerId],
 }
 
 impl Entries {
@@ -131,14 +140,13 @@ impl Entries {
     pub fn hear(
         &mut self,
         now: Time,
-        witness: PeerId,
-        held: &IndexSet,
-        contacts: &[PeerId],
+        Testimony { witness, held, panel }: Testimony,
+        contacts: impl Iterator<Item = PeerId>,
         layout: Layout,
         links: &Links,
     ) -> Vec<u16> {
         let mut withheld = Vec::new();
-        for &peer in contacts.iter().filter(|&&peer| peer != witness) {
+        for peer in contacts.filter(|&peer| peer != witness) {
             let Some(entry) = self.entries.get_mut(&peer) else { continue };
             // The way from entry to witness is no longer than the way through here.
             let rtts = [peer, witness].into_iter().filter_map(|p| links.get(p)?.recent_rtt());
@@ -164,7 +172,7 @@ impl Entries {
             } else {
                 entry.accusers.remove(&witness);
             }
-            entry.is_accused = 2 * entry.accusers.len() >= contacts.len();
+            entry.is_accused = 2 * entry.accusers.len() >= panel.len();
             if entry.is_accused && is_lacking {
                 for seed in missing.into_iter().filter(|seed| !seed.is_taken_back) {
                     seed.is_taken_back = true;

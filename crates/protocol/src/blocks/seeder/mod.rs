@@ -13,7 +13,7 @@ use std::time::Duration;
 use swell_codec::Layout;
 use tracing::debug;
 
-use self::entries::Entries;
+use self::entries::{Entries, Testimony};
 use super::env::Env;
 use super::feeds::Pick;
 use crate::bucket::Bucket;
@@ -87,6 +87,8 @@ struct Lane {
     lost: VecDeque<PieceId>,
     /// Chunks sent, less those that came back.
     sent: u32,
+    /// Chunks sent, with those that came back. Entries cannot win their lane more by losing them.
+    spent: u32,
     /// Whether one of its entries has been found to withhold.
     has_liar: bool,
 }
@@ -233,6 +235,7 @@ impl Seeder {
                 self.entries.give_chunk(now, peer, index);
                 self.pace.spend(now, self.layout.chunk_bytes());
                 self.lanes[burst.lane].sent += 1;
+                self.lanes[burst.lane].spent += 1;
                 burst.chunks_left -= 1;
             }
         }
@@ -276,7 +279,7 @@ impl Seeder {
     /// The next burst: for the lane that is furthest behind its share and has an entry ready.
     fn choose(&self, now: Time, contacts: &Contacts, peers: &Peers) -> Option<Burst> {
         let fed = |lane: usize| {
-            f64::from(2 * self.lanes[lane].sent + self.burst_chunks) / contacts.share(lane)
+            f64::from(2 * self.lanes[lane].spent + self.burst_chunks) / contacts.share(lane)
         };
         let mut lanes: Vec<_> =
             (0..self.lanes.len()).filter(|&at| !self.lanes[at].is_empty()).collect();
@@ -333,6 +336,7 @@ impl Seeder {
             Tier::Poor
         } else if peers.links.get(peer).is_some_and(|link| link.unanswered_probes() > 0)
             || self.entries.loss(peer) > self.tuning.max_loss
+            || (self.is_wary() && !contacts.panel(self.started_at, lane).any(|drawn| drawn == peer))
             || (self.lanes[lane].has_liar
                 && !self.entries.was_tested_by(peer, now.before(millis(self.tuning.tested_ms))))
         {
@@ -354,13 +358,19 @@ impl Seeder {
             .max(self.tuning.usual_load);
         let uplink = contacts.uplink(peer).min(self.tuning.max_uplink * cost.mean_uplink);
         let relayed = load * uplink / cost.mean_uplink;
-        let is_wary =
-            WARY_PART * self.lanes.iter().filter(|lane| lane.has_liar).count() >= self.lanes.len();
-        let concentration_ms =
-            if is_wary { self.tuning.wary_concentration_ms } else { self.tuning.concentration_ms };
+        let concentration_ms = if self.is_wary() {
+            self.tuning.wary_concentration_ms
+        } else {
+            self.tuning.concentration_ms
+        };
         contacts.one_way_ms(peer, &peers.links)
             + cost.load_ms(relayed + copied, uplink)
             + concentration_ms * part
+    }
+
+    /// Whether so many lanes have a liar that what entries claim is no guide.
+    fn is_wary(&self) -> bool {
+        WARY_PART * self.lanes.iter().filter(|lane| lane.has_liar).count() >= self.lanes.len()
     }
 
     fn lane_of(&mut self, id: PieceId) -> &mut Lane {
@@ -421,13 +431,21 @@ impl Seeder {
             return;
         };
         let contacts = env.overlays.of(&self.epoch).contacts();
-        let witnesses: Vec<_> =
-            contacts.of_lane(lane).filter(|&p| self.is_usable(p, env.peers)).collect();
+        let witnesses: Vec<_> = contacts
+            .panel(self.started_at, lane)
+            .filter(|&p| self.is_usable(p, env.peers))
+            .collect();
         if !witnesses.contains(&peer) {
             return;
         }
-        let withheld =
-            self.entries.hear(cx.now, peer, held, &witnesses, self.layout, &env.peers.links);
+        let testimony = Testimony { witness: peer, held, panel: &witnesses };
+        let withheld = self.entries.hear(
+            cx.now,
+            testimony,
+            contacts.of_lane(lane),
+            self.layout,
+            &env.peers.links,
+        );
         if !withheld.is_empty() {
             debug!(block = ?self.block, lane, chunks = withheld.len(), "an entry is accused");
             cx.count(Incident::EntryAbandoned);

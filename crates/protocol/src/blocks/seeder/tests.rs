@@ -205,6 +205,19 @@ fn a_lost_piece_goes_again_before_any_other_of_its_lane_and_a_lossy_entry_gets_n
 }
 
 #[test]
+fn a_lane_gets_no_more_of_the_uplink_for_saying_that_its_seeds_were_lost() {
+    let mut rig = Rig::new();
+    for _ in 0..K {
+        for Pick { peer, id, .. } in rig.send(1) {
+            if matches!(id, Chunk(_)) && rig.members.contains(&peer) {
+                rig.seeder.on_lost(peer, id);
+            }
+        }
+    }
+    assert_eq!(rig.members.iter().map(|&peer| count(&rig.log, peer)).sum::<usize>(), K / 4);
+}
+
+#[test]
 fn what_an_entry_refuses_goes_to_others_and_it_gets_no_more_until_it_is_readmitted() {
     let mut rig = Rig::new();
     let entry = rig.members[0];

@@ -312,9 +312,14 @@ fn a_linked_proposer_is_told_a_few_times_if_this_nodes_own_lane_lags() {
         let mut rig = Rig::new(strict());
         rig.lane = rig.world.lane_of(ME);
         let lags = (rate as f64) < strict().lagging * FULL as f64;
-        let told_at = sorted((0..60).filter(|_| !complaints(&rig.run(1, rate)).is_empty()));
+        let tick = |_: &u32| {
+            rig.world.wait(TICK * 2);
+            !complaints(&rig.run(1, rate)).is_empty()
+        };
+        let told_at = sorted((0..60).filter(tick));
         assert_eq!(told_at.len(), if lags { MAX_COMPLAINTS as usize } else { 0 });
-        assert!(told_at.windows(2).all(|pair| TICK * (pair[1] - pair[0]) == QUERY_GAP));
+        let gaps = told_at.windows(2).map(|pair| 3 * TICK * (pair[1] - pair[0]));
+        assert!(gaps.zip(0..).all(|(gap, round)| gap == QUERY_GAP * (1 + round / 3)));
     }
     let mut rig = Rig::new(strict());
     rig.lane = rig.world.lane_of(ME);

@@ -33,7 +33,9 @@ impl Rig {
         let World { cx, peers, .. } = &self.world;
         let layout = Layout::of(512 * 1408).unwrap();
         let contacts = [&self.witnesses[..], &[self.entry]].concat();
-        let withheld = self.entries.hear(cx.now, witness, &held, &contacts, layout, &peers.links);
+        let testimony = Testimony { witness, held: &held, panel: &contacts };
+        let withheld =
+            self.entries.hear(cx.now, testimony, contacts.iter().copied(), layout, &peers.links);
         self.entries.check_invariants();
         withheld
     }
