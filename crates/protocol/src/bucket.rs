@@ -26,6 +26,14 @@ impl Bucket {
         self.rate = rate;
     }
 
+    /// Applies to the debt too, which may have been run up at a rate that was only a guess.
+    pub fn correct_rate(&mut self, now: Time, rate: f64) {
+        if self.free_at > now {
+            self.free_at = now + (self.free_at - now).mul_f64(self.rate / rate);
+        }
+        self.set_rate(rate);
+    }
+
     /// When the bucket is next out of debt.
     pub fn free_at(&self) -> Time {
         self.free_at

@@ -73,14 +73,14 @@ pub(super) fn acknowledged_in_time(facts: &Facts) -> Verdict {
     for (index, delivery) in facts.deliveries.iter().enumerate() {
         let start_s = facts.publishes[index].start_s;
         let due_s = start_s + ACKNOWLEDGE_S;
-        let unable = facts
-            .lives
-            .iter()
-            .filter(|life| life.during(start_s, due_s).any(|state| !can_acknowledge(state)));
+        let members = facts.plan.members(facts.plan.blocks[index].slot);
+        let lives = members.iter().map(|&member| &facts.lives[member]);
+        let unable =
+            lives.filter(|life| life.during(start_s, due_s).any(|state| !can_acknowledge(state)));
         let possible = !delivery.pairs.is_empty()
             && due_s <= facts.end_s
             && floor_deadline_s(delivery.floor_s()) <= ACKNOWLEDGE_S
-            && unable.count() as f64 <= facts.plan.expect.max_offline * facts.lives.len() as f64;
+            && unable.count() as f64 <= facts.plan.expect.max_offline * members.len() as f64;
         let Some(said) = facts.root_of(index).filter(|_| possible) else { continue };
         let Some(origin) = said.origin else { continue };
 

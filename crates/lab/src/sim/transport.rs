@@ -211,7 +211,10 @@ impl Transport {
                     None => Input::Malformed(PeerId(peer)),
                 }));
                 connection.received += 1;
-                if connection.received.is_multiple_of(DATAGRAMS_PER_ACK) {
+                // Like the real transport, this one sends no extras that the cap cannot pay for.
+                if connection.received.is_multiple_of(DATAGRAMS_PER_ACK)
+                    && self.affordable_handshakes != Some(0)
+                {
                     self.signal(peer, id, Kind::Ack);
                 }
             }

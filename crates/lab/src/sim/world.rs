@@ -265,8 +265,10 @@ impl World {
         {
             // The node's word on which block a packet was for is not taken where the packet says.
             let own = claimed.max(machine.probe.sent_for(id));
-            let root_bytes = own + rootless(&machine.totals()) - rootless(&before[proposer].totals);
-            let other_bytes = all_bytes.saturating_sub(root_bytes);
+            let upkeep = rootless(&machine.totals()) - rootless(&before[proposer].totals);
+            // A message that names the block may be in both, but no byte was sent twice.
+            let root_bytes = (own + upkeep).min(all_bytes);
+            let other_bytes = all_bytes - root_bytes;
             machine.client.record(now, Event::ProposerBytes { block, root_bytes, other_bytes });
         }
     }

@@ -197,7 +197,7 @@ impl Link {
     /// Takes in an acknowledgement. The pieces that it shows to be lost are added to `lost`.
     pub fn acknowledged(&mut self, now: Time, ack: &Ack, lost: &mut Vec<Shipment>) -> Sample {
         self.heard_at = now;
-        self.grant.set_rate((f64::from(ack.grant_kb_per_s) * 1e3).max(MIN_GRANT));
+        self.grant.correct_rate(now, (f64::from(ack.grant_kb_per_s) * 1e3).max(MIN_GRANT));
         let mut settled =
             Sample { queue: Duration::from_millis(ack.queue_ms.into()), ..Sample::default() };
         let progress = self.outbound.acknowledge(now, ack, |sent, arrived| match sent.cargo {

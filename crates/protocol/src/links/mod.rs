@@ -42,9 +42,10 @@ const SAMPLE_AFTER: Duration = Duration::from_secs(1);
 const PROBE_ALL_GAP: Duration = Duration::from_millis(2500);
 /// A link that has been silent for two slots is closed.
 const SILENCE_LIMIT: Duration = Duration::from_secs(12);
-/// Dialling backs off from the first of these to the second, which is about a slot.
+/// Dialling backs off from the first of these to the second. With the time that a dial takes to
+/// fail, that is about a slot.
 const FIRST_REDIAL: Duration = Duration::from_millis(500);
-const MAX_REDIAL: Duration = Duration::from_secs(8);
+const MAX_REDIAL: Duration = Duration::from_secs(4);
 /// The most handshakes that this node has under way: enough to reach a lane in one go.
 const MAX_DIALS: usize = 96;
 /// The work that a peer may ask for each second, in the units of [`Message::price`], and for how

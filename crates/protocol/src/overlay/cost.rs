@@ -27,8 +27,6 @@ tunable! {
     max_load = 3.0;
     /// A lane-mate is granted this many times its lane's share, since it may be the only entry.
     mate_share = 1.25;
-    /// The chance, in each round, of looking for a better provider than those that are linked.
-    exploration = 1.0;
 }
 
 /// A claim of uplink counts for no more than this many times the median claim.

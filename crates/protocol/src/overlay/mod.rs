@@ -27,6 +27,8 @@ use crate::{Epoch, PeerId, Slot, Time};
 /// Of two standing contacts, the one with the lower key dials. The other tries too after this
 /// long, which is most of a handshake's timeout, in case the first cannot reach it.
 const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
+/// The links that a node keeps to the members of an epoch that it is not in.
+const OUTSIDER_LINKS: usize = 4;
 
 pub(crate) struct Overlays {
     tuning: Tuning,
@@ -206,14 +208,18 @@ impl Overlay {
 
     fn tend(&mut self, cx: &mut Cx, is_quiet: bool, turn: Turn, peers: &Peers) {
         self.contacts.survey(cx.now, peers);
-        let Some(my_lane) = self.contacts.my_lane() else { return };
+        let Some(my_lane) = self.contacts.my_lane() else {
+            // A node outside the epoch gets no live blocks, but its clients may still ask for any.
+            return self.link_some(cx, 0, OUTSIDER_LINKS, is_quiet, peers);
+        };
         for lane in 0..self.contacts.lane_count() {
             if lane == my_lane || self.contacts.is_full_mesh() {
                 // A dead lane-mate is always tried again. Others are tried again before our turn.
                 let retries = is_quiet && (lane == my_lane || turn == Turn::Near);
                 self.link_standing(cx, lane, retries, peers);
             } else if turn != Turn::Far {
-                self.link_entries(cx, lane, is_quiet, peers);
+                let entries = self.contacts.cost().tuning.entries as usize;
+                self.link_some(cx, lane, entries / self.contacts.lane_count(), is_quiet, peers);
             }
             if lane != my_lane {
                 self.providers.tend(cx, lane, is_quiet, &mut self.contacts, peers);
@@ -222,9 +228,6 @@ impl Overlay {
         let mate_share = self.contacts.share(my_lane) * self.contacts.cost().tuning.mate_share;
         for mate in self.contacts.live(my_lane, &peers.links) {
             cx.raise(Signal::Grant(mate, Demand::Standing(mate_share)));
-        }
-        if is_quiet {
-            self.providers.explore(cx, &mut self.contacts, peers);
         }
         self.subscribers.report(cx, turn == Turn::Next, is_quiet, &self.contacts, peers);
     }
@@ -250,12 +253,11 @@ impl Overlay {
         }
     }
 
-    /// Links to a lane's share of the entries that a coming proposer wants.
-    fn link_entries(&mut self, cx: &mut Cx, lane: usize, is_quiet: bool, peers: &Peers) {
+    /// Keeps a lane's live contacts, and works towards `count` of them.
+    fn link_some(&mut self, cx: &mut Cx, lane: usize, count: usize, is_quiet: bool, peers: &Peers) {
         for peer in self.contacts.live(lane, &peers.links).collect::<Vec<_>>() {
             self.contacts.keep(cx, peer, peers);
         }
-        let count = self.contacts.cost().tuning.entries as usize / self.contacts.lane_count();
         self.contacts.draw(cx, lane, if is_quiet { count } else { 0 }, peers);
     }
 }

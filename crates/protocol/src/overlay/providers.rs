@@ -40,13 +40,11 @@ struct Price {
 
 pub(super) struct Providers {
     lanes: Vec<Subscription>,
-    /// The lane in which a better provider was last looked for.
-    explored: usize,
 }
 
 impl Providers {
     pub fn new(lanes: usize) -> Self {
-        Self { lanes: vec![Subscription::default(); lanes], explored: 0 }
+        Self { lanes: vec![Subscription::default(); lanes] }
     }
 
     pub fn get(&self, lane: usize) -> Option<PeerId> {
@@ -217,24 +215,6 @@ impl Providers {
         self.lanes[lane].asked = Some((peer, now));
         contacts.keep(cx, peer, peers);
         cx.send(peer, Message::Subscribe { epoch: contacts.epoch().first_slot(), limit });
-    }
-
-    /// Picks a stranger in the next lane, if it looks clearly better than the provider there.
-    pub fn explore(&mut self, cx: &mut Cx, contacts: &mut Contacts, peers: &Peers) {
-        self.explored = (self.explored + 1) % self.lanes.len();
-        let lane = self.explored;
-        let cost = *contacts.cost();
-        if cx.rng.random_bool(cost.tuning.exploration)
-            && let Some(current) = self.current_price(cx.now, lane, contacts, peers)
-            && let Some(peer) = contacts.stranger(cx, lane, peers)
-            && !peers.links.seems_down(peer)
-        {
-            let hope_ms =
-                contacts.one_way_ms(peer, &peers.links) + cost.load_ms(1.0, cost.mean_uplink);
-            if hope_ms + 4.0 * cost.tuning.worth_moving_ms < current.ms {
-                contacts.keep(cx, peer, peers);
-            }
-        }
     }
 
     pub fn check_invariants(&self, contacts: &Contacts, peers: &Peers) {

@@ -363,7 +363,7 @@ fn a_proposer_whose_entries_all_refuse_serves_askers_and_seeds_again_to_those_th
     assert_eq!(seed(&mut rig), []);
     assert_eq!(rig.drain(Class::Repair).len(), 4);
     rig.blocks.on_watch(rig.stranger, block.id());
-    assert_eq!(seed(&mut rig).len(), 2 * 64);
+    assert_eq!(seed(&mut rig).len(), 2 * 32, "one entry needs k chunks, and their proofs");
 }
 
 #[test]

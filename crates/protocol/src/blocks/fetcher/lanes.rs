@@ -4,6 +4,7 @@
 //! When one lags, other contacts in it are asked what they hold. If they are no further on, the
 //! trouble is upstream and moving would not help. If one is, the lane moves to it for this block.
 
+use std::cmp::max_by;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -245,11 +246,16 @@ impl LaneMonitor {
         env.overlays.of(&self.epoch).contacts().share(at)
     }
 
-    /// The chunks that a lane has brought lately, and those that it should have by `time`.
+    /// The chunks that a lane has brought, and those that it should have by `time`. They are counted
+    /// over the last stretches or since its source took over, whichever looks worse.
     fn account(&self, at: usize, time: Time, env: &Env) -> (f64, f64) {
-        let Lane { count, marks: [mark, ..], .. } = self.lanes[at];
-        let owed = (self.progress_at(time).healthy - mark.healthy) * self.share(at, env);
-        (f64::from(count - mark.count), owed)
+        let Lane { count, moved, marks: [recent, ..], .. } = self.lanes[at];
+        let since = |mark: Mark| {
+            let owed = (self.progress_at(time).healthy - mark.healthy) * self.share(at, env);
+            (f64::from(count - mark.count), owed)
+        };
+        let shortfall = |(brought, owed): &(f64, f64)| self.tuning.lagging * owed - brought;
+        max_by(since(recent), since(moved), |a, b| shortfall(a).total_cmp(&shortfall(b)))
     }
 
     fn diagnose(&self, cx: &mut Cx, at: usize, held: &Verified, env: &Env) -> Option<Trouble> {

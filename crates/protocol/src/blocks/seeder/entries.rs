@@ -69,6 +69,10 @@ impl Entries {
         self.seeds(peer).len() as u32
     }
 
+    pub fn count_since(&self, peer: PeerId, since: Time) -> u32 {
+        self.count(peer) - self.seeds(peer).partition_point(|seed| seed.given_at < since) as u32
+    }
+
     /// How many chunks were given to entries, and are not known to be lost on the way.
     pub fn placed(&self) -> u32 {
         self.placed
@@ -109,6 +113,10 @@ impl Entries {
 
     pub fn give_proof(&mut self, now: Time, peer: PeerId, group: u16) {
         self.entries.entry(peer).or_default().proofs.insert(group.into(), now);
+    }
+
+    pub fn on_lost_proof(&mut self, peer: PeerId, group: u16) {
+        self.entries.entry(peer).and_modify(|entry| _ = entry.proofs.remove(&group.into()));
     }
 
     /// Notes that a chunk did not arrive, and says whether it still counted as this entry's.

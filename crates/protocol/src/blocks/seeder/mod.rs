@@ -274,6 +274,15 @@ impl Seeder {
         ready_at.is_some_and(|at| at <= now)
             && peers.links.answers(peer)
             && self.is_usable(peer, peers)
+            && self.has_room(now, peer, peers)
+    }
+
+    /// The allowance is little over 2 k, so no one entry may waste half of it. None needs more than
+    /// k chunks, and none gets more than half of those in the time that its refusal would take.
+    fn has_room(&self, now: Time, peer: PeerId, peers: &Peers) -> bool {
+        let rtt = peers.links.get(peer).and_then(|link| link.recent_rtt()).unwrap_or_default();
+        self.entries.count(peer) < self.layout.k()
+            && 2 * self.entries.count_since(peer, now.before(rtt)) < self.layout.k()
     }
 
     /// The next burst: for the lane that is furthest behind its share and has an entry ready.
@@ -381,7 +390,8 @@ impl Seeder {
     /// Puts a piece that did not arrive back at the front of its lane.
     pub fn on_lost(&mut self, peer: PeerId, id: PieceId) {
         match id {
-            PieceId::Proof(_) => {
+            PieceId::Proof(group) => {
+                self.entries.on_lost_proof(peer, group);
                 let lane = self.lane_of(id);
                 if !lane.lost.contains(&id) {
                     lane.lost.push_front(id);

@@ -191,27 +191,3 @@ fn a_member_that_does_not_answer_in_time_is_called_off_and_counts_as_late() {
     rig.unlink(rig.members[0]);
     assert!(matches!(ask(&mut rig, true), Some((1, _))), "a question ends with its link");
 }
-
-#[test]
-fn a_stranger_is_tried_only_if_it_could_clearly_beat_the_provider_and_is_not_down() {
-    for (rtt, is_down, is_tried) in [(900, false, true), (900, true, false), (20, false, false)] {
-        let mut list = validators(0..16);
-        list[1..].iter_mut().for_each(|validator| validator.region = Some("far".into()));
-        let mut rig = Rig::large(list);
-        let (lane, provider) = (rig.lane, rig.members[0]);
-        rig.world.link([provider]);
-        rig.world.measure(provider, ms(rtt));
-        rig.change(|overlay, cx, peers| {
-            overlay.providers.lanes[lane].provider = Some(provider);
-            overlay.contacts.keep(cx, provider, peers);
-        });
-        (1..4).filter(|_| is_down).for_each(|nth| rig.unlink(rig.members[nth]));
-        rig.world.wait(ms(9000));
-        for _ in 0..40 {
-            rig.change(|overlay, cx, peers| {
-                overlay.providers.explore(cx, &mut overlay.contacts, peers)
-            });
-        }
-        assert_eq!(!dialled(&rig.world.effects()).is_empty(), is_tried);
-    }
-}
