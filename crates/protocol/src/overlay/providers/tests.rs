@@ -1,6 +1,6 @@
 use super::*;
 use crate::fixture::*;
-use crate::overlay::tests::{Rig, dialled};
+use crate::overlay::tests::Rig;
 
 /// A mesh in which the lane's members are so many milliseconds away, there and back.
 fn at(rtts: [u64; 4]) -> Rig {
