@@ -23,13 +23,22 @@ pub struct Checked {
     pub bad: u64,
 }
 
+/// The wire bytes of the packets that name one block.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sent {
+    /// Those that carry one of its pieces.
+    pub piece_bytes: u64,
+    /// Those that only have a message about it.
+    pub message_bytes: u64,
+}
+
 /// The findings at one validator. Clones share them.
 #[derive(Clone, Debug)]
 pub struct Probe {
     one_in: u32,
     findings: Arc<Mutex<BTreeMap<usize, Checked>>>,
     /// For each of the validator's own blocks, the wire bytes of the packets that name it.
-    sent: Arc<Mutex<BTreeMap<BlockId, u64>>>,
+    sent: Arc<Mutex<BTreeMap<BlockId, Sent>>>,
     most_links: Arc<AtomicUsize>,
 }
 
@@ -54,8 +63,13 @@ impl Probe {
     }
 
     /// The wire bytes of the packets that named one of the validator's own blocks.
-    pub fn sent_for(&self, block: BlockId) -> u64 {
-        self.sent.lock().unwrap_or_else(PoisonError::into_inner).get(&block).copied().unwrap_or(0)
+    pub fn sent_for(&self, block: BlockId) -> Sent {
+        self.sent
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .get(&block)
+            .copied()
+            .unwrap_or_default()
     }
 
     /// The most links that the validator has had at one time.
@@ -103,8 +117,8 @@ impl Probed {
 
     fn count(&mut self, packet: &Packet) {
         for (block, alias) in &mut self.own {
-            let mut is_named =
-                packet.piece.as_ref().is_some_and(|piece| Some(piece.alias) == *alias);
+            let has_piece = packet.piece.as_ref().is_some_and(|piece| Some(piece.alias) == *alias);
+            let mut is_named = has_piece;
             for (_, message) in packet.messages.iter().filter(|(_, m)| m.block() == Some(*block)) {
                 if let Message::Announce(announced, _) = message {
                     alias.get_or_insert(*announced);
@@ -113,7 +127,9 @@ impl Probed {
             }
             if is_named {
                 let mut sent = self.probe.sent.lock().unwrap_or_else(PoisonError::into_inner);
-                *sent.entry(*block).or_default() += packet.wire_bytes() as u64;
+                let sent = sent.entry(*block).or_default();
+                let bytes = if has_piece { &mut sent.piece_bytes } else { &mut sent.message_bytes };
+                *bytes += packet.wire_bytes() as u64;
             }
         }
     }

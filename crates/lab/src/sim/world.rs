@@ -264,11 +264,11 @@ impl World {
             && let Some(&claimed) = machine.sent_by_block().get(&id)
         {
             // The node's word on which block a packet was for is not taken where the packet says.
-            let own = claimed.max(machine.probe.sent_for(id));
+            // A proposer counts the messages about its own block as upkeep.
+            let seen = machine.probe.sent_for(id);
             let upkeep = rootless(&machine.totals()) - rootless(&before[proposer].totals);
-            // A message that names the block may be in both, but no byte was sent twice.
-            let root_bytes = (own + upkeep).min(all_bytes);
-            let other_bytes = all_bytes - root_bytes;
+            let root_bytes = claimed.max(seen.piece_bytes) + upkeep.max(seen.message_bytes);
+            let other_bytes = all_bytes.saturating_sub(root_bytes);
             machine.client.record(now, Event::ProposerBytes { block, root_bytes, other_bytes });
         }
     }
