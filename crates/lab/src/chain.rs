@@ -74,11 +74,9 @@ impl Chain {
     /// One validator's settings.
     pub fn config(&self, plan: &Plan, validator: usize, seed: [u8; 32]) -> Config {
         let key = SecretKey::from_bytes(plan.validators[validator].key_seed);
-        let mut defaults = Config::new(self.id, key, seed);
-        for (name, &value) in &plan.node.tuning {
-            defaults.tuning.set(name, value);
-        }
+        let defaults = Config::new(self.id, key, seed);
         Config {
+            tuning: plan.node.protocol_tuning().expect("a plan's scenario has been validated"),
             max_block_bytes: defaults.max_block_bytes.max(plan.max_block_bytes() as u64),
             slot_duration: plan.slot_length(),
             slots_follow_clock: plan.node.slots == Slots::Clock,

@@ -70,4 +70,4 @@ pub use set::IndexSet;
 pub use status::{BlockState, BlockStatus, LaneStatus, PeerStatus, Status};
 pub use swarm::Swarm;
 pub use time::Time;
-pub use tuning::Tuning;
+pub use tuning::{Tuning, TuningError};

@@ -1,6 +1,17 @@
 //! The parts' tuning values, gathered so that an experiment can change one by name.
 
+use crate::tunable::{MAX_VALUE, Value};
 use crate::{blocks, egress, overlay};
+
+/// Why a change to a tuning value was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{name} {problem}")]
+pub struct TuningError {
+    /// The value's name, of the form `part.value`.
+    pub name: String,
+    /// What is wrong with it, as the rest of a sentence that begins with the name.
+    pub problem: String,
+}
 
 /// The values that were chosen by experiment. Only the lab has a reason to change them.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -13,8 +24,29 @@ pub struct Tuning {
 }
 
 impl Tuning {
-    /// Every value, with a name of the form `part.value`.
-    pub fn values(&mut self) -> Vec<(String, &mut f64)> {
+    /// The defaults, with these values changed by name.
+    pub fn with<'a>(
+        changes: impl IntoIterator<Item = (&'a str, f64)>,
+    ) -> Result<Self, TuningError> {
+        let mut tuning = Self::default();
+        for (name, new) in changes {
+            tuning.set(name, new).map_err(|problem| TuningError { name: name.into(), problem })?;
+        }
+        let egress::Tuning { queue_ms, seed_queue_ms, .. } = tuning.egress;
+        if seed_queue_ms < queue_ms {
+            let problem =
+                format!("is {seed_queue_ms}; it must be at least egress.queue_ms, {queue_ms}");
+            return Err(TuningError { name: "egress.seed_queue_ms".into(), problem });
+        }
+        Ok(tuning)
+    }
+
+    /// Every value's default, with a name of the form `part.value`.
+    pub fn defaults() -> Vec<(String, f64)> {
+        Self::default().values().into_iter().map(|(name, entry)| (name, *entry.value)).collect()
+    }
+
+    fn values(&mut self) -> Vec<(String, Value<'_>)> {
         let parts = [
             ("overlay", self.overlay.values()),
             ("seeder", self.seeder.values()),
@@ -28,10 +60,17 @@ impl Tuning {
         named.collect()
     }
 
-    /// Changes one value, and says whether there is one of that name.
-    pub fn set(&mut self, name: &str, new: f64) -> bool {
+    /// Changes one value, or says what is wrong with the change.
+    fn set(&mut self, name: &str, new: f64) -> Result<(), String> {
         let found = self.values().into_iter().find(|(known, _)| known == name);
-        found.map(|(_, value)| *value = new).is_some()
+        let Some((_, Value { value, least })) = found else {
+            return Err("is not a tuning value; `swell sim --tune list` names them".into());
+        };
+        if !(least..=MAX_VALUE).contains(&new) {
+            return Err(format!("is {new}; it must be between {least} and {MAX_VALUE}"));
+        }
+        *value = new;
+        Ok(())
     }
 }
 

@@ -60,7 +60,7 @@ impl World {
             config.slot_duration = Duration::from_millis(400);
         }
         if start.picks_contacts {
-            assert!(config.tuning.set("overlay.entries", 4.0));
+            config.tuning = swell_protocol::Tuning::with([("overlay.entries", 4.0)]).unwrap();
         }
         let mut world = Self {
             swarm: Swarm::new(config, EPOCH.clone(), 200, Time::ZERO),

@@ -274,6 +274,13 @@ pub struct NodeSettings {
     pub tuning: BTreeMap<String, f64>,
 }
 
+impl NodeSettings {
+    /// The protocol's default tuning, with this scenario's changes.
+    pub fn protocol_tuning(&self) -> Result<swell_protocol::Tuning, swell_protocol::TuningError> {
+        swell_protocol::Tuning::with(self.tuning.iter().map(|(name, &value)| (&**name, value)))
+    }
+}
+
 impl Default for NodeSettings {
     fn default() -> Self {
         Self {

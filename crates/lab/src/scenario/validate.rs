@@ -67,13 +67,8 @@ impl Scenario {
         within("warm_up_s", self.warm_up_s, SECONDS)?;
         within("tail_s", self.tail_s, SECONDS)?;
         within("node.slot_s", self.node.slot_s, 0.1..=3_600.0)?;
-        for name in self.node.tuning.keys() {
-            let is_known = swell_protocol::Tuning::default().set(name, 0.0);
-            require(
-                &format!("node.tuning.{name}"),
-                is_known,
-                "is not a tuning value; `swell sim --tune list` names them",
-            )?;
+        if let Err(error) = self.node.protocol_tuning() {
+            return Err(Error::value(format!("node.tuning.{}", error.name), error.problem));
         }
         within("node.get_timeout_s", self.node.get_timeout_s, 0.1..=60.0)?;
         within("expect.deadline_s", self.expect.deadline_s, SECONDS)?;

@@ -87,7 +87,7 @@ pub struct Args {
 /// The `swell sim` command.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.tune == ["list"] {
-        for (name, value) in Tuning::default().values() {
+        for (name, value) in Tuning::defaults() {
             println!("{name}={value}");
         }
         return Ok(ExitCode::SUCCESS);
@@ -97,7 +97,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut scenario = Scenario::load(&args.scenario.context("name a scenario")?)?;
     for change in &args.tune {
         let (name, value) = change.split_once('=').context("write --tune NAME=VALUE")?;
-        scenario.node.tuning.insert(name.to_owned(), value.parse()?);
+        let value = value.parse().with_context(|| format!("--tune {change} needs a number"))?;
+        scenario.node.tuning.insert(name.to_owned(), value);
     }
     let plan = Plan::resolve(&scenario, overrides)?;
     let mut simulation = Simulation::new(plan);

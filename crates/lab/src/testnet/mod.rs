@@ -155,6 +155,10 @@ impl Args {
             plan.validators.iter().all(|v| v.bulk.is_none() && v.clock_drift_ppm.is_none()),
             "only the simulator has `bulk` and `clock_drift_ppm`; remove them, or use `swell sim`"
         );
+        ensure!(
+            plan.node.tuning.is_empty(),
+            "only the simulator has `node.tuning`; remove it, or use `swell sim`"
+        );
         if self.keep {
             plan.schedule.extend((0..plan.validators.len()).cycle().take(KEPT_SLOTS));
         }

@@ -21,7 +21,7 @@ use crate::{IndexSet, PeerId, Purpose, Time};
 tunable! {
     /// The most pieces that a feed sends before the next is served. They leave in one system call.
     /// Where uplink is scarce it is 1, since every feed has a backlog for the others to wait behind.
-    max_burst = 12.0;
+    max_burst = 12.0, at least 1.0;
     /// A feed that has used up its grant sleeps for this much longer, so that it resumes in a burst.
     batching_ms = 8.0;
     /// A feed keeps its rank until it has been sent, again or by name, this many times its log.

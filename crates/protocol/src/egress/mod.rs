@@ -35,7 +35,7 @@ use crate::{IndexSet, PeerId, Purpose, Time};
 tunable! {
     /// Pieces are sent until this much waits in front of the uplink, and again when half of it has
     /// gone. So the link stays busy though the driver wakes a few milliseconds late.
-    queue_ms = 12.0;
+    queue_ms = 12.0, at least 1.0;
     /// The same for seeds. Everybody waits for the proposer, so it is insured against longer stalls.
     seed_queue_ms = 24.0;
     /// Background work waits this long for a pause between live blocks, and then runs beside them.

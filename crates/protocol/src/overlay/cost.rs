@@ -20,9 +20,9 @@ tunable! {
     /// A subscription moves only if that gains this much.
     worth_moving_ms = 8.0;
     /// Contacts kept in each lane: a provider, and others to fall back on.
-    contacts = 2.0;
+    contacts = 2.0, at least 1.0;
     /// A proposer draws about this many entries. In a smaller network everybody links to everybody.
-    entries = 128.0;
+    entries = 128.0, at least 1.0;
     /// Subscribers beyond this many times a fair load are served after all others.
     max_load = 3.0;
     /// A lane-mate is granted this many times its lane's share, since it may be the only entry.

@@ -29,7 +29,7 @@ tunable! {
     /// Where uplink is scarce, the first k chunks go out in about this many rounds of the lanes.
     scarce_rounds = 160.0;
     /// Where uplink is plentiful, they go in this many. Longer bursts cost less CPU at every hop.
-    min_rounds = 32.0;
+    min_rounds = 32.0, at least 1.0;
     /// What it costs to give one entry the whole of a lane. It might be withholding.
     concentration_ms = 300.0;
     /// What that costs once several lanes have a liar. Claims and distance then count for little.
@@ -40,11 +40,11 @@ tunable! {
     /// win no seeds.
     usual_load = 0.8;
     /// An entry's uplink counts for no more than this many times the mean, for the same reason.
-    max_uplink = 1.5;
+    max_uplink = 1.5, at least 0.1;
     /// An entry that loses more than this share is used only if the others are busy.
     max_loss = 0.3;
     /// Seeds go no faster than this many times the mean uplink. The swarm could not spread them.
-    max_pace = 1.2;
+    max_pace = 1.2, at least 0.1;
     /// Beyond `ENOUGH` chunks, seeds wait until witnesses have had this long to speak. Otherwise a
     /// fast proposer could spend its whole allowance on liars.
     witness_ms = 600.0;
