@@ -163,6 +163,7 @@ impl Swarm {
             peers,
             config,
         };
+        swarm.catalog.expire(swarm.peers.members.oldest_slot());
         swarm.overlays.add(&mut swarm.cx, epoch, &swarm.peers);
         swarm.on_schedule_changed();
         swarm

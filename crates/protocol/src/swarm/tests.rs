@@ -279,6 +279,18 @@ fn an_offender_loses_its_link_and_the_rest_of_its_packet_and_is_not_let_in_again
 }
 
 #[test]
+fn a_restored_block_that_has_expired_is_not_listed_even_before_the_first_new_slot() {
+    let mut lone = Lone::new();
+    let oldest = lone.swarm.peers.members.oldest_slot();
+    for slot in [oldest - 1, oldest] {
+        let restored = Input::Restored { header: Box::new(header(slot)), chunks: set(0..1) };
+        lone.swarm.handle(START, restored);
+    }
+    let listed = lone.swarm.status().blocks.into_iter().map(|block| block.slot);
+    assert_eq!(Vec::from_iter(listed), [oldest]);
+}
+
+#[test]
 fn a_request_for_an_unknown_or_expired_block_is_dropped_and_an_unwanted_piece_is_stopped() {
     let mut lone = Lone::new();
     let oldest = lone.swarm.peers.members.oldest_slot();
