@@ -80,8 +80,14 @@ fn first_in(slot: Slot) -> BlockId {
 
 /// Questions that other parts ask.
 impl Catalog {
+    /// A block's record, expired or not.
     pub fn get(&self, id: BlockId) -> Option<&Record> {
         self.records.get(&id)
+    }
+
+    /// A block's record, unless it has expired.
+    pub fn unexpired(&self, id: BlockId) -> Option<&Record> {
+        self.get(id).filter(|_| id.slot >= self.oldest)
     }
 
     /// The records that have not expired, oldest first.

@@ -15,7 +15,7 @@ use swell_codec::Root;
 use tracing::debug;
 
 use self::requests::Requests;
-pub(crate) use self::watchers::Watchers;
+pub(crate) use self::watchers::{Watchers, servable};
 use crate::blocks::{Blocks, Env};
 use crate::catalog::{Catalog, Outcome, Record};
 use crate::cx::Cx;

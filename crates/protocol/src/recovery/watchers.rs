@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use swell_codec::Root;
 
+use crate::blocks::Blocks;
 use crate::catalog::{Catalog, Record};
 use crate::custody::Custody;
 use crate::cx::Cx;
+use crate::egress::Egress;
 use crate::wire::Message;
-use crate::{BlockId, IndexSet, PeerId};
+use crate::{BlockId, IndexSet, PeerId, Time};
 
 /// The most watchers of one block that are told in a round. A list can take a few kilobytes.
 const REPORTS_PER_ROUND: usize = 16;
@@ -71,6 +73,23 @@ impl Watchers {
     pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {
         assert!(self.blocks.values().flatten().all(|&(peer, _)| is_linked(peer)));
     }
+}
+
+/// The chunks of a block that this node would send to a peer that asked now.
+pub(crate) fn servable(
+    now: Time,
+    record: &Record,
+    blocks: &Blocks,
+    custody: &Custody,
+    egress: &Egress,
+) -> IndexSet {
+    let id = record.header.id();
+    if now < egress.allowed_at(record.alias) || blocks.askers_wait(now, id) {
+        return IndexSet::EMPTY;
+    }
+    let mut held = custody.held(id).clone();
+    held.add_all(blocks.chunks(id).unwrap_or(&IndexSet::EMPTY));
+    held
 }
 
 #[cfg(test)]

@@ -2,6 +2,8 @@
 //!
 //! It holds no policy and no state of its own, beyond two timers. Each input goes to the parts that
 //! it concerns, and each [`Signal`] that they raise goes on to others, until there are none.
+//! Inputs, packets and timers are routed here, and signals in [`signals`]. [`report`] answers the
+//! driver's questions.
 
 mod report;
 
@@ -24,11 +26,11 @@ use crate::membership::{Membership, Turn};
 use crate::overlay::Overlays;
 use crate::peers::Peers;
 use crate::rates::Reminder;
-use crate::recovery::{Recovery, Watchers};
+use crate::recovery::{Recovery, Watchers, servable};
 use crate::scores::Scores;
 use crate::signal::{Alias, Signal};
 use crate::wire::{Message, Packet, Piece};
-use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Event, Header, IndexSet};
+use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
 use crate::{Input, LinkRates, Offence, Output, PeerId, Purpose, Slot, Time};
 
 /// The timers of moving blocks run this often, and only while there are any.
@@ -70,6 +72,9 @@ macro_rules! env {
         }
     };
 }
+
+// These modules use the macro above, so they must come after it.
+mod signals;
 
 impl Engine for Swarm {
     fn handle(&mut self, now: Time, input: Input) {
@@ -341,13 +346,13 @@ impl Swarm {
             Message::Announce(alias, header) => self.on_announce(peer, alias, *header),
             Message::Stop(block) => self.blocks.on_stop(peer, block),
             Message::Refuse(block) => self.blocks.on_refuse(cx, peer, block),
-            Message::Want { block, proofs, chunks } => match self.catalog.get(block) {
-                Some(record) if block.slot >= peers.members.oldest_slot() => {
+            Message::Want { block, proofs, chunks } => match self.catalog.unexpired(block) {
+                Some(record) => {
                     self.blocks.on_want(cx, peer, record, (&proofs, &chunks), env!(self));
                     self.peers.capacity.on_greedy(cx.now, peer);
                     self.tick_at = self.tick_at.min(cx.now + TICK);
                 }
-                _ => cx.count_drop(Dropped::Request),
+                None => cx.count_drop(Dropped::Request),
             },
             Message::NeedProof(block, group) => {
                 self.blocks.on_need_proof(cx.now, peer, block, group)
@@ -456,90 +461,8 @@ impl Swarm {
     }
 }
 
-/// Signals, timers and sending.
+/// Timers and sending.
 impl Swarm {
-    /// Passes on signals until there are none.
-    fn route(&mut self) {
-        while let Some(signal) = self.cx.next_signal() {
-            self.on_signal(signal);
-        }
-    }
-
-    fn on_signal(&mut self, signal: Signal) {
-        let cx = &mut self.cx;
-        let now = cx.now;
-        match signal {
-            Signal::Send(peer, _) | Signal::Grant(peer, _)
-                if self.peers.links.get(peer).is_none() => {}
-            Signal::Send(peer, message) => {
-                if let Some(alias) = message.block().and_then(|id| self.blocks.live_alias(id)) {
-                    self.egress.credit(now, peer, alias, message.wire_bytes());
-                }
-                self.peers.links.send(cx, peer, message);
-            }
-            Signal::Grant(peer, demand) => self.peers.capacity.on_demand(peer, demand),
-            Signal::Probe(peer) => self.peers.links.probe(now, peer),
-            Signal::Keep(peer, span) => self.peers.links.keep(now, peer, span),
-            Signal::Connect(peer, span) => self.peers.links.connect(cx, peer, span),
-            Signal::LinkDown(peer) => self.on_link_down(peer),
-            Signal::Lost(peer, shipment) => self.blocks.on_lost(peer, shipment),
-            Signal::Service(peer, service) => self.peers.scores.observe(now, peer, service),
-            Signal::Offence(peer, offence) => {
-                cx.counters.offences.add(offence, 1);
-                if self.peers.scores.ban(now, peer) {
-                    self.peers.links.close(cx, peer);
-                    cx.report(Event::Banned(peer, offence));
-                }
-            }
-            Signal::NeedContacts { epoch, lane, count } => {
-                self.overlays.widen(cx, epoch, lane, count, &self.peers)
-            }
-            Signal::Admitted(block) => {
-                self.recovery.review_custody(block);
-                if let Some(record) = self.catalog.get(block) {
-                    self.egress.on_header(now, record, &self.peers.members);
-                }
-                self.wake();
-            }
-            Signal::Gathered(block, first_chunk_at) => {
-                self.catalog.on_gathered(now, block, first_chunk_at)
-            }
-            Signal::Seek(block, seek) => {
-                let record = self.catalog.get(block).expect("only known blocks are sought");
-                self.holders.seek(cx, &record.header, seek, &self.peers);
-            }
-            Signal::ClaimFailed(block, peer) => self.holders.on_claim_failed(now, block, peer),
-            Signal::Fetch(block, goal) => {
-                let record = self.catalog.get(block).expect("only known blocks are fetched");
-                self.blocks.fetch(cx, record, goal, env!(self));
-                self.tick_at = now;
-            }
-            Signal::Save(header, chunks) => self.custody.save(cx, header, chunks),
-            Signal::Load(block, chunks) => self.custody.load(cx, block, chunks),
-            Signal::CustodyLost(block) => {
-                self.blocks.on_custody_lost(block);
-                self.recovery.review_custody(block);
-            }
-            Signal::KeptWhole(block) => {
-                let record = self.catalog.get(block).expect("only known blocks are kept");
-                self.dispersal.on_kept_whole(cx, record, &self.config, &self.peers);
-            }
-            Signal::Spread(block) => self.blocks.on_spread(block),
-        }
-    }
-
-    fn on_link_down(&mut self, peer: PeerId) {
-        self.peers.capacity.on_link_down(peer);
-        self.overlays.on_link_down(peer);
-        self.announcements.on_link_down(peer);
-        self.sync.on_link_down(peer);
-        self.blocks.on_link_down(&mut self.cx, peer);
-        self.dispersal.on_link_down(peer);
-        self.holders.on_link_down(peer);
-        self.watchers.on_link_down(peer);
-        self.egress.on_link_down(peer);
-    }
-
     /// Makes sure that the timers run, since something has started to move.
     fn wake(&mut self) {
         self.tick_at = self.tick_at.min(self.cx.now + TICK);
@@ -651,23 +574,6 @@ impl Swarm {
         self.watchers.check_invariants(is_linked);
         self.egress.check_invariants(is_linked);
     }
-}
-
-/// The chunks of a block that this node would send to a peer that asked now.
-fn servable(
-    now: Time,
-    record: &Record,
-    blocks: &Blocks,
-    custody: &Custody,
-    egress: &Egress,
-) -> IndexSet {
-    let id = record.header.id();
-    if now < egress.allowed_at(record.alias) || blocks.askers_wait(now, id) {
-        return IndexSet::EMPTY;
-    }
-    let mut held = custody.held(id).clone();
-    held.add_all(blocks.chunks(id).unwrap_or(&IndexSet::EMPTY));
-    held
 }
 
 #[cfg(test)]

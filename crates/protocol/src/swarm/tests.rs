@@ -9,7 +9,7 @@ use self::network::Network;
 use super::*;
 use crate::fixture::*;
 use crate::wire::{Hop, PieceId, Stamp};
-use crate::{Answer, BlockState, Incident, PublishError};
+use crate::{Answer, BlockState, Event, Incident, PublishError};
 
 /// Nodes 2 to 7, of eight.
 const OTHERS: std::ops::Range<usize> = 2..8;

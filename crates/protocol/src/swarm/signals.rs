@@ -1,0 +1,90 @@
+//! Where each [`Signal`] goes. This is the one place in which one part's decision reaches another.
+
+use super::Swarm;
+use crate::blocks::Env;
+use crate::signal::Signal;
+use crate::{Event, PeerId};
+
+impl Swarm {
+    /// Passes on signals until there are none.
+    pub(super) fn route(&mut self) {
+        while let Some(signal) = self.cx.next_signal() {
+            self.on_signal(signal);
+        }
+    }
+
+    fn on_signal(&mut self, signal: Signal) {
+        let cx = &mut self.cx;
+        let now = cx.now;
+        match signal {
+            Signal::Send(peer, _) | Signal::Grant(peer, _)
+                if self.peers.links.get(peer).is_none() => {}
+            Signal::Send(peer, message) => {
+                if let Some(alias) = message.block().and_then(|id| self.blocks.live_alias(id)) {
+                    self.egress.credit(now, peer, alias, message.wire_bytes());
+                }
+                self.peers.links.send(cx, peer, message);
+            }
+            Signal::Grant(peer, demand) => self.peers.capacity.on_demand(peer, demand),
+            Signal::Probe(peer) => self.peers.links.probe(now, peer),
+            Signal::Keep(peer, span) => self.peers.links.keep(now, peer, span),
+            Signal::Connect(peer, span) => self.peers.links.connect(cx, peer, span),
+            Signal::LinkDown(peer) => self.on_link_down(peer),
+            Signal::Lost(peer, shipment) => self.blocks.on_lost(peer, shipment),
+            Signal::Service(peer, service) => self.peers.scores.observe(now, peer, service),
+            Signal::Offence(peer, offence) => {
+                cx.counters.offences.add(offence, 1);
+                if self.peers.scores.ban(now, peer) {
+                    self.peers.links.close(cx, peer);
+                    cx.report(Event::Banned(peer, offence));
+                }
+            }
+            Signal::NeedContacts { epoch, lane, count } => {
+                self.overlays.widen(cx, epoch, lane, count, &self.peers)
+            }
+            Signal::Admitted(block) => {
+                self.recovery.review_custody(block);
+                if let Some(record) = self.catalog.get(block) {
+                    self.egress.on_header(now, record, &self.peers.members);
+                }
+                self.wake();
+            }
+            Signal::Gathered(block, first_chunk_at) => {
+                self.catalog.on_gathered(now, block, first_chunk_at)
+            }
+            Signal::Seek(block, seek) => {
+                let record = self.catalog.get(block).expect("only known blocks are sought");
+                self.holders.seek(cx, &record.header, seek, &self.peers);
+            }
+            Signal::ClaimFailed(block, peer) => self.holders.on_claim_failed(now, block, peer),
+            Signal::Fetch(block, goal) => {
+                let record = self.catalog.get(block).expect("only known blocks are fetched");
+                self.blocks.fetch(cx, record, goal, env!(self));
+                self.tick_at = now;
+            }
+            Signal::Save(header, chunks) => self.custody.save(cx, header, chunks),
+            Signal::Load(block, chunks) => self.custody.load(cx, block, chunks),
+            Signal::CustodyLost(block) => {
+                self.blocks.on_custody_lost(block);
+                self.recovery.review_custody(block);
+            }
+            Signal::KeptWhole(block) => {
+                let record = self.catalog.get(block).expect("only known blocks are kept");
+                self.dispersal.on_kept_whole(cx, record, &self.config, &self.peers);
+            }
+            Signal::Spread(block) => self.blocks.on_spread(block),
+        }
+    }
+
+    fn on_link_down(&mut self, peer: PeerId) {
+        self.peers.capacity.on_link_down(peer);
+        self.overlays.on_link_down(peer);
+        self.announcements.on_link_down(peer);
+        self.sync.on_link_down(peer);
+        self.blocks.on_link_down(&mut self.cx, peer);
+        self.dispersal.on_link_down(peer);
+        self.holders.on_link_down(peer);
+        self.watchers.on_link_down(peer);
+        self.egress.on_link_down(peer);
+    }
+}
