@@ -8,10 +8,12 @@
 //! A block is *live* while it travels the lanes of one epoch, which it keeps hold of. So a later
 //! announcement of another epoch for its slot changes nothing under it.
 
+mod disk;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use swell_codec::{Encoded, Pieces, Verdict};
+use swell_codec::{Encoded, Verdict};
 use tracing::debug;
 
 use super::env::Env;
@@ -28,10 +30,6 @@ use crate::{Answer, BlockId, Dropped, Epoch, Header, IndexSet, Offence, Output, 
 
 /// A block without a verdict has its lane saved as far as it has come, once it is this overdue.
 const PARTIAL_SAVE_AFTER: Duration = Duration::from_millis(2500);
-/// So many chunks are read ahead for each asker: what a fast link takes in a few ticks.
-const READ_AHEAD: usize = 256;
-/// The most chunks of one read for askers, so that a client's read does not wait long behind it.
-const MAX_READ: usize = 1024;
 /// A provider has room for one part in this many more peers, that move its lane to it for one block.
 const MOVED_PART: usize = 3;
 
@@ -251,23 +249,6 @@ impl Block {
         self.read_custody(cx, env);
     }
 
-    /// Reads back what is on disk. The next receipt will cover that too, so it must be sound.
-    fn read_custody(&mut self, cx: &mut Cx, env: &Env) {
-        if self.read == Read::Needed && !env.custody.is_loading(self.id()) {
-            let id = self.id();
-            let on_disk = if self.is_serving() {
-                env.custody.held(id).clone()
-            } else {
-                env.custody.readable(id)
-            };
-            let unread = on_disk.without(self.held.chunks());
-            self.read = if unread.is_empty() { Read::Done } else { Read::Pending };
-            if self.read == Read::Pending {
-                cx.raise(Signal::Load(self.id(), unread));
-            }
-        }
-    }
-
     /// Starts to seed this node's own block.
     pub fn publish(
         &mut self,
@@ -440,20 +421,6 @@ impl Block {
         self.feeds.add_seed(id);
     }
 
-    /// The disk has answered, with nothing if the read failed.
-    pub fn on_loaded(&mut self, cx: &mut Cx, pieces: Option<&Pieces>, env: &Env) {
-        if self.read == Read::Pending {
-            self.read = Read::Done;
-            self.gained_at = cx.now;
-        }
-        if let Some(pieces) = pieces {
-            self.used_at = cx.now;
-            self.held.add(pieces);
-            self.feeds.on_new_pieces();
-            self.decode_if_ready(cx, env);
-        }
-    }
-
     pub fn on_holding(&mut self, cx: &mut Cx, peer: PeerId, chunks: &IndexSet, env: &Env) {
         match &mut self.state {
             State::Publishing(seeder) => seeder.on_holding(cx, peer, chunks, env),
@@ -618,7 +585,7 @@ impl Block {
     }
 }
 
-/// Timers and the disk.
+/// Timers and checks.
 impl Block {
     /// Runs its timers. `window` is the bytes that it may ask for by name, or `None` if it must wait
     /// behind another block.
@@ -640,63 +607,6 @@ impl Block {
             _ => {}
         }
         self.save(cx, env);
-    }
-
-    /// Saves what is owed to custody and held: with a verdict, k chunks and this node's lane.
-    fn save(&mut self, cx: &mut Cx, env: &Env) {
-        let id = self.id();
-        let whole = if self.is_unsaved() { self.held.verdict_chunks() } else { None };
-        if whole.is_none() && (self.is_saved || cx.now < self.partial_save_at) {
-            return;
-        }
-        let mut owed = env.peers.members.duty(id.slot, self.held.layout());
-        let missing = owed.without(env.custody.held(id));
-        let is_partial = whole.is_none() && !missing.is_within(self.held.chunks());
-        owed.add_all(whole.as_ref().unwrap_or(&IndexSet::EMPTY));
-        let unsaved = owed.shared_with(self.held.chunks()).without(env.custody.held(id));
-        self.is_saved = whole.is_some() && unsaved.is_empty();
-        if unsaved.is_empty() {
-            self.partial_save_at = cx.now + PARTIAL_SAVE_AFTER;
-        } else if env.custody.may_save(cx.now, id, is_partial) {
-            self.partial_save_at = cx.now + PARTIAL_SAVE_AFTER;
-            cx.raise(Signal::Save(Box::new(self.header), self.held.to_save(unsaved)));
-        }
-    }
-
-    /// Some of its custody is damaged. It is saved again if it is in memory. Damage seldom comes
-    /// alone, so the rest is checked before more of it is offered.
-    pub fn on_custody_lost(&mut self) {
-        self.is_saved = false;
-        if self.is_serving() && self.read == Read::Done {
-            self.read = Read::Needed;
-        }
-    }
-
-    /// Reads from disk what askers want next, and says whether it did. An asker that wants what is
-    /// not there is told what is.
-    pub fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
-        let id = self.id();
-        if self.is_serving() {
-            let mut obtainable = env.custody.held(id).clone();
-            obtainable.add_all(self.held.chunks());
-            for peer in self.feeds.drop_impossible(&obtainable) {
-                cx.send(peer, Message::Holding(id, obtainable.clone()));
-            }
-        }
-        let wanted = self.feeds.next_wanted(env.custody.held(id), READ_AHEAD);
-        let unread: IndexSet = wanted.without(self.held.chunks()).iter().take(MAX_READ).collect();
-        let is_due = !unread.is_empty();
-        if is_due {
-            cx.raise(Signal::Load(id, unread));
-        }
-        is_due
-    }
-
-    /// Lets go of the chunks that were read for askers. They are read again if need be.
-    pub fn shed(&mut self) {
-        assert!(self.is_serving() && !self.is_live());
-        self.held = Verified::new(self.header.commitment);
-        self.feeds.end_standing();
     }
 
     pub fn answer(&self) -> Option<Answer> {

@@ -1,3 +1,4 @@
+use super::disk::READ_AHEAD;
 use super::*;
 use crate::blocks::tests::{OLD, Rig, loads, saves};
 use crate::fixture::*;
