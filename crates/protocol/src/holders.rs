@@ -8,11 +8,13 @@
 //! A claim only makes this node try a peer. The fetcher says when one has proved false.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
 
 use crate::bucket::Bucket;
+use crate::catalog::{Catalog, Record};
 use crate::cx::Cx;
 use crate::peers::Peers;
 use crate::signal::Seek;
@@ -48,6 +50,19 @@ pub(crate) struct Search {
 }
 
 impl Search {
+    fn new(now: Time, header: &Header) -> Self {
+        Self {
+            header: *header,
+            claims: BTreeMap::new(),
+            offered: IndexSet::default(),
+            asked: BTreeMap::new(),
+            is_exhausted: false,
+            rounds: 0,
+            round_at: now,
+            ends_at: now + LINGER,
+        }
+    }
+
     pub fn claims(&self) -> impl Iterator<Item = (PeerId, &IndexSet)> {
         self.claims.iter().map(|(&peer, chunks)| (peer, chunks))
     }
@@ -117,16 +132,7 @@ impl Holders {
     /// Keeps up the search for a block, and widens it if it is short of holders.
     pub fn seek(&mut self, cx: &mut Cx, header: &Header, seek: Seek, peers: &Peers) {
         let now = cx.now;
-        let search = self.searches.entry(header.id()).or_insert_with(|| Search {
-            header: *header,
-            claims: BTreeMap::new(),
-            offered: IndexSet::default(),
-            asked: BTreeMap::new(),
-            is_exhausted: false,
-            rounds: 0,
-            round_at: now,
-            ends_at: now,
-        });
+        let search = self.searches.entry(header.id()).or_insert_with(|| Search::new(now, header));
         search.ends_at = now + LINGER;
         let budget =
             if seek.is_urgent { &mut self.urgent_budget } else { &mut self.custody_budget };
@@ -141,10 +147,22 @@ impl Holders {
             search.rounds > 0 && unasked.iter().all(|p| search.asked.contains_key(p));
         unasked.truncate(first_round << search.rounds.min(2));
         budget.spend(now, unasked.len());
-        search.rounds += u32::from(!unasked.is_empty());
+        // A peer that was asked as a lead has had the first round.
+        let is_round = !unasked.is_empty() || (search.rounds == 0 && !search.asked.is_empty());
+        search.rounds += u32::from(is_round);
         search.round_at = now + ROUND_GAP;
         for peer in unasked {
             search.asked.insert(peer, now + ASK_AGAIN * search.rounds.div_ceil(4));
+            cx.send(peer, Message::Watch(Box::new(*header)));
+        }
+    }
+
+    /// A peer has sent the header of a block that a client waits for, so it is likely to hold it.
+    pub fn on_lead(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId, catalog: &Catalog) {
+        let Some(Record { header, .. }) = catalog.get(id) else { return };
+        let search = self.searches.entry(id).or_insert_with(|| Search::new(cx.now, header));
+        if let Entry::Vacant(unasked) = search.asked.entry(peer) {
+            unasked.insert(cx.now + ASK_AGAIN);
             cx.send(peer, Message::Watch(Box::new(*header)));
         }
     }

@@ -58,6 +58,7 @@ pub(crate) fn judge(facts: &Facts) -> Verdicts {
         no_crash(facts),
     ];
     predicates.extend(few_links(facts));
+    predicates.extend(timing::catches_up(facts));
     Verdicts { complete: facts.complete, predicates }
 }
 

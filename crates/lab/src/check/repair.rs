@@ -8,27 +8,17 @@ use std::cell::LazyCell;
 use std::ops::Range;
 
 use super::Verdict;
-use super::timing::GRACE_S;
 use crate::facts::{
-    Dialogue, Facts, LIVE_AFTER_S, LIVE_BEFORE_S, Origin, RootFacts, floor_deadline_s,
+    Facts, LIVE_AFTER_S, LIVE_BEFORE_S, Origin, PAUSE_S, RootFacts, floor_deadline_s,
 };
 use crate::history::{Answer, Digest};
 use crate::plan::Condition;
 
 const LIMIT_S: f64 = 12.0;
-/// A client that asks again within this long of an answer has kept asking.
-const PAUSE_S: f64 = 1.0;
 /// A proposer that goes within this long of `pub_done(ok)` died "at that instant".
 const INSTANT_S: f64 = 1.0;
 
 type Span = Range<f64>;
-
-/// A time in which a client kept asking for one root.
-struct Wait {
-    span: Span,
-    /// Whether it ended in an answer other than "missing".
-    answered: bool,
-}
 
 pub(super) struct Repair<'a> {
     facts: &'a Facts<'a>,
@@ -42,7 +32,7 @@ impl<'a> Repair<'a> {
         for (_, origin, said) in facts.published() {
             let size_bytes = facts.plan.blocks[origin.block].size_bytes;
             for (&node, dialogue) in &said.dialogues {
-                let waits = waits(dialogue, facts.end_s).into_iter();
+                let waits = dialogue.waits(facts.end_s).into_iter();
                 backlogs[node].extend(waits.map(|wait| (wait.span, size_bytes)));
             }
         }
@@ -122,7 +112,7 @@ impl<'a> Repair<'a> {
         let owed = LazyCell::new(owed);
         let block = facts.roots[&root].origin.expect("only published roots are judged").block;
         for (&node, dialogue) in &facts.roots[&root].dialogues {
-            let waits = waits(dialogue, facts.end_s);
+            let waits = dialogue.waits(facts.end_s);
             for wait in waits.iter().filter(|wait| chosen(node, &wait.span)) {
                 let long = wait.span.end - wait.span.start > LIMIT_S;
                 let due = || wait.span.start.max(facts.owed_from_s(node, block))..wait.span.end;
@@ -193,23 +183,6 @@ impl<'a> Repair<'a> {
         }
         spans
     }
-}
-
-/// Joins a client's calls for one root into the times in which it kept asking.
-fn waits(dialogue: &Dialogue, end_s: f64) -> Vec<Wait> {
-    let mut waits: Vec<Wait> = Vec::new();
-    for get in &dialogue.gets {
-        let given_up_s = get.start_s + get.timeout_s + GRACE_S;
-        let (until_s, answer) = get.end.unwrap_or((given_up_s, Answer::Missing));
-        let (until_s, answered) = (until_s.min(end_s), answer != Answer::Missing);
-        match waits.last_mut() {
-            Some(wait) if !wait.answered && get.start_s <= wait.span.end + PAUSE_S => {
-                *wait = Wait { span: wait.span.start..until_s, answered };
-            }
-            _ => waits.push(Wait { span: get.start_s..until_s, answered }),
-        }
-    }
-    waits
 }
 
 fn overlap(a: &Span, b: &Span) -> Option<Span> {

@@ -1,12 +1,10 @@
 //! Blocks come on time (P2a), calls return (P2b), and certificates come (P2e).
 
 use super::Verdict;
-use crate::facts::{Facts, Get, LIVE_BEFORE_S, Pair};
+use crate::facts::{Facts, GRACE_S, Get, LIVE_BEFORE_S, Pair};
 use crate::history::Runner;
 use crate::plan::Condition;
 
-/// How long after its timeout a `get` may return.
-pub(super) const GRACE_S: f64 = 0.5;
 /// A node searches for this many unannounced roots at once, and may refuse a get for another.
 const MAX_SEARCHES: usize = 256;
 /// A search goes on for this long after its last caller has gone.
@@ -42,6 +40,22 @@ pub(super) fn on_time(facts: &Facts) -> Verdict {
         });
     }
     verdict
+}
+
+/// `None` if the scenario sets no bound.
+pub(super) fn catches_up(facts: &Facts) -> Option<Verdict> {
+    let bound = facts.plan.expect.catch_up_floors?;
+    let mut verdict = Verdict::new("Lag", "catching up keeps within the scenario's bound");
+    for backlog in facts.backlogs() {
+        verdict.case(backlog.floors() <= bound, || {
+            let (validator, from_s) = (backlog.validator, backlog.span.start);
+            let (took_s, floor_s) = (backlog.took_s(), backlog.floor_s);
+            format!(
+                "validator {validator} took {took_s:.2} s from {from_s:.2} s; floor {floor_s:.2} s"
+            )
+        });
+    }
+    Some(verdict)
 }
 
 pub(super) fn certified(facts: &Facts) -> Verdict {

@@ -4,6 +4,7 @@
 //! meaning of "live", "pair" and "floor". It looks only at honest nodes' words, because every
 //! promise is about honest nodes.
 
+mod backlog;
 mod floor;
 mod life;
 mod pairs;
@@ -20,6 +21,11 @@ use crate::plan::{Action, Conduct, Plan};
 pub(crate) use life::Life;
 pub(crate) use pairs::{Delivery, LIVE_AFTER_S, LIVE_BEFORE_S, Pair, floor_deadline_s};
 pub(crate) use upload::Attribution;
+
+/// How long after its timeout a `get` may return.
+pub(crate) const GRACE_S: f64 = 0.5;
+/// A client that asks again within this long of an answer has kept asking.
+pub(crate) const PAUSE_S: f64 = 1.0;
 
 pub(crate) struct Facts<'a> {
     pub history: &'a History,
@@ -98,7 +104,31 @@ pub(crate) struct Report {
     pub answer: Answer,
 }
 
+/// A time in which a client kept asking for one root.
+pub(crate) struct Wait {
+    pub span: Range<f64>,
+    /// Whether it ended in an answer other than "missing".
+    pub answered: bool,
+}
+
 impl Dialogue<'_> {
+    /// Joins the client's calls into the times in which it kept asking.
+    pub fn waits(&self, end_s: f64) -> Vec<Wait> {
+        let mut waits: Vec<Wait> = Vec::new();
+        for get in &self.gets {
+            let given_up_s = get.start_s + get.timeout_s + GRACE_S;
+            let (until_s, answer) = get.end.unwrap_or((given_up_s, Answer::Missing));
+            let (until_s, answered) = (until_s.min(end_s), answer != Answer::Missing);
+            match waits.last_mut() {
+                Some(wait) if !wait.answered && get.start_s <= wait.span.end + PAUSE_S => {
+                    *wait = Wait { span: wait.span.start..until_s, answered };
+                }
+                _ => waits.push(Wait { span: get.start_s..until_s, answered }),
+            }
+        }
+        waits
+    }
+
     /// When the client first had the bytes, from this time on. An earlier slot may have had the same.
     pub fn first_available_s(&self, from_s: f64) -> Option<f64> {
         let mut reports = self.reports.iter().filter(|report| report.t_s >= from_s);

@@ -320,6 +320,9 @@ pub struct Expect {
     pub max_links: Option<usize>,
     /// Nor may the mean, over the honest validators, of the most links that each ever had.
     pub mean_links: Option<f64>,
+    /// Catching up on old blocks may take this many times its floor, and one second more.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub catch_up_floors: Option<f64>,
 }
 
 impl Default for Expect {
@@ -331,6 +334,7 @@ impl Default for Expect {
             max_offline: 0.35,
             max_links: None,
             mean_links: None,
+            catch_up_floors: None,
         }
     }
 }

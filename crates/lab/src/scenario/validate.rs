@@ -75,6 +75,7 @@ impl Scenario {
         within("expect.target_p99_s", self.expect.target_p99_s, SECONDS)?;
         within("expect.max_late_s", self.expect.max_late_s, SECONDS)?;
         within("expect.max_offline", self.expect.max_offline, SHARE)?;
+        within("expect.catch_up_floors", self.expect.catch_up_floors, 0.0..=1000.0)?;
         within("expect.mean_links", self.expect.mean_links, 0.0..=65_535.0)?;
         for (name, group) in &self.groups {
             let field = format!("groups.{name}");

@@ -69,6 +69,8 @@ pub struct Summary {
     pub worst_validator: Option<usize>,
     /// That share.
     pub worst_validator_late_share: f64,
+    /// How validators caught up on old blocks, if any had to.
+    pub catch_up: Option<CatchUp>,
     /// The greatest n/k of any block.
     pub expansion: Option<f64>,
     /// The most that a proposer sent for its block, as a multiple of the block.
@@ -100,6 +102,37 @@ pub struct Summary {
     pub footprints: Vec<Footprint>,
     /// The figures of each block.
     pub per_block: Vec<BlockSummary>,
+}
+
+/// The times in which a live validator's client waited for old blocks. The floor of each is what the
+/// downlink needs for those and for the live blocks that came meanwhile.
+#[derive(Clone, Debug, Serialize)]
+pub struct CatchUp {
+    /// How many such times there were.
+    pub backlogs: usize,
+    /// How many times its floor the median one took, beyond the first second.
+    pub floors_p50: f64,
+    /// The same for the worst.
+    pub floors_max: f64,
+    /// How long that one took.
+    pub worst_s: f64,
+    /// Its floor.
+    pub worst_floor_s: f64,
+}
+
+impl CatchUp {
+    fn of(facts: &Facts) -> Option<Self> {
+        let mut backlogs = facts.backlogs();
+        backlogs.sort_by(|a, b| a.floors().total_cmp(&b.floors()));
+        let worst = backlogs.last()?;
+        Some(Self {
+            backlogs: backlogs.len(),
+            floors_p50: backlogs[(backlogs.len() - 1) / 2].floors(),
+            floors_max: worst.floors(),
+            worst_s: worst.took_s(),
+            worst_floor_s: worst.floor_s,
+        })
+    }
 }
 
 /// The pairs whose links have about the same rate.
@@ -221,6 +254,7 @@ impl Summary {
             by_receiver_link: bands(facts, |_, pair| pair.link.down_bps),
             worst_validator: worst.map(|(validator, _)| validator),
             worst_validator_late_share: worst.map_or(0.0, |(_, share)| share),
+            catch_up: CatchUp::of(facts),
             expansion: greatest(facts.published().map(|(_, o, _)| f64::from(o.n) / f64::from(o.k))),
             proposer_upload_max: greatest(per_block.iter().filter_map(|b| b.proposer_upload)),
             upload_mean: ratio(sent, delivered),

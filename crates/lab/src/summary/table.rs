@@ -112,6 +112,16 @@ impl Summary {
                 format!("{validator}, late for {percent:.0}% of blocks"),
             ));
         }
+        if let Some(catch_up) = &self.catch_up {
+            let super::CatchUp { backlogs, floors_p50, floors_max, worst_s, .. } = catch_up;
+            rows.push((
+                "catching up",
+                format!(
+                    "1 s and {floors_p50:.2}x the floor for the median of {backlogs}, \
+                     {floors_max:.2}x at worst ({worst_s:.2} s)"
+                ),
+            ));
+        }
         if self.download_mean.is_some() {
             let (down, up) = (times(self.download_mean), times(self.upload_mean));
             let (proposer, busiest) =

@@ -184,3 +184,15 @@ fn either_of_two_lanes_keeps_enough_even_when_groups_do_not_divide_evenly() {
         assert!(node.status.blocks[0].custody_chunks >= 75, "validator {validator}");
     }
 }
+
+#[test]
+fn the_checker_holds_catching_up_to_its_bound() {
+    let with = |floors: f64| {
+        let blocks = "[blocks]\ncount = 6\nsize_mb = 2";
+        let away = "[[events]]\nat_s = 1\ndo = 'kill'\nfor_s = 26\nwho = { count = 1 }";
+        run(plan(16, &format!("{blocks}\n{away}\n[expect]\ncatch_up_floors = {floors:?}")))
+    };
+    let catch_up = with(1.5).holds(&["Lag"]).summary.catch_up.unwrap();
+    assert_eq!(catch_up.backlogs, 1);
+    with(0.9 * catch_up.floors_max).breaks("Lag");
+}

@@ -18,7 +18,8 @@ use tracing::debug;
 
 use super::env::Env;
 use super::feeds::{self, Feeds, Pick, Rank};
-use super::fetcher::{self, Fetcher};
+use super::fetcher::{self, Fetcher, Window};
+use super::order::{Contender, Kind, Progress};
 use super::seeder::{self, Seeder};
 use super::verified::{Checked, Verified};
 use crate::catalog::Record;
@@ -26,7 +27,9 @@ use crate::cx::Cx;
 use crate::overlay::Overlay;
 use crate::signal::{Alias, Class, Goal, Signal};
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{Answer, BlockId, Dropped, Epoch, Header, IndexSet, Offence, Output, PeerId, Time};
+use crate::{
+    Answer, BlockId, Dropped, Epoch, Header, IndexSet, Offence, Output, PeerId, Slot, Time,
+};
 
 /// A block without a verdict has its lane saved as far as it has come, once it is this overdue.
 const PARTIAL_SAVE_AFTER: Duration = Duration::from_millis(2500);
@@ -56,6 +59,8 @@ enum Read {
 struct Live {
     epoch: Arc<Epoch>,
     my_lane: usize,
+    /// The part of the block that a subscriber expects from that lane.
+    due_bytes: usize,
     proposer: Option<PeerId>,
     /// Whether its proposer has signed another block for the slot.
     is_contested: bool,
@@ -200,9 +205,11 @@ impl Block {
         self.header = header;
         self.started_at = now;
         self.feeds.set_scarcity(contacts.cost().scarcity());
+        let my_lane = contacts.my_lane().expect("only a member takes part in a live block");
         self.live = Some(Live {
             epoch: contacts.epoch().clone(),
-            my_lane: contacts.my_lane().expect("only a member takes part in a live block"),
+            my_lane,
+            due_bytes: (contacts.share(my_lane) * self.held.layout().block_bytes() as f64) as usize,
             proposer: contacts.epoch().find(&header.proposer),
             is_contested: false,
         });
@@ -562,8 +569,42 @@ impl Block {
         ]
     }
 
-    /// Its next piece of this class. The header follows at once if the peer lacks it.
-    pub fn next(&mut self, cx: &mut Cx, class: Class, env: &Env) -> Option<(Pick, Piece)> {
+    /// How it stands against other blocks during this slot, on a link that has had none of it.
+    fn contender(&self, slot: Slot) -> Contender {
+        let kind = match &self.live {
+            None => Kind::Old,
+            Some(live) if live.is_contested => Kind::Contested,
+            Some(_) if self.header.slot == slot => Kind::Current,
+            Some(_) => Kind::Neighbour,
+        };
+        let due_bytes = self.live.as_ref().map_or(0, |live| live.due_bytes);
+        Contender { kind, due_bytes, progress: Progress::default() }
+    }
+
+    /// How it stands on a peer's link, if it has pieces for that peer. Nothing waits for the feeds of
+    /// this node's own block, which may themselves be waiting for its allowance.
+    pub fn contender_for(&self, peer: PeerId, slot: Slot) -> Option<Contender> {
+        let may_contend = self.is_live() && !self.is_own() && self.feeds.deadline() < Time::NEVER;
+        let progress = may_contend.then(|| self.feeds.backlog(peer))??;
+        Some(Contender { progress, ..self.contender(slot) })
+    }
+
+    /// So many bytes of another block have gone to a peer.
+    pub fn on_overtaken(&mut self, peer: PeerId, bytes: usize) {
+        self.feeds.on_overtaken(peer, bytes);
+    }
+
+    /// Its next piece of this class, for a peer on whose link it need not wait for another block.
+    /// The header follows at once if the peer lacks it.
+    pub fn next(
+        &mut self,
+        cx: &mut Cx,
+        class: Class,
+        must_wait: impl Fn(PeerId, Contender) -> bool,
+        env: &Env,
+    ) -> Option<(Pick, Piece)> {
+        let contender = self.contender(env.peers.members.slot());
+        let must_wait = |peer, progress| must_wait(peer, Contender { progress, ..contender });
         let ranks: &[Rank] = match (class, self.feed_class()) {
             _ if cx.now < self.askers_wait_until() => &[],
             (Class::Copy, Class::Copy) => &[Rank::Mate],
@@ -574,9 +615,9 @@ impl Block {
         };
         let pick = match &mut self.state {
             State::Publishing(seeder) if class == Class::Seed => seeder.next(cx.now, env)?,
-            _ => ranks
-                .iter()
-                .find_map(|&rank| self.feeds.next(cx.now, rank, &self.held, &env.peers.links))?,
+            _ => ranks.iter().find_map(|&rank| {
+                self.feeds.next(cx.now, rank, &self.held, &env.peers.links, must_wait)
+            })?,
         };
         self.used_at = cx.now;
         self.announce(cx, pick.peer);
@@ -587,9 +628,9 @@ impl Block {
 
 /// Timers and checks.
 impl Block {
-    /// Runs its timers. `window` is the bytes that it may ask for by name, or `None` if it must wait
-    /// behind another block.
-    pub fn tick(&mut self, cx: &mut Cx, window: Option<&mut usize>, env: &Env) {
+    /// Runs its timers. `window` is what it may ask for by name, or `None` if it must wait behind
+    /// another block.
+    pub fn tick(&mut self, cx: &mut Cx, window: Option<&mut Window>, env: &Env) {
         self.read_custody(cx, env);
         self.decode_if_ready(cx, env);
         match (&mut self.state, window) {
@@ -599,7 +640,12 @@ impl Block {
                 fetcher.finish(cx, &self.held, env);
                 return self.stop_fetching(cx, env);
             }
-            (State::Fetching(fetcher), Some(window)) => fetcher.tick(cx, &self.held, window, env),
+            (State::Fetching(fetcher), Some(window)) => {
+                if window.is_yielding {
+                    self.gained_at = cx.now;
+                }
+                fetcher.tick(cx, &self.held, window, env);
+            }
             (State::Fetching(fetcher), None) => {
                 self.gained_at = cx.now;
                 fetcher.pause(cx);

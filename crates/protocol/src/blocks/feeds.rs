@@ -12,6 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use swell_codec::Layout;
 
+use super::order::Progress;
 use super::verified::Verified;
 use crate::links::Links;
 use crate::tunable::{millis, tunable};
@@ -31,6 +32,8 @@ tunable! {
 
 /// How often a feed to a silent peer looks again. Its probes are further apart than this.
 const SILENT_SLEEP: Duration = Duration::from_millis(100);
+/// A feed that waits for another block looks again no sooner than this, however it is tuned.
+const MIN_SLEEP: Duration = Duration::from_millis(1);
 /// In this long a peer is sent by name what rebuilds a block, and a quarter more for losses. Only a
 /// leech wants more.
 const QUOTA_PERIOD: Duration = Duration::from_secs(4);
@@ -69,6 +72,7 @@ struct Feed {
     quota_renews_at: Time,
     /// How many pieces it has been sent again or by name.
     extras: usize,
+    progress: Progress,
     /// No longer than the link's packets in flight.
     lost: VecDeque<(PieceId, Hop)>,
     /// Whether it is in a queue to be served, or asleep.
@@ -150,6 +154,7 @@ impl Feeds {
             quota: 0,
             quota_renews_at: Time::ZERO,
             extras: 0,
+            progress: Progress::default(),
             lost: VecDeque::new(),
             is_scheduled: false,
             is_stopped: false,
@@ -302,8 +307,27 @@ impl Feeds {
         self.asleep.peek().map_or(Time::NEVER, |&Reverse((until, _))| until)
     }
 
-    /// The next piece for a feed of this rank.
-    pub fn next(&mut self, now: Time, rank: Rank, held: &Verified, links: &Links) -> Option<Pick> {
+    /// How far a peer's feed has come, if it may have something to send.
+    pub fn backlog(&self, peer: PeerId) -> Option<Progress> {
+        self.feeds.get(&peer).filter(|feed| feed.is_scheduled).map(|feed| feed.progress)
+    }
+
+    /// So many bytes of another block have gone to a peer.
+    pub fn on_overtaken(&mut self, peer: PeerId, bytes: usize) {
+        if let Some(feed) = self.feeds.get_mut(&peer).filter(|feed| feed.is_scheduled) {
+            feed.progress.yielded_bytes += bytes;
+        }
+    }
+
+    /// The next piece for a feed of this rank, but for those that `must_wait` for another block.
+    pub fn next(
+        &mut self,
+        now: Time,
+        rank: Rank,
+        held: &Verified,
+        links: &Links,
+        must_wait: impl Fn(PeerId, Progress) -> bool,
+    ) -> Option<Pick> {
         while let Some(&Reverse((until, peer))) = self.asleep.peek()
             && until <= now
         {
@@ -313,10 +337,12 @@ impl Feeds {
         loop {
             let peer = *self.ready[rank as usize].front()?;
             let pick = match links.get(peer).expect("a feed has a link").ready_at() {
-                Some(at) if at <= now => self.take(peer, held),
+                Some(at) if at <= now && !must_wait(peer, self.feeds[&peer].progress) => {
+                    self.take(peer, held)
+                }
                 not_yet => {
-                    let until = not_yet
-                        .map_or(now + SILENT_SLEEP, |at| at + millis(self.tuning.batching_ms));
+                    let batching = millis(self.tuning.batching_ms).max(MIN_SLEEP);
+                    let until = not_yet.map_or(now + SILENT_SLEEP, |at| at.max(now) + batching);
                     self.asleep.push(Reverse((until, peer)));
                     None
                 }
@@ -362,6 +388,7 @@ impl Feeds {
             }
         }
         if let Some(id) = feed.take_wanted(held) {
+            feed.progress.sent_bytes += held.layout().chunk_bytes();
             return pick(id, Hop::Relay, Purpose::Repair);
         }
         if let Some((hop, place)) = &mut feed.cursor {
@@ -371,6 +398,7 @@ impl Feeds {
             };
             if let Some(&id) = log.order.get(*place) {
                 *place += 1;
+                feed.progress.sent_bytes += held.layout().chunk_bytes();
                 return pick(id, *hop, purpose);
             }
             push_once(&mut log.idle, peer);

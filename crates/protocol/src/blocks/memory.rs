@@ -55,10 +55,19 @@ struct Entry {
     block: Box<Block>,
 }
 
+/// Some of the blocks, in the order of their coming.
+pub(super) struct Others<'a>(&'a [Entry]);
+
+impl Others<'_> {
+    pub fn iter(&self) -> impl Iterator<Item = &Block> + Clone {
+        self.0.iter().map(|entry| &*entry.block)
+    }
+}
+
 pub(super) struct Memory {
     max_bytes: u64,
     tuning: feeds::Tuning,
-    /// In the order in which they get the uplink, which is that of their coming.
+    /// In the order of their coming.
     entries: Vec<Entry>,
 }
 
@@ -81,6 +90,17 @@ impl Memory {
         let first = first % self.entries.len().max(1);
         let (early, late) = self.entries.split_at_mut(first);
         late.iter_mut().chain(early).map(|entry| &mut *entry.block)
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The block at this place, between those that came earlier and those that came later.
+    pub fn split_at(&mut self, place: usize) -> (Others<'_>, &mut Block, Others<'_>) {
+        let (earlier, rest) = self.entries.split_at_mut(place);
+        let (entry, later) = rest.split_first_mut().expect("there is a block at that place");
+        (Others(earlier), &mut entry.block, Others(later))
     }
 
     pub fn get(&self, id: BlockId) -> Option<&Block> {

@@ -10,35 +10,38 @@
 //! | [`feeds`] | it is offered to lane-mates, subscribers and askers |
 //! | [`fetcher`] | if it does not come, it gets another source |
 //!
-//! This module also shares out what the blocks compete for: their order on the uplink, the window
-//! of requests on the downlink, reads from the disk, and [`memory`].
+//! This module also shares out what the blocks compete for: their [`order`] on each link, the
+//! [`downlink`], reads from the disk, and [`memory`].
 
 mod block;
+mod downlink;
 mod env;
 mod feeds;
 mod fetcher;
 mod memory;
+mod order;
 mod seeder;
 mod verified;
 mod waiting;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::{Encoded, Pieces, Root, Verdict};
 
 use self::block::Block;
+use self::downlink::LiveLoad;
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::Tuning as FeedTuning;
 pub(crate) use self::fetcher::Tuning as FetcherTuning;
+use self::fetcher::{Fetcher, Window};
 use self::memory::{LIVE_FOR, Memory, Use};
 pub(crate) use self::seeder::Tuning as SeederTuning;
 use self::verified::Checked;
 use self::waiting::{Awaited, Waiting};
 use crate::catalog::{Catalog, Meaning, Record};
 use crate::cx::Cx;
-use crate::signal::{Alias, Class, Demand, Goal, Shipment, Signal};
+use crate::signal::{Alias, Class, Goal, Shipment, Signal};
 use crate::tunable::millis;
 use crate::wire::{Hop, Message, Piece, PieceId};
 use crate::{Answer, BlockId, Config, Dropped, IndexSet, Offence, PeerId, Purpose, Time};
@@ -51,8 +54,8 @@ const STRAGGLERS: Duration = Duration::from_millis(1500);
 /// A chunk's sender is asked for its proof after this long, plus a round trip with its queues.
 /// Usually the proof is only a little behind, on a path of its own.
 const PROOF_PATIENCE: Duration = Duration::from_millis(25);
-/// The grants of holders that were asked by name add up to this many times the downlink.
-const REQUEST_OVERCOMMIT: f64 = 1.0;
+/// If the window has room for this long, no further fetch is waiting for it: one starts in two ticks.
+const WINDOW_IDLE: Duration = Duration::from_millis(75);
 /// The most blocks for which one peer may have requests open.
 const MAX_OPEN_REQUESTS: usize = 16;
 /// The most reads under way for askers. A client's read waits behind them.
@@ -70,8 +73,11 @@ pub(crate) struct Blocks {
     fetcher_tuning: FetcherTuning,
     memory: Memory,
     waiting: Waiting,
+    live_load: LiveLoad,
     /// Whether the old blocks left some of the window unused at the last tick.
     has_spare_window: bool,
+    /// When they last did not.
+    window_full_at: Time,
     /// Counts the ticks. Old blocks take turns by it, so that askers of one cannot starve the rest.
     ticks: usize,
 }
@@ -160,7 +166,9 @@ impl Blocks {
             fetcher_tuning: config.tuning.fetcher,
             memory: Memory::new(config.max_block_bytes, config.tuning.feeds),
             waiting: Waiting::default(),
+            live_load: LiveLoad::default(),
             has_spare_window: true,
+            window_full_at: Time::ZERO,
             ticks: 0,
         }
     }
@@ -183,6 +191,7 @@ impl Blocks {
         let block =
             self.memory.open(cx, record, Use::Live, env).expect("a live block always has room");
         block.go_live(cx, record.header, overlay, self.fetcher_tuning, env);
+        self.live_load.on_block_begins(cx.now);
         if catalog.blocks_of(id.slot).count() > 1 {
             for block in self.memory.iter_mut().filter(|block| block.id().slot == id.slot) {
                 block.contest();
@@ -234,7 +243,11 @@ impl Blocks {
         };
         let is_useful = match meaning {
             Meaning::Block(alias) => {
-                accept(cx, self.memory.by_alias_mut(alias)?, &mut self.waiting, peer, piece, env)
+                let block = self.memory.by_alias_mut(alias)?;
+                if block.is_live() {
+                    self.live_load.on_piece(piece.bytes.len());
+                }
+                accept(cx, block, &mut self.waiting, peer, piece, env)
             }
             Meaning::Unknown => {
                 self.waiting.add(cx.now, Awaited::Header(peer, piece.alias), peer, piece);
@@ -389,13 +402,29 @@ impl Blocks {
         is_allowed: impl Fn(Alias) -> bool,
         env: &Env,
     ) -> Option<Outgoing> {
+        let slot = env.peers.members.slot();
         for &class in classes {
             let first = if class == Class::Background { self.ticks } else { 0 };
-            for block in self.memory.iter_mut_from(first) {
+            for turn in 0..self.memory.len() {
+                let (earlier, block, later) =
+                    self.memory.split_at((first + turn) % self.memory.len());
+                let must_wait = |peer, own| {
+                    let contender = |other: &Block| other.contender_for(peer, slot);
+                    order::must_wait(
+                        earlier.iter().filter_map(contender),
+                        own,
+                        later.iter().filter_map(contender),
+                    )
+                };
                 if block.deadlines().iter().any(|&(due, _)| due <= cx.now)
                     && is_allowed(block.alias())
-                    && let Some((pick, piece)) = block.next(cx, class, env)
+                    && let Some((pick, piece)) = block.next(cx, class, must_wait, env)
                 {
+                    if block.id().slot != slot {
+                        for current in self.memory.iter_mut().filter(|b| b.id().slot == slot) {
+                            current.on_overtaken(pick.peer, piece.bytes.len());
+                        }
+                    }
                     let purpose = if matches!(pick.id, PieceId::Proof(_)) {
                         Purpose::Proof
                     } else {
@@ -413,51 +442,41 @@ impl Blocks {
         let now = cx.now;
         self.ticks += 1;
         self.memory.tend(cx, env);
-        // Providers send an earlier block first, so it is no fault if a later one waits.
-        let arriving = self.memory.iter().position(|block| {
-            block.fetcher().is_some_and(|fetcher| fetcher.follows_lanes())
-                && !block.is_contested()
-                && now - block.gained_at() < FLOWING
-                && block.age(now) < LIVE_FOR
-        });
-        let full = (env.peers.capacity.downlink()
-            * millis(self.fetcher_tuning.window_ms).as_secs_f64()) as usize;
-        let mut live_window = full;
-        let mut old_window = full;
+        let first = downlink::first_to_arrive(now, &self.memory, env.peers.members.slot());
+        let is_receiving = self.memory.iter().any(|block| downlink::is_arriving(now, block));
+        let spare = self.live_load.spare_share(now, is_receiving, env);
+        let full =
+            env.peers.capacity.downlink() * millis(self.fetcher_tuning.window_ms).as_secs_f64();
+        let fetchers = self.memory.iter().filter_map(Block::fetcher);
+        let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();
+        let mut live_window =
+            Window { bytes: full as usize, is_yielding: false, may_hedge: true, slow: &slow };
+        let mut old_window = Window {
+            bytes: (spare * full) as usize,
+            is_yielding: !env.is_quiet,
+            may_hedge: now - self.window_full_at >= WINDOW_IDLE,
+            slow: &slow,
+        };
         for (place, block) in self.memory.iter_mut().enumerate() {
-            let window = match arriving {
-                _ if !block.is_live() => env.is_quiet.then_some(&mut old_window),
+            // It is nobody's fault if a block waits behind the first.
+            let window = match first {
+                _ if !block.is_live() => (spare > 0.0).then_some(&mut old_window),
                 Some(first) if first < place || block.is_contested() => None,
+                Some(first) if first > place && downlink::is_on_lanes(now, block) => None,
                 _ => Some(&mut live_window),
             };
             block.tick(cx, window, env);
         }
-        self.has_spare_window = old_window > full / 4;
-        self.grant_requests(cx);
+        self.has_spare_window = old_window.bytes as f64 > spare * full / 4.0;
+        if !self.has_spare_window {
+            self.window_full_at = now;
+        }
+        downlink::grant_requests(cx, &self.memory, spare);
         let is_reading = self.read_for_askers(cx, env);
         self.ask_for_proofs(cx, env);
         is_reading
             || !self.waiting.is_empty()
             || self.memory.iter().any(|block| block.fetcher().is_some() || block.is_seeding())
-    }
-
-    /// Divides the downlink among the holders that were asked by name, by how much each owes.
-    fn grant_requests(&self, cx: &mut Cx) {
-        let mut owed: BTreeMap<PeerId, f64> = BTreeMap::new();
-        for block in self.memory.iter() {
-            for (peer, chunks) in block.fetcher().into_iter().flat_map(|fetcher| fetcher.requests())
-            {
-                *owed.entry(peer).or_default() +=
-                    f64::from(chunks) * block.held().layout().chunk_bytes() as f64;
-            }
-        }
-        let total: f64 = owed.values().sum();
-        for (peer, bytes) in owed {
-            cx.raise(Signal::Grant(
-                peer,
-                Demand::Request(REQUEST_OVERCOMMIT * bytes / total, cx.now + FLOWING),
-            ));
-        }
     }
 
     /// Starts the reads that askers wait for, and says whether there are any. Reading keeps just
@@ -468,7 +487,7 @@ impl Blocks {
         let mut is_sending = false;
         for block in self.memory.iter_mut_from(self.ticks).filter(|block| block.has_read()) {
             let is_idle = !env.custody.is_loading(block.id()) && block.answer().is_none();
-            if env.is_quiet && reads < MAX_READS && is_idle {
+            if reads < MAX_READS && is_idle {
                 reads += usize::from(block.read_for_askers(cx, env));
             }
             is_sending |= cx.now - block.used_at() < FLOWING;

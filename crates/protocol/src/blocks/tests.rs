@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::fixture::*;
+use crate::signal::Demand;
 use crate::wire::PieceId::{Chunk, Proof};
 use crate::{Header, Output, Slot};
 
@@ -317,8 +318,8 @@ fn pieces_go_by_class_and_within_one_the_earlier_block_goes_first_if_the_schedul
     rig.verdict(&old);
     let blocks = [old, rig.complete(SLOT), rig.complete(SLOT - 1), rig.complete(SLOT + 1)];
     assert_eq!(rig.blocks.deadline(|_, _| START), Time::NEVER);
-    for block in &blocks {
-        rig.want(rig.stranger, block.header, set(0..2));
+    for (block, peer) in blocks.iter().zip(2..) {
+        rig.want(PeerId(peer), block.header, set(0..2));
     }
     let allowed_at =
         |alias, class| START + ms(if class == Class::Background { 9 } else { u64::from(alias) });
@@ -368,10 +369,64 @@ fn old_blocks_share_one_window_and_holders_share_the_downlink_by_what_they_owe()
     assert!(!rig.blocks.has_room_to_fetch(rig.world.now()));
     let grants = pick!(effects.signals, Signal::Grant(_, Demand::Request(share, until)) if *until > rig.world.now() => *share);
     assert_eq!(grants.len(), 2);
-    assert!(grants.iter().all(|share| (share / REQUEST_OVERCOMMIT - 0.5).abs() < 0.02));
+    assert!(grants.iter().all(|share| (share - 0.5).abs() < 0.02));
 
     rig.world.is_quiet = false;
-    assert_eq!(rig.tick_after(NANO).stopped(), [PeerId(2), PeerId(3)], "a live block goes first");
+    assert_eq!(rig.tick_after(NANO).stopped(), [], "relaying a live block takes no downlink");
+    rig.announce(header(SLOT));
+    assert_eq!(rig.tick_after(NANO).stopped(), [PeerId(2), PeerId(3)], "receiving one does");
+}
+
+#[test]
+fn old_blocks_get_what_a_live_one_is_seen_to_leave_and_a_little_if_there_is_never_a_pause() {
+    let spare = |used: f64, is_quiet| {
+        let mut rig = Rig::new();
+        rig.world.is_quiet = is_quiet;
+        let mut load = LiveLoad::default();
+        load.on_block_begins(START);
+        let mut shares = Vec::new();
+        for _ in 0..80 {
+            rig.world.wait(ms(25));
+            load.on_piece((used * rig.world.peers.capacity.downlink() * 0.025) as usize);
+            shares.push(rig.world.call(|cx, env| load.spare_share(cx.now, true, env)));
+        }
+        [shares[0], shares[79]].map(|share| (share * 100.0).round())
+    };
+    assert_eq!(spare(0.2, false), [0.0, 70.0]);
+    assert_eq!(spare(0.7, false), [0.0, 0.0]);
+    assert_eq!(spare(1.0, true), [25.0, 25.0]);
+}
+
+#[test]
+fn a_block_that_waits_for_a_peers_grant_is_not_overtaken_by_a_later_one() {
+    let mut rig = Rig::new();
+    for slot in [SLOT - 2, SLOT - 1] {
+        let block = rig.complete(slot);
+        rig.want(rig.stranger, block.header, set(0..2));
+    }
+    let [first, second] = [1, 2];
+    let mut next = |skipped| {
+        let is_allowed = |alias| alias != skipped;
+        let next = rig.world.call(|cx, env| rig.blocks.next(cx, &Class::ALL, is_allowed, env));
+        rig.world.wait(ms(50));
+        next.map(|next| next.piece.alias)
+    };
+    assert_eq!(next(first), None);
+    assert_eq!([0; 4].map(next), [first, first, second, second].map(Some));
+}
+
+#[test]
+fn a_large_block_is_not_taken_to_have_stalled_while_the_current_slots_overtakes_it() {
+    let mut rig = Rig::new();
+    let large = Sample::new(SLOT - 1, 512);
+    let current = Sample::new(SLOT, 256);
+    rig.announce(large.header);
+    rig.announce(current.header);
+    for step in 0..20 {
+        rig.give(PROPOSER, &current, set(step * 8..step * 8 + 8), Hop::Seed);
+        rig.tick_after(ms(100));
+    }
+    assert!(rig.get(large.header).unwrap().fetcher().unwrap().follows_lanes());
 }
 
 #[test]
@@ -395,19 +450,13 @@ fn a_live_block_is_not_taken_to_have_stalled_while_an_earlier_one_arrives() {
 }
 
 #[test]
-fn only_a_few_reads_for_askers_are_under_way_and_none_starts_beside_a_live_block() {
+fn only_a_few_reads_for_askers_are_under_way() {
     let mut rig = Rig::new();
     assert!(!rig.needs_ticks());
     for slot in 1..10 {
         rig.world.custody.restore(&header(slot), set(0..32));
         rig.want(rig.stranger, header(slot), set(0..5));
     }
-    rig.world.is_quiet = false;
-    assert_eq!(loads(&rig.tick_after(NANO)), []);
-    assert!(rig.needs_ticks());
-    rig.world.wait(FLOWING);
-    assert!(!rig.needs_ticks());
-    rig.world.is_quiet = true;
     assert_eq!(loads(&rig.tick_after(NANO)), vec![set(0..5); MAX_READS]);
     assert_eq!(loads(&rig.tick_after(NANO)), []);
     assert!(rig.needs_ticks());

@@ -38,6 +38,8 @@ tunable! {
     queue_ms = 12.0, at least 1.0;
     /// The same for seeds. Everybody waits for the proposer, so it is insured against longer stalls.
     seed_queue_ms = 24.0;
+    /// The same for old blocks while a live one flows, whose pieces would wait behind theirs.
+    background_queue_ms = 4.0;
     /// Background work waits this long for a pause between live blocks, and then runs beside them.
     max_deferral_ms = 5000.0;
 }
@@ -88,7 +90,7 @@ pub(crate) struct Egress {
 
 /// What may be sent.
 impl Egress {
-    /// Whether housekeeping and old blocks may use the network. They wait for live blocks even if the
+    /// Whether work that no client waits for may use the network. It waits for live blocks even if the
     /// uplink has room: the room absorbs bursts, and the other end's downlink is busy too.
     pub fn is_quiet(&self) -> bool {
         !self.is_block_flowing || self.deferred > millis(self.tuning.max_deferral_ms)
@@ -102,9 +104,13 @@ impl Egress {
         } else if queue >= millis(self.tuning.queue_ms) {
             1
         } else {
-            Class::ALL.len() - usize::from(!self.is_quiet())
+            Class::ALL.len() - usize::from(queue >= self.background_queue())
         };
         &Class::ALL[..open]
+    }
+
+    fn background_queue(&self) -> Duration {
+        millis(if self.is_quiet() { self.tuning.queue_ms } else { self.tuning.background_queue_ms })
     }
 
     /// When it is worth waking up for a piece of this class.
@@ -114,7 +120,7 @@ impl Egress {
             Class::Seed => {
                 self.queue.free_at().before(millis(self.tuning.seed_queue_ms) - queue / 2)
             }
-            Class::Background if !self.is_quiet() => Time::NEVER,
+            Class::Background => self.queue.free_at().before(self.background_queue() / 2),
             _ => self.queue.free_at().before(queue / 2),
         }
     }

@@ -310,14 +310,25 @@ fn classes_close_as_the_queue_fills_and_are_open_again_when_the_node_wakes_for_t
 }
 
 #[test]
+fn beside_a_live_block_old_ones_go_only_while_the_queue_is_nearly_empty() {
+    let most = millis(Tuning::default().background_queue_ms);
+    let mut rig = Rig::new(RATE);
+    rig.wait(NANO, true);
+    rig.piece(OTHER, 500_000);
+    let empty_at = rig.world.now() + ms(500);
+    let last_open = |queue: Duration| rig.egress.open_classes(empty_at.before(queue)).last();
+    assert_eq!(last_open(most), Some(&Class::Contested));
+    assert_eq!(last_open(most - NANO), Some(&Class::Background));
+    assert_eq!(empty_at - rig.egress.room_at(Class::Background), most / 2);
+}
+
+#[test]
 fn background_work_waits_for_a_live_block_but_not_for_ever() {
     let deferral = millis(Tuning::default().max_deferral_ms);
     let mut rig = Rig::new(RATE);
     rig.wait(ms(60_000), true);
     rig.wait(deferral, true);
-    assert!(!rig.egress.open_classes(rig.world.now()).contains(&Class::Background));
-    assert_eq!(rig.egress.room_at(Class::Background), Time::NEVER);
-    assert!(rig.egress.room_at(Class::Contested) <= START);
+    assert!(!rig.egress.is_quiet());
     rig.wait(NANO, true);
     assert!(rig.egress.is_quiet());
 

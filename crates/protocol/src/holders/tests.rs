@@ -50,6 +50,29 @@ fn a_search_starts_with_one_peer_in_each_lane_and_widens_while_it_is_short() {
 }
 
 #[test]
+fn a_peer_that_supplies_a_header_is_asked_at_once_and_only_once() {
+    let mut world = World::linked(4);
+    world.know(header(SLOT));
+    world.effects();
+    for _ in 0..2 {
+        world.holders.on_lead(&mut world.cx, PeerId(2), id(), &world.catalog);
+    }
+    assert_eq!(pick!(world.sent(), (peer, Message::Watch(_)) => *peer), [PeerId(2)]);
+    assert!(claim(&mut world, 2, set(0..9)));
+}
+
+#[test]
+fn a_search_whose_only_link_was_asked_as_a_lead_is_exhausted_after_a_round() {
+    let mut world = World::linked(2);
+    world.know(header(SLOT));
+    world.holders.on_lead(&mut world.cx, PeerId(1), id(), &world.catalog);
+    for is_exhausted in [false, true] {
+        seek_after(&mut world, ROUND_GAP);
+        assert_eq!(search(&world).is_exhausted(), is_exhausted);
+    }
+}
+
+#[test]
 fn a_search_with_nobody_to_ask_is_not_exhausted() {
     let mut world = World::new(4);
     seek_after(&mut world, ROUND_GAP);

@@ -20,10 +20,12 @@ use crate::blocks::{Blocks, Env};
 use crate::catalog::{Catalog, Outcome, Record};
 use crate::cx::Cx;
 use crate::signal::{Goal, Seek, Signal};
-use crate::{Answer, BlockId, Output, Time};
+use crate::{Answer, BlockId, Output, PeerId, Time};
 
 /// News that could start a fetch is acted on no more often than this, since peers can cause it.
 const PLAN_GAP: Duration = Duration::from_millis(10);
+/// A block has left the lanes by this time, which is its deadline.
+const MISSED_AFTER: Duration = Duration::from_secs(2);
 /// A fetch that failed is tried again after this long, and twice as long each time.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// The wait doubles so often at most: to 2 s while a client waits, and to a minute for custody.
@@ -65,6 +67,11 @@ impl Recovery {
         self.requests.since(root).is_some()
     }
 
+    /// Whether a client has waited for this root for so long that its block must have passed by.
+    pub fn is_missed(&self, now: Time, root: Root) -> bool {
+        self.requests.since(root).is_some_and(|since| now - since > MISSED_AFTER)
+    }
+
     /// When [`plan`](Self::plan) is next due, apart from each round.
     pub fn deadline(&self) -> Time {
         self.plan_at
@@ -86,6 +93,11 @@ impl Recovery {
         if self.requests.add(cx, root, until) {
             self.wake();
         }
+    }
+
+    /// A new link may lead to the part of the network that has the headers that clients wait for.
+    pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId, catalog: &Catalog) {
+        self.requests.ask_newcomer(cx, peer, |root| catalog.with_root(root).next().is_none());
     }
 
     /// Gives clients a verdict.
@@ -126,7 +138,7 @@ impl Recovery {
         wanted.sort_by_key(|&(order, _)| order);
 
         // Whether a fetch has room shows only after the one before it has asked for its chunks.
-        let mut may_start = env.is_quiet && blocks.has_room_to_fetch(cx.now);
+        let mut may_start = blocks.has_room_to_fetch(cx.now);
         let mut may_read = blocks.has_room_to_read(cx.now);
         for (_, record) in wanted {
             let id = record.header.id();
@@ -140,7 +152,7 @@ impl Recovery {
                 if std::mem::take(&mut may_start) {
                     self.start(cx, id, goal);
                 } else {
-                    self.is_waiting_for_room = env.is_quiet;
+                    self.is_waiting_for_room = true;
                 }
             }
         }
@@ -163,14 +175,16 @@ impl Recovery {
         let is_urgent = self.is_requested(id.root);
         let goal = reachable_goal(record, is_urgent, env);
         let attempts = self.attempts.get(&id).copied().unwrap_or_default();
+        // Custody can wait for a pause between live blocks.
+        let may_go = is_urgent || env.is_quiet;
         // After a failure the claims are in doubt, so the search goes on.
-        let is_short = env.is_quiet && (goal.is_none() || attempts.count > 0);
+        let is_short = may_go && (goal.is_none() || attempts.count > 0);
         cx.raise(Signal::Seek(id, Seek { is_urgent, is_short }));
         let doublings = if is_urgent { CLIENT_DOUBLINGS } else { CUSTODY_DOUBLINGS };
         let is_due = attempts.count.checked_sub(1).is_none_or(|failures| {
             cx.now - attempts.last_at >= FIRST_RETRY * (1 << failures.min(doublings))
         });
-        goal.filter(|_| is_due && !(is_urgent && self.is_tried_elsewhere(cx.now, id)))
+        goal.filter(|_| may_go && is_due && !(is_urgent && self.is_tried_elsewhere(cx.now, id)))
     }
 
     fn start(&mut self, cx: &mut Cx, id: BlockId, goal: Goal) {
@@ -187,10 +201,14 @@ impl Recovery {
         self.requests.expire(cx.now);
         self.plan(cx, catalog, blocks, env);
         if env.is_quiet {
+            let has_links = env.peers.links.live().next().is_some();
             let mut coming = BTreeSet::new();
-            for id in catalog.iter().map(|record| record.header.id()) {
-                let is_untried = env.holders.get(id).is_none_or(|search| !search.is_exhausted());
-                if self.is_requested(id.root) && is_untried && !self.has_failed(id) {
+            for record in catalog.iter().filter(|r| self.is_requested(r.header.id().root)) {
+                let id = record.header.id();
+                let is_untried =
+                    has_links && env.holders.get(id).is_none_or(|search| !search.is_exhausted());
+                let has_hope = is_untried || reachable_goal(record, true, env).is_some();
+                if has_hope && !self.has_failed(id) {
                     coming.insert(id.root);
                 }
             }

@@ -15,7 +15,7 @@ use crate::cx::Cx;
 use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::wire::Message;
-use crate::{Dropped, Time};
+use crate::{Dropped, PeerId, Time};
 
 /// As many as a driver lets clients wait for. A further request pushes out the one that ends first.
 const MAX_REQUESTS: usize = 4096;
@@ -28,6 +28,8 @@ const MAX_FIND_DOUBLINGS: u32 = 4;
 /// Each round asks for this many roots, each of this many peers: about 16 kB a second.
 const FINDS_PER_ROUND: usize = 4;
 const FIND_PEERS: usize = 8;
+/// A new link is asked for this many roots, which fit in one packet.
+const NEWCOMER_FINDS: usize = 16;
 /// Once a root has been asked for this often, each round also dials one stranger.
 const FINDS_BEFORE_DIALLING: u32 = 2;
 /// That link is kept for this long, unless it is of use. So a node has a dozen such at most.
@@ -95,6 +97,17 @@ impl Requests {
             for peer in peers.links.live().choose_multiple(&mut cx.rng, FIND_PEERS) {
                 cx.send(peer, Message::Find(root));
             }
+        }
+    }
+
+    /// Asks a peer that has just connected for the roots that are overdue and `is_unknown`.
+    pub fn ask_newcomer(&self, cx: &mut Cx, peer: PeerId, is_unknown: impl Fn(Root) -> bool) {
+        let mut overdue: Vec<_> =
+            self.0.iter().filter(|(_, r)| cx.now - r.since >= FIRST_FIND).collect();
+        overdue.sort_by_key(|(_, request)| Reverse(request.since));
+        let roots = overdue.into_iter().map(|(&root, _)| root);
+        for root in roots.filter(|&root| is_unknown(root)).take(NEWCOMER_FINDS) {
+            cx.send(peer, Message::Find(root));
         }
     }
 

@@ -133,20 +133,40 @@ fn a_lane_is_rebuilt_from_the_nodes_own_disk_if_that_has_k_chunks() {
 }
 
 #[test]
-fn a_live_block_holds_up_fetches_from_peers_but_not_a_clients_first_read_of_the_disk() {
+fn a_live_block_holds_up_custody_but_no_client_and_the_nodes_own_disk_goes_first() {
     let mut rig = Rig::new();
     rig.world.is_quiet = false;
-    for slot in [OLD, OLD + 1, OLD + 2, OLD + 3] {
-        rig.request(header(slot));
-    }
-    rig.offer(header(OLD + 2), set(0..64));
-    rig.world.custody.restore(&header(OLD), set(0..64));
+    rig.request(header(OLD));
+    rig.request(header(OLD + 1));
+    rig.admit(header(OLD + 2));
+    rig.admit(header(OLD + 3));
+    rig.offer(header(OLD), set(0..64));
     rig.world.custody.restore(&header(OLD + 1), set(0..64));
-    assert_eq!(fetches(&rig.plan()), [(OLD + 1, Goal::Block)]);
-    assert_eq!(fetches(&rig.plan()), [(OLD, Goal::Block)]);
-    assert!(!rig.looks_further());
+    rig.offer(header(OLD + 2), set(0..64));
+    assert_eq!(fetches(&rig.plan()), [(OLD + 1, Goal::Block), (OLD, Goal::Block)]);
     let effects = rig.plan();
-    assert!(fetches(&effects).is_empty() && seeks(&effects) == [(true, false); 4]);
+    assert!(fetches(&effects).is_empty());
+    assert_eq!(seeks(&effects), [(true, true), (true, true), (false, false), (false, false)]);
+    assert!(!rig.looks_further());
+}
+
+#[test]
+fn a_new_link_is_asked_for_the_newest_overdue_roots_that_have_no_header() {
+    let mut rig = Rig::new();
+    let roots: Vec<_> = (1..=20).map(|slot| header(slot).id().root).collect();
+    for &root in &roots {
+        rig.recovery.on_request(&mut rig.world.cx, root, Time::NEVER);
+        rig.world.wait(NANO);
+    }
+    rig.admit(header(20));
+    let mut finds = |span| {
+        rig.world.wait(span);
+        let Rig { world, recovery, .. } = &mut rig;
+        world.call_with_catalog(|cx, catalog, _| recovery.on_link_up(cx, HOLDER, catalog));
+        pick!(world.sent(), (_, Message::Find(root)) => *root)
+    };
+    assert_eq!(finds(NANO), []);
+    assert_eq!(finds(ms(250)), roots[3..19].iter().rev().copied().collect::<Vec<_>>());
 }
 
 #[test]
@@ -248,9 +268,23 @@ fn a_root_is_looked_for_further_if_it_is_unknown_or_no_link_has_it_or_fetches_ke
     assert!(!rig.looks_further());
     rig.exhaust(header(OLD));
     assert!(rig.looks_further());
+    rig.offer(header(OLD), set(0..64));
+    assert!(!rig.looks_further());
 
     let mut rig = Rig::new();
     rig.request(header(OLD));
     rig.offer(header(OLD), set(0..64));
     assert_eq!([(); 3].map(|()| rig.looks_further()), [false, true, true]);
+}
+
+#[test]
+fn a_node_that_has_a_header_and_no_link_dials_strangers() {
+    let mut rig = Rig { world: World::new(16), ..Rig::new() };
+    rig.request(header(OLD));
+    let Rig { world, recovery, blocks } = &mut rig;
+    for _ in 0..3 {
+        world.wait(ms(5000));
+        world.call_with_catalog(|cx, catalog, env| recovery.tend(cx, catalog, blocks, env));
+    }
+    assert_eq!(pick!(world.effects().signals, Signal::Connect(peer, _) => *peer).len(), 1);
 }

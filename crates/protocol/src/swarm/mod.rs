@@ -185,6 +185,7 @@ impl Swarm {
         self.peers.links.on_connected(cx.now, peer, packet_bytes);
         self.overlays.on_link_up(cx, peer, &self.peers);
         self.blocks.on_link_up(cx, peer);
+        self.recovery.on_link_up(cx, peer, &self.catalog);
     }
 
     fn on_slot(&mut self, slot: Slot) {
@@ -383,7 +384,12 @@ impl Swarm {
                 Sync::answer(cx, peer, (first, &known, own), &self.catalog, peers)
             }
             Message::Headers(headers) => {
-                headers.into_iter().for_each(|header| self.on_header(peer, header))
+                for header in headers {
+                    self.on_header(peer, header);
+                    if self.recovery.is_requested(header.id().root) {
+                        self.holders.on_lead(&mut self.cx, peer, header.id(), &self.catalog);
+                    }
+                }
             }
             Message::Synced { slot, has_blocks } => {
                 self.sync.on_synced(cx.now, peer, slot, has_blocks, peers)
@@ -416,17 +422,19 @@ impl Swarm {
         }
     }
 
-    fn admit(&mut self, header: Header) -> Result<Alias, Refusal> {
+    /// Takes in a header. Its block may go live only if it `may_flow` through the lanes.
+    fn admit(&mut self, header: Header, may_flow: bool) -> Result<Alias, Refusal> {
         let is_requested = self.recovery.is_requested(header.id().root);
         let judged = self.catalog.admit(&mut self.cx, header, is_requested, &self.peers);
-        if let Some(record) = self.catalog.get(header.id()).filter(|_| judged.is_ok()) {
+        if let Some(record) = self.catalog.get(header.id()).filter(|_| judged.is_ok() && may_flow) {
             self.blocks.on_header(&mut self.cx, record, &self.catalog, env!(self));
         }
         judged
     }
 
     fn on_header(&mut self, peer: PeerId, header: Header) {
-        match self.admit(header) {
+        let is_missed = self.recovery.is_missed(self.cx.now, header.id().root);
+        match self.admit(header, !is_missed) {
             Ok(_) => {}
             Err(Refusal::Forged) => self.cx.raise(Signal::Offence(peer, Offence::BadHeader)),
             Err(Refusal::Early) => self.cx.count_drop(Dropped::FutureHeader),
@@ -435,7 +443,7 @@ impl Swarm {
     }
 
     fn on_announce(&mut self, peer: PeerId, theirs: Alias, header: Header) {
-        let judged = self.admit(header);
+        let judged = self.admit(header, true);
         self.sync.on_announce(peer, header.slot, &self.peers);
         let cx = &mut self.cx;
         let was = self.announcements.meaning(peer, theirs);

@@ -322,6 +322,20 @@ fn a_peer_cannot_get_past_its_waiting_room_by_changing_an_alias_in_the_packet_th
 }
 
 #[test]
+fn a_block_that_a_client_has_long_waited_for_goes_live_only_if_a_peer_is_sending_it() {
+    let late = header(SLOT);
+    let goes_live = |waited, message| {
+        let mut lone = Lone::new();
+        lone.swarm.handle(START.before(ms(waited)), Input::Fetch(late.id().root, Time::NEVER));
+        lone.send(vec![message], None);
+        lone.swarm.blocks.live_alias(late.id()).is_some()
+    };
+    assert!(goes_live(2000, Message::Headers(vec![late])));
+    assert!(!goes_live(2001, Message::Headers(vec![late])));
+    assert!(goes_live(2001, Message::Announce(1, Box::new(late))));
+}
+
+#[test]
 fn a_proposer_claims_nothing_while_its_seeds_go_out() {
     let mut lone = Lone::new();
     let block = Sample::new(MY_SLOT, 32);

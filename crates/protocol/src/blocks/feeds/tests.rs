@@ -35,7 +35,9 @@ impl Rig {
     }
 
     fn next(&mut self, rank: Rank) -> Option<Pick> {
-        let pick = self.feeds.next(self.world.now(), rank, &self.held, &self.world.peers.links);
+        let pick =
+            self.feeds
+                .next(self.world.now(), rank, &self.held, &self.world.peers.links, |_, _| false);
         self.feeds.check_invariants(&self.world.peers.links);
         pick
     }

@@ -40,6 +40,10 @@ tunable! {
     stall_ms = 600.0;
     /// What is asked for by name and has not come takes at most this long on the downlink.
     window_ms = 400.0;
+    /// A holder is slow if a batch takes this long, plus a round trip. Others are then asked instead.
+    slow_ms = 400.0;
+    /// A fetch of a whole block looks for more holders until so many have it and are not slow.
+    holders = 6.0;
 }
 
 /// Differences of fewer chunks than this are noise.

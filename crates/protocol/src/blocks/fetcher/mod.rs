@@ -4,6 +4,7 @@
 //! subscriptions, and the deadline is the pace of the other lanes ([`lanes`]). If the whole block
 //! stalls, or is old, chunks are asked for by name from peers that claim them: only the deficit,
 //! each chunk of one holder, a short window at a time. So exactly k chunks anywhere are enough.
+//! A slow holder takes up no window, and once the window has no better use others are asked beside it.
 
 mod lanes;
 
@@ -36,12 +37,27 @@ const SILENCE: Duration = Duration::from_millis(500);
 /// A holder is also late if it takes this long over a batch, which is five windows.
 const BATCH_TIME: Duration = Duration::from_secs(2);
 
+/// What fetches may ask for by name. Each takes its part, and leaves the rest to the next.
+pub(super) struct Window<'a> {
+    /// How much may be on its way.
+    pub bytes: usize,
+    /// Whether a live block goes first at every holder, so that none can be blamed for being late.
+    pub is_yielding: bool,
+    /// Whether chunks that a slow holder owes may be asked for again. Otherwise there is a better use
+    /// for the window.
+    pub may_hedge: bool,
+    /// The holders that are slow with some block. They are asked for no more until they have sent it.
+    pub slow: &'a IndexSet,
+}
+
 /// Chunks that were asked of one holder, and have not come.
 struct Request {
     chunks: IndexSet,
     asked_at: Time,
+    /// When the holder is late if it has not sent all, and when it last sent any.
+    late_at: Time,
     heard_at: Time,
-    /// Whether the holder had not failed lately. Nothing waits for one that had.
+    /// Whether the holder had not failed lately, and has not been slow. Nothing waits for any other.
     is_trusted: bool,
 }
 
@@ -56,6 +72,8 @@ pub(super) struct Fetcher {
     checked_count: u32,
     /// One for each link at most.
     requests: BTreeMap<PeerId, Request>,
+    /// The holders that have taken back a part of their claim.
+    retracted: IndexSet,
     /// Requests begin at this index, so that nodes with one holder get different chunks to trade.
     first_index: u32,
 }
@@ -72,6 +90,7 @@ impl Fetcher {
             checked_at: cx.now,
             checked_count: 0,
             requests: BTreeMap::new(),
+            retracted: IndexSet::EMPTY,
             first_index: cx.rng.random_range(0..layout.groups() / 2) * layout.group_size(),
         }
     }
@@ -111,6 +130,11 @@ impl Fetcher {
         self.requests.iter().map(|(&peer, request)| (peer, request.chunks.len()))
     }
 
+    /// The holders that owe chunks, and that nothing waits for.
+    pub fn slow_holders(&self) -> impl Iterator<Item = PeerId> {
+        self.requests.iter().filter(|(_, request)| !request.is_trusted).map(|(&peer, _)| peer)
+    }
+
     /// Every peer that has been told to send.
     pub fn sources(&self) -> impl Iterator<Item = PeerId> {
         self.lanes.iter().flat_map(LaneMonitor::sources).chain(self.requests.keys().copied())
@@ -148,7 +172,10 @@ impl Fetcher {
             // The holder takes its claim back. Others are asked at once, without the timeout.
             self.requests.remove(&peer);
             cx.send(peer, Message::Stop(self.id()));
-            cx.raise(Signal::Service(peer, Service::Late));
+            // An honest one does so once, when the block leaves its memory and only its disk has it.
+            if theirs.len() < held.layout().k() || !self.retracted.insert(peer.0) {
+                cx.raise(Signal::Service(peer, Service::Late));
+            }
         }
     }
 
@@ -185,19 +212,24 @@ impl Fetcher {
         }
     }
 
-    /// Checks the deadlines, and asks for more. `window` is how many bytes may be on their way, and
-    /// is lowered by those that are.
-    pub fn tick(&mut self, cx: &mut Cx, held: &Verified, window: &mut usize, env: &Env) {
+    /// Checks the deadlines, and asks for more. The `window` is lowered by what is on its way.
+    pub fn tick(&mut self, cx: &mut Cx, held: &Verified, window: &mut Window, env: &Env) {
         if self.follows_lanes() && self.has_stalled(cx.now, held) {
             self.leave_lanes(cx);
         }
         if let Some(lanes) = &mut self.lanes {
             return lanes.tick(cx, held, env);
         }
-        self.check_deadlines(cx, held, env);
+        self.check_deadlines(cx, held, window.is_yielding, env);
         let search = env.holders.get(self.id());
         let is_short = search.is_none_or(|search| self.ask(cx, search, held, window, env));
-        cx.raise(Signal::Seek(self.id(), Seek { is_urgent: self.goal == Goal::Block, is_short }));
+        let is_urgent = self.goal == Goal::Block;
+        let claims = search.into_iter().flat_map(Search::claims);
+        let whole = claims.filter(|&(peer, claim)| {
+            claim.len() >= held.layout().k() && !window.slow.contains(peer.0)
+        });
+        let is_short = is_short || (is_urgent && whole.count() < self.tuning.holders as usize);
+        cx.raise(Signal::Seek(self.id(), Seek { is_urgent, is_short }));
     }
 
     /// Whether the subscriptions have nearly stopped bringing chunks.
@@ -210,17 +242,22 @@ impl Fetcher {
         gained < held.layout().k() / STALL_PART
     }
 
-    fn check_deadlines(&mut self, cx: &mut Cx, held: &Verified, env: &Env) {
+    fn check_deadlines(&mut self, cx: &mut Cx, held: &Verified, is_yielding: bool, env: &Env) {
         let id = self.id();
+        let slow_after = millis(self.tuning.slow_ms);
         self.requests.retain(|&peer, request| {
             request.chunks = request.chunks.without(held.chunks());
             if request.chunks.is_empty() {
                 cx.raise(Signal::Service(peer, Service::Delivered));
                 return false;
             }
-            let patience = SILENCE + env.peers.links.rtt(peer).unwrap_or_default() * 2;
-            let is_late =
-                cx.now - request.heard_at > patience || cx.now - request.asked_at > BATCH_TIME;
+            let rtt = env.peers.links.rtt(peer).unwrap_or_default();
+            request.is_trusted &= cx.now - request.asked_at <= slow_after + rtt;
+            if is_yielding {
+                request.heard_at = cx.now;
+                request.late_at = cx.now + BATCH_TIME;
+            }
+            let is_late = cx.now - request.heard_at > SILENCE + rtt * 2 || cx.now > request.late_at;
             if is_late {
                 debug!(block = ?id, ?peer, "a holder is late");
                 cx.send(peer, Message::Stop(id));
@@ -240,7 +277,7 @@ impl Fetcher {
         cx: &mut Cx,
         search: &Search,
         held: &Verified,
-        window: &mut usize,
+        window: &mut Window,
         env: &Env,
     ) -> bool {
         let layout = held.layout();
@@ -248,7 +285,7 @@ impl Fetcher {
             Goal::Block => IndexSet::from(0..layout.n()).without(held.chunks()),
             Goal::Chunks(chunks) => chunks.without(held.chunks()),
         };
-        let (trusted, doubted) = self.rank(cx.now, search, env);
+        let (mut trusted, doubted) = self.rank(cx.now, search, env);
         let mut offered = IndexSet::default();
         let mut common = IndexSet::default();
         for (_, claim) in &trusted {
@@ -261,11 +298,27 @@ impl Fetcher {
         let is_short = offered.shared_with(&open).len() < deficit;
 
         let mut in_flight = 0;
-        for request in self.requests.values().filter(|request| request.is_trusted) {
-            open = open.without(&request.chunks);
-            in_flight += request.chunks.len();
+        let mut delayed = IndexSet::default();
+        for request in self.requests.values() {
+            if request.is_trusted {
+                open = open.without(&request.chunks);
+                in_flight += request.chunks.len();
+            } else {
+                delayed.add_all(&request.chunks);
+            }
         }
-        let sought = deficit.min((*window / layout.chunk_bytes()) as u32);
+        common.add_all(&delayed);
+        let mut needed = deficit;
+        if !window.may_hedge {
+            needed = deficit.saturating_sub(delayed.shared_with(&open).len()).max(in_flight);
+            open = open.without(&delayed);
+        }
+        trusted.retain(|(peer, claim)| {
+            let is_slow = window.slow.contains(peer.0)
+                || self.requests.get(peer).is_some_and(|request| !request.is_trusted);
+            !is_slow && claim.first_shared_with(&open).is_some()
+        });
+        let sought = needed.min((window.bytes / layout.chunk_bytes()) as u32);
         let batch = sought.div_ceil(trusted.len().max(1) as u32).max(MIN_BATCH);
         let slot = self.header.slot;
         let duty = LazyCell::new(|| env.peers.members.duty(slot, layout));
@@ -279,7 +332,7 @@ impl Fetcher {
                 self.request(cx, peer, chunks, true, held);
             }
         }
-        *window = window.saturating_sub(in_flight as usize * layout.chunk_bytes());
+        window.bytes = window.bytes.saturating_sub(in_flight as usize * layout.chunk_bytes());
         for (peer, claim) in doubted.into_iter().filter(|_| is_short) {
             let offer = claim.shared_with(&open).without(&offered);
             if !offer.is_empty() && !self.requests.contains_key(&peer) {
@@ -338,10 +391,17 @@ impl Fetcher {
             return;
         }
         let now = cx.now;
-        let new = Request { chunks: IndexSet::EMPTY, asked_at: now, heard_at: now, is_trusted };
+        let new = Request {
+            chunks: IndexSet::EMPTY,
+            asked_at: now,
+            late_at: now,
+            heard_at: now,
+            is_trusted,
+        };
         let request = self.requests.entry(peer).or_insert(new);
         request.chunks.add_all(&chunks);
         request.asked_at = now;
+        request.late_at = now + BATCH_TIME;
         request.is_trusted = is_trusted;
         cx.raise(Signal::Keep(peer, LINGER));
         cx.send(peer, held.want(self.id(), chunks));

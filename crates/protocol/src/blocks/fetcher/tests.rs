@@ -15,6 +15,9 @@ struct Rig {
     /// In chunks: what each tick is given, and what the last one left.
     window: usize,
     window_left: usize,
+    is_yielding: bool,
+    may_hedge: bool,
+    slow: IndexSet,
 }
 
 fn wants(effects: &Effects) -> Vec<(PeerId, IndexSet)> {
@@ -37,7 +40,17 @@ impl Rig {
         world.claim(&block.header, claims);
         let fetcher = Fetcher::by_name(&mut world.cx, block.header, goal, Tuning::default());
         let held = Verified::new(block.header.commitment);
-        Self { world, block, held, fetcher, window: 9999, window_left: 0 }
+        Self {
+            world,
+            block,
+            held,
+            fetcher,
+            window: 9999,
+            window_left: 0,
+            is_yielding: false,
+            may_hedge: true,
+            slow: IndexSet::EMPTY,
+        }
     }
 
     /// These peers claim every chunk.
@@ -46,12 +59,17 @@ impl Rig {
     }
 
     fn tick(&mut self) -> Effects {
-        let mut bytes = self.window * 1408;
+        let mut window = Window {
+            bytes: self.window * 1408,
+            is_yielding: self.is_yielding,
+            may_hedge: self.may_hedge,
+            slow: &self.slow,
+        };
         self.world.call(|cx, env| {
-            self.fetcher.tick(cx, &self.held, &mut bytes, env);
+            self.fetcher.tick(cx, &self.held, &mut window, env);
             self.fetcher.check_invariants(env);
         });
-        self.window_left = bytes / 1408;
+        self.window_left = window.bytes / 1408;
         self.world.effects()
     }
 
@@ -69,7 +87,7 @@ fn only_the_deficit_is_asked_for_each_chunk_of_one_holder_nearest_first() {
     rig.receive(A, 0..12);
     let effects = rig.tick();
     assert_eq!(sizes(&effects), [(C, 167), (B, 167), (A, 166)]);
-    assert_eq!(seeks(&effects), [Seek { is_urgent: true, is_short: false }]);
+    assert_eq!(seeks(&effects), [Seek { is_urgent: true, is_short: true }]);
     assert_eq!(rig.fetcher.requests().collect::<Vec<_>>(), [(A, 166), (B, 167), (C, 167)]);
     assert_eq!(sorted(rig.fetcher.sources()), [A, B, C]);
     assert_eq!((sizes(&rig.tick()), rig.window_left), (vec![], rig.window - 500));
@@ -98,6 +116,7 @@ fn a_window_limits_what_is_on_its_way_and_is_filled_again_when_half_a_batch_has_
 fn exactly_k_chunks_anywhere_are_enough_since_rare_ones_are_asked_for_first() {
     for (last, is_short) in [(K, false), (K - 1, true)] {
         let mut rig = Rig::new(OLD, Goal::Block, &[(A, set(0..200)), (B, set(100..last))]);
+        rig.fetcher.tuning.holders = 0.0;
         for _ in 0..6 {
             let effects = rig.tick();
             assert_eq!(seeks(&effects)[0].is_short, is_short);
@@ -153,6 +172,69 @@ fn a_holder_is_late_if_it_falls_silent_or_drips() {
         rig.world.wait(wait);
         rig.receive(A, []);
         assert_eq!(is_late(rig.tick()), expected);
+    }
+}
+
+#[test]
+fn no_holder_is_late_while_it_must_send_a_live_block_first() {
+    let mut rig = Rig { is_yielding: true, ..Rig::from(&[A]) };
+    rig.tick();
+    rig.world.wait(BATCH_TIME * 2);
+    assert_eq!(rig.tick().services(), []);
+    rig.is_yielding = false;
+    rig.world.wait(SILENCE);
+    assert_eq!(rig.tick().services(), []);
+    rig.world.wait(NANO);
+    assert_eq!(rig.tick().services(), [(A, Service::Late)]);
+}
+
+#[test]
+fn others_are_asked_for_other_chunks_beside_a_slow_holder_and_it_is_asked_for_no_more() {
+    let mut rig = Rig::from(&[A, B]);
+    let asked = wants(&rig.tick());
+    rig.world.wait(millis(rig.fetcher.tuning.slow_ms));
+    rig.receive(A, asked[0].1.iter().take(6));
+    rig.receive(B, asked[1].1.iter());
+    assert_eq!(sizes(&rig.tick()), []);
+    rig.world.wait(NANO);
+    rig.may_hedge = false;
+    assert_eq!((sizes(&rig.tick()), rig.window_left), (vec![], rig.window));
+    rig.may_hedge = true;
+    let effects = rig.tick();
+    assert_eq!(sizes(&effects), [(B, K / 2 - 6)]);
+    assert!(wants(&effects)[0].1.first_shared_with(&asked[0].1).is_none());
+    assert!(effects.stopped().is_empty() && effects.services().is_empty());
+    assert_eq!(rig.fetcher.slow_holders().collect::<Vec<_>>(), [A]);
+
+    let mut rig = Rig { slow: IndexSet::from_iter([A.0]), ..Rig::from(&[A, B]) };
+    assert_eq!(sizes(&rig.tick()), [(B, K)], "nor by the fetch of another block");
+}
+
+#[test]
+fn the_deficit_is_divided_only_among_holders_that_have_some_of_it() {
+    let mut rig = Rig::new(OLD, Goal::Block, &[(A, set(0..K)), (B, set(0..12))]);
+    rig.receive(B, 0..12);
+    assert_eq!(sizes(&rig.tick()), [(A, K - 12)]);
+}
+
+#[test]
+fn the_search_goes_on_until_enough_holders_have_the_whole_block_and_are_not_slow() {
+    let mut rig = Rig::new(OLD, Goal::Block, &[(A, set(0..K)), (B, set(0..K)), (C, set(1..K))]);
+    for (holders, slow, is_short) in [(2.0, None, false), (3.0, None, true), (2.0, Some(A.0), true)]
+    {
+        rig.fetcher.tuning.holders = holders;
+        rig.slow = slow.into_iter().collect();
+        assert_eq!(seeks(&rig.tick())[0].is_short, is_short);
+    }
+}
+
+#[test]
+fn a_holder_may_fall_back_on_its_disk_once_without_blame() {
+    let mut rig = Rig::from(&[A]);
+    for services in [vec![], vec![(A, Service::Late)]] {
+        rig.tick();
+        rig.world.call(|cx, env| rig.fetcher.on_holding(cx, A, &set(0..K), &rig.held, env));
+        assert_eq!(rig.world.effects().services(), services);
     }
 }
 
