@@ -6,6 +6,10 @@ use crate::{ChainId, LinkRates, SecretKey, Tuning};
 
 /// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended.
 pub const RETAINED_SLOTS: u64 = 100;
+/// Nodes may disagree by about this long over when a slot begins.
+const LEEWAY_MS: u64 = 3000;
+/// Shorter slots get no more leeway than these, which bounds the number of live blocks.
+const SHORTEST_SLOT_MS: u128 = 100;
 
 /// One node's settings.
 #[derive(Clone, Debug)]
@@ -51,9 +55,9 @@ impl Config {
     }
 
     /// How many slots a block may be early or late and still be relayed as live: two, or more where
-    /// slots are so short that nodes disagree by more. A node itself publishes one slot less early or
-    /// late than this.
+    /// slots are so short that nodes disagree by more. For its own blocks a node allows one slot
+    /// fewer, so that its peers still take them.
     pub fn leeway(&self) -> u64 {
-        (3000 / self.slot_duration.as_millis().max(100) as u64).max(2)
+        (LEEWAY_MS / self.slot_duration.as_millis().max(SHORTEST_SLOT_MS) as u64).max(2)
     }
 }

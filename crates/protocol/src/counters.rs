@@ -14,7 +14,7 @@ pub enum Purpose {
     Copy,
     /// Chunks from a provider to its subscribers.
     Relay,
-    /// Chunks that were asked for by index.
+    /// Chunks that were asked for by name, outside any subscription.
     Repair,
     /// Chunks sent again after a loss. A receiver cannot tell these apart.
     Resend,
@@ -72,7 +72,7 @@ pub enum Dropped {
 pub enum Offence {
     /// Bytes that are not a packet, or a message that makes no sense.
     Malformed,
-    /// A header that its slot's proposer did not sign.
+    /// A header that was not signed by the key that it names.
     BadHeader,
     /// A proof that does not lead to the root.
     BadProof,
@@ -96,7 +96,7 @@ pub enum Incident {
     LaneMoved,
     /// The proposer gave up on an entry.
     EntryAbandoned,
-    /// A block had to be fetched chunk by chunk.
+    /// A block's chunks had to be asked for by name, outside the subscriptions.
     Repair,
     /// A slot's proposer signed a second root.
     Equivocation,

@@ -96,7 +96,7 @@ impl Membership {
         self.me
     }
 
-    /// This node's entry in the roster that is in force, or failing that in any.
+    /// This node as the current roster lists it, or else as the newest roster that has it does.
     pub fn my_entry(&self) -> Option<&Validator> {
         let mut epochs = std::iter::once(self.current_epoch()).chain(self.epochs.iter().rev());
         epochs.find_map(|epoch| epoch.validator(self.me?))

@@ -22,8 +22,8 @@ const WITHHOLDING_STRIKES: u32 = 3;
 const MAX_STRIKES: u32 = 5;
 
 #[derive(Default)]
-struct Record {
-    /// Failures, less the deliveries since.
+struct Conduct {
+    /// Each failure adds some, and each delivery takes one away.
     strikes: u32,
     struck_at: Time,
     bans: u32,
@@ -32,7 +32,7 @@ struct Record {
 
 #[derive(Default)]
 pub(crate) struct Scores {
-    records: FxHashMap<PeerId, Record>,
+    records: FxHashMap<PeerId, Conduct>,
 }
 
 impl Scores {

@@ -49,7 +49,7 @@ pub(crate) enum Signal {
     Load(BlockId, IndexSet),
     /// Chunks of this block have been found damaged or gone.
     CustodyLost(BlockId),
-    /// This node now keeps the first k chunks of the block on its disk.
+    /// This node now keeps the first k chunks of the block on its disk, and so can sign for it.
     KeptWhole(BlockId),
     /// Most contacts hold this node's own block, so further seeds would be wasted.
     Spread(BlockId),
@@ -110,7 +110,8 @@ pub(crate) enum Class {
     Copy,
     /// A live block, to subscribers.
     Relay,
-    /// A live block, to anybody else. Asking is free, so it must not take from the others.
+    /// A live block, to askers, who request chunks by name. Anybody can ask at no cost, so they
+    /// come after lane-mates and subscribers.
     Repair,
     /// A live block that is one of several for its slot.
     Contested,

@@ -11,6 +11,6 @@ pub(crate) struct Env<'a> {
     pub overlays: &'a Overlays,
     pub custody: &'a Custody,
     pub holders: &'a Holders,
-    /// Whether the scheduler lets old blocks use the network.
+    /// Whether the scheduler lets old blocks use the network, which it does between live blocks.
     pub is_quiet: bool,
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use swell_codec::PACKET_CHUNK_BYTES;
 
+use crate::signal::Alias;
 use crate::wire::Piece;
 use crate::{PeerId, Time};
 
@@ -24,9 +25,9 @@ const EXPIRY: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Awaited {
     /// The `Announce` that gives this peer's alias its meaning.
-    Header(PeerId, u16),
-    /// The proof of a group of the block with this alias of ours.
-    Proof(u16, u16),
+    Header(PeerId, Alias),
+    /// A proof, named by our alias for its block and by its group.
+    Proof(Alias, u16),
 }
 
 struct Queue {
@@ -42,7 +43,7 @@ pub(super) struct Waiting {
     peer_bytes: BTreeMap<PeerId, usize>,
 }
 
-/// A short piece still pins a whole receive buffer.
+/// The memory that a piece takes. Even a short one keeps a whole receive buffer from being freed.
 fn weight(piece: &Piece) -> usize {
     piece.bytes.len().max(PACKET_CHUNK_BYTES)
 }
@@ -78,7 +79,7 @@ impl Waiting {
     }
 
     /// Lets go of the chunks of a block that has its verdict.
-    pub fn discard(&mut self, alias: u16) {
+    pub fn discard(&mut self, alias: Alias) {
         let queues = self.queues.range(Awaited::Proof(alias, 0)..=Awaited::Proof(alias, u16::MAX));
         for awaited in queues.map(|(awaited, _)| *awaited).collect::<Vec<_>>() {
             self.release(awaited);
@@ -98,7 +99,7 @@ impl Waiting {
         &mut self,
         now: Time,
         patience: impl Fn(PeerId) -> Duration,
-    ) -> Vec<(PeerId, u16, u16)> {
+    ) -> Vec<(PeerId, Alias, u16)> {
         let overdue = self.queues.iter_mut().filter_map(|(awaited, queue)| {
             let (&Awaited::Proof(alias, group), &(peer, _)) = (awaited, queue.pieces.last()?)
             else {

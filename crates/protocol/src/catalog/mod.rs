@@ -2,7 +2,7 @@
 //!
 //! This part owns the headers, their verdicts, and the evidence of equivocation. A [`Record`] is a
 //! few hundred bytes, and outlives the block's chunks. One that has expired, and has yet to be
-//! deleted, is left out of the lists. It raises [`Signal::Admitted`].
+//! deleted, is left out of the lists. The catalog raises [`Signal::Admitted`].
 //!
 //! A header names its signer, so whether it is forged does not depend on the schedule. Honest nodes
 //! can disagree about the schedule for a while, and never about a forgery.
@@ -219,7 +219,8 @@ impl Catalog {
         record
     }
 
-    /// A block of a slot far ahead, from a clock that leapt, can outlive a whole round of aliases.
+    /// The next alias that no record has. When the counter wraps, an old alias can still be in use:
+    /// a clock that leapt may have admitted a block of a slot far ahead, which does not expire.
     fn next_alias(&mut self) -> Alias {
         let mut in_turn = (1..=Alias::MAX).map(|step| self.last_alias.wrapping_add(step));
         let free = in_turn.find(|&alias| self.records.values().all(|record| record.alias != alias));
@@ -298,8 +299,8 @@ impl Catalog {
     }
 }
 
-/// Whether a header that was once admitted is its slot's. A schedule that has forgotten the slot
-/// does not unseat it.
+/// Whether the signer of a header that was once admitted is still its slot's proposer. If the slot's
+/// epoch has been forgotten, the answer is yes.
 fn still_stands(header: &Header, members: &Membership) -> bool {
     members.proposer(header.slot).is_none_or(|proposer| proposer == header.proposer)
 }

@@ -1,10 +1,10 @@
 //! When a slot's blocks expire, and when they are deleted.
 //!
 //! A slot *expires* as soon as the clock says so, and is then neither listed nor fetched. That is
-//! undone if the clock goes back. Deleting cannot be, so it also needs a witness that no wall clock
-//! can sway: the monotonic clock, once the process is old enough, and until then the number of later
-//! blocks. That a header of the new slot is signed proves nothing: its proposer's clock may have
-//! leapt with ours.
+//! undone if the clock goes back. Deleting cannot be undone, so it needs confirmation that does not
+//! depend on the wall clock. That is the monotonic clock, once the process has run for long enough,
+//! and until then the number of later blocks. A signed header of the new slot confirms nothing: its
+//! proposer's clock may have leapt with ours.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,9 +13,9 @@ use super::Catalog;
 use crate::membership::{KEPT_SLOTS, Membership};
 use crate::{Slot, Time};
 
-/// For so many slots' time the clock must have been past a slot before it is deleted. It is one
-/// fewer, so that a reading which comes late does not hold up a clock that is right.
-const WITNESSED_SLOTS: u32 = KEPT_SLOTS as u32 - 1;
+/// A slot is deleted only when the wall clock has been past it for this many slots' time. That is
+/// one fewer than are kept, so that a late reading of a correct clock does not delay the deletion.
+const CONFIRMED_SLOTS: u32 = KEPT_SLOTS as u32 - 1;
 
 /// What the wall clock has shown, and when by the monotonic one: two readings a slot at most.
 struct Readings(VecDeque<(Time, Slot)>);
@@ -25,14 +25,14 @@ impl Readings {
         Self([(now, slot)].into())
     }
 
-    /// Takes a reading, and gives the slot that had begun [`WITNESSED_SLOTS`] ago according to every
+    /// Takes a reading, and gives the slot that had begun [`CONFIRMED_SLOTS`] ago according to every
     /// reading since. There is none if this process had not started by then.
     fn take(&mut self, now: Time, slot: Slot, slot_duration: Duration) -> Option<Slot> {
         match self.0.back_mut() {
             Some((at, last)) if now - *at < slot_duration / 2 => *last = slot.min(*last),
             _ => self.0.push_back((now, slot)),
         }
-        let span = slot_duration * WITNESSED_SLOTS;
+        let span = slot_duration * CONFIRMED_SLOTS;
         while self.0.get(1).is_some_and(|&(at, _)| now - at >= span) {
             self.0.pop_front();
         }
@@ -57,14 +57,14 @@ impl Retention {
     /// Notes that a slot has begun, and gives the first slot that may not be deleted yet.
     pub fn first_kept(&mut self, now: Time, members: &Membership, catalog: &Catalog) -> Slot {
         let Some(readings) = &mut self.readings else { return members.oldest_slot() };
-        let witnessed = readings.take(now, members.slot(), members.slot_duration());
-        let first = witnessed.unwrap_or_else(|| first_of_last_blocks(members.slot(), catalog));
+        let confirmed = readings.take(now, members.slot(), members.slot_duration());
+        let first = confirmed.unwrap_or_else(|| first_of_last_blocks(members.slot(), catalog));
         first.min(members.oldest_slot())
     }
 }
 
-/// The slot from which on, up to the `current` one, there are as many with a block as are kept.
-/// Going by it bounds the disk of a node that is restarted again and again.
+/// The first of the last [`KEPT_SLOTS`] slots that have a block, up to the `current` one. It bounds
+/// the disk of a node that is restarted too often for the monotonic clock to confirm anything.
 fn first_of_last_blocks(current: Slot, catalog: &Catalog) -> Slot {
     let mut slots: Vec<_> =
         catalog.in_slots(0..=current).map(|record| record.header.slot).collect();
@@ -78,8 +78,8 @@ mod tests {
 
     const SLOT: Duration = Duration::from_secs(6);
 
-    /// What is witnessed at the last of these readings, each a time in slots and what the clock shows.
-    fn witnessed(shown: impl IntoIterator<Item = (u32, Slot)>) -> Option<Slot> {
+    /// What is confirmed at the last of these readings, each a time in slots and what the clock shows.
+    fn confirmed(shown: impl IntoIterator<Item = (u32, Slot)>) -> Option<Slot> {
         let mut readings = Readings::new(Time::ZERO, 1000);
         let taken = shown.into_iter().map(|(t, s)| readings.take(Time::ZERO + SLOT * t, s, SLOT));
         let last = taken.fold(None, |_, last| last);
@@ -88,14 +88,14 @@ mod tests {
     }
 
     fn clock(until: u32, ahead: impl Fn(u32) -> Slot) -> Option<Slot> {
-        witnessed((1..=until).map(|t| (t, 1000 + Slot::from(t) + ahead(t))))
+        confirmed((1..=until).map(|t| (t, 1000 + Slot::from(t) + ahead(t))))
     }
 
     #[test]
-    fn a_right_clock_is_witnessed_even_across_a_pause() {
+    fn a_right_clock_is_confirmed_even_across_a_pause() {
         assert_eq!(clock(102, |_| 0), None);
         assert_eq!(clock(500, |_| 0), Some(1397));
-        assert_eq!(witnessed([(1, 1001), (500, 1500)]), Some(1397));
+        assert_eq!(confirmed([(1, 1001), (500, 1500)]), Some(1397));
     }
 
     #[test]

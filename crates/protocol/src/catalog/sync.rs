@@ -24,7 +24,7 @@ const INFORMED_ANSWERS: usize = 3;
 /// It may also sign after this many answers of any kind. Peers that know of no block may have lost
 /// their disks too.
 const ANY_ANSWERS: usize = 16;
-/// After this long it makes do with one answer. With none it signs nothing; nobody would hear it.
+/// After this long, one answer is enough. With none it signs nothing, since no peer would get the block.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A header that reaches anybody reaches everybody within this long.
 const HEADER_TIME: Duration = Duration::from_secs(1);
@@ -86,7 +86,7 @@ impl Sync {
         4 * ahead > 3 * self.peer_slots.len()
     }
 
-    /// Asks as many peers as are due. A node that has started waits until the network `is_quiet`.
+    /// Asks as many peers as are due. Once it is synced, it asks only while the network `is_quiet`.
     pub fn tend(&mut self, cx: &mut Cx, is_quiet: bool, catalog: &Catalog, peers: &Peers) {
         self.review(cx.now, peers);
         let count = if self.is_synced {
@@ -142,6 +142,7 @@ impl Sync {
         }
     }
 
+    /// Decides whether enough peers have answered.
     fn review(&mut self, now: Time, peers: &Peers) {
         let rosters = peers.members.epochs().iter().map(|epoch| epoch.roster().validators().len());
         let others = rosters.max().unwrap_or(1) - 1;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use tracing::debug;
 
+use super::first_k;
 use crate::cx::Cx;
 use crate::overlay::{Contacts, Overlays};
 use crate::peers::Peers;
@@ -20,8 +21,10 @@ use crate::{Receipt, Signature, Time};
 
 /// Collectors are asked once half of the contacts have signed, or else when the block is due.
 const DUE: Duration = Duration::from_secs(2);
-/// Twice as many more are asked after each of these, in which a receipt can go twice round the world.
+/// The time between attempts, in which a receipt can go twice round the world. Each attempt asks
+/// twice as many new collectors as the one before, up to 16 in a lane.
 const RETRY: Duration = Duration::from_millis(750);
+const MAX_DOUBLINGS: u32 = 4;
 /// After this long, a third of the stake will do. That leaves slack within the promised 5 s.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -36,8 +39,10 @@ pub(super) struct Certifier {
     /// The contacts that were asked for their own receipts, and those that were asked to collect.
     asked: IndexSet,
     collectors: IndexSet,
-    rounds: u32,
-    round_at: Time,
+    /// How often it has asked for receipts, and when it next will.
+    attempts: u32,
+    ask_at: Time,
+    /// Whether [`Signal::Spread`] has been raised.
     has_spread: bool,
     certificate: Option<Arc<Certificate>>,
 }
@@ -54,8 +59,8 @@ impl Certifier {
             signers: IndexSet::default(),
             asked: IndexSet::default(),
             collectors: IndexSet::default(),
-            rounds: 0,
-            round_at: now + DUE,
+            attempts: 0,
+            ask_at: now + DUE,
             has_spread: false,
             certificate: None,
         }
@@ -65,6 +70,7 @@ impl Certifier {
         now - self.started_at
     }
 
+    /// Whether a certificate is possible and has not been made, so that the proposer should stay up.
     pub fn is_needed(&self) -> bool {
         self.certificate.is_none() && self.is_possible
     }
@@ -109,7 +115,7 @@ impl Certifier {
     }
 
     fn receipt(&self, signer: PublicKey, signature: Signature) -> Receipt {
-        Receipt { signer, chunks: (0..self.header.commitment.layout().k()).into(), signature }
+        Receipt { signer, chunks: first_k(&self.header), signature }
     }
 
     /// Acts on the receipts so far. They are weighed afresh each time, since the epoch may change.
@@ -130,9 +136,10 @@ impl Certifier {
         let stake: u128 =
             self.signers.iter().map(|peer| u128::from(epoch.stake(PeerId(peer)))).sum();
         let can_wait = signed < live.len() && self.age(cx.now) < PATIENCE;
-        if stake * if can_wait { 2 } else { 3 } > epoch.total_stake() {
+        let needed = if can_wait { epoch.total_stake() / 2 } else { epoch.total_stake() / 3 };
+        if stake > needed {
             self.certify(cx, epoch);
-        } else if cx.now >= self.round_at || (self.rounds == 0 && 2 * signed > live.len()) {
+        } else if cx.now >= self.ask_at || (self.attempts == 0 && 2 * signed > live.len()) {
             self.ask(cx, contacts, peers);
         }
     }
@@ -157,7 +164,7 @@ impl Certifier {
         self.report(cx);
     }
 
-    /// Asks more collectors in each lane that has members out of reach. From the second round on,
+    /// Asks more collectors in each lane that has members out of reach. From the second attempt on,
     /// it also asks the contacts themselves, which may have signed while they were not linked.
     fn ask(&mut self, cx: &mut Cx, contacts: &Contacts, peers: &Peers) {
         let block = self.header.id();
@@ -170,24 +177,24 @@ impl Certifier {
             };
             let is_short = contacts.epoch().lanes().members(lane).iter().any(is_out_of_reach);
             let fresh = contacts.live(lane, links).filter(|peer| !self.collectors.contains(peer.0));
-            let count = if is_short { 1 << self.rounds.min(4) } else { 0 };
+            let count = if is_short { 1 << self.attempts.min(MAX_DOUBLINGS) } else { 0 };
             for peer in fresh.choose_multiple(&mut cx.rng, count) {
                 self.collectors.insert(peer.0);
                 self.asked.insert(peer.0);
                 cx.send(peer, Message::WantReceipts { block, lane: true });
             }
-            if is_short && self.rounds > 0 {
+            if is_short && self.attempts > 0 {
                 let epoch = contacts.epoch().first_slot();
                 cx.raise(Signal::NeedContacts { epoch, lane, count: 2 * count });
             }
         }
-        for peer in links.live().filter(|_| self.rounds > 0) {
+        for peer in links.live().filter(|_| self.attempts > 0) {
             if !self.signers.contains(peer.0) && self.asked.insert(peer.0) {
                 cx.send(peer, Message::WantReceipts { block, lane: false });
             }
         }
-        self.rounds += 1;
-        self.round_at = cx.now + RETRY;
+        self.attempts += 1;
+        self.ask_at = cx.now + RETRY;
     }
 }
 

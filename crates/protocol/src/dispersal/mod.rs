@@ -6,7 +6,7 @@
 //!
 //! This part owns the receipts of this node's own blocks ([`certifier`]), and others' requests for
 //! receipts. It reports [`Event::Dispersed`](crate::Event::Dispersed), and raises
-//! [`Signal::Spread`]. It has one entry for each block of the catalog at most.
+//! [`Signal::Spread`]. It knows only blocks of the catalog.
 
 mod certifier;
 
@@ -82,12 +82,13 @@ impl Dispersal {
         }
     }
 
-    /// The proposer or a lane-mate asks for this node's receipt, or for those of its whole `lane`.
+    /// A peer asks for this node's receipt. If the proposer's request `is_for_lane`, this node also
+    /// becomes a collector.
     pub fn on_want(
         &mut self,
         cx: &mut Cx,
         peer: PeerId,
-        (header, lane): (&Header, bool),
+        (header, is_for_lane): (&Header, bool),
         config: &Config,
         custody: &Custody,
         peers: &Peers,
@@ -106,7 +107,7 @@ impl Dispersal {
         } else {
             requests.waiting.insert(peer.0);
         }
-        if lane && !requests.is_collecting && proposer_of(header, peers) == Some(peer) {
+        if is_for_lane && !requests.is_collecting && proposer_of(header, peers) == Some(peer) {
             requests.is_collecting = true;
             for mate in lane_mates(header, peers).filter(|&mate| mate != peer) {
                 requests.awaited.insert(mate.0);
@@ -131,7 +132,7 @@ impl Dispersal {
             && let [(signer, signature)] = receipts[..]
             && requests.awaited.remove(peer.0)
         {
-            // The proposer holds a collector to account for what it passes on.
+            // The proposer bans a collector that passes on a bad receipt, so it is checked here.
             let receipt = Receipt { signer, chunks: first_k(&requests.header), signature };
             if receipt.is_valid(&config.chain, &requests.header) {
                 requests.collected.push((signer, signature));

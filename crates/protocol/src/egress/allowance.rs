@@ -11,18 +11,21 @@ use crate::{Dropped, Time};
 
 /// The cap applies to this long a time: the promised 6 s, and some slack for clocks.
 pub(crate) const WINDOW: Duration = Duration::from_millis(6200);
-/// 1.2 x n/k.
+/// The cap as a multiple of the block: 1.2 x n/k, where n = 2k.
 const CAP_IN_BLOCKS: f64 = 2.4;
-/// Fixed costs do not shrink with the block, so a block below the first size gets the second too.
+/// Headers and handshakes do not shrink with the block. So the cap of a block below
+/// [`SMALL_BLOCK_BYTES`] is raised by [`FIXED_COSTS_BYTES`].
 const SMALL_BLOCK_BYTES: u64 = 2_000_000;
 const FIXED_COSTS_BYTES: f64 = 256_000.0;
 /// The overhead that may go at once: a header for each of 128 entries, and a few handshakes.
 pub(super) const OVERHEAD_BURST: f64 = 44_000.0;
 /// Left unspent for the last packet, and for what the transport has already promised to send.
 const SLACK_BYTES: f64 = 8_000.0;
+/// One part in this many of the block is left unspent too, for what the transport reports late.
+const SLACK_PART: f64 = 200.0;
 
-/// The overhead, in bytes a second, while a block of this length is capped. With the burst it comes
-/// to two thirds of the fixed costs, and 3% of the block.
+/// The overhead, in bytes a second, while a block of this length is capped. With the burst,
+/// a window's overhead comes to two thirds of [`FIXED_COSTS_BYTES`] plus 3% of the block.
 pub(super) fn overhead_rate(block_bytes: u64) -> f64 {
     21_000.0 + block_bytes as f64 / 200.0
 }
@@ -41,7 +44,7 @@ impl Allowance {
         let fixed = if block_bytes < SMALL_BLOCK_BYTES { FIXED_COSTS_BYTES } else { 0.0 };
         let cap = CAP_IN_BLOCKS * block_bytes as f64 + fixed;
         let overhead = OVERHEAD_BURST + overhead_rate(block_bytes) * WINDOW.as_secs_f64();
-        let bytes = (cap - overhead - SLACK_BYTES - block_bytes as f64 / 200.0) as usize;
+        let bytes = (cap - overhead - SLACK_BYTES - block_bytes as f64 / SLACK_PART) as usize;
         Self { bytes, spent: bytes, renew_at: start, has_begun: false }
     }
 
@@ -49,6 +52,7 @@ impl Allowance {
         self.has_begun
     }
 
+    /// When a piece may next be sent: at once, or else when the next window begins.
     pub fn allowed_at(&self) -> Time {
         if self.spent < self.bytes { Time::ZERO } else { self.renew_at }
     }

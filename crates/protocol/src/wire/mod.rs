@@ -152,9 +152,15 @@ pub enum Message {
     Find(Root),
     /// Which chunks of this block can you serve?
     Query(BlockId),
-    /// Which chunks of this block can you serve? Tell me again whenever you have more.
+    /// Which chunks of this block can you serve? Tell me again whenever you have more. It also
+    /// takes back an earlier `Refuse`, since the sender now has the header.
     Watch(Box<Header>),
-    /// I can serve these chunks. Unasked, it tells a proposer that the sender's lane has holes.
+    /// I can serve these chunks, whatever I said before. It is sent in four cases:
+    ///
+    /// - once, to answer `Query`;
+    /// - to answer `Watch`, and again whenever there is more;
+    /// - to an asker whose `Want` named chunks that the sender does not have;
+    /// - unasked, to a proposer whose seeds have left holes in the sender's lane.
     Holding(BlockId, IndexSet),
     /// Send me the headers of the slots that I lack.
     Sync {
