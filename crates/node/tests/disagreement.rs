@@ -4,8 +4,8 @@ mod common;
 
 use std::time::Duration;
 
-use common::{Cluster, PATIENCE, block, eventually, ready};
-use swell_node::{Node, Outcome, Root, Turns, ValidatorSet};
+use common::{Cluster, advance, assert_everywhere, block, eventually, ready};
+use swell_node::{Node, Turns, ValidatorSet};
 
 /// With one validator fewer there are three lanes in place of four.
 const NODES: usize = 16;
@@ -25,19 +25,6 @@ fn slow_cluster() -> Cluster {
         validator.down_mbps = Some(12.5);
     }
     cluster
-}
-
-async fn advance(nodes: &[Node], slot: u64) {
-    for node in nodes {
-        node.advance_slot(slot).await.unwrap();
-    }
-}
-
-async fn assert_everywhere(nodes: &[Node], root: Root, bytes: &bytes::Bytes) {
-    for (index, node) in nodes.iter().enumerate() {
-        let outcome = node.get(root, PATIENCE).await.unwrap();
-        assert!(outcome == Outcome::Available(bytes.clone()), "node {index} lacks the block");
-    }
 }
 
 async fn assert_nobody_is_blamed(nodes: &[Node]) {

@@ -7,24 +7,14 @@ mod epochs;
 use std::sync::Arc;
 use std::time::Duration;
 
-use common::{Cluster, MAX_BLOCK_BYTES, PATIENCE, block, eventually, key, next_named, ready};
+use common::{
+    Cluster, MAX_BLOCK_BYTES, PATIENCE, advance, assert_everywhere, block, eventually, key,
+    next_named, ready,
+};
 use swell_codec::{Encoded, Evidence};
-use swell_node::{Error, Event, Node, Outcome, PublishError, Root, RosterFile, StartError};
+use swell_node::{Error, Event, Node, Outcome, PublishError, RosterFile, StartError};
 use swell_protocol::wire::Packet;
 use swell_protocol::{ChainId, Engine, Input, Output, PeerId, Swarm, Time};
-
-async fn advance(nodes: &[Node], slot: u64) {
-    for node in nodes {
-        node.advance_slot(slot).await.unwrap();
-    }
-}
-
-async fn assert_everywhere(nodes: &[Node], root: Root, bytes: &bytes::Bytes) {
-    for (index, node) in nodes.iter().enumerate() {
-        let outcome = node.get(root, PATIENCE).await.unwrap();
-        assert!(outcome == Outcome::Available(bytes.clone()), "node {index} lacks the block");
-    }
-}
 
 #[tokio::test]
 async fn blocks_of_any_size_reach_every_node() {

@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
-use swell_node::{Builder, Event, Events, Node, Roster, SecretKey, Turns, Validator, ValidatorSet};
+use swell_node::{
+    Builder, Event, Events, Node, Outcome, Root, Roster, SecretKey, Turns, Validator, ValidatorSet,
+};
 use tempfile::TempDir;
 
 /// Only a failing test waits this long.
@@ -109,4 +111,17 @@ pub async fn next_named(events: &mut Events, name: &str) -> Event {
         }
     };
     tokio::time::timeout(PATIENCE, waiting).await.unwrap_or_else(|_| panic!("no {name} event"))
+}
+
+pub async fn advance(nodes: &[Node], slot: u64) {
+    for node in nodes {
+        node.advance_slot(slot).await.unwrap();
+    }
+}
+
+pub async fn assert_everywhere(nodes: &[Node], root: Root, bytes: &Bytes) {
+    for (index, node) in nodes.iter().enumerate() {
+        let outcome = node.get(root, PATIENCE).await.unwrap();
+        assert!(outcome == Outcome::Available(bytes.clone()), "node {index} lacks the block");
+    }
 }

@@ -5,8 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use swell_node::{Answer, Error, Node, PublishError, Roster, Schedule, Slot, Turns, ValidatorSet};
 
-use crate::common::{Cluster, PATIENCE, block, eventually, ready};
-use crate::{advance, assert_everywhere};
+use crate::common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, ready};
 
 async fn announce(nodes: &[Node], set: &ValidatorSet) {
     for node in nodes {
