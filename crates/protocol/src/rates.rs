@@ -16,7 +16,7 @@ use crate::{BYTES_PER_MBIT, Output, Time};
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
 /// A change by less than this factor is within what the next process finds out in its first block.
 const MIN_CHANGE: f64 = 1.1;
-/// Grants reach nothing when arrivals are this far ahead of the ceiling. Peers hear of a grant a
+/// Grants fall to zero when arrivals are this far ahead of the ceiling. Peers hear of a grant a
 /// round trip late, so a shorter lead would stop and start them.
 const MAX_LEAD: Duration = Duration::from_millis(300);
 /// What arrives beyond this lead is forgiven, so that a flood does not hold grants down long after it.

@@ -44,7 +44,8 @@ tunable! {
     max_deferral_ms = 5000.0;
 }
 
-/// A pause makes up for this many times its length of deferral, so that a mere gap is not one.
+/// A pause between live blocks takes this many times its length off the time that background work
+/// has waited. So a long pause resets that time, and a short gap does not.
 const PAUSE_WORTH: u32 = 4;
 /// The control that a piece, or a message about a block, pays for: one acknowledgement.
 const ACK_BYTES: usize = 96;
@@ -84,7 +85,7 @@ pub(crate) struct Egress {
     deferred: Duration,
     updated_at: Time,
     started_at: Time,
-    /// Whether its last life is known to have published a recent block.
+    /// Whether this node is known to have published a block shortly before it restarted.
     has_published: bool,
 }
 
@@ -193,8 +194,8 @@ impl Egress {
         self.overhead.cap(now, block_bytes);
     }
 
-    /// Says whether this node may have published within a window before it started. If so, its last
-    /// life may have spent all that the cap allows so far.
+    /// Says whether this node may have published within a window before it started. If so, the
+    /// earlier process may have spent all that the cap allows so far.
     pub fn set_may_have_published(&mut self, now: Time, may_have: bool) {
         let until = self.started_at + WINDOW;
         self.overhead.set_restart_cap(
@@ -203,8 +204,8 @@ impl Egress {
         );
     }
 
-    /// A block of this node's own that has no allowance yet is from its last life, which may have
-    /// spent a whole one. So a recent block waits for the next window.
+    /// A block of this node's own that has no allowance yet is from an earlier process, which may
+    /// have spent a whole one. So a recent block waits for the next window.
     pub fn on_header(&mut self, now: Time, record: &Record, members: &Membership) {
         let header = &record.header;
         if header.proposer != members.key() || self.is_own(record.alias) {

@@ -5,9 +5,9 @@
 //! therefore share the rate among themselves, and never take the tokens that a modest one needs.
 //!
 //! While this node's upload is capped the rate is low, and handshakes are limited too. A process
-//! that may have published just before it started begins with an empty bucket. Its lives together
-//! then stay within the same bound as one. Its disk may have forgotten the block, so only its
-//! peers' word lifts that cap early.
+//! that may have published just before it started begins with an empty bucket, so that it and
+//! the process before it keep the bound together. Its disk may have forgotten the block, so that cap
+//! is lifted early only when peers say that there was none.
 
 use std::time::Duration;
 
@@ -26,10 +26,10 @@ const TOKENS_PER_BYTE: f64 = 16.0;
 /// The tokens that a peer needs if this node did not choose it, and the most that any peer needs.
 const UNASKED_LEVEL: f64 = OVERHEAD_BURST / 2.0;
 const MAX_LEVEL: f64 = OVERHEAD_BURST * 0.75;
-/// Beyond that, up to this many more put the peer that has had less first. If all needed the same, the
-/// one with the lowest number would win every time.
+/// Up to this many further tokens break ties in favour of the peer that has been sent less. Otherwise
+/// the peer with the lowest number would win every time.
 const TURN_TOKENS: f64 = 1000.0;
-/// What a handshake costs if the other end does not answer, which is the most that it can.
+/// What a handshake costs if the other end does not answer, which is the worst case.
 const HANDSHAKE_BYTES: f64 = 6500.0;
 
 struct Cap {
@@ -43,7 +43,7 @@ pub(super) struct Overhead {
     counted_at: Time,
     uncapped_rate: f64,
     cap: Option<Cap>,
-    /// Until when a block of the last life may be capped.
+    /// When the cap ends for a block that was perhaps published before the restart.
     restart_cap: Option<Time>,
     /// The bytes sent to each peer since `forgotten_at`. There is one entry for each validator at most.
     used: FxHashMap<PeerId, usize>,
