@@ -33,8 +33,6 @@ use crate::{
 
 /// A block without a verdict has its lane saved as far as it has come, once it is this overdue.
 const PARTIAL_SAVE_AFTER: Duration = Duration::from_millis(2500);
-/// A provider has room for one part in this many more peers, that move its lane to it for one block.
-const MOVED_PART: usize = 3;
 
 enum State {
     /// Chunks are read from disk for others; nothing more is sought.
@@ -228,10 +226,11 @@ impl Block {
         self.join(cx.now, header, overlay);
         let fetcher = Fetcher::live(cx, header, overlay, tuning);
         self.begin_fetch(cx, fetcher, env);
-        let room = overlay.room(env.peers);
-        for (seniority, &peer) in overlay.subscribers().iter().enumerate() {
-            let rank = if seniority < room { Rank::Subscriber } else { Rank::Asker };
-            self.open_feed(cx, peer, Hop::Relay, rank);
+        self.feeds.set_room(overlay.room(env.peers));
+        for &peer in overlay.subscribers() {
+            if !self.is_proposer(peer) && self.feeds.open_relay(peer, overlay.place_of(peer)) {
+                self.announce(cx, peer);
+            }
         }
     }
 
@@ -422,7 +421,7 @@ impl Block {
         if let Some(live) = self.live.as_ref().filter(|_| !self.feeds.has_seeds()) {
             let mates = env.overlays.of(&live.epoch).contacts().of_lane(live.my_lane);
             for mate in mates.filter(|&mate| env.peers.links.get(mate).is_some()) {
-                self.open_feed(cx, mate, Hop::Copy, Rank::Mate);
+                self.open_copy(cx, mate);
             }
         }
         self.feeds.add_seed(id);
@@ -439,10 +438,13 @@ impl Block {
 
 /// Pieces going out.
 impl Block {
-    fn open_feed(&mut self, cx: &mut Cx, peer: PeerId, hop: Hop, rank: Rank) {
-        let is_proposer = self.live.as_ref().is_some_and(|live| live.proposer == Some(peer));
-        if !is_proposer && self.feeds.open(peer, hop, rank) {
-            self.announce(cx, peer);
+    fn is_proposer(&self, peer: PeerId) -> bool {
+        self.live.as_ref().is_some_and(|live| live.proposer == Some(peer))
+    }
+
+    fn open_copy(&mut self, cx: &mut Cx, mate: PeerId) {
+        if !self.is_proposer(mate) && self.feeds.open_copy(mate) {
+            self.announce(cx, mate);
         }
     }
 
@@ -456,7 +458,7 @@ impl Block {
     pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
         let is_mate = |live: &Live| live.epoch.lanes().lane_of(peer) == Some(live.my_lane);
         if self.feeds.has_seeds() && self.live.as_ref().is_some_and(is_mate) {
-            self.open_feed(cx, peer, Hop::Copy, Rank::Mate);
+            self.open_copy(cx, peer);
         }
     }
 
@@ -480,10 +482,12 @@ impl Block {
     ) {
         let layout = self.held.layout();
         // Another member's subscriber, that moves our lane here for this block, counts as ours.
+        // In a crowd every asker does, since nothing would be left for it otherwise.
         if let Some(live) = &self.live
-            && chunks.is_within(&live.epoch.lanes().chunks(live.my_lane, layout))
+            && (self.feeds.is_crowded()
+                || chunks.is_within(&live.epoch.lanes().chunks(live.my_lane, layout)))
         {
-            self.feeds.promote(peer, env.overlays.of(&live.epoch).room(env.peers) / MOVED_PART);
+            self.feeds.promote(peer, env.overlays.of(&live.epoch).place_of(peer));
         }
         if self.feeds.want(cx.now, peer, layout, proofs, chunks) {
             self.used_at = cx.now;

@@ -4,6 +4,9 @@
 //! cursor into it. So there is no queue to overflow, a slow peer costs no memory and holds up
 //! nobody, and nothing is ever dropped: a feed ends only when its peer says stop. There is one feed
 //! for each link at most.
+//!
+//! Feeds of one rank take turns. But if there are more subscribers than room, they are served by their
+//! [place](crate::Lanes::place), which nobody can choose. Coming first or asking everybody wins nothing.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -63,6 +66,8 @@ pub(super) struct Pick {
 
 struct Feed {
     rank: Rank,
+    /// Among too many subscribers, the lowest goes first.
+    place: usize,
     /// The log that it follows and its place there, if it is a standing feed.
     cursor: Option<(Hop, usize)>,
     wanted_proofs: IndexSet,
@@ -121,7 +126,9 @@ pub(super) struct Feeds {
     asleep: BinaryHeap<Reverse<(Time, PeerId)>>,
     burst: u32,
     sent_in_burst: u32,
-    promoted: usize,
+    /// How many feeds have been ranked as subscribers, and how many of those can take turns.
+    subscribers: usize,
+    room: usize,
 }
 
 impl Feeds {
@@ -136,7 +143,8 @@ impl Feeds {
             asleep: BinaryHeap::new(),
             burst: tuning.max_burst as u32,
             sent_in_burst: 0,
-            promoted: 0,
+            subscribers: 0,
+            room: usize::MAX,
         }
     }
 
@@ -145,9 +153,18 @@ impl Feeds {
         self.burst = scarcity.powi(-2).min(self.tuning.max_burst) as u32;
     }
 
+    pub fn set_room(&mut self, room: usize) {
+        self.room = room;
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.subscribers > self.room
+    }
+
     fn feed(&mut self, peer: PeerId, rank: Rank) -> &mut Feed {
         self.feeds.entry(peer).or_insert_with(|| Feed {
             rank,
+            place: 0,
             cursor: None,
             wanted_proofs: IndexSet::EMPTY,
             wanted_chunks: IndexSet::EMPTY,
@@ -161,23 +178,39 @@ impl Feeds {
         })
     }
 
-    /// Opens a standing feed of the seeds (for [`Hop::Copy`]) or of the lane, unless the peer has
-    /// a feed or has said stop. Says whether it did.
-    pub fn open(&mut self, peer: PeerId, hop: Hop, rank: Rank) -> bool {
+    /// Opens a standing feed of the seeds, unless the peer has a feed or has said stop. Says whether
+    /// it did.
+    pub fn open_copy(&mut self, peer: PeerId) -> bool {
         let is_new = !self.feeds.contains_key(&peer);
         if is_new {
-            self.feed(peer, rank).cursor = Some((hop, 0));
+            self.feed(peer, Rank::Mate).cursor = Some((Hop::Copy, 0));
             self.wake([peer]);
         }
         is_new
     }
 
-    /// Ranks a peer that has no feed yet with the subscribers, if fewer than `room` have been.
-    pub fn promote(&mut self, peer: PeerId, room: usize) {
-        if self.promoted < room && !self.feeds.contains_key(&peer) {
-            self.promoted += 1;
-            self.feed(peer, Rank::Subscriber);
+    /// Likewise opens a standing feed of the lane.
+    pub fn open_relay(&mut self, peer: PeerId, place: usize) -> bool {
+        let is_new = self.promote(peer, place);
+        if is_new {
+            self.feed(peer, Rank::Subscriber).cursor = Some((Hop::Relay, 0));
+            self.wake([peer]);
         }
+        is_new
+    }
+
+    /// Ranks a peer with the subscribers, unless it has a feed or has said stop. Says whether it did.
+    pub fn promote(&mut self, peer: PeerId, place: usize) -> bool {
+        let is_new = !self.feeds.contains_key(&peer);
+        if is_new {
+            self.subscribers += 1;
+            self.feed(peer, Rank::Subscriber).place = place;
+            if self.subscribers - 1 == self.room {
+                let queue = self.ready[Rank::Subscriber as usize].make_contiguous();
+                queue.sort_by_key(|peer| self.feeds[peer].place);
+            }
+        }
+        is_new
     }
 
     /// Adds to what a peer has asked for, unless it has used up its quota. Says whether it did.
@@ -294,9 +327,19 @@ impl Feeds {
         for peer in peers {
             if let Some(feed) = self.feeds.get_mut(&peer).filter(|feed| !feed.is_scheduled) {
                 feed.is_scheduled = true;
-                self.ready[feed.rank as usize].push_back(peer);
+                self.enqueue(peer);
             }
         }
+    }
+
+    /// Puts a feed behind the others of its rank, but in a crowd before those that are placed worse.
+    fn enqueue(&mut self, peer: PeerId) {
+        let Feed { rank, place, .. } = self.feeds[&peer];
+        let is_crowded = self.is_crowded();
+        let queue = &mut self.ready[rank as usize];
+        let last_ahead =
+            queue.iter().rposition(|other| !is_crowded || self.feeds[other].place <= place);
+        queue.insert(last_ahead.map_or(0, |at| at + 1), peer);
     }
 
     /// When a feed may next have something to send.
@@ -332,7 +375,7 @@ impl Feeds {
             && until <= now
         {
             self.asleep.pop();
-            self.ready[self.feeds[&peer].rank as usize].push_back(peer);
+            self.enqueue(peer);
         }
         loop {
             let peer = *self.ready[rank as usize].front()?;
@@ -352,8 +395,8 @@ impl Feeds {
             if new_rank != Some(rank) || self.sent_in_burst >= self.burst {
                 self.sent_in_burst = 0;
                 self.ready[rank as usize].pop_front();
-                if let Some(new_rank) = new_rank {
-                    self.ready[new_rank as usize].push_back(peer);
+                if pick.is_some() {
+                    self.enqueue(peer);
                 }
             }
             if pick.is_some() {

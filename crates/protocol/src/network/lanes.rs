@@ -37,6 +37,8 @@ pub(crate) struct Seat {
     pub core: bool,
     /// A number that it shares with the validators of its region.
     pub region: usize,
+    /// An odd number that the seed gave it.
+    lot: u64,
 }
 
 impl Lanes {
@@ -61,11 +63,13 @@ impl Lanes {
         for lane in 0..count {
             let mut members: Vec<_> = order.iter().skip(lane).step_by(count).collect();
             members.sort_unstable_by_key(|&&(is_hidden, _, key, _)| (is_hidden, key));
-            for (place, &(is_hidden, region, _, peer)) in members.into_iter().enumerate() {
+            for (place, &(is_hidden, region, key, peer)) in members.into_iter().enumerate() {
                 // Two validators with no address can never link.
                 let core = place < MAX_CORE && !is_hidden;
                 let region = regions.partition_point(|&other| other < region);
-                lanes.seats[peer.index()] = Some(Seat { lane, core, region });
+                // The first bytes have ordered the deal, so these are the last.
+                let lot = u64::from_le_bytes(*key.last_chunk().expect("a hash is longer")) | 1;
+                lanes.seats[peer.index()] = Some(Seat { lane, core, region, lot });
                 lanes.members[lane].push(peer);
             }
         }
@@ -110,6 +114,29 @@ impl Lanes {
             chunks.add_all(&self.chunks(1 - lane, layout).iter().take(short).collect());
         }
         chunks
+    }
+
+    /// A lane's members, in an order that the seed has shuffled for this subscriber alone.
+    pub(crate) fn order(&self, subscriber: PeerId, lane: usize) -> Vec<PeerId> {
+        let mut members = self.members[lane].clone();
+        members.sort_unstable_by_key(|&member| self.draw(subscriber, member));
+        members
+    }
+
+    /// How many members come before a provider in a subscriber's [order](Self::order). Each validator
+    /// is well placed at only a few providers, however many it subscribes to.
+    pub(crate) fn place(&self, subscriber: PeerId, provider: PeerId) -> usize {
+        let Some((_, lane)) = self.seat(subscriber).zip(self.lane_of(provider)) else {
+            return usize::MAX;
+        };
+        let own = self.draw(subscriber, provider);
+        self.members[lane].iter().filter(|&&member| self.draw(subscriber, member) < own).count()
+    }
+
+    /// A number for each pair, by multiplicative hashing.
+    fn draw(&self, subscriber: PeerId, member: PeerId) -> u64 {
+        let seats = self.seat(subscriber).zip(self.seat(member));
+        seats.map_or(u64::MAX, |(subscriber, member)| subscriber.lot.wrapping_mul(member.lot))
     }
 
     pub(crate) fn seat(&self, peer: PeerId) -> Option<&Seat> {

@@ -69,3 +69,17 @@ fn the_lanes_carry_each_chunk_once_and_either_of_two_keeps_enough_to_rebuild_the
         }
     }
 }
+
+#[test]
+fn each_subscriber_has_its_own_order_of_a_lane_and_every_member_is_first_for_its_share() {
+    let epoch = epoch(validators(0..256));
+    let lanes = epoch.lanes();
+    let orders: Vec<_> = (0..256).map(|peer| lanes.order(PeerId(peer), 0)).collect();
+    for (order, subscriber) in orders.iter().zip((0..).map(PeerId)) {
+        assert!(order.iter().map(|&member| lanes.place(subscriber, member)).eq(0..16));
+    }
+    for member in lanes.members(0) {
+        assert!((4..32).contains(&orders.iter().filter(|order| order[0] == *member).count()));
+    }
+    assert_eq!(lanes.place(PeerId(999), PeerId(0)), usize::MAX);
+}

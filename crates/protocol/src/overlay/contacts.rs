@@ -54,6 +54,7 @@ pub(crate) struct Contacts {
     shares: Vec<f64>,
     /// The mean one-way delay to each region, over the contacts there.
     region_ms: BTreeMap<usize, f64>,
+    is_crowded: bool,
 }
 
 /// Questions that other parts ask.
@@ -89,6 +90,22 @@ impl Contacts {
     /// Whether the network is so small that everybody links to everybody.
     pub fn is_full_mesh(&self) -> bool {
         self.epoch.roster().validators().len() as f64 <= self.cost.tuning.entries
+    }
+
+    /// Whether some validators subscribe to far more providers than they need. Honest members then
+    /// all look overloaded, and serve by place, so providers are chosen by place too.
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
+    /// This node's place in a subscriber's order of our lane.
+    pub fn place_of(&self, subscriber: PeerId) -> usize {
+        self.me.map_or(0, |me| self.epoch.lanes().place(subscriber, me))
+    }
+
+    /// A member's place in this node's order of its lane.
+    pub fn place_at(&self, provider: PeerId) -> usize {
+        self.me.map_or(0, |me| self.epoch.lanes().place(me, provider))
     }
 
     /// The contacts in a lane, connected or not.
@@ -160,6 +177,7 @@ impl Contacts {
             uplinks: vec![0.0; count],
             shares: vec![1.0 / count as f64; count],
             region_ms: BTreeMap::new(),
+            is_crowded: false,
             epoch,
             me: peers.members.me(),
         };
@@ -222,6 +240,20 @@ impl Contacts {
         }
     }
 
+    /// Keeps as contacts the first `count` members in this node's order of a lane, but for those that
+    /// have failed.
+    pub(super) fn keep_first(&mut self, cx: &mut Cx, lane: usize, count: usize, peers: &Peers) {
+        let now = cx.now;
+        let mut first = self.me.map_or(Vec::new(), |me| self.epoch.lanes().order(me, lane));
+        first.retain(|&peer| {
+            self.is_usable(now, peer, peers)
+                || (peers.can_dial(now, &self.epoch, peer) && !has_failed(now, peer, peers))
+        });
+        for peer in first.into_iter().take(count) {
+            self.keep(cx, peer, peers);
+        }
+    }
+
     /// Keeps a lane's panel, and draws one more member for it unless `enough` are usable.
     pub(super) fn draw(&mut self, cx: &mut Cx, lane: usize, enough: usize, peers: &Peers) {
         let now = cx.now;
@@ -229,12 +261,13 @@ impl Contacts {
         let mut panel: Vec<_> = self.panel(now, lane).collect();
         if panel.iter().filter(|&&peer| self.is_usable(now, peer, peers)).count() < enough {
             let members = self.epoch.lanes().members(lane).iter().copied();
-            let is_reachable = |peer| {
-                links.is_live(peer)
-                    || (peers.can_dial(now, &self.epoch, peer) && !links.seems_down(peer))
-            };
-            let eligible = members
-                .filter(|&peer| self.is_core(peer) && !panel.contains(&peer) && is_reachable(peer));
+            let is_reachable = |peer| links.is_live(peer) || peers.can_dial(now, &self.epoch, peer);
+            let eligible = members.filter(|&peer| {
+                self.is_core(peer)
+                    && !panel.contains(&peer)
+                    && is_reachable(peer)
+                    && (self.is_usable(now, peer, peers) || !has_failed(now, peer, peers))
+            });
             let drawn = eligible.choose(&mut cx.rng);
             panel.extend(drawn);
             drawn.into_iter().for_each(|peer| self.keep(cx, peer, peers));
@@ -248,7 +281,7 @@ impl Contacts {
     }
 
     /// A member of the lane that could become a live contact now. Core members that have not failed
-    /// come first, and among those the near ones, with some chance.
+    /// come first, and among those the near ones, with some chance; in a crowd, the best placed.
     pub(super) fn stranger(&self, cx: &mut Cx, lane: usize, peers: &Peers) -> Option<PeerId> {
         let now = cx.now;
         let members = self.epoch.lanes().members(lane).iter().copied();
@@ -258,7 +291,10 @@ impl Contacts {
         });
         let ranked = strangers.filter_map(|peer| {
             let seat = self.seat(peer)?;
-            let has_failed = peers.links.seems_down(peer) || peers.scores.is_avoided(now, peer);
+            let has_failed = has_failed(now, peer, peers);
+            if self.is_crowded {
+                return Some(((has_failed, false), self.place_at(peer) as f64, peer));
+            }
             let draw = (-cx.rng.random::<f64>().ln()).ln() * SAME_DISTANCE_MS;
             Some(((has_failed, !seat.core), self.one_way_ms(peer, &peers.links) + draw, peer))
         });
@@ -293,6 +329,26 @@ impl Contacts {
         self.region_ms.extend(sums.into_iter().map(|(region, (sum, count))| (region, sum / count)));
     }
 
+    /// Judges whether the network is crowded. Most of our lane may be liars, so it is enough that this
+    /// node itself has more `subscribers` than `room`, and more than its part of the network.
+    pub(super) fn judge_crowd(&mut self, subscribers: usize, room: usize, links: &Links) {
+        let own =
+            if subscribers > room { subscribers as f64 / self.lane_count() as f64 } else { 0.0 };
+        self.is_crowded = own.max(self.subscriptions_for_each(links)) > self.cost.tuning.crowded;
+    }
+
+    /// About how many subscriptions our lane has for each validator, by the median of its claims.
+    fn subscriptions_for_each(&self, links: &Links) -> f64 {
+        let Some(lane) = self.my_lane() else { return 0.0 };
+        let mut claims: Vec<_> =
+            self.live(lane, links).map(|mate| f64::from(self.subscribers(mate))).collect();
+        if claims.is_empty() {
+            return 0.0;
+        }
+        let alive = (claims.len() + 1) as f64 / (self.by_lane[lane].len() + 1) as f64;
+        alive * quantile(&mut claims, 0.5) / self.lane_count() as f64
+    }
+
     /// For each lane, the median of its contacts' claims, so that one liar among three moves nothing.
     fn lane_uplinks(&self, links: &Links) -> Vec<f64> {
         let claimed = |lane| {
@@ -320,6 +376,10 @@ impl Contacts {
             assert!(self.shares[lane] > 0.0 && self.shares[lane] <= 1.0);
         }
     }
+}
+
+fn has_failed(now: Time, peer: PeerId, peers: &Peers) -> bool {
+    peers.links.seems_down(peer) || peers.scores.is_avoided(now, peer)
 }
 
 #[cfg(test)]

@@ -23,8 +23,15 @@ tunable! {
     contacts = 2.0, at least 1.0;
     /// A proposer draws about this many entries. In a smaller network everybody links to everybody.
     entries = 128.0, at least 1.0;
-    /// Subscribers beyond this many times a fair load are served after all others.
+    /// With more than this many times its fair load, a provider serves the best placed first.
     max_load = 3.0;
+    /// A lane is crowded if it seems to have this many subscriptions for each validator.
+    crowded = 1.6;
+    /// In a crowd, this many of the first members in our order of each lane are kept as contacts.
+    crowd_contacts = 3.0;
+    /// In a crowd, a member whose uplink is less than this many times the pace is taken to have
+    /// room only for the best placed.
+    crowd_uplink = 1.8;
     /// A lane-mate is granted this many times its lane's share, since it may be the only entry.
     mate_share = 1.25;
 }

@@ -196,18 +196,24 @@ impl Overlay {
         self.providers.alternatives(now, lane, &self.contacts, peers)
     }
 
-    /// Every subscriber, oldest first.
+    /// Every subscriber.
     pub fn subscribers(&self) -> &[PeerId] {
         self.subscribers.all()
     }
 
-    /// How many subscribers are served before those who merely ask.
+    /// This node's place in a subscriber's order of our lane.
+    pub fn place_of(&self, subscriber: PeerId) -> usize {
+        self.contacts.place_of(subscriber)
+    }
+
+    /// How many subscribers can be served side by side.
     pub fn room(&self, peers: &Peers) -> usize {
         Subscribers::room(&self.contacts, peers)
     }
 
     fn tend(&mut self, cx: &mut Cx, is_quiet: bool, turn: Turn, peers: &Peers) {
         self.contacts.survey(cx.now, peers);
+        self.contacts.judge_crowd(self.subscribers().len(), self.room(peers), &peers.links);
         let Some(my_lane) = self.contacts.my_lane() else {
             // A node outside the epoch gets no live blocks, but its clients may still ask for any.
             return self.link_some(cx, 0, OUTSIDER_LINKS, is_quiet, peers);

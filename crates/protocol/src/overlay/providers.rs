@@ -3,6 +3,9 @@
 //! Nobody coordinates them. Each subscriber moves to a cheaper provider when it sees one. A move is
 //! conditional ("take me unless you have more than so many already"), so a crowd that acts on the
 //! same old news cannot overshoot. The old subscription is kept until the new one stands.
+//!
+//! In a [crowd](Contacts::is_crowded) only attackers would look cheap. Claims of load then count for
+//! nothing, and the cheapest provider is the one at which this node is best placed.
 
 use std::time::Duration;
 
@@ -20,6 +23,8 @@ use crate::{Incident, PeerId, Time};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this many refusals in a row, a lane without a provider insists.
 const MAX_REFUSALS: u32 = 4;
+/// In a crowd, what each place in this node's order costs. It is well worth moving for.
+const PLACE_MS: f64 = 100.0;
 /// The limit of a `Subscribe` that insists.
 pub(super) const INSIST: u16 = u16::MAX;
 
@@ -117,6 +122,9 @@ impl Providers {
             cx.raise(Signal::Service(peer, Service::Late));
         }
         let wanted = contacts.cost().tuning.contacts as usize;
+        if is_quiet && contacts.is_crowded() {
+            contacts.keep_first(cx, lane, contacts.cost().tuning.crowd_contacts as usize, peers);
+        }
         if is_quiet || is_orphaned {
             self.reconsider(cx, lane, contacts, peers);
             contacts.widen(cx, lane, wanted + usize::from(is_orphaned), peers);
@@ -191,9 +199,9 @@ impl Providers {
             Some(current) if offer.is_suspect == current.is_suspect => {
                 // A provider's subscribers all see the same load. Only a few should act on it.
                 let gain = current.ms - offer.ms;
-                if gain < worth_moving_ms
-                    || !cx.rng.random_bool((gain / current.ms / 2.0).max(0.05))
-                {
+                let chance =
+                    if contacts.is_crowded() { 1.0 } else { (gain / current.ms / 2.0).max(0.05) };
+                if gain < worth_moving_ms || !cx.rng.random_bool(chance) {
                     return;
                 }
                 current.ms
@@ -203,15 +211,16 @@ impl Providers {
         let next_best = alternatives.get(pick + 1).filter(|(next, _)| !next.is_suspect);
         let bar_ms =
             next_best.map_or(f64::INFINITY, |(next, _)| next.ms).min(current_ms - worth_moving_ms);
-        let limit =
-            if current_ms.is_infinite() && (bar_ms.is_infinite() || refusals >= MAX_REFUSALS) {
-                INSIST
-            } else {
-                let known = contacts.subscribers(peer).min(INSIST - 1);
-                let is_acceptable =
-                    |&count: &u16| price(now, lane, peer, count + 1, contacts, peers).ms <= bar_ms;
-                (known..known.saturating_add(256)).take_while(is_acceptable).last().unwrap_or(known)
-            };
+        let limit = if contacts.is_crowded()
+            || (current_ms.is_infinite() && (bar_ms.is_infinite() || refusals >= MAX_REFUSALS))
+        {
+            INSIST
+        } else {
+            let known = contacts.subscribers(peer).min(INSIST - 1);
+            let is_acceptable =
+                |&count: &u16| price(now, lane, peer, count + 1, contacts, peers).ms <= bar_ms;
+            (known..known.saturating_add(256)).take_while(is_acceptable).last().unwrap_or(known)
+        };
         self.lanes[lane].asked = Some((peer, now));
         contacts.keep(cx, peer, peers);
         cx.send(peer, Message::Subscribe { epoch: contacts.epoch().first_slot(), limit });
@@ -237,14 +246,16 @@ fn price(
     contacts: &Contacts,
     peers: &Peers,
 ) -> Price {
-    let blocks = contacts
-        .cost()
-        .relayed(f64::from(subscribers) * contacts.share(lane), contacts.uplink(peer));
-    Price {
-        is_suspect: peers.scores.is_avoided(now, peer) || !peers.links.answers(peer),
-        ms: contacts.one_way_ms(peer, &peers.links)
-            + contacts.cost().load_ms(blocks, contacts.uplink(peer)),
-    }
+    let cost = contacts.cost();
+    let uplink = contacts.uplink(peer);
+    let ms = if contacts.is_crowded() {
+        let slowness = (cost.tuning.crowd_uplink * cost.pace / uplink.max(1.0)).max(1.0);
+        PLACE_MS * (contacts.place_at(peer) + 1) as f64 * slowness
+    } else {
+        let blocks = cost.relayed(f64::from(subscribers) * contacts.share(lane), uplink);
+        contacts.one_way_ms(peer, &peers.links) + cost.load_ms(blocks, uplink)
+    };
+    Price { is_suspect: peers.scores.is_avoided(now, peer) || !peers.links.answers(peer), ms }
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ const MIN_ROOM: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Subscribers {
-    /// In order of seniority. There is one for each link at most.
+    /// There is one for each link at most.
     peers: Vec<PeerId>,
     /// Whether this node offers no uplink, because it is about to propose.
     is_reserved: bool,
@@ -30,12 +30,12 @@ pub(super) struct Subscribers {
 }
 
 impl Subscribers {
-    /// Every subscriber, oldest first.
+    /// Every subscriber.
     pub fn all(&self) -> &[PeerId] {
         &self.peers
     }
 
-    /// How many subscribers are served before those who merely ask.
+    /// How many subscribers can be served side by side.
     pub fn room(contacts: &Contacts, peers: &Peers) -> usize {
         let cost = contacts.cost();
         contacts.my_seat().map_or(0, |seat| {

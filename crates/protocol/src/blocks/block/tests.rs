@@ -52,15 +52,18 @@ fn subscribers_get_the_header_at_once_and_then_this_nodes_lane_and_no_other() {
 }
 
 #[test]
-fn subscribers_beyond_the_room_are_served_with_the_askers() {
+fn a_crowd_of_subscribers_is_served_by_place_and_an_asker_joins_it() {
     let mut rig = Rig::new();
     rig.world = World::linked(100);
     let room = rig.world.overlays.of(&rig.world.epoch).room(&rig.world.peers);
     let others = (2..100).map(PeerId).filter(|peer| !rig.world.mates().contains(peer));
-    let subscribers: Vec<_> = others.take(room + 1).collect();
-    subscribers.iter().for_each(|&peer| rig.world.add_subscriber(peer));
+    let crowd: Vec<_> = others.take(room + 2).collect();
+    crowd[1..].iter().for_each(|&peer| rig.world.add_subscriber(peer));
     let block = rig.complete(SLOT);
-    assert_eq!(rig.drain(Class::Repair), going_to(subscribers[room], &rig.own_lane(&block)));
+    rig.want(crowd[0], block.header, set(0..32));
+    let served = pick!(rig.drain(Class::Relay), (peer, _) => *peer);
+    assert!(crowd.iter().all(|peer| served.contains(peer)));
+    assert!(served.is_sorted_by_key(|&peer| rig.world.epoch.lanes().place(peer, ME)));
 }
 
 #[test]
@@ -252,17 +255,13 @@ fn damage_that_a_read_for_an_asker_finds_has_the_rest_of_the_block_checked() {
 }
 
 #[test]
-fn a_few_peers_that_ask_for_just_this_nodes_lane_of_a_live_block_rank_with_its_subscribers() {
+fn peers_that_ask_for_just_this_nodes_lane_of_a_live_block_rank_with_its_subscribers() {
     let mut rig = Rig::new();
     let block = rig.complete(SLOT);
     rig.want(PeerId(2), block.header, set(0..4));
-    for peer in (3..16).map(PeerId) {
-        rig.want(peer, block.header, first(&rig.own_lane(&block), 1));
-    }
-    let room = rig.world.overlays.of(&rig.world.epoch).room(&rig.world.peers) / MOVED_PART;
-    let served = pick!(rig.drain(Class::Relay), (peer, _) => peer.0 as usize);
-    assert_eq!(served, sorted(3..3 + room));
-    assert_eq!(rig.drain(Class::Repair).len(), 4 + 13 - room);
+    rig.want(PeerId(3), block.header, first(&rig.own_lane(&block), 1));
+    assert_eq!(pick!(rig.drain(Class::Relay), (peer, _) => *peer), [PeerId(3)]);
+    assert_eq!(rig.drain(Class::Repair).len(), 4);
 }
 
 #[test]

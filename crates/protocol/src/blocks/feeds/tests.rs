@@ -56,10 +56,8 @@ fn a_standing_feed_gets_each_piece_of_its_log_once_however_late_it_opens() {
     let mut rig = Rig::new();
     rig.add_to_lane(0..2);
     assert!(!rig.feeds.has_seeds() && rig.feeds.deadline() == Time::NEVER);
-    assert!(
-        rig.feeds.open(A, Hop::Relay, Rank::Subscriber) && rig.feeds.open(B, Hop::Copy, Rank::Mate)
-    );
-    assert!(!rig.feeds.open(A, Hop::Copy, Rank::Mate));
+    assert!(rig.feeds.open_relay(A, 0) && rig.feeds.open_copy(B));
+    assert!(!rig.feeds.open_copy(A));
     assert_eq!(rig.feeds.deadline(), Time::ZERO);
     assert_eq!(
         [rig.ids(Rank::Mate), rig.ids(Rank::Subscriber)],
@@ -84,7 +82,7 @@ fn feeds_take_turns_in_bursts_which_are_shorter_where_uplink_is_scarce() {
         rig.feeds.set_scarcity(scarcity);
         rig.add_to_lane(0..2 * burst as u16);
         for peer in [A, B] {
-            rig.feeds.open(peer, Hop::Relay, Rank::Subscriber);
+            rig.feeds.open_relay(peer, 0);
         }
         let order = pick!(rig.picks(Rank::Subscriber), pick => pick.peer);
         assert_eq!(order, [A, B, A, B].map(|peer| vec![peer; burst]).concat());
@@ -95,7 +93,7 @@ fn feeds_take_turns_in_bursts_which_are_shorter_where_uplink_is_scarce() {
 fn what_was_lost_goes_first_then_what_was_asked_for_with_proofs_ahead_then_the_log() {
     let mut rig = Rig::new();
     rig.add_to_lane(0..1);
-    rig.feeds.open(A, Hop::Relay, Rank::Subscriber);
+    rig.feeds.open_relay(A, 0);
     rig.want(A, set(9..10), set(5..6));
     rig.feeds.on_lost(A, Chunk(7), Hop::Copy);
     let picks = pick!(rig.picks(Rank::Subscriber), pick => (pick.id, pick.hop, pick.purpose));
@@ -111,7 +109,7 @@ fn what_was_lost_goes_first_then_what_was_asked_for_with_proofs_ahead_then_the_l
 #[test]
 fn a_piece_that_was_lost_before_its_block_left_memory_and_came_back_is_not_picked() {
     let mut rig = Rig::empty();
-    rig.feeds.open(A, Hop::Relay, Rank::Subscriber);
+    rig.feeds.open_relay(A, 0);
     rig.feeds.on_lost(A, Chunk(7), Hop::Relay);
     assert_eq!(rig.ids(Rank::Subscriber), []);
 }
@@ -148,16 +146,16 @@ fn the_disk_is_read_a_little_ahead_of_each_asker_and_impossible_requests_are_dro
 fn a_peer_that_said_stop_gets_nothing_more_until_it_asks() {
     let mut rig = Rig::new();
     rig.add_to_lane(0..9);
-    rig.feeds.open(A, Hop::Relay, Rank::Asker);
+    rig.feeds.open_relay(A, 0);
     rig.want(A, set(0..9), set(0..9));
     rig.feeds.on_lost(A, Chunk(1), Hop::Relay);
     rig.feeds.stop(A);
     rig.feeds.on_lost(A, Chunk(2), Hop::Relay);
     rig.feeds.stop(B);
-    assert!(!rig.feeds.open(B, Hop::Relay, Rank::Asker), "its stop came before the block did");
+    assert!(!rig.feeds.open_relay(B, 0), "its stop came before the block did");
     assert_eq!(rig.ids(Rank::Asker), []);
     rig.want(A, set(0..0), set(4..5));
-    assert_eq!(rig.ids(Rank::Asker), [Chunk(4)]);
+    assert_eq!(rig.ids(Rank::Subscriber), [Chunk(4)]);
 }
 
 #[test]
@@ -178,7 +176,7 @@ fn a_feed_that_takes_too_much_beyond_its_own_log_is_served_last() {
         let mut rig = Rig::new();
         (0..4).for_each(|index| rig.feeds.add_seed(Chunk(index)));
         rig.add_to_lane(0..20);
-        rig.feeds.open(A, hop, rank);
+        assert!(if hop == Hop::Copy { rig.feeds.open_copy(A) } else { rig.feeds.open_relay(A, 0) });
         assert_eq!(rig.picks(rank).len(), log);
         (0..200).for_each(|_| rig.feeds.on_lost(A, Chunk(0), hop));
         let allowed = (log as f64 * Tuning::default().max_extras) as usize + FREE_EXTRAS + 1;
@@ -187,14 +185,19 @@ fn a_feed_that_takes_too_much_beyond_its_own_log_is_served_last() {
 }
 
 #[test]
-fn only_so_many_new_askers_are_ranked_with_the_subscribers() {
-    let mut rig = Rig::new();
-    rig.feeds.stop(PeerId(1));
-    for peer in (1..6).map(PeerId) {
-        rig.feeds.promote(peer, 2);
-        rig.want(peer, set(0..0), set(0..1));
+fn subscribers_take_turns_while_there_is_room_and_in_a_crowd_the_best_placed_go_first() {
+    const C: PeerId = PeerId(4);
+    for (room, expected) in [(3, [A, B, C, A, B, C]), (2, [B, C, B, C, A, A])] {
+        let mut rig = Rig::new();
+        rig.feeds.set_scarcity(1.0);
+        rig.feeds.set_room(room);
+        assert!(rig.feeds.open_relay(A, 5) && rig.feeds.open_relay(B, 1));
+        assert_eq!(rig.picks(Rank::Subscriber), []);
+        assert!(rig.feeds.promote(C, 1) && !rig.feeds.promote(A, 0));
+        rig.add_to_lane(0..2);
+        rig.want(C, set(0..0), set(0..2));
+        assert_eq!(pick!(rig.picks(Rank::Subscriber), pick => pick.peer), expected);
     }
-    assert_eq!(pick!(rig.picks(Rank::Subscriber), pick => pick.peer), [A, B]);
 }
 
 #[test]
@@ -223,11 +226,11 @@ fn a_feed_goes_with_its_link_and_all_logs_go_with_their_pieces() {
     let mut rig = Rig::new();
     rig.add_to_lane(0..1);
     for peer in [A, B] {
-        rig.feeds.open(peer, Hop::Relay, Rank::Subscriber);
+        rig.feeds.open_relay(peer, 0);
     }
     rig.feeds.on_link_down(A);
     assert_eq!(pick!(rig.picks(Rank::Subscriber), pick => pick.peer), [B]);
-    assert!(rig.feeds.open(A, Hop::Relay, Rank::Subscriber));
+    assert!(rig.feeds.open_relay(A, 0));
     rig.feeds.on_lost(B, Chunk(0), Hop::Relay);
     rig.feeds.end_standing();
     assert_eq!(rig.ids(Rank::Subscriber), []);

@@ -38,6 +38,9 @@ tunable! {
     holes = 0.15;
     /// The time over which a whole block is judged to have stalled.
     stall_ms = 600.0;
+    /// The first such time is longer. Liars may have the seeds and the lanes at first, and moving
+    /// lanes gets round them much sooner than asking by name does.
+    first_stall_ms = 1200.0;
     /// What is asked for by name and has not come takes at most this long on the downlink.
     window_ms = 400.0;
     /// A holder is slow if a batch takes this long, plus a round trip. Others are then asked instead.
@@ -182,7 +185,9 @@ impl LaneMonitor {
         let my_lane = contacts.my_lane().expect("only a member receives a block live");
         let own = self.epoch.lanes().chunks(my_lane, held.layout());
         self.note_progress(cx.now, own.shared_with(held.chunks()).end(), contacts);
-        self.complain(cx, my_lane, &own, held, env);
+        if self.has_cause_to_complain(cx.now, my_lane, &own, held, env) {
+            self.complain(cx, held, env);
+        }
         for at in (0..self.lanes.len()).filter(|&at| at != my_lane) {
             self.lanes[at].trouble = self.diagnose(cx, at, held, env);
             if self.lanes[at].trouble.is_some() && cx.now >= self.lanes[at].query_at {
@@ -225,23 +230,36 @@ impl LaneMonitor {
         lane.query_at = cx.now + QUERY_GAP * lane.rounds.div_ceil(3);
     }
 
-    /// Tells the proposer, if we are linked to it, that our `own` lane has holes or lags.
-    fn complain(&mut self, cx: &mut Cx, at: usize, own: &IndexSet, held: &Verified, env: &Env) {
-        let Some(proposer) = self.proposer.filter(|&peer| env.peers.links.is_live(peer)) else {
-            return;
-        };
-        if self.lanes[at].rounds >= MAX_COMPLAINTS || cx.now < self.lanes[at].query_at {
-            return;
-        }
-        let then = cx.now.before(self.grace);
+    /// Whether our `own` lane has holes or lags.
+    fn has_cause_to_complain(
+        &self,
+        now: Time,
+        at: usize,
+        own: &IndexSet,
+        held: &Verified,
+        env: &Env,
+    ) -> bool {
+        let then = now.before(self.grace);
         let passed = own.shared_with(&(0..self.progress_at(then).own_reach).into());
         let holes = f64::from(passed.without(held.chunks()).len());
         let (brought, owed) = self.account(at, then, env);
-        if holes > NOISE.max(self.tuning.holes * f64::from(passed.len()))
+        holes > NOISE.max(self.tuning.holes * f64::from(passed.len()))
             || brought + NOISE < self.tuning.lagging * owed
-        {
-            self.lanes[at].rounds += 1;
-            self.lanes[at].query_at = cx.now + QUERY_GAP * self.lanes[at].rounds.div_ceil(3);
+    }
+
+    /// Tells the proposer what we hold of our own lane, if we are linked to it and have not just done so.
+    pub fn complain(&mut self, cx: &mut Cx, held: &Verified, env: &Env) {
+        let at = env.peers.members.me().and_then(|me| self.epoch.lanes().lane_of(me));
+        let Some((proposer, at)) =
+            self.proposer.filter(|&peer| env.peers.links.is_live(peer)).zip(at)
+        else {
+            return;
+        };
+        let lane = &mut self.lanes[at];
+        if lane.rounds < MAX_COMPLAINTS && cx.now >= lane.query_at {
+            lane.rounds += 1;
+            lane.query_at = cx.now + QUERY_GAP * lane.rounds.div_ceil(3);
+            let own = self.epoch.lanes().chunks(at, held.layout());
             cx.send(proposer, Message::Holding(self.block, own.shared_with(held.chunks())));
         }
     }

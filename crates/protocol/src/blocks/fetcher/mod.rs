@@ -67,8 +67,10 @@ pub(super) struct Fetcher {
     goal: Goal,
     /// Present while the subscriptions are the sources.
     lanes: Option<LaneMonitor>,
-    /// The last check for a stall, and the count of chunks then.
-    checked_at: Time,
+    /// The same after the lanes have stalled, which is when the proposer most needs its witnesses.
+    stalled: Option<LaneMonitor>,
+    /// When the next check for a stall is due, and the count of chunks at the last.
+    check_at: Time,
     checked_count: u32,
     /// One for each link at most.
     requests: BTreeMap<PeerId, Request>,
@@ -87,7 +89,8 @@ impl Fetcher {
             header,
             goal,
             lanes: None,
-            checked_at: cx.now,
+            stalled: None,
+            check_at: cx.now + millis(tuning.first_stall_ms),
             checked_count: 0,
             requests: BTreeMap::new(),
             retracted: IndexSet::EMPTY,
@@ -195,7 +198,7 @@ impl Fetcher {
 
     /// Calls off all requests and deadlines, since another block goes first.
     pub fn pause(&mut self, cx: &mut Cx) {
-        self.checked_at = cx.now;
+        self.check_at = self.check_at.max(cx.now + millis(self.tuning.stall_ms));
         if let Some(lanes) = &mut self.lanes {
             lanes.reset();
         }
@@ -206,7 +209,8 @@ impl Fetcher {
 
     /// From now on chunks are asked for by name. What the subscriptions still bring is taken too.
     pub fn leave_lanes(&mut self, cx: &mut Cx) {
-        if self.lanes.take().is_some() {
+        self.stalled = self.lanes.take();
+        if self.stalled.is_some() {
             debug!(block = ?self.id(), "a live block is now fetched by name");
             cx.count(Incident::Repair);
         }
@@ -219,6 +223,9 @@ impl Fetcher {
         }
         if let Some(lanes) = &mut self.lanes {
             return lanes.tick(cx, held, env);
+        }
+        if let Some(stalled) = &mut self.stalled {
+            stalled.complain(cx, held, env);
         }
         self.check_deadlines(cx, held, window.is_yielding, env);
         let search = env.holders.get(self.id());
@@ -234,10 +241,10 @@ impl Fetcher {
 
     /// Whether the subscriptions have nearly stopped bringing chunks.
     fn has_stalled(&mut self, now: Time, held: &Verified) -> bool {
-        if now - self.checked_at < millis(self.tuning.stall_ms) {
+        if now < self.check_at {
             return false;
         }
-        self.checked_at = now;
+        self.check_at = now + millis(self.tuning.stall_ms);
         let gained = held.count() - std::mem::replace(&mut self.checked_count, held.count());
         gained < held.layout().k() / STALL_PART
     }

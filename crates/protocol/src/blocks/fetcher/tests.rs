@@ -298,7 +298,8 @@ fn a_live_block_is_asked_for_by_name_only_once_its_lanes_have_stalled() {
     rig.fetcher = Fetcher::live(&mut rig.world.cx, rig.block.header, overlay, Tuning::default());
     let stall = millis(rig.fetcher.tuning.stall_ms);
     let least = K / STALL_PART;
-    rig.world.wait(stall);
+    rig.world.wait(millis(rig.fetcher.tuning.first_stall_ms) - NANO);
+    assert!(wants(&rig.tick()).is_empty() && rig.fetcher.follows_lanes());
     rig.fetcher.pause(&mut rig.world.cx);
     for chunks in [0..least, least..2 * least - 1] {
         rig.world.wait(stall - NANO);
@@ -310,4 +311,14 @@ fn a_live_block_is_asked_for_by_name_only_once_its_lanes_have_stalled() {
     assert!(!rig.fetcher.follows_lanes() && rig.fetcher.requests().count() == 1);
     rig.fetcher.leave_lanes(&mut rig.world.cx);
     assert_eq!(rig.world.incidents(Incident::Repair), 1);
+}
+
+#[test]
+fn a_witness_whose_lanes_have_stalled_still_tells_the_proposer() {
+    let mut rig = Rig::from(&[A]);
+    let overlay = rig.world.overlays.of(&rig.world.epoch);
+    rig.fetcher = Fetcher::live(&mut rig.world.cx, rig.block.header, overlay, Tuning::default());
+    rig.world.wait(millis(rig.fetcher.tuning.first_stall_ms));
+    assert!(rig.tick().sent().contains(&(PROPOSER, Message::Holding(rig.block.id(), set(0..0)))));
+    assert!(!rig.fetcher.follows_lanes());
 }

@@ -96,11 +96,6 @@ impl Entries {
         f64::from(lost) / f64::from(lost + self.count(peer) + LOSS_PRIOR)
     }
 
-    /// Whether it had enough chunks before then for the witnesses to judge it by.
-    pub fn was_tested_by(&self, peer: PeerId, time: Time) -> bool {
-        self.seeds(peer).get(MIN_MISSING - 1).is_some_and(|seed| seed.given_at <= time)
-    }
-
     pub fn is_accused(&self, peer: PeerId) -> bool {
         self.entries.get(&peer).is_some_and(|entry| entry.is_accused)
     }

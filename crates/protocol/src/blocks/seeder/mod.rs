@@ -32,10 +32,10 @@ tunable! {
     min_rounds = 32.0, at least 1.0;
     /// What it costs to give one entry the whole of a lane. It might be withholding.
     concentration_ms = 300.0;
-    /// What that costs once several lanes have a liar. Claims and distance then count for little.
+    /// What that costs once the seeder is wary. Claims and distance then count for little.
     wary_concentration_ms = 2000.0;
-    /// In a lane with a liar, entries that have had seeds for this long are preferred to new ones.
-    tested_ms = 400.0;
+    /// The seeder is wary once this share of the lanes have a liar. Fewer are accused by mistake in a storm.
+    wary_share = 0.25;
     /// An entry is taken to have at least this share of its fair load, so that claims of being idle
     /// win no seeds.
     usual_load = 0.8;
@@ -54,8 +54,6 @@ tunable! {
 const MAX_BURST: u32 = 12;
 /// A group of up to this many chunks goes whole to one entry, or they would mostly wait for its proof.
 const SMALL_GROUP: u32 = 4;
-/// The seeder is wary once one lane in this many has a liar. Fewer are accused by mistake in a storm.
-const WARY_PART: usize = 4;
 /// With this many times k chunks placed, stragglers on the way hold nobody up.
 const ENOUGH: f64 = 1.2;
 /// A lane with no entry has the time of a far handshake to find one. Then anybody gets its chunks.
@@ -78,6 +76,8 @@ pub(super) struct Seeder {
     owed_proofs: VecDeque<(PeerId, u16)>,
     last_seed_at: Time,
     blocked_until: Time,
+    /// Whether what entries claim is no guide, since the network is crowded or many lanes have a liar.
+    is_wary: bool,
     is_stopped: bool,
 }
 
@@ -104,7 +104,7 @@ struct Burst {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Tier {
     Good,
-    /// It may be dead, or it loses seeds, or it is untested where another has lied.
+    /// It may be dead, or it loses seeds, or the seeder is wary and it is not on the panel.
     Doubtful,
     /// It has failed this node lately, or is outside the core and cannot reach all of its lane.
     Poor,
@@ -140,6 +140,7 @@ impl Seeder {
             owed_proofs: VecDeque::new(),
             last_seed_at: now,
             blocked_until: now,
+            is_wary: contacts.is_crowded(),
             is_stopped: false,
         }
     }
@@ -288,7 +289,8 @@ impl Seeder {
     /// The next burst: for the lane that is furthest behind its share and has an entry ready.
     fn choose(&self, now: Time, contacts: &Contacts, peers: &Peers) -> Option<Burst> {
         let fed = |lane: usize| {
-            f64::from(2 * self.lanes[lane].spent + self.burst_chunks) / contacts.share(lane)
+            let share = if self.is_wary { 1.0 } else { contacts.share(lane) };
+            f64::from(2 * self.lanes[lane].spent + self.burst_chunks) / share
         };
         let mut lanes: Vec<_> =
             (0..self.lanes.len()).filter(|&at| !self.lanes[at].is_empty()).collect();
@@ -345,9 +347,7 @@ impl Seeder {
             Tier::Poor
         } else if peers.links.get(peer).is_some_and(|link| link.unanswered_probes() > 0)
             || self.entries.loss(peer) > self.tuning.max_loss
-            || (self.is_wary() && !contacts.panel(self.started_at, lane).any(|drawn| drawn == peer))
-            || (self.lanes[lane].has_liar
-                && !self.entries.was_tested_by(peer, now.before(millis(self.tuning.tested_ms))))
+            || (self.is_wary && !contacts.panel(self.started_at, lane).any(|drawn| drawn == peer))
         {
             Tier::Doubtful
         } else {
@@ -363,11 +363,12 @@ impl Seeder {
         let part = (given / f64::from(self.lanes[lane].sent + self.burst_chunks)).min(1.0);
         let copied = part * (contacts.live_members(lane) - 1.0).max(0.0) * contacts.share(lane);
         let claimed = f64::from(contacts.subscribers(peer)) * contacts.share(lane);
-        let load = (claimed * cost.mean_uplink / contacts.uplink(peer).max(1.0))
+        let believed = if self.is_wary { 0.0 } else { claimed };
+        let load = (believed * cost.mean_uplink / contacts.uplink(peer).max(1.0))
             .max(self.tuning.usual_load);
         let uplink = contacts.uplink(peer).min(self.tuning.max_uplink * cost.mean_uplink);
         let relayed = load * uplink / cost.mean_uplink;
-        let concentration_ms = if self.is_wary() {
+        let concentration_ms = if self.is_wary {
             self.tuning.wary_concentration_ms
         } else {
             self.tuning.concentration_ms
@@ -375,11 +376,6 @@ impl Seeder {
         contacts.one_way_ms(peer, &peers.links)
             + cost.load_ms(relayed + copied, uplink)
             + concentration_ms * part
-    }
-
-    /// Whether so many lanes have a liar that what entries claim is no guide.
-    fn is_wary(&self) -> bool {
-        WARY_PART * self.lanes.iter().filter(|lane| lane.has_liar).count() >= self.lanes.len()
     }
 
     fn lane_of(&mut self, id: PieceId) -> &mut Lane {
@@ -441,10 +437,10 @@ impl Seeder {
             return;
         };
         let contacts = env.overlays.of(&self.epoch).contacts();
-        let witnesses: Vec<_> = contacts
-            .panel(self.started_at, lane)
-            .filter(|&p| self.is_usable(p, env.peers))
-            .collect();
+        let is_heard = |&witness: &PeerId| {
+            self.is_usable(witness, env.peers) && !env.peers.scores.is_avoided(cx.now, witness)
+        };
+        let witnesses: Vec<_> = contacts.panel(self.started_at, lane).filter(is_heard).collect();
         if !witnesses.contains(&peer) {
             return;
         }
@@ -460,6 +456,8 @@ impl Seeder {
             debug!(block = ?self.block, lane, chunks = withheld.len(), "an entry is accused");
             cx.count(Incident::EntryAbandoned);
             self.lanes[lane].has_liar = true;
+            let liars = self.lanes.iter().filter(|lane| lane.has_liar).count();
+            self.is_wary |= liars as f64 >= self.tuning.wary_share * self.lanes.len() as f64;
         }
         for index in withheld {
             self.take_back(index, false);

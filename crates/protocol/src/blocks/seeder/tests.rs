@@ -304,6 +304,27 @@ fn in_a_lane_with_a_liar_every_entry_gets_its_own_proofs() {
 }
 
 #[test]
+fn once_many_lanes_have_a_liar_seeds_are_spread_evenly_however_near_an_entry_is() {
+    for (lying, is_wary) in [(1, false), (2, true)] {
+        let mut rig =
+            Rig::with(K, Tuning { wary_share: 0.5, ..Tuning::default() }, |world, members| {
+                members[1..].iter().for_each(|&peer| world.measure(peer, ms(300)));
+            });
+        rig.send(K / 2);
+        rig.world.wait(ms(500));
+        let mine = rig.world.lane_of(ME);
+        let tested = rig.lane;
+        for lane in (0..4).filter(|&lane| lane != mine && lane != tested).take(lying) {
+            let members = rig.world.members(lane);
+            members.iter().for_each(|&witness| _ = rig.testify(witness, &members));
+        }
+        let picks = rig.send(K / 2);
+        let counts = pick!(rig.members, peer => count(&picks, *peer));
+        assert_eq!(counts[0] <= counts[1], is_wary, "{counts:?}");
+    }
+}
+
+#[test]
 fn a_lane_whose_every_entry_is_accused_is_still_fed() {
     let mut rig = Rig::new();
     rig.send(K / 2);

@@ -191,3 +191,18 @@ fn a_member_that_does_not_answer_in_time_is_called_off_and_counts_as_late() {
     rig.unlink(rig.members[0]);
     assert!(matches!(ask(&mut rig, true), Some((1, _))), "a question ends with its link");
 }
+
+#[test]
+fn in_a_crowd_a_node_insists_on_the_member_at_which_it_is_best_placed_whatever_others_claim() {
+    for (own, mates, is_crowded) in [(0, 4, false), (0, 12, true), (99, 0, true)] {
+        let mut rig = at([10; 4]);
+        let order = rig.world.epoch.lanes().order(ME, rig.lane);
+        rig.report(order[0], |load| load.subscribers = 12);
+        for mate in rig.world.mates() {
+            rig.report(mate, |load| load.subscribers = mates);
+        }
+        rig.change(|overlay, _, peers| overlay.contacts.judge_crowd(own, 16, &peers.links));
+        let (asked, limit) = ask(&mut rig, true).unwrap();
+        assert_eq!([rig.members[asked] == order[0], limit == INSIST], [is_crowded; 2]);
+    }
+}

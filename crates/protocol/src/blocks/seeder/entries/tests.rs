@@ -118,7 +118,6 @@ fn an_entry_that_refuses_gives_back_everything_until_it_is_readmitted() {
     let mut rig = Rig::given(2);
     rig.give(2..5);
     let Rig { entries, entry, .. } = &mut rig;
-    assert!(entries.was_tested_by(*entry, START));
     assert!(entries.has_proof(*entry, 0) && !entries.has_refused(*entry));
     assert_eq!(entries.on_refuse(*entry), [0, 1, 2, 3, 4]);
     assert!(entries.has_refused(*entry) && !entries.has_proof(*entry, 0) && entries.placed() == 0);
