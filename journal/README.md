@@ -12,6 +12,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [The coding engine and the hash](coding-engine-and-hash.md).
 - [The transport](transport.md), [what peers can make it do](transport-allowances.md), and [streams or datagrams](streams-or-datagrams.md).
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
+- [Measuring links with trains](estimator-a.md).
 - [Liars that withhold](withholding.md), and [keeping the proposer under its cap](the-upload-cap.md).
 - [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).
 - [Upgrading one node at a time](upgrades.md).

@@ -41,7 +41,12 @@ impl Bucket {
 
     /// Takes `units`, even if that leaves a debt.
     pub fn spend(&mut self, now: Time, units: usize) {
-        let cost = Duration::from_nanos((units as f64 * 1e9 / self.rate) as u64);
+        self.spend_at_rate(now, units, self.rate);
+    }
+
+    /// Takes the time that `units` need at another rate.
+    pub fn spend_at_rate(&mut self, now: Time, units: usize, rate: f64) {
+        let cost = Duration::from_nanos((units as f64 * 1e9 / rate) as u64);
         self.free_at = self.free_at.max(now.before(self.depth)) + cost;
     }
 

@@ -28,6 +28,8 @@ pub enum Purpose {
     Upkeep,
     /// The transport's own handshakes and acknowledgements, as sent.
     Transport,
+    /// Padding that measures a link.
+    Train,
 }
 
 /// A cap that was reached, or input that was of no use. None of these is anybody's proven fault.
@@ -64,6 +66,8 @@ pub enum Dropped {
     Claim,
     /// A connection from a banned peer.
     BannedPeer,
+    /// A request for a train that came during a block, or that its allowance did not afford.
+    Train,
 }
 
 /// Something that no honest peer does. It gets the sender banned for a time.
@@ -132,6 +136,12 @@ impl<K: IntoEnumIterator + Into<&'static str>> Tally<K> {
     /// Every count, with its name.
     pub fn iter(&self) -> impl Iterator<Item = (&'static str, u64)> {
         K::iter().map(Into::into).zip(self.0.iter().copied())
+    }
+}
+
+impl Tally<Purpose> {
+    pub(crate) fn total(&self) -> u64 {
+        self.0.iter().sum()
     }
 }
 

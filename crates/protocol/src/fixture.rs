@@ -173,13 +173,13 @@ impl World {
     }
 
     pub fn with(config: Config, epoch: Arc<Epoch>, slot: Slot) -> Self {
+        let mut cx = Cx::new(START, config.seed);
         let peers = Peers {
             members: Membership::new(START, &config, epoch.clone(), slot),
             links: Links::default(),
             scores: Scores::default(),
-            capacity: Capacity::new(&config),
+            capacity: Capacity::new(&mut cx, &config),
         };
-        let mut cx = Cx::new(START, config.seed);
         let mut overlays = Overlays::new(config.tuning.overlay);
         overlays.add(&mut cx, epoch.clone(), &peers);
         Self {

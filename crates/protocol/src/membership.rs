@@ -188,6 +188,12 @@ impl Membership {
         duty.unwrap_or_default()
     }
 
+    /// Whether the middle of the slot has passed, and at least `span` of it is left.
+    pub fn is_between_blocks(&self, now: Time, span: Duration) -> bool {
+        let elapsed = now - self.slot_began_at;
+        elapsed >= self.slot_duration / 2 && elapsed + span <= self.slot_duration
+    }
+
     /// How soon this node proposes in one epoch, leaving out the slots that are already `used`.
     ///
     /// A turn is next from the middle of the slot before: that slot's block is over by then, and

@@ -1,7 +1,7 @@
 //! The parts' tuning values, gathered so that an experiment can change one by name.
 
 use crate::tunable::{MAX_VALUE, Value};
-use crate::{blocks, egress, overlay};
+use crate::{blocks, capacity, egress, overlay};
 
 /// Why a change to a tuning value was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,6 +21,7 @@ pub struct Tuning {
     pub(crate) fetcher: blocks::FetcherTuning,
     pub(crate) feeds: blocks::FeedTuning,
     pub(crate) egress: egress::Tuning,
+    pub(crate) capacity: capacity::Tuning,
 }
 
 impl Tuning {
@@ -53,6 +54,7 @@ impl Tuning {
             ("fetcher", self.fetcher.values()),
             ("feeds", self.feeds.values()),
             ("egress", self.egress.values()),
+            ("capacity", self.capacity.values()),
         ];
         let named = parts.into_iter().flat_map(|(part, values)| {
             values.into_iter().map(move |(name, value)| (format!("{part}.{name}"), value))

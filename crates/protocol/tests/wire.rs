@@ -28,7 +28,8 @@ const MALFORMED: &[(&str, &str)] = &[
     ("urgent without a stamp", "02"),
     ("messages without a stamp", "08 01 0000 0c"),
     ("piece without a stamp", "10 0000 0000 ff"),
-    ("proof bit without a piece", "41 0000 0000"),
+    ("padding of no bytes", "41 0000 0000"),
+    ("padding that is not zero", "41 0000 0000 01"),
     ("short stamp", "01 0000 00"),
     ("bytes left over", "01 0000 0000 00"),
     ("no messages", "09 0000 0000 00"),
@@ -117,6 +118,9 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ("Find", saying(Message::Find(block.root))),
         ("Watch", saying(Message::Watch(Box::new(header)))),
         ("Refuse", saying(Message::Refuse(block))),
+        ("WantTrain", saying(Message::WantTrain { kb_per_s: 400, wait_ms: 30, span_ms: 100 })),
+        ("LimitTrains", saying(Message::LimitTrains(400))),
+        ("padding", Packet { padding: 3, ..stamped.clone() }),
         ("optional", saying(Message::Optional(200, Bytes::from_static(b"news")))),
     ]
 }
@@ -238,7 +242,7 @@ fn header() -> impl Strategy<Value = Header> {
 }
 
 fn message() -> impl Strategy<Value = Message> {
-    (header(), set(), set(), any::<(bool, u16, u32, u32)>(), 0..20usize).prop_map(
+    (header(), set(), set(), any::<(bool, u16, u32, u32)>(), 0..22usize).prop_map(
         |(header, one, other, (flag, short, uplink_kb_per_s, lane_kb_per_s), kind)| {
             let (block, epoch) = (header.id(), header.slot);
             let all = [
@@ -270,6 +274,8 @@ fn message() -> impl Strategy<Value = Message> {
                 Message::Find(block.root),
                 Message::Watch(Box::new(header)),
                 Message::Refuse(block),
+                Message::WantTrain { kb_per_s: lane_kb_per_s, wait_ms: short, span_ms: !short },
+                Message::LimitTrains(lane_kb_per_s),
                 Message::Optional(short as u8 | 128, header.to_bytes().into()),
             ];
             all[kind].clone()
@@ -283,7 +289,7 @@ fn packet() -> impl Strategy<Value = Packet> {
         ticks,
         urgent,
     });
-    let ack = (any::<(u16, u16, u8, u32)>(), vec(any::<u8>(), 0..=Ack::MAX_EARLIER_BYTES))
+    let ack = (any::<(u16, u16, u16, u32)>(), vec(any::<u8>(), 0..=Ack::MAX_EARLIER_BYTES))
         .prop_map(|((newest, held_ticks, queue_ms, grant_kb_per_s), earlier)| {
             Box::new(Ack { newest, held_ticks, queue_ms, grant_kb_per_s, earlier })
         });
@@ -295,7 +301,10 @@ fn packet() -> impl Strategy<Value = Packet> {
     let messages = vec((any::<u16>(), message()), 0..=Packet::MAX_MESSAGES);
     (option::weighted(0.9, stamp), option::of(ack), messages, option::of(piece)).prop_map(
         |(stamp, ack, messages, piece)| match stamp {
-            Some(_) => Packet { stamp, ack, messages, piece },
+            Some(Stamp { ticks, .. }) => {
+                let padding = if piece.is_none() { ticks % 4 } else { 0 };
+                Packet { stamp, ack, messages, piece, padding }
+            }
             None => Packet { ack, ..Packet::default() },
         },
     )
@@ -313,7 +322,8 @@ proptest! {
     #[test]
     fn a_packet_cut_before_its_piece_is_refused(packet in packet(), cut: prop::sample::Index) {
         let mut bytes = encode(&packet);
-        bytes.truncate(cut.index(bytes.len() - packet.piece.map_or(0, |piece| piece.bytes.len())));
+        let tail = packet.piece.map_or(packet.padding.into(), |piece| piece.bytes.len());
+        bytes.truncate(cut.index(bytes.len() - tail));
         prop_assert_eq!(Packet::decode(bytes.into()), Err(Malformed));
     }
 

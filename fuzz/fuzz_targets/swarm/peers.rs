@@ -72,7 +72,7 @@ impl World {
         let messages = Vec::from_iter(message.map(|message| (link.next_message, message)));
         link.next_stamp = link.next_stamp.wrapping_add(1);
         let declined = self.swarm.counters().dropped.get(Dropped::FloodMessage);
-        self.deliver(peer, Packet { stamp, ack: None, messages, piece });
+        self.deliver(peer, Packet { stamp, ack: None, messages, piece, padding: 0 });
         let is_taken = self.swarm.counters().dropped.get(Dropped::FloodMessage) == declined;
         if let Some(link) = self.links.get_mut(&peer).filter(|_| urgent && is_taken) {
             link.next_message = link.next_message.wrapping_add(1);

@@ -71,7 +71,7 @@ pub enum Step {
         peer: u8,
         behind: i16,
         held_ticks: u16,
-        queue_ms: u8,
+        queue_ms: u16,
         grant_kb_per_s: u32,
         earlier: Vec<u8>,
     },
@@ -131,6 +131,8 @@ pub enum Say {
     WantValid(Which, Set),
     NeedProof(Which, u16),
     Refuse(Which),
+    LimitTrains(u32),
+    WantTrain(u32, u16, u16),
     Find(Which),
     Query(Which),
     Watch(Which),
@@ -238,6 +240,10 @@ impl Say {
                 Message::Want { block: id(which), proofs: (0..layout.groups()).into(), chunks }
             }
             Self::NeedProof(which, group) => Message::NeedProof(id(which), *group),
+            &Self::WantTrain(kb_per_s, wait_ms, span_ms) => {
+                Message::WantTrain { kb_per_s, wait_ms, span_ms }
+            }
+            &Self::LimitTrains(kb_per_s) => Message::LimitTrains(kb_per_s),
             Self::Refuse(which) => Message::Refuse(id(which)),
             Self::Find(which) => Message::Find(id(which).root),
             Self::Query(which) => Message::Query(id(which)),

@@ -110,7 +110,7 @@ fn lie(packet: &mut Packet, field: Field, told: impl Fn(f64) -> f64) {
         (Field::Urgent, Some(stamp), ..) => flag(&mut stamp.urgent),
         (Field::Newest, _, Some(ack), _) => wrapping(&mut ack.newest),
         (Field::HeldTicks, _, Some(ack), _) => short(&mut ack.held_ticks),
-        (Field::QueueMs, _, Some(ack), _) => ack.queue_ms = told(f64::from(ack.queue_ms)) as u8,
+        (Field::QueueMs, _, Some(ack), _) => short(&mut ack.queue_ms),
         (Field::GrantKbPerS, _, Some(ack), _) => long(&mut ack.grant_kb_per_s),
         (Field::Alias, .., Some(piece)) => short(&mut piece.alias),
         (Field::Index, .., Some(piece)) => {

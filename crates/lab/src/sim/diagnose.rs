@@ -98,7 +98,18 @@ fn print_counters(window: &Window, pairs: &[Pair]) {
     let beliefs: Vec<_> = receivers().filter_map(believed).collect();
     for (way, name) in ["up", "down"].into_iter().enumerate() {
         let ratios = beliefs.iter().map(|belief| 1e-6 / belief[way]);
-        eprintln!("  true/believed {name:<4} {}", quantiles(ratios));
+        let least = ratios.clone().fold(f64::INFINITY, f64::min);
+        let own = believed(block.proposer).map_or(f64::NAN, |belief| 1e-6 / belief[way]);
+        eprintln!(
+            "  true/believed {name:<4} least {least:.3}  {}  proposer {own:.3}",
+            quantiles(ratios)
+        );
+        let ratio = |validator| Some((validator, 1e-6 / believed(validator)?[way]));
+        let misjudged = receivers().filter_map(ratio).filter(|(_, r)| !(0.67..1.15).contains(r));
+        for (validator, ratio) in misjudged.take(SLOWEST) {
+            let queue = [plan.queues(validator).up, plan.queues(validator).down][way];
+            eprintln!("    misjudged {} {ratio:.2}  {queue:?}", describe(window, validator));
+        }
     }
     eprintln!("  proposer sent (B)  {}", listed(&own, "sent", share(block.size_bytes)));
     eprintln!("  proposer saw       {}", listed(&own, "incidents", |n| n.to_string()));

@@ -92,6 +92,12 @@ impl Blocks {
         })
     }
 
+    /// Whether pieces of any block, live or old, have just been gained.
+    pub fn is_gaining(&self, now: Time) -> bool {
+        let mut fetched = self.memory.iter().filter(|block| block.fetcher().is_some());
+        fetched.any(|block| now - block.gained_at() < FLOWING)
+    }
+
     pub fn is_seeding(&self) -> bool {
         self.memory.iter().any(Block::is_seeding)
     }

@@ -75,6 +75,8 @@ pub(crate) struct Egress {
     /// Mirrors the queue in front of the uplink, so that the choice of what goes next is made here,
     /// and not by a router that drops.
     queue: Bucket,
+    /// The operator's limit on the uplink, in bytes a second.
+    ceiling: Option<f64>,
     overhead: Overhead,
     /// One for each block of the catalog at most.
     accounts: FxHashMap<Alias, Account>,
@@ -153,6 +155,16 @@ impl Egress {
         self.affordable_handshakes(now).map(|count| count.saturating_sub(1))
     }
 
+    /// Whether the proposer's cap is in force.
+    pub fn is_capped(&self) -> bool {
+        self.overhead.is_capped()
+    }
+
+    /// When a packet of a train may next go.
+    pub fn padding_at(&self) -> Time {
+        self.ceiling.map_or(Time::ZERO, |_| self.room_at(Class::Relay))
+    }
+
     /// The wire bytes that have been sent for a block.
     pub fn sent_bytes(&self, block: Alias) -> u64 {
         self.accounts.get(&block).map_or(0, |account| account.sent_bytes)
@@ -165,6 +177,7 @@ impl Egress {
         Self {
             tuning,
             queue: Bucket::new(send_rate, Duration::ZERO),
+            ceiling: None,
             overhead: Overhead::new(now),
             accounts: FxHashMap::default(),
             credits: FxHashMap::default(),
@@ -174,6 +187,10 @@ impl Egress {
             started_at: now,
             has_published: false,
         }
+    }
+
+    pub fn with_ceiling(self, ceiling: Option<f64>) -> Self {
+        Self { ceiling, ..self }
     }
 
     /// Takes in the uplink's rate, and whether a live block is on the wire.
@@ -277,6 +294,15 @@ impl Egress {
                 self.count(cx, Purpose::Upkeep, bytes);
                 self.overhead.charge(cx.now, Some(peer), bytes);
             }
+        }
+    }
+
+    /// Trains have budgets and a pace of their own, since they must be able to overfill the uplink.
+    /// Only the operator's ceiling holds them back, and they use up its time as all else does.
+    pub fn charge_padding(&mut self, cx: &mut Cx, bytes: usize) {
+        cx.counters.sent_bytes.add(Purpose::Train, bytes);
+        if let Some(ceiling) = self.ceiling {
+            self.queue.spend_at_rate(cx.now, bytes, ceiling);
         }
     }
 

@@ -110,7 +110,7 @@ impl Overhead {
         self.restart_cap = until;
     }
 
-    fn is_capped(&self) -> bool {
+    pub fn is_capped(&self) -> bool {
         self.cap.is_some() || self.restart_cap.is_some()
     }
 

@@ -65,7 +65,14 @@ impl Inbound {
         let due = if at_once { now } else { now + ACK_DELAY };
         self.ack_due = Some(self.ack_due.map_or(due, |earlier| earlier.min(due)));
         self.queue = self.queueing(now, ticks(now).wrapping_sub(stamp.ticks));
-        Sample { bytes: wire_bytes, arrived: 1, lost: ahead.max(0) as u32, queue: self.queue }
+        Sample {
+            bytes: wire_bytes,
+            arrived: 1,
+            lost: ahead.max(0) as u32,
+            sent_at: now.before(self.queue),
+            queue: self.queue,
+            link_bytes: 0,
+        }
     }
 
     pub fn ack_due(&self) -> Option<Time> {
@@ -99,7 +106,7 @@ impl Inbound {
         Some(Ack {
             newest: newest as u16,
             held_ticks: ((now - self.newest_at).as_nanos() / TICK.as_nanos()).min(0xffff) as u16,
-            queue_ms: self.queue.saturating_sub(own_queue).as_millis().min(0xff) as u8,
+            queue_ms: self.queue.saturating_sub(own_queue).as_millis().min(0xffff) as u16,
             grant_kb_per_s: (grant / 1e3).ceil() as u32,
             earlier: self.earlier[..covered.min(self.earlier.len())].to_vec(),
         })

@@ -15,14 +15,14 @@ use super::inbound::{ACK_DELAY, Inbound};
 use super::outbound::{Cargo, Outbound, Sent};
 use crate::Time;
 use crate::bucket::Bucket;
-use crate::capacity::{Intake, Sample};
+use crate::capacity::{Intake, PADDED_BYTES, Sample};
 use crate::signal::Shipment;
 use crate::wire::{Ack, Message, Packet, Piece, Stamp, ticks};
 
 /// A grant that has changed by this factor is not kept waiting for the next acknowledgement.
 const GRANT_STEP: f64 = 1.12;
 /// The most that an acknowledgement adds to a packet.
-const ACK_BYTES: usize = 11 + Ack::MAX_EARLIER_BYTES;
+const ACK_BYTES: usize = 12 + Ack::MAX_EARLIER_BYTES;
 /// Silence takes this many unanswered probes, which 5% loss fakes once in 10,000 times.
 const SILENT_PROBES: u32 = 3;
 /// Silence also takes this long, which outlasts most stalls of a busy host.
@@ -133,7 +133,7 @@ impl Link {
             if !self.silent {
                 packet.messages = self.control.fill(self.outbound.next_number(), room);
             }
-            self.stamp(now, &mut packet, Cargo::Messages);
+            self.stamp(now, &mut packet, Cargo::Messages, true);
         }
         Some(packet)
     }
@@ -156,7 +156,7 @@ impl Link {
     pub fn abandon(&mut self) -> impl Iterator<Item = Shipment> {
         self.outbound.abandon().filter_map(|sent| match sent.cargo {
             Cargo::Piece(shipment) => Some(shipment),
-            Cargo::Messages => None,
+            Cargo::Messages | Cargo::Padding => None,
         })
     }
 
@@ -176,17 +176,31 @@ impl Link {
         {
             packet.ack = self.inbound.ack(now, intake()).map(Box::new);
         }
-        let wire_bytes = self.stamp(now, &mut packet, Cargo::Piece(shipment));
+        let wire_bytes = self.stamp(now, &mut packet, Cargo::Piece(shipment), false);
         self.grant.spend(now, wire_bytes);
         packet
     }
 
-    fn stamp(&mut self, now: Time, packet: &mut Packet, cargo: Cargo) -> usize {
+    /// A packet of padding, unless the link takes none at present. It is not held to the grant.
+    pub fn pad(&mut self, now: Time, urgent: bool) -> Option<Packet> {
+        self.ready_at()?;
+        let stamp = Stamp { number: 0, ticks: 0, urgent };
+        let mut packet = Packet { stamp: Some(stamp), ..Packet::default() };
+        packet.padding = (PADDED_BYTES - packet.wire_bytes()) as u16;
+        self.stamp(now, &mut packet, Cargo::Padding, urgent);
+        Some(packet)
+    }
+
+    /// Notes how much this node had sent, on every link, before the last packet that was stamped.
+    pub fn set_link_bytes(&mut self, link_bytes: u64) {
+        self.outbound.set_link_bytes(link_bytes);
+    }
+
+    fn stamp(&mut self, now: Time, packet: &mut Packet, cargo: Cargo, urgent: bool) -> usize {
         let number = self.outbound.next_number();
-        let urgent = matches!(cargo, Cargo::Messages);
         packet.stamp = Some(Stamp { number: number as u16, ticks: ticks(now), urgent });
         let wire_bytes = packet.wire_bytes();
-        let sent = Sent { number, at: now, wire_bytes, urgent, cargo };
+        let sent = Sent { number, at: now, wire_bytes, link_bytes: 0, urgent, cargo };
         if self.unanswered_probes() == 0 {
             self.probe_at = self.probe_at.min(self.outbound.overdue(&sent));
         }
@@ -195,20 +209,30 @@ impl Link {
     }
 
     /// Takes in an acknowledgement. The pieces that it shows to be lost are added to `lost`.
-    pub fn acknowledged(&mut self, now: Time, ack: &Ack, lost: &mut Vec<Shipment>) -> Sample {
+    /// Returns what it shows of the path, if it has news.
+    pub fn acknowledged(
+        &mut self,
+        now: Time,
+        ack: &Ack,
+        lost: &mut Vec<Shipment>,
+    ) -> Option<Sample> {
         self.heard_at = now;
         self.grant.correct_rate(now, (f64::from(ack.grant_kb_per_s) * 1e3).max(MIN_GRANT));
         let mut settled =
             Sample { queue: Duration::from_millis(ack.queue_ms.into()), ..Sample::default() };
-        let progress = self.outbound.acknowledge(now, ack, |sent, arrived| match sent.cargo {
-            Cargo::Messages => self.control.settle(sent.number, arrived),
-            Cargo::Piece(_) if arrived => {
+        let progress = self.outbound.acknowledge(now, ack, |sent, arrived| {
+            if arrived {
                 settled.arrived += 1;
                 settled.bytes += sent.wire_bytes;
-            }
-            Cargo::Piece(shipment) => {
+                settled.sent_at = sent.at;
+                settled.link_bytes = sent.link_bytes;
+            } else {
                 settled.lost += 1;
-                lost.push(shipment);
+            }
+            match sent.cargo {
+                Cargo::Messages => self.control.settle(sent.number, arrived),
+                Cargo::Piece(shipment) if !arrived => lost.push(shipment),
+                Cargo::Piece(_) | Cargo::Padding => {}
             }
         });
         if progress {
@@ -216,7 +240,7 @@ impl Link {
             self.silent = false;
             self.probe_at = self.outbound.overdue_at().unwrap_or(Time::NEVER);
         }
-        settled
+        progress.then_some(settled)
     }
 
     /// Hurries the next acknowledgement if the peer is held by a grant that is now out of date, or

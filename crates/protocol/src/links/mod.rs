@@ -289,7 +289,7 @@ impl Links {
         let sample = self.with_link(peer, |link| link.acknowledged(cx.now, ack, &mut lost));
         cx.counters.incidents.add(Incident::PacketLost, lost.len());
         report_lost(cx, peer, lost);
-        sample
+        sample.flatten()
     }
 
     /// Takes in a stamped packet. Returns what it shows of the downlink, and the messages whose
@@ -328,10 +328,22 @@ impl Links {
     }
 
     /// Puts a piece in a packet for a connected peer.
-    pub fn carry(&mut self, now: Time, capacity: &Capacity, peer: PeerId, piece: Piece) -> Packet {
-        let packet =
-            self.with_link(peer, |link| link.carry(now, piece, || capacity.intake(now, peer)));
+    pub fn carry(&mut self, cx: &Cx, capacity: &Capacity, peer: PeerId, piece: Piece) -> Packet {
+        let packet = self.with_link(peer, |link| {
+            let packet = link.carry(cx.now, piece, || capacity.intake(cx.now, peer));
+            link.set_link_bytes(cx.counters.sent_bytes.total());
+            packet
+        });
         packet.expect("a piece is chosen only for a connected peer")
+    }
+
+    /// A packet of padding, if the peer is connected and answers.
+    pub fn pad(&mut self, cx: &Cx, peer: PeerId, urgent: bool) -> Option<Packet> {
+        self.with_link(peer, |link| {
+            let packet = link.pad(cx.now, urgent)?;
+            link.set_link_bytes(cx.counters.sent_bytes.total());
+            Some(packet)
+        })?
     }
 
     /// The next acknowledgement, probe or packet of messages that is due on any link.
@@ -358,6 +370,9 @@ impl Links {
                 let was_silent = session.link.silent_since().is_some();
                 let mut lost = Vec::new();
                 packet = session.link.poll(now, capacity.intake(now, peer), &mut lost);
+                if packet.as_ref().is_some_and(|packet| packet.stamp.is_some()) {
+                    session.link.set_link_bytes(cx.counters.sent_bytes.total());
+                }
                 report_lost(cx, peer, lost);
                 if !was_silent && session.link.silent_since().is_some() {
                     debug!(?peer, "a link fell silent");

@@ -20,12 +20,15 @@ const MAX_REORDERING: Duration = Duration::from_millis(60);
 pub(super) enum Cargo {
     Messages,
     Piece(Shipment),
+    Padding,
 }
 
 pub(super) struct Sent {
     pub number: u64,
     pub at: Time,
     pub wire_bytes: usize,
+    /// All that this node had sent before it, on every link.
+    pub link_bytes: u64,
     pub urgent: bool,
     pub cargo: Cargo,
 }
@@ -59,6 +62,13 @@ impl Outbound {
     pub fn push(&mut self, sent: Sent) {
         self.next = sent.number + 1;
         self.flight.push_back(sent);
+    }
+
+    /// Notes how much this node had sent before the newest packet.
+    pub fn set_link_bytes(&mut self, link_bytes: u64) {
+        if let Some(sent) = self.flight.back_mut() {
+            sent.link_bytes = link_bytes;
+        }
     }
 
     /// Tells `settle` of each packet whose fate is now known, and whether it arrived. Returns

@@ -47,7 +47,7 @@ fn receive(world: &mut World, nth: u16, urgent: bool, message: Option<Message>) 
 
 fn carry(world: &mut World, index: u16) -> Packet {
     let piece = Piece { alias: 1, id: PieceId::Chunk(index), hop: Hop::Relay, bytes: Bytes::new() };
-    world.peers.links.carry(world.cx.now, &world.peers.capacity, PEER, piece)
+    world.peers.links.carry(&world.cx, &world.peers.capacity, PEER, piece)
 }
 
 fn lost(effects: &Effects) -> Vec<PieceId> {

@@ -12,9 +12,6 @@ const PLAUSIBLE_MBPS: std::ops::RangeInclusive<f64> = 0.1..=1e6;
 /// Turns a rate in Mbit/s, as a roster has it, into bytes a second.
 pub const BYTES_PER_MBIT: f64 = 125_000.0;
 
-/// Stands in for a rate that the roster leaves out: the slowest link that Swell is built for.
-const ASSUMED_MBPS: f64 = 100.0;
-
 /// One roster entry.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,16 +32,6 @@ pub struct Validator {
     /// Any label. Validators with the same label are assumed to be close to each other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub region: Option<String>,
-}
-
-impl Validator {
-    pub(crate) fn assumed_up_mbps(&self) -> f64 {
-        self.up_mbps.unwrap_or(ASSUMED_MBPS)
-    }
-
-    pub(crate) fn assumed_down_mbps(&self) -> f64 {
-        self.down_mbps.unwrap_or(ASSUMED_MBPS)
-    }
 }
 
 /// A checked list of validators. Every node must hold the same list, in the same order.

@@ -14,7 +14,7 @@ use swell_codec::{Encoded, Verdict};
 use tracing::debug;
 
 use crate::blocks::{Blocks, Env, Outgoing};
-use crate::capacity::Capacity;
+use crate::capacity::{self, Capacity, View};
 use crate::catalog::{Announcements, Catalog, Meaning, Record, Refusal, Retention, Sync};
 use crate::custody::Custody;
 use crate::cx::Cx;
@@ -93,7 +93,10 @@ impl Engine for Swarm {
             }
             Input::Slot(slot) => self.on_slot(slot),
             Input::Epoch(epoch) => self.on_epoch(epoch),
-            Input::Publishing { block_bytes } => self.egress.on_publishing(now, block_bytes),
+            Input::Publishing { block_bytes } => {
+                self.egress.on_publishing(now, block_bytes);
+                self.peers.capacity.make_way(now);
+            }
             Input::Publish(slot, block) => self.on_publish(slot, block),
             Input::Fetch(root, until) => match self.blocks.answer(root) {
                 Some(answer) => self.recovery.answer(cx, root, answer),
@@ -116,7 +119,7 @@ impl Engine for Swarm {
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
         self.cx.now = now;
         self.run_timers();
-        self.next_control().or_else(|| self.next_piece())
+        self.next_control().or_else(|| self.next_piece()).or_else(|| self.next_padding())
     }
 
     fn poll_output(&mut self) -> Option<Output> {
@@ -129,7 +132,10 @@ impl Engine for Swarm {
             .blocks
             .deadline(|block, class| egress.allowed_at(block).max(egress.room_at(class)));
         let timers = self.tick_at.min(self.round_at).min(self.recovery.deadline());
-        timers.min(self.peers.links.deadline()).min(piece_at)
+        let timers = timers.min(self.peers.capacity.tick_at());
+        let padding_at = self.peers.capacity.padding_at().max(egress.padding_at());
+        let packet_at = self.peers.links.deadline().min(padding_at);
+        timers.min(packet_at).min(piece_at)
     }
 
     fn swarm(&self) -> &Swarm {
@@ -142,14 +148,15 @@ impl Swarm {
     /// A node that starts at `now`, during `slot`. It need not be in the roster until a later epoch.
     pub fn new(mut config: Config, epoch: Arc<Epoch>, slot: Slot, now: Time) -> Self {
         config.remembered = config.remembered.filter(LinkRates::is_plausible);
+        let mut cx = Cx::new(now, config.seed);
         let peers = Peers {
             members: Membership::new(now, &config, epoch.clone(), slot),
             links: Links::default(),
             scores: Scores::default(),
-            capacity: Capacity::new(&config),
+            capacity: Capacity::new(&mut cx, &config),
         };
         let mut swarm = Self {
-            cx: Cx::new(now, config.seed),
+            cx,
             overlays: Overlays::new(config.tuning.overlay),
             catalog: Catalog::new(&config),
             announcements: Announcements::default(),
@@ -161,7 +168,8 @@ impl Swarm {
             recovery: Recovery::new(),
             holders: Holders::new(),
             watchers: Watchers::default(),
-            egress: Egress::new(now, config.tuning.egress, peers.capacity.send_rate()),
+            egress: Egress::new(now, config.tuning.egress, peers.capacity.send_rate())
+                .with_ceiling(config.max_up),
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,
             round_at: now,
@@ -186,6 +194,7 @@ impl Swarm {
         self.overlays.on_link_up(cx, peer, &self.peers);
         self.blocks.on_link_up(cx, peer);
         self.recovery.on_link_up(cx, peer, &self.catalog);
+        self.peers.capacity.on_link_up(cx, peer);
     }
 
     fn on_slot(&mut self, slot: Slot) {
@@ -223,8 +232,8 @@ impl Swarm {
     fn on_schedule_changed(&mut self) {
         let members = &self.peers.members;
         if let Some(seat) = members.my_entry() {
-            let (up, down) = (seat.assumed_up_mbps(), seat.assumed_down_mbps());
-            self.peers.capacity.declare(up * BYTES_PER_MBIT, down * BYTES_PER_MBIT);
+            let bytes = |mbps: Option<f64>| mbps.map(|mbps| mbps * BYTES_PER_MBIT);
+            self.peers.capacity.guess(bytes(seat.up_mbps), bytes(seat.down_mbps));
         }
         self.review_restart();
         self.retry_announcements();
@@ -240,7 +249,7 @@ impl Swarm {
         let record = self.catalog.add_own(cx, header, &self.peers);
         self.egress.on_publishing(cx.now, block_bytes);
         self.egress.open_allowance(record.alias, block_bytes, cx.now);
-        self.peers.capacity.on_publish();
+        self.peers.capacity.make_way(cx.now);
         self.blocks.publish(cx, record, block.clone(), env!(self));
         self.dispersal.on_publish(cx, header, &self.peers);
         self.on_verdict(header.id(), &Verdict::Available(block));
@@ -274,18 +283,16 @@ impl Swarm {
     fn on_packet(&mut self, peer: PeerId, packet: Packet) {
         let now = self.cx.now;
         let wire_bytes = packet.wire_bytes();
+        let Packet { stamp, ack, messages, piece, padding } = packet;
         self.peers.capacity.on_arrival(now, wire_bytes);
-        let Packet { stamp, ack, messages, piece } = packet;
         if piece.is_none() {
-            self.cx.counters.received_bytes.add(Purpose::Control, wire_bytes);
+            let purpose = if padding > 0 { Purpose::Train } else { Purpose::Control };
+            self.cx.counters.received_bytes.add(purpose, wire_bytes);
         }
-        if let Some(ack) = ack {
-            if !self.peers.links.is_live(peer) && self.peers.links.get(peer).is_some() {
-                self.peers.capacity.on_greedy(now, peer);
-            }
-            if let Some(sample) = self.peers.links.on_ack(&mut self.cx, peer, &ack) {
-                self.peers.capacity.on_delivered(now, peer, sample);
-            }
+        if let Some(ack) = ack
+            && let Some(sample) = self.peers.links.on_ack(&mut self.cx, peer, &ack)
+        {
+            self.peers.capacity.on_delivered(peer, sample);
         }
         let Some(stamp) = stamp else { return };
         if let Some(piece) = &piece {
@@ -300,6 +307,7 @@ impl Swarm {
         }
         let taken = self.peers.links.on_stamped(&mut self.cx, peer, stamp, wire_bytes, messages);
         let Some((sample, messages)) = taken else { return };
+        self.peers.capacity.on_received(peer, sample);
         for message in messages {
             self.on_message(peer, message);
             self.route();
@@ -308,22 +316,22 @@ impl Swarm {
             }
         }
         if let Some(piece) = piece {
-            self.peers.capacity.on_received(now, peer, sample);
             self.peers.links.review_grant(now, peer, self.peers.capacity.intake(now, peer).grant);
-            self.on_piece(peer, piece, wire_bytes);
+            self.on_piece(peer, piece, sample);
         }
     }
 
-    fn on_piece(&mut self, peer: PeerId, piece: Piece, wire_bytes: usize) {
+    fn on_piece(&mut self, peer: PeerId, piece: Piece, sample: capacity::Sample) {
         let cx = &mut self.cx;
         let meaning = self.announcements.meaning(peer, piece.alias);
         let purpose = self.blocks.on_piece(cx, peer, meaning, piece, env!(self));
-        cx.counters.received_bytes.add(purpose.unwrap_or(Purpose::Surplus), wire_bytes);
+        cx.counters.received_bytes.add(purpose.unwrap_or(Purpose::Surplus), sample.bytes);
         match (meaning, purpose) {
             (Meaning::Block(alias), None) => {
                 self.announcements.stop(cx, peer, alias, &self.catalog)
             }
             (Meaning::Block(alias), Some(purpose)) if purpose != Purpose::Surplus => {
+                self.peers.capacity.on_useful_piece(peer, sample);
                 self.egress.credit(cx.now, peer, alias, 0);
             }
             _ => {}
@@ -350,7 +358,6 @@ impl Swarm {
             Message::Want { block, proofs, chunks } => match self.catalog.unexpired(block) {
                 Some(record) => {
                     self.blocks.on_want(cx, peer, record, (&proofs, &chunks), env!(self));
-                    self.peers.capacity.on_greedy(cx.now, peer);
                     self.tick_at = self.tick_at.min(cx.now + TICK);
                 }
                 None => cx.count_drop(Dropped::Request),
@@ -416,6 +423,14 @@ impl Swarm {
                     peers,
                 );
             }
+            Message::WantTrain { kb_per_s, wait_ms, span_ms } => {
+                let [wait, span] = [wait_ms, span_ms].map(|ms| Duration::from_millis(ms.into()));
+                let train = (f64::from(kb_per_s) * 1e3, wait, span);
+                self.peers.capacity.on_want_train(cx, peer, train, &self.peers.links);
+            }
+            Message::LimitTrains(kb_per_s) => {
+                self.peers.capacity.on_limit_trains(peer, f64::from(kb_per_s) * 1e3)
+            }
             Message::Optional(tag, _) => {
                 debug!(?peer, tag, "an unknown optional message is skipped")
             }
@@ -478,7 +493,7 @@ impl Swarm {
 
     fn run_timers(&mut self) {
         let now = self.cx.now;
-        if now >= self.tick_at.min(self.round_at) {
+        if now >= self.tick_at.min(self.round_at).min(self.peers.capacity.tick_at()) {
             self.tick();
         }
         if now >= self.round_at {
@@ -496,9 +511,19 @@ impl Swarm {
     fn tick(&mut self) {
         let now = self.cx.now;
         let is_flowing = self.blocks.is_flowing(now);
-        let lanes = self.peers.members.current_epoch().lanes().count();
-        let quorum = (lanes / 2).max(2).min(self.peers.links.linked().len());
-        self.peers.capacity.tick(now, is_flowing, quorum);
+        let members = &self.peers.members;
+        let epoch = members.current_epoch();
+        let is_used = |slot| self.catalog.signed_here(slot).is_some();
+        let view = View {
+            members,
+            links: &self.peers.links,
+            contacts: self.overlays.of(epoch).contacts(),
+            is_block_flowing: is_flowing,
+            is_fetching: self.blocks.is_gaining(now),
+            is_capped: self.egress.is_capped(),
+            is_next: members.turn(now, epoch.first_slot(), is_used) == Turn::Next,
+        };
+        self.peers.capacity.tick(&mut self.cx, &view);
         self.egress.update(now, self.peers.capacity.send_rate(), is_flowing);
         self.peers.links.limit_dials(self.egress.affordable_dials(now));
         self.retry_announcements();
@@ -529,7 +554,6 @@ impl Swarm {
         self.holders.tend(now);
         self.recovery.tend(&mut self.cx, &self.catalog, &self.blocks, env!(self));
         self.route();
-        self.peers.capacity.tend(ROUND);
         self.peers.links.tend(&mut self.cx, is_quiet);
         self.reminder.tend(&mut self.cx, &self.peers.capacity);
         self.route();
@@ -555,11 +579,23 @@ impl Swarm {
         let Outgoing { peer, piece, purpose } =
             self.blocks.next(&mut self.cx, classes, is_allowed, env!(self))?;
         let block = piece.alias;
-        let packet = self.peers.links.carry(now, &self.peers.capacity, peer, piece);
+        let packet = self.peers.links.carry(&self.cx, &self.peers.capacity, peer, piece);
         self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
         self.wake();
         self.route();
         Some((peer, packet))
+    }
+
+    fn next_padding(&mut self) -> Option<(PeerId, Packet)> {
+        while self.egress.padding_at() <= self.cx.now
+            && let Some((peer, urgent)) = self.peers.capacity.next_padding(&mut self.cx)
+        {
+            if let Some(packet) = self.peers.links.pad(&self.cx, peer, urgent) {
+                self.egress.charge_padding(&mut self.cx, packet.wire_bytes());
+                return Some((peer, packet));
+            }
+        }
+        None
     }
 
     /// Panics if any part has broken one of its own rules. Tests, the simulator and the fuzzers call
@@ -569,7 +605,7 @@ impl Swarm {
         self.peers.members.check_invariants();
         self.peers.links.check_invariants();
         self.peers.scores.check_invariants();
-        self.peers.capacity.check_invariants();
+        self.peers.capacity.check_invariants(is_linked);
         self.overlays.check_invariants(&self.peers);
         self.catalog.check_invariants();
         self.announcements.check_invariants(is_linked);

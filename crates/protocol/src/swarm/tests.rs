@@ -247,8 +247,10 @@ impl Lone {
         let messages: Vec<_> = (self.messages..).zip(messages).collect();
         self.packets += 1;
         self.messages += messages.len() as u16;
-        self.swarm
-            .handle(START, Input::Packet(PROPOSER, Packet { stamp, ack: None, messages, piece }));
+        self.swarm.handle(
+            START,
+            Input::Packet(PROPOSER, Packet { stamp, ack: None, messages, piece, padding: 0 }),
+        );
         self.swarm.check_invariants();
     }
 

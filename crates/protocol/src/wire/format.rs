@@ -12,7 +12,11 @@ const ACK: u8 = 1 << 2;
 const MESSAGES: u8 = 1 << 3;
 const HOP_SHIFT: u8 = 4;
 const PROOF: u8 = 1 << 6;
+/// In a packet without a piece, the same bit says that the rest is padding.
+const PADDED: u8 = PROOF;
 const RESERVED: u8 = 1 << 7;
+
+static ZEROS: [u8; MAX_PACKET_BYTES] = [0; MAX_PACKET_BYTES];
 
 /// Messages from this tag on begin with their length, so that an older version can skip them.
 const FIRST_OPTIONAL_TAG: u8 = 128;
@@ -41,7 +45,8 @@ impl Packet {
             | flag(self.ack.is_some(), ACK)
             | flag(!self.messages.is_empty(), MESSAGES)
             | piece.map_or(0, |piece| (piece.hop as u8 + 1) << HOP_SHIFT)
-            | flag(piece.is_some_and(|piece| matches!(piece.id, PieceId::Proof(_))), PROOF);
+            | flag(piece.is_some_and(|piece| matches!(piece.id, PieceId::Proof(_))), PROOF)
+            | flag(piece.is_none() && self.padding > 0, PADDED);
         sink.put(&flags);
         if let Some(stamp) = &self.stamp {
             sink.put(&stamp.number).put(&stamp.ticks);
@@ -58,6 +63,8 @@ impl Packet {
         if let Some(Piece { alias, id: PieceId::Proof(at) | PieceId::Chunk(at), bytes, .. }) = piece
         {
             sink.put(alias).put(at).raw(bytes);
+        } else {
+            sink.raw(&ZEROS[..usize::from(self.padding).min(ZEROS.len())]);
         }
     }
 
@@ -69,7 +76,7 @@ impl Packet {
         let has = |bit: u8| flags & bit != 0;
         let hop = [None, Some(Hop::Seed), Some(Hop::Copy), Some(Hop::Relay)]
             [usize::from(flags >> HOP_SHIFT & 3)];
-        let needs_stamp = has(URGENT) || has(MESSAGES) || hop.is_some();
+        let needs_stamp = has(URGENT) || has(MESSAGES) || has(PADDED) || hop.is_some();
         if too_long || has(RESERVED) || (needs_stamp && !has(STAMPED)) {
             return Err(Malformed);
         }
@@ -95,8 +102,10 @@ impl Packet {
             let (alias, at) = (get(input)?, get(input)?);
             let id = if has(PROOF) { PieceId::Proof(at) } else { PieceId::Chunk(at) };
             packet.piece = Some(Piece { alias, id, hop, bytes: datagram });
-        } else if has(PROOF) || !input.is_empty() {
+        } else if has(PADDED) == input.is_empty() || input[..] != ZEROS[..input.len()] {
             return Err(Malformed);
+        } else {
+            packet.padding = input.len() as u16;
         }
         Ok(packet)
     }
@@ -167,6 +176,10 @@ impl Field for Message {
             Self::Find(root) => sink.put(&16u8).put(root),
             Self::Watch(header) => sink.put(&17u8).put(header),
             Self::Refuse(block) => sink.put(&18u8).put(block),
+            Self::WantTrain { kb_per_s, wait_ms, span_ms } => {
+                sink.put(&19u8).put(kb_per_s).put(wait_ms).put(span_ms)
+            }
+            Self::LimitTrains(kb_per_s) => sink.put(&20u8).put(kb_per_s),
             Self::Optional(tag, bytes) => sink.put(tag).put(bytes),
         };
     }
@@ -198,6 +211,12 @@ impl Field for Message {
             16 => Self::Find(get(input)?),
             17 => Self::Watch(get(input)?),
             18 => Self::Refuse(get(input)?),
+            19 => Self::WantTrain {
+                kb_per_s: get(input)?,
+                wait_ms: get(input)?,
+                span_ms: get(input)?,
+            },
+            20 => Self::LimitTrains(get(input)?),
             tag @ FIRST_OPTIONAL_TAG.. => Self::Optional(tag, get(input)?),
             _ => return Err(Malformed),
         })

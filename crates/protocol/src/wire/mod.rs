@@ -46,6 +46,8 @@ pub struct Packet {
     pub messages: Vec<(u16, Message)>,
     /// A chunk or a proof.
     pub piece: Option<Piece>,
+    /// Bytes that mean nothing, and measure a link. A packet with a piece has none.
+    pub padding: u16,
 }
 
 /// A packet's number and time of sending.
@@ -67,7 +69,7 @@ pub struct Ack {
     /// The ticks for which the receiver held this acknowledgement after `newest` arrived.
     pub held_ticks: u16,
     /// How much longer than their best the sender's packets have lately taken.
-    pub queue_ms: u8,
+    pub queue_ms: u16,
     /// The rate at which the sender may send pieces, in kilobytes of wire a second.
     pub grant_kb_per_s: u32,
     /// Bit `i % 8` of byte `i / 8` is set if packet `newest - 1 - i` arrived. Older packets that
@@ -190,6 +192,17 @@ pub enum Message {
     /// Signatures of [`Receipt`](crate::Receipt)s for the first k chunks:
     /// [`MAX_BATCH`](Self::MAX_BATCH) at most.
     Receipts(BlockId, Vec<(PublicKey, Signature)>),
+    /// Send me padding, so that I can measure my downlink.
+    WantTrain {
+        /// How fast, in kilobytes of wire a second.
+        kb_per_s: u32,
+        /// How long to wait first.
+        wait_ms: u16,
+        /// For how long.
+        span_ms: u16,
+    },
+    /// Send me no train that is faster than this, in kilobytes of wire a second, unless I ask.
+    LimitTrains(u32),
     /// A message of a later version that may be ignored: its tag, from 128 on, and its bytes.
     Optional(u8, Bytes),
 }

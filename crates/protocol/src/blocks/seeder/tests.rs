@@ -180,7 +180,7 @@ fn an_entry_is_passed_over_while_its_grant_is_used_up() {
         world.grant(members[0], 0);
         let piece = Sample::new(SLOT, 32).piece(Chunk(0), Hop::Seed);
         for _ in 0..50 {
-            world.peers.links.carry(START, &world.peers.capacity, members[0], piece.clone());
+            world.peers.links.carry(&world.cx, &world.peers.capacity, members[0], piece.clone());
         }
     });
     assert_eq!(count(&rig.send(K), rig.members[0]), 0);

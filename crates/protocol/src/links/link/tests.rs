@@ -18,7 +18,7 @@ fn poll(link: &mut Link, now: Time) -> Option<Packet> {
 fn ack(link: &mut Link, now: Time, ack: Ack) -> (Sample, usize) {
     let mut lost = Vec::new();
     let sample = link.acknowledged(now, &ack, &mut lost);
-    (sample, lost.len())
+    (sample.unwrap_or_default(), lost.len())
 }
 
 fn receive(link: &mut Link, now: Time, number: u16, wire_bytes: usize) {

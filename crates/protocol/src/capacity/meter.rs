@@ -1,0 +1,220 @@
+//! Turns what the paths through one direction of the access link show into a [`Reading`] of it.
+//!
+//! Every path samples the same link. Between two of its packets the link moved a known number of
+//! bytes, and the two packets left the link as far apart as that took. So one path alone gives the
+//! link's rate, however little it carries itself.
+//!
+//! A full link spares no path. So the *witnesses* are the paths that have fared best lately, and a
+//! slow peer, a thin path or a peer that lies about loss is soon not among them. Only peers that
+//! this node or the seed picked can be witnesses. There is one entry for each link at most.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::Sample;
+use crate::{PeerId, Time};
+
+/// Two packets that were sent further apart than this belong to different flows.
+const MAX_GAP: Duration = Duration::from_millis(500);
+/// A path has a say once it spans this long. Delays are known to a millisecond or two.
+const MIN_SPAN: Duration = Duration::from_millis(15);
+/// The part of a path's record that outlives a reading. One bad reading counts for several.
+const RECORD_KEPT: f64 = 0.85;
+/// A path with a worse record has no say until it has fared as well as the others for a while.
+/// Otherwise liars would decide whenever the honest are quiet. It takes two very bad readings.
+const DISCREDITED: f64 = -0.8;
+/// A path is judged on its own once it has had this many packets.
+const MIN_PATH_PACKETS: u32 = 12;
+
+/// What the link did in one period.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Reading {
+    /// How fast the counted bytes passed the link, in bytes a second.
+    pub rate: f64,
+    /// The same by the word of all the picked paths.
+    pub plain_rate: f64,
+    /// The loss on the median of the picked paths.
+    pub plain_loss: f64,
+    /// How many times further apart packets arrived than they were sent. Above 1, a queue grows.
+    pub stretch: f64,
+    /// The queue that the witnesses met last.
+    pub queue: Duration,
+    pub witnessed: Fates,
+    /// The same for all the picked paths.
+    pub all: Fates,
+    /// How many picked paths had a say.
+    pub paths: usize,
+}
+
+impl Reading {
+    /// The fates of all the packets, with no more loss than the witnesses' luck can explain.
+    pub fn fair(&self) -> Fates {
+        let loss = self.all.loss();
+        let deviation = (loss * (1.0 - loss) * self.paths as f64 / self.all.sent.max(1.0)).sqrt();
+        let fair = loss.min(self.witnessed.loss() + deviation);
+        Fates { sent: self.all.sent, lost: fair * self.all.sent }
+    }
+}
+
+/// What became of some packets. The counts are fractions once they have been aged.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Fates {
+    pub sent: f64,
+    pub lost: f64,
+}
+
+impl Fates {
+    pub fn loss(&self) -> f64 {
+        self.lost / self.sent.max(1.0)
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.sent += other.sent;
+        self.lost += other.lost;
+    }
+}
+
+/// What one path did in one period.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Tally {
+    fates: Fates,
+    /// Its own bytes that arrived.
+    bytes: usize,
+    /// What the whole link moved meanwhile.
+    link_bytes: u64,
+    sending_s: f64,
+    arriving_s: f64,
+}
+
+impl Tally {
+    fn stretch(&self) -> f64 {
+        self.arriving_s / self.sending_s
+    }
+
+    /// The share of the rate that it was offered which the path delivered.
+    pub fn yielded(&self) -> f64 {
+        (1.0 - self.fates.loss()) / self.stretch().max(1.0)
+    }
+
+    /// The rate that it delivered, in bytes a second.
+    pub fn rate(&self) -> f64 {
+        self.bytes as f64 / self.arriving_s
+    }
+
+    fn link_rate(&self) -> f64 {
+        self.link_bytes as f64 / self.arriving_s
+    }
+
+    fn has_say(&self) -> bool {
+        self.sending_s.min(self.arriving_s) >= MIN_SPAN.as_secs_f64()
+    }
+}
+
+#[derive(Default)]
+struct Path {
+    last: Option<Sample>,
+    tally: Tally,
+    /// How much better than the median path it has fared lately.
+    record: f64,
+}
+
+pub(super) struct Meter {
+    paths: BTreeMap<PeerId, Path>,
+    /// Only packets that were sent in this span count.
+    window: Range<Time>,
+}
+
+impl Meter {
+    pub fn new() -> Self {
+        Self { paths: BTreeMap::new(), window: Time::ZERO..Time::NEVER }
+    }
+
+    /// Forgets what has been counted, and from now on counts only what is sent in `window`.
+    pub fn restart(&mut self, window: Range<Time>) {
+        self.window = window;
+        for path in self.paths.values_mut() {
+            path.last = None;
+            path.tally = Tally::default();
+        }
+    }
+
+    pub fn observe(&mut self, peer: PeerId, sample: Sample) {
+        if !self.window.contains(&sample.sent_at) {
+            return;
+        }
+        let path = self.paths.entry(peer).or_default();
+        let last = path.last.replace(sample);
+        let Some(last) = last.filter(|last| sample.sent_at - last.sent_at <= MAX_GAP) else {
+            return;
+        };
+        let seconds = |time: Time| (time - Time::ZERO).as_secs_f64();
+        let sending_s = seconds(sample.sent_at) - seconds(last.sent_at);
+        let tally = &mut path.tally;
+        let lost = f64::from(sample.lost);
+        tally.fates.add(Fates { sent: f64::from(sample.arrived) + lost, lost });
+        tally.bytes += sample.bytes;
+        tally.link_bytes += sample.link_bytes.saturating_sub(last.link_bytes);
+        tally.sending_s += sending_s;
+        tally.arriving_s += sending_s + sample.queue.as_secs_f64() - last.queue.as_secs_f64();
+    }
+
+    pub fn forget(&mut self, peer: PeerId) {
+        self.paths.remove(&peer);
+    }
+
+    /// The paths that have carried enough in this period to be judged on their own.
+    pub fn busy_paths(&self) -> impl Iterator<Item = (PeerId, Tally)> {
+        let tallies = self.paths.iter().map(|(&peer, path)| (peer, path.tally));
+        tallies.filter(|(_, t)| t.has_say() && t.fates.sent >= f64::from(MIN_PATH_PACKETS))
+    }
+
+    /// Ends the period. `witness_share` is the part of the picked paths that are witnesses.
+    pub fn read(
+        &mut self,
+        witness_share: f64,
+        is_picked: impl Fn(PeerId) -> bool,
+    ) -> Option<Reading> {
+        let mut heard = Vec::new();
+        for (&peer, path) in self.paths.iter_mut().filter(|(_, path)| path.tally.has_say()) {
+            let tally = std::mem::take(&mut path.tally);
+            if is_picked(peer) {
+                heard.push((path, tally));
+            }
+        }
+        let trusted = heard.iter().filter(|(path, _)| path.record > DISCREDITED);
+        let usual = median(trusted.map(|(_, tally)| tally.yielded()))?;
+        heard.retain_mut(|(path, tally)| {
+            let was_trusted = path.record > DISCREDITED;
+            path.record = RECORD_KEPT * path.record + tally.yielded() - usual;
+            was_trusted
+        });
+        let mut reading = Reading { paths: heard.len(), ..Reading::default() };
+        for (_, tally) in &heard {
+            reading.all.add(tally.fates);
+        }
+        reading.plain_rate = median(heard.iter().map(|(_, tally)| tally.link_rate()))?;
+        reading.plain_loss = median(heard.iter().map(|(_, tally)| tally.fates.loss()))?;
+        heard.sort_by(|(a, _), (b, _)| b.record.total_cmp(&a.record));
+        heard.truncate((witness_share * heard.len() as f64).ceil() as usize);
+        for (_, tally) in &heard {
+            reading.witnessed.add(tally.fates);
+        }
+        let queues = heard.iter().filter_map(|(path, _)| Some(path.last?.queue.as_secs_f64()));
+        reading.queue = Duration::from_secs_f64(median(queues)?);
+        reading.stretch = median(heard.iter().map(|(_, tally)| tally.stretch()))?;
+        reading.rate = median(heard.iter().map(|(_, tally)| tally.link_rate()))?;
+        Some(reading)
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = PeerId> {
+        self.paths.keys().copied()
+    }
+}
+
+/// The middle value, or the lower of the two.
+pub(super) fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values: Vec<f64> = values.collect();
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable_by(middle, f64::total_cmp).1)
+}

@@ -1,0 +1,43 @@
+# Measuring links with trains
+
+## The problem
+
+The roster has no rates, and the first block counts. In `brief-storm` each 1% of underestimate costs 18 ms.
+Delay is absent behind a policer and capped by a short queue, and 5% of loss alone must mean nothing.
+
+## The idea
+
+A link's rate is what it delivers while it is full (BBR). To fill it, send doubling trains in idle time and then
+a longer one (the probes of Google's congestion control). Two things are ours. The trains are spread over many
+peers, and every path samples the same link, so one path alone gives the link's rate. And a full link spares no
+path, so only the paths that fare best can say that it is full. [protocol.md](../docs/protocol.md), section 10, has the rules.
+
+## What each version taught
+
+All simulated, with `swell sim scenarios/NAME.toml --diagnose`, 30 s of warm-up and 3 to 20 blocks of one or two seeds.
+
+| what went wrong | figure | the change |
+|---|---|---|
+| The best half of the paths are partly just lucky, so uplinks were believed 3% too fast, with a gain of 4% on top | `brief-storm` 2.01 s, then 1.97 | Once the link is known to be full, believe the other paths as far as luck explains. Aim at a queue of 15 ms, not 50 |
+| A relay saw 8% loss at a quarter of its rate, from its subscribers' downlinks | an estimate of 0.17 of the truth | A large fall needs a clear overload |
+| A 400 ms policer passed every short train | 2.6 times the truth | Confirm at the rate that drained the burst, and do not search such a link again |
+| Others' trains arrived during a slow train, so the next seemed to gain nothing | a gigabit downlink at a 25th | Double what arrived, not what was asked for |
+| A search after each fall undid what blocks had learnt about a shared uplink | `shared-links` late in every block | A routine search may only double an estimate |
+| Then a proposer kept the low estimate that it had as a relay | two blocks of 20 took over 5 s; p99 5.74 s, then 1.99 | Before its turn, it goes back to its last searches |
+| Beside TCP, yielding looked like a slower link, again and again | a block was not delivered in its slot | Lower only on overload. Recognise another flow's queue |
+| At 3 Mbit/s a train has few packets, and its own full queue passed for TCP's | 2.4 times the truth; 6.7 s, then 1.56 | A standing queue bears out heavy loss |
+| Attackers that send decoys were most of the paths heard | downlinks at a 300th | Only picked helpers and useful suppliers have a say, and a bad record ends it |
+
+In `real-links` the median estimate is within 0.3% of the truth. Links behind a deep policer are believed too fast.
+
+## What is not solved
+
+- **A third that claims 70% loss and attracts the load.** Searches still find the truth. But fast attackers become most
+  of a node's busy paths during a block, and then talk its estimates down: the median uplink by a third, and some
+  downlinks by a factor of 30. With 140 validators, the slowest proposer's block took 3.4 s at the median, and 3% of
+  validators missed later blocks' slots.
+- **Acknowledging packets that never came** is resisted only by the median. Nothing proves receipt.
+- **A proposer beside a greedy TCP flow** takes 2.7 to 4.0 s at 12.5 Mbit/s. TCP keeps over half of the link overall.
+- **The first block behind a shared uplink** is late for a sixth of the validators. One node's trains cannot see what 20 do at once.
+- **The first searches** cost each node about a second of its link in each direction, and several behind a deep policer.
+  That is outside the budget of 1%.
