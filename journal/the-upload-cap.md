@@ -44,3 +44,26 @@ proposer at its cap falls silent, and with 48 blocks in the window every propose
 stopped. Exempting crowded windows cured that and left the cap broken (`c0ee424`). Now a packet of
 messages belongs to the block that they name, and a bare acknowledgement to the block of the packet
 that it answers. What names no block in memory is *upkeep*, and still counts against every cap.
+
+## Splitting it in advance
+
+All of the above was one ledger with exceptions, and each row of the first table added one. A review then found the general form of
+the fault: anything that a peer can provoke was paid from the same purse as the seeds. One key that asked questions about the path made a proposer send
+13 times its block, and took the block to 7 s.
+
+| option | |
+|---|---|
+| more reserves and exceptions | each needs a seed to find it |
+| a budget for each peer | a third of 1,000 peers, with even one header each, is more than a small block's cap |
+| **two accounts, fixed in advance** | neither can starve the other, and the proof is one sum |
+
+Now a block's pieces have an allowance, and everything else comes from one token bucket of 44 kB, and 21 kB a second plus a 200th of the block.
+[The sum](../docs/guarantees.md) is under the cap. The more a peer has lately been sent, the fuller the bucket must be before it gets more.
+So greedy peers share the rate, and a modest one always finds tokens. The reserves, the forgiveness and the ledger's other exceptions are gone.
+
+**What it costs.** A 2 MB block may spend 2.27 times its size on pieces, where the old ledger allowed nearly 2.4 in a quiet network. Sending every piece once
+takes 2.18. A block that has used its allowance may borrow overhead that nobody has wanted.
+
+**What failed first.** We held every starting node to the cap for 6 s, in case its last life had just published. That slowed every restart. Now its peers'
+answers to `Sync` lift the cap, unless they show a recent header of its own. And when all greedy peers needed the same level in the bucket, the one with the lowest
+number won every time.
