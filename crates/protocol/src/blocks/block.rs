@@ -7,8 +7,12 @@
 //!
 //! A block is *live* while it travels the lanes of one epoch, which it keeps hold of. So a later
 //! announcement of another epoch for its slot changes nothing under it.
+//!
+//! This file has the states, and the pieces that come in. [`sending`] has those that go out, and
+//! [`disk`] the saves and reads.
 
 mod disk;
+mod sending;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,19 +21,16 @@ use swell_codec::{Encoded, Verdict};
 use tracing::debug;
 
 use super::env::Env;
-use super::feeds::{self, Feeds, Pick, Rank};
+use super::feeds::{self, Feeds};
 use super::fetcher::{self, Fetcher, Window};
-use super::order::{Contender, Kind, Progress};
 use super::seeder::{self, Seeder};
 use super::verified::{Checked, Verified};
 use crate::catalog::Record;
 use crate::cx::Cx;
 use crate::overlay::Overlay;
-use crate::signal::{Alias, Class, Goal, Signal};
+use crate::signal::{Alias, Goal, Signal};
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{
-    Answer, BlockId, Dropped, Epoch, Header, IndexSet, Offence, Output, PeerId, Slot, Time,
-};
+use crate::{Answer, BlockId, Epoch, Header, IndexSet, Offence, Output, PeerId, Time};
 
 /// A block without a verdict has its lane saved as far as it has come, once it is this overdue.
 const PARTIAL_SAVE_AFTER: Duration = Duration::from_millis(2500);
@@ -433,200 +434,6 @@ impl Block {
             State::Fetching(fetcher) => fetcher.on_holding(cx, peer, chunks, &self.held, env),
             _ => {}
         }
-    }
-}
-
-/// Pieces going out.
-impl Block {
-    fn is_proposer(&self, peer: PeerId) -> bool {
-        self.live.as_ref().is_some_and(|live| live.proposer == Some(peer))
-    }
-
-    fn open_copy(&mut self, cx: &mut Cx, mate: PeerId) {
-        if !self.is_proposer(mate) && self.feeds.open_copy(mate) {
-            self.announce(cx, mate);
-        }
-    }
-
-    /// Gives a peer the header and our alias, unless it has them.
-    fn announce(&mut self, cx: &mut Cx, peer: PeerId) {
-        if self.announced.insert(peer.0) {
-            cx.send(peer, Message::Announce(self.alias, Box::new(self.header)));
-        }
-    }
-
-    pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
-        let is_mate = |live: &Live| live.epoch.lanes().lane_of(peer) == Some(live.my_lane);
-        if self.feeds.has_seeds() && self.live.as_ref().is_some_and(is_mate) {
-            self.open_copy(cx, peer);
-        }
-    }
-
-    pub fn on_link_down(&mut self, peer: PeerId) {
-        self.feeds.on_link_down(peer);
-        for set in [&mut self.announced, &mut self.senders, &mut self.stopped] {
-            set.remove(peer.0);
-        }
-        if let State::Fetching(fetcher) = &mut self.state {
-            fetcher.on_link_down(peer);
-        }
-    }
-
-    pub fn on_want(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        proofs: &IndexSet,
-        chunks: &IndexSet,
-        env: &Env,
-    ) {
-        let layout = self.held.layout();
-        // Another member's subscriber, that moves our lane here for this block, counts as ours.
-        // In a crowd every asker does, since nothing would be left for it otherwise.
-        if let Some(live) = &self.live
-            && (self.feeds.is_crowded()
-                || chunks.is_within(&live.epoch.lanes().chunks(live.my_lane, layout)))
-        {
-            self.feeds.promote(peer, env.overlays.of(&live.epoch).place_of(peer));
-        }
-        if self.feeds.want(cx.now, peer, layout, proofs, chunks) {
-            self.used_at = cx.now;
-            self.announce(cx, peer);
-        } else {
-            cx.count_drop(Dropped::Request);
-        }
-    }
-
-    pub fn on_need_proof(&mut self, now: Time, peer: PeerId, group: u16) {
-        match &mut self.state {
-            State::Publishing(seeder) if seeder.has_work() => {
-                seeder.on_need_proof(now, peer, group)
-            }
-            _ if self.held.proofs().contains(group.into()) && self.announced.contains(peer.0) => {
-                let proofs = IndexSet::from_iter([u32::from(group)]);
-                self.feeds.want(now, peer, self.held.layout(), &proofs, &IndexSet::EMPTY);
-            }
-            _ => {}
-        }
-    }
-
-    /// A peer that looks for the block has its header, even if it refused that earlier.
-    pub fn on_watch(&mut self, peer: PeerId) {
-        if let State::Publishing(seeder) = &mut self.state {
-            seeder.readmit(peer);
-        }
-    }
-
-    pub fn on_stop(&mut self, peer: PeerId) {
-        self.feeds.stop(peer);
-    }
-
-    /// The peer has dropped the header. It is announced again if the peer asks for pieces.
-    pub fn on_refuse(&mut self, cx: &mut Cx, peer: PeerId) {
-        self.feeds.stop(peer);
-        self.announced.remove(peer.0);
-        if let State::Publishing(seeder) = &mut self.state {
-            seeder.on_refuse(cx, peer);
-        }
-    }
-
-    pub fn on_lost(&mut self, peer: PeerId, id: PieceId, hop: Hop) {
-        match &mut self.state {
-            State::Publishing(seeder) if hop == Hop::Seed => seeder.on_lost(peer, id),
-            _ if hop == Hop::Seed => {}
-            _ => self.feeds.on_lost(peer, id, hop),
-        }
-    }
-
-    pub fn on_spread(&mut self) {
-        if let State::Publishing(seeder) = &mut self.state {
-            seeder.stop();
-        }
-    }
-
-    /// The class of its feeds, or the highest of several.
-    fn feed_class(&self) -> Class {
-        match &self.live {
-            Some(live) if live.is_contested => Class::Contested,
-            Some(_) => Class::Copy,
-            None => Class::Background,
-        }
-    }
-
-    /// Seeds are a better use of a proposer's allowance than askers, who wait while any go out.
-    pub fn askers_wait_until(&self) -> Time {
-        match &self.state {
-            State::Publishing(seeder) => seeder.busy_until(),
-            _ => Time::ZERO,
-        }
-    }
-
-    /// When it may next have a seed to send, and when any other piece, each with its class.
-    pub fn deadlines(&self) -> [(Time, Class); 2] {
-        let seed_at = match &self.state {
-            State::Publishing(seeder) => seeder.deadline(),
-            _ => Time::NEVER,
-        };
-        [
-            (seed_at, Class::Seed),
-            (self.feeds.deadline().max(self.askers_wait_until()), self.feed_class()),
-        ]
-    }
-
-    /// How it stands against other blocks during this slot, on a link that has had none of it.
-    fn contender(&self, slot: Slot) -> Contender {
-        let kind = match &self.live {
-            None => Kind::Old,
-            Some(live) if live.is_contested => Kind::Contested,
-            Some(_) if self.header.slot == slot => Kind::Current,
-            Some(_) => Kind::Neighbour,
-        };
-        let due_bytes = self.live.as_ref().map_or(0, |live| live.due_bytes);
-        Contender { kind, due_bytes, progress: Progress::default() }
-    }
-
-    /// How it stands on a peer's link, if it has pieces for that peer. Nothing waits for the feeds of
-    /// this node's own block, which may themselves be waiting for its allowance.
-    pub fn contender_for(&self, peer: PeerId, slot: Slot) -> Option<Contender> {
-        let may_contend = self.is_live() && !self.is_own() && self.feeds.deadline() < Time::NEVER;
-        let progress = may_contend.then(|| self.feeds.backlog(peer))??;
-        Some(Contender { progress, ..self.contender(slot) })
-    }
-
-    /// So many bytes of another block have gone to a peer.
-    pub fn on_overtaken(&mut self, peer: PeerId, bytes: usize) {
-        self.feeds.on_overtaken(peer, bytes);
-    }
-
-    /// Its next piece of this class, for a peer on whose link it need not wait for another block.
-    /// The header follows at once if the peer lacks it.
-    pub fn next(
-        &mut self,
-        cx: &mut Cx,
-        class: Class,
-        must_wait: impl Fn(PeerId, Contender) -> bool,
-        env: &Env,
-    ) -> Option<(Pick, Piece)> {
-        let contender = self.contender(env.peers.members.slot());
-        let must_wait = |peer, progress| must_wait(peer, Contender { progress, ..contender });
-        let ranks: &[Rank] = match (class, self.feed_class()) {
-            _ if cx.now < self.askers_wait_until() => &[],
-            (Class::Copy, Class::Copy) => &[Rank::Mate],
-            (Class::Relay, Class::Copy) => &[Rank::Subscriber],
-            (Class::Repair, Class::Copy) => &[Rank::Asker],
-            (class, own) if class == own => &Rank::ALL,
-            _ => &[],
-        };
-        let pick = match &mut self.state {
-            State::Publishing(seeder) if class == Class::Seed => seeder.next(cx.now, env)?,
-            _ => ranks.iter().find_map(|&rank| {
-                self.feeds.next(cx.now, rank, &self.held, &env.peers.links, must_wait)
-            })?,
-        };
-        self.used_at = cx.now;
-        self.announce(cx, pick.peer);
-        let bytes = self.held.get(pick.id).expect("only what is held is picked");
-        Some((pick, Piece { alias: self.alias, id: pick.id, hop: pick.hop, bytes }))
     }
 }
 

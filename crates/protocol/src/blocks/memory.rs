@@ -189,8 +189,14 @@ impl Memory {
         }
     }
 
-    /// Retires the live blocks whose time is over, gives up on those that gain nothing, and closes
-    /// those that nobody uses.
+    /// Ends what has gone on for long enough. Each block is in one of these cases:
+    ///
+    /// - **Live and incomplete.** It is reported missing after a slot's time. It stops being live
+    ///   when newer blocks have left its slot behind, or when it has stalled after [`LIVE_GIVE_UP`].
+    /// - **Live and complete.** After [`LIVE_FOR`] it stops being live as soon as it is idle, and
+    ///   after a slot's time in any case. A block that is still being seeded stays for longer.
+    /// - **Old.** A fetch that has stalled is stopped. The block leaves memory once it is idle,
+    ///   unless it is being decoded or has yet to be saved.
     pub fn tend(&mut self, cx: &mut Cx, env: &Env) {
         let now = cx.now;
         let members = &env.peers.members;

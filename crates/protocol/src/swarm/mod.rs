@@ -2,8 +2,8 @@
 //!
 //! It holds no policy and no state of its own, beyond two timers. Each input goes to the parts that
 //! it concerns, and each [`Signal`] that they raise goes on to others, until there are none.
-//! Inputs, packets and timers are routed here, and signals in [`signals`]. [`report`] answers the
-//! driver's questions.
+//! Inputs, packets and timers are routed here, peers' headers in [`headers`], and signals in
+//! [`signals`]. [`report`] answers the driver's questions.
 
 mod report;
 
@@ -15,7 +15,7 @@ use tracing::debug;
 
 use crate::blocks::{Blocks, Env, Outgoing};
 use crate::capacity::{self, Capacity, View};
-use crate::catalog::{Announcements, Catalog, Meaning, Record, Refusal, Retention, Sync};
+use crate::catalog::{Announcements, Catalog, Meaning, Record, Retention, Sync};
 use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::dispersal::Dispersal;
@@ -28,7 +28,7 @@ use crate::peers::Peers;
 use crate::rates::Reminder;
 use crate::recovery::{Recovery, Watchers, servable};
 use crate::scores::Scores;
-use crate::signal::{Alias, Signal};
+use crate::signal::Signal;
 use crate::wire::{Message, Packet, Piece};
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
 use crate::{Input, LinkRates, Offence, Output, PeerId, Purpose, Slot, Time};
@@ -74,6 +74,7 @@ macro_rules! env {
 }
 
 // These modules use the macro above, so they must come after it.
+mod headers;
 mod signals;
 
 impl Engine for Swarm {
@@ -434,52 +435,6 @@ impl Swarm {
             Message::Optional(tag, _) => {
                 debug!(?peer, tag, "an unknown optional message is skipped")
             }
-        }
-    }
-
-    /// Takes in a header. Its block may go live only if it `may_flow` through the lanes.
-    fn admit(&mut self, header: Header, may_flow: bool) -> Result<Alias, Refusal> {
-        let is_requested = self.recovery.is_requested(header.id().root);
-        let judged = self.catalog.admit(&mut self.cx, header, is_requested, &self.peers);
-        if let Some(record) = self.catalog.get(header.id()).filter(|_| judged.is_ok() && may_flow) {
-            self.blocks.on_header(&mut self.cx, record, &self.catalog, env!(self));
-        }
-        judged
-    }
-
-    fn on_header(&mut self, peer: PeerId, header: Header) {
-        let is_missed = self.recovery.is_missed(self.cx.now, header.id().root);
-        match self.admit(header, !is_missed) {
-            Ok(_) => {}
-            Err(Refusal::Forged) => self.cx.raise(Signal::Offence(peer, Offence::BadHeader)),
-            Err(Refusal::Early) => self.cx.count_drop(Dropped::FutureHeader),
-            Err(Refusal::Unwanted(reason)) => self.cx.count_drop(reason),
-        }
-    }
-
-    fn on_announce(&mut self, peer: PeerId, theirs: Alias, header: Header) {
-        let judged = self.admit(header, true);
-        self.sync.on_announce(peer, header.slot, &self.peers);
-        let cx = &mut self.cx;
-        let was = self.announcements.meaning(peer, theirs);
-        self.announcements.on_judged(
-            cx,
-            peer,
-            (theirs, header),
-            judged,
-            self.sync.is_behind(&self.peers),
-        );
-        let meaning = self.announcements.meaning(peer, theirs);
-        if let Some(alias) = self.blocks.live_alias(header.id()).filter(|_| meaning != was) {
-            self.egress.credit(cx.now, peer, alias, 0);
-        }
-        self.blocks.on_meaning(cx, peer, theirs, meaning, env!(self));
-        self.wake();
-    }
-
-    fn retry_announcements(&mut self) {
-        for (peer, theirs, header) in self.announcements.held().collect::<Vec<_>>() {
-            self.on_announce(peer, theirs, header);
         }
     }
 }

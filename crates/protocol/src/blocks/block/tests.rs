@@ -2,6 +2,7 @@ use super::disk::READ_AHEAD;
 use super::*;
 use crate::blocks::tests::{OLD, Rig, loads, saves};
 use crate::fixture::*;
+use crate::signal::Class;
 use crate::wire::PieceId::{Chunk, Proof};
 use crate::{DiskError, Purpose};
 

@@ -1,0 +1,58 @@
+//! Where a peer's header goes: to the catalog, and then to the parts that were waiting for it.
+
+use super::Swarm;
+use crate::blocks::Env;
+use crate::catalog::Refusal;
+use crate::signal::{Alias, Signal};
+use crate::{Dropped, Header, Offence, PeerId};
+
+impl Swarm {
+    /// Takes in a header. Its block may go live only if it `may_flow` through the lanes.
+    fn admit(&mut self, header: Header, may_flow: bool) -> Result<Alias, Refusal> {
+        let is_requested = self.recovery.is_requested(header.id().root);
+        let judged = self.catalog.admit(&mut self.cx, header, is_requested, &self.peers);
+        if let Some(record) = self.catalog.get(header.id()).filter(|_| judged.is_ok() && may_flow) {
+            self.blocks.on_header(&mut self.cx, record, &self.catalog, env!(self));
+        }
+        judged
+    }
+
+    /// A header has come with no alias: in a list of headers, or from a peer that looks for its block.
+    pub(super) fn on_header(&mut self, peer: PeerId, header: Header) {
+        let is_missed = self.recovery.is_missed(self.cx.now, header.id().root);
+        match self.admit(header, !is_missed) {
+            Ok(_) => {}
+            Err(Refusal::Forged) => self.cx.raise(Signal::Offence(peer, Offence::BadHeader)),
+            Err(Refusal::Early) => self.cx.count_drop(Dropped::FutureHeader),
+            Err(Refusal::Unwanted(reason)) => self.cx.count_drop(reason),
+        }
+    }
+
+    /// A peer is about to send pieces of this block, under the alias `theirs`.
+    pub(super) fn on_announce(&mut self, peer: PeerId, theirs: Alias, header: Header) {
+        let judged = self.admit(header, true);
+        self.sync.on_announce(peer, header.slot, &self.peers);
+        let cx = &mut self.cx;
+        let was = self.announcements.meaning(peer, theirs);
+        self.announcements.on_judged(
+            cx,
+            peer,
+            (theirs, header),
+            judged,
+            self.sync.is_behind(&self.peers),
+        );
+        let meaning = self.announcements.meaning(peer, theirs);
+        if let Some(alias) = self.blocks.live_alias(header.id()).filter(|_| meaning != was) {
+            self.egress.credit(cx.now, peer, alias, 0);
+        }
+        self.blocks.on_meaning(cx, peer, theirs, meaning, env!(self));
+        self.wake();
+    }
+
+    /// Tries again the announcements that came too early to be judged.
+    pub(super) fn retry_announcements(&mut self) {
+        for (peer, theirs, header) in self.announcements.held().collect::<Vec<_>>() {
+            self.on_announce(peer, theirs, header);
+        }
+    }
+}
