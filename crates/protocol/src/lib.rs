@@ -1,7 +1,7 @@
 //! Swell's protocol, as a state machine with no sockets, no clock and no ambient randomness.
 //!
 //! A driver (the node, or the simulator) feeds a [`Swarm`] with [`Input`]s, and polls it for
-//! [`Packet`]s to send and [`Output`]s to act on. [`Engine`] is that contract.
+//! [`Packet`](wire::Packet)s to send and [`Output`]s to act on. [`Engine`] is that contract.
 //!
 //! The swarm only routes. The work is done by parts, each of which owns its state, reads others
 //! through shared references, and changes them only by raising a `Signal`.
