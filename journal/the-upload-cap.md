@@ -67,3 +67,6 @@ takes 2.18. A block that has used its allowance may borrow overhead that nobody 
 **What failed first.** We held every starting node to the cap for 6 s, in case its last life had just published. That slowed every restart. Now its peers'
 answers to `Sync` lift the cap, unless they show a recent header of its own. And when all greedy peers needed the same level in the bucket, the one with the lowest
 number won every time.
+
+The headers for 128 entries were at first overhead like any other. With slots of 0.4 s, a report to 200 peers could take half of the bucket in the same instant, and
+seeds then waited for their headers: 0.66 s for one block of `fast-rounds`, simulated. Now the block pays for them, and the worst of 24 seeds is 0.29 s.

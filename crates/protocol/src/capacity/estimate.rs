@@ -120,7 +120,7 @@ impl Estimate {
     /// the link has gone past the rate at which it was last full, the bolder is the next step.
     pub fn boldness(&self) -> f64 {
         let step = if self.calm >= CALM_PERIODS { self.tuning.calm_gain } else { 1.0 };
-        self.full_at.map_or(MAX_GAIN, |full_at| (self.rate / full_at).clamp(step, MAX_GAIN))
+        self.full_at.map_or(MAX_GAIN, |full_at| (self.rate / full_at).max(step).min(MAX_GAIN))
     }
 
     /// Whether enough packets have shown what the usual loss is.

@@ -57,7 +57,7 @@ tunable! {
     /// To lower it by much, the link must be offered this many times what it delivers.
     far_overload = 1.25;
     /// The uplink is offered this many times its estimate, so that it is full and can show more room.
-    up_gain = 1.04;
+    up_gain = 1.04, at least 1.0;
     /// A link that shows no strain at its estimate is offered this many times more.
     calm_gain = 1.12;
     /// The gain is less where the uplink's queue would grow longer than this.

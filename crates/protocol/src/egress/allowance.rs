@@ -17,7 +17,7 @@ const CAP_IN_BLOCKS: f64 = 2.4;
 /// [`SMALL_BLOCK_BYTES`] is raised by [`FIXED_COSTS_BYTES`].
 const SMALL_BLOCK_BYTES: u64 = 2_000_000;
 const FIXED_COSTS_BYTES: f64 = 256_000.0;
-/// The overhead that may go at once: a header for each of 128 entries, and a few handshakes.
+/// The overhead that may go at once: a short message on each of 200 links, and a few handshakes.
 pub(super) const OVERHEAD_BURST: f64 = 44_000.0;
 /// Left unspent for the last packet, and for what the transport has already promised to send.
 const SLACK_BYTES: f64 = 8_000.0;

@@ -49,6 +49,8 @@ tunable! {
 const PAUSE_WORTH: u32 = 4;
 /// The control that a piece, or a message about a block, pays for: one acknowledgement.
 const ACK_BYTES: usize = 96;
+/// A packet that carries a header.
+const HEADER_BYTES: usize = 240;
 /// Splitting a piece for a narrow path adds less than one part in this many.
 const FRAGMENT_PART: usize = 8;
 /// A block's credit on a link lapses after this long, which is a few delayed acknowledgements.
@@ -59,6 +61,8 @@ struct Account {
     sent_bytes: u64,
     /// Only this node's own blocks have one.
     allowance: Option<Allowance>,
+    /// The peers that it has been seeded to.
+    entries: IndexSet,
 }
 
 /// What the block that last used a link will pay for on it.
@@ -285,6 +289,22 @@ impl Egress {
         self.credit(cx.now, peer, block, 0);
         self.credits.entry(peer).or_default().fragment_bytes += bytes / FRAGMENT_PART;
         self.charge_block(cx, block, purpose, bytes);
+        if purpose == Purpose::Seed {
+            self.pay_for_header(cx, peer, block);
+        }
+    }
+
+    /// Seeds are of no use before their header. So a block hands the overhead what a new entry's
+    /// header will cost, and that need not wait behind other control.
+    fn pay_for_header(&mut self, cx: &mut Cx, entry: PeerId, block: Alias) {
+        if let Some(Account { allowance: Some(allowance), entries, .. }) =
+            self.accounts.get_mut(&block)
+            && cx.now >= allowance.allowed_at()
+            && entries.insert(entry.0)
+        {
+            allowance.spend(cx, HEADER_BYTES);
+            self.overhead.add(cx.now, HEADER_BYTES);
+        }
     }
 
     pub fn charge_control(&mut self, cx: &mut Cx, peer: PeerId, bytes: usize) {
