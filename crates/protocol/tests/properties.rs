@@ -196,5 +196,6 @@ proptest! {
         let plain: Vec<_> = links.iter().map(|&(_, region)| (100.0, region)).collect();
         prop_assert_eq!(&lanes, &deal(&plain, seed));
         prop_assert!(spread(lanes.iter().map(|lane| lane.len() as f64)) <= 1.0);
+        prop_assert!(lanes.iter().all(|lane| lane.len() >= links.len().min(4)), "{lanes:?}");
     }
 }

@@ -102,6 +102,26 @@ fn signing_a_root_again_without_its_chunks_does_not_hide_it_from_a_query() {
     assert!(said.any(|(_, message)| message == holding));
 }
 
+/// The same in a process's first 6 s, when its answers may have to wait their turn.
+#[test]
+fn signing_a_root_again_does_not_hide_it_from_a_query_just_after_a_start() {
+    let mut rig = eight();
+    let held = missed_block(&mut rig);
+    rig.obtain(&held, |_| {});
+    for slot in [NOW - 16, NOW - 8] {
+        rig.say(LIAR, rig.sign(slot, held.encoded.clone()).announcement());
+    }
+    rig.say(PeerId(1), Message::Find(held.root()));
+    rig.say(PeerId(1), Message::Query(held.header.id()));
+    let mut said = Vec::new();
+    for _ in 0..500 {
+        said.extend(rig.drain().into_iter().flat_map(|(_, packet)| packet.messages).map(|m| m.1));
+        rig.now += Duration::from_millis(1);
+    }
+    assert!(said.iter().any(|m| matches!(m, Message::Headers(found) if found[0] == held.header)));
+    assert!(said.contains(&Message::Holding(held.header.id(), held.every_chunk())));
+}
+
 #[test]
 fn headers_without_blocks_do_not_fill_the_room_for_old_ones() {
     let mut rig = eight();
