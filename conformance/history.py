@@ -59,6 +59,8 @@ class History:
         (self.facts,) = self.all("network")
         self.file = self.facts["roster"]
         self.roster = Roster(self.file)
+        for entry in self.all("epoch"):
+            self.roster.then(entry["epoch"])
         self.nodes = range(len(self.roster.keys))
         self.lives = defaultdict(list)
         for entry in entries:

@@ -31,6 +31,12 @@ FULL_ONLY = (
     "last_copy",
     "restarted_proposer",
     "clock_leap",
+    "uneven_stake",
+    "whale",
+    "lagging",
+    "partitions",
+    "epochs",
+    "overload",
 )
 
 

@@ -24,6 +24,7 @@ from blake3 import blake3
 
 from commitment import Layout
 from history import NO_VERDICT
+from relay import Relay
 from statements import Roster
 
 # How long a crowded machine may take over anything, before the suite gives up on it.
@@ -51,7 +52,7 @@ class Network:
         )
         self.processes, self.live, self.tasks = {}, set(), []
         self.on_event = lambda node, event: None
-        self.advanced_to = 0
+        self.advanced_to, self.epochs, self.relay = 0, [], None
 
     def note(self, kind, **fields):
         print(json.dumps({"kind": kind, "t": time.time(), **fields}), file=self.record, flush=True)
@@ -76,6 +77,8 @@ class Network:
                 process.kill()
             await process.wait()
         await self.session.close()
+        if self.relay:
+            self.relay.close()
         for end in ends:
             if isinstance(end, Exception):
                 raise end
@@ -104,7 +107,16 @@ class Network:
             **claim,
         )
 
-    async def create(self, count, slot_ms=None, max_block_bytes=32_000_000, **facts):
+    async def create(
+        self,
+        count,
+        slot_ms=None,
+        max_block_bytes=32_000_000,
+        stakes=(),
+        schedule=None,
+        relayed=False,
+        **facts,
+    ):
         """Starts uneven validators. Without `slot_ms`, the suite advances the slots itself."""
         await self.command(
             "init",
@@ -120,14 +132,23 @@ class Network:
         )
         # An address of its own keeps this network clear of any other on the machine.
         host = "127." + ".".join(str(1 + byte % 254) for byte in os.urandom(3))
+        given = iter(stakes)
+
+        def stake(_):
+            return f"stake = {next(given) if stakes else self.random.randint(1, 9)}"
+
         for path in self.work.rglob("*.toml"):
             text = path.read_text().replace("127.0.0.1", host)
-            text = re.sub(r"stake = 1\b", lambda _: f"stake = {self.random.randint(1, 9)}", text)
+            text = re.sub(r"stake = 1\b", stake, text)
+            if schedule:
+                text = text.replace("\nfirst_slot", f"\nschedule = {schedule}\nfirst_slot")
             text = re.sub(
                 r"_mbps = 500.0", lambda _: f"_mbps = {self.random.choice([100, 250, 500])}.0", text
             )
             path.write_text(text if slot_ms else re.sub(r"genesis_unix_ms.*\n", "", text))
         self.attach([self.work / f"validator-{i}" / "config.toml" for i in range(count)], **facts)
+        if relayed:
+            self.relay = Relay(self.configs, [v["address"] for v in self.roster.validators])
         await self.each(self.start, self.nodes)
         await self.each(self.ready, self.nodes)
 
@@ -166,7 +187,22 @@ class Network:
             await self.each(self.call, self.live, f"/v1/slots/{slot}", b"")
         return slot, self.roster.proposer(slot)
 
+    def add_epoch(self, epoch):
+        """Records the chain's next validator set. It is for the trial to tell the nodes."""
+        self.note("epoch", epoch=epoch)
+        self.epochs.append(epoch)
+        self.roster.then(epoch)
+
     # Faults.
+
+    def set_aside(self, node, how):
+        """A node that still runs stops counting as live, and is no longer told the slots."""
+        self.note("down", node=node, how=how)
+        self.live.discard(node)
+
+    def take_back(self, node):
+        self.live.add(node)
+        self.note("up", node=node)
 
     async def start(self, node, told=True):
         process = self.processes[node] = await self.spawn("run", "--config", self.configs[node])
@@ -200,8 +236,7 @@ class Network:
         self.note("exit", node=node, status=await process.wait())
 
     async def kill(self, node, how=signal.SIGKILL):
-        self.note("down", node=node, how=how.name)
-        self.live.discard(node)
+        self.set_aside(node, how.name)
         process = self.processes[node]
         with contextlib.suppress(ProcessLookupError):
             process.send_signal(how)
@@ -213,8 +248,7 @@ class Network:
 
     async def resume(self, node):
         self.processes[node].send_signal(signal.SIGCONT)
-        self.live.add(node)
-        self.note("up", node=node)
+        self.take_back(node)
 
     def disk(self, node):
         return self.configs[node].parent / "data"
@@ -286,6 +320,8 @@ class Network:
             ) as reply:
                 answer = await reply.read()
                 entry.update(status=reply.status, t=time.time())
+                if "Retry-After" in reply.headers:
+                    entry["retry_after"] = reply.headers["Retry-After"]
                 if reply.content_type == "application/json":
                     answer = entry["json"] = json.loads(answer)
                 else:
@@ -312,9 +348,10 @@ class Network:
                         self.note("event", node=node, event=event)
                         self.on_event(node, event)
 
-    async def publish(self, slot, block, dispersed=False, **claim):
+    async def publish(self, slot, block, dispersed=False, timeout_ms=None, **claim):
         """Returns the answer, or None if it was not a success."""
         path = f"/v1/slots/{slot}/block" + ("?wait=dispersed" if dispersed else "")
+        path += f"&timeout_ms={timeout_ms}" if timeout_ms else ""
         status, answer = await self.call(self.roster.proposer(slot), path, block, **claim)
         return answer if status == 200 else None
 

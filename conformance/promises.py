@@ -14,6 +14,11 @@ from history import CUSTODY_SLOTS, NO_VERDICT
 OWED_S = 12
 # docs/guarantees.md: publishing waits this long for a node that is catching up.
 CATCH_UP_S = 4
+# docs/guarantees.md: a get returns this soon after its timeout, and a certificate within this long.
+GRACE_S = 0.5
+CERTIFICATE_S = 5
+# docs/guarantees.md wants nodes that have been up "for a few seconds". The lab reads it so too.
+SETTLED_S = 6
 # The documents give no figure for these. They are the suite's reading of "within" and "again".
 TIMEOUT_SLACK_S = 1
 MEND_S = 30
@@ -95,7 +100,7 @@ def on_time(h):
 
 def answer_due(get):
     timeout_s = int(re.search(r"timeout_ms=(\d+)", get["path"])[1]) / 1000
-    return get["began"] + timeout_s + TIMEOUT_SLACK_S
+    return get["began"] + timeout_s + GRACE_S
 
 
 @promise("2b", timing=True)
@@ -104,7 +109,7 @@ def answers_in_time(h):
     for e in h.all("get"):
         # A fault that comes when the answer is already overdue is no excuse.
         if "expect" not in e and h.live(e["node"], e["began"], min(e["t"], answer_due(e))):
-            # No trial comes near a limit on clients, so nothing excuses a 429.
+            # A get that may meet a limit on clients has `expect`, so nothing excuses a 429.
             is_unreadable = e["status"] == 503 and h.damage(e["node"], e["began"] - MEND_S, e["t"])
             is_answer = e["status"] in (200, 404, 422) or bool(is_unreadable)
             yield is_answer and e["t"] <= answer_due(e), e
@@ -148,10 +153,9 @@ def missing_is_not_final(h):
 @promise("2d")
 def certificates(h):
     """wait=dispersed returns a valid certificate for the block, and says how much stake signed."""
-    stakes = {validator["key"]: validator["stake"] for validator in h.roster.validators}
     for e in h.ok("publish"):
         if "wait=dispersed" in e["path"]:
-            certificate = e["json"].get("certificate")
+            certificate, stakes = e["json"].get("certificate"), h.roster.stakes(e["slot"])
             yield (
                 (
                     bool(certificate)
@@ -199,6 +203,46 @@ def available_counts_as_k(h):
             since = said.get((note["node"], root), math.inf)
             if since <= note["t"] <= start and h.live(note["node"], since, end):
                 yield _answered(run, 200), {**run[-1], "disk": note["disk"]}
+
+
+@promise("2g", timing=True)
+def certificates_come(h):
+    """wait=dispersed returns within 5 s, while other live validators have over half the stake."""
+    troubled = {e["node"] for e in h.all("disk")}
+    for e in h.all("publish"):
+        since, due = e["began"] - SETTLED_S, e["began"] + CERTIFICATE_S
+        stakes = list(h.roster.stakes(e["slot"]).values())
+        able = {node for node in range(len(stakes)) if h.live(node, since, min(e["t"], due))}
+        signing = sum(stakes[node] for node in able - troubled - {e["node"]})
+        is_owed = e["node"] in able and 2 * signing > sum(stakes)
+        # docs/storage.md: a node whose record of what it signed has rotted refuses to sign.
+        if e.get("json", {}).get("error") == "already_signed":
+            is_owed &= not any(d["how"] == "flipped" for d in h.damage(e["node"], 0, e["began"]))
+        if "wait=dispersed" in e["path"] and "expect" not in e and is_owed:
+            yield e["status"] == 200 and e["t"] <= due, e
+
+
+@promise("2h")
+def held_is_never_missing(h):
+    """A live node that has acknowledged k chunks of a block never calls it missing."""
+    for e in h.all("get"):
+        node, root, span = e["node"], e["root"], (e["began"], e["t"])
+        is_held = root in h.length and len(h.owed(node, root, *span)) >= Layout(h.length[root]).k
+        if is_held and h.live(node, *span):
+            yield e["status"] != 404, e
+
+
+@promise("2i", timing=True)
+def overload_is_said(h):
+    """A get for which a node had no search ends in 429, in time, and says when to ask again."""
+    for flood in h.all("flood"):
+        gets = [e for e in h.all("get") if e["node"] == flood["node"] and e["root"] not in h.length]
+        missing = sum(e["status"] == 404 for e in gets)
+        for e in gets:
+            is_refusal = e["status"] == 429 and "retry_after" in e
+            # A get that waits may take over the search of one that has ended, but not all do.
+            is_searched = e["status"] == 404 and missing < len(gets)
+            yield (is_refusal or is_searched) and e["t"] <= answer_due(e), e
 
 
 @promise("3a")
@@ -352,9 +396,10 @@ def signatures(h):
 def lanes(h):
     """Lanes are dealt as documented."""
     for e in h.ok("status"):
+        roster = h.roster.at(e["json"]["slot"])
         yield (
             (e["json"]["lane"], len(e["json"]["lanes"]))
-            == (h.roster.lane[e["node"]], h.roster.lane_count),
+            == (roster.lane.get(e["node"]), roster.lane_count),
             e,
         )
 

@@ -18,10 +18,12 @@ def chunks_of(receipt):
 
 
 class Roster:
-    """A roster file of one epoch. Validators are named by their position in it."""
+    """A roster file of one epoch, and the sets that follow it. Validators are named by their
+    position in the file, so a later set must be a prefix of it."""
 
     def __init__(self, file):
         (epoch,) = file["epoch"]
+        self.file, self.first_slot, self.later = file, epoch["first_slot"], []
         self.chain = blake3(file["chain"].encode(), derive_key_context="swell 1 chain").digest()
         self.seed = bytes.fromhex(epoch["seed"])
         self.schedule = epoch.get("schedule")
@@ -32,7 +34,20 @@ class Roster:
         self.lane_count = max(1, min(root, max(16, root // 2), count // 4, 32))
         self.lane = self._deal()
 
+    def then(self, epoch):
+        later = Roster({**self.file, "epoch": [epoch]})
+        assert later.keys == self.keys[: len(later.keys)]
+        self.later.append(later)
+
+    def at(self, slot):
+        return next((later for later in reversed(self.later) if later.first_slot <= slot), self)
+
+    def stakes(self, slot):
+        return {validator["key"]: validator["stake"] for validator in self.at(slot).validators}
+
     def proposer(self, slot):
+        if self.at(slot) is not self:
+            return self.at(slot).proposer(slot)
         if self.schedule:
             return self.schedule[slot % len(self.schedule)]
         draw = blake3(self.seed + struct.pack(">Q", slot), derive_key_context="swell 1 schedule")
@@ -93,14 +108,15 @@ class Roster:
         slot, layout = header["slot"], Layout(header["block_bytes"])
         signers = {receipt["signer"] for receipt in receipts}
         holdings = [chunks_of(receipt) for receipt in receipts]
-        stakes = [v["stake"] for v in self.validators if v["key"] in signers and v["stake"] > 0]
+        everyone = self.stakes(slot)
+        stakes = [stake for key, stake in everyone.items() if key in signers and stake > 0]
         return (
             self.header_is_valid(header)
             and len(signers) == len(receipts)
             and self.keys[self.proposer(slot)] not in signers
             and all(self.receipt_is_valid(slot, header["root"], r) for r in receipts)
             and all(len(held) >= layout.k and max(held) < layout.n for held in holdings)
-            and 3 * sum(stakes) > sum(validator["stake"] for validator in self.validators)
+            and 3 * sum(stakes) > sum(everyone.values())
             and certificate["margin"] < len(stakes)
         )
 

@@ -50,6 +50,12 @@ def _all_late(h, _):
         e["t"] += 2
 
 
+def _all_missing(h, _):
+    for e in h.all("get"):
+        if e["status"] == 429:
+            e["status"] = 404
+
+
 def _wrong_verdict(_, e):
     e["status"] = 422 if e["status"] == 200 else 200
 
@@ -100,6 +106,9 @@ FORGERIES = {
     "2d": lambda h, e: e["json"]["certificate"].update(margin=len(h.nodes)),
     "2e": _never,
     "2f": _never,
+    "2g": lambda h, e: e.update(status=504),
+    "2h": lambda h, e: e.update(status=404),
+    "2i": _all_missing,
     "3a": _wrong_verdict,
     "3b": _never,
     "3c": _other_body,

@@ -83,6 +83,28 @@ The conformance suite's 2b follows the same rule. No trial nears a limit on clie
 it, and a 503 does unless the suite damaged that node's disk in the last 30 s. Its clients ask again after
 either, and the 12 s of 2c run on.
 
+## The changes since then
+
+[An auditor](audit-of-the-new-core.md) who wrote none of the code read these.
+
+| change | was the old check wrong? | as strict? |
+|---|---|---|
+| 243b202: the test of a lost disk and a slot told late waits for three dropped headers, and not for `ready` | yes: a node that is behind is no longer ready | **no**: the node might still be asking its peers, and so need to remember nothing. Now it must first sign for slot 0. It fails if own headers of future slots are not remembered |
+| 7ffecd7: the review above | | yes, but for the query that it moved out of the first 6 s. Now a second test asks within them, and allows 0.5 s |
+| 2740d37: floors respect an operator's ceiling | ceilings are new | yes: nothing changes without one. Two tests of real nodes keep their rates, as ceilings |
+| 827d1ed: the awkward networks use the lab's links | no | yes, by reading: the cases, rates, blocks and deadline are the same |
+| 5fd8e92: floors follow a rate from moment to moment, and count bottlenecks | yes: a brief dip eased the whole 4 s | stricter, and `max_late_s` adds a bound. Bottlenecks ease only the scenarios that have them |
+| 3a1ab40: the search draws real links from seed 4,000,000 | | yes: it only adds, and no test used those seeds |
+| ff2da37: three tests of the lanes' balance go | yes: the deal no longer reads rates | lanes must now be equal to within one member, whatever is declared. No least size was asserted, and now it is four |
+| 409fc7d: the path's fuzzer expects only the first answer to count | yes | stricter: it checks both that an answer counts and that it does not |
+| 357ea6b: P5c counts among the members of the block's epoch | yes: outsiders could both excuse a block and hide an excuse | yes |
+| 357ea6b: the simulated transport sends no ACK that the cap cannot pay for | yes: the real one drops those too | yes |
+| 357ea6b: a lone entry gets 32 chunks, and not 64 | the rule changed | yes: the number is still exact |
+| 526ad07: P4 counts a message about the proposer's own block once | yes: it could charge more than the link carried | yes for a node that books such messages as upkeep, and it removes the clamp of 357ea6b. One that booked them to another block could hide as much as its upkeep, in a shared window only. This is left open |
+
+243b202 also changed what half of the search's seeds draw (those from 500 to 999 of each thousand). No test's
+seeds are among them, but a failure that was found with such a seed must be kept as a scenario file.
+
 ## P4 left out control traffic
 
 Whenever the proposer's own counters were used, which is in every run with liars, only pieces of the

@@ -4,11 +4,14 @@ A request with `expect` names the answers that the documents allow, and `why` qu
 Everything else is left for the checker to work out from the record.
 """
 
+from .chain import epochs, lagging, partitions
 from .crooked import crooked
 from .delivery import chaos, disks, live_damage, outages, survivors, timed
 from .edges import clock_leap, last_copy, restarted_proposer
 from .interface import interface
+from .overload import overload
 from .signing import signing, signing_by_clock
+from .stake import uneven_stake, whale
 
 TRIALS = {
     trial.__name__: trial
@@ -26,5 +29,11 @@ TRIALS = {
         last_copy,
         restarted_proposer,
         clock_leap,
+        uneven_stake,
+        whale,
+        lagging,
+        partitions,
+        epochs,
+        overload,
     )
 }
