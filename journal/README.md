@@ -23,6 +23,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 **Speed**
 
 - [First light](first-light.md), which later versions are measured against.
+- [Catching up beside live blocks](catching-up.md), and [overlapping blocks](overlapping-blocks.md).
 - [Where the CPU goes](cpu.md).
 - [The full size, on 125 machines](full-size.md).
 - [Beside gossipsub and BitTorrent](peers.md).
