@@ -14,6 +14,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
 - [Measuring links with trains](estimator-a.md).
 - [Liars that withhold](withholding.md), and [keeping the proposer under its cap](the-upload-cap.md).
+- [A third that colludes](colluders.md): panels, places, and staying with the lanes.
 - [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).
 - [Upgrading one node at a time](upgrades.md).
 - [Clients that take too much](clients-that-take-too-much.md).

@@ -270,7 +270,11 @@ impl Contacts {
             });
             let drawn = eligible.choose(&mut cx.rng);
             panel.extend(drawn);
-            drawn.into_iter().for_each(|peer| self.keep(cx, peer, peers));
+            if let Some(peer) = drawn {
+                // It moves to the end if it was a contact, so the panel stays in the order of the draw.
+                self.by_lane[lane].retain(|contact| contact.peer != peer);
+                self.keep(cx, peer, peers);
+            }
         }
         for &peer in panel.iter().filter(|&&peer| links.is_live(peer)) {
             self.keep(cx, peer, peers);

@@ -21,8 +21,10 @@ tunable! {
     worth_moving_ms = 8.0;
     /// Contacts kept in each lane: a provider, and others to fall back on.
     contacts = 2.0, at least 1.0;
-    /// A proposer draws about this many entries. In a smaller network everybody links to everybody.
+    /// A proposer links to about this many entries. In a smaller network everybody links to everybody.
     entries = 128.0, at least 1.0;
+    /// It draws this share of them by lot. Its providers and their standbys make up the rest.
+    panel_share = 0.875;
     /// With more than this many times its fair load, a provider serves the best placed first.
     max_load = 3.0;
     /// A lane is crowded if it seems to have this many subscriptions for each validator.
@@ -31,7 +33,7 @@ tunable! {
     crowd_contacts = 3.0;
     /// In a crowd, a member whose uplink is less than this many times the pace is taken to have
     /// room only for the best placed.
-    crowd_uplink = 1.8;
+    crowd_uplink = 3.0;
     /// A lane-mate is granted this many times its lane's share, since it may be the only entry.
     mate_share = 1.25;
 }

@@ -206,17 +206,18 @@ impl Overlay {
         self.contacts.place_of(subscriber)
     }
 
-    /// How many subscribers can be served side by side.
+    /// How many subscribers can be served side by side. In a crowd, all are served by place.
     pub fn room(&self, peers: &Peers) -> usize {
-        Subscribers::room(&self.contacts, peers)
+        if self.contacts.is_crowded() { 0 } else { Subscribers::room(&self.contacts, peers) }
     }
 
     fn tend(&mut self, cx: &mut Cx, is_quiet: bool, turn: Turn, peers: &Peers) {
         self.contacts.survey(cx.now, peers);
-        self.contacts.judge_crowd(self.subscribers().len(), self.room(peers), &peers.links);
+        let room = Subscribers::room(&self.contacts, peers);
+        self.contacts.judge_crowd(self.subscribers().len(), room, &peers.links);
         let Some(my_lane) = self.contacts.my_lane() else {
             // A node outside the epoch gets no live blocks, but its clients may still ask for any.
-            return self.link_some(cx, 0, OUTSIDER_LINKS, is_quiet, peers);
+            return self.contacts.draw(cx, 0, if is_quiet { OUTSIDER_LINKS } else { 0 }, peers);
         };
         for lane in 0..self.contacts.lane_count() {
             if lane == my_lane || self.contacts.is_full_mesh() {
@@ -224,8 +225,9 @@ impl Overlay {
                 let retries = is_quiet && (lane == my_lane || turn == Turn::Near);
                 self.link_standing(cx, lane, retries, peers);
             } else if turn != Turn::Far {
-                let entries = self.contacts.cost().tuning.entries as usize;
-                self.link_some(cx, lane, entries / self.contacts.lane_count(), is_quiet, peers);
+                let Tuning { entries, panel_share, .. } = self.contacts.cost().tuning;
+                let count = (entries * panel_share) as usize / self.contacts.lane_count();
+                self.contacts.draw(cx, lane, if is_quiet { count } else { 0 }, peers);
             }
             if lane != my_lane {
                 self.providers.tend(cx, lane, is_quiet, &mut self.contacts, peers);
@@ -257,14 +259,6 @@ impl Overlay {
                 Signal::Keep(peer, LINGER)
             });
         }
-    }
-
-    /// Keeps a lane's live contacts, and works towards `count` of them.
-    fn link_some(&mut self, cx: &mut Cx, lane: usize, count: usize, is_quiet: bool, peers: &Peers) {
-        for peer in self.contacts.live(lane, &peers.links).collect::<Vec<_>>() {
-            self.contacts.keep(cx, peer, peers);
-        }
-        self.contacts.draw(cx, lane, if is_quiet { count } else { 0 }, peers);
     }
 }
 

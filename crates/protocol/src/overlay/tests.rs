@@ -141,8 +141,8 @@ fn a_node_in_a_large_network_keeps_a_few_contacts_in_each_lane_and_more_for_its_
     let panel = |rig: &Rig| rig.contacts().panel(rig.world.now(), rig.lane).count();
     assert_eq!(panel(&rig), 0);
     for (is_quiet, turn) in [(true, Turn::Near), (false, Turn::Next)] {
-        assert!(settle(&mut rig, is_quiet, turn) >= 63 / 8);
-        assert_eq!(panel(&rig), 63 / 8);
+        assert!(settle(&mut rig, is_quiet, turn) >= 55 / 8);
+        assert_eq!(panel(&rig), 55 / 8);
     }
     assert!(settle(&mut rig, false, Turn::Far) <= usual);
 }

@@ -36,6 +36,9 @@ tunable! {
     wary_concentration_ms = 2000.0;
     /// The seeder is wary once this share of the lanes have a liar. Fewer are accused by mistake in a storm.
     wary_share = 0.25;
+    /// This many early bursts of each lane go to unused members of the panel, whatever they cost.
+    /// Otherwise liars could win every seed, and no honest witness would know of the block.
+    samples = 2.0;
     /// An entry is taken to have at least this share of its fair load, so that claims of being idle
     /// win no seeds.
     usual_load = 0.8;
@@ -296,7 +299,8 @@ impl Seeder {
             (0..self.lanes.len()).filter(|&at| !self.lanes[at].is_empty()).collect();
         lanes.sort_by(|&a, &b| fed(a).total_cmp(&fed(b)));
         let burst = lanes.iter().find_map(|&lane| {
-            let entry = self.best_entry(now, lane, contacts, peers)?;
+            let sample = self.sample(now, lane, contacts, peers);
+            let entry = sample.or_else(|| self.best_entry(now, lane, contacts, peers))?;
             Some(Burst { lane, entry, chunks_left: self.burst_chunks })
         });
         burst.or_else(|| {
@@ -310,6 +314,22 @@ impl Seeder {
                 contacts.all_live(&peers.links).filter(|&peer| self.is_ready(now, peer, peers));
             let entry = ready.min_by_key(|&peer| self.entries.count(peer))?;
             Some(Burst { lane: *lanes.first()?, entry, chunks_left: self.layout.group_size() })
+        })
+    }
+
+    /// The entry for a burst that goes by lot, if this is one. They are the lane's second, fourth and
+    /// so on, since a slow first burst would leave downlinks idle. A small network needs none: copying
+    /// to a few mates is so cheap that every entry is soon used.
+    fn sample(&self, now: Time, lane: usize, contacts: &Contacts, peers: &Peers) -> Option<PeerId> {
+        let nth = self.lanes[lane].spent / self.burst_chunks;
+        if nth.is_multiple_of(2) || nth / 2 >= self.tuning.samples as u32 || contacts.is_full_mesh()
+        {
+            return None;
+        }
+        contacts.panel(self.started_at, lane).find(|&peer| {
+            self.entries.count(peer) == 0
+                && self.is_ready(now, peer, peers)
+                && self.tier(now, peer, lane, contacts, peers) == Tier::Good
         })
     }
 

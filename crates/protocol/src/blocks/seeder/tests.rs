@@ -2,6 +2,7 @@ use std::collections::BTreeSet;
 
 use super::*;
 use crate::fixture::*;
+use crate::membership::Turn;
 use crate::wire::PieceId::{Chunk, Proof};
 
 /// A proposer among 16. Its block has groups of 16 chunks, unless a test says otherwise.
@@ -157,6 +158,28 @@ fn a_near_entry_gets_more_than_a_far_one_but_not_everything() {
     let picks = rig.send(K);
     let counts = pick!(rig.members, peer => count(&picks, *peer));
     assert!(counts[0] > counts[1] && counts[1] > 0 && counts[3] == 0, "{counts:?}");
+}
+
+#[test]
+fn a_few_early_bursts_go_to_other_members_of_the_panel_however_cheap_one_seems() {
+    for samples in [0, 2] {
+        let tuning = Tuning { samples: samples as f64, ..Tuning::default() };
+        let mut rig = Rig::with(K, tuning, |world, members| {
+            let mut config = config(ME);
+            config.tuning.overlay.entries = 15.0;
+            config.tuning.overlay.panel_share = 2.0;
+            *world = World::with(config, world.epoch.clone(), SLOT);
+            world.link((1..16).map(PeerId));
+            members[1..].iter().for_each(|&peer| world.measure(peer, ms(5000)));
+            world.measure(members[0], ms(1));
+            for _ in members {
+                world.overlays.tend(&mut world.cx, true, |_| Turn::Near, &world.peers);
+            }
+        });
+        let picks = rig.send(K / 4);
+        let used = rig.members[1..].iter().filter(|&&peer| count(&picks, peer) > 0);
+        assert_eq!(used.count(), samples);
+    }
 }
 
 #[test]
