@@ -19,18 +19,8 @@ use swell_protocol::{
 /// The plan of `count` validators on 10-40 Mbps links across the world. `rest` is the remainder of
 /// the scenario, and starts inside its `[network]` table.
 pub fn plan(count: usize, rest: &str) -> Plan {
-    plan_after("", count, rest)
-}
-
-/// The same, with the first block late enough for everybody to have measured its link.
-pub fn warmed_plan(count: usize, rest: &str) -> Plan {
-    plan_after("warm_up_s = 30", count, rest)
-}
-
-fn plan_after(first: &str, count: usize, rest: &str) -> Plan {
     let text = format!(
-        "{first}
-         validators = {{ count = {count}, classes = [{{ name = 'all', mbps = [10, 40] }}] }}
+        "validators = {{ count = {count}, classes = [{{ name = 'all', mbps = [10, 40] }}] }}
          [network]
          regions = 'world'
          {rest}"

@@ -11,7 +11,7 @@ use swell_lab::plan::{Action, DiskState, Plan};
 use swell_protocol::wire::{Hop, Packet, PieceId};
 use swell_protocol::{Dropped, Engine, Incident, Input, Offence, PeerId, Purpose, Time};
 
-use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled, warmed_plan};
+use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled};
 
 const BLOCK_BYTES: f64 = 300_000.0;
 const THREE_BLOCKS: &str = "[blocks]\ncount = 3\nsize_mb = 0.3\n";
@@ -97,13 +97,13 @@ fn a_healthy_network_repairs_nothing() {
 /// Agave: 3% of repaired shreds were new.
 #[test]
 fn repair_asks_for_little_more_than_it_lacks() {
-    let mut plan = warmed_plan(24, THREE_BLOCKS);
+    let mut plan = plan(24, THREE_BLOCKS);
     let absent = (0..24).find(|&v| plan.blocks.iter().all(|block| block.proposer != v)).unwrap();
     add_step(&mut plan, 0.0, absent, Action::Kill);
     add_step(&mut plan, 17.0, absent, Action::Restart(DiskState::Kept));
     let outcome = run(plan).holds(&["P2c"]).delivers_everything();
     let received = &outcome.remains[&absent].counters.received_bytes;
-    let bytes = received.iter().map(|(_, bytes)| bytes).sum::<u64>() - received.get(Purpose::Train);
+    let bytes: u64 = received.iter().map(|(_, bytes)| bytes).sum();
     assert!((bytes as f64) < 1.6 * 3.0 * BLOCK_BYTES, "{received:?}");
 }
 
@@ -186,8 +186,7 @@ fn bursts_of_loss_are_made_good_in_time() {
 fn overloaded_nodes_recover_with_few_duplicates_and_no_bans() {
     let rest = "[blocks]\ncount = 6\nsize_mb = 0.3\n[expect]\ndeadline_s = 12
         [[events]]\nat_s = -1\ndo = { link-speed = 0.03 }\nwho = { count = 4 }\nfor_s = 18";
-    let outcome =
-        run(warmed_plan(24, &rest.replace("[blocks]", "[blocks]\nslowest_proposers = 0")));
+    let outcome = run(plan(24, &rest.replace("[blocks]", "[blocks]\nslowest_proposers = 0")));
     let outcome = outcome.delivers_everything();
     assert_eq!(outcome.total(|all| all.offences.iter().map(|(_, count)| count).sum()), 0);
     assert!(outcome.summary.download_mean.unwrap() < 2.0);

@@ -66,6 +66,10 @@ pub(super) struct Estimate {
     /// The rate at which the link was last full, or is said to be.
     full_at: Option<f64>,
     confidence: Confidence,
+    /// The roster's rate, once it has been taken.
+    hint: Option<f64>,
+    /// The most that the link has been seen to carry, which may be less than a guess.
+    carried: f64,
     ceiling: f64,
     usual: Fates,
     /// What the period before this one showed, while a block flows.
@@ -87,6 +91,8 @@ impl Estimate {
             rate: remembered.unwrap_or(FIRST_GUESS),
             full_at: remembered,
             confidence: remembered.map_or(Confidence::Guess, |_| Confidence::Remembered),
+            hint: None,
+            carried: 0.0,
             ceiling: ceiling.unwrap_or(f64::INFINITY),
             usual: Fates::default(),
             last: None,
@@ -134,10 +140,24 @@ impl Estimate {
 
     /// Takes the roster's word, if there is nothing better.
     pub fn guess(&mut self, rate: f64) {
-        if self.confidence == Confidence::Guess {
+        if self.confidence == Confidence::Guess && self.hint.replace(rate) != Some(rate) {
             self.rate = rate;
             self.full_at = Some(rate);
         }
+    }
+
+    /// Holds a mere guess to a slow start that opens at this rate, or from what the link has carried.
+    pub fn doubt(&mut self, opening: f64) {
+        let rate = self.carried.max(opening / MAX_GAIN);
+        if self.confidence == Confidence::Guess && MAX_GAIN * rate < self.rate {
+            self.rate = rate;
+            self.full_at = None;
+        }
+    }
+
+    /// Whether the link has ever been seen full, by this process or an earlier one.
+    pub fn was_full(&self) -> bool {
+        matches!(self.confidence, Confidence::Measured | Confidence::Remembered)
     }
 
     /// Takes in the fates of packets that passed while the link was not full.
@@ -213,7 +233,8 @@ impl Estimate {
     }
 
     /// The link has carried this rate.
-    fn raise(&mut self, rate: f64) {
+    pub fn raise(&mut self, rate: f64) {
+        self.carried = self.carried.max(rate);
         if rate > self.rate {
             self.rate = rate.min(*LinkRates::PLAUSIBLE.end());
             if self.confidence != Confidence::Measured || self.boldness() >= MAX_GAIN {
@@ -223,10 +244,11 @@ impl Estimate {
     }
 
     /// Takes in a period of real traffic. It takes two in a row to move the estimate, so that one
-    /// stall or one burst of loss does not.
+    /// stall or one burst of loss does not. A link that was never full has no such estimate to lose.
     pub fn follow(&mut self, reading: Option<Reading>) {
         let finding = reading.map(|reading| self.judge(&reading));
         let last = std::mem::replace(&mut self.last, finding);
+        let last = if self.was_full() { last } else { finding };
         let is_calm =
             |f: Finding| f.has_no_queue && !f.is_full() && f.least > WELL_USED * self.rate;
         self.calm = if finding.is_some_and(is_calm) { self.calm.saturating_add(1) } else { 0 };

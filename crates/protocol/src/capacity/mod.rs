@@ -81,7 +81,10 @@ tunable! {
     /// A block wins this many times as much from a flow of TCP as a train, which ends before it yields.
     rival_gain = 1.6;
     /// Nodes begin their first searches at random times within this span.
-    start_spread_ms = 8000.0;
+    start_spread_ms = 2000.0;
+    /// A proposer that has only a guess opens at this many blocks a second. If that is too fast, it
+    /// learns so before it has spent its allowance.
+    opening_blocks_per_s = 2.0;
 }
 
 /// A queue in front of the uplink that is too long is drained in this time.
@@ -93,6 +96,8 @@ const MIN_GAIN: f64 = 0.85;
 const STALL: Duration = Duration::from_millis(150);
 /// A block's reading needs this many paths, or all the contacts if there are fewer.
 const MIN_PATHS: usize = 6;
+/// However small its block, a proposer may open at 25 Mbit/s, in bytes a second.
+const MIN_OPENING: f64 = 3.125e6;
 /// A peer's allowance is meant for a node that has this many peers or more.
 const USUAL_PEERS: f64 = 16.0;
 
@@ -330,8 +335,15 @@ impl Capacity {
         self.trains.next(cx)
     }
 
+    /// This node is about to send a block of its own.
+    pub fn on_publishing(&mut self, now: Time, block_bytes: u64) {
+        self.make_way(now);
+        let opening = MIN_OPENING.max(self.tuning.opening_blocks_per_s * block_bytes as f64);
+        self.gauges[Direction::Up as usize].estimate.doubt(opening);
+    }
+
     /// A block has begun, or is about to, so all trains end.
-    pub fn make_way(&mut self, now: Time) {
+    fn make_way(&mut self, now: Time) {
         self.is_busy = true;
         self.trains.stop();
         self.prober.interrupt(now, &mut self.gauges);

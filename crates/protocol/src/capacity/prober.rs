@@ -23,8 +23,10 @@ use crate::tunable::millis;
 use crate::wire::Message;
 use crate::{Confidence, LinkRates, PeerId, Time};
 
-/// The first search begins at 3 Mbit/s, in bytes a second. A guess may be far too high.
+/// The first search begins at 3 Mbit/s or more, in bytes a second.
 const FIRST_RATE: f64 = 375_000.0;
+/// It begins at this share of a guess, which may be a port's speed and far too high.
+const GUESS_SHARE: f64 = 1.0 / 16.0;
 /// No helper is sent, or asked for, more than 100 Mbit/s. That bounds the work in a small network.
 pub(super) const HELPER_RATE: f64 = 12.5e6;
 /// A train has this many helpers at most, and this many packets for each at least.
@@ -107,7 +109,9 @@ enum Reason {
 impl Reason {
     fn first_rate(self, estimate: &Estimate, tuning: &Tuning) -> f64 {
         match self {
-            Self::First if estimate.basis() == Confidence::Guess => FIRST_RATE,
+            Self::First if estimate.basis() == Confidence::Guess => {
+                FIRST_RATE.max(GUESS_SHARE * estimate.rate())
+            }
             Self::First if estimate.basis() == Confidence::AtLeast => estimate.rate() / 2.0,
             _ => tuning.again_from * estimate.rate(),
         }
@@ -131,6 +135,7 @@ pub(super) struct Prober {
     /// The peers that take only slow trains. There is one entry for each link at most.
     limits: FxHashMap<PeerId, f64>,
     was_next: bool,
+    has_seen_block: bool,
     rest_until: Time,
     expects_blocks_until: Time,
     counted_at: Time,
@@ -156,6 +161,7 @@ impl Prober {
             trial: None,
             limits: FxHashMap::default(),
             was_next: false,
+            has_seen_block: false,
             rest_until: cx.now + wait,
             expects_blocks_until: Time::ZERO,
             counted_at: cx.now,
@@ -203,6 +209,9 @@ impl Prober {
         if let Some(trial) = self.trial.take_if(|trial| now >= trial.read_at) {
             self.read(cx, trial, gauges);
         }
+        if view.is_block_flowing {
+            self.drop_second_searches();
+        }
         if self.trial.is_some() || now < self.rest_until || !self.is_idle(now, view) {
             return;
         }
@@ -227,6 +236,15 @@ impl Prober {
             });
         }
         self.launch(cx, view, gauges, trains);
+    }
+
+    /// Blocks check what a first search has found, and at no cost.
+    fn drop_second_searches(&mut self) {
+        self.has_seen_block = true;
+        self.search.take_if(|(_, reason, _)| *reason == Reason::Second);
+        for schedule in &mut self.schedules {
+            schedule.is_unchecked = false;
+        }
     }
 
     /// Everybody is about to wait for the uplink. An estimate that is too high is soon cut again, and
@@ -329,7 +347,7 @@ impl Prober {
         if *reason != Reason::Routine {
             schedule.peaks = [schedule.peaks[1], rate];
         }
-        schedule.is_unchecked = estimate.is_measured() && search.has_confirmed();
+        schedule.is_unchecked = estimate.is_measured() && search.has_confirmed() && !self.has_seen_block;
         schedule.is_policed = search.is_policed();
         self.search = None;
     }

@@ -132,7 +132,7 @@ impl Search {
         let overload = if estimate.knows_loss() { finding.overload } else { reading.stretch };
         let is_clear = finding.is_full() && overload > CLEAR_OVERLOAD;
         self.best = self.best.max(finding.least);
-        let was_full = estimate.is_measured() || estimate.basis() == Confidence::Remembered;
+        let was_full = estimate.was_full();
         if is_clear || (finding.is_full() && (!has_grown || is_at_limit)) {
             if self.confirmations == 0 && was_full && agree(finding.most, estimate.rate()) {
                 estimate.set(finding.most.midpoint(estimate.rate()));
@@ -143,6 +143,10 @@ impl Search {
                 return true;
             }
             self.may_be_policed = finding.is_dropping && finding.has_no_queue;
+            if !was_full {
+                // A block may come before the confirming train does.
+                estimate.set(finding.most);
+            }
             let peak = self.best;
             self.start_confirming(finding.most);
             if self.may_be_policed {
@@ -163,9 +167,11 @@ impl Search {
         let is_over = is_at_limit || self.fruitless >= MAX_FRUITLESS;
         if is_over && is_at_limit && 2.0 * self.best > limit && !estimate.is_measured() {
             estimate.set_at_least(self.best);
-        } else if is_over && (self.best > estimate.rate() || estimate.basis() == Confidence::Guess)
+        } else if is_over && (self.best >= estimate.rate() || estimate.basis() == Confidence::Guess)
         {
             estimate.set(self.best);
+        } else if !was_full {
+            estimate.raise(self.best);
         }
         is_over
     }

@@ -96,7 +96,7 @@ impl Engine for Swarm {
             Input::Epoch(epoch) => self.on_epoch(epoch),
             Input::Publishing { block_bytes } => {
                 self.egress.on_publishing(now, block_bytes);
-                self.peers.capacity.make_way(now);
+                self.peers.capacity.on_publishing(now, block_bytes);
             }
             Input::Publish(slot, block) => self.on_publish(slot, block),
             Input::Fetch(root, until) => match self.blocks.answer(root) {
@@ -250,7 +250,7 @@ impl Swarm {
         let record = self.catalog.add_own(cx, header, &self.peers);
         self.egress.on_publishing(cx.now, block_bytes);
         self.egress.open_allowance(record.alias, block_bytes, cx.now);
-        self.peers.capacity.make_way(cx.now);
+        self.peers.capacity.on_publishing(cx.now, block_bytes);
         self.blocks.publish(cx, record, block.clone(), env!(self));
         self.dispersal.on_publish(cx, header, &self.peers);
         self.on_verdict(header.id(), &Verdict::Available(block));
