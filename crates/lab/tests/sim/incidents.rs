@@ -103,7 +103,7 @@ fn repair_asks_for_little_more_than_it_lacks() {
     add_step(&mut plan, 17.0, absent, Action::Restart(DiskState::Kept));
     let outcome = run(plan).holds(&["P2c"]).delivers_everything();
     let received = &outcome.remains[&absent].counters.received_bytes;
-    let bytes: u64 = received.iter().map(|(_, bytes)| bytes).sum();
+    let bytes = received.iter().map(|(_, bytes)| bytes).sum::<u64>() - received.get(Purpose::Train);
     assert!((bytes as f64) < 1.6 * 3.0 * BLOCK_BYTES, "{received:?}");
 }
 

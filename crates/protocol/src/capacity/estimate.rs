@@ -155,6 +155,11 @@ impl Estimate {
         }
     }
 
+    /// The rate at which the link was full, or else the roster's. One train can bear it out.
+    pub fn expected(&self) -> Option<f64> {
+        if self.was_full() { Some(self.rate()) } else { self.hint }
+    }
+
     /// Whether the link has ever been seen full, by this process or an earlier one.
     pub fn was_full(&self) -> bool {
         matches!(self.confidence, Confidence::Measured | Confidence::Remembered)

@@ -134,8 +134,9 @@ impl Search {
         self.best = self.best.max(finding.least);
         let was_full = estimate.was_full();
         if is_clear || (finding.is_full() && (!has_grown || is_at_limit)) {
-            if self.confirmations == 0 && was_full && agree(finding.most, estimate.rate()) {
-                estimate.set(finding.most.midpoint(estimate.rate()));
+            let expected = estimate.expected().filter(|&rate| agree(finding.most, rate));
+            if let Some(expected) = expected.filter(|_| self.confirmations == 0) {
+                estimate.set(finding.most.midpoint(expected));
                 return true;
             }
             if self.confirmations == 0 && agree(finding.most, self.known) {
