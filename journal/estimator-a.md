@@ -30,8 +30,23 @@ All simulated, with `swell sim scenarios/NAME.toml --diagnose`, 30 s of warm-up 
 
 In `real-links` the median estimate is within 0.3% of the truth. Links behind a deep policer are believed too fast.
 
+## Blocks that come before the searches have ended
+
+Simulated, on three seeds or fewer. *Port speed* is 80 validators with 16 MB blocks, queues of 20 ms, 12 s of warm-up, and 4 to 10 times
+their true rates in the roster. *Modest* is 200 validators that declare half.
+
+| what went wrong | figure | the change |
+|---|---|---|
+| A proposer spent its whole allowance into its own queue before two readings had come | port speed: 12 s or never, then 1.79 s | With only a hint, open at two blocks a second and trust one reading. Use each train's result at once, and begin at a sixteenth of the hint |
+| First searches began as late as 9 s after the start, and went on between blocks | modest: a download of 1.69 blocks, then 1.25; port speed 1.67 s | Begin within 3 s. Blocks take the place of the second search |
+| Searching sooner, and nothing else | port speed still 12 s or never | Not enough alone |
+| A true hint was tested as hard as no hint | 48 validators with 6 s of warm-up: the busiest uplink 2.15 times the median, then 1.47 | One train bears out a hint, as it does a remembered rate |
+
 ## What is not solved
 
+- **A node that joins where blocks never pause** (one every 400 ms) never searches. It keeps up, since blocks raise its estimate to
+  what they need and lower it if they fill the link. But a link that they do not fill stays at a lower bound, or at its hint.
+- **A few downlinks are believed 1.6 times too fast,** which is the gain meant for a link shared with TCP.
 - **A third that claims 70% loss and attracts the load.** Searches still find the truth. But fast attackers become most
   of a node's busy paths during a block, and then talk its estimates down: the median uplink by a third, and some
   downlinks by a factor of 30. With 140 validators, the slowest proposer's block took 3.4 s at the median, and 3% of

@@ -125,3 +125,18 @@ fn a_restart_begins_from_what_was_measured_unless_the_disk_is_gone() {
     assert_eq!(at_start(1).down_mbps, kept_mbps);
     assert_eq!(at_start(2).down_confidence, Confidence::Guess);
 }
+
+/// Operators declare their port's speed, and the first block comes before any search has ended.
+#[test]
+fn a_rate_that_the_roster_overstates_delays_no_block() {
+    for seed in 0..3 {
+        let text = format!(
+            "seed = {seed}
+             validators = {{ count = 24, classes = [{{ mbps = [25, 50], declared = 10 }}] }}
+             network = {{ regions = 'world', queue_ms = 20 }}
+             blocks = {{ count = 2, size_mb = 3 }}"
+        );
+        let plan = Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap();
+        run(plan).holds(&["P2a", "P4"]).delivers_everything();
+    }
+}

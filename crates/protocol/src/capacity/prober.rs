@@ -347,7 +347,8 @@ impl Prober {
         if *reason != Reason::Routine {
             schedule.peaks = [schedule.peaks[1], rate];
         }
-        schedule.is_unchecked = estimate.is_measured() && search.has_confirmed() && !self.has_seen_block;
+        schedule.is_unchecked =
+            estimate.is_measured() && search.has_confirmed() && !self.has_seen_block;
         schedule.is_policed = search.is_policed();
         self.search = None;
     }
