@@ -40,6 +40,7 @@ their true rates in the roster. *Modest* is 200 validators that declare half.
 | A proposer spent its whole allowance into its own queue before two readings had come | port speed: 12 s or never, then 1.79 s | With only a hint, open at two blocks a second and trust one reading. Use each train's result at once, and begin at a sixteenth of the hint |
 | First searches began as late as 9 s after the start, and went on between blocks | modest: a download of 1.69 blocks, then 1.25; port speed 1.67 s | Begin within 3 s. Blocks take the place of the second search |
 | Searching sooner, and nothing else | port speed still 12 s or never | Not enough alone |
+| One reading was trusted however small: four packets, one of them lost, just after a restart | an uplink at a 23rd, and a fetch that took over 12 s | It takes 100 packets |
 | A true hint was tested as hard as no hint | 48 validators with 6 s of warm-up: the busiest uplink 2.15 times the median, then 1.47 | One train bears out a hint, as it does a remembered rate |
 
 ## What is not solved

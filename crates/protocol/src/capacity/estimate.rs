@@ -30,6 +30,8 @@ pub(super) const STANDING_QUEUE: Duration = Duration::from_millis(25);
 /// at a higher rate. By then the standing gain would have shown a queue.
 const WELL_USED: f64 = 0.9;
 const CALM_PERIODS: u32 = 3;
+/// A reading of this many packets can stand alone. In one of four, a single loss looks like overload.
+const AMPLE_PACKETS: f64 = 100.0;
 /// A link that has never been full is offered this many times what it has carried.
 const MAX_GAIN: f64 = 2.0;
 
@@ -249,11 +251,12 @@ impl Estimate {
     }
 
     /// Takes in a period of real traffic. It takes two in a row to move the estimate, so that one
-    /// stall or one burst of loss does not. A link that was never full has no such estimate to lose.
+    /// stall or one burst of loss does not. If the link was never full, one ample period will do.
     pub fn follow(&mut self, reading: Option<Reading>) {
         let finding = reading.map(|reading| self.judge(&reading));
         let last = std::mem::replace(&mut self.last, finding);
-        let last = if self.was_full() { last } else { finding };
+        let is_ample = reading.is_some_and(|reading| reading.all.sent >= AMPLE_PACKETS);
+        let last = if is_ample && !self.was_full() { finding } else { last };
         let is_calm =
             |f: Finding| f.has_no_queue && !f.is_full() && f.least > WELL_USED * self.rate;
         self.calm = if finding.is_some_and(is_calm) { self.calm.saturating_add(1) } else { 0 };

@@ -171,7 +171,7 @@ impl Search {
         } else if is_over && (self.best >= estimate.rate() || estimate.basis() == Confidence::Guess)
         {
             estimate.set(self.best);
-        } else if !was_full {
+        } else if !estimate.is_measured() {
             estimate.raise(self.best);
         }
         is_over

@@ -227,6 +227,16 @@ fn a_search_survives_readings_in_which_nothing_arrived() {
 }
 
 #[test]
+fn one_lost_packet_does_not_overturn_a_hint() {
+    let mut estimate = Estimate::new(Tuning::default(), Direction::Up, None, None);
+    estimate.guess(1e6);
+    let fates = Fates { sent: 4.0, lost: 1.0 };
+    let reading = Reading { rate: 1e4, stretch: 1.0, paths: 1, ..Reading::default() };
+    estimate.follow(Some(Reading { witnessed: fates, all: fates, ..reading }));
+    assert_eq!(estimate.rate(), 1e6);
+}
+
+#[test]
 fn a_peer_that_keeps_asking_for_trains_uses_up_only_its_own_allowance() {
     let uplink = 1e6;
     let mut cx = Cx::new(Time::ZERO, [0; 32]);
