@@ -159,6 +159,7 @@ pub(crate) struct Capacity {
     received_bytes: u64,
     /// The peers that have sent a useful piece in this period.
     suppliers: IndexSet,
+    /// Whether peers are refused trains.
     is_busy: bool,
     was_flowing: bool,
     ticked_at: Time,
@@ -351,8 +352,9 @@ impl Capacity {
 
     pub fn tick(&mut self, cx: &mut Cx, view: &View) {
         let now = cx.now;
-        self.is_busy = view.is_block_flowing || view.is_capped;
-        if self.is_busy {
+        // A train that is asked for may be too fast, and still be queued when our own block begins.
+        self.is_busy = view.is_next;
+        if view.is_block_flowing || view.is_capped {
             self.make_way(now);
         }
         self.prober.tick(cx, view, &mut self.gauges, &mut self.trains);
