@@ -24,6 +24,9 @@ const RECORD_KEPT: f64 = 0.85;
 /// A path with a worse record has no say until it has fared as well as the others for a while.
 /// Otherwise liars would decide whenever the honest are quiet. It takes two very bad readings.
 const DISCREDITED: f64 = -0.8;
+/// No witness has a record this far below the second best. Luck seldom makes such a gap, and a path
+/// that loses half of its packets makes it in one reading.
+const WITNESS_GAP: f64 = 0.4;
 /// A path is judged on its own once it has had this many packets.
 const MIN_PATH_PACKETS: u32 = 12;
 
@@ -169,7 +172,7 @@ impl Meter {
         tallies.filter(|(_, t)| t.has_say() && t.fates.sent >= f64::from(MIN_PATH_PACKETS))
     }
 
-    /// Ends the period. `witness_share` is the part of the picked paths that are witnesses.
+    /// Ends the period. `witness_share` is the most of the picked paths that can be witnesses.
     pub fn read(
         &mut self,
         witness_share: f64,
@@ -197,6 +200,9 @@ impl Meter {
         reading.plain_loss = median(heard.iter().map(|(_, tally)| tally.fates.loss()))?;
         heard.sort_by(|(a, _), (b, _)| b.record.total_cmp(&a.record));
         heard.truncate((witness_share * heard.len() as f64).ceil() as usize);
+        // Liars can attract the load and be most of the paths, but they cannot hide the honest few.
+        let runner_up = heard.iter().take(2).next_back()?.0.record;
+        heard.retain(|(path, _)| path.record > runner_up - WITNESS_GAP);
         for (_, tally) in &heard {
             reading.witnessed.add(tally.fates);
         }

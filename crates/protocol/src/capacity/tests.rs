@@ -29,6 +29,8 @@ enum Third {
     Truth,
     /// That most packets are lost, and the rest ever later.
     Worse,
+    /// The same, and they have attracted so much of the load that they are all the busy paths but four.
+    WorseAndBusy,
     /// That every packet came at once.
     Better,
 }
@@ -87,10 +89,10 @@ impl Model {
             self.sent_bytes += PADDED_BYTES as u64;
             let path = self.rng.random_range(0..PATHS);
             let truth = self.pass();
+            let mut worse = || self.rng.random_bool(0.3).then_some(self.now_s - start_s);
             let told = match self.third {
-                Third::Worse if path % 3 == 0 => {
-                    self.rng.random_bool(0.3).then_some(self.now_s - start_s)
-                }
+                Third::Worse if path % 3 == 0 => worse(),
+                Third::WorseAndBusy if path >= 4 => worse(),
                 Third::Better if path % 3 == 0 => Some(0.0),
                 _ => truth,
             };
@@ -182,6 +184,19 @@ fn a_third_of_the_paths_cannot_talk_an_estimate_down_or_up() {
                 let kept = model.block();
                 assert!((0.8..1.25).contains(&kept), "{third:?}, seed {seed}: {kept}");
             }
+        }
+    }
+}
+
+#[test]
+fn liars_that_are_most_of_the_busy_paths_cannot_talk_an_estimate_down() {
+    for seed in 0..8 {
+        let mut model = Model::new(25.0, Kind::Queue(0.1), 0.0, Third::Truth, seed);
+        model.search();
+        model.third = Third::WorseAndBusy;
+        for _ in 0..5 {
+            let kept = model.block();
+            assert!((0.8..1.25).contains(&kept), "seed {seed}: {kept}");
         }
     }
 }
