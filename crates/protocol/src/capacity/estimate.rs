@@ -252,7 +252,7 @@ impl Estimate {
 
     /// Takes in a period of real traffic. It takes two in a row to move the estimate, so that one
     /// stall or one burst of loss does not. If the link was never full, one ample period will do.
-    pub fn follow(&mut self, reading: Option<Reading>) {
+    pub fn follow(&mut self, reading: Option<Reading>, is_pressing: bool) {
         let finding = reading.map(|reading| self.judge(&reading));
         let last = std::mem::replace(&mut self.last, finding);
         let is_ample = reading.is_some_and(|reading| reading.all.sent >= AMPLE_PACKETS);
@@ -273,7 +273,9 @@ impl Estimate {
         } else if !finding.is_full() && reading.rate < LIGHT_LOAD * self.rate {
             self.learn_loss(reading.all);
         }
-        if finding.has_no_queue || self.direction == Direction::Down || !self.is_measured() {
+        // Grants and a pressing proposer keep a queue on purpose, so theirs is no sign of excess.
+        let wants_queue = self.direction == Direction::Down || is_pressing;
+        if finding.has_no_queue || wants_queue || !self.is_measured() {
             self.raise(finding.least.min(last.least));
         }
         if self.rate != before {

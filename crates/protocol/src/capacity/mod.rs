@@ -26,7 +26,7 @@ mod trains;
 
 use std::time::Duration;
 
-use self::estimate::{Direction, Estimate};
+use self::estimate::{Direction, Estimate, STANDING_QUEUE};
 use self::grants::Grants;
 use self::meter::Meter;
 use self::prober::{HELPER_RATE, MAX_HELPERS, Prober};
@@ -62,6 +62,13 @@ tunable! {
     calm_gain = 1.12;
     /// The gain is less where the uplink's queue would grow longer than this.
     up_queue_ms = 15.0;
+    /// A queue that appears, or grows, by this much in one period is more than a small error in the
+    /// estimate makes. A proposer takes it for other flows', and presses against them.
+    press_from_ms = 30.0;
+    /// It then offers this many times its estimate.
+    press_gain = 1.2;
+    /// The gain is less where the queue would grow longer than this.
+    press_queue_ms = 250.0;
     /// The queue that grants aim at. It keeps the downlink full, if the router has room for it.
     down_queue_ms = 55.0;
     /// Grants add up to this many times the downlink when a block starts.
@@ -159,6 +166,9 @@ pub(crate) struct Capacity {
     received_bytes: u64,
     /// The peers that have sent a useful piece in this period.
     suppliers: IndexSet,
+    /// Whether this node proposes, and has met other flows. A shared queue serves each flow by what
+    /// it offers, so a proposer that yielded would hand its part to TCP, or to its neighbours' relaying.
+    is_pressing: bool,
     /// Whether peers are refused trains.
     is_busy: bool,
     was_flowing: bool,
@@ -186,6 +196,11 @@ impl Capacity {
         self.down().estimate.rate()
     }
 
+    /// Whether the downlink holds a block back, so that no sender could bring it sooner.
+    pub fn is_downlink_full(&self) -> bool {
+        self.down().queue > STANDING_QUEUE || self.down().overflow > 0.0
+    }
+
     pub fn up_confidence(&self) -> Confidence {
         self.up().estimate.confidence()
     }
@@ -201,10 +216,15 @@ impl Capacity {
     /// The rate at which to send now.
     pub fn send_rate(&self) -> f64 {
         let Gauge { estimate, queue, .. } = self.up();
-        let room_s = millis(self.tuning.up_queue_ms).as_secs_f64() - queue.as_secs_f64();
-        let gain =
-            (1.0 + room_s / DRAINING_TIME.as_secs_f64()).clamp(MIN_GAIN, self.tuning.up_gain);
-        (estimate.rate() * estimate.boldness() * gain).min(estimate.ceiling())
+        let tuning = &self.tuning;
+        let gain = |aim_ms, most| {
+            let room_s = millis(aim_ms).as_secs_f64() - queue.as_secs_f64();
+            (1.0 + room_s / DRAINING_TIME.as_secs_f64()).clamp(MIN_GAIN, most)
+        };
+        let usual = estimate.boldness() * gain(tuning.up_queue_ms, tuning.up_gain);
+        let pressing = gain(tuning.press_queue_ms, tuning.press_gain);
+        let gain = if self.is_pressing { usual.max(pressing) } else { usual };
+        (estimate.rate() * gain).min(estimate.ceiling())
     }
 
     /// The rate that grants are shares of.
@@ -250,6 +270,7 @@ impl Capacity {
             trains: Trains::new(),
             received_bytes: 0,
             suppliers: IndexSet::default(),
+            is_pressing: false,
             is_busy: false,
             was_flowing: false,
             ticked_at: cx.now,
@@ -359,6 +380,7 @@ impl Capacity {
         }
         self.prober.tick(cx, view, &mut self.gauges, &mut self.trains);
 
+        let queue_before = self.up().queue;
         let has_stalled = self.was_flowing && now - self.ticked_at > STALL;
         self.was_flowing = view.is_block_flowing || view.is_fetching;
         self.ticked_at = now;
@@ -366,6 +388,8 @@ impl Capacity {
             self.read_at = now + millis(self.tuning.period_ms);
             self.end_period(now, view, has_stalled);
         }
+        let is_contested = self.up().queue > queue_before + millis(self.tuning.press_from_ms);
+        self.is_pressing = view.is_capped && (self.is_pressing || is_contested);
         let is_picked = |peer| view.contacts.contains(peer);
         self.grants.tick(
             now,
@@ -401,7 +425,7 @@ impl Capacity {
             let reading = reading.filter(|reading| reading.paths >= quorum);
             gauge.queue = reading.map_or(Duration::ZERO, |reading| reading.queue);
             gauge.overflow = reading.map_or(0.0, |reading| gauge.estimate.overflow(&reading));
-            gauge.estimate.follow(reading);
+            gauge.estimate.follow(reading, self.is_pressing);
         }
     }
 

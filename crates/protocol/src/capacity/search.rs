@@ -200,11 +200,15 @@ impl Search {
         }
         if finding.least > PASSED * self.best {
             // What filled the link was another flow, which has yielded or ended.
+            // That is only a lower bound, and a block may come before the search has gone on.
+            let is_over = is_last || self.may_be_policed;
+            let floor = if is_over || !estimate.is_measured() { 0.0 } else { estimate.rate() };
             self.settle(finding.least, estimate);
+            estimate.set(estimate.rate().max(floor));
             self.is_confirming = false;
             self.best = finding.least;
             self.rate = self.tuning.again_from * finding.least;
-            return is_last || self.may_be_policed;
+            return is_over;
         }
         let rate = if finding.is_full() { finding.most } else { self.best.min(self.rate) };
         self.is_policed |= self.may_be_policed && self.best > FLATTERY * rate;

@@ -133,10 +133,10 @@ impl Model {
     /// Sends a block for 1.6 s at a little over the estimate, and gives the estimate over the truth.
     fn block(&mut self) -> f64 {
         self.meter.restart(time(self.now_s)..Time::NEVER);
-        self.estimate.follow(None);
+        self.estimate.follow(None, false);
         for _ in 0..8 {
             let reading = self.send(1.02 * self.estimate.boldness() * self.estimate.rate(), PERIOD);
-            self.estimate.follow(reading);
+            self.estimate.follow(reading, false);
         }
         self.now_s += 4.0;
         self.estimate.rate() / self.rate
@@ -247,7 +247,7 @@ fn one_lost_packet_does_not_overturn_a_hint() {
     estimate.guess(1e6);
     let fates = Fates { sent: 4.0, lost: 1.0 };
     let reading = Reading { rate: 1e4, stretch: 1.0, paths: 1, ..Reading::default() };
-    estimate.follow(Some(Reading { witnessed: fates, all: fates, ..reading }));
+    estimate.follow(Some(Reading { witnessed: fates, all: fates, ..reading }), false);
     assert_eq!(estimate.rate(), 1e6);
 }
 
