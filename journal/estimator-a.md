@@ -43,17 +43,47 @@ their true rates in the roster. *Modest* is 200 validators that declare half.
 | One reading was trusted however small: four packets, one of them lost, just after a restart | an uplink at a 23rd, and a fetch that took over 12 s | It takes 100 packets |
 | A true hint was tested as hard as no hint | 48 validators with 6 s of warm-up: the busiest uplink 2.15 times the median, then 1.47 | One train bears out a hint, as it does a remembered rate |
 
+## Readings during blocks
+
+Simulated, with `swell sim scenarios/NAME.toml --blocks B --seed N`. Figures are the range of p99 over the seeds.
+
+**Liars that attract the load** (`attacks/false-loss`). Fast attackers became most of a node's busy paths, so they
+were most of its witnesses, and blocks took 3.2 to 5.0 s. But a full link spares no path, so a few good paths
+disprove any number of bad ones. A witness must now have a record within 0.4 of the second best, and blocks take
+1.94 to 2.07 s (4 seeds of 2 blocks). The rule only narrows who can show the link to be full. Raising an estimate still needs
+the median. Two other ways were not built: a drawn sample says nothing while its members are idle, and
+a fall that waits for an idle train comes a block too late for a link that has really halved.
+
+**A proposer beside TCP** (`links/beside-tcp`, 18 blocks of such proposers over 6 seeds). A shared queue serves each
+flow by what it offers. The proposer yielded to the queue, and the queue forbade its estimate to rise.
+
+| the proposer | blocks | what else |
+|---|--:|---|
+| yields | 2.37 to 4.54 s | |
+| presses at 1.2 times, but its estimate cannot rise | 2.36 to 4.27 s | a low estimate stays low |
+| presses at 1.12 times, and can rise | 2.30 to 4.43 s | |
+| presses at 1.2 times on any queue of 50 ms | 2.30 to 3.16 s | `brief-storm` 2.01 s: it pressed against its own error of 6% |
+| presses at 1.2 times on a queue that jumps by 30 ms | 2.30 to 2.92 s | `brief-storm` 1.96 to 1.99 s. TCP keeps 59 to 74% of that slot |
+
+A search that a block cut short also left a lower bound as the estimate, once a fifth of the link, and that block missed its slot.
+An unfinished search now lowers a measured estimate only when a confirming train is full.
+
+**A downlink that fell to 3.1 Mbit/s** (`shifting-links`, seed 0) fell behind for good. The first guess was a wrong estimate, but
+that was right within half a second. A moved lane gets twice its grant, which on a full downlink made the other lanes lag and move in
+turn, 30 times a block, each with a handshake and duplicates. A slot has only 17% to spare at that rate. A merely slow lane now stays while the
+downlink is full. About ten moves a block remain, and the run keeps its promises, narrowly.
+
+**Shared uplinks** (`shared-links`, 7 seeds of the first 2 blocks). Pressing does not help: 2.01 to 2.65 s with it and without.
+
 ## What is not solved
 
+- **Liars that are all of a relay's busy paths but one** can still talk its uplink down. In `attacks/false-loss` the worst
+  of 93 uplinks is believed at half its rate. Small lies need several readings to open the gap, and work until then.
 - **A node that joins where blocks never pause** (one every 400 ms) never searches. It keeps up, since blocks raise its estimate to
   what they need and lower it if they fill the link. But a link that they do not fill stays at a lower bound, or at its hint.
 - **A few downlinks are believed 1.6 times too fast,** which is the gain meant for a link shared with TCP.
-- **A third that claims 70% loss and attracts the load.** Searches still find the truth. But fast attackers become most
-  of a node's busy paths during a block, and then talk its estimates down: the median uplink by a third, and some
-  downlinks by a factor of 30. With 140 validators, the slowest proposer's block took 3.4 s at the median, and 3% of
-  validators missed later blocks' slots.
 - **Acknowledging packets that never came** is resisted only by the median. Nothing proves receipt.
-- **A proposer beside a greedy TCP flow** takes 2.7 to 4.0 s at 12.5 Mbit/s. TCP keeps over half of the link overall.
+- **Beside a greedy TCP flow** a search is noisy, and a relay may keep an estimate of a seventh of its uplink.
 - **The first block behind a shared uplink** is late for a sixth of the validators. One node's trains cannot see what 20 do at once.
 - **The first searches** cost each node about a second of its link in each direction, and several behind a deep policer.
   That is outside the budget of 1%.

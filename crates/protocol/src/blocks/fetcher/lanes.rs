@@ -303,7 +303,10 @@ impl LaneMonitor {
             cx.raise(Signal::Probe(source));
         }
         let is_withheld = brought < self.tuning.withholding * owed && !is_unheard;
-        is_lagging.then_some(if is_withheld { Trouble::Withheld } else { Trouble::Slow })
+        // On a full downlink, what one lane gained the others would lose, and they would move in turn.
+        let could_gain = is_withheld || !env.peers.capacity.is_downlink_full();
+        let trouble = if is_withheld { Trouble::Withheld } else { Trouble::Slow };
+        (is_lagging && could_gain).then_some(trouble)
     }
 
     /// A member has said what it holds. Moves its lane to it, if that would help.
