@@ -195,7 +195,8 @@ impl Holders {
                 search.claims().filter(|&(other, _)| other != peer).min_by_key(|(_, c)| c.len());
             let dropped = smallest.filter(|_| is_news).map_or(peer, |(other, _)| other);
             search.forget(dropped);
-            search.asked.insert(dropped, cx.now + LINGER);
+            // It is asked ever more seldom, or a block that nobody can rebuild would never come to rest.
+            search.asked.insert(dropped, cx.now + LINGER * search.rounds.max(1));
         }
         is_news
     }
