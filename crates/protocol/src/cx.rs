@@ -9,6 +9,9 @@ use crate::signal::Signal;
 use crate::wire::Message;
 use crate::{Counters, Dropped, Event, Incident, Output, PeerId, Time};
 
+/// The signals, or outputs, that room is kept for.
+const USUAL_BURST: usize = 128;
+
 /// It is passed down with each call, and no part stores it.
 pub(crate) struct Cx {
     pub now: Time,
@@ -57,6 +60,12 @@ impl Cx {
 
     pub fn count(&mut self, incident: Incident) {
         self.counters.incidents.add(incident, 1);
+    }
+
+    /// Gives back the room that a burst took.
+    pub fn shrink(&mut self) {
+        self.signals.shrink_to(USUAL_BURST);
+        self.outputs.shrink_to(USUAL_BURST);
     }
 
     pub fn next_signal(&mut self) -> Option<Signal> {

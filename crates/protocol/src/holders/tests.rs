@@ -140,7 +140,8 @@ fn when_claims_are_too_many_a_copy_is_dropped_and_a_rare_chunk_pushes_out_the_sm
     let has_claim = |peer| search(&world).claims().any(|(other, _)| other == PeerId(peer));
     assert_eq!([9, most + 1, most + 2].map(has_claim), [false, false, true]);
     assert_eq!(world.dropped(Dropped::Claim), 2);
-    assert_eq!(seek_after(&mut world, LINGER - ROUND_GAP), []);
+    let rounds = search(&world).rounds;
+    assert_eq!(seek_after(&mut world, LINGER * rounds - ROUND_GAP), []);
     assert_eq!(seek_after(&mut world, ROUND_GAP).len(), 2);
 }
 

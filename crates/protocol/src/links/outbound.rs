@@ -14,6 +14,8 @@ const FIRST_RTT: Duration = Duration::from_millis(300);
 const MIN_SLACK: Duration = Duration::from_millis(25);
 /// A path that reorders packets by more than this is treated as losing them.
 const MAX_REORDERING: Duration = Duration::from_millis(60);
+/// An idle link keeps room for this many packets. A train may have had thousands in flight.
+const IDLE_ROOM: usize = 32;
 
 /// What a packet carried.
 #[derive(Clone, Copy)]
@@ -109,6 +111,9 @@ impl Outbound {
             }
         }
         undecided.into_iter().rev().for_each(|sent| self.flight.push_front(sent));
+        if self.flight.is_empty() {
+            self.flight.shrink_to(IDLE_ROOM);
+        }
         fresh
     }
 

@@ -493,6 +493,7 @@ impl Swarm {
     fn round(&mut self) {
         let now = self.cx.now;
         self.round_at = now + ROUND;
+        self.cx.shrink();
         self.review_restart();
         let is_quiet = self.egress.is_quiet();
         let is_seeding = !is_quiet && self.blocks.is_seeding();

@@ -21,8 +21,6 @@ const COPY_TIME: Duration = Duration::from_millis(70);
 const ACCUSE_BELOW: f64 = 0.5;
 /// An accusation takes this many missing chunks, since one may simply have been lost.
 const MIN_MISSING: usize = 2;
-/// An entry's loss is taken over this many more chunks than it got, so that its first few count little.
-const LOSS_PRIOR: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Entries {
@@ -35,7 +33,6 @@ pub(super) struct Entries {
 struct Entry {
     /// The chunks that it was given, less those known to be lost on the way.
     seeds: Vec<Seed>,
-    lost: u32,
     /// When it was given each group's proof.
     proofs: BTreeMap<u32, Time>,
     /// The witnesses whose latest word is that they lack this entry's chunks.
@@ -90,12 +87,6 @@ impl Entries {
         self.entries.get(&peer).is_some_and(|entry| entry.has_refused)
     }
 
-    /// The share of its chunks that did not arrive.
-    pub fn loss(&self, peer: PeerId) -> f64 {
-        let lost = self.entries.get(&peer).map_or(0, |entry| entry.lost);
-        f64::from(lost) / f64::from(lost + self.count(peer) + LOSS_PRIOR)
-    }
-
     pub fn is_accused(&self, peer: PeerId) -> bool {
         self.entries.get(&peer).is_some_and(|entry| entry.is_accused)
     }
@@ -120,7 +111,6 @@ impl Entries {
         let Some(place) = entry.seeds.iter().rposition(|seed| seed.index == index) else {
             return false;
         };
-        entry.lost += 1;
         self.placed -= 1;
         !entry.seeds.remove(place).is_taken_back
     }

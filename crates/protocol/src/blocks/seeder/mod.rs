@@ -16,7 +16,6 @@ use tracing::debug;
 use self::entries::{Entries, Testimony};
 use super::env::Env;
 use super::feeds::Pick;
-use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::overlay::{Contacts, CostModel};
 use crate::peers::Peers;
@@ -44,10 +43,6 @@ tunable! {
     usual_load = 0.8;
     /// An entry's uplink counts for no more than this many times the mean, for the same reason.
     max_uplink = 1.5, at least 0.1;
-    /// An entry that loses more than this share is used only if the others are busy.
-    max_loss = 0.3;
-    /// Seeds go no faster than this many times the mean uplink. The swarm could not spread them.
-    max_pace = 1.2, at least 0.1;
     /// Beyond `ENOUGH` chunks, seeds wait until witnesses have had this long to speak. Otherwise a
     /// fast proposer could spend its whole allowance on liars.
     witness_ms = 600.0;
@@ -74,7 +69,6 @@ pub(super) struct Seeder {
     entries: Entries,
     burst_chunks: u32,
     burst: Option<Burst>,
-    pace: Bucket,
     /// Proofs for entries that got chunks of a group, and not its proof from their lane-mate.
     owed_proofs: VecDeque<(PeerId, u16)>,
     last_seed_at: Time,
@@ -107,7 +101,7 @@ struct Burst {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Tier {
     Good,
-    /// It may be dead, or it loses seeds, or the seeder is wary and it is not on the panel.
+    /// It may be dead, or the seeder is wary and it is not on the panel.
     Doubtful,
     /// It has failed this node lately, or is outside the core and cannot reach all of its lane.
     Poor,
@@ -139,7 +133,7 @@ impl Seeder {
             lanes,
             entries: Entries::default(),
             burst: None,
-            pace: Bucket::new(tuning.max_pace * contacts.cost().mean_uplink, 4 * RETRY),
+
             owed_proofs: VecDeque::new(),
             last_seed_at: now,
             blocked_until: now,
@@ -180,11 +174,7 @@ impl Seeder {
 
     /// When there may next be a piece to send.
     pub fn deadline(&self) -> Time {
-        if self.has_work() {
-            self.blocked_until.max(self.pace.free_at()).max(self.held_until())
-        } else {
-            Time::NEVER
-        }
+        if self.has_work() { self.blocked_until.max(self.held_until()) } else { Time::NEVER }
     }
 
     /// The next piece to send.
@@ -237,7 +227,7 @@ impl Seeder {
             PieceId::Proof(group) => self.entries.give_proof(now, peer, group),
             PieceId::Chunk(index) => {
                 self.entries.give_chunk(now, peer, index);
-                self.pace.spend(now, self.layout.chunk_bytes());
+
                 self.lanes[burst.lane].sent += 1;
                 self.lanes[burst.lane].spent += 1;
                 burst.chunks_left -= 1;
@@ -366,7 +356,6 @@ impl Seeder {
         } else if peers.scores.is_avoided(now, peer) || !contacts.is_core(peer) {
             Tier::Poor
         } else if peers.links.get(peer).is_some_and(|link| link.unanswered_probes() > 0)
-            || self.entries.loss(peer) > self.tuning.max_loss
             || (self.is_wary && !contacts.panel(self.started_at, lane).any(|drawn| drawn == peer))
         {
             Tier::Doubtful
@@ -388,6 +377,7 @@ impl Seeder {
             .max(self.tuning.usual_load);
         let uplink = contacts.uplink(peer).min(self.tuning.max_uplink * cost.mean_uplink);
         let relayed = load * uplink / cost.mean_uplink;
+
         let concentration_ms = if self.is_wary {
             self.tuning.wary_concentration_ms
         } else {

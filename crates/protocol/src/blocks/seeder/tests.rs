@@ -23,7 +23,7 @@ fn chunks<'a>(picks: impl IntoIterator<Item = &'a Pick>) -> Vec<u16> {
 }
 
 fn unpaced() -> Tuning {
-    Tuning { witness_ms: 0.0, max_pace: 1000.0, ..Tuning::default() }
+    Tuning { witness_ms: 0.0, ..Tuning::default() }
 }
 
 fn count(picks: &[Pick], peer: PeerId) -> usize {
@@ -136,13 +136,10 @@ fn bursts_grow_with_the_block_up_to_a_limit_and_a_small_group_is_not_split() {
 }
 
 #[test]
-fn seeds_are_paced_and_wait_for_witnesses_once_there_are_enough() {
+fn seeds_wait_for_witnesses_once_there_are_enough() {
     let mut rig = Rig::with(K, Tuning { witness_ms: 3000.0, ..Tuning::default() }, |_, _| {});
     let enough = (ENOUGH * K as f64).ceil() as usize;
     assert_eq!(chunks(&rig.send_within(usize::MAX, ms(2999))).len(), enough);
-    let cost = *rig.world.overlays.of(&rig.world.epoch).contacts().cost();
-    let paced = (enough - 1) as f64 * 1408.0 / (rig.seeder.tuning.max_pace * cost.mean_uplink);
-    assert_near((rig.world.now() + 4 * RETRY - START).as_secs_f64(), paced);
     assert!(rig.seeder.busy_until() > START + ms(3000));
     assert_eq!(chunks(&rig.send(usize::MAX)).len(), 2 * K - enough);
     assert!(rig.tick().is_empty());
@@ -210,7 +207,7 @@ fn an_entry_is_passed_over_while_its_grant_is_used_up() {
 }
 
 #[test]
-fn a_lost_piece_goes_again_before_any_other_of_its_lane_and_a_lossy_entry_gets_no_more() {
+fn a_lost_piece_goes_again_before_any_other_of_its_lane() {
     let mut rig = Rig::new();
     rig.send(K / 2);
     let lossy = rig.members[0];
@@ -224,7 +221,6 @@ fn a_lost_piece_goes_again_before_any_other_of_its_lane_and_a_lossy_entry_gets_n
     let resent = picks.iter().take_while(|pick| pick.purpose == Purpose::Resend);
     let expected: Vec<_> = [proof].into_iter().chain(lost.iter().map(|&i| Chunk(i))).collect();
     assert_eq!(resent.map(|pick| pick.id).collect::<Vec<_>>(), expected);
-    assert_eq!(count(&picks, lossy), 0);
 }
 
 #[test]

@@ -107,8 +107,6 @@ fn a_lost_chunk_counts_once_and_only_against_the_entry_that_was_given_it() {
     assert!((0..4).all(|index| entries.on_lost(*entry, index)));
     assert!(!entries.on_lost(*entry, 0) && !entries.on_lost(*entry, 8) && !entries.on_lost(ME, 8));
     assert_eq!((entries.placed(), entries.count(*entry)), (12, 4));
-    assert_near(entries.loss(*entry), 4.0 / f64::from(8 + LOSS_PRIOR));
-    assert_near(entries.loss(witnesses[0]), 0.0);
     assert!(entries.has_chunk_in(*entry, 0..5) && !entries.has_chunk_in(*entry, 0..4));
     entries.check_invariants();
 }
