@@ -65,15 +65,22 @@ flow by what it offers. The proposer yielded to the queue, and the queue forbade
 | presses at 1.2 times on any queue of 50 ms | 2.30 to 3.16 s | `brief-storm` 2.01 s: it pressed against its own error of 6% |
 | presses at 1.2 times on a queue that jumps by 30 ms | 2.30 to 2.92 s | `brief-storm` 1.96 to 1.99 s. TCP keeps 59 to 74% of that slot |
 
+Those figures are from before searches began sooner, and the last row did not hold: it became 2.32 to 3.98 s, with 7 of 18 blocks over 3 s.
+The search before the turn often misses the rival and lowers the estimate. Going back to the earlier searches as pressing begins
+left 6 of 18, and was dropped. On real processes (`bench/share-with-tcp.py scenarios/brief.toml --blocks 4`, on a saturated host), TCP on a
+relay's own host keeps only 6 to 8% of the uplink during a block, against a goal of 10%. A neighbour's keeps 38% or more, and a download 23%.
+
 A search that a block cut short also left a lower bound as the estimate, once a fifth of the link, and that block missed its slot.
 An unfinished search now lowers a measured estimate only when a confirming train is full.
 
 **A downlink that fell to 3.1 Mbit/s** (`shifting-links`, seed 0) fell behind for good. The first guess was a wrong estimate, but
 that was right within half a second. A moved lane gets twice its grant, which on a full downlink made the other lanes lag and move in
 turn, 30 times a block, each with a handshake and duplicates. A slot has only 17% to spare at that rate. A merely slow lane now stays while the
-downlink is full. About ten moves a block remain, and the run keeps its promises, narrowly.
+downlink is full. About ten moves a block remain. Every block now arrives, but the backlog still creeps up: one pair of 4,980
+takes 8.1 s against 6.7 s, which breaks the scenario's limit.
 
 **Shared uplinks** (`shared-links`, 7 seeds of the first 2 blocks). Pressing does not help: 2.01 to 2.65 s with it and without.
+Over 20 blocks it is 1.88 to 2.21 s (4 seeds). In the run examined the first block took 2.5 s and those after the second under 1.8 s.
 
 ## What is not solved
 
