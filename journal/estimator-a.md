@@ -41,6 +41,7 @@ their true rates in the roster. *Modest* is 200 validators that declare half.
 | First searches began as late as 9 s after the start, and went on between blocks | modest: a download of 1.69 blocks, then 1.25; port speed 1.67 s | Begin within 3 s. Blocks take the place of the second search |
 | Searching sooner, and nothing else | port speed still 12 s or never | Not enough alone |
 | One reading was trusted however small: four packets, one of them lost, just after a restart | an uplink at a 23rd, and a fetch that took over 12 s | It takes 100 packets |
+| One period with 32% loss undid a whole search that had not filled the link | an uplink at a 37th; a block took 2.6 s | One reading cannot go far below what the link has carried |
 | A true hint was tested as hard as no hint | 48 validators with 6 s of warm-up: the busiest uplink 2.15 times the median, then 1.47 | One train bears out a hint, as it does a remembered rate |
 
 ## Readings during blocks
@@ -88,6 +89,8 @@ Over 20 blocks it is 1.88 to 2.21 s (4 seeds). In the run examined the first blo
   of 93 uplinks is believed at half its rate. Small lies need several readings to open the gap, and work until then.
 - **A node that joins where blocks never pause** (one every 400 ms) never searches. It keeps up, since blocks raise its estimate to
   what they need and lower it if they fill the link. But a link that they do not fill stays at a lower bound, or at its hint.
+- **A slow node that restarts as the only holder of an old block** searches while it serves that block, since only live blocks hold
+  trains back. With a wrong hint it settled at a quarter of its 2.3 Mbit/s, and fetches took 15 s.
 - **A few downlinks are believed 1.6 times too fast,** which is the gain meant for a link shared with TCP.
 - **Acknowledging packets that never came** is resisted only by the median. Nothing proves receipt.
 - **Beside a greedy TCP flow** a search is noisy, and a relay may keep an estimate of a seventh of its uplink.

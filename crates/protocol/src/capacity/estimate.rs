@@ -251,12 +251,14 @@ impl Estimate {
     }
 
     /// Takes in a period of real traffic. It takes two in a row to move the estimate, so that one
-    /// stall or one burst of loss does not. If the link was never full, one ample period will do.
+    /// stall or one burst of loss does not. If the link was never full, one ample period
+    /// will do, unless it shows far less than the link has carried.
     pub fn follow(&mut self, reading: Option<Reading>, is_pressing: bool) {
         let finding = reading.map(|reading| self.judge(&reading));
         let last = std::mem::replace(&mut self.last, finding);
         let is_ample = reading.is_some_and(|reading| reading.all.sent >= AMPLE_PACKETS);
-        let last = if is_ample && !self.was_full() { finding } else { last };
+        let is_credible = finding.is_some_and(|finding| finding.most > LIGHT_LOAD * self.carried);
+        let last = if is_ample && is_credible && !self.was_full() { finding } else { last };
         let is_calm =
             |f: Finding| f.has_no_queue && !f.is_full() && f.least > WELL_USED * self.rate;
         self.calm = if finding.is_some_and(is_calm) { self.calm.saturating_add(1) } else { 0 };
