@@ -6,13 +6,14 @@ lost can be run from [bench/experiments/](../bench/experiments).
 
 **The design**
 
+- [A core of parts](a-core-of-parts.md), and [what each tuning value is worth](ablations.md).
 - [Topology](topology.md): lanes, and how subscriptions settle with no coordinator.
 - [Two hops or three](two-hops-or-three.md), and how many lanes.
 - [Chunks and proofs](chunks-and-proofs.md), and [chunk size and bursts](chunk-size-and-bursts.md).
 - [The coding engine and the hash](coding-engine-and-hash.md).
 - [The transport](transport.md), [what peers can make it do](transport-allowances.md), and [streams or datagrams](streams-or-datagrams.md).
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
-- [Measuring links with trains](estimator-a.md).
+- [Measuring links](measuring-links.md): [with trains](estimator-a.md), which won, or [with a closed loop](estimator-closed-loop.md).
 - [Liars that withhold](withholding.md), and [keeping the proposer under its cap](the-upload-cap.md).
 - [A third that colludes](colluders.md): panels, places, and staying with the lanes.
 - [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).
