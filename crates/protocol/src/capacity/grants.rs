@@ -183,3 +183,6 @@ impl Grants {
             (cause * correction).max(floor).clamp(MIN_LEVEL, MAX_LEVEL);
     }
 }
+
+#[cfg(test)]
+mod tests;

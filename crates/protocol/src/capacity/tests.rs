@@ -1,5 +1,7 @@
 //! Searches and blocks on a model of one uplink, with 32 paths behind it.
 
+mod methods;
+
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};

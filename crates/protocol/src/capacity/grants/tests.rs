@@ -1,0 +1,291 @@
+//! Shares, the level and the limits of thin paths, on a downlink that a test drives step by step.
+
+use super::*;
+use crate::capacity::Sample;
+use crate::fixture::{NANO, START, assert_near, ms};
+
+const RATE: f64 = 1e6;
+const PEER: PeerId = PeerId(1);
+const STRANGER: PeerId = PeerId(9);
+/// This peer's share is so small that its grant always shows the level.
+const SMALL: PeerId = PeerId(8);
+const SMALL_SHARE: f64 = 0.01;
+
+fn first_level() -> f64 {
+    Tuning::default().first_level
+}
+
+fn target() -> Duration {
+    millis(Tuning::default().down_queue_ms)
+}
+
+struct Downlink {
+    grants: Grants,
+    now: Time,
+    bytes: u64,
+}
+
+impl Downlink {
+    fn new() -> Self {
+        let mut grants = Grants::new(Tuning::default());
+        grants.on_demand(SMALL, Demand::Standing(SMALL_SHARE));
+        Self { grants, now: START, bytes: 123_456 }
+    }
+
+    /// A downlink whose first step has met this queue.
+    fn with_queue(queue: Duration) -> Self {
+        let mut link = Self::new();
+        link.step(1.0, queue);
+        link
+    }
+
+    /// Lets `span` pass, in which `load` times the link's rate arrives, and returns the level.
+    fn pass(&mut self, span: Duration, load: f64, overflow: f64) -> f64 {
+        self.now += span;
+        self.bytes += (load * RATE * span.as_secs_f64()).round() as u64;
+        self.grants.tick(self.now, self.bytes, RATE, overflow, |peer| peer != STRANGER);
+        self.share(SMALL) / SMALL_SHARE
+    }
+
+    fn step(&mut self, load: f64, queue: Duration) -> f64 {
+        self.grants.on_piece(PEER, queue);
+        self.pass(STEP, load, 0.0)
+    }
+
+    fn hold(&mut self, load: f64, queue: Duration) -> f64 {
+        (0..100).map(|_| self.step(load, queue)).fold(0.0, |_, level| level)
+    }
+
+    /// A peer's grant, in units of the link's rate.
+    fn share(&self, peer: PeerId) -> f64 {
+        self.grants.grant(self.now, peer, RATE) / RATE
+    }
+
+    /// Reviews a period in which [`PEER`] delivered `rate` and lost `lost` packets of 1,000, and
+    /// two other paths lost `usual`.
+    fn review(&mut self, rate: f64, lost: u32, usual: u32) {
+        let mut meter = Meter::new();
+        for (peer, lost) in [(PEER, lost), (PeerId(2), usual), (PeerId(3), usual)] {
+            meter.observe(peer, Sample::default());
+            let sent_at = Time::ZERO + ms(250);
+            let bytes = (rate / 4.0) as usize;
+            let arrived = 1000 - lost;
+            meter.observe(peer, Sample { bytes, arrived, lost, sent_at, ..Sample::default() });
+        }
+        self.grants.review_paths(self.now, &meter);
+    }
+}
+
+#[test]
+fn a_grant_is_the_peers_latest_share_of_the_level() {
+    let mut link = Downlink::new();
+    assert_near(link.share(PEER), DEFAULT_SHARE * first_level());
+    for share in [0.25, 0.1] {
+        link.grants.on_demand(PEER, Demand::Standing(share));
+        assert_near(link.share(PEER), share * first_level());
+    }
+}
+
+#[test]
+fn a_request_holds_until_its_time() {
+    let mut link = Downlink::new();
+    link.grants.on_demand(PEER, Demand::Request(0.1, START + ms(100)));
+    link.now += ms(100) - NANO;
+    assert_near(link.share(PEER), 0.1 * first_level());
+    link.now += NANO;
+    assert_near(link.share(PEER), DEFAULT_SHARE * first_level());
+}
+
+#[test]
+fn a_peer_with_a_standing_share_and_a_request_gets_the_greater() {
+    for (request, share) in [(0.1, 0.2), (0.3, 0.3)] {
+        let mut link = Downlink::new();
+        link.grants.on_demand(PEER, Demand::Standing(0.2));
+        link.grants.on_demand(PEER, Demand::Request(request, Time::NEVER));
+        assert_near(link.share(PEER), share * first_level());
+    }
+}
+
+#[test]
+fn no_one_peer_is_granted_more_than_the_first_level_or_the_present_one() {
+    let mut link = Downlink::new();
+    link.grants.on_demand(PEER, Demand::Standing(2.0));
+    link.hold(0.2, Duration::ZERO);
+    assert_near(link.share(PEER), first_level());
+    link.hold(2.0, target());
+    assert_near(link.share(PEER), MIN_LEVEL);
+}
+
+#[test]
+fn a_forgotten_peer_leaves_neither_a_share_nor_a_delay() {
+    let mut link = Downlink::new();
+    link.grants.on_demand(PEER, Demand::Standing(0.1));
+    link.grants.on_piece(PEER, ms(40));
+    link.grants.forget(PEER);
+    link.pass(STEP, 1.0, 0.0);
+    assert_near(link.share(PEER), DEFAULT_SHARE * first_level());
+    assert_eq!(link.grants.queue(), Duration::ZERO);
+}
+
+#[test]
+fn the_queue_is_the_median_of_the_picked_paths_latest_delays() {
+    let mut link = Downlink::new();
+    for (peer, delay_ms) in [(1, 5), (1, 90), (2, 10), (3, 30), (STRANGER.0, 1)] {
+        link.grants.on_piece(PeerId(peer), ms(delay_ms));
+    }
+    link.pass(STEP, 1.0, 0.0);
+    assert_eq!(link.grants.queue(), ms(30));
+}
+
+#[test]
+fn nothing_is_reconsidered_within_a_step() {
+    let mut link = Downlink::with_queue(ms(10));
+    link.grants.on_piece(PEER, ms(20));
+    link.pass(STEP - NANO, 1.0, 0.0);
+    assert_eq!(link.grants.queue(), ms(10));
+    link.pass(NANO, 1.0, 0.0);
+    assert_eq!(link.grants.queue(), ms(20));
+}
+
+#[test]
+fn a_full_link_with_the_queue_that_is_wanted_keeps_its_level() {
+    assert_near(Downlink::new().hold(1.0, target()), first_level());
+}
+
+#[test]
+fn the_level_is_corrected_by_how_much_the_link_was_offered() {
+    for load in [0.9, 1.1] {
+        assert_near(Downlink::with_queue(target()).step(load, target()), first_level() / load);
+    }
+}
+
+#[test]
+fn what_went_into_the_queue_was_offered_too() {
+    let mut link = Downlink::with_queue(target() - STEP / 10);
+    assert_near(link.step(1.0, target()), first_level() / 1.1);
+}
+
+#[test]
+fn what_the_link_dropped_was_offered_too() {
+    let mut link = Downlink::with_queue(target());
+    link.grants.on_piece(PEER, target());
+    assert_near(link.pass(STEP, 1.0, 0.1), first_level() * 0.9);
+}
+
+#[test]
+fn a_queue_of_the_wrong_length_is_put_right_in_the_closing_time() {
+    let gap = CLOSING_TIME / 25;
+    for (queue, factor) in [(target() - gap, 1.04), (target() + gap, 0.96)] {
+        assert_near(Downlink::with_queue(queue).step(1.0, queue), first_level() * factor);
+    }
+}
+
+#[test]
+fn arrivals_are_averaged_over_the_last_steps() {
+    let mut link = Downlink::new();
+    link.hold(1.0, target());
+    assert_near(link.step(1.0 + 0.1 * HISTORY as f64, target()), first_level() / 1.1);
+}
+
+#[test]
+fn an_error_is_corrected_once_until_the_new_level_comes_back_as_traffic() {
+    let mut link = Downlink::with_queue(target());
+    let corrected = first_level() / 0.8;
+    for _ in 0..=LAG {
+        assert_near(link.step(0.8, target()), corrected);
+    }
+    let cause = first_level() + (corrected - first_level()) / HISTORY as f64;
+    assert_near(link.step(0.8, target()), cause / 0.8);
+}
+
+#[test]
+fn while_lanes_are_dry_the_level_rises_by_steps_to_its_most() {
+    let mut link = Downlink::with_queue(Duration::ZERO);
+    assert_near(link.step(0.2, Duration::ZERO), 1.3 * first_level());
+    assert_near(link.hold(0.2, Duration::ZERO), MAX_LEVEL);
+}
+
+#[test]
+fn a_high_level_falls_by_half_at_most() {
+    let mut link = Downlink::new();
+    link.hold(0.2, target());
+    assert_near(link.step(50.0, target()), MAX_LEVEL / 2.0);
+}
+
+#[test]
+fn below_one_the_level_yields_slowly_and_only_to_its_least() {
+    let mut link = Downlink::with_queue(target());
+    for steps in [1.0, 2.0, 3.0] {
+        assert_near(link.step(2.0, target()), 1.0 - steps * MAX_YIELD);
+    }
+    assert_near(link.hold(2.0, target()), MIN_LEVEL);
+}
+
+#[test]
+fn a_link_with_a_short_queue_and_no_drops_keeps_the_first_level() {
+    let short = target() / 2 - ms(1);
+    let cases = [
+        (short, 0.0, first_level()),
+        (short, 0.1, 1.0 - MAX_YIELD),
+        (target() / 2, 0.0, 1.0 - MAX_YIELD),
+    ];
+    for (queue, overflow, level) in cases {
+        let mut link = Downlink::with_queue(queue);
+        link.grants.on_piece(PEER, queue);
+        assert_near(link.pass(STEP, 2.0, overflow), level);
+    }
+}
+
+#[test]
+fn the_level_is_forgotten_once_pieces_and_the_queue_are_gone() {
+    let mut link = Downlink::new();
+    link.hold(0.2, target());
+    assert_near(link.pass(STEP, 0.0, 0.0), MAX_LEVEL);
+    assert_near(link.pass(STEP, 0.0, 0.0), first_level());
+}
+
+#[test]
+fn the_level_is_forgotten_after_a_pause_of_more_than_four_steps() {
+    for (pause, level) in [(4 * STEP, MAX_LEVEL), (4 * STEP + NANO, first_level())] {
+        let mut link = Downlink::new();
+        link.hold(0.2, target());
+        link.grants.on_piece(PEER, target());
+        assert_near(link.pass(pause, 0.2, 0.0), level);
+    }
+}
+
+#[test]
+fn only_a_path_that_fares_much_worse_than_the_others_is_held_to_what_it_delivered() {
+    let free = DEFAULT_SHARE * first_level();
+    // The others deliver half of their packets.
+    let edge = 1000 - (Tuning::default().thin_path * 500.0).round() as u32;
+    for (lost, share) in [(edge - 1, free), (edge, free), (edge + 1, PATH_GAIN * 0.1)] {
+        let mut link = Downlink::new();
+        link.review(0.1 * RATE, lost, 500);
+        assert_near(link.share(PEER), share);
+        assert_near(link.share(PeerId(2)), free);
+    }
+}
+
+#[test]
+fn a_limit_grows_while_its_path_keeps_up_and_falls_only_when_it_does_not() {
+    let mut link = Downlink::new();
+    link.review(0.1 * RATE, 900, 0);
+    link.review(0.2 * RATE, 0, 0);
+    assert_near(link.share(PEER), PATH_GAIN * PATH_GAIN * 0.2);
+    link.review(0.05 * RATE, 0, 0);
+    assert_near(link.share(PEER), PATH_GAIN * PATH_GAIN * 0.2);
+    link.review(0.05 * RATE, 900, 0);
+    assert_near(link.share(PEER), PATH_GAIN * 0.05);
+}
+
+#[test]
+fn a_limit_is_forgotten_without_a_new_reason() {
+    let mut link = Downlink::new();
+    link.review(0.1 * RATE, 900, 0);
+    link.now += PATH_MEMORY - NANO;
+    link.review(0.01 * RATE, 0, 0);
+    assert_near(link.share(PEER), PATH_GAIN * 0.1);
+    link.now += NANO;
+    assert_near(link.share(PEER), DEFAULT_SHARE * first_level());
+}
