@@ -285,3 +285,6 @@ impl Estimate {
         }
     }
 }
+
+#[cfg(test)]
+pub(super) mod tests;

@@ -222,3 +222,6 @@ impl Search {
 fn agree(a: f64, b: f64) -> bool {
     a.max(b) < AGREEMENT * a.min(b)
 }
+
+#[cfg(test)]
+mod tests;
