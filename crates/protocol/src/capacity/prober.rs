@@ -353,3 +353,6 @@ impl Prober {
         self.search = None;
     }
 }
+
+#[cfg(test)]
+mod tests;

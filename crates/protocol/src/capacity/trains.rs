@@ -150,3 +150,6 @@ impl Trains {
         Some(self.running.values_mut().min_by_key(|train| train.send_at)?.take(cx))
     }
 }
+
+#[cfg(test)]
+mod tests;
