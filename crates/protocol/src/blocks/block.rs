@@ -225,7 +225,13 @@ impl Block {
     ) {
         debug!(block = ?self.id(), "a block is live");
         self.join(cx.now, header, overlay);
-        let fetcher = Fetcher::live(cx, header, overlay, tuning);
+        // A node that was away has few providers. For a block that has passed by, asking for
+        // chunks by name wastes nothing, and moving whole lanes would.
+        let fetcher = if header.slot < env.peers.members.slot() && !overlay.has_most_providers() {
+            Fetcher::by_name(cx, header, Goal::Block, tuning)
+        } else {
+            Fetcher::live(cx, header, overlay, tuning)
+        };
         self.begin_fetch(cx, fetcher, env);
         self.feeds.set_room(overlay.room(env.peers));
         for &peer in overlay.subscribers() {

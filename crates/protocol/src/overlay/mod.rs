@@ -186,6 +186,12 @@ impl Overlay {
         self.providers.get(lane)
     }
 
+    /// Whether at least half of the lanes have a provider, or are this node's own.
+    pub fn has_most_providers(&self) -> bool {
+        let lanes = self.contacts.lane_count();
+        2 * (1 + (0..lanes).filter_map(|lane| self.provider(lane)).count()) >= lanes
+    }
+
     /// The contacts that could take over a lane, cheapest first.
     pub fn alternatives(
         &self,
