@@ -68,3 +68,7 @@ yet know why. `scaled` takes 1.60, `scaled-storm` 1.74 and `brief-storm` 1.97.
   in one storm 1.81 against 1.70.
 - **Near entries beside a panel of 128.** They won back 16 ms in `tidewater`, but a proposer had over 200
   links even without them. The panel is now 112.
+- **Taking the dead for liars.** When 30% crashed in the middle of a block, their lanes counted as having liars, and the
+  proposer became wary: 2.06 s with 120 validators, over 4 seeds. An entry is now a liar only if it was heard from after the
+  chunks that it withheld. That gives 1.98 s, and changed nothing in `withhold` or `captured-seeds`.
+- **The panel is too small a sample in a small network.** With 100 validators, `captured-seeds` took over 6 s in at least 3 seeds of 14.

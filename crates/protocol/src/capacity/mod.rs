@@ -56,11 +56,9 @@ tunable! {
     near_overload = 1.1;
     /// To lower it by much, the link must be offered this many times what it delivers.
     far_overload = 1.25;
-    /// The uplink is offered this many times its estimate, so that it is full and can show more room.
-    up_gain = 1.04, at least 1.0;
     /// A link that shows no strain at its estimate is offered this many times more.
     calm_gain = 1.12;
-    /// The gain is less where the uplink's queue would grow longer than this.
+    /// The uplink is offered enough for a queue of this length, so that it is full and can show more room.
     up_queue_ms = 15.0;
     /// A queue that appears, or grows, by this much in one period is more than a small error in the
     /// estimate makes. A proposer takes it for other flows', and presses against them.
@@ -221,7 +219,7 @@ impl Capacity {
             let room_s = millis(aim_ms).as_secs_f64() - queue.as_secs_f64();
             (1.0 + room_s / DRAINING_TIME.as_secs_f64()).clamp(MIN_GAIN, most)
         };
-        let usual = estimate.boldness() * gain(tuning.up_queue_ms, tuning.up_gain);
+        let usual = estimate.boldness() * gain(tuning.up_queue_ms, f64::INFINITY);
         let pressing = gain(tuning.press_queue_ms, tuning.press_gain);
         let gain = if self.is_pressing { usual.max(pressing) } else { usual };
         (estimate.rate() * gain).min(estimate.ceiling())

@@ -91,6 +91,15 @@ impl Entries {
         self.entries.get(&peer).is_some_and(|entry| entry.is_accused)
     }
 
+    /// Whether it has been heard from since it was given chunks that it then withheld. If not, it may
+    /// only have crashed.
+    pub fn is_liar(&self, peer: PeerId, links: &Links) -> bool {
+        let withheld = self.seeds(peer).iter().filter(|seed| seed.is_taken_back);
+        let since = withheld.map(|seed| seed.given_at).max();
+        let rtt = links.rtt(peer).unwrap_or_default();
+        since.zip(links.get(peer)).is_some_and(|(since, link)| link.heard_at() >= since + rtt)
+    }
+
     pub fn give_chunk(&mut self, now: Time, peer: PeerId, index: u16) {
         self.placed += 1;
         let seed = Seed { index, given_at: now, is_taken_back: false };

@@ -465,7 +465,8 @@ impl Seeder {
         if !withheld.is_empty() {
             debug!(block = ?self.block, lane, chunks = withheld.len(), "an entry is accused");
             cx.count(Incident::EntryAbandoned);
-            self.lanes[lane].has_liar = true;
+            let is_liar = |entry| self.entries.is_liar(entry, &env.peers.links);
+            self.lanes[lane].has_liar |= contacts.of_lane(lane).any(is_liar);
             let liars = self.lanes.iter().filter(|lane| lane.has_liar).count();
             self.is_wary |= liars as f64 >= self.tuning.wary_share * self.lanes.len() as f64;
         }

@@ -324,7 +324,7 @@ fn in_a_lane_with_a_liar_every_entry_gets_its_own_proofs() {
 
 #[test]
 fn once_many_lanes_have_a_liar_seeds_are_spread_evenly_however_near_an_entry_is() {
-    for (lying, is_wary) in [(1, false), (2, true)] {
+    for (lying, are_heard, is_wary) in [(1, true, false), (2, true, true), (2, false, false)] {
         let mut rig =
             Rig::with(K, Tuning { wary_share: 0.5, ..Tuning::default() }, |world, members| {
                 members[1..].iter().for_each(|&peer| world.measure(peer, ms(300)));
@@ -335,6 +335,8 @@ fn once_many_lanes_have_a_liar_seeds_are_spread_evenly_however_near_an_entry_is(
         let tested = rig.lane;
         for lane in (0..4).filter(|&lane| lane != mine && lane != tested).take(lying) {
             let members = rig.world.members(lane);
+            // An entry that is not heard from may only have crashed.
+            members.iter().filter(|_| are_heard).for_each(|&peer| rig.world.measure(peer, ms(2)));
             members.iter().for_each(|&witness| _ = rig.testify(witness, &members));
         }
         let picks = rig.send(K / 2);

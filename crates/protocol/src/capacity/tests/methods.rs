@@ -159,7 +159,7 @@ fn a_node_sends_a_little_above_its_estimate_and_slower_to_drain_a_queue() {
     let mut node = Node::new();
     let aim = millis(tuning().up_queue_ms);
     let room = aim.div_duration_f64(DRAINING_TIME);
-    assert_near(node.gain_at(Duration::ZERO), tuning().up_gain.min(1.0 + room));
+    assert_near(node.gain_at(Duration::ZERO), 1.0 + room);
     assert_near(node.gain_at(aim), 1.0);
     assert_near(node.gain_at(aim + DRAINING_TIME / 10), 0.9);
     assert_near(node.gain_at(aim + DRAINING_TIME), MIN_GAIN);
