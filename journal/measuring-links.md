@@ -52,3 +52,26 @@ had shown how. [Their journal](estimator-a.md) goes on from here.
 **Wrong guesses.** Each design had been tuned on a seed or two, and met the musts for `five-regions` and `fast-rounds` there. Eight seeds showed
 that neither did. We took that for the estimators' fault, and it was not: in some seeds [a proposer's headers waited](the-upload-cap.md#splitting-it-in-advance)
 behind its other control messages.
+
+## On separate machines
+
+Real, at `1e3876b`: 32 virtual machines with one production binary each, at MTU 1500. Their caps and delays were made outside Swell: eight links of 100 Mbit/s, the
+rest 200 to 500, and four sites 60 to 200 ms apart. No rates were declared, and the nodes had 30 s. One run of `bench/machines.py`, with 20 blocks of 16 MB:
+
+- p50 was 0.97 s, **p99 1.63 s** and the worst 1.67 s, over 600 pairs, with none wrong. The floor is 1.28 s.
+- One machine was lost with its record, so its 20 pairs are not among those. The script counts them as undelivered.
+- Before the first block, 60 of the 62 estimates were within 5% of the cap. The other two were downlinks at 1.6 times the truth, which took their own queue for TCP's. Blocks corrected both.
+- After the last block, two uplinks were believed at about 0.8 of the truth.
+
+## What measuring costs
+
+Real, on one 32-core machine: `a64efa2` with true rates, and `ced6f75` with none, alternately. Three runs of 5 blocks each; p99 in seconds.
+
+| | true rates | measured | CPU ms a node a block |
+|---|---|---|--:|
+| `brief-storm` | 2.005, 2.040, 2.022 | 2.036, 2.057, 2.027 | 157 → 167 |
+| `scaled-storm` | 1.842, 1.807, 1.801 | 1.829, 1.840, 1.819 | 126 → 138 |
+| `full-blocks` | 2.044, 2.089, 1.970 | 1.935, 1.966, 1.998 | 372 → 366 |
+
+The ranges overlap. But the median block of `brief-storm` is 24 ms later in every run, and on this machine both versions miss its 2 s. `full-blocks` saturated the host in all six runs. These figures include the new core
+and [the panel](colluders.md), as well as the measuring.
