@@ -25,6 +25,8 @@ const INFORMED_ANSWERS: usize = 3;
 /// their disks too.
 const ANY_ANSWERS: usize = 16;
 /// After this long, one answer is enough. With none it signs nothing, since no peer would get the block.
+/// While no peer knows of any block, the wait begins again with each answer: links come slowly when many
+/// nodes start at once, and the peer that remembers may be the last.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A header that reaches anybody reaches everybody within this long.
 const HEADER_TIME: Duration = Duration::from_secs(1);
@@ -40,6 +42,7 @@ pub(crate) struct Sync {
     answered: BTreeSet<PeerId>,
     /// How many of those knew of a block.
     informed: usize,
+    answered_at: Time,
     is_synced: bool,
     asked_at: Time,
     ask_at: Time,
@@ -54,6 +57,7 @@ impl Sync {
             asked: BTreeSet::new(),
             answered: BTreeSet::new(),
             informed: 0,
+            answered_at: now,
             is_synced: false,
             asked_at: now,
             ask_at: now,
@@ -127,6 +131,7 @@ impl Sync {
         self.peer_slots.truncate(SLOT_SAMPLE - 1);
         self.peer_slots.push_front((peer, slot));
         self.answered.insert(peer);
+        self.answered_at = now;
         self.informed += usize::from(has_blocks);
         self.review(now, peers);
     }
@@ -146,9 +151,10 @@ impl Sync {
     fn review(&mut self, now: Time, peers: &Peers) {
         let rosters = peers.members.epochs().iter().map(|epoch| epoch.roster().validators().len());
         let others = rosters.max().unwrap_or(1) - 1;
+        let since = if self.informed == 0 { self.answered_at } else { self.started_at };
         self.is_synced |= self.informed >= INFORMED_ANSWERS
             || self.answered.len() >= others.min(ANY_ANSWERS)
-            || (now - self.started_at > PATIENCE && !self.answered.is_empty());
+            || (now - since > PATIENCE && !self.answered.is_empty());
         if self.is_synced {
             self.answered.clear();
         }

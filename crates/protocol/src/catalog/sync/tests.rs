@@ -78,7 +78,7 @@ fn after_a_while_one_answer_will_do_but_never_none() {
     let mut rig = Rig::new(40);
     let peer = rig.ask()[0];
     rig.world.wait(PATIENCE);
-    rig.hear(peer, SLOT, false);
+    rig.hear(peer, SLOT, true);
     assert!(!rig.sync.is_synced());
     rig.world.wait(NANO);
     rig.tend();
@@ -90,6 +90,20 @@ fn after_a_while_one_answer_will_do_but_never_none() {
     assert!(!rig.sync.is_synced());
     rig.sync.on_link_down(PeerId(1));
     assert_eq!(rig.ask(), [PeerId(1)], "the question went with the old connection");
+}
+
+#[test]
+fn while_no_peer_knows_of_a_block_it_waits_for_as_long_as_answers_come() {
+    let mut rig = Rig::new(40);
+    for peer in rig.ask() {
+        rig.world.wait(PATIENCE);
+        rig.tend();
+        rig.hear(peer, SLOT, false);
+        assert!(!rig.sync.is_synced());
+    }
+    rig.world.wait(PATIENCE + NANO);
+    rig.tend();
+    assert!(rig.sync.is_synced());
 }
 
 #[test]
