@@ -83,6 +83,13 @@ No command, flag, route or metric of a64efa2 has gone, nor any field in the answ
 custody, headers and chunks. The archive's files have, with disk format 3. One change breaks Rust
 programs: `Validator::up_mbps` and `down_mbps` are now options. The attacker's program needed two new fields of the wire.
 
+## Repeated after links were measured
+
+At `c8c7883`, on a quiet machine, 34 of the 35 checks held and **7b was broken once**. Eleven nodes of twelve lost their disks and started together. Each
+makes only a few handshakes a second at first, so after 3 s the proposer had heard only from peers that had forgotten everything too. It took their word, and
+signed a second root. The documents allowed that, and the old core had always been quick enough to hide it. Now, while no peer knows of any block,
+each answer starts the wait again.
+
 ## What this does not show
 
 - A power cut. A killed process keeps its unsynced writes; the simulator tests the rest.
