@@ -16,6 +16,7 @@ In `crates/protocol/src`:
 | numbers written inline, or tuning values | about 70 inline | 63 tuning values |
 | lines of tests of single parts | almost none | 9,989 |
 | the crate's tests | 44 | over 500 |
+| viable mutants that they catch (`scripts/mutants.py --sample 470 --seed 8`) | | 381 of 409, or 93% |
 
 So the core did not shrink, as we had expected it to. It does more: certificates by stake, epochs that change under a block, measured links, defences against
 colluders, and checks of its own invariants. And a part with private state needs methods where a shared object had fields. What went is the rules for single seeds, two fetchers

@@ -88,7 +88,7 @@ programs: `Validator::up_mbps` and `down_mbps` are now options. The attacker's p
 At `c8c7883`, on a quiet machine, 34 of the 35 checks held and **7b was broken once**. Eleven nodes of twelve lost their disks and started together. Each
 makes only a few handshakes a second at first, so after 3 s the proposer had heard only from peers that had forgotten everything too. It took their word, and
 signed a second root. The documents allowed that, and the old core had always been quick enough to hide it. Now, while no peer knows of any block,
-each answer starts the wait again.
+each answer starts the wait again. With that, and the same seed, all 35 checks held.
 
 ## What this does not show
 

@@ -97,3 +97,8 @@ Over 20 blocks it is 1.88 to 2.21 s (4 seeds). In the run examined the first blo
 - **The first block behind a shared uplink** is late for a sixth of the validators. One node's trains cannot see what 20 do at once.
 - **The first searches** cost each node about a second of its link in each direction, and several behind a deep policer.
   That is outside the budget of 1%.
+
+## Reordering is not loss
+
+In seed 6585 a downlink of 351 Mbit/s was believed at 1, for good. Jitter of 8 ms reordered a third of each train, and the receiver counted every gap as a loss.
+So every train seemed to fill the link, and the next was slower. A late packet now takes its loss back. [The closed loop](estimator-closed-loop.md) had met the same thing.

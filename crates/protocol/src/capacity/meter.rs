@@ -154,7 +154,7 @@ impl Meter {
         let seconds = |time: Time| (time - Time::ZERO).as_secs_f64();
         let sending_s = seconds(sample.sent_at) - seconds(last.sent_at);
         let tally = &mut path.tally;
-        let lost = f64::from(sample.lost);
+        let lost = f64::from(sample.lost).max(-tally.fates.lost);
         tally.fates.add(Fates { sent: f64::from(sample.arrived) + lost, lost });
         tally.bytes += sample.bytes;
         tally.link_bytes += sample.link_bytes.saturating_sub(last.link_bytes);

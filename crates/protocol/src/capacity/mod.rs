@@ -112,7 +112,8 @@ pub(crate) struct Sample {
     /// The wire bytes of the packets that arrived.
     pub bytes: usize,
     pub arrived: u32,
-    pub lost: u32,
+    /// Below zero if a packet that was taken for lost has only been overtaken.
+    pub lost: i32,
     /// When the newest packet would have passed this node's link, had it met no queue.
     pub sent_at: Time,
     /// How much longer than its best the path took for that packet.

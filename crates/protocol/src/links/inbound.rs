@@ -68,7 +68,7 @@ impl Inbound {
         Sample {
             bytes: wire_bytes,
             arrived: 1,
-            lost: ahead.max(0) as u32,
+            lost: if ahead < -1 { -1 } else { ahead.max(0).into() },
             sent_at: now.before(self.queue),
             queue: self.queue,
             link_bytes: 0,

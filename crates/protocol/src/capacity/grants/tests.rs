@@ -70,7 +70,10 @@ impl Downlink {
             let sent_at = Time::ZERO + ms(250);
             let bytes = (rate / 4.0) as usize;
             let arrived = 1000 - lost;
-            meter.observe(peer, Sample { bytes, arrived, lost, sent_at, ..Sample::default() });
+            meter.observe(
+                peer,
+                Sample { bytes, arrived, lost: lost as i32, sent_at, ..Sample::default() },
+            );
         }
         self.grants.review_paths(self.now, &meter);
     }

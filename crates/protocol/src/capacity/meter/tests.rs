@@ -27,7 +27,7 @@ fn lose(meter: &mut Meter, losses: &[u32]) {
     meter.restart(Time::ZERO..Time::NEVER);
     for (peer, &lost) in (0..).map(PeerId).zip(losses) {
         meter.observe(peer, sample(ms(0)));
-        meter.observe(peer, Sample { arrived: 100 - lost, lost, ..sample(ms(100)) });
+        meter.observe(peer, Sample { arrived: 100 - lost, lost: lost as i32, ..sample(ms(100)) });
     }
 }
 

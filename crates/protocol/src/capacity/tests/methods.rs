@@ -94,8 +94,14 @@ impl Node {
         self.sent_bytes += bytes as u64;
         self.capacity.on_arrival(self.world.now(), bytes as usize);
         let sent_at = self.world.now();
-        let sample =
-            Sample { bytes: 1000, arrived: 100 - lost, lost, sent_at, queue, link_bytes: 0 };
+        let sample = Sample {
+            bytes: 1000,
+            arrived: 100 - lost,
+            lost: lost as i32,
+            sent_at,
+            queue,
+            link_bytes: 0,
+        };
         for &peer in &self.contacts {
             self.capacity.on_delivered(peer, Sample { link_bytes: self.sent_bytes, ..sample });
             self.capacity.on_received(peer, sample);
