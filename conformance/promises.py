@@ -217,7 +217,8 @@ def certificates_come(h):
         is_owed = e["node"] in able and 2 * signing > sum(stakes)
         # docs/storage.md: a node whose record of what it signed has rotted refuses to sign.
         if e.get("json", {}).get("error") == "already_signed":
-            is_owed &= not any(d["how"] == "flipped" for d in h.damage(e["node"], 0, e["began"]))
+            flips = [d for d in h.damage(e["node"], 0, e["began"]) if d["how"] == "flipped"]
+            is_owed &= not any(flip["files"] in ("*", "guard") for flip in flips)
         if "wait=dispersed" in e["path"] and "expect" not in e and is_owed:
             yield e["status"] == 200 and e["t"] <= due, e
 

@@ -105,6 +105,8 @@ fn repair_asks_for_little_more_than_it_lacks() {
     let received = &outcome.remains[&absent].counters.received_bytes;
     let bytes = received.iter().map(|(_, bytes)| bytes).sum::<u64>() - received.get(Purpose::Train);
     assert!((bytes as f64) < 1.6 * 3.0 * BLOCK_BYTES, "{received:?}");
+    let half_a_second_at_10_mbps = 625_000;
+    assert!(received.get(Purpose::Train) < half_a_second_at_10_mbps, "{received:?}");
 }
 
 /// Loses every piece that is pushed to one validator, until it starts to repair.
