@@ -14,7 +14,7 @@ In `crates/protocol/src`:
 | lines, without tests | 8,758 | 15,315, of which 1,884 measure links |
 | named constants | 211 | 283 |
 | numbers written inline, or tuning values | about 70 inline | 63 tuning values |
-| lines of tests of single parts | almost none | 9,989 |
+| lines of tests of single parts | not counted | 9,989 |
 | the crate's tests | 44 | over 500 |
 | viable mutants that they catch (`scripts/mutants.py --sample 470 --seed 8`) | | 381 of 409, or 93% |
 
