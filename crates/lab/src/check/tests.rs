@@ -415,6 +415,8 @@ fn the_summary_has_the_figures_that_scripts_rely_on() {
         ("p50_s", 1.06),
         ("p99_s", 1.11),
         ("max_s", 1.11),
+        ("worst_block_s", 1.11),
+        ("lost_blocks", 0.0),
         ("floor_s", 0.08),
         ("two_thirds_stake_s", 1.07),
         ("undelivered", 0.0),
@@ -428,6 +430,8 @@ fn the_summary_has_the_figures_that_scripts_rely_on() {
     let figures = json(script.forget(3));
     assert!(figures["p99_s"].is_null() && figures["max_s"].is_null());
     assert_eq!([&figures["undelivered"], &figures["worst_validator"]], [1, 3]);
+    assert!(figures["worst_block_s"].is_null());
+    assert_eq!([&figures["worst_block"], &figures["lost_blocks"]], [0, 1]);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 pub use self::footprint::Footprint;
 use crate::check::{Status, Verdicts};
-use crate::facts::{Facts, LIVE_AFTER_S, Pair};
+use crate::facts::{Delivery, Facts, LIVE_AFTER_S, Pair};
 use crate::history::{Event, History, Runner};
 pub(crate) use table::{seconds, size, times};
 
@@ -45,6 +45,12 @@ pub struct Summary {
     pub p99_s: Option<f64>,
     /// The longest.
     pub max_s: Option<f64>,
+    /// The time of the slowest block. A block's time is its own p99.
+    pub worst_block_s: Option<f64>,
+    /// That block's position in `per_block`.
+    pub worst_block: Option<usize>,
+    /// Blocks that some validator never got.
+    pub lost_blocks: usize,
     /// The p99 that the scenario aims for.
     pub target_p99_s: Option<f64>,
     /// The highest of the blocks' physical floors.
@@ -216,6 +222,9 @@ impl Summary {
         let latencies: Sorted = pairs(facts).map(|(_, pair)| pair.latency_s).collect();
         let per_block: Vec<_> = (0..plan.blocks.len()).map(|b| block_summary(facts, b)).collect();
         let two_thirds: Sorted = per_block.iter().filter_map(|b| b.two_thirds_stake_s).collect();
+        let timed = per_block.iter().enumerate().filter_map(|(i, block)| Some((i, block.p99_s?)));
+        let worst_block = timed.max_by(|a, b| a.1.total_cmp(&b.1));
+        let is_lost = |block: &&Delivery| block.pairs.iter().any(|p| p.latency_s.is_infinite());
         let worst = worst_validator(facts);
         let uses: Sorted = uplink_use(facts).into_iter().flatten().collect();
         let uplink = |block: usize| plan.validators[plan.blocks[block].proposer].link.up_bps;
@@ -242,6 +251,9 @@ impl Summary {
             p50_s: latencies.percentile(50),
             p99_s: latencies.percentile(99),
             max_s: latencies.percentile(100),
+            worst_block_s: worst_block.map(|(_, p99_s)| p99_s),
+            worst_block: worst_block.map(|(index, _)| index),
+            lost_blocks: facts.deliveries.iter().filter(is_lost).count(),
             target_p99_s: plan.expect.target_p99_s,
             floor_s: greatest(per_block.iter().filter_map(|block| block.floor_s)),
             late: pairs(facts).filter(|(_, pair)| pair.is_late()).count(),

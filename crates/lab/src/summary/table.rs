@@ -83,6 +83,14 @@ impl Summary {
         let Self { pairs, late, undelivered, .. } = self;
         let mut rows =
             vec![("delivery", format!("p50 {p50}, p99 {p99}, max {max}; floor {floor}"))];
+        if let Some(index) = self.worst_block {
+            let (p99, proposer) = (seconds(self.worst_block_s), self.per_block[index].proposer);
+            let mut figures = format!("p99 {p99}: block {index}, from validator {proposer}");
+            if self.lost_blocks > 0 {
+                figures += &format!("; {} never reached everybody", self.lost_blocks);
+            }
+            rows.push(("worst block", figures));
+        }
         if let Some((target_s, p99_s)) = self.target_p99_s.zip(self.p99_s) {
             let result = if p99_s <= target_s { "met" } else { "MISSED" };
             rows.push(("target", format!("p99 within {target_s} s: {result}")));
