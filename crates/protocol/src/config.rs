@@ -1,5 +1,6 @@
 //! What a driver must decide before it starts a [`Swarm`](crate::Swarm).
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use crate::{ChainId, LinkRates, SecretKey, Tuning};
@@ -29,6 +30,9 @@ pub struct Config {
     pub max_up: Option<f64>,
     /// The most that it lets peers send to it, likewise.
     pub max_down: Option<f64>,
+    /// The most that blocks take in memory, if that is to be less than six of the largest. Tests
+    /// and fuzzers set it, so that small blocks fill the memory.
+    pub max_memory_bytes: Option<NonZeroU64>,
     /// The last [`Output::Remember`](crate::Output::Remember) of an earlier process.
     pub remembered: Option<LinkRates>,
     /// Seeds every random choice. Peers should not be able to guess it.
@@ -48,6 +52,7 @@ impl Config {
             slots_follow_clock: true,
             max_up: None,
             max_down: None,
+            max_memory_bytes: None,
             remembered: None,
             seed,
             tuning: Tuning::default(),

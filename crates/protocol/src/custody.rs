@@ -92,11 +92,13 @@ impl Custody {
         self.stored_mut(header).held = chunks;
     }
 
-    /// Starts a save that [is allowed](Self::may_save).
+    /// Starts a save, unless one is under way. What that one leaves unsaved is asked for again.
     pub fn save(&mut self, cx: &mut Cx, header: Box<Header>, chunks: ToSave) {
-        let earlier = self.stored_mut(&header).saving.replace(chunks.indexes());
-        assert!(earlier.is_none(), "two saves of one block at once");
-        cx.output(Output::Save(header, chunks));
+        let stored = self.stored_mut(&header);
+        if stored.saving.is_none() {
+            stored.saving = Some(chunks.indexes());
+            cx.output(Output::Save(header, chunks));
+        }
     }
 
     pub fn on_saved(
@@ -130,12 +132,14 @@ impl Custody {
         }
     }
 
-    /// Starts to read chunks that are readable, of a block that [is not being read](Self::is_loading).
+    /// Starts to read those of these chunks that are readable. If a read of the block is under way,
+    /// its answer stands for both.
     pub fn load(&mut self, cx: &mut Cx, id: BlockId, chunks: IndexSet) {
-        assert!(!self.is_loading(id) && chunks.is_within(&self.readable(id)));
-        let stored = self.blocks.get_mut(&id).expect("only what was saved is read");
-        stored.loading = Some(chunks.clone());
-        cx.output(Output::Load(id, chunks));
+        let chunks = chunks.shared_with(&self.readable(id));
+        if let Some(stored) = self.blocks.get_mut(&id).filter(|stored| stored.loading.is_none()) {
+            stored.loading = Some(chunks.clone());
+            cx.output(Output::Load(id, chunks));
+        }
     }
 
     /// What a successful read leaves out is damaged. A read that fails proves nothing.

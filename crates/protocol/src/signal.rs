@@ -2,6 +2,9 @@
 //!
 //! No part may change another. It raises a [`Signal`], and the router passes that on before the
 //! next input is handled or the next packet is chosen.
+//!
+//! A signal is a request, and others may be passed on before it. So the part that takes one checks
+//! for itself whether it can act, and never asserts what the part that raised it saw.
 
 use std::time::Duration;
 

@@ -4,6 +4,7 @@
 //! Old blocks that this node fetches share half of it. What is read from disk for peers has a small
 //! cache of its own. A verdict that the disk has not taken stays until its room is needed.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use tracing::debug;
@@ -75,6 +76,10 @@ impl Memory {
     pub fn new(max_block_bytes: u64, tuning: feeds::Tuning) -> Self {
         let max_bytes = max_block_bytes.saturating_mul(BLOCKS_OF_MEMORY).max(MIN_BYTES);
         Self { max_bytes, tuning, entries: Vec::new() }
+    }
+
+    pub fn with_ceiling(self, bytes: Option<NonZeroU64>) -> Self {
+        Self { max_bytes: bytes.map_or(self.max_bytes, |b| b.get().min(self.max_bytes)), ..self }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Block> {

@@ -170,7 +170,8 @@ impl Blocks {
         Self {
             seeder_tuning: config.tuning.seeder,
             fetcher_tuning: config.tuning.fetcher,
-            memory: Memory::new(config.max_block_bytes, config.tuning.feeds),
+            memory: Memory::new(config.max_block_bytes, config.tuning.feeds)
+                .with_ceiling(config.max_memory_bytes),
             waiting: Waiting::default(),
             live_load: LiveLoad::default(),
             has_spare_window: true,

@@ -52,7 +52,9 @@ impl Swarm {
     /// Tries again the announcements that came too early to be judged.
     pub(super) fn retry_announcements(&mut self) {
         for (peer, theirs, header) in self.announcements.held().collect::<Vec<_>>() {
-            self.on_announce(peer, theirs, header);
+            self.one_by_one(peer, [header], |swarm, header| {
+                swarm.on_announce(peer, theirs, header)
+            });
         }
     }
 }

@@ -309,14 +309,8 @@ impl Swarm {
         let taken = self.peers.links.on_stamped(&mut self.cx, peer, stamp, wire_bytes, messages);
         let Some((sample, messages)) = taken else { return };
         self.peers.capacity.on_received(peer, sample);
-        for message in messages {
-            self.on_message(peer, message);
-            self.route();
-            if self.peers.links.get(peer).is_none() {
-                return;
-            }
-        }
-        if let Some(piece) = piece {
+        self.one_by_one(peer, messages, |swarm, message| swarm.on_message(peer, message));
+        if let Some(piece) = piece.filter(|_| self.peers.links.get(peer).is_some()) {
             self.peers.links.review_grant(now, peer, self.peers.capacity.intake(now, peer).grant);
             self.on_piece(peer, piece, sample);
         }
@@ -391,14 +385,12 @@ impl Swarm {
             Message::Sync { first, known, own } => {
                 Sync::answer(cx, peer, (first, &known, own), &self.catalog, peers)
             }
-            Message::Headers(headers) => {
-                for header in headers {
-                    self.on_header(peer, header);
-                    if self.recovery.is_requested(header.id().root) {
-                        self.holders.on_lead(&mut self.cx, peer, header.id(), &self.catalog);
-                    }
+            Message::Headers(headers) => self.one_by_one(peer, headers, |swarm, header| {
+                swarm.on_header(peer, header);
+                if swarm.recovery.is_requested(header.id().root) {
+                    swarm.holders.on_lead(&mut swarm.cx, peer, header.id(), &swarm.catalog);
                 }
-            }
+            }),
             Message::Synced { slot, has_blocks } => {
                 self.sync.on_synced(cx.now, peer, slot, has_blocks, peers)
             }

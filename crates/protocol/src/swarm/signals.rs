@@ -13,6 +13,24 @@ impl Swarm {
         }
     }
 
+    /// Takes inputs that a peer sent together as if each had come alone: it finds no signal waiting,
+    /// and is left out if one before it has cost the peer its link.
+    pub(super) fn one_by_one<T>(
+        &mut self,
+        peer: PeerId,
+        inputs: impl IntoIterator<Item = T>,
+        mut take: impl FnMut(&mut Self, T),
+    ) {
+        self.route();
+        for input in inputs {
+            if self.peers.links.get(peer).is_none() {
+                return;
+            }
+            take(self, input);
+            self.route();
+        }
+    }
+
     fn on_signal(&mut self, signal: Signal) {
         let cx = &mut self.cx;
         let now = cx.now;
@@ -53,12 +71,12 @@ impl Swarm {
                 self.catalog.on_gathered(now, block, first_chunk_at)
             }
             Signal::Seek(block, seek) => {
-                let record = self.catalog.get(block).expect("only known blocks are sought");
+                let Some(record) = self.catalog.get(block) else { return };
                 self.holders.seek(cx, &record.header, seek, &self.peers);
             }
             Signal::ClaimFailed(block, peer) => self.holders.on_claim_failed(now, block, peer),
             Signal::Fetch(block, goal) => {
-                let record = self.catalog.get(block).expect("only known blocks are fetched");
+                let Some(record) = self.catalog.get(block) else { return };
                 self.blocks.fetch(cx, record, goal, env!(self));
                 self.tick_at = now;
             }
@@ -69,7 +87,7 @@ impl Swarm {
                 self.recovery.review_custody(block);
             }
             Signal::KeptWhole(block) => {
-                let record = self.catalog.get(block).expect("only known blocks are kept");
+                let Some(record) = self.catalog.get(block) else { return };
                 self.dispersal.on_kept_whole(cx, record, &self.config, &self.peers);
             }
             Signal::Spread(block) => self.blocks.on_spread(block),

@@ -1,5 +1,6 @@
 //! The parts together: a few swarms that talk to each other in virtual time.
 
+mod batches;
 mod network;
 
 use rand::{Rng, SeedableRng};
@@ -231,7 +232,11 @@ struct Lone {
 
 impl Lone {
     fn new() -> Self {
-        let swarm = Swarm::new(config(ME), epoch(validators(0..4)), SLOT, START);
+        Self::with(config(ME))
+    }
+
+    fn with(config: Config) -> Self {
+        let swarm = Swarm::new(config, epoch(validators(0..4)), SLOT, START);
         let mut lone = Self { swarm, packets: 0, messages: 0 };
         assert!(lone.connect(PROPOSER));
         lone
