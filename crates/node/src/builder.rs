@@ -106,7 +106,7 @@ pub struct Builder {
     listen: SocketAddr,
     data_dir: PathBuf,
     genesis_unix_ms: Option<u64>,
-    slot: Slot,
+    slot: Option<Slot>,
     store: Options,
     coding_threads: usize,
     tick: Duration,
@@ -130,7 +130,7 @@ impl Builder {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             config: Config::new(ChainId::named(chain), key, config::random_bytes()),
-            slot: validators.first_slot,
+            slot: None,
             first: validators,
             later: Vec::new(),
             listen,
@@ -180,9 +180,10 @@ impl Builder {
         self
     }
 
-    /// The slot that is under way, on a chain that advances slots itself.
+    /// The slot that is under way, on a chain that advances slots itself. Without it, the node takes
+    /// the slot of the newest block on its disk until it is [told](Node::advance_slot).
     pub fn slot(mut self, slot: Slot) -> Self {
-        self.slot = slot;
+        self.slot = Some(slot);
         self
     }
 
@@ -254,7 +255,8 @@ impl Builder {
     /// Opens the data directory and the socket, and starts the node's threads. It blocks briefly.
     pub fn start(self) -> Result<Node, StartError> {
         check_range("slot duration", self.config.slot_duration, SLOT_DURATIONS)?;
-        check_range("slot", self.slot, 0..=MAX_SLOT)?;
+        let given_slot = self.slot.unwrap_or(self.first.first_slot);
+        check_range("slot", given_slot, 0..=MAX_SLOT)?;
         check_range("tick", self.tick, TICKS)?;
         check_range("number of coding threads", self.coding_threads, CODING_THREADS)?;
         check_range("clock's stretch", self.clock.stretch(), STRETCHES)?;
@@ -276,9 +278,13 @@ impl Builder {
         let timetable = self
             .genesis_unix_ms
             .map(|genesis| Timetable::new(clock.clone(), genesis, config.slot_duration));
+        // The newest block may have come before its slot, by the leeway at most.
+        let newest = held.iter().map(|held| held.header.slot).max().unwrap_or(0);
+        let chain_slot = given_slot.max(newest.saturating_sub(config.leeway()));
         let slot = match &timetable {
             Some(timetable) => timetable.slot(),
-            None => held.iter().map(|held| held.header.slot).fold(self.slot, Slot::max),
+            None if self.slot.is_some() => chain_slot,
+            None => chain_slot.max(newest),
         };
 
         let (mailer, inbox) = inbox::channel()?;
@@ -304,6 +310,7 @@ impl Builder {
             tick: clock.real(self.tick),
             clock,
             timetable,
+            chain_slot,
             now,
             next_chores: now.real,
             preparation: Preparation::new(max_block_bytes),

@@ -180,7 +180,8 @@ pub enum Outcome {
 pub struct Publication {
     /// The block's root, length and layout.
     pub commitment: Commitment,
-    /// The validator set of its slot, against which its certificate is checked.
+    /// The validator set of its slot, against which its certificate is checked. A set that is given
+    /// later, and begins no later than that slot, takes its place.
     pub epoch: Arc<Epoch>,
     pub(crate) slot: Slot,
     pub(crate) certificate: oneshot::Receiver<Arc<Certificate>>,
@@ -362,7 +363,8 @@ impl Node {
         Events(self.0.events.upgrade().map(|events| events.subscribe()))
     }
 
-    /// The signed header of the latest retained block with this root.
+    /// The signed header of the latest retained block with this root. A block whose slot a later
+    /// validator set gave to another key has none, though [`get`](Self::get) still finds it.
     pub async fn header(&self, root: Root) -> Result<Option<Header>, Error> {
         self.ask(move |driver| driver.swarm().header(root)).await
     }
@@ -370,6 +372,11 @@ impl Node {
     /// The chunks of `root` that this node has synced to its disk.
     pub fn custody(&self, root: Root) -> Result<IndexSet, Error> {
         Ok(self.0.store.upgrade().ok_or(Error::Stopped)?.indexes(root))
+    }
+
+    /// The latest header under which those chunks were saved, whoever has its slot now.
+    pub(crate) fn header_in_custody(&self, root: Root) -> Result<Option<Header>, Error> {
+        Ok(self.0.store.upgrade().ok_or(Error::Stopped)?.header(root))
     }
 
     /// A chunk in custody, read from this node's disk and checked again, with its proof and the
@@ -409,7 +416,7 @@ impl Node {
             Some(_) => Err(Error::SlotsFollowClock),
             None if slot > MAX_SLOT => Err(Error::SlotTooLarge),
             None => {
-                driver.begin_slot(slot);
+                driver.advance_slot(slot);
                 Ok(())
             }
         })

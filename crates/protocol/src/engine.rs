@@ -67,8 +67,8 @@ pub enum Input {
         /// How many more bytes, with Ethernet, IP and UDP headers.
         wire_bytes: usize,
     },
-    /// A slot has begun. Slots may be skipped. Going back means that a wrong clock was put right, and
-    /// is ignored if it is by so little that blocks would still be taken.
+    /// A slot has begun. Slots may be skipped. Going back means that a wrong clock or guess was put
+    /// right. A clock's step back is ignored if it is so small that blocks would still be taken.
     Slot(Slot),
     /// The validator set will change. It must come from [`Epoch::next`] of the newest epoch, and
     /// should be given a few slots ahead, so that its links are up in time.

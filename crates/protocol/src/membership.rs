@@ -42,6 +42,7 @@ pub(crate) struct Membership {
     slot_began_at: Time,
     slot_duration: Duration,
     leeway: Slot,
+    least_step_back: Slot,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceCell<Option<Slot>>,
 }
@@ -57,6 +58,7 @@ impl Membership {
             slot_began_at: now,
             slot_duration: config.slot_duration,
             leeway: config.leeway(),
+            least_step_back: if config.slots_follow_clock { config.leeway() } else { 1 },
             far_turn: OnceCell::new(),
         }
     }
@@ -72,9 +74,9 @@ impl Membership {
         is_later
     }
 
-    /// Moves to `slot`, and says whether it did. A step back within the leeway is ignored.
+    /// Moves to `slot`, and says whether it did. A clock's step back within the leeway is ignored.
     pub fn begin_slot(&mut self, now: Time, slot: Slot) -> bool {
-        let is_new = slot > self.slot || self.slot - slot >= self.leeway;
+        let is_new = slot > self.slot || self.slot - slot >= self.least_step_back;
         if is_new {
             self.slot = slot;
             self.slot_began_at = now;

@@ -18,7 +18,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use swell_codec::{Encoded, Root};
 use swell_protocol::wire::Packet;
 use swell_protocol::{
-    Answer, BlockId, Engine, Event, Input, Output, PeerId, PublishError, Slot, Swarm, Time,
+    Answer, BlockId, Engine, Epoch, Event, Input, Output, PeerId, PublishError, Slot, Swarm, Time,
 };
 use tokio::sync::oneshot;
 
@@ -52,6 +52,8 @@ pub struct Driver {
     pub clock: Clock,
     /// Absent if the chain advances the slots.
     pub timetable: Option<Timetable>,
+    /// The slot that such a chain is known to have reached. After a start the node may be further on.
+    pub chain_slot: Slot,
     /// In real time.
     pub tick: Duration,
     pub now: Now,
@@ -245,8 +247,16 @@ impl Driver {
         self.engine.swarm()
     }
 
-    pub fn begin_slot(&mut self, slot: Slot) {
-        if slot > self.swarm().slot() {
+    /// Takes the chain's word, even if that puts right a slot that was guessed at the start.
+    pub fn advance_slot(&mut self, slot: Slot) {
+        if slot >= self.chain_slot {
+            self.chain_slot = slot;
+            self.begin_slot(slot);
+        }
+    }
+
+    fn begin_slot(&mut self, slot: Slot) {
+        if slot != self.swarm().slot() {
             self.handle(Input::Slot(slot));
             self.workers.inspect();
         }
@@ -278,16 +288,19 @@ impl Driver {
         let block = BlockId { slot, root: commitment.root() };
         let certificate = self.clients.certificates.add(block, MAX_WAITING);
         let certificate = certificate.inspect_err(|_| self.workers.dropped.client += 1)?;
-        let epoch = self.addresses.epochs().iter().rfind(|epoch| epoch.first_slot() <= slot);
-        let epoch = epoch.cloned().ok_or(PublishError::OutOfTurn(slot))?;
+        let epoch = self.epoch_of(slot).ok_or(PublishError::OutOfTurn(slot))?;
         self.handle(Input::Publish(slot, encoded));
         Ok(Publication { commitment, slot, epoch, certificate })
     }
 
+    pub fn epoch_of(&self, slot: Slot) -> Option<Arc<Epoch>> {
+        self.addresses.epochs().iter().rfind(|epoch| epoch.first_slot() <= slot).cloned()
+    }
+
     pub fn holding(&self, root: Root) -> Holding {
-        let Some(header) = self.swarm().header(root) else { return Holding::Nothing };
+        let Some(commitment) = self.swarm().commitment(root) else { return Holding::Nothing };
         let in_custody = self.workers.store().indexes(root).len();
-        if in_custody >= header.commitment.layout().k() { Holding::Block } else { Holding::Header }
+        if in_custody >= commitment.layout().k() { Holding::Block } else { Holding::Header }
     }
 
     /// Adds a client that waits for the verdict on `root`.
@@ -300,7 +313,8 @@ impl Driver {
     /// will not, a block that arrives by itself still reaches those who wait.
     pub fn fetch(&mut self, root: Root) -> bool {
         let now = self.now.real;
-        let is_leased = self.swarm().header(root).is_some() || self.clients.lease_search(now, root);
+        let is_leased =
+            self.swarm().commitment(root).is_some() || self.clients.lease_search(now, root);
         if is_leased {
             self.handle(Input::Fetch(root, self.now.time + self.clock.protocol(FETCH_LEASE)));
         }

@@ -101,11 +101,13 @@ pub async fn publish(
     drop(hold);
     let (root, layout) = (publication.root(), publication.commitment.layout());
     let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_DISPERSAL_TIMEOUT_MS));
-    let epoch = publication.epoch.clone();
-    let certificate = match query.wait {
-        Some(Milestone::Dispersed) => Some((*publication.dispersed(timeout).await?).clone()),
-        None => None,
-    };
+    let mut epoch = publication.epoch.clone();
+    let mut certificate = None;
+    if let Some(Milestone::Dispersed) = query.wait {
+        certificate = Some((*publication.dispersed(timeout).await?).clone());
+        // A validator set that came during the wait is the one by which the receipts were weighed.
+        epoch = node.ask(move |driver| driver.epoch_of(slot)).await?.unwrap_or(epoch);
+    }
     Ok(Json(Published {
         slot,
         root,
@@ -208,7 +210,9 @@ pub async fn block(
 )]
 pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Header>> {
     let header = node.header(root?.0).await?;
-    header.map(Json).ok_or_else(|| Failure::missing("this root has not been announced here"))
+    header
+        .map(Json)
+        .ok_or_else(|| Failure::missing("no slot's proposer has announced this root here"))
 }
 
 /// List the chunks that this node has acknowledged
@@ -220,7 +224,8 @@ pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<
 )]
 pub async fn custody(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Custody>> {
     let Path(root) = root?;
-    let slot = node.header(root).await?.map(|header| header.slot);
+    let header = node.header(root).await?.or(node.header_in_custody(root)?);
+    let slot = header.map(|header| header.slot);
     Ok(Json(Custody { root, slot, chunks: node.custody(root)?.iter().collect() }))
 }
 

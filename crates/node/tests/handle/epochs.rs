@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use swell_node::{Answer, Error, Node, PublishError, Roster, Schedule, Slot, Turns, ValidatorSet};
+use swell_node::{
+    Answer, Error, Node, Outcome, PublishError, Roster, Schedule, Slot, Turns, ValidatorSet,
+};
 
 use crate::common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, ready};
 
@@ -160,6 +163,50 @@ async fn a_node_that_is_told_late_blames_nobody_and_catches_up() {
 
     late.set_validators(set).await.unwrap();
     assert_everywhere(&nodes, root, &bytes).await;
+}
+
+#[tokio::test]
+async fn a_block_that_is_held_whole_is_not_missing_once_a_late_epoch_has_taken_its_slot() {
+    let cluster = Cluster::new(2);
+    let nodes = cluster.start().await;
+    advance(&nodes, 2).await;
+    let bytes = block(2, 1_000_000);
+    let publication = nodes[0].publish(2, bytes.clone()).await.unwrap();
+    let root = publication.root();
+    publication.dispersed(PATIENCE).await.unwrap();
+    let reordered = [1, 0].map(|index| cluster.validators[index].clone());
+    announce(&nodes, &Cluster::set(2, &reordered)).await;
+
+    // After a restart the block is on the disk alone.
+    nodes[1].shutdown().await;
+    let node = cluster.builder(1).start().unwrap();
+    match node.get(root, Duration::ZERO).await {
+        Ok(outcome) => assert!(outcome == Outcome::Available(bytes), "it is called missing"),
+        Err(error) => assert!(error.is_transient()),
+    }
+    assert_eq!(node.header(root).await.unwrap(), None, "it is not its slot's block");
+}
+
+#[tokio::test]
+async fn a_block_that_came_early_does_not_keep_a_restarted_node_ahead_of_its_chain() {
+    let cluster = Cluster::new(2);
+    let nodes = cluster.start().await;
+    advance(&nodes, 9).await;
+    let publication = nodes[0].publish(10, block(1, 10_000)).await.unwrap();
+    publication.dispersed(PATIENCE).await.unwrap();
+    nodes[1].shutdown().await;
+
+    let slot = async |node: &Node| node.status().await.unwrap().swarm.slot;
+    let node = cluster.builder(1).slot(9).start().unwrap();
+    assert_eq!(slot(&node).await, 9);
+    node.shutdown().await;
+
+    let node = cluster.builder(1).start().unwrap();
+    assert_eq!(slot(&node).await, 10, "until the chain speaks, the newest block is the best guess");
+    for told in [9, 7] {
+        node.advance_slot(told).await.unwrap();
+        assert_eq!(slot(&node).await, 9);
+    }
 }
 
 /// Validator 1 has every turn. It counts the questions about slot 1,000 and later.

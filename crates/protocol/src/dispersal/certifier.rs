@@ -31,7 +31,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub(super) struct Certifier {
     header: Header,
     started_at: Time,
-    /// Whether the other validators have enough stake for a certificate.
+    /// Whether the slot is still this node's, and the others have enough stake for a certificate.
     is_possible: bool,
     /// One for each validator at most.
     receipts: BTreeMap<PublicKey, Signature>,
@@ -50,11 +50,11 @@ pub(super) struct Certifier {
 impl Certifier {
     pub fn new(now: Time, header: Header, peers: &Peers) -> Self {
         let epoch = peers.members.epoch_of(header.slot).expect("a proposer has an epoch");
-        let me = peers.members.me().expect("a proposer is a validator");
+        let me = peers.members.me().filter(|_| peers.members.is_my_slot(header.slot));
         Self {
             header,
             started_at: now,
-            is_possible: Certificate::is_obtainable(epoch, me),
+            is_possible: me.is_some_and(|me| Certificate::is_obtainable(epoch, me)),
             receipts: BTreeMap::new(),
             signers: IndexSet::default(),
             asked: IndexSet::default(),
@@ -64,6 +64,13 @@ impl Certifier {
             has_spread: false,
             certificate: None,
         }
+    }
+
+    /// Forgets all that was concluded from the stakes, and keeps the receipts.
+    pub fn start_again(&mut self, now: Time, peers: &Peers) {
+        let old = std::mem::replace(self, Self::new(now, self.header, peers));
+        (self.receipts, self.signers) = (old.receipts, old.signers);
+        (self.started_at, self.ask_at) = (old.started_at, old.ask_at);
     }
 
     pub fn age(&self, now: Time) -> Duration {

@@ -22,7 +22,7 @@ use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::wire::Message;
 use crate::{
-    BlockId, Config, Header, IndexSet, Offence, PeerId, PublicKey, Receipt, Signature, Time,
+    BlockId, Config, Header, IndexSet, Offence, PeerId, PublicKey, Receipt, Signature, Slot, Time,
 };
 
 /// Receipts are sought, and requests for them stand, for five of the proposer's upload windows.
@@ -60,6 +60,13 @@ impl Dispersal {
             .entry(header.id())
             .or_insert_with(|| Certifier::new(now, header, peers))
             .report(cx);
+    }
+
+    /// The slots from `first_slot` on have new validators or stakes, so their certificates are void.
+    pub fn on_epoch(&mut self, now: Time, first_slot: Slot, peers: &Peers) {
+        for (_, certifier) in self.own.iter_mut().filter(|(id, _)| id.slot >= first_slot) {
+            certifier.start_again(now, peers);
+        }
     }
 
     /// This node has synced the first k chunks. Its receipt goes to all who are owed it.

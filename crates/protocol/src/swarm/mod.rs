@@ -223,6 +223,7 @@ impl Swarm {
         }
         self.overlays.add(&mut self.cx, epoch.clone(), &self.peers);
         self.catalog.reschedule(&self.peers.members);
+        self.dispersal.on_epoch(self.cx.now, epoch.first_slot(), &self.peers);
         for record in self.catalog.in_slots(epoch.first_slot()..=Slot::MAX) {
             self.recovery.review_custody(record.header.id());
         }

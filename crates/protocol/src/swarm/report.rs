@@ -1,6 +1,6 @@
 //! The questions that a driver can ask. None of them changes anything.
 
-use swell_codec::Root;
+use swell_codec::{Commitment, Root};
 
 use super::Swarm;
 use crate::catalog::{Outcome, Record};
@@ -50,7 +50,13 @@ impl Swarm {
         }
     }
 
-    /// The header of the latest retained block with this root, if its signer had the slot.
+    /// The commitment of a retained block with this root, whoever has its slot now. This, and not
+    /// [`header`](Self::header), says whether the node knows of a root.
+    pub fn commitment(&self, root: Root) -> Option<Commitment> {
+        self.catalog.with_root(root).next().map(|record| record.header.commitment)
+    }
+
+    /// The header of the latest retained block with this root whose signer still has the slot.
     pub fn header(&self, root: Root) -> Option<Header> {
         self.catalog.with_root(root).find(|record| record.is_scheduled).map(|record| record.header)
     }

@@ -201,6 +201,26 @@ fn a_validator_joins_with_a_new_epoch_and_all_is_deleted_when_its_time_is_over()
 }
 
 #[test]
+fn a_certificate_is_made_again_when_a_late_epoch_changes_the_stakes() {
+    let mut network = Network::with(8, epoch(validators(0..4)));
+    network.run(ms(4100));
+    let block = Sample::new(SLOT, 32);
+    network.publish(1, &block);
+    network.run(ms(1000));
+    assert!(!network.swarm(1).is_needed());
+    // Its two or three signers are no longer a third of the stake, or not validators at all.
+    network.add_epoch(SLOT, 1..8, 0);
+    network.events[1].clear();
+    network.publish(1, &block);
+    network.run(ms(8000));
+    let certificates = pick!(network.events[1], Event::Dispersed(c) => c.clone());
+    assert!(!certificates.is_empty());
+    for certificate in certificates {
+        assert_eq!(certificate.verify(&config(ME).chain, &network.epochs[1]), Ok(()));
+    }
+}
+
+#[test]
 fn a_node_is_ready_only_with_peers_and_half_of_the_lanes_and_about_their_slot() {
     assert!(Network::ready(1).swarm(0).is_ready());
     let mut network = Network::ready(16);
