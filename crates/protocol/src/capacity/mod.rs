@@ -347,6 +347,7 @@ impl Capacity {
         }
         let estimate = &self.up().estimate;
         let uplink = if estimate.is_measured() { estimate.rate() } else { HELPER_RATE };
+        let uplink = uplink.min(estimate.ceiling());
         let weight = (USUAL_PEERS / links.linked().len() as f64).max(1.0);
         self.trains.start_asked(cx, peer, train, uplink, weight);
     }

@@ -59,6 +59,12 @@ impl Train {
         }
     }
 
+    /// What is left to send. Packets are whole, so this can be far more than the rate times the span.
+    fn bytes(&self) -> f64 {
+        let packets = (self.until - self.due_at).as_nanos().div_ceil(self.gap.as_nanos().max(1));
+        packets as f64 * PADDED_BYTES as f64
+    }
+
     fn take(&mut self, cx: &mut Cx) -> (PeerId, bool) {
         if self.next == 0
             && let Some(ack_gap) = self.ack_gap
@@ -113,22 +119,24 @@ impl Trains {
         weight: f64,
     ) {
         let rate = rate.min(uplink);
-        let span = span.min(LONGEST_TRAIN);
-        let cost_us = rate / uplink * span.as_micros() as f64;
+        if rate < PADDED_BYTES as f64 {
+            return cx.count_drop(Dropped::Train);
+        }
+        let start = cx.now + wait.min(LONGEST_TRAIN);
+        let train = Train::new(vec![peer], rate, start, span.min(LONGEST_TRAIN));
+        let cost_us = train.bytes() / uplink * 1e6;
         // The buckets are read as if they had been filling since long before this process began.
         let now = cx.now + SAVED_FOR;
         let own = self.allowances.entry(peer);
         let own = own.or_insert_with(|| Bucket::new(PEER_SHARE * 1e6, SAVED_FOR));
-        if rate < PADDED_BYTES as f64
-            || self.running.contains_key(&None)
+        if self.running.contains_key(&None)
             || self.allowance_of_all.free_at() > now
             || !own.try_spend(now, (cost_us / weight) as usize + 1)
         {
             return cx.count_drop(Dropped::Train);
         }
         self.allowance_of_all.spend(now, cost_us as usize);
-        let start = cx.now + wait.min(LONGEST_TRAIN);
-        self.running.insert(Some(peer), Train::new(vec![peer], rate, start, span));
+        self.running.insert(Some(peer), train);
     }
 
     pub fn stop(&mut self) {

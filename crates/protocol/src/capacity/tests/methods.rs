@@ -419,3 +419,11 @@ fn trains_are_refused_during_a_block_under_the_cap_and_before_the_nodes_turn() {
         assert_eq!(node.capacity.padding_at(), node.world.now() + ms(10));
     }
 }
+
+#[test]
+fn a_train_is_charged_as_a_share_of_the_ceiling_where_that_is_all_the_uplink() {
+    let mut node = Node::with(|config| config.max_up = Some(HELPER_RATE / 10.0));
+    (0..100).for_each(|_| node.ask_for_train());
+    // The peer has saved about 625 ms of the uplink, and each train takes 100 ms.
+    assert_eq!(100 - node.world.dropped(Dropped::Train), 7);
+}

@@ -152,3 +152,18 @@ fn all_peers_together_have_ten_seconds_of_the_uplink_from_the_start() {
     rig.cx.now += ms(2);
     assert!(rig.ask_most(PeerId(99)));
 }
+
+#[test]
+fn no_shape_of_request_draws_more_than_the_allowance() {
+    let slowest = PADDED_BYTES as f64;
+    for (rate, span) in [(slowest, ms(1)), (RATE / 4.0, ms(5)), (RATE, LONGEST_TRAIN)] {
+        let mut rig = Rig::new();
+        let mut packets = 0;
+        while packets < 10_000 && rig.ask(PEER, (rate, Duration::ZERO, span), 1.0) {
+            packets += rig.run().len() as u32;
+        }
+        // A packet takes a millisecond of this uplink, and the last train may leave a debt.
+        let allowed = (SAVED_FOR + (rig.cx.now - START)).mul_f64(PEER_SHARE) + span + ms(1);
+        assert!(ms(1) * packets <= allowed, "{packets} packets, at {rate} for {span:?}");
+    }
+}
