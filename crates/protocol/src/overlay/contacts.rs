@@ -284,8 +284,9 @@ impl Contacts {
         }
     }
 
-    /// A member of the lane that could become a live contact now. Core members that have not failed
-    /// come first, and among those the near ones, with some chance; in a crowd, the best placed.
+    /// A member of the lane that could become a live contact now. Those that have not failed come
+    /// first, and among them the near ones, with some chance; in a crowd, the best placed. The core has
+    /// no preference, or the uplinks of all other members would go unused.
     pub(super) fn stranger(&self, cx: &mut Cx, lane: usize, peers: &Peers) -> Option<PeerId> {
         let now = cx.now;
         let members = self.epoch.lanes().members(lane).iter().copied();
@@ -293,14 +294,13 @@ impl Contacts {
             peers.can_dial(now, &self.epoch, peer)
                 || (peers.links.is_live(peer) && !self.contains(peer))
         });
-        let ranked = strangers.filter_map(|peer| {
-            let seat = self.seat(peer)?;
+        let ranked = strangers.map(|peer| {
             let has_failed = has_failed(now, peer, peers);
             if self.is_crowded {
-                return Some(((has_failed, false), self.place_at(peer) as f64, peer));
+                return (has_failed, self.place_at(peer) as f64, peer);
             }
             let draw = (-cx.rng.random::<f64>().ln()).ln() * SAME_DISTANCE_MS;
-            Some(((has_failed, !seat.core), self.one_way_ms(peer, &peers.links) + draw, peer))
+            (has_failed, self.one_way_ms(peer, &peers.links) + draw, peer)
         });
         ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., peer)| peer)
     }

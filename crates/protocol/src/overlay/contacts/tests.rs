@@ -169,3 +169,14 @@ fn a_members_claim_of_uplink_is_believed_up_to_a_bound_and_only_while_it_is_link
     rig.unlink(PeerId(2));
     assert_eq!(rig.contacts().uplink(PeerId(2)), usual);
 }
+
+#[test]
+fn members_outside_the_core_are_drawn_too() {
+    let mut list = validators(0..16);
+    list[8..].iter_mut().for_each(|validator| validator.address = None);
+    let mut rig = Rig::large(list);
+    let members = rig.members.clone();
+    assert!(members.iter().any(|&member| !rig.contacts().is_core(member)));
+    rig.world.link(members.clone());
+    assert_eq!(strangers(&mut rig), sorted(members));
+}
