@@ -52,6 +52,9 @@ tunable! {
 const MAX_BURST: u32 = 12;
 /// A group of up to this many chunks goes whole to one entry, or they would mostly wait for its proof.
 const SMALL_GROUP: u32 = 4;
+/// For each so many groups in a block, a lane's proofs go one more group ahead of its chunks. A proof
+/// has then crossed from one entry to the others when they need it. A small block cannot afford that.
+const GROUPS_FOR_LEAD: u32 = 256;
 /// With this many times k chunks placed, stragglers on the way hold nobody up.
 const ENOUGH: f64 = 1.2;
 /// A lane with no entry has the time of a far handshake to find one. Then anybody gets its chunks.
@@ -113,9 +116,12 @@ impl Seeder {
     pub fn new(now: Time, header: &Header, contacts: &Contacts, tuning: Tuning) -> Self {
         let layout = header.commitment.layout();
         let mut lanes: Vec<_> = (0..contacts.lane_count()).map(|_| Lane::default()).collect();
+        let lead = layout.groups() / GROUPS_FOR_LEAD * lanes.len() as u32;
         for group in 0..layout.groups() {
             let queue = &mut lanes[contacts.epoch().lanes().lane_of_group(group)].queue;
-            queue.push_back(PieceId::Proof(group as u16));
+            let proofs = (group < lead).then_some(group).into_iter().chain([group + lead]);
+            let proofs = proofs.filter(|&group| group < layout.groups());
+            queue.extend(proofs.map(|group| PieceId::Proof(group as u16)));
             queue.extend(layout.chunks_of(group).map(|index| PieceId::Chunk(index as u16)));
         }
         let least = if layout.group_size() <= SMALL_GROUP { layout.group_size() } else { 1 };

@@ -369,3 +369,17 @@ fn a_block_that_has_spread_gets_no_more_seeds_whatever_witnesses_say() {
     assert!(rig.testify(rig.members[1], &[rig.members[0]]).is_empty());
     assert_eq!(rig.send(1), []);
 }
+
+#[test]
+fn in_a_large_block_a_proof_goes_a_whole_group_before_its_first_chunk() {
+    let mut rig = Rig::with(4096, Tuning::default(), |_, _| {});
+    let picks = rig.send(1024);
+    let lane: Vec<_> =
+        picks.iter().map(|pick| pick.id).filter(|&id| rig.lane_of(id) == 0).collect();
+    let at = |id| lane.iter().position(|&other| other == id).unwrap();
+    // Lane 0 of four has the groups 0, 4, 8 and so on, of 32 chunks each.
+    for group in [4, 8, 12] {
+        assert_eq!(at(Proof(group)) + 1, at(Chunk(32 * (group - 4))));
+    }
+    assert_eq!(lane[0], Proof(0));
+}
