@@ -63,8 +63,8 @@ async fn a_deleted_directory_is_made_again_with_all_that_was_acknowledged() {
     eventually(async || unreadable(&nodes[1], root, &owed).await == 0).await;
     nodes[1].shutdown().await;
     let store = open(&cluster, 1).unwrap();
-    assert!(owed.without(&store.indexes(root)).is_empty());
-    assert!(acknowledged.without(&store.indexes(later)).is_empty());
+    assert!(owed.difference(&store.indexes(root)).is_empty());
+    assert!(acknowledged.difference(&store.indexes(later)).is_empty());
 }
 
 #[tokio::test]

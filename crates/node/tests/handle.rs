@@ -68,7 +68,7 @@ async fn a_dispersed_block_outlives_its_proposer_and_a_restart_of_everyone_else(
     let nodes: Vec<_> = (1..5).map(restart).collect();
     for receipt in &certificate.receipts {
         let signer = &nodes[(1..5).position(|i| key(i).public() == receipt.signer).unwrap()];
-        assert!(receipt.chunks.without(&signer.custody(root).unwrap()).is_empty());
+        assert!(receipt.chunks.difference(&signer.custody(root).unwrap()).is_empty());
         let index = receipt.chunks.iter().next().unwrap();
         let (commitment, chunk) = signer.chunk(root, index).await.unwrap().unwrap();
         assert_eq!((commitment.root(), chunk.index()), (root, index));
@@ -297,7 +297,7 @@ async fn custody_and_the_epoch_outlast_clocks_that_leap_together_and_a_restart()
 
     show(&alone, 1).await;
     assert_eq!(alone[0].status().await.unwrap().swarm.epoch, 0);
-    assert!(receipt.chunks.without(&alone[0].custody(root).unwrap()).is_empty());
+    assert!(receipt.chunks.difference(&alone[0].custody(root).unwrap()).is_empty());
     for index in receipt.chunks.iter() {
         assert!(alone[0].chunk(root, index).await.unwrap().is_some());
     }

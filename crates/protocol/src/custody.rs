@@ -65,7 +65,7 @@ impl Custody {
     /// Whether the first k chunks are on disk, which is what a certificate's receipt says.
     pub fn has_first_k(&self, id: BlockId) -> bool {
         let stored = self.blocks.get(&id);
-        stored.is_some_and(|stored| IndexSet::from(0..stored.k).is_within(&stored.held))
+        stored.is_some_and(|stored| IndexSet::from(0..stored.k).is_subset(&stored.held))
     }
 
     /// Whether a save may start now. One that `is_partial` leaves some of this node's lane unsaved.
@@ -122,7 +122,7 @@ impl Custody {
         stored.failures = 0;
         stored.saves += 1;
         stored.held.add_all(&chunks);
-        stored.doubtful = stored.doubtful.without(&chunks);
+        stored.doubtful = stored.doubtful.difference(&chunks);
         if !chunks.is_empty() {
             let receipt = Receipt::sign(&config.chain, &config.key, id, stored.held.clone());
             cx.report(Event::Custody(id, Box::new(receipt)));
@@ -135,7 +135,7 @@ impl Custody {
     /// Starts to read those of these chunks that are readable. If a read of the block is under way,
     /// its answer stands for both.
     pub fn load(&mut self, cx: &mut Cx, id: BlockId, chunks: IndexSet) {
-        let chunks = chunks.shared_with(&self.readable(id));
+        let chunks = chunks.intersection(&self.readable(id));
         if let Some(stored) = self.blocks.get_mut(&id).filter(|stored| stored.loading.is_none()) {
             stored.loading = Some(chunks.clone());
             cx.output(Output::Load(id, chunks));
@@ -147,12 +147,12 @@ impl Custody {
         let Some(stored) = self.blocks.get_mut(&id) else { return };
         let Some(asked) = stored.loading.take() else { return };
         let Ok(pieces) = result else { return cx.count(Incident::LoadFailed) };
-        let intact = indexes_of(pieces).shared_with(&asked);
-        let damaged = asked.without(&intact);
-        let was_held = damaged.first_shared_with(&stored.held).is_some();
-        stored.held = stored.held.without(&damaged);
+        let intact = indexes_of(pieces).intersection(&asked);
+        let damaged = asked.difference(&intact);
+        let was_held = damaged.first_common(&stored.held).is_some();
+        stored.held = stored.held.difference(&damaged);
         stored.held.add_all(&intact);
-        stored.doubtful = stored.doubtful.without(&asked);
+        stored.doubtful = stored.doubtful.difference(&asked);
         if was_held {
             debug!(block = ?id, chunks = damaged.len(), "custody is damaged");
             cx.raise(Signal::CustodyLost(id));
@@ -163,10 +163,10 @@ impl Custody {
     pub fn on_lost(&mut self, cx: &mut Cx, id: BlockId, chunks: &IndexSet) {
         let Some(stored) = self.blocks.get_mut(&id).filter(|_| !chunks.is_empty()) else { return };
         debug!(block = ?id, chunks = chunks.len(), "custody is in doubt");
-        stored.doubtful.add_all(&stored.held.shared_with(chunks));
-        stored.held = stored.held.without(chunks);
+        stored.doubtful.add_all(&stored.held.intersection(chunks));
+        stored.held = stored.held.difference(chunks);
         // The news of the loss may have overtaken that of the save.
-        stored.saving = stored.saving.take().map(|saving| saving.without(chunks));
+        stored.saving = stored.saving.take().map(|saving| saving.difference(chunks));
         cx.raise(Signal::CustodyLost(id));
     }
 

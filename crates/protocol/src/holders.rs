@@ -178,14 +178,14 @@ impl Holders {
         let Some(search) = self.searches.get_mut(&id) else { return false };
         let Some(ask_again_at) = search.asked.get_mut(&peer) else { return false };
         *ask_again_at = Time::NEVER;
-        let chunks = chunks.shared_with(&(0..search.header.commitment.layout().n()).into());
-        if search.claims.get(&peer).is_some_and(|old| !old.is_within(&chunks)) {
+        let chunks = chunks.intersection(&(0..search.header.commitment.layout().n()).into());
+        if search.claims.get(&peer).is_some_and(|old| !old.is_subset(&chunks)) {
             search.forget(peer);
         }
         if chunks.is_empty() {
             return false;
         }
-        let is_news = !chunks.is_within(&search.offered);
+        let is_news = !chunks.is_subset(&search.offered);
         search.offered.add_all(&chunks);
         search.claims.insert(peer, chunks);
         if search.claims.len() > MAX_CLAIMS {
@@ -225,7 +225,7 @@ impl Holders {
         for search in self.searches.values() {
             assert!(search.claims.len() <= MAX_CLAIMS);
             assert!(search.asked.keys().all(|&peer| peers.links.get(peer).is_some()));
-            assert!(search.claims().all(|(_, chunks)| chunks.is_within(&search.offered)));
+            assert!(search.claims().all(|(_, chunks)| chunks.is_subset(&search.offered)));
         }
     }
 }

@@ -18,7 +18,7 @@ impl IndexSet {
     pub const EMPTY: Self = Self(Vec::new());
 
     /// Whether every member is also one of `other`.
-    pub fn is_within(&self, other: &Self) -> bool {
+    pub fn is_subset(&self, other: &Self) -> bool {
         self.0.iter().enumerate().all(|(at, word)| word & !other.word(at) == 0)
     }
 
@@ -67,17 +67,17 @@ impl IndexSet {
     }
 
     /// The members that `other` lacks.
-    pub fn without(&self, other: &Self) -> Self {
+    pub fn difference(&self, other: &Self) -> Self {
         Self(self.0.iter().enumerate().map(|(at, word)| word & !other.word(at)).collect())
     }
 
     /// The members that `other` shares.
-    pub fn shared_with(&self, other: &Self) -> Self {
+    pub fn intersection(&self, other: &Self) -> Self {
         Self(self.0.iter().zip(&other.0).map(|(mine, theirs)| mine & theirs).collect())
     }
 
     /// The smallest member that `other` shares.
-    pub fn first_shared_with(&self, other: &Self) -> Option<u32> {
+    pub fn first_common(&self, other: &Self) -> Option<u32> {
         let mut shared = self.0.iter().zip(&other.0).map(|(mine, theirs)| mine & theirs).zip(0..);
         shared.find(|&(word, _)| word != 0).map(|(word, at)| 64 * at + word.trailing_zeros())
     }

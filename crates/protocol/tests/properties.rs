@@ -139,11 +139,11 @@ proptest! {
         prop_assert!(set.runs().windows(2).all(|pair| pair[0].end < pair[1].start));
         prop_assert_eq!((set.len() as usize, set.is_empty()), (a.len(), a.is_empty()));
         prop_assert_eq!(set.end(), a.last().map_or(0, |last| last + 1));
-        prop_assert_eq!(members(&set.without(&other)), &a - &b);
-        prop_assert_eq!(members(&other.without(&set)), &b - &a);
-        prop_assert_eq!(members(&set.shared_with(&other)), &a & &b);
-        prop_assert_eq!(set.first_shared_with(&other), (&a & &b).first().copied());
-        prop_assert_eq!(set.without(&set), IndexSet::default());
+        prop_assert_eq!(members(&set.difference(&other)), &a - &b);
+        prop_assert_eq!(members(&other.difference(&set)), &b - &a);
+        prop_assert_eq!(members(&set.intersection(&other)), &a & &b);
+        prop_assert_eq!(set.first_common(&other), (&a & &b).first().copied());
+        prop_assert_eq!(set.difference(&set), IndexSet::default());
         prop_assert_eq!(&serde_json::from_value::<IndexSet>(serde_json::json!(set)).unwrap(), &set);
 
         let (mut set, mut model) = (other, b);

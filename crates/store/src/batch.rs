@@ -158,7 +158,7 @@ impl Batch {
     pub fn check(&self, file: &dyn File) -> impl Iterator<Item = (IndexSet, Reading)> {
         let step = CHECK_BYTES / self.layout().chunk_bytes();
         (0..self.chunks.end()).step_by(step).map(move |first| {
-            let part = self.chunks.shared_with(&(first..first + step as u32).into());
+            let part = self.chunks.intersection(&(first..first + step as u32).into());
             let reading = self.read(file, &part);
             (part, reading)
         })
@@ -257,7 +257,7 @@ fn read_if_there(file: &dyn File, at: u64, buffer: &mut [u8]) -> io::Result<()> 
 
 /// How many members come before `index`.
 fn rank(set: &IndexSet, index: u32) -> usize {
-    set.shared_with(&(0..index).into()).len() as usize
+    set.intersection(&(0..index).into()).len() as usize
 }
 
 fn groups_of(layout: Layout, chunks: &IndexSet) -> IndexSet {

@@ -161,17 +161,17 @@ impl Custody {
         let mut chunks = Vec::new();
         let mut failures = Vec::new();
         for entry in entries.iter().rev() {
-            let here = wanted.shared_with(&entry.claimed());
+            let here = wanted.intersection(&entry.claimed());
             if here.is_empty() {
                 continue;
             }
             let reading = self.read_batch(entry, here);
-            wanted = wanted.without(&reading.intact.iter().map(Chunk::index).collect());
+            wanted = wanted.difference(&reading.intact.iter().map(Chunk::index).collect());
             chunks.extend(reading.intact);
             failures.extend(reading.error.map(|error| (reading.unreadable, error)));
         }
         let mut failures = failures.into_iter();
-        match failures.find(|(unreadable, _)| unreadable.first_shared_with(&wanted).is_some()) {
+        match failures.find(|(unreadable, _)| unreadable.first_common(&wanted).is_some()) {
             None => Ok(chunks),
             Some((_, error)) => {
                 tracing::warn!(%error, "cannot read custody; check the disk and the descriptor limit");

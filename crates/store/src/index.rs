@@ -52,12 +52,12 @@ struct Segment {
 impl Entry {
     /// The chunks that a read should try.
     pub fn claimed(&self) -> IndexSet {
-        self.batch.chunks.without(&self.damaged)
+        self.batch.chunks.difference(&self.damaged)
     }
 
     /// The chunks with which nothing is known to be wrong.
     fn sound(&self) -> IndexSet {
-        self.claimed().without(&self.unreadable)
+        self.claimed().difference(&self.unreadable)
     }
 }
 
@@ -78,7 +78,7 @@ impl Index {
         let entries = self.of_block(header.id());
         let k = header.commitment.layout().k();
         let held = union(entries.iter().map(Entry::sound));
-        let makes_whole = held.len() < k && held.len() + chunks.without(&held).len() >= k;
+        let makes_whole = held.len() < k && held.len() + chunks.difference(&held).len() >= k;
         entries.len() < MAX_PARTS || makes_whole
     }
 
@@ -105,14 +105,14 @@ impl Index {
             return 0;
         };
         let intact: IndexSet = reading.intact.iter().map(Chunk::index).collect();
-        listed.unreadable = listed.unreadable.without(&intact);
-        let failed = wanted.without(&intact).without(&listed.damaged);
+        listed.unreadable = listed.unreadable.difference(&intact);
+        let failed = wanted.difference(&intact).difference(&listed.damaged);
         if failed.is_empty() {
             return 0;
         }
-        let damaged = failed.without(&reading.unreadable);
+        let damaged = failed.difference(&reading.unreadable);
         listed.damaged.add_all(&damaged);
-        listed.unreadable.add_all(&failed.without(&damaged));
+        listed.unreadable.add_all(&failed.difference(&damaged));
         self.lost.entry(block).or_default().add_all(&failed);
         self.damaged_chunks += u64::from(damaged.len());
         damaged.len()
@@ -182,7 +182,7 @@ impl Index {
     pub fn take_lost(&mut self) -> Vec<(BlockId, IndexSet)> {
         let lost = std::mem::take(&mut self.lost).into_iter();
         let held = |block| union(self.of_block(block).iter().map(Entry::sound));
-        lost.map(|(block, chunks)| (block, chunks.without(&held(block)))).collect()
+        lost.map(|(block, chunks)| (block, chunks.difference(&held(block)))).collect()
     }
 
     pub fn usage(&self) -> Usage {

@@ -96,7 +96,7 @@ impl World {
 
     fn check_saved(&self, id: BlockId, chunks: &IndexSet) {
         let saved = self.saved.get(&id).cloned().unwrap_or_default();
-        assert!(chunks.is_within(&saved), "it signed for chunks that are not saved");
+        assert!(chunks.is_subset(&saved), "it signed for chunks that are not saved");
     }
 
     fn check_output(&mut self, output: Output) {

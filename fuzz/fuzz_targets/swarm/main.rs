@@ -123,8 +123,8 @@ impl World {
             Step::Damage { which, chunks, is_reported } => {
                 let id = which.block().header.id();
                 let intact = self.intact.entry(id).or_default();
-                let damaged = intact.shared_with(&chunks.indexes());
-                *intact = intact.without(&damaged);
+                let damaged = intact.intersection(&chunks.indexes());
+                *intact = intact.difference(&damaged);
                 if is_reported {
                     self.give(Input::Lost(id, damaged));
                 }
@@ -211,7 +211,7 @@ impl World {
             }
             Output::Save(header, _) => self.give(Input::Saved(header.id(), Err(DiskError))),
             Output::Load(id, chunks) if succeeds => {
-                let read = self.intact.entry(id).or_default().shared_with(&chunks);
+                let read = self.intact.entry(id).or_default().intersection(&chunks);
                 let pieces = Block::with_root(id.root).map(|block| block.pieces(read.iter()));
                 self.give(Input::Loaded(id, Ok(pieces.expect("a forged block is read"))));
             }

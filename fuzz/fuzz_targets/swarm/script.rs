@@ -236,7 +236,7 @@ impl Say {
             },
             Self::WantValid(which, chunks) => {
                 let layout = header(which).commitment.layout();
-                let chunks = chunks.indexes().shared_with(&(0..layout.n()).into());
+                let chunks = chunks.indexes().intersection(&(0..layout.n()).into());
                 Message::Want { block: id(which), proofs: (0..layout.groups()).into(), chunks }
             }
             Self::NeedProof(which, group) => Message::NeedProof(id(which), *group),

@@ -214,7 +214,7 @@ impl Drip {
         let (stock, sent) = (&self.stock, self.sent.entry(peer).or_default());
         let (layout, lanes) = (stock.layout(), role.chain.epoch(stock.header.slot).lanes());
         let own = lanes.custody(lanes.lane_of(peer).unwrap_or(0), layout);
-        let foreign = IndexSet::from(0..layout.k() - 1).without(&own);
+        let foreign = IndexSet::from(0..layout.k() - 1).difference(&own);
         let Some(index) = foreign.iter().nth(*sent) else { return };
         if *sent == 0 {
             tap.say(vec![stock.announcement()]);

@@ -85,12 +85,12 @@ impl Meddler for LanesOnly {
         match &mut output {
             Output::Save(header, chunks) => {
                 if let ToSave::FromBlock(_, indexes) = chunks {
-                    *indexes = indexes.shared_with(&self.lane(header));
+                    *indexes = indexes.intersection(&self.lane(header));
                 }
                 self.kept.entry(header.id()).or_default().add_all(&chunks.indexes());
             }
             Output::Event(swell_protocol::Event::Custody(block, receipt)) => {
-                receipt.chunks = receipt.chunks.shared_with(&self.kept[block]);
+                receipt.chunks = receipt.chunks.intersection(&self.kept[block]);
             }
             _ => {}
         }

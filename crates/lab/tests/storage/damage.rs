@@ -106,7 +106,7 @@ fn a_damaged_chunk_is_counted_and_can_be_saved_again() {
     let claimed = store.indexes(block.root());
     disk::flip_bit(&disk, &files(&disk, ".custody")[0], 8 * 2_000).unwrap();
     block.load(&store);
-    let damaged = claimed.without(&store.indexes(block.root()));
+    let damaged = claimed.difference(&store.indexes(block.root()));
     assert_eq!((damaged.len(), store.usage().damaged_chunks), (1, 1));
     store.save(&block.header, block.pieces(damaged.iter())).unwrap();
     drop(store);

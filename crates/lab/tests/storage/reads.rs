@@ -139,7 +139,7 @@ fn a_read_that_fails_is_an_error_until_the_chunk_has_been_saved_again() {
         open(&disk)
     };
     let store = restarted(store);
-    assert_eq!(store.inventory()[0].chunks, originals(&block).without(bad));
+    assert_eq!(store.inventory()[0].chunks, originals(&block).difference(bad));
     assert!(store.chunk(block.root(), index).is_err());
     assert!(store.chunk(block.root(), index + 1).unwrap().is_some());
     assert_eq!(store.indexes(block.root()), originals(&block));

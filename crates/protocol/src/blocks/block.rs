@@ -337,7 +337,7 @@ impl Block {
         if let Some(live) = &self.live {
             let layout = self.held.layout();
             let lane = live.epoch.lanes().chunks(live.my_lane, layout);
-            for index in lane.shared_with(self.held.chunks()).iter() {
+            for index in lane.intersection(self.held.chunks()).iter() {
                 self.feeds.add_to_lane(PieceId::Proof(layout.group_of(index) as u16));
                 self.feeds.add_to_lane(PieceId::Chunk(index as u16));
             }

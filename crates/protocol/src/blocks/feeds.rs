@@ -247,7 +247,7 @@ impl Feeds {
         let mut wanted = IndexSet::default();
         for feed in self.feeds.values() {
             wanted
-                .add_all(&feed.wanted_chunks.shared_with(obtainable).iter().take(count).collect());
+                .add_all(&feed.wanted_chunks.intersection(obtainable).iter().take(count).collect());
         }
         wanted
     }
@@ -256,9 +256,9 @@ impl Feeds {
     pub fn drop_impossible(&mut self, obtainable: &IndexSet) -> Vec<PeerId> {
         let mut askers = Vec::new();
         for (&peer, feed) in
-            self.feeds.iter_mut().filter(|(_, f)| !f.wanted_chunks.is_within(obtainable))
+            self.feeds.iter_mut().filter(|(_, f)| !f.wanted_chunks.is_subset(obtainable))
         {
-            feed.wanted_chunks = feed.wanted_chunks.shared_with(obtainable);
+            feed.wanted_chunks = feed.wanted_chunks.intersection(obtainable);
             askers.push(peer);
         }
         askers.sort_unstable();
@@ -473,11 +473,11 @@ impl Feed {
             self.wanted_chunks = IndexSet::EMPTY;
             return None;
         }
-        let id = if let Some(group) = self.wanted_proofs.first_shared_with(held.proofs()) {
+        let id = if let Some(group) = self.wanted_proofs.first_common(held.proofs()) {
             self.wanted_proofs.remove(group);
             PieceId::Proof(group as u16)
         } else {
-            let index = self.wanted_chunks.first_shared_with(held.chunks())?;
+            let index = self.wanted_chunks.first_common(held.chunks())?;
             self.wanted_chunks.remove(index);
             PieceId::Chunk(index as u16)
         };

@@ -158,7 +158,7 @@ impl Verified {
     /// A request for these chunks, and for those of their proofs that are not held.
     pub fn want(&self, block: BlockId, chunks: IndexSet) -> Message {
         let groups: IndexSet = chunks.iter().map(|index| self.layout().group_of(index)).collect();
-        Message::Want { block, proofs: groups.without(&self.proofs), chunks }
+        Message::Want { block, proofs: groups.difference(&self.proofs), chunks }
     }
 
     pub fn answer(&self) -> Option<Answer> {

@@ -65,7 +65,7 @@ fn the_lanes_carry_each_chunk_once_and_either_of_two_keeps_enough_to_rebuild_the
             assert!(chunks.iter().all(|index| lanes.lane_of_group(layout.group_of(index)) == lane));
             let least = if lanes.count() == 2 { layout.k() } else { 0 };
             let kept = lanes.custody(lane, layout);
-            assert!(chunks.is_within(&kept) && kept.len() == chunks.len().max(least));
+            assert!(chunks.is_subset(&kept) && kept.len() == chunks.len().max(least));
         }
     }
 }

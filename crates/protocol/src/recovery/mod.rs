@@ -232,7 +232,7 @@ fn gap(record: &Record, env: &Env) -> Option<crate::IndexSet> {
         return None;
     }
     let duty = env.peers.members.duty(header.slot, header.commitment.layout());
-    Some(duty.without(env.custody.held(header.id()))).filter(|missing| !missing.is_empty())
+    Some(duty.difference(env.custody.held(header.id()))).filter(|missing| !missing.is_empty())
 }
 
 /// What a fetch could bring, by the holders' claims. For custody that is this node's lane; or, if
@@ -243,20 +243,20 @@ fn reachable_goal(record: &Record, is_urgent: bool, env: &Env) -> Option<Goal> {
     let is_local = env.custody.readable(id).len() >= k;
     let Some(search) = env.holders.get(id) else { return is_local.then_some(Goal::Block) };
     let held = env.custody.held(id);
-    let reachable = held.len() + search.offered().without(held).len();
+    let reachable = held.len() + search.offered().difference(held).len();
     let has_block = is_local || reachable >= k;
     if is_urgent || is_local {
         return has_block.then_some(Goal::Block);
     }
     let missing = gap(record, env)?;
-    if missing.is_within(search.offered()) {
+    if missing.is_subset(search.offered()) {
         Some(Goal::Chunks(missing))
     } else if !search.is_exhausted() {
         None
     } else if has_block {
         Some(Goal::Block)
     } else {
-        let offered = missing.shared_with(search.offered());
+        let offered = missing.intersection(search.offered());
         (!offered.is_empty()).then_some(Goal::Chunks(offered))
     }
 }

@@ -98,7 +98,7 @@ fn custody_fetches_just_the_missing_chunks_of_its_lane_and_then_no_more() {
     rig.world.custody.restore(&header(OLD), set(0..20));
     assert_eq!(seeks(&rig.plan()), [(false, true)]);
     rig.offer(header(OLD), set(0..64));
-    assert_eq!(fetches(&rig.plan()), [(OLD, Goal::Chunks(rig.duty().without(&set(0..20))))]);
+    assert_eq!(fetches(&rig.plan()), [(OLD, Goal::Chunks(rig.duty().difference(&set(0..20))))]);
     rig.world.custody.restore(&header(OLD), rig.duty());
     assert!(rig.plan().is_empty() && rig.recovery.gaps.is_empty());
     assert!(rig.recovery.attempts.is_empty());
@@ -106,7 +106,7 @@ fn custody_fetches_just_the_missing_chunks_of_its_lane_and_then_no_more() {
 
 #[test]
 fn when_nobody_has_the_whole_lane_custody_takes_the_block_or_else_what_there_is() {
-    let part = Goal::Chunks(Rig::new().duty().shared_with(&set(0..31)));
+    let part = Goal::Chunks(Rig::new().duty().intersection(&set(0..31)));
     for (offered, goal) in
         [(set(0..32), Some(Goal::Block)), (set(0..31), Some(part)), (set(0..0), None)]
     {

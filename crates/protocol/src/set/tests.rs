@@ -9,10 +9,10 @@ fn every_question_is_answered_rightly_across_the_ends_of_words() {
         let shared = a.start.max(b.start)..a.end.min(b.end);
         let first = set(a.clone());
         let second = set(b.clone());
-        assert_eq!(first.shared_with(&second), shared.clone().collect());
-        assert_eq!(first.first_shared_with(&second), shared.clone().next());
-        assert_eq!(first.is_within(&second), shared.len() == a.len());
-        assert_eq!(first.without(&second), a.clone().filter(|i| !b.contains(i)).collect());
+        assert_eq!(first.intersection(&second), shared.clone().collect());
+        assert_eq!(first.first_common(&second), shared.clone().next());
+        assert_eq!(first.is_subset(&second), shared.len() == a.len());
+        assert_eq!(first.difference(&second), a.clone().filter(|i| !b.contains(i)).collect());
         assert_eq!(first.end(), a.clone().last().map_or(0, |last| last + 1));
         assert_eq!(first.is_empty(), a.is_empty());
         assert_eq!(first == second, a.eq(b));
@@ -28,7 +28,7 @@ fn adding_and_removing_say_whether_they_changed_anything() {
     members.add_all(&set(69..71));
     assert_eq!(format!("{members:?}"), "{58..64, 65..71, 300..301}");
     assert!(members.remove(300));
-    assert_eq!(members, set(58..71).without(&set(64..65)), "empty words make no difference");
+    assert_eq!(members, set(58..71).difference(&set(64..65)), "empty words make no difference");
 }
 
 #[test]

@@ -28,7 +28,7 @@ impl Block {
             } else {
                 env.custody.readable(id)
             };
-            let unread = on_disk.without(self.held.chunks());
+            let unread = on_disk.difference(self.held.chunks());
             self.read = if unread.is_empty() { Read::Done } else { Read::Pending };
             if self.read == Read::Pending {
                 cx.raise(Signal::Load(self.id(), unread));
@@ -58,10 +58,10 @@ impl Block {
             return;
         }
         let mut owed = env.peers.members.duty(id.slot, self.held.layout());
-        let missing = owed.without(env.custody.held(id));
-        let is_partial = whole.is_none() && !missing.is_within(self.held.chunks());
+        let missing = owed.difference(env.custody.held(id));
+        let is_partial = whole.is_none() && !missing.is_subset(self.held.chunks());
         owed.add_all(whole.as_ref().unwrap_or(&IndexSet::EMPTY));
-        let unsaved = owed.shared_with(self.held.chunks()).without(env.custody.held(id));
+        let unsaved = owed.intersection(self.held.chunks()).difference(env.custody.held(id));
         self.is_saved = whole.is_some() && unsaved.is_empty();
         if unsaved.is_empty() {
             self.partial_save_at = cx.now + PARTIAL_SAVE_AFTER;
@@ -92,7 +92,8 @@ impl Block {
             }
         }
         let wanted = self.feeds.next_wanted(env.custody.held(id), READ_AHEAD);
-        let unread: IndexSet = wanted.without(self.held.chunks()).iter().take(MAX_READ).collect();
+        let unread: IndexSet =
+            wanted.difference(self.held.chunks()).iter().take(MAX_READ).collect();
         let is_due = !unread.is_empty();
         if is_due {
             cx.raise(Signal::Load(id, unread));

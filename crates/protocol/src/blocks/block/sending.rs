@@ -60,7 +60,7 @@ impl Block {
         // In a crowd every asker does, since nothing would be left for it otherwise.
         if let Some(live) = &self.live
             && (self.feeds.is_crowded()
-                || chunks.is_within(&live.epoch.lanes().chunks(live.my_lane, layout)))
+                || chunks.is_subset(&live.epoch.lanes().chunks(live.my_lane, layout)))
         {
             self.feeds.promote(peer, env.overlays.of(&live.epoch).place_of(peer));
         }

@@ -48,7 +48,7 @@ fn subscribers_get_the_header_at_once_and_then_this_nodes_lane_and_no_other() {
     assert_eq!(rig.drain(Class::Relay), going_to(subscriber, &own));
 
     rig.verdict(&block);
-    let rest = rig.own_lane(&block).without(&own);
+    let rest = rig.own_lane(&block).difference(&own);
     assert_eq!(rig.drain(Class::Relay), going_to(subscriber, &rest), "it need not wait for those");
 }
 
@@ -76,7 +76,7 @@ fn only_a_seed_of_this_nodes_lane_from_the_proposer_is_copied_to_its_mates() {
     rig.world.peers.links.end_session(&mut rig.world.cx, mates[0]);
     rig.give(rig.stranger, &block, first(&own, 2), Hop::Seed);
     rig.give(PROPOSER, &block, first(&own, 3), Hop::Relay);
-    rig.give(PROPOSER, &block, set(0..8).without(&own), Hop::Seed);
+    rig.give(PROPOSER, &block, set(0..8).difference(&own), Hop::Seed);
     assert!(rig.call(|blocks, cx, _| blocks.on_link_up(cx, mates[1])).is_empty());
     assert_eq!(rig.drain(Class::Copy), []);
 
@@ -96,12 +96,12 @@ fn this_nodes_own_lane_goes_on_while_the_block_is_rebuilt_and_stops_at_the_verdi
     let own = rig.own_lane(&block);
     let mates = rig.world.mates();
     rig.world.wait(ms(10));
-    rig.give(mates[0], &block, own.shared_with(&set(0..32)), Hop::Copy);
+    rig.give(mates[0], &block, own.intersection(&set(0..32)), Hop::Copy);
     rig.world.wait(ms(10));
-    assert!(!is_rebuilt(&rig.give(PROPOSER, &block, set(0..31).without(&own), Hop::Seed)));
-    rig.give(PROPOSER, &block, first(&set(40..64).without(&own), 1), Hop::Seed);
+    assert!(!is_rebuilt(&rig.give(PROPOSER, &block, set(0..31).difference(&own), Hop::Seed)));
+    rig.give(PROPOSER, &block, first(&set(40..64).difference(&own), 1), Hop::Seed);
     assert!(rig.get(block.header).unwrap().is_decoding());
-    let late = first(&own.without(&set(0..32)), 1);
+    let late = first(&own.difference(&set(0..32)), 1);
     assert_eq!(rig.give(mates[1], &block, late, Hop::Copy).stopped(), []);
     assert_eq!(rig.give(rig.stranger, &block, set(0..8), Hop::Relay).stopped(), [rig.stranger]);
     assert_eq!(rig.verdict(&block).stopped(), sorted([mates[0], mates[1]]));
@@ -172,7 +172,7 @@ fn an_overdue_blocks_lane_is_saved_as_far_as_it_has_come_but_only_a_few_times_un
     let mut rig = Rig::new();
     let block = live(&mut rig);
     let own = rig.own_lane(&block);
-    rig.give(PROPOSER, &block, set(0..9).without(&own), Hop::Seed);
+    rig.give(PROPOSER, &block, set(0..9).difference(&own), Hop::Seed);
     let saved = [1, 2, 3, 4, 16].map(|count| {
         rig.give(PROPOSER, &block, first(&own, count), Hop::Seed);
         let mut saved = saves(&rig.tick_after(PARTIAL_SAVE_AFTER - NANO));

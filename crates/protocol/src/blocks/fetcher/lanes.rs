@@ -184,7 +184,7 @@ impl LaneMonitor {
         let contacts = overlay.contacts();
         let my_lane = contacts.my_lane().expect("only a member receives a block live");
         let own = self.epoch.lanes().chunks(my_lane, held.layout());
-        self.note_progress(cx.now, own.shared_with(held.chunks()).end(), contacts);
+        self.note_progress(cx.now, own.intersection(held.chunks()).end(), contacts);
         if self.has_cause_to_complain(cx.now, my_lane, &own, held, env) {
             self.complain(cx, held, env);
         }
@@ -240,8 +240,8 @@ impl LaneMonitor {
         env: &Env,
     ) -> bool {
         let then = now.before(self.grace);
-        let passed = own.shared_with(&(0..self.progress_at(then).own_reach).into());
-        let holes = f64::from(passed.without(held.chunks()).len());
+        let passed = own.intersection(&(0..self.progress_at(then).own_reach).into());
+        let holes = f64::from(passed.difference(held.chunks()).len());
         let (brought, owed) = self.account(at, then, env);
         holes > NOISE.max(self.tuning.holes * f64::from(passed.len()))
             || brought + NOISE < self.tuning.lagging * owed
@@ -260,7 +260,7 @@ impl LaneMonitor {
             lane.rounds += 1;
             lane.query_at = cx.now + QUERY_GAP * lane.rounds.div_ceil(3);
             let own = self.epoch.lanes().chunks(at, held.layout());
-            cx.send(proposer, Message::Holding(self.block, own.shared_with(held.chunks())));
+            cx.send(proposer, Message::Holding(self.block, own.intersection(held.chunks())));
         }
     }
 
@@ -324,11 +324,11 @@ impl LaneMonitor {
         let was_asked =
             lane.queried.contains(&peer) && !lane.has_tried(peer) && Some(peer) != self.proposer;
         let Some(trouble) = lane.trouble.filter(|_| was_asked) else { return };
-        let missing = self.epoch.lanes().chunks(at, held.layout()).without(held.chunks());
+        let missing = self.epoch.lanes().chunks(at, held.layout()).difference(held.chunks());
         let healthy = self.progress_at(now).healthy;
         let share = self.share(at, env);
         let in_transit = (healthy - self.progress_at(now.before(self.grace)).healthy) * share;
-        let ahead = f64::from(missing.shared_with(theirs).len());
+        let ahead = f64::from(missing.intersection(theirs).len());
         if trouble != Trouble::NoSource && ahead < NOISE.max(in_transit) {
             return;
         }

@@ -124,7 +124,7 @@ impl Fetcher {
     pub fn deficit(&self, held: &Verified) -> u32 {
         match &self.goal {
             Goal::Block => held.layout().k().saturating_sub(held.count()),
-            Goal::Chunks(chunks) => chunks.without(held.chunks()).len(),
+            Goal::Chunks(chunks) => chunks.difference(held.chunks()).len(),
         }
     }
 
@@ -170,7 +170,7 @@ impl Fetcher {
         if let Some(lanes) = &mut self.lanes {
             lanes.on_holding(cx, peer, theirs, held, env);
         } else if let Some(request) = self.requests.get(&peer)
-            && !request.chunks.is_within(theirs)
+            && !request.chunks.is_subset(theirs)
         {
             // The holder takes its claim back. Others are asked at once, without the timeout.
             self.requests.remove(&peer);
@@ -191,7 +191,7 @@ impl Fetcher {
         if let Some(lanes) = &self.lanes {
             lanes.finish(cx, env);
         }
-        for (&peer, _) in self.requests.iter().filter(|(_, r)| r.chunks.is_within(held.chunks())) {
+        for (&peer, _) in self.requests.iter().filter(|(_, r)| r.chunks.is_subset(held.chunks())) {
             cx.raise(Signal::Service(peer, Service::Delivered));
         }
     }
@@ -253,7 +253,7 @@ impl Fetcher {
         let id = self.id();
         let slow_after = millis(self.tuning.slow_ms);
         self.requests.retain(|&peer, request| {
-            request.chunks = request.chunks.without(held.chunks());
+            request.chunks = request.chunks.difference(held.chunks());
             if request.chunks.is_empty() {
                 cx.raise(Signal::Service(peer, Service::Delivered));
                 return false;
@@ -289,8 +289,8 @@ impl Fetcher {
     ) -> bool {
         let layout = held.layout();
         let mut open = match &self.goal {
-            Goal::Block => IndexSet::from(0..layout.n()).without(held.chunks()),
-            Goal::Chunks(chunks) => chunks.without(held.chunks()),
+            Goal::Block => IndexSet::from(0..layout.n()).difference(held.chunks()),
+            Goal::Chunks(chunks) => chunks.difference(held.chunks()),
         };
         let (mut trusted, doubted) = self.rank(cx.now, search, env);
         let mut offered = IndexSet::default();
@@ -302,13 +302,13 @@ impl Fetcher {
             }
         }
         let deficit = self.deficit(held);
-        let is_short = offered.shared_with(&open).len() < deficit;
+        let is_short = offered.intersection(&open).len() < deficit;
 
         let mut in_flight = 0;
         let mut delayed = IndexSet::default();
         for request in self.requests.values() {
             if request.is_trusted {
-                open = open.without(&request.chunks);
+                open = open.difference(&request.chunks);
                 in_flight += request.chunks.len();
             } else {
                 delayed.add_all(&request.chunks);
@@ -317,13 +317,13 @@ impl Fetcher {
         common.add_all(&delayed);
         let mut needed = deficit;
         if !window.may_hedge {
-            needed = deficit.saturating_sub(delayed.shared_with(&open).len()).max(in_flight);
-            open = open.without(&delayed);
+            needed = deficit.saturating_sub(delayed.intersection(&open).len()).max(in_flight);
+            open = open.difference(&delayed);
         }
         trusted.retain(|(peer, claim)| {
             let is_slow = window.slow.contains(peer.0)
                 || self.requests.get(peer).is_some_and(|request| !request.is_trusted);
-            !is_slow && claim.first_shared_with(&open).is_some()
+            !is_slow && claim.first_common(&open).is_some()
         });
         let sought = needed.min((window.bytes / layout.chunk_bytes()) as u32);
         let batch = sought.div_ceil(trusted.len().max(1) as u32).max(MIN_BATCH);
@@ -332,16 +332,16 @@ impl Fetcher {
         for (peer, claim) in trusted {
             let owed = self.requests.get(&peer).map_or(0, |request| request.chunks.len());
             let count = (batch.saturating_sub(owed)).min(sought.saturating_sub(in_flight));
-            if owed <= batch / 2 && count > 0 && claim.first_shared_with(&open).is_some() {
-                let chunks = self.choose(claim.shared_with(&open), &duty, &common, count);
-                open = open.without(&chunks);
+            if owed <= batch / 2 && count > 0 && claim.first_common(&open).is_some() {
+                let chunks = self.choose(claim.intersection(&open), &duty, &common, count);
+                open = open.difference(&chunks);
                 in_flight += chunks.len();
                 self.request(cx, peer, chunks, true, held);
             }
         }
         window.bytes = window.bytes.saturating_sub(in_flight as usize * layout.chunk_bytes());
         for (peer, claim) in doubted.into_iter().filter(|_| is_short) {
-            let offer = claim.shared_with(&open).without(&offered);
+            let offer = claim.intersection(&open).difference(&offered);
             if !offer.is_empty() && !self.requests.contains_key(&peer) {
                 let asked = self.requests.values().fold(IndexSet::EMPTY, |mut all, request| {
                     all.add_all(&request.chunks);
@@ -371,10 +371,10 @@ impl Fetcher {
     /// Takes `count` chunks of an offer. Those that are not `common` come first, and among them
     /// this node's `duty`, which its subscribers and lane-mates can then have from it.
     fn choose(&self, offer: IndexSet, duty: &IndexSet, common: &IndexSet, count: u32) -> IndexSet {
-        let rare = offer.without(common);
+        let rare = offer.difference(common);
         let mut chosen = IndexSet::default();
         let mut left = count;
-        for set in [&rare.shared_with(duty), &rare, &offer] {
+        for set in [&rare.intersection(duty), &rare, &offer] {
             let later = set.iter().filter(|&index| index >= self.first_index);
             for index in later.chain(set.iter().take_while(|&index| index < self.first_index)) {
                 if left == 0 {

@@ -106,7 +106,7 @@ fn a_window_limits_what_is_on_its_way_and_is_filled_again_when_half_a_batch_has_
     assert_eq!((sizes(&rig.tick()), rig.window_left), (vec![], 49));
     rig.receive(A, asked.iter().take(50));
     let more = wants(&rig.tick()).remove(0).1;
-    assert_eq!((more.without(&asked).len(), more.len(), rig.window_left), (50, 50, 0));
+    assert_eq!((more.difference(&asked).len(), more.len(), rig.window_left), (50, 50, 0));
 
     let mut rig = Rig { window: MIN_BATCH as usize + 2, ..Rig::from(&[A, B, C]) };
     assert_eq!(sizes(&rig.tick()), [(A, MIN_BATCH), (B, 2)], "small windows are not split finely");
@@ -133,7 +133,7 @@ fn a_node_asks_for_its_own_lane_first_and_others_begin_elsewhere_so_that_they_ca
     let mut rig = Rig { window: 300, ..Rig::from(&[A]) };
     let first = rig.fetcher.first_index;
     let duty = rig.world.peers.members.duty(OLD, rig.block.layout());
-    let others = set(first..2 * K).without(&duty);
+    let others = set(first..2 * K).difference(&duty);
     let mut expected: IndexSet = others.iter().take(300 - duty.len() as usize).collect();
     expected.add_all(&duty);
     assert_eq!(wants(&rig.tick()), [(A, expected)]);
@@ -202,7 +202,7 @@ fn others_are_asked_for_other_chunks_beside_a_slow_holder_and_it_is_asked_for_no
     rig.may_hedge = true;
     let effects = rig.tick();
     assert_eq!(sizes(&effects), [(B, K / 2 - 6)]);
-    assert!(wants(&effects)[0].1.first_shared_with(&asked[0].1).is_none());
+    assert!(wants(&effects)[0].1.first_common(&asked[0].1).is_none());
     assert!(effects.stopped().is_empty() && effects.services().is_empty());
     assert_eq!(rig.fetcher.slow_holders().collect::<Vec<_>>(), [A]);
 

@@ -352,7 +352,7 @@ fn a_lane_whose_every_entry_is_accused_is_still_fed() {
     rig.world.wait(ms(100));
     let members = rig.members.clone();
     for &witness in &members {
-        let held = set(0..1024).without(&chunks(&rig.log).into_iter().map(u32::from).collect());
+        let held = set(0..1024).difference(&chunks(&rig.log).into_iter().map(u32::from).collect());
         rig.world.call(|cx, env| rig.seeder.on_holding(cx, witness, &held, env));
     }
     rig.send(usize::MAX);

@@ -337,6 +337,6 @@ fn the_proposer_is_told_if_this_nodes_own_lane_has_enough_holes() {
         rig.coming[mine].drain(..holes);
         let told = complaints(&rig.run(1, FULL));
         let own = rig.world.epoch.lanes().chunks(mine, rig.block.layout());
-        assert_eq!(told, Vec::from_iter(is_told.then(|| own.shared_with(rig.held.chunks()))));
+        assert_eq!(told, Vec::from_iter(is_told.then(|| own.intersection(rig.held.chunks()))));
     }
 }
