@@ -36,7 +36,7 @@ use crate::{Input, LinkRates, Offence, Output, PeerId, Purpose, Slot, Time};
 /// The timers of moving blocks run this often, and only while there are any.
 const TICK: Duration = Duration::from_millis(25);
 /// Links, subscriptions and searches are looked after this often: about once round the world.
-const ROUND: Duration = Duration::from_millis(250);
+const HOUSEKEEPING: Duration = Duration::from_millis(250);
 
 /// One validator's part in the swarm. It is driven through [`Engine`].
 pub struct Swarm {
@@ -57,7 +57,7 @@ pub struct Swarm {
     egress: Egress,
     reminder: Reminder,
     tick_at: Time,
-    round_at: Time,
+    housekeeping_at: Time,
 }
 
 /// The read-only view of the other parts. It is a macro so that it borrows only those.
@@ -132,7 +132,7 @@ impl Engine for Swarm {
         let piece_at = self
             .blocks
             .deadline(|block, class| egress.allowed_at(block).max(egress.room_at(class)));
-        let timers = self.tick_at.min(self.round_at).min(self.recovery.deadline());
+        let timers = self.tick_at.min(self.housekeeping_at).min(self.recovery.deadline());
         let timers = timers.min(self.peers.capacity.tick_at());
         let padding_at = self.peers.capacity.padding_at().max(egress.padding_at());
         let packet_at = self.peers.links.deadline().min(padding_at);
@@ -173,7 +173,7 @@ impl Swarm {
                 .with_ceiling(config.max_up),
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,
-            round_at: now,
+            housekeeping_at: now,
             peers,
             config,
         };
@@ -227,7 +227,7 @@ impl Swarm {
         for record in self.catalog.in_slots(epoch.first_slot()..=Slot::MAX) {
             self.recovery.review_custody(record.header.id());
         }
-        self.round_at = self.cx.now;
+        self.housekeeping_at = self.cx.now;
         self.on_schedule_changed();
     }
 
@@ -441,11 +441,11 @@ impl Swarm {
 
     fn run_timers(&mut self) {
         let now = self.cx.now;
-        if now >= self.tick_at.min(self.round_at).min(self.peers.capacity.tick_at()) {
+        if now >= self.tick_at.min(self.housekeeping_at).min(self.peers.capacity.tick_at()) {
             self.tick();
         }
-        if now >= self.round_at {
-            self.round();
+        if now >= self.housekeeping_at {
+            self.housekeeping();
         }
         if now >= self.recovery.deadline() {
             self.recovery.plan(&mut self.cx, &self.catalog, &self.blocks, env!(self));
@@ -483,9 +483,9 @@ impl Swarm {
         self.recovery.on_tick(now, &self.blocks);
     }
 
-    fn round(&mut self) {
+    fn housekeeping(&mut self) {
         let now = self.cx.now;
-        self.round_at = now + ROUND;
+        self.housekeeping_at = now + HOUSEKEEPING;
         self.cx.shrink();
         self.review_restart();
         let is_quiet = self.egress.is_quiet();
