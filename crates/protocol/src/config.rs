@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use crate::{ChainId, LinkRates, SecretKey, Tuning};
+use crate::{AHEAD_SLOTS, ChainId, LinkRates, MAX_ITEM_BLOBS, SecretKey, Tuning};
 
 /// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended.
 pub const RETAINED_SLOTS: u64 = 100;
@@ -57,6 +57,12 @@ impl Config {
             seed,
             tuning: Tuning::default(),
         }
+    }
+
+    /// A driver sends one batch of items ahead in this time at most, and gathers calls meanwhile. So
+    /// the slots in which it may send them do not take more than [`MAX_ITEM_BLOBS`].
+    pub fn ahead_gap(&self) -> Duration {
+        self.slot_duration * (AHEAD_SLOTS as u32 + 1) / (MAX_ITEM_BLOBS as u32 * 4 / 5)
     }
 
     /// How many slots a block may be early or late and still be relayed as live: two, or more where

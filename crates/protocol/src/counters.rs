@@ -44,6 +44,8 @@ pub enum Dropped {
     OversizedHeader,
     /// A third or later root for one slot.
     ExtraRoot,
+    /// A blob beyond what its slot has room for: a second recipe, or too many items.
+    ExtraBlob,
     /// A piece that waited too long, or found no room, while its header or proof was missing.
     UncheckablePiece,
     /// A piece of a block that is not in memory.

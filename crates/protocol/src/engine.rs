@@ -14,7 +14,7 @@ use swell_codec::{Chunk, Commitment, Encoded, Evidence, Pieces, Root, Verdict};
 use crate::wire::Packet;
 use crate::{
     BlockId, Certificate, Epoch, Header, IndexSet, LinkRates, Offence, PeerId, PublicKey, Receipt,
-    Slot, Swarm, Time,
+    Recipe, Slot, Swarm, Time,
 };
 
 /// A [`Swarm`], or something wrapped around one.
@@ -83,6 +83,33 @@ pub enum Input {
     /// disk that it will never give another block for this slot. Repeating it is harmless, and
     /// repeats [`Event::Dispersed`] if that has happened.
     Publish(Slot, Arc<Encoded>),
+    /// What the driver knows of the block that it is about to publish. It comes just before
+    /// [`Publish`](Self::Publish), if there is a recipe or items went ahead.
+    Hint {
+        /// The block's slot.
+        slot: Slot,
+        /// The block's root.
+        root: Root,
+        /// Its recipe, if that will make it faster.
+        recipe: Option<Recipe>,
+        /// The length of the items that went ahead and are not in it. They count into its cap.
+        unused_bytes: u64,
+    },
+    /// Send these items to everybody. The driver has had [`Swarm::may_send_ahead`] agree.
+    Ahead {
+        /// The slot whose block may have them.
+        slot: Slot,
+        /// The items, packed and encoded.
+        blob: Arc<Encoded>,
+        /// Their own length. None of them has gone ahead for this slot before.
+        item_bytes: u64,
+    },
+    /// The answer to [`Output::Recipe`]: how many parity chunks the draft needs, or `None` if the
+    /// recipe is of no use. It may come again with a lower number, when more items have arrived.
+    Drafted(BlockId, Option<u32>),
+    /// The answer to [`Output::Mend`]: the block, if the draft gave its root. A draft is only a
+    /// guess, so this cannot say that a block is invalid. One that needs no parity may come unasked.
+    Assembled(BlockId, Option<Arc<Encoded>>),
     /// A client waits for this root until then. [`Output::Answer`] comes if there is a verdict;
     /// the driver keeps the timeout itself.
     Fetch(Root, Time),
@@ -140,8 +167,16 @@ pub enum Output {
     Dial(PeerId),
     /// Close the connection to this peer.
     Close(PeerId),
-    /// Run [`swell_codec::rebuild`] on these k chunks, and answer with [`Input::Rebuilt`].
+    /// Run [`swell_codec::rebuild`] on these k chunks, and answer with [`Input::Rebuilt`]. They are
+    /// of a block or of a blob.
     Rebuild(BlockId, Commitment, Pieces),
+    /// The proposer of this slot has sent these packed items ahead. They are unchecked.
+    Items(Slot, Bytes),
+    /// This block's proposer has sent its recipe, which is unchecked. Make a draft from it, and
+    /// answer with [`Input::Drafted`]. The draft is of no use after the root's [`Answer`](Self::Answer).
+    Recipe(Box<Header>, Bytes),
+    /// Fill the draft's holes from these parity chunks, and answer with [`Input::Assembled`].
+    Mend(BlockId, Pieces),
     /// Add these to custody, sync, and answer with [`Input::Saved`]. There is at most one at a time
     /// for each block.
     Save(Box<Header>, ToSave),
@@ -239,4 +274,29 @@ pub enum PublishError {
     /// It may have signed for this slot before it lost its disk, and has not yet heard from peers.
     #[error("this node has not yet caught up with any peer; start some, or run `swell doctor`")]
     CatchingUp,
+}
+
+/// Why this node will not send items ahead.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AheadError {
+    /// Somebody else's turn.
+    #[error("slot {0} is not this validator's; send items ahead only for a slot of our own")]
+    OutOfTurn(Slot),
+    /// Peers would not take them.
+    #[error("slot {slot} is not the current slot, {current}, or one of the next two; wait for it")]
+    WrongTime {
+        /// The slot asked for.
+        slot: Slot,
+        /// The node's current slot.
+        current: Slot,
+    },
+    /// They could not be in the block.
+    #[error("slot {0} already has its block; send these items ahead for a later slot")]
+    Published(Slot),
+    /// Peers would not take so many.
+    #[error("no more than {max} bytes can go ahead for one slot; leave the rest to the block")]
+    TooMuch {
+        /// The network's longest block.
+        max: u64,
+    },
 }

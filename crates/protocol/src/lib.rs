@@ -23,6 +23,7 @@
 //! They are built on plain values: `network` (keys, rosters, schedules and lanes), `header` and
 //! `receipt` (the two signed statements), and [`wire`] (the bytes of a packet).
 
+mod blob;
 mod blocks;
 mod bucket;
 mod capacity;
@@ -56,9 +57,12 @@ mod tunable;
 mod tuning;
 pub mod wire;
 
+pub use blob::{AHEAD_SLOTS, BlobHeader, Content, MAX_ITEM_BLOBS, MAX_ITEMS_BLOB_BYTES, Recipe};
 pub use config::{Config, RETAINED_SLOTS};
 pub use counters::{Counters, Dropped, Incident, Offence, Purpose, Tally};
-pub use engine::{Answer, DiskError, Engine, Event, Input, Output, PublishError, Timing, ToSave};
+pub use engine::{
+    AheadError, Answer, DiskError, Engine, Event, Input, Output, PublishError, Timing, ToSave,
+};
 pub use header::{BlockId, ChainId, Header, Slot};
 pub use network::{
     BYTES_PER_MBIT, Epoch, Lanes, Listed, PeerId, PublicKey, Roster, RosterError, Schedule,
@@ -67,7 +71,7 @@ pub use network::{
 pub use rates::{Confidence, LinkRates};
 pub use receipt::{BadCertificate, Certificate, Receipt};
 pub use set::IndexSet;
-pub use status::{BlockState, BlockStatus, LaneStatus, PeerStatus, Status};
+pub use status::{AheadStatus, BlockState, BlockStatus, LaneStatus, PeerStatus, Status};
 pub use swarm::Swarm;
 pub use time::Time;
 pub use tuning::{Tuning, TuningError};

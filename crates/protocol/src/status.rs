@@ -38,6 +38,18 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The blocks of the retained slots, oldest first.
     pub blocks: Vec<BlockStatus>,
+    /// The retained slots for which it has sent or passed on items, oldest first.
+    #[serde(default)]
+    pub ahead: Vec<AheadStatus>,
+}
+
+/// The items that went ahead for one slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AheadStatus {
+    /// The slot.
+    pub slot: Slot,
+    /// Wire bytes that this node has sent for them: chunks, proofs and control.
+    pub sent_bytes: u64,
 }
 
 /// One lane, as this node sees it.
@@ -95,6 +107,6 @@ pub struct BlockStatus {
     pub verdict_ms: Option<f64>,
     /// How many of its chunks this node has acknowledged.
     pub custody_chunks: u32,
-    /// Wire bytes that this node has sent for it: chunks, proofs and control.
+    /// Wire bytes that this node has sent for it and its recipe: chunks, proofs and control.
     pub sent_bytes: u64,
 }

@@ -15,8 +15,8 @@ use swell_protocol::wire::{
     Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp,
 };
 use swell_protocol::{
-    BlockId, ChainId, Epoch, Header, IndexSet, PublicKey, Receipt, Roster, Schedule, SecretKey,
-    Signature, StakeWeighted, Validator,
+    BlobHeader, BlockId, ChainId, Content, Epoch, Header, IndexSet, PublicKey, Receipt, Roster,
+    Schedule, SecretKey, Signature, StakeWeighted, Validator,
 };
 
 const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/vectors.json");
@@ -75,6 +75,11 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         downlink_kb_per_s: 62_500,
     };
     let receipts = Message::Receipts(block, vec![(receipt.signer, receipt.signature)]);
+    let blob = |content| {
+        let (chain, commitment) = (ChainId::named("tidewater"), Commitment::new(9000, [5; 32]));
+        let blob = BlobHeader::sign(&chain, &key(1), header.slot, commitment.unwrap(), content);
+        Message::AnnounceBlob(9, Arc::new(blob))
+    };
     let messages = vec![(65_535, Message::Keep(false)), (0, Message::Keep(true))];
     vec![
         ("nothing", Packet::default()),
@@ -95,6 +100,9 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ("Subscribed", saying(Message::Subscribed { epoch: 256, accepted: true })),
         ("Unsubscribe", saying(Message::Unsubscribe(u64::MAX))),
         ("Announce", saying(Message::Announce(9, Box::new(header)))),
+        ("AnnounceBlob, of items", saying(blob(Content::Items))),
+        ("AnnounceBlob, a recipe", saying(blob(Content::Recipe { block: header, parity: 600 }))),
+        ("More", saying(Message::More(block))),
         ("Stop", saying(Message::Stop(block))),
         (
             "Want",

@@ -159,6 +159,7 @@ impl Process {
             Output::Load(block, chunks) => {
                 self.use_disk(now, Duration::ZERO, Job::Load(block, chunks));
             }
+            Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => {}
             Output::Expire(before) => parts.disk.expire(before),
             Output::Prune(before) => self.use_disk(now, Duration::ZERO, Job::Prune(before)),
             Output::Remember(rates) => parts.disk.remember(rates),

@@ -211,6 +211,7 @@ impl Host for Driver {
             Output::Rebuild(block, commitment, pieces) => {
                 self.workers.rebuild(block, commitment, pieces);
             }
+            Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => {}
             Output::Save(header, chunks) => return self.workers.save(header, chunks),
             Output::Load(block, chunks) => return self.workers.load(block, chunks),
             Output::Expire(before) => {

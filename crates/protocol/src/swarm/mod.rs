@@ -99,6 +99,10 @@ impl Engine for Swarm {
                 self.peers.capacity.on_publishing(now, block_bytes);
             }
             Input::Publish(slot, block) => self.on_publish(slot, block),
+            Input::Hint { .. }
+            | Input::Ahead { .. }
+            | Input::Drafted(..)
+            | Input::Assembled(..) => {}
             Input::Fetch(root, until) => match self.blocks.answer(root) {
                 Some(answer) => self.recovery.answer(cx, root, answer),
                 None => self.recovery.on_request(cx, root, until),
@@ -425,6 +429,7 @@ impl Swarm {
             Message::LimitTrains(kb_per_s) => {
                 self.peers.capacity.on_limit_trains(peer, f64::from(kb_per_s) * 1e3)
             }
+            Message::AnnounceBlob(..) | Message::More(_) => {}
             Message::Optional(tag, _) => {
                 debug!(?peer, tag, "an unknown optional message is skipped")
             }

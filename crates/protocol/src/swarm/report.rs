@@ -4,8 +4,8 @@ use swell_codec::{Commitment, Root};
 
 use super::Swarm;
 use crate::catalog::{Outcome, Record};
+use crate::{AHEAD_SLOTS, AheadError, PeerStatus, PublishError, Slot, Status};
 use crate::{BYTES_PER_MBIT, BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId};
-use crate::{PeerStatus, PublishError, Slot, Status};
 
 impl Swarm {
     /// The current slot.
@@ -54,6 +54,22 @@ impl Swarm {
     /// [`header`](Self::header), says whether the node knows of a root.
     pub fn commitment(&self, root: Root) -> Option<Commitment> {
         self.catalog.with_root(root).next().map(|record| record.header.commitment)
+    }
+
+    /// Whether this node would send items of this length ahead.
+    pub fn may_send_ahead(&self, slot: Slot, item_bytes: u64) -> Result<(), AheadError> {
+        let (current, max) = (self.slot(), self.config.max_block_bytes);
+        if !self.is_proposer(slot) {
+            Err(AheadError::OutOfTurn(slot))
+        } else if slot.checked_sub(current).is_none_or(|ahead| ahead > AHEAD_SLOTS) {
+            Err(AheadError::WrongTime { slot, current })
+        } else if self.catalog.signed_here(slot).is_some() {
+            Err(AheadError::Published(slot))
+        } else if item_bytes > max {
+            Err(AheadError::TooMuch { max })
+        } else {
+            Ok(())
+        }
     }
 
     /// The header of the latest retained block with this root whose signer still has the slot.
@@ -129,6 +145,7 @@ impl Swarm {
             lanes: (0..epoch.lanes().count()).map(lane_status).collect(),
             peers: links.linked().iter().filter_map(peer_status).collect(),
             blocks: self.catalog.iter().map(|record| self.block_status(record)).collect(),
+            ahead: Vec::new(),
         }
     }
 

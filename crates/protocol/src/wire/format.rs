@@ -1,5 +1,7 @@
 //! The order of a packet's fields.
 
+use std::sync::Arc;
+
 use bytes::{BufMut, Bytes};
 
 use super::primitives::{Count, Field, Into, Sink, get, take};
@@ -180,6 +182,8 @@ impl Field for Message {
                 sink.put(&19u8).put(kb_per_s).put(wait_ms).put(span_ms)
             }
             Self::LimitTrains(kb_per_s) => sink.put(&20u8).put(kb_per_s),
+            Self::AnnounceBlob(alias, header) => sink.put(&21u8).put(alias).put(&**header),
+            Self::More(block) => sink.put(&22u8).put(block),
             Self::Optional(tag, bytes) => sink.put(tag).put(bytes),
         };
     }
@@ -217,6 +221,8 @@ impl Field for Message {
                 span_ms: get(input)?,
             },
             20 => Self::LimitTrains(get(input)?),
+            21 => Self::AnnounceBlob(get(input)?, Arc::new(get(input)?)),
+            22 => Self::More(get(input)?),
             tag @ FIRST_OPTIONAL_TAG.. => Self::Optional(tag, get(input)?),
             _ => return Err(Malformed),
         })

@@ -8,13 +8,13 @@ mod format;
 mod primitives;
 
 use std::ops::RangeInclusive;
-
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use swell_codec::Root;
 
-use crate::{BlockId, Header, IndexSet, PublicKey, Signature, Slot, Time};
+use crate::{BlobHeader, BlockId, Header, IndexSet, PublicKey, Signature, Slot, Time};
 
 pub use primitives::Malformed;
 
@@ -135,6 +135,10 @@ pub enum Message {
     Unsubscribe(Slot),
     /// A block exists, and the sender's pieces of it will carry this alias.
     Announce(u16, Box<Header>),
+    /// The same for a blob. Other messages name it as they name a block, by its [id](BlobHeader::id).
+    AnnounceBlob(u16, Arc<BlobHeader>),
+    /// What comes unasked of this block or blob is not enough for me. Send on until I say `Stop`.
+    More(BlockId),
     /// Send me no more of this block, until I say `Want`.
     Stop(BlockId),
     /// Send me these pieces too, as you come to hold them.
@@ -216,7 +220,9 @@ impl Message {
     pub fn block(&self) -> Option<BlockId> {
         match self {
             Self::Announce(_, header) | Self::Watch(header) => Some(header.id()),
+            Self::AnnounceBlob(_, header) => Some(header.id()),
             Self::Stop(block)
+            | Self::More(block)
             | Self::Want { block, .. }
             | Self::NeedProof(block, _)
             | Self::Query(block)
@@ -237,7 +243,7 @@ impl Message {
             Self::Sync { .. } => 50,
             // The next piece makes the receiver announce the block again.
             Self::Refuse(_) | Self::Subscribe { .. } => 4,
-            Self::Find(_) | Self::Query(_) | Self::Watch(_) => 2,
+            Self::Find(_) | Self::Query(_) | Self::Watch(_) | Self::AnnounceBlob(..) => 2,
             Self::Headers(headers) => headers.len().max(1),
             Self::Receipts(_, receipts) => receipts.len().max(1),
             _ => 1,

@@ -3,7 +3,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use swell_codec::{Commitment, Root};
 
-use crate::{BlockId, Header, IndexSet, PublicKey, Signature};
+use crate::{BlobHeader, BlockId, Content, Header, IndexSet, PublicKey, Signature};
 
 /// Bytes that are not a packet, or not a header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -201,16 +201,50 @@ impl Field for BlockId {
     }
 }
 
-impl Field for Header {
+impl Field for Commitment {
     fn write(&self, sink: &mut impl Sink) {
-        sink.put(&self.slot).put(&self.commitment.layout().block_bytes());
-        sink.put(&self.commitment.tree()).put(&self.proposer).put(&self.signature);
+        sink.put(&self.layout().block_bytes()).put(&self.tree());
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
-        let slot = get(input)?;
-        let commitment = Commitment::new(get(input)?, get(input)?).map_err(|_| Malformed)?;
+        Self::new(get(input)?, get(input)?).map_err(|_| Malformed)
+    }
+}
+
+impl Field for Header {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.slot).put(&self.commitment).put(&self.proposer).put(&self.signature);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let (slot, commitment) = get(input)?;
         Ok(Self { slot, commitment, proposer: get(input)?, signature: get(input)? })
+    }
+}
+
+/// The fields of a block's header, and whether it is a recipe. If so, what the block's own header
+/// does not share with those follows.
+impl Field for BlobHeader {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.id().slot).put(&self.commitment());
+        sink.put(&self.proposer()).put(&self.signature());
+        match self.content() {
+            Content::Items => sink.put(&false),
+            Content::Recipe { block, parity } => {
+                sink.put(&true).put(&block.commitment).put(&block.signature).put(parity)
+            }
+        };
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let Header { slot, commitment, proposer, signature } = get(input)?;
+        let content = if get(input)? {
+            let block = Header { slot, commitment: get(input)?, proposer, signature: get(input)? };
+            Content::Recipe { block, parity: get(input)? }
+        } else {
+            Content::Items
+        };
+        Ok(Self::from_parts(slot, commitment, content, proposer, signature))
     }
 }
 
