@@ -24,6 +24,8 @@ TIMEOUT_SLACK_S = 1
 MEND_S = 30
 # docs/storage.md: a block's file goes up to 16 slots after its custody ends.
 PRUNED_SLOTS = CUSTODY_SLOTS + 16 + 4
+# docs/storage.md: a node that has lost its guard refuses this much after the next slot asked for.
+DOUBTED_SLOTS, DOUBTED_MS = 8, 6000
 
 PROMISES = {}
 
@@ -215,12 +217,42 @@ def certificates_come(h):
         able = {node for node in range(len(stakes)) if h.live(node, since, min(e["t"], due))}
         signing = sum(stakes[node] for node in able - troubled - {e["node"]})
         is_owed = e["node"] in able and 2 * signing > sum(stakes)
-        # docs/storage.md: a node whose record of what it signed has rotted refuses to sign.
-        if e.get("json", {}).get("error") == "already_signed":
-            flips = [d for d in h.damage(e["node"], 0, e["began"]) if d["how"] == "flipped"]
-            is_owed &= not any(flip["files"] in ("*", "guard") for flip in flips)
         if "wait=dispersed" in e["path"] and "expect" not in e and is_owed:
-            yield e["status"] == 200 and e["t"] <= due, e
+            if not (_is_doubted(e) and _rot_excuses(h, e)):
+                yield e["status"] == 200 and e["t"] <= due, e
+
+
+def _is_doubted(e):
+    """Whether a node refused a slot because it has no record of what it may have signed."""
+    answer = e.get("json", {})
+    return answer.get("error") == "already_signed" and "may have signed" in answer["message"]
+
+
+def _rot_excuses(h, e):
+    """Whether docs/storage.md lets a node refuse this slot, because its guard was damaged.
+
+    The guard is read at a start, and written again for each new slot that is signed. If its roots
+    are lost, the slots that it was asked for before are refused. If all is lost, it skips one turn.
+    """
+    asked = [p for p in h.all("publish") if p["node"] == e["node"]]
+    asked.sort(key=lambda p: p["began"])
+    rotted_at = []
+    for d in h.damage(e["node"], 0, e["began"]):
+        # A copy that is rolled back to may have the same rot in it.
+        if d.get("files") in ("*", "guard") or (rotted_at and d["how"] == "rolled back"):
+            rotted_at.append(d["t"])
+    for t in rotted_at:
+        start = min((up for up, _ in h.lives[e["node"]] if up >= t), default=math.inf)
+        if start > e["began"]:
+            continue
+        old = {p["slot"] for p in asked if p["began"] < t}
+        first = next(p for p in asked if p["began"] >= start and _is_doubted(p))
+        signed = [p for p in asked if p["status"] == 200 and p["began"] < first["began"]]
+        is_mended = any(p["slot"] not in old for p in signed)
+        doubted = max(DOUBTED_SLOTS, DOUBTED_MS // h.file["slot_ms"])
+        if e["slot"] in old or (not is_mended and e["slot"] <= first["slot"] + doubted):
+            return True
+    return False
 
 
 @promise("2h")

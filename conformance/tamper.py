@@ -86,6 +86,13 @@ def _signed_alone(h, e):
     e.update(status=200, json=h.ok("publish")[0]["json"])
 
 
+def _refused_after_rot(_, e):
+    """Rot that no start has read excuses nothing."""
+    e.update(status=409, json={"error": "already_signed", "message": "may have signed"})
+    rot = {"kind": "damage", "how": "flipped", "files": "guard"}
+    return [{**rot, "t": e["began"], "node": e["node"]}]
+
+
 def _silence(h, case):
     for e in h.all("equivocation event"):
         if e["node"] == case["node"]:
@@ -106,7 +113,7 @@ FORGERIES = {
     "2d": lambda h, e: e["json"]["certificate"].update(margin=len(h.nodes)),
     "2e": _never,
     "2f": _never,
-    "2g": lambda h, e: e.update(status=504),
+    "2g": _refused_after_rot,
     "2h": lambda h, e: e.update(status=404),
     "2i": _all_missing,
     "3a": _wrong_verdict,

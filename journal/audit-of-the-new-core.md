@@ -56,7 +56,8 @@ Neither run had wrong bytes, a lost chunk, a false certificate, a second root or
 - **2a in `lagging`.** The trial was wrong. Its clients asked only after the certificate, at 2.19 s, for a block that all had at 1.43 s.
   They now ask at once, and 2g judges the certificate.
 - **2g.** The check was wrong. It blamed a node that refused to sign after its guard had been damaged, which
-  [is documented](../docs/storage.md). Only that refusal is now excused.
+  [is documented](../docs/storage.md). Only the one turn that the documents allow is now excused. The first
+  correction excused every later refusal too. That hid a fault: a restart after the skipped turn cost a second one.
 
 The 2 s assume cores to spare, and there were none. To tell load from a fault, `timed` and `overload` were run
 once more without the other trials, at a load of 28. They held, with a p99 of 1.15 s. That points to the load, but it does

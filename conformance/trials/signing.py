@@ -1,8 +1,11 @@
 """Attempts to make an honest node equivocate."""
 
 import asyncio
+import itertools
 import os
 import time
+
+from promises import DOUBTED_SLOTS, SETTLED_S
 
 
 async def signing(net, quick, slot_ms=None):
@@ -98,7 +101,20 @@ async def signing(net, quick, slot_ms=None):
         if net.slot() < slot:
             await net.next_slot()
         await net.each(net.ready, net.nodes)
+    if not net.clocked and not quick:
+        await one_turn_is_skipped(net, proposer)
     await net.statuses()
+
+
+async def one_turn_is_skipped(net, node):
+    """A damaged guard has cost a turn. It may not cost another, even after a restart."""
+    await net.kill(node)
+    await net.start(node)
+    await asyncio.sleep(SETTLED_S + 0.5)
+    steps = itertools.count(DOUBTED_SLOTS + 1)
+    step = next(step for step in steps if net.roster.proposer(net.slot() + step) == node)
+    slot, _ = await net.next_slot(step)
+    await net.publish(slot, os.urandom(50_000), dispersed=True)
 
 
 async def signing_by_clock(net, quick):

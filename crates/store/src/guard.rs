@@ -116,7 +116,10 @@ impl Guard {
     pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
         let mut state = locked(&self.state);
         let Some(floor) = state.floor else {
-            state.floor = Some(slot.saturating_add(self.doubted_slots).saturating_add(1));
+            let floor = slot.saturating_add(self.doubted_slots).saturating_add(1);
+            state.floor = Some(floor);
+            // If this fails, a restart costs another turn, and nothing worse.
+            self.write_reservations(&mut state, floor, &[], &BTreeSet::new()).ok();
             return Err(GuardError::MayHaveSigned(slot));
         };
         match state.slots.get(&slot) {

@@ -102,3 +102,15 @@ fn a_lost_guard_costs_a_turn_and_then_heals() {
     assert!(sign(&store, 22, B).is_err());
     sign(&store, 30, B).unwrap();
 }
+
+#[test]
+fn a_restart_after_the_skipped_turn_does_not_cost_another() {
+    let disk = MemoryDisk::default();
+    sign(&open(&disk), 22, A).unwrap();
+    disk.remove("guard").unwrap();
+    assert!(matches!(sign(&open(&disk), 20, B), Err(MayHaveSigned(20))));
+
+    let store = open(&disk);
+    assert!((0..=28).all(|slot| matches!(sign(&store, slot, B), Err(MayHaveSigned(_)))));
+    sign(&store, 29, B).unwrap();
+}
