@@ -16,7 +16,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} has too few peers to get blocks"
+          summary: "{{ $labels.instance }} has too few peers, or too slow a disk"
           description: Run swell doctor on its host.
 
       - alert: SwellDiskFailing
@@ -24,8 +24,8 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} takes no custody"
-          description: Its disk is full or failing; swell status says which. It resumes by itself.
+          summary: "{{ $labels.instance }} takes no custody, or takes it late"
+          description: Its disk is full, failing or too slow; swell status says which. It resumes by itself.
 
       - alert: SwellBlocksMissing
         expr: increase(swell_blocks_total{event="missing"}[10m]) > 2.5

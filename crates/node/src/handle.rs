@@ -16,7 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout_at;
 
 use crate::driver::inbox::Mailer;
-use crate::driver::{Driver, FETCH_LEASE, Holding};
+use crate::driver::{Driver, FETCH_LEASE, Holding, SLOW_DISK};
 use crate::metrics::SocketId;
 use crate::shed::{Shed, ShedCounts};
 use crate::{BadEpoch, Event, Events, MAX_FUTURE_EPOCHS, MAX_SLOT, Status, ValidatorSet};
@@ -345,8 +345,8 @@ impl Node {
         }
     }
 
-    /// Waits until the node has caught up, and has providers for enough lanes. Before that it may
-    /// refuse to publish.
+    /// Waits until the node has caught up, has providers for enough lanes, and has a disk that keeps
+    /// up. Before that it may refuse to publish.
     pub async fn ready(&self) -> Result<(), Error> {
         while !self.is_ready().await? {
             tokio::time::sleep(READY_POLL).await;
@@ -356,6 +356,11 @@ impl Node {
 
     pub(crate) async fn is_ready(&self) -> Result<bool, Error> {
         self.ask(|driver| driver.swarm().is_ready()).await
+    }
+
+    /// What to tell the operator of a node that is not ready, if the cause is its disk.
+    pub(crate) async fn slow_disk(&self) -> Option<&'static str> {
+        self.ask(|driver| driver.swarm().is_disk_slow().then_some(SLOW_DISK)).await.ok()?
     }
 
     /// Everything that happens from now on.

@@ -149,12 +149,12 @@ impl SocketId {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 17] {
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 18] {
     let Status { swarm, store, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
     [
-        ("ready", "Whether the node has caught up and can receive blocks", swarm.ready.into()),
+        ("ready", "Whether the node has caught up, can receive blocks, and keeps up with saving them", swarm.ready.into()),
         ("slot", "The current slot", swarm.slot as f64),
         ("validators", "The size of the current roster", swarm.validators as f64),
         ("connections", "Connections that are up", status.connections as f64),
@@ -166,7 +166,8 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 17] {
         ("uplink_bytes_per_second", "What the uplink is believed to carry", swarm.up_mbps * BYTES_PER_MBIT),
         ("downlink_bytes_per_second", "What the downlink is believed to carry", swarm.down_mbps * BYTES_PER_MBIT),
         ("known_blocks", "Blocks of the retained slots", swarm.blocks.len() as f64),
-        ("store_healthy", "Whether the disk takes custody", store.fault.is_none().into()),
+        ("store_healthy", "Whether the disk takes custody, and keeps up", store.fault.is_none().into()),
+        ("store_saving_bytes", "Memory held by saves under way", store.saving_bytes as f64),
         ("custody_blocks", "Blocks of which chunks are in custody", store.custody_blocks as f64),
         ("custody_bytes", "Disk used by custody", store.custody_bytes as f64),
         ("archive_blocks", "Blocks that custody alone can rebuild", store.archive_blocks as f64),

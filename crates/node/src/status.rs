@@ -38,8 +38,11 @@ pub struct Status {
 /// The data directory's health and size.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct StoreStatus {
-    /// Why the node is taking no custody, if it is not.
+    /// Why the node is taking no custody, or is falling behind with it.
     pub fault: Option<String>,
+    /// The memory held by saves that the disk has not finished.
+    #[serde(default)]
+    pub saving_bytes: u64,
     /// Blocks of which something is in custody.
     pub custody_blocks: u64,
     /// The length of custody's files.

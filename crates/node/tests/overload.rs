@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use common::{Cluster, PATIENCE, block, eventually};
+use common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, ready};
 use swell_node::{Answer, Builder, Clock, Node, Outcome, Root, Turns};
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};
@@ -22,6 +22,9 @@ struct Controls {
     reads_hang: AtomicBool,
     reads_fail: AtomicBool,
     hanging_reads: AtomicUsize,
+    syncs_hang: AtomicBool,
+    /// How many saves the protocol has asked for.
+    saves: AtomicUsize,
     /// Each root that the protocol was told to fetch, and for how long.
     fetches: Mutex<Vec<(Root, Duration)>>,
 }
@@ -33,6 +36,7 @@ impl Drop for Release {
     fn drop(&mut self) {
         self.0.network_hangs.store(false, SeqCst);
         self.0.reads_hang.store(false, SeqCst);
+        self.0.syncs_hang.store(false, SeqCst);
     }
 }
 
@@ -59,7 +63,9 @@ impl Engine for Controlled<Swarm> {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.0.poll_output()
+        let output = self.0.poll_output();
+        self.1.saves.fetch_add(matches!(output, Some(Output::Save(..))).into(), SeqCst);
+        output
     }
 
     fn deadline(&self) -> Time {
@@ -121,6 +127,7 @@ impl File for Controlled<Box<dyn File>> {
     }
 
     fn sync(&self) -> io::Result<()> {
+        hang_while(&self.1.syncs_hang);
         self.0.sync()
     }
 }
@@ -311,6 +318,44 @@ async fn sets_and_slots_that_are_too_large_are_refused() {
         taken += u32::from(node.set_validators(set).await.is_ok());
     }
     assert_eq!(taken, 4, "a node remembers every key that it was ever given");
+}
+
+#[tokio::test]
+async fn a_stalled_disk_holds_few_blocks_is_reported_and_catches_up() {
+    const BLOCK_BYTES: usize = 1_500_000;
+    let cluster = Cluster::new(3);
+    let controls = Arc::new(Controls::default());
+    let _release = Release(controls.clone());
+    let builder = |index| cluster.builder(index).max_block_bytes(BLOCK_BYTES as u64);
+    let disk = Controlled(Directory::new(cluster.data_dir(2)).unwrap(), controls.clone());
+    let for_engine = controls.clone();
+    let slow = builder(2).disk(Arc::new(disk));
+    let slow = slow.wrap_engine(|swarm| Box::new(Controlled(swarm, for_engine)));
+    let nodes = [builder(0), builder(1), slow].map(|builder| builder.start().unwrap());
+    ready(&nodes).await;
+    let slow = &nodes[2];
+
+    controls.syncs_hang.store(true, SeqCst);
+    let mut roots = Vec::new();
+    for slot in (0..18).filter(|slot| slot % 3 != 2) {
+        advance(&nodes, slot).await;
+        let bytes = block(slot as u8, BLOCK_BYTES);
+        let root = nodes[slot as usize % 3].publish(slot, bytes.clone()).await.unwrap().root();
+        assert_everywhere(&nodes, root, &bytes).await;
+        roots.push(root);
+    }
+    assert!(controls.saves.load(SeqCst) <= 4, "each save keeps its block in memory");
+    eventually(async || !slow.status().await.unwrap().swarm.ready).await;
+    let status = slow.status().await.unwrap();
+    assert!(status.store.fault.unwrap().contains("too slow"));
+    assert!(status.counters.dropped["unsaved"] > 0);
+    assert!(slow.metrics().await.unwrap().contains("swell_store_healthy 0"));
+    assert!(roots.iter().all(|&root| slow.custody(root).unwrap().is_empty()));
+
+    controls.syncs_hang.store(false, SeqCst);
+    eventually(async || roots.iter().all(|&root| !slow.custody(root).unwrap().is_empty())).await;
+    ready(&nodes).await;
+    eventually(async || slow.status().await.unwrap().store.fault.is_none()).await;
 }
 
 #[test]

@@ -62,6 +62,8 @@ pub enum Dropped {
     Fetch,
     /// An unfinished block that had to make room. It can be fetched again.
     Transfer,
+    /// A block that had to make room before the disk had taken it. Its lane is fetched again.
+    Unsaved,
     /// A piece that the proposer did not send, because its upload allowance was spent.
     OverAllowance,
     /// A peer's list of what it holds, for a block that has enough holders on record.

@@ -3,6 +3,10 @@
 //! This part is the only one that talks to the disk. It signs a receipt after each save, and raises
 //! [`Signal::KeptWhole`] and [`Signal::CustodyLost`]. It knows only blocks of the catalog. A block
 //! is saved only a few times, however slowly its proposer sends it.
+//!
+//! A save keeps its chunks in memory until the disk has taken them, so only a few blocks' worth may
+//! be under way. Other blocks wait in `blocks`, which has its own limit. One that must leave from
+//! there unsaved is a gap in custody, and `recovery` fills it once the disk has time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +24,15 @@ const MAX_PARTIAL_SAVES: u32 = 2;
 /// A save that failed is tried again after this long, and twice as long each time, up to 8 s.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DOUBLINGS: u32 = 4;
+/// No save starts while those under way hold this many times the largest block. A block in memory
+/// takes twice its length, so two of the largest can be queued, and the disk need not idle.
+const BLOCKS_SAVING: u64 = 3;
+/// A chain of small blocks still gets this much.
+const MIN_SAVING_BYTES: u64 = 4 << 20;
+/// A disk that has had no pause for this long gets no old blocks to save beside the live ones.
+const BUSY_AFTER: Duration = Duration::from_secs(1);
+/// A disk that has had no pause for this long is not keeping up. A certificate is due by then.
+const SLOW_AFTER: Duration = Duration::from_secs(5);
 
 static NOTHING: IndexSet = IndexSet::EMPTY;
 
@@ -38,9 +51,13 @@ struct Stored {
     retry_at: Time,
 }
 
-#[derive(Default)]
 pub(crate) struct Custody {
     blocks: BTreeMap<BlockId, Stored>,
+    /// The saves under way, and the memory that each holds. Pruning a block does not end its save.
+    queue: Vec<(BlockId, u64)>,
+    max_queued_bytes: u64,
+    /// When the queue was last empty.
+    busy_since: Time,
 }
 
 /// Questions that other parts ask.
@@ -70,11 +87,31 @@ impl Custody {
 
     /// Whether a save may start now. One that `is_partial` leaves some of this node's lane unsaved.
     pub fn may_save(&self, now: Time, id: BlockId, is_partial: bool) -> bool {
-        self.blocks.get(&id).is_none_or(|stored| {
-            stored.saving.is_none()
-                && now >= stored.retry_at
-                && (!is_partial || stored.saves < MAX_PARTIAL_SAVES)
-        })
+        self.has_room()
+            && self.blocks.get(&id).is_none_or(|stored| {
+                stored.saving.is_none()
+                    && now >= stored.retry_at
+                    && (!is_partial || stored.saves < MAX_PARTIAL_SAVES)
+            })
+    }
+
+    /// The memory that the saves under way hold.
+    pub fn queued_bytes(&self) -> u64 {
+        self.queue.iter().map(|&(_, bytes)| bytes).sum()
+    }
+
+    fn has_room(&self) -> bool {
+        self.queued_bytes() < self.max_queued_bytes
+    }
+
+    /// Whether the disk has no time to spare for old blocks.
+    pub fn is_busy(&self, now: Time) -> bool {
+        !self.queue.is_empty() && now - self.busy_since > BUSY_AFTER
+    }
+
+    /// Whether the disk is falling behind, or has stopped.
+    pub fn is_slow(&self, now: Time) -> bool {
+        !self.queue.is_empty() && now - self.busy_since > SLOW_AFTER
     }
 
     pub fn is_loading(&self, id: BlockId) -> bool {
@@ -83,6 +120,15 @@ impl Custody {
 }
 
 impl Custody {
+    pub fn new(max_block_bytes: u64) -> Self {
+        Self {
+            blocks: BTreeMap::new(),
+            queue: Vec::new(),
+            max_queued_bytes: max_block_bytes.saturating_mul(BLOCKS_SAVING).max(MIN_SAVING_BYTES),
+            busy_since: Time::ZERO,
+        }
+    }
+
     fn stored_mut(&mut self, header: &Header) -> &mut Stored {
         let k = header.commitment.layout().k();
         self.blocks.entry(header.id()).or_insert_with(|| Stored { k, ..Stored::default() })
@@ -92,13 +138,18 @@ impl Custody {
         self.stored_mut(header).held = chunks;
     }
 
-    /// Starts a save, unless one is under way. What that one leaves unsaved is asked for again.
+    /// Starts a save, unless the block has one under way or the queue is full. What is left unsaved
+    /// is asked for again.
     pub fn save(&mut self, cx: &mut Cx, header: Box<Header>, chunks: ToSave) {
-        let stored = self.stored_mut(&header);
-        if stored.saving.is_none() {
-            stored.saving = Some(chunks.indexes());
-            cx.output(Output::Save(header, chunks));
+        if !self.has_room() || self.stored_mut(&header).saving.is_some() {
+            return;
         }
+        if self.queue.is_empty() {
+            self.busy_since = cx.now;
+        }
+        self.queue.push((header.id(), memory_of(&header, &chunks)));
+        self.stored_mut(&header).saving = Some(chunks.indexes());
+        cx.output(Output::Save(header, chunks));
     }
 
     pub fn on_saved(
@@ -108,6 +159,9 @@ impl Custody {
         result: Result<(), DiskError>,
         config: &Config,
     ) {
+        if let Some(place) = self.queue.iter().position(|&(queued, _)| queued == id) {
+            self.queue.remove(place);
+        }
         // The block may have been pruned meanwhile.
         let Some(stored) = self.blocks.get_mut(&id) else { return };
         let Some(chunks) = stored.saving.take() else { return };
@@ -184,6 +238,16 @@ impl Custody {
             assert!(stored.held.end() <= 2 * stored.k);
         }
     }
+}
+
+/// A save from a whole block keeps all of that in memory, however little of it is written.
+fn memory_of(header: &Header, chunks: &ToSave) -> u64 {
+    let layout = header.commitment.layout();
+    let count = match chunks {
+        ToSave::Pieces(pieces) => pieces.chunks.len() as u64,
+        ToSave::FromBlock(..) => layout.n().into(),
+    };
+    count * layout.chunk_bytes() as u64
 }
 
 fn indexes_of(pieces: &Pieces) -> IndexSet {

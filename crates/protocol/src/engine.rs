@@ -178,7 +178,7 @@ pub enum Output {
     /// Fill the draft's holes from these parity chunks, and answer with [`Input::Assembled`].
     Mend(BlockId, Pieces),
     /// Add these to custody, sync, and answer with [`Input::Saved`]. There is at most one at a time
-    /// for each block.
+    /// for each block, and those under way hold at most five times the largest block.
     Save(Box<Header>, ToSave),
     /// Read these chunks of a block back from custody, and answer with [`Input::Loaded`].
     Load(BlockId, IndexSet),

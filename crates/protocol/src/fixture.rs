@@ -184,7 +184,7 @@ impl World {
         overlays.add(&mut cx, epoch.clone(), &peers);
         Self {
             catalog: Catalog::new(&config),
-            custody: Custody::default(),
+            custody: Custody::new(config.max_block_bytes),
             holders: Holders::new(),
             is_quiet: true,
             cx,

@@ -18,7 +18,8 @@ pub struct Status {
     pub validators: usize,
     /// This validator's lane, if it is in the current roster.
     pub lane: Option<usize>,
-    /// Whether it has caught up with its peers, and has providers for at least half of the lanes.
+    /// Whether it has caught up with its peers, has providers for at least half of the lanes, and
+    /// has a disk that keeps up.
     pub ready: bool,
     /// How many peers take its lane from it.
     pub subscribers: usize,

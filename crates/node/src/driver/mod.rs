@@ -31,6 +31,7 @@ use clients::MAX_WAITING;
 pub use clients::{Clients, FETCH_LEASE, Holding};
 use inbox::Inbox;
 pub use prepare::Preparation;
+pub use snapshot::SLOW_DISK;
 pub use workers::{QueueDrops, Workers};
 
 /// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come
@@ -209,7 +210,8 @@ impl Host for Driver {
             }
             Output::Close(peer) => self.transport.close(self.now, peer),
             Output::Rebuild(block, commitment, pieces) => {
-                self.workers.rebuild(block, commitment, pieces);
+                let swarm = self.engine.swarm();
+                self.workers.rebuild(block, commitment, pieces, |id| swarm.is_rebuilding(id));
             }
             Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => {}
             Output::Save(header, chunks) => return self.workers.save(header, chunks),

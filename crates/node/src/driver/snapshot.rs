@@ -4,6 +4,10 @@ use super::Driver;
 use crate::RosterPrints;
 use crate::status::{Counters, Counts, Status, StoreStatus};
 
+/// What the status, the log and the readiness check say of a disk that does not keep up.
+pub const SLOW_DISK: &str = "the disk is too slow, so this node's custody and its own blocks are \
+    late; find what else uses the disk, or use a faster one";
+
 impl Status {
     pub(crate) fn of(driver: &Driver, max_block_bytes: u64, settings: String) -> Self {
         let (swarm, store) = (driver.swarm(), driver.workers.store());
@@ -11,6 +15,7 @@ impl Status {
         let next_turn = swarm.next_turn();
         let until_turn = driver.timetable.as_ref().zip(next_turn).map(|(t, slot)| t.until(slot));
         let (connections, narrow_paths) = driver.transport.connections();
+        let fault = store.health().err().map(|fault| fault.to_string());
         Self {
             swarm: swarm.status(),
             next_turn,
@@ -20,7 +25,8 @@ impl Status {
             connections,
             narrow_paths,
             store: StoreStatus {
-                fault: store.health().err().map(|fault| fault.to_string()),
+                fault: fault.or_else(|| swarm.is_disk_slow().then(|| SLOW_DISK.into())),
+                saving_bytes: swarm.saving_bytes(),
                 custody_blocks: usage.custody_blocks,
                 custody_bytes: usage.custody_bytes,
                 archive_blocks: usage.whole_blocks,

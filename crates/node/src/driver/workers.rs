@@ -4,9 +4,10 @@
 //! sync does not delay a rebuild, nor a stampede of reads a sync. Threads that compute yield to the
 //! network thread, and those that save or serve blocks yield to the rebuild.
 
+use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ use swell_store::Store;
 
 use super::inbox::Mailer;
 
-/// The protocol has one save and one load under way for each block at most, so only a disk that
+/// The protocol bounds the bytes that saves hold, and the other jobs hold none. So only a disk that
 /// has stopped altogether fills these queues.
 const MAX_DISK_JOBS: usize = 512;
 
@@ -27,6 +28,9 @@ pub struct QueueDrops {
     pub custody: u64,
     /// Reads from the disk.
     pub load: u64,
+    /// Rebuilds that had not begun when their block had to leave memory.
+    #[serde(default)]
+    pub rebuild: u64,
     /// Always zero: whole blocks are in custody, and there is no archive.
     pub archive: u64,
     /// Clients beyond the number that may wait at once.
@@ -73,10 +77,21 @@ fn lower_priority(nice: i32) {
     }
 }
 
+/// The rebuilds that have not begun, oldest first. Each holds a block's chunks.
+#[derive(Clone, Default)]
+struct Rebuilds(Arc<Mutex<VecDeque<(BlockId, Commitment, Pieces)>>>);
+
+impl Rebuilds {
+    fn queue(&self) -> MutexGuard<'_, VecDeque<(BlockId, Commitment, Pieces)>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
 pub struct Workers {
     store: Arc<Store>,
     mailer: Mailer,
     coding: Arc<ThreadPool>,
+    rebuilds: Rebuilds,
     custody: Crew,
     reader: Crew,
     pub dropped: QueueDrops,
@@ -84,13 +99,13 @@ pub struct Workers {
 
 impl Workers {
     pub fn new(store: Arc<Store>, mailer: Mailer, coding_threads: usize) -> io::Result<Self> {
-        // The protocol bounds the blocks in memory, and so the rebuilds.
         let coding = Crew::new("coding", coding_threads, 3, usize::MAX)?.pool;
         coding.spawn_fifo(warm_up);
         Ok(Self {
             store,
             mailer,
             coding,
+            rebuilds: Rebuilds::default(),
             custody: Crew::new("custody", 1, 6, MAX_DISK_JOBS)?,
             reader: Crew::new("reader", 1, 6, MAX_DISK_JOBS)?,
             dropped: QueueDrops::default(),
@@ -110,11 +125,29 @@ impl Workers {
         self.coding.spawn_fifo(move || swell_codec::prepare(layout));
     }
 
-    pub fn rebuild(&self, block: BlockId, commitment: Commitment, pieces: Pieces) {
-        let mailer = self.mailer.clone();
-        self.coding.spawn_fifo(move || match swell_codec::rebuild(&commitment, pieces) {
-            Ok(verdict) => report(&mailer, Input::Rebuilt(block, verdict)),
-            Err(error) => tracing::error!(?block, %error, "a rebuild was asked for too early"),
+    /// Queues a rebuild, and drops those that are no longer awaited. The protocol bounds the blocks
+    /// that it waits for, so a starved pool holds no more chunks than the protocol does.
+    pub fn rebuild(
+        &mut self,
+        block: BlockId,
+        commitment: Commitment,
+        pieces: Pieces,
+        is_awaited: impl Fn(BlockId) -> bool,
+    ) {
+        let mut queue = self.rebuilds.queue();
+        let before = queue.len();
+        queue.retain(|&(earlier, ..)| earlier != block && is_awaited(earlier));
+        self.dropped.rebuild += (before - queue.len()) as u64;
+        queue.push_back((block, commitment, pieces));
+        drop(queue);
+
+        let (rebuilds, mailer) = (self.rebuilds.clone(), self.mailer.clone());
+        self.coding.spawn_fifo(move || {
+            let Some((block, commitment, pieces)) = rebuilds.queue().pop_front() else { return };
+            match swell_codec::rebuild(&commitment, pieces) {
+                Ok(verdict) => report(&mailer, Input::Rebuilt(block, verdict)),
+                Err(error) => tracing::error!(?block, %error, "a rebuild was asked for too early"),
+            }
         });
     }
 
@@ -169,4 +202,37 @@ fn report(mailer: &Mailer, input: Input) {
         driver.report_losses();
         driver.handle(input);
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use swell_protocol::{ChainId, SecretKey};
+    use swell_store::{Directory, Options};
+
+    use super::*;
+    use crate::driver::inbox;
+
+    #[test]
+    fn a_starved_pool_holds_only_the_chunks_of_blocks_that_are_awaited() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Arc::new(Directory::new(folder.path()).unwrap());
+        let key = SecretKey::from_bytes([1; 32]);
+        let store = Store::open(disk, &ChainId::named("test"), &key, Options::default()).unwrap();
+        let (mailer, mut inbox) = inbox::channel().unwrap();
+        let mut workers = Workers::new(Arc::new(store), mailer, 1).unwrap();
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        workers.coding.spawn_fifo(move || _ = released.recv());
+
+        let encoded = swell_codec::encode("a block".into()).unwrap();
+        let commitment = encoded.commitment();
+        for slot in (0..20).chain([19]) {
+            let pieces = (0..commitment.layout().k()).map(|index| encoded.chunk(index)).collect();
+            let block = BlockId { slot, root: commitment.root() };
+            workers.rebuild(block, commitment, pieces, |earlier| earlier.slot + 3 > slot);
+        }
+        assert_eq!(workers.dropped.rebuild, 18);
+        drop(release);
+        workers.coding.install(|| ());
+        assert_eq!(std::iter::from_fn(|| inbox.next()).count(), 3);
+    }
 }

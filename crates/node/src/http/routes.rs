@@ -322,7 +322,7 @@ pub async fn healthz(State(node): State<Node>) -> Reply<&'static str> {
     Ok(node.ask(|_| "ok\n").await?)
 }
 
-/// Readiness: the node has caught up, and has providers for enough lanes
+/// Readiness: the node has caught up, has providers for enough lanes, and its disk keeps up
 #[utoipa::path(
     get,
     path = "/readyz",
@@ -334,6 +334,7 @@ pub async fn readyz(State(node): State<Node>) -> Reply<&'static str> {
         return Ok("ready\n");
     }
     let advice = "the node has too few peers, or is catching up; see swell status";
+    let advice = node.slow_disk().await.unwrap_or(advice);
     Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", advice))
 }
 

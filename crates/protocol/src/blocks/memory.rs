@@ -180,6 +180,8 @@ impl Memory {
             debug!(block = ?block.id(), "an unfinished block leaves memory");
             cx.count_drop(Dropped::Transfer);
             block.stop_fetching(cx, env);
+        } else if block.is_unsaved() {
+            cx.count_drop(Dropped::Unsaved);
         }
     }
 

@@ -129,6 +129,11 @@ impl Blocks {
         })
     }
 
+    /// Whether the block is in memory, and waits for its verdict.
+    pub fn is_decoding(&self, id: BlockId) -> bool {
+        self.memory.get(id).is_some_and(Block::is_decoding)
+    }
+
     /// Whether one more old block could be read back and rebuilt.
     pub fn has_room_to_read(&self, now: Time) -> bool {
         self.memory.has_room(now, Use::Fetch)

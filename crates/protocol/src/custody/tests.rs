@@ -12,7 +12,7 @@ struct Disk {
 impl Disk {
     fn new() -> Self {
         let block = Sample::new(SLOT, 32);
-        Self { world: World::new(2), custody: Custody::default(), id: block.id(), block }
+        Self { world: World::new(2), custody: Custody::new(0), id: block.id(), block }
     }
 
     fn holding(chunks: IndexSet) -> Self {
@@ -163,4 +163,35 @@ fn pruning_forgets_earlier_slots_and_the_saves_under_way_for_them() {
     let outputs = disk.world.effects().outputs;
     assert_eq!(pick!(outputs, Output::Prune(slot) => *slot), [SLOT, SLOT + 1]);
     assert!(disk.end_save(Ok(())).is_empty() && disk.held().is_empty());
+}
+
+#[test]
+fn saves_under_way_hold_bounded_memory_even_if_their_blocks_are_pruned() {
+    let mut disk = Disk::new();
+    let block_memory = 64 * disk.block.header.commitment.layout().chunk_bytes() as u64;
+    let room = MIN_SAVING_BYTES.div_ceil(block_memory);
+    let all = ToSave::FromBlock(disk.block.encoded.clone(), (0..1).into());
+    let headers = (0..room + 5).map(|n| Header { slot: SLOT + n, ..disk.block.header });
+    // They were all allowed at one moment.
+    headers.for_each(|header| disk.custody.save(&mut disk.world.cx, header.into(), all.clone()));
+    assert_eq!(disk.world.effects().outputs.len() as u64, room);
+    disk.custody.prune(&mut disk.world.cx, SLOT + room);
+    assert_eq!(disk.custody.queued_bytes(), room * block_memory);
+    assert!(!disk.may_save(false));
+    assert!(receipts(&disk.end_save(Ok(()))).is_empty());
+    assert!(disk.may_save(false));
+}
+
+#[test]
+fn a_disk_is_slow_until_it_has_done_all_its_saves() {
+    let mut disk = Disk::new();
+    let began = disk.world.now();
+    let moment = Duration::from_millis(1);
+    disk.begin_save((0..8).into());
+    assert!(!disk.custody.is_busy(began + BUSY_AFTER) && !disk.custody.is_slow(began + SLOW_AFTER));
+    assert!(disk.custody.is_busy(began + BUSY_AFTER + moment));
+    let late = began + SLOW_AFTER + moment;
+    assert!(disk.custody.is_slow(late));
+    disk.end_save(Ok(()));
+    assert!(!disk.custody.is_busy(late) && !disk.custody.is_slow(late));
 }

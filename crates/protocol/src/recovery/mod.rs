@@ -175,8 +175,8 @@ impl Recovery {
         let is_urgent = self.is_requested(id.root);
         let goal = reachable_goal(record, is_urgent, env);
         let attempts = self.attempts.get(&id).copied().unwrap_or_default();
-        // Custody can wait for a pause between live blocks.
-        let may_go = is_urgent || env.is_quiet;
+        // Custody can wait for a pause between live blocks, and for the disk.
+        let may_go = is_urgent || (env.is_quiet && !env.custody.is_busy(cx.now));
         // After a failure the claims are in doubt, so the search goes on.
         let is_short = may_go && (goal.is_none() || attempts.count > 0);
         cx.raise(Signal::Seek(id, Seek { is_urgent, is_short }));

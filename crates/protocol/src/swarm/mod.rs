@@ -168,7 +168,7 @@ impl Swarm {
             sync: Sync::new(now),
             retention: Retention::new(now, slot, config.slots_follow_clock),
             blocks: Blocks::new(&config),
-            custody: Custody::default(),
+            custody: Custody::new(config.max_block_bytes),
             dispersal: Dispersal::default(),
             recovery: Recovery::new(),
             holders: Holders::new(),

@@ -4,7 +4,7 @@ use swell_codec::{Commitment, Root};
 
 use super::Swarm;
 use crate::catalog::{Outcome, Record};
-use crate::{AHEAD_SLOTS, AheadError, PeerStatus, PublishError, Slot, Status};
+use crate::{AHEAD_SLOTS, AheadError, BlockId, PeerStatus, PublishError, Slot, Status};
 use crate::{BYTES_PER_MBIT, BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId};
 
 impl Swarm {
@@ -77,7 +77,8 @@ impl Swarm {
         self.catalog.with_root(root).find(|record| record.is_scheduled).map(|record| record.header)
     }
 
-    /// Whether it has caught up with its peers, and has a source for at least half of the lanes.
+    /// Whether it has caught up with its peers, has a source for at least half of the lanes, and has
+    /// a disk that keeps up. A slow disk delays its receipts, and the blocks that it publishes.
     pub fn is_ready(&self) -> bool {
         let links = &self.peers.links;
         let epoch = self.peers.members.current_epoch();
@@ -90,6 +91,23 @@ impl Swarm {
             && !self.sync.is_behind(&self.peers)
             && is_in_touch
             && 2 * supplied >= lanes
+            && !self.is_disk_slow()
+    }
+
+    /// Whether saves have been under way for several seconds without a pause.
+    pub fn is_disk_slow(&self) -> bool {
+        self.custody.is_slow(self.cx.now)
+    }
+
+    /// The memory that the saves under way hold.
+    pub fn saving_bytes(&self) -> u64 {
+        self.custody.queued_bytes()
+    }
+
+    /// Whether it still waits for the answer to an [`Output::Rebuild`](crate::Output::Rebuild) of
+    /// this block. If not, a rebuild that has not begun may be dropped.
+    pub fn is_rebuilding(&self, block: BlockId) -> bool {
+        self.blocks.is_decoding(block)
     }
 
     /// Whether a block that it is publishing could be lost if it stopped now, and saved if it stayed.
