@@ -87,3 +87,20 @@ It now syncs them in turn, the damaged one first, and the same test passes uncha
 `kill -9` leaves the page cache alone, so it passes with no syncs at all. The lab's `FaultyDisk` keeps
 unsynced pages and names in the process, which makes killing it a power cut. With every sync reported
 at once and done one sync late, the power test finds both lost chunks and second signatures.
+
+## A slow disk
+
+The queue of saves was bounded at 512 jobs, and each job kept a whole encoded block alive. With `fdatasync` slowed
+to 2 or 10 s and a block of 8 MB every second, a node held 1,123 or 1,930 MB after 120 blocks, still growing, and said
+that it was ready (real). We had tested disks that fail, and none that only takes its time.
+
+- **Refusing saves in the node** would have been five lines. But a refusal looks like a failure, so the protocol backs off, and
+  goes on fetching custody that the disk cannot take. The simulator would not run that code either.
+- **Bounding the bytes in `custody`** was chosen. A block simply waits, as it does for a full disk. The same runs now
+  level off at 330 to 340 MB, against 120 MB on the other nodes, and the node is not ready (real).
+
+The sign of a slow disk is a queue that has not been empty for 5 s. The age of the oldest save would miss a disk that
+keeps a short queue moving while most blocks are skipped.
+
+The queue of rebuilds had the same flaw. It relied on the protocol's bound on memory, but a live block may push out one that
+waits for its rebuild. Such a rebuild is now dropped. The node's other queues hold nothing large, or are bounded in bytes.
