@@ -16,6 +16,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Measuring links](measuring-links.md): [with trains](estimator-a.md), which won, or [with a closed loop](estimator-closed-loop.md).
 - [Liars that withhold](withholding.md), and [keeping the proposer under its cap](the-upload-cap.md).
 - [A third that colludes](colluders.md): panels, places, and staying with the lanes.
+- [Fetching by root](fetching-by-root.md), whatever else has been signed.
 - [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).
 - [Upgrading one node at a time](upgrades.md).
 - [Clients that take too much](clients-that-take-too-much.md).

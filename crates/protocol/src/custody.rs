@@ -7,11 +7,14 @@
 //! A save keeps its chunks in memory until the disk has taken them, so only a few blocks' worth may
 //! be under way. Other blocks wait in `blocks`, which has its own limit. One that must leave from
 //! there unsaved is a gap in custody, and `recovery` fills it once the disk has time.
+//!
+//! Saves and receipts are for a block, which has a slot. Reads are for a root: its chunks are the
+//! same under whichever slots they were saved.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swell_codec::Pieces;
+use swell_codec::{Pieces, Root};
 use tracing::debug;
 
 use crate::cx::Cx;
@@ -67,11 +70,14 @@ impl Custody {
         self.blocks.get(&id).map_or(&NOTHING, |stored| &stored.held)
     }
 
-    /// The chunks that are worth reading: those that are held, and those that may be.
-    pub fn readable(&self, id: BlockId) -> IndexSet {
-        let mut readable = self.held(id).clone();
-        readable.add_all(self.blocks.get(&id).map_or(&NOTHING, |stored| &stored.doubtful));
-        readable
+    /// The chunks of a root that are synced to disk, under any slot.
+    pub fn held_of(&self, root: Root) -> IndexSet {
+        union(self.of_root(root).map(|stored| &stored.held))
+    }
+
+    /// The chunks of a root that are worth reading: those that are held, and those that may be.
+    pub fn readable(&self, root: Root) -> IndexSet {
+        union(self.of_root(root).flat_map(|stored| [&stored.held, &stored.doubtful]))
     }
 
     /// Whether enough is on disk to reach the block's verdict without peers.
@@ -114,8 +120,12 @@ impl Custody {
         !self.queue.is_empty() && now - self.busy_since > SLOW_AFTER
     }
 
-    pub fn is_loading(&self, id: BlockId) -> bool {
-        self.blocks.get(&id).is_some_and(|stored| stored.loading.is_some())
+    pub fn is_loading(&self, root: Root) -> bool {
+        self.of_root(root).any(|stored| stored.loading.is_some())
+    }
+
+    fn of_root(&self, root: Root) -> impl Iterator<Item = &Stored> {
+        self.blocks.iter().filter(move |(id, _)| id.root == root).map(|(_, stored)| stored)
     }
 }
 
@@ -186,13 +196,23 @@ impl Custody {
         }
     }
 
-    /// Starts to read those of these chunks that are readable. If a read of the block is under way,
-    /// its answer stands for both.
-    pub fn load(&mut self, cx: &mut Cx, id: BlockId, chunks: IndexSet) {
-        let chunks = chunks.intersection(&self.readable(id));
-        if let Some(stored) = self.blocks.get_mut(&id).filter(|stored| stored.loading.is_none()) {
-            stored.loading = Some(chunks.clone());
-            cx.output(Output::Load(id, chunks));
+    /// Starts to read those of these chunks that are readable: from the block's own saves, and the
+    /// rest from other slots'. If a read of the root is under way, its answer stands for both.
+    pub fn load(&mut self, cx: &mut Cx, id: BlockId, mut chunks: IndexSet) {
+        if self.is_loading(id.root) {
+            return;
+        }
+        let mut sources: Vec<_> =
+            self.blocks.iter_mut().filter(|(s, _)| s.root == id.root).collect();
+        sources.sort_by_key(|(source, _)| **source != id);
+        for (&source, stored) in sources {
+            let elsewhere = chunks.difference(&stored.held).difference(&stored.doubtful);
+            let here = chunks.difference(&elsewhere);
+            if !here.is_empty() {
+                stored.loading = Some(here.clone());
+                cx.output(Output::Load(source, here));
+            }
+            chunks = elsewhere;
         }
     }
 
@@ -248,6 +268,12 @@ fn memory_of(header: &Header, chunks: &ToSave) -> u64 {
         ToSave::FromBlock(..) => layout.n().into(),
     };
     count * layout.chunk_bytes() as u64
+}
+
+fn union<'a>(sets: impl Iterator<Item = &'a IndexSet>) -> IndexSet {
+    let mut union = IndexSet::EMPTY;
+    sets.for_each(|set| union.add_all(set));
+    union
 }
 
 fn indexes_of(pieces: &Pieces) -> IndexSet {

@@ -204,6 +204,7 @@ impl World {
         let env = Env {
             peers: &self.peers,
             overlays: &self.overlays,
+            catalog: &self.catalog,
             custody: &self.custody,
             holders: &self.holders,
             is_quiet: self.is_quiet,
@@ -263,7 +264,7 @@ impl World {
         let seek = Seek { is_urgent: true, is_short: true };
         self.holders.seek(&mut self.cx, header, seek, &self.peers);
         for (peer, chunks) in claims {
-            self.holders.on_holding(&mut self.cx, *peer, header.id(), chunks);
+            self.holders.on_holding(&mut self.cx, *peer, header.id().root, chunks, &self.peers);
         }
         self.effects();
     }

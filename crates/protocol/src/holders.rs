@@ -1,6 +1,6 @@
-//! Which peers claim to hold which chunks, of the blocks that this node is looking for.
+//! Which peers claim to hold which chunks, of the roots that this node is looking for.
 //!
-//! This part owns one search for each such block. A peer is asked once, with [`Message::Watch`],
+//! This part owns one search for each such root, however many slots it was signed for. A peer is asked once, with [`Message::Watch`],
 //! and reports again by itself whenever it holds more. So a block that nobody has costs one message
 //! on each link and then nothing, and one that turns up anywhere spreads by itself: every node looks
 //! for its own lane, and is linked to its lane-mates and to members of every other lane.
@@ -12,14 +12,15 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
+use swell_codec::Root;
 
 use crate::bucket::Bucket;
-use crate::catalog::{Catalog, Record};
+use crate::catalog::Catalog;
 use crate::cx::Cx;
 use crate::peers::Peers;
 use crate::signal::Seek;
 use crate::wire::Message;
-use crate::{BlockId, Dropped, Header, IndexSet, PeerId, Time};
+use crate::{Dropped, Header, IndexSet, PeerId, Time};
 
 /// A search that is short of holders asks more peers this often: once round the world.
 const ROUND_GAP: Duration = Duration::from_millis(300);
@@ -42,6 +43,8 @@ pub(crate) struct Search {
     offered: IndexSet,
     /// When each peer that was asked may be asked again: never, while its answer stands.
     asked: BTreeMap<PeerId, Time>,
+    /// The peers whose claims had no room.
+    unheard: IndexSet,
     /// Whether every link has been asked.
     is_exhausted: bool,
     rounds: u32,
@@ -56,6 +59,7 @@ impl Search {
             claims: BTreeMap::new(),
             offered: IndexSet::default(),
             asked: BTreeMap::new(),
+            unheard: IndexSet::EMPTY,
             is_exhausted: false,
             rounds: 0,
             round_at: now,
@@ -109,8 +113,8 @@ impl Search {
 }
 
 pub(crate) struct Holders {
-    /// One for each block of the catalog at most.
-    searches: BTreeMap<BlockId, Search>,
+    /// One for each root of the catalog at most.
+    searches: BTreeMap<Root, Search>,
     urgent_budget: Bucket,
     custody_budget: Bucket,
 }
@@ -125,14 +129,15 @@ impl Holders {
         }
     }
 
-    pub fn get(&self, id: BlockId) -> Option<&Search> {
-        self.searches.get(&id)
+    pub fn get(&self, root: Root) -> Option<&Search> {
+        self.searches.get(&root)
     }
 
     /// Keeps up the search for a block, and widens it if it is short of holders.
     pub fn seek(&mut self, cx: &mut Cx, header: &Header, seek: Seek, peers: &Peers) {
         let now = cx.now;
-        let search = self.searches.entry(header.id()).or_insert_with(|| Search::new(now, header));
+        let search =
+            self.searches.entry(header.id().root).or_insert_with(|| Search::new(now, header));
         search.ends_at = now + LINGER;
         let budget =
             if seek.is_urgent { &mut self.urgent_budget } else { &mut self.custody_budget };
@@ -158,9 +163,9 @@ impl Holders {
     }
 
     /// A peer has sent the header of a block that a client waits for, so it is likely to hold it.
-    pub fn on_lead(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId, catalog: &Catalog) {
-        let Some(Record { header, .. }) = catalog.get(id) else { return };
-        let search = self.searches.entry(id).or_insert_with(|| Search::new(cx.now, header));
+    pub fn on_lead(&mut self, cx: &mut Cx, peer: PeerId, root: Root, catalog: &Catalog) {
+        let Some(header) = catalog.with_root(root).next().map(|r| &r.header) else { return };
+        let search = self.searches.entry(root).or_insert_with(|| Search::new(cx.now, header));
         if let Entry::Vacant(unasked) = search.asked.entry(peer) {
             unasked.insert(cx.now + ASK_AGAIN);
             cx.send(peer, Message::Watch(Box::new(*header)));
@@ -172,10 +177,11 @@ impl Holders {
         &mut self,
         cx: &mut Cx,
         peer: PeerId,
-        id: BlockId,
+        root: Root,
         chunks: &IndexSet,
+        peers: &Peers,
     ) -> bool {
-        let Some(search) = self.searches.get_mut(&id) else { return false };
+        let Some(search) = self.searches.get_mut(&root) else { return false };
         let Some(ask_again_at) = search.asked.get_mut(&peer) else { return false };
         *ask_again_at = Time::NEVER;
         let chunks = chunks.intersection(&(0..search.header.commitment.layout().n()).into());
@@ -190,22 +196,31 @@ impl Holders {
         search.claims.insert(peer, chunks);
         if search.claims.len() > MAX_CLAIMS {
             cx.count_drop(Dropped::Claim);
-            // A claim that adds nothing goes itself, so that copies do not push out rare chunks.
-            let smallest =
-                search.claims().filter(|&(other, _)| other != peer).min_by_key(|(_, c)| c.len());
-            let dropped = smallest.filter(|_| is_news).map_or(peer, |(other, _)| other);
+            // A peer that has failed goes first. Otherwise a claim that adds nothing goes itself, so
+            // that copies do not push out rare chunks.
+            let worth = |&(other, chunks): &(PeerId, &IndexSet)| {
+                let is_trusted = !peers.scores.is_avoided(cx.now, other);
+                (is_trusted, (other == peer) == is_news, chunks.len())
+            };
+            let (dropped, _) = search.claims().min_by_key(worth).expect("there are claims");
             search.forget(dropped);
+            search.unheard.insert(dropped.0);
             // It is asked ever more seldom, or a block that nobody can rebuild would never come to rest.
             search.asked.insert(dropped, cx.now + LINGER * search.rounds.max(1));
         }
         is_news
     }
 
-    /// Forgets a claim that proved false. The peer may only have been busy, and is asked again.
-    pub fn on_claim_failed(&mut self, now: Time, id: BlockId, peer: PeerId) {
-        if let Some(search) = self.searches.get_mut(&id) {
-            search.forget(peer);
-            search.asked.entry(peer).and_modify(|at| *at = now + ROUND_GAP);
+    /// Forgets a claim that proved false. The peer may only have been busy, and is asked again. So
+    /// are those whose claims had no room, since the false one may have kept out a true one.
+    pub fn on_claim_failed(&mut self, now: Time, root: Root, peer: PeerId) {
+        let Some(search) = self.searches.get_mut(&root) else { return };
+        search.forget(peer);
+        search.unheard.insert(peer.0);
+        for peer in std::mem::take(&mut search.unheard).iter().map(PeerId) {
+            if !search.claims.contains_key(&peer) {
+                search.asked.entry(peer).and_modify(|at| *at = now + ROUND_GAP);
+            }
         }
     }
 

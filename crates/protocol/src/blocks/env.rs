@@ -1,5 +1,6 @@
 //! What the blocks in memory, and recovery, can see of the other parts.
 
+use crate::catalog::Catalog;
 use crate::custody::Custody;
 use crate::holders::Holders;
 use crate::overlay::Overlays;
@@ -9,6 +10,7 @@ use crate::peers::Peers;
 pub(crate) struct Env<'a> {
     pub peers: &'a Peers,
     pub overlays: &'a Overlays,
+    pub catalog: &'a Catalog,
     pub custody: &'a Custody,
     pub holders: &'a Holders,
     /// Whether the scheduler lets old blocks use the network, which it does between live blocks.

@@ -7,6 +7,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
+use swell_codec::Root;
 use tracing::debug;
 
 use super::block::Block;
@@ -114,6 +115,10 @@ impl Memory {
 
     pub fn get_mut(&mut self, id: BlockId) -> Option<&mut Block> {
         self.iter_mut().find(|block| block.id() == id)
+    }
+
+    pub fn of_root_mut(&mut self, root: Root) -> impl Iterator<Item = &mut Block> {
+        self.iter_mut().filter(move |block| block.id().root == root)
     }
 
     pub fn by_alias(&self, alias: Alias) -> Option<&Block> {

@@ -11,7 +11,7 @@
 //! | [`fetcher`] | if it does not come, it gets another source |
 //!
 //! This module also shares out what the blocks compete for: their [`order`] on each link, the
-//! [`downlink`], reads from the disk, and [`memory`].
+//! [`downlink`], reads from the disk, and [`memory`]. Blocks that have the same root are [`twins`].
 
 mod block;
 mod downlink;
@@ -21,6 +21,7 @@ mod fetcher;
 mod memory;
 mod order;
 mod seeder;
+mod twins;
 mod verified;
 mod waiting;
 
@@ -255,6 +256,9 @@ impl Blocks {
         };
         let is_useful = match meaning {
             Meaning::Block(alias) => {
+                if let Some(is_useful) = self.give_to_twins(cx, peer, alias, &piece, env) {
+                    return Some(if is_useful { purpose } else { Purpose::Surplus });
+                }
                 let block = self.memory.by_alias_mut(alias)?;
                 if block.is_live() {
                     self.live_load.on_piece(piece.bytes.len());
@@ -330,7 +334,7 @@ impl Blocks {
         chunks: &IndexSet,
         env: &Env,
     ) {
-        if let Some(block) = self.memory.get_mut(id) {
+        for block in self.memory.iter_mut().filter(|b| b.id() == id || b.asks_for(id.root)) {
             block.on_holding(cx, peer, chunks, env);
         }
     }
@@ -341,8 +345,9 @@ impl Blocks {
         }
     }
 
+    /// A live block is stopped only under its own slot, so that no twin can end a subscription.
     pub fn on_stop(&mut self, peer: PeerId, id: BlockId) {
-        if let Some(block) = self.memory.get_mut(id) {
+        for block in self.memory.of_root_mut(id.root).filter(|b| b.id() == id || !b.is_live()) {
             block.on_stop(peer);
         }
     }
@@ -386,13 +391,13 @@ impl Blocks {
     }
 
     pub fn on_loaded(&mut self, cx: &mut Cx, id: BlockId, pieces: Option<&Pieces>, env: &Env) {
-        if let Some(block) = self.memory.get_mut(id) {
+        for block in self.memory.of_root_mut(id.root) {
             block.on_loaded(cx, pieces, env);
         }
     }
 
     pub fn on_custody_lost(&mut self, id: BlockId) {
-        if let Some(block) = self.memory.get_mut(id) {
+        for block in self.memory.of_root_mut(id.root) {
             block.on_custody_lost();
         }
     }
@@ -494,11 +499,12 @@ impl Blocks {
     /// Starts the reads that askers wait for, and says whether there are any. Reading keeps just
     /// ahead of sending, so asking costs the disk no more than it costs the uplink.
     fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
-        let is_loading = |block: &Block| block.is_serving() && env.custody.is_loading(block.id());
+        let is_loading =
+            |block: &Block| block.is_serving() && env.custody.is_loading(block.id().root);
         let mut reads = self.memory.iter().filter(|block| is_loading(block)).count();
         let mut is_sending = false;
         for block in self.memory.iter_mut_from(self.ticks).filter(|block| block.has_read()) {
-            let is_idle = !env.custody.is_loading(block.id()) && block.answer().is_none();
+            let is_idle = !env.custody.is_loading(block.id().root) && block.answer().is_none();
             if reads < MAX_READS && is_idle {
                 reads += usize::from(block.read_for_askers(cx, env));
             }

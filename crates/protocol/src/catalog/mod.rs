@@ -31,8 +31,9 @@ use crate::{
 
 /// Two roots prove equivocation. A further one is taken only if a client asks for it.
 const UNASKED_ROOTS: usize = 2;
-/// The most roots of one slot, even if clients ask for more.
-const MAX_ROOTS: usize = 16;
+/// With this many records no further root is taken, even if a client asks for it. Only clients can
+/// bring that about, by asking for hundreds of further roots within the retained slots.
+const MAX_RECORDS: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -58,9 +59,18 @@ pub(crate) struct Record {
     pub alias: Alias,
     /// False if a later epoch gave the slot to another key. The block can still be fetched by root.
     pub is_scheduled: bool,
+    /// It was admitted only because a client asked for its root. Nobody else is owed anything of it.
+    pub is_for_client: bool,
     pub seen_at: Time,
     pub outcome: Option<Outcome>,
     pub timing: Timing,
+}
+
+impl Record {
+    /// Whether every member should hear of it, and keep its lane.
+    pub fn is_for_all(&self) -> bool {
+        self.is_scheduled && !self.is_for_client
+    }
 }
 
 pub(crate) struct Catalog {
@@ -153,16 +163,22 @@ impl Catalog {
             self.verify(&header)?;
             self.own.insert(header.slot, header.id().root);
         }
-        self.check_wanted(&header, is_scheduled, is_requested, members)?;
+        self.check_timely(&header, is_scheduled, is_requested, members)?;
+        let is_for_client = !is_scheduled || self.blocks_of(header.slot).count() >= UNASKED_ROOTS;
+        if is_for_client && !(is_requested && self.has_use_for(&header, members)) {
+            return Err(Refusal::Unwanted(Dropped::ExtraRoot));
+        }
         self.verify(&header)?;
-        Ok(self.insert(cx, header, is_scheduled, peers))
+        let alias = self.insert(cx, header, is_scheduled, peers);
+        self.records.entry(header.id()).and_modify(|record| record.is_for_client = is_for_client);
+        Ok(alias)
     }
 
     fn verify(&self, header: &Header) -> Result<(), Refusal> {
         header.is_signed_by(&self.chain, &header.proposer).then_some(()).ok_or(Refusal::Forged)
     }
 
-    fn check_wanted(
+    fn check_timely(
         &self,
         header: &Header,
         is_scheduled: bool,
@@ -170,7 +186,6 @@ impl Catalog {
         members: &Membership,
     ) -> Result<(), Refusal> {
         let slot = header.slot;
-        let rivals = self.in_slots(slot..=slot).filter(|r| r.is_scheduled == is_scheduled).count();
         let is_superseded_request = is_requested && members.was_proposer(slot, header.proposer);
         if slot < members.oldest_slot() {
             Err(Refusal::Unwanted(Dropped::StaleHeader))
@@ -178,20 +193,26 @@ impl Catalog {
             Err(Refusal::Unwanted(Dropped::OversizedHeader))
         } else if slot > *members.live_slots().end() || !(is_scheduled || is_superseded_request) {
             Err(Refusal::Early)
-        } else if rivals >= if is_requested { MAX_ROOTS } else { UNASKED_ROOTS } {
-            Err(Refusal::Unwanted(Dropped::ExtraRoot))
         } else {
             Ok(())
         }
     }
 
+    /// Whether a client that waits for a root gains by this header. One is enough for a fetch, so
+    /// another must have twice as long to live. A root thus gets few, however often it is signed.
+    fn has_use_for(&self, header: &Header, members: &Membership) -> bool {
+        let life = |header: &Header| header.slot.saturating_sub(members.oldest_slot()) + 1;
+        let newest = self.with_root(header.id().root).next();
+        self.records.len() < MAX_RECORDS
+            && newest.is_none_or(|known| life(header) / 2 >= life(&known.header))
+    }
+
     /// Adds a header that this node has just signed.
-    pub fn add_own(&mut self, cx: &mut Cx, header: Header, peers: &Peers) -> &Record {
+    pub fn add_own(&mut self, cx: &mut Cx, header: Header, peers: &Peers) {
         self.own.insert(header.slot, header.id().root);
         if self.get(header.id()).is_none_or(|known| !known.is_scheduled) {
             self.insert(cx, header, true, peers);
         }
-        &self.records[&header.id()]
     }
 
     /// Adds a header from the disk, unless its signature fails: peers would ban us for passing it on.
@@ -210,6 +231,7 @@ impl Catalog {
             header,
             alias,
             is_scheduled,
+            is_for_client: false,
             seen_at: now,
             outcome: None,
             timing: Timing::default(),
@@ -252,7 +274,9 @@ impl Catalog {
     /// Looks again at whose slot each block has, after an epoch was announced.
     pub fn reschedule(&mut self, members: &Membership) {
         for record in self.records.values_mut() {
-            record.is_scheduled = still_stands(&record.header, members);
+            let stands = still_stands(&record.header, members);
+            record.is_for_client &= record.is_scheduled || !stands;
+            record.is_scheduled = stands;
         }
     }
 

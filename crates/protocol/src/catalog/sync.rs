@@ -179,7 +179,7 @@ impl Sync {
             offset.is_some_and(|offset| !known.contains(offset as u32))
         };
         let headers: Vec<Header> = (catalog.in_slots(0..=Slot::MAX))
-            .filter(|r| Some(r.header.proposer) == key || (r.is_scheduled && is_lacked(&r.header)))
+            .filter(|r| Some(r.header.proposer) == key || (r.is_for_all() && is_lacked(&r.header)))
             .map(|record| record.header)
             .collect();
         for batch in headers.chunks(Message::MAX_BATCH) {

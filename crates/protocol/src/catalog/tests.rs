@@ -87,15 +87,32 @@ fn a_second_root_is_equivocation_which_every_link_hears_of_once() {
 }
 
 #[test]
-fn a_slot_gets_few_roots_unasked_and_a_limited_number_for_clients() {
-    for (is_requested, most) in [(false, UNASKED_ROOTS), (true, MAX_ROOTS)] {
+fn a_slot_gets_few_roots_unasked_and_for_clients_as_many_as_the_catalog_holds() {
+    for (is_requested, most) in [(false, UNASKED_ROOTS), (true, MAX_RECORDS)] {
         let mut world = World::new(4);
-        for tag in 0..=most {
-            let refusal = (tag == most).then_some(Refusal::Unwanted(Dropped::ExtraRoot));
-            let header = header_by(PROPOSER, SLOT, 9, tag as u8);
+        for number in 0..=most {
+            let refusal = (number == most).then_some(Refusal::Unwanted(Dropped::ExtraRoot));
+            let header = header_by(PROPOSER, SLOT, number as u64, 0);
             assert_eq!(admit(&mut world, header, is_requested).err(), refusal);
         }
+        assert_eq!(world.catalog.iter().filter(|r| r.is_for_all()).count(), UNASKED_ROOTS);
+        assert!(admit(&mut world, header(SLOT - 1), false).is_ok(), "other slots lose nothing");
     }
+}
+
+#[test]
+fn a_requested_root_gets_another_header_only_if_that_has_twice_as_long_to_live() {
+    let mut world = World::new(4);
+    let oldest = world.peers.members.oldest_slot();
+    for slot in (oldest..SLOT).filter(|&slot| slot != MY_SLOT) {
+        for tag in 0..=UNASKED_ROOTS {
+            let is_further = tag == UNASKED_ROOTS;
+            _ = admit(&mut world, header_by(PROPOSER, slot, 9, tag as u8), is_further);
+        }
+    }
+    let further = world.catalog.iter().filter(|record| record.is_for_client);
+    let lives = further.map(|record| record.header.slot - oldest + 1);
+    assert_eq!(Vec::from_iter(lives), [1, 2, 4, 8, 16, 32, 64]);
 }
 
 #[test]

@@ -44,10 +44,10 @@ impl Disk {
         self.custody.load(&mut self.world.cx, self.id, asked.clone());
         let outputs = self.world.effects().outputs;
         assert_eq!(pick!(outputs, Output::Load(_, chunks) => chunks.clone()), [asked]);
-        assert!(self.custody.is_loading(self.id));
+        assert!(self.custody.is_loading(self.id.root));
         let result = result.map(|chunks| self.block.pieces(&chunks));
         self.custody.on_loaded(&mut self.world.cx, self.id, &result);
-        assert!(!self.custody.is_loading(self.id));
+        assert!(!self.custody.is_loading(self.id.root));
         matches!(self.world.effects().signals[..], [Signal::CustodyLost(_)])
     }
 
@@ -126,7 +126,7 @@ fn what_a_read_leaves_out_is_lost_and_a_read_that_fails_proves_nothing() {
     assert_eq!(disk.world.incidents(Incident::LoadFailed), 1);
     assert!(disk.read(set(0..10), Ok(set(3..10))));
     assert_eq!(disk.held(), set(3..20));
-    assert_eq!(disk.custody.readable(disk.id), set(3..20));
+    assert_eq!(disk.custody.readable(disk.id.root), set(3..20));
 }
 
 #[test]
@@ -135,10 +135,10 @@ fn chunks_in_doubt_are_not_claimed_until_a_read_finds_them() {
     assert!(!disk.lose(IndexSet::EMPTY));
     assert!(disk.lose(set(10..30)));
     assert_eq!(disk.held(), set(0..10));
-    assert_eq!(disk.custody.readable(disk.id), set(0..20));
+    assert_eq!(disk.custody.readable(disk.id.root), set(0..20));
     assert!(!disk.read(set(10..20), Ok(set(10..15))), "that loss was known");
     assert_eq!(disk.held(), set(0..15));
-    assert_eq!(disk.custody.readable(disk.id), set(0..15));
+    assert_eq!(disk.custody.readable(disk.id.root), set(0..15));
 }
 
 #[test]

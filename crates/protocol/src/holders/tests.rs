@@ -4,8 +4,8 @@ use crate::fixture::*;
 const URGENT: Seek = Seek { is_urgent: true, is_short: true };
 const CUSTODY: Seek = Seek { is_urgent: false, is_short: true };
 
-fn id() -> BlockId {
-    header(SLOT).id()
+fn sought() -> Root {
+    header(SLOT).id().root
 }
 
 /// The peers that are asked.
@@ -21,13 +21,14 @@ fn seek_after(world: &mut World, wait: Duration) -> Vec<PeerId> {
 }
 
 fn claim(world: &mut World, peer: u32, chunks: IndexSet) -> bool {
-    let is_news = world.holders.on_holding(&mut world.cx, PeerId(peer), id(), &chunks);
+    let is_news =
+        world.holders.on_holding(&mut world.cx, PeerId(peer), sought(), &chunks, &world.peers);
     world.holders.check_invariants(&world.peers);
     is_news
 }
 
 fn search(world: &World) -> &Search {
-    world.holders.get(id()).unwrap()
+    world.holders.get(sought()).unwrap()
 }
 
 #[test]
@@ -55,7 +56,7 @@ fn a_peer_that_supplies_a_header_is_asked_at_once_and_only_once() {
     world.know(header(SLOT));
     world.effects();
     for _ in 0..2 {
-        world.holders.on_lead(&mut world.cx, PeerId(2), id(), &world.catalog);
+        world.holders.on_lead(&mut world.cx, PeerId(2), sought(), &world.catalog);
     }
     assert_eq!(pick!(world.sent(), (peer, Message::Watch(_)) => *peer), [PeerId(2)]);
     assert!(claim(&mut world, 2, set(0..9)));
@@ -65,7 +66,7 @@ fn a_peer_that_supplies_a_header_is_asked_at_once_and_only_once() {
 fn a_search_whose_only_link_was_asked_as_a_lead_is_exhausted_after_a_round() {
     let mut world = World::linked(2);
     world.know(header(SLOT));
-    world.holders.on_lead(&mut world.cx, PeerId(1), id(), &world.catalog);
+    world.holders.on_lead(&mut world.cx, PeerId(1), sought(), &world.catalog);
     for is_exhausted in [false, true] {
         seek_after(&mut world, ROUND_GAP);
         assert_eq!(search(&world).is_exhausted(), is_exhausted);
@@ -100,7 +101,7 @@ fn a_peer_is_asked_again_only_if_it_did_not_answer_or_its_claim_failed_or_it_has
     world.wait(ASK_AGAIN - NANO);
     assert_eq!(seek_after(&mut world, Duration::ZERO), []);
     assert_eq!(seek_after(&mut world, ROUND_GAP), [PeerId(4)]);
-    world.holders.on_claim_failed(world.cx.now, id(), PeerId(2));
+    world.holders.on_claim_failed(world.cx.now, sought(), PeerId(2));
     assert_eq!(*search(&world).offered(), set(5..20));
     assert_eq!(seek_after(&mut world, ROUND_GAP), [PeerId(2)]);
     world.holders.on_link_down(PeerId(3));
@@ -127,7 +128,8 @@ fn a_claim_counts_only_from_a_peer_that_was_asked_and_for_chunks_that_exist() {
 fn when_claims_are_too_many_a_copy_is_dropped_and_a_rare_chunk_pushes_out_the_smallest() {
     let most = MAX_CLAIMS as u32;
     let mut world = World::linked(most + 3);
-    while !world.holders.get(id()).is_some_and(Search::is_exhausted) && world.now() < START + LINGER
+    while !world.holders.get(sought()).is_some_and(Search::is_exhausted)
+        && world.now() < START + LINGER
     {
         seek_after(&mut world, ROUND_GAP);
     }
@@ -143,6 +145,26 @@ fn when_claims_are_too_many_a_copy_is_dropped_and_a_rare_chunk_pushes_out_the_sm
     let rounds = search(&world).rounds;
     assert_eq!(seek_after(&mut world, LINGER * rounds - ROUND_GAP), []);
     assert_eq!(seek_after(&mut world, ROUND_GAP).len(), 2);
+}
+
+#[test]
+fn false_claims_that_fill_a_search_make_way_for_the_one_that_they_kept_out() {
+    let honest = MAX_CLAIMS as u32 + 1;
+    let mut world = World::linked(honest + 1);
+    while !world.holders.get(sought()).is_some_and(Search::is_exhausted) {
+        seek_after(&mut world, ROUND_GAP);
+    }
+    (1..honest).for_each(|liar| _ = claim(&mut world, liar, set(0..64)));
+    let is_kept = |world: &mut World| {
+        claim(world, honest, set(0..32));
+        search(world).claims().any(|(peer, _)| peer == PeerId(honest))
+    };
+    assert!(!is_kept(&mut world));
+    world.distrust(PeerId(1));
+    world.holders.on_claim_failed(world.cx.now, sought(), PeerId(1));
+    assert_eq!(sorted(seek_after(&mut world, ROUND_GAP)), [PeerId(1), PeerId(honest)]);
+    claim(&mut world, 1, set(0..64));
+    assert!(is_kept(&mut world));
 }
 
 #[test]
@@ -163,7 +185,7 @@ fn a_search_ends_when_nobody_has_been_interested_for_a_while() {
     seek_after(&mut world, NANO);
     seek_after(&mut world, LINGER);
     world.holders.tend(world.now() + (LINGER - NANO));
-    assert!(world.holders.get(id()).is_some());
+    assert!(world.holders.get(sought()).is_some());
     world.holders.tend(world.now() + LINGER);
-    assert!(world.holders.get(id()).is_none());
+    assert!(world.holders.get(sought()).is_none());
 }

@@ -4,6 +4,9 @@
 //! those blocks sought, and starts a fetch only when the holders' claims are enough to finish it.
 //! Until then a block costs no memory and no timer. It raises [`Signal::Seek`] and
 //! [`Signal::Fetch`]. None of this is a mode: a node that was away simply finds more to do.
+//!
+//! A root is fetched once, under the latest slot that it was signed for. Its other slots' custody
+//! then comes from this node's own disk.
 
 mod requests;
 mod watchers;
@@ -31,8 +34,6 @@ const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// The wait doubles so often at most: to 2 s while a client waits, and to a minute for custody.
 const CLIENT_DOUBLINGS: u32 = 2;
 const CUSTODY_DOUBLINGS: u32 = 7;
-/// Bytes that were published in several slots are fetched under one more slot after each of these.
-const OTHER_SLOT_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 struct Attempts {
@@ -124,14 +125,24 @@ impl Recovery {
         let requests = &self.requests;
         self.attempts.retain(|id, _| self.gaps.contains(id) || requests.since(id.root).is_some());
 
+        let records = || catalog.iter().rev().map(|record| (record.header.id(), record));
+        // A live block gets its time. After that it may be a twin that nobody is sending.
+        let is_relied_on =
+            |id: BlockId| blocks.live_alias(id).is_none() || !self.is_missed(cx.now, id.root);
+        let mut taken: BTreeSet<Root> = records()
+            .filter(|&(id, _)| {
+                blocks.is_under_way(id, self.is_requested(id.root)) && is_relied_on(id)
+            })
+            .map(|(id, _)| id.root)
+            .collect();
         let mut wanted = Vec::new();
-        for record in catalog.iter().rev() {
-            let id = record.header.id();
+        for (id, record) in records() {
             let since = self.requests.since(id.root);
             let is_wanted = since.is_some() || self.gaps.contains(&id);
-            if is_wanted && !blocks.is_under_way(id, since.is_some()) {
+            if is_wanted && !blocks.is_under_way(id, since.is_some()) && !taken.contains(&id.root) {
+                taken.extend(since.map(|_| id.root));
                 let attempts = self.attempts.get(&id).map_or(0, |attempts| attempts.count);
-                let is_remote = !env.custody.can_rebuild(id);
+                let is_remote = env.custody.held_of(id.root).len() < k_of(record);
                 wanted.push(((since.is_none(), is_remote, attempts, since), record));
             }
         }
@@ -140,13 +151,14 @@ impl Recovery {
         // Whether a fetch has room shows only after the one before it has asked for its chunks.
         let mut may_start = blocks.has_room_to_fetch(cx.now);
         let mut may_read = blocks.has_room_to_read(cx.now);
-        for (_, record) in wanted {
+        for ((_, is_remote, attempts, since), record) in wanted {
             let id = record.header.id();
-            if self.is_requested(id.root) && env.custody.can_rebuild(id) && self.is_first_try(id) {
+            let is_invalid = |record: &Record| record.outcome == Some(Outcome::Invalid);
+            if since.is_some() && !is_remote && attempts == 0 {
                 if std::mem::take(&mut may_read) {
                     self.start(cx, id, Goal::Block);
                 }
-            } else if self.is_requested(id.root) && record.outcome == Some(Outcome::Invalid) {
+            } else if since.is_some() && catalog.with_root(id.root).any(is_invalid) {
                 self.answer(cx, id.root, Answer::Invalid(None));
             } else if let Some(goal) = self.pursue(cx, record, env) {
                 if std::mem::take(&mut may_start) {
@@ -156,17 +168,6 @@ impl Recovery {
                 }
             }
         }
-    }
-
-    /// Whether no slot's copy of these bytes is being tried, and this one has not been.
-    fn is_first_try(&self, id: BlockId) -> bool {
-        !self.attempts.contains_key(&id) && !self.is_tried_elsewhere(self.planned_at, id)
-    }
-
-    fn is_tried_elsewhere(&self, now: Time, id: BlockId) -> bool {
-        let mut others =
-            self.attempts.iter().filter(|(other, _)| other.root == id.root && **other != id);
-        others.any(|(_, attempts)| now - attempts.last_at < OTHER_SLOT_GAP)
     }
 
     /// Has a block's holders sought, and gives the goal of a fetch that could start now.
@@ -184,7 +185,7 @@ impl Recovery {
         let is_due = attempts.count.checked_sub(1).is_none_or(|failures| {
             cx.now - attempts.last_at >= FIRST_RETRY * (1 << failures.min(doublings))
         });
-        goal.filter(|_| may_go && is_due && !(is_urgent && self.is_tried_elsewhere(cx.now, id)))
+        goal.filter(|_| may_go && is_due)
     }
 
     fn start(&mut self, cx: &mut Cx, id: BlockId, goal: Goal) {
@@ -203,12 +204,13 @@ impl Recovery {
         if env.is_quiet {
             let has_links = env.peers.links.live().next().is_some();
             let mut coming = BTreeSet::new();
-            for record in catalog.iter().filter(|r| self.is_requested(r.header.id().root)) {
+            let mut seen = BTreeSet::new();
+            for record in catalog.iter().rev().filter(|r| self.is_requested(r.header.id().root)) {
                 let id = record.header.id();
-                let is_untried =
-                    has_links && env.holders.get(id).is_none_or(|search| !search.is_exhausted());
+                let is_untried = has_links
+                    && env.holders.get(id.root).is_none_or(|search| !search.is_exhausted());
                 let has_hope = is_untried || reachable_goal(record, true, env).is_some();
-                if has_hope && !self.has_failed(id) {
+                if seen.insert(id.root) && has_hope && !self.has_failed(id) {
                     coming.insert(id.root);
                 }
             }
@@ -225,10 +227,14 @@ impl Recovery {
     }
 }
 
+fn k_of(record: &Record) -> u32 {
+    record.header.commitment.layout().k()
+}
+
 /// The chunks of its lane that this node should have in custody and has not, if there are any.
 fn gap(record: &Record, env: &Env) -> Option<crate::IndexSet> {
     let header = &record.header;
-    if !record.is_scheduled || record.outcome == Some(Outcome::Invalid) {
+    if !record.is_for_all() || record.outcome == Some(Outcome::Invalid) {
         return None;
     }
     let duty = env.peers.members.duty(header.slot, header.commitment.layout());
@@ -238,12 +244,12 @@ fn gap(record: &Record, env: &Env) -> Option<crate::IndexSet> {
 /// What a fetch could bring, by the holders' claims. For custody that is this node's lane; or, if
 /// no link has all of that, the whole block, from which it follows; or else what there is.
 fn reachable_goal(record: &Record, is_urgent: bool, env: &Env) -> Option<Goal> {
-    let id = record.header.id();
-    let k = record.header.commitment.layout().k();
-    let is_local = env.custody.readable(id).len() >= k;
-    let Some(search) = env.holders.get(id) else { return is_local.then_some(Goal::Block) };
-    let held = env.custody.held(id);
-    let reachable = held.len() + search.offered().difference(held).len();
+    let root = record.header.id().root;
+    let k = k_of(record);
+    let is_local = env.custody.readable(root).len() >= k;
+    let Some(search) = env.holders.get(root) else { return is_local.then_some(Goal::Block) };
+    let held = env.custody.held_of(root);
+    let reachable = held.len() + search.offered().difference(&held).len();
     let has_block = is_local || reachable >= k;
     if is_urgent || is_local {
         return has_block.then_some(Goal::Block);

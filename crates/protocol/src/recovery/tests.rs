@@ -228,19 +228,16 @@ fn a_fetch_that_failed_is_tried_ever_later_and_sooner_for_a_client() {
 }
 
 #[test]
-fn bytes_that_were_published_in_several_slots_are_tried_under_one_more_now_and_then() {
+fn bytes_that_were_published_in_several_slots_are_fetched_once_under_the_latest() {
     let mut rig = Rig::new();
-    for slot in [OLD, OLD + 1] {
-        rig.request(header_by(PROPOSER, slot, 9, 0));
-        rig.world.custody.restore(&header_by(PROPOSER, slot, 9, 0), set(0..64));
-    }
-    let first = fetches(&rig.plan()).remove(0).0;
-    rig.start(header_by(PROPOSER, first, 9, 0), Goal::Block);
-    rig.world.call(|cx, env| rig.blocks.tick(cx, env));
-    rig.world.wait(OTHER_SLOT_GAP - NANO);
-    assert_eq!(fetches(&rig.plan()), []);
-    rig.world.wait(NANO);
-    assert_eq!(fetches(&rig.plan()), [(2 * OLD + 1 - first, Goal::Block)]);
+    let headers = [OLD, OLD + 1, OLD + 2].map(|slot| header_by(PROPOSER, slot, 9, 0));
+    headers.into_iter().for_each(|header| rig.request(header));
+    rig.offer(headers[0], set(0..64));
+    assert_eq!(fetches(&rig.plan()), [(OLD + 2, Goal::Block)]);
+    rig.start(headers[2], Goal::Block);
+    rig.world.wait(ms(5000));
+    rig.request(header_by(PROPOSER, OLD + 3, 9, 0));
+    assert!(rig.plan().signals.is_empty());
 }
 
 #[test]

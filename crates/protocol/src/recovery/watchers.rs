@@ -11,16 +11,16 @@ use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::egress::Egress;
 use crate::wire::Message;
-use crate::{BlockId, IndexSet, PeerId, Time};
+use crate::{IndexSet, PeerId, Time};
 
 /// The most watchers of one block that are told in a round. A list can take a few kilobytes.
 const REPORTS_PER_ROUND: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Watchers {
-    /// The peers that watch each block, in turn, with the count of chunks that each was last told.
-    /// There is one for each block of the catalog and each link at most.
-    blocks: BTreeMap<BlockId, VecDeque<(PeerId, u32)>>,
+    /// The peers that watch each root, in turn, with the count of chunks that each was last told.
+    /// There is one for each root of the catalog and each link at most.
+    roots: BTreeMap<Root, VecDeque<(PeerId, u32)>>,
 }
 
 impl Watchers {
@@ -38,7 +38,7 @@ impl Watchers {
     /// Answers [`Message::Watch`] with what is `held`, and remembers the peer unless that is enough.
     pub fn on_watch(&mut self, cx: &mut Cx, peer: PeerId, record: &Record, held: IndexSet) {
         let id = record.header.id();
-        let watchers = self.blocks.entry(id).or_default();
+        let watchers = self.roots.entry(id.root).or_default();
         watchers.retain(|&(other, _)| other != peer);
         if held.len() < record.header.commitment.layout().k() {
             watchers.push_back((peer, held.len()));
@@ -47,21 +47,20 @@ impl Watchers {
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
-        for watchers in self.blocks.values_mut() {
+        for watchers in self.roots.values_mut() {
             watchers.retain(|&(other, _)| other != peer);
         }
     }
 
-    /// Tells watchers of the blocks of which more is `held` than they know.
-    pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, held: impl Fn(&Record) -> IndexSet) {
-        self.blocks.retain(|&id, watchers| {
-            let Some(record) = catalog.get(id) else { return false };
-            let held = held(record);
+    /// Tells watchers of the roots of which more is `held` than they know.
+    pub fn tend<'a>(&mut self, cx: &mut Cx, held: impl Fn(Root) -> Option<(&'a Record, IndexSet)>) {
+        self.roots.retain(|&root, watchers| {
+            let Some((record, held)) = held(root) else { return false };
             let count = held.len();
             for _ in 0..REPORTS_PER_ROUND {
                 let due = watchers.iter().position(|&(_, told)| told < count);
                 let Some((peer, _)) = due.and_then(|at| watchers.remove(at)) else { break };
-                cx.send(peer, Message::Holding(id, held.clone()));
+                cx.send(peer, Message::Holding(record.header.id(), held.clone()));
                 if count < record.header.commitment.layout().k() {
                     watchers.push_back((peer, count));
                 }
@@ -71,7 +70,7 @@ impl Watchers {
     }
 
     pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {
-        assert!(self.blocks.values().flatten().all(|&(peer, _)| is_linked(peer)));
+        assert!(self.roots.values().flatten().all(|&(peer, _)| is_linked(peer)));
     }
 }
 
@@ -87,7 +86,7 @@ pub(crate) fn servable(
     if now < egress.allowed_at(record.alias) || blocks.askers_wait(now, id) {
         return IndexSet::EMPTY;
     }
-    let mut held = custody.held(id).clone();
+    let mut held = custody.held_of(id.root);
     held.add_all(blocks.chunks(id).unwrap_or(&IndexSet::EMPTY));
     held
 }

@@ -30,7 +30,12 @@ impl Swarm {
 
     /// A peer is about to send pieces of this block, under the alias `theirs`.
     pub(super) fn on_announce(&mut self, peer: PeerId, theirs: Alias, header: Header) {
-        let judged = self.admit(header, true);
+        let judged = self.admit(header, true).or_else(|refusal| match refusal {
+            Refusal::Forged => Err(refusal),
+            Refusal::Early if header.slot >= self.peers.members.slot() => Err(refusal),
+            // Chunks that were asked for by name are taken under any header that has their root.
+            _ => self.blocks.asker_of(header.id().root).ok_or(refusal),
+        });
         self.sync.on_announce(peer, header.slot, &self.peers);
         let cx = &mut self.cx;
         let was = self.announcements.meaning(peer, theirs);

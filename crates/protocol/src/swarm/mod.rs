@@ -15,7 +15,7 @@ use tracing::debug;
 
 use crate::blocks::{Blocks, Env, Outgoing};
 use crate::capacity::{self, Capacity, View};
-use crate::catalog::{Announcements, Catalog, Meaning, Record, Retention, Sync};
+use crate::catalog::{Announcements, Catalog, Meaning, Retention, Sync};
 use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::dispersal::Dispersal;
@@ -66,6 +66,7 @@ macro_rules! env {
         &Env {
             peers: &$swarm.peers,
             overlays: &$swarm.overlays,
+            catalog: &$swarm.catalog,
             custody: &$swarm.custody,
             holders: &$swarm.holders,
             is_quiet: $swarm.egress.is_quiet(),
@@ -252,7 +253,8 @@ impl Swarm {
         let cx = &mut self.cx;
         let header = Header::sign(&self.config.chain, &self.config.key, slot, block.commitment());
         let block_bytes = header.commitment.layout().block_bytes();
-        let record = self.catalog.add_own(cx, header, &self.peers);
+        self.catalog.add_own(cx, header, &self.peers);
+        let record = self.catalog.get(header.id()).expect("it has just been added");
         self.egress.on_publishing(cx.now, block_bytes);
         self.egress.open_allowance(record.alias, block_bytes, cx.now);
         self.peers.capacity.on_publishing(cx.now, block_bytes);
@@ -263,8 +265,11 @@ impl Swarm {
 
     fn on_verdict(&mut self, id: BlockId, verdict: &Verdict) {
         self.recovery.answer(&mut self.cx, id.root, verdict.into());
-        self.catalog.on_verdict(&mut self.cx, id, verdict);
-        self.blocks.on_verdict(&mut self.cx, id, verdict, env!(self));
+        let twins = self.blocks.unfinished(id.root).into_iter().filter(|&twin| twin != id);
+        for id in std::iter::once(id).chain(twins) {
+            self.catalog.on_verdict(&mut self.cx, id, verdict);
+            self.blocks.on_verdict(&mut self.cx, id, verdict, env!(self));
+        }
         self.wake();
     }
 
@@ -355,19 +360,23 @@ impl Swarm {
             Message::Announce(alias, header) => self.on_announce(peer, alias, *header),
             Message::Stop(block) => self.blocks.on_stop(peer, block),
             Message::Refuse(block) => self.blocks.on_refuse(cx, peer, block),
-            Message::Want { block, proofs, chunks } => match self.catalog.unexpired(block) {
-                Some(record) => {
-                    self.blocks.on_want(cx, peer, record, (&proofs, &chunks), env!(self));
-                    self.tick_at = self.tick_at.min(cx.now + TICK);
+            Message::Want { block, proofs, chunks } => {
+                match self.blocks.source_for(block, &self.catalog) {
+                    Some(record) => {
+                        self.blocks.on_want(cx, peer, record, (&proofs, &chunks), env!(self));
+                        self.tick_at = self.tick_at.min(cx.now + TICK);
+                    }
+                    None => cx.count_drop(Dropped::Request),
                 }
-                None => cx.count_drop(Dropped::Request),
-            },
+            }
             Message::NeedProof(block, group) => {
-                self.blocks.on_need_proof(cx.now, peer, block, group)
+                if let Some(record) = self.blocks.source_for(block, &self.catalog) {
+                    self.blocks.on_need_proof(cx.now, peer, record.header.id(), group);
+                }
             }
             Message::Find(root) => Watchers::on_find(cx, peer, root, &self.catalog, &self.custody),
             Message::Query(block) => {
-                if let Some(record) = self.catalog.get(block) {
+                if let Some(record) = self.blocks.source_for(block, &self.catalog) {
                     let held = servable(cx.now, record, &self.blocks, &self.custody, &self.egress);
                     cx.send(peer, Message::Holding(block, held));
                 }
@@ -375,7 +384,7 @@ impl Swarm {
             Message::Watch(header) => {
                 self.on_header(peer, *header);
                 self.blocks.on_watch(peer, header.id());
-                if let Some(record) = self.catalog.get(header.id()) {
+                if let Some(record) = self.blocks.source(header.id().root, &self.catalog) {
                     let held =
                         servable(self.cx.now, record, &self.blocks, &self.custody, &self.egress);
                     self.watchers.on_watch(&mut self.cx, peer, record, held);
@@ -383,7 +392,7 @@ impl Swarm {
             }
             Message::Holding(block, chunks) => {
                 self.blocks.on_holding(cx, peer, block, &chunks, env!(self));
-                if self.holders.on_holding(cx, peer, block, &chunks) {
+                if self.holders.on_holding(cx, peer, block.root, &chunks, peers) {
                     self.recovery.wake();
                 }
             }
@@ -393,7 +402,7 @@ impl Swarm {
             Message::Headers(headers) => self.one_by_one(peer, headers, |swarm, header| {
                 swarm.on_header(peer, header);
                 if swarm.recovery.is_requested(header.id().root) {
-                    swarm.holders.on_lead(&mut swarm.cx, peer, header.id(), &swarm.catalog);
+                    swarm.holders.on_lead(&mut swarm.cx, peer, header.id().root, &swarm.catalog);
                 }
             }),
             Message::Synced { slot, has_blocks } => {
@@ -502,9 +511,10 @@ impl Swarm {
         self.overlays.tend(&mut self.cx, is_quiet, turn, &self.peers);
         self.sync.tend(&mut self.cx, is_quiet, &self.catalog, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
-        let held =
-            |record: &Record| servable(now, record, &self.blocks, &self.custody, &self.egress);
-        self.watchers.tend(&mut self.cx, &self.catalog, held);
+        self.watchers.tend(&mut self.cx, |root| {
+            let record = self.blocks.source(root, &self.catalog)?;
+            Some((record, servable(now, record, &self.blocks, &self.custody, &self.egress)))
+        });
         self.holders.tend(now);
         self.recovery.tend(&mut self.cx, &self.catalog, &self.blocks, env!(self));
         self.route();

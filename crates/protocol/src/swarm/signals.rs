@@ -74,7 +74,7 @@ impl Swarm {
                 let Some(record) = self.catalog.get(block) else { return };
                 self.holders.seek(cx, &record.header, seek, &self.peers);
             }
-            Signal::ClaimFailed(block, peer) => self.holders.on_claim_failed(now, block, peer),
+            Signal::ClaimFailed(block, peer) => self.holders.on_claim_failed(now, block.root, peer),
             Signal::Fetch(block, goal) => {
                 let Some(record) = self.catalog.get(block) else { return };
                 self.blocks.fetch(cx, record, goal, env!(self));

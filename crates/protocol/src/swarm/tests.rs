@@ -2,6 +2,7 @@
 
 mod batches;
 mod network;
+mod roots;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

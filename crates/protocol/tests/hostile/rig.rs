@@ -219,10 +219,10 @@ impl Rig {
             Message::Find(root) if *root == block.root() => {
                 self.say(peer, Message::Headers(vec![block.header]));
             }
-            Message::Watch(header) if **header == block.header => {
+            Message::Watch(header) if header.id().root == block.root() => {
                 self.say(peer, Message::Holding(block.header.id(), block.every_chunk()));
             }
-            Message::Want { block: id, chunks, .. } if *id == block.header.id() => {
+            Message::Want { block: id, chunks, .. } if id.root == block.root() => {
                 self.say(peer, block.announcement());
                 chunks.iter().for_each(|index| self.give(peer, block, index, Hop::Relay));
             }

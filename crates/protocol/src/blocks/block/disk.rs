@@ -21,12 +21,12 @@ const MAX_READ: usize = 1024;
 impl Block {
     /// Reads back what is on disk. The next receipt will cover that too, so it must be sound.
     pub(super) fn read_custody(&mut self, cx: &mut Cx, env: &Env) {
-        if self.read == Read::Needed && !env.custody.is_loading(self.id()) {
-            let id = self.id();
+        let root = self.id().root;
+        if self.read == Read::Needed && !env.custody.is_loading(root) {
             let on_disk = if self.is_serving() {
-                env.custody.held(id).clone()
+                env.custody.held_of(root)
             } else {
-                env.custody.readable(id)
+                env.custody.readable(root)
             };
             let unread = on_disk.difference(self.held.chunks());
             self.read = if unread.is_empty() { Read::Done } else { Read::Pending };
@@ -38,7 +38,7 @@ impl Block {
 
     /// The disk has answered, with nothing if the read failed.
     pub fn on_loaded(&mut self, cx: &mut Cx, pieces: Option<&Pieces>, env: &Env) {
-        if self.read == Read::Pending {
+        if self.read == Read::Pending && !env.custody.is_loading(self.id().root) {
             self.read = Read::Done;
             self.gained_at = cx.now;
         }
@@ -84,14 +84,15 @@ impl Block {
     /// not there is told what is.
     pub fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
         let id = self.id();
+        let on_disk = env.custody.held_of(id.root);
         if self.is_serving() {
-            let mut obtainable = env.custody.held(id).clone();
+            let mut obtainable = on_disk.clone();
             obtainable.add_all(self.held.chunks());
             for peer in self.feeds.drop_impossible(&obtainable) {
                 cx.send(peer, Message::Holding(id, obtainable.clone()));
             }
         }
-        let wanted = self.feeds.next_wanted(env.custody.held(id), READ_AHEAD);
+        let wanted = self.feeds.next_wanted(&on_disk, READ_AHEAD);
         let unread: IndexSet =
             wanted.difference(self.held.chunks()).iter().take(MAX_READ).collect();
         let is_due = !unread.is_empty();

@@ -228,7 +228,7 @@ impl Fetcher {
             stalled.complain(cx, held, env);
         }
         self.check_deadlines(cx, held, window.is_yielding, env);
-        let search = env.holders.get(self.id());
+        let search = env.holders.get(self.id().root);
         let is_short = search.is_none_or(|search| self.ask(cx, search, held, window, env));
         let is_urgent = self.goal == Goal::Block;
         let claims = search.into_iter().flat_map(Search::claims);

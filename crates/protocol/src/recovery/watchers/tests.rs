@@ -3,7 +3,8 @@ use crate::fixture::*;
 
 /// The peers that are told in one round, if so many chunks are held.
 fn told(world: &mut World, watchers: &mut Watchers, count: u32) -> Vec<u32> {
-    watchers.tend(&mut world.cx, &world.catalog, |_| set(0..count));
+    watchers
+        .tend(&mut world.cx, |root| Some((world.catalog.with_root(root).next()?, set(0..count))));
     pick!(world.sent(), (peer, Message::Holding(_, held)) if held.len() == count => peer.0)
 }
 
@@ -24,7 +25,7 @@ fn a_watcher_is_told_once_of_each_gain_until_it_knows_of_k_chunks_or_leaves() {
     watchers.check_invariants(|peer| peer != PeerId(4));
     let rounds = [0, 5, 5, 32, 64].map(|count| sorted(told(&mut world, &mut watchers, count)));
     assert_eq!(rounds, [vec![], vec![1, 2], vec![], vec![1, 2], vec![]]);
-    assert!(watchers.blocks.is_empty());
+    assert!(watchers.roots.is_empty());
 }
 
 #[test]
@@ -37,7 +38,7 @@ fn many_watchers_take_turns_and_are_forgotten_with_their_block() {
     assert_eq!(told(&mut world, &mut watchers, 2), sorted(most..2 * most));
     world.catalog.prune(SLOT + 1);
     assert_eq!(told(&mut world, &mut watchers, 3), [0; 0]);
-    assert!(watchers.blocks.is_empty());
+    assert!(watchers.roots.is_empty());
 }
 
 #[test]

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use swell_codec::{Chunk, Root, rebuild};
 
 use crate::fixture::*;
-use crate::wire::Packet;
+use crate::wire::{Message, Packet};
 use crate::{Answer, BlockId, DiskError, Engine, Epoch, Event, Header, Input, Listed, Output};
 use crate::{PeerId, Roster, Slot, Swarm, Time, ToSave};
 
@@ -34,6 +34,8 @@ pub struct Network {
     pub work_time: Duration,
     pub disk_errors: f64,
     pub disks: Vec<Disk>,
+    /// The nodes whose reads never end, so that they claim chunks and send none.
+    pub withholders: BTreeSet<usize>,
     pub events: Vec<Vec<Event>>,
     pub sent_bytes: Vec<u64>,
     pub received_bytes: Vec<u64>,
@@ -62,6 +64,7 @@ impl Network {
             work_time: ms(5),
             disk_errors: 0.0,
             disks: vec![Disk::new(); size],
+            withholders: BTreeSet::new(),
             events: vec![Vec::new(); size],
             sent_bytes: vec![0; size],
             received_bytes: vec![0; size],
@@ -99,6 +102,13 @@ impl Network {
 
     pub fn publish(&mut self, node: usize, block: &Sample) {
         self.handle(node, Input::Publish(block.header.slot, block.encoded.clone()));
+    }
+
+    /// Has a node send a message of the test's choosing.
+    pub fn say(&mut self, node: usize, to: usize, message: Message) {
+        self.dial(node, to);
+        self.swarms[node].cx.send(peer(to), message);
+        self.swarms[node].route();
     }
 
     /// What a client is told within two seconds.
@@ -224,6 +234,7 @@ impl Network {
                 let result = self.use_disk().map(|()| save(&mut self.disks[node], *header, chunks));
                 self.post(self.work_time, node, Input::Saved(header.id(), result));
             }
+            Output::Load(..) if self.withholders.contains(&node) => {}
             Output::Load(id, asked) => {
                 let result = self.use_disk().map(|()| {
                     let chunk = |index| self.disks[node].get(&id)?.1.get(&index).cloned();

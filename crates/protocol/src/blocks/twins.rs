@@ -1,0 +1,78 @@
+//! Blocks of different slots that have the same root, and so the same chunks.
+//!
+//! Any proposer can sign any root for its own slots. The slot decides a live block's lanes, and for
+//! how long a block is kept. It decides nothing about chunks that are asked for by name: those are
+//! served under whichever slot the holder has, and taken under whichever slot they come.
+
+use swell_codec::Root;
+
+use super::block::Block;
+use super::{Blocks, Env, accept};
+use crate::catalog::{Catalog, Meaning, Record};
+use crate::cx::Cx;
+use crate::signal::Alias;
+use crate::wire::Piece;
+use crate::{BlockId, PeerId};
+
+impl Block {
+    /// Whether it is fetching chunks of this root by name.
+    pub(super) fn asks_for(&self, root: Root) -> bool {
+        self.id().root == root && self.fetcher().is_some_and(|fetcher| !fetcher.follows_lanes())
+    }
+}
+
+impl Blocks {
+    /// The block under which a root is served: the one of which most is in memory.
+    pub fn source<'a>(&self, root: Root, catalog: &'a Catalog) -> Option<&'a Record> {
+        let in_memory = |id| self.memory.get(id).map(|block| block.held().count());
+        catalog.with_root(root).max_by_key(|r| (in_memory(r.header.id()), r.header.slot))
+    }
+
+    /// The block that answers a peer's request: the one that it names if that is live, since the
+    /// request may be for its lanes, and otherwise the root's source.
+    pub fn source_for<'a>(&self, id: BlockId, catalog: &'a Catalog) -> Option<&'a Record> {
+        let live = self.live_alias(id).and_then(|_| catalog.unexpired(id));
+        live.or_else(|| self.source(id.root, catalog))
+    }
+
+    /// Our alias for a block that is fetching this root by name.
+    pub fn asker_of(&self, root: Root) -> Option<Alias> {
+        self.memory.iter().find(|block| block.asks_for(root)).map(Block::alias)
+    }
+
+    /// The blocks with this root that are still being fetched.
+    pub fn unfinished(&self, root: Root) -> Vec<BlockId> {
+        let fetched = self.memory.iter().filter(|block| block.fetcher().is_some());
+        fetched.map(Block::id).filter(|id| id.root == root).collect()
+    }
+
+    /// Gives a piece to the twins of its block that ask for the root. If it is for them alone, this
+    /// says whether it was of use.
+    pub(super) fn give_to_twins(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        alias: Alias,
+        piece: &Piece,
+        env: &Env,
+    ) -> Option<bool> {
+        let is_twin = |block: &&Block| {
+            let root = block.id().root;
+            block.alias() != alias
+                && block.asks_for(root)
+                && env.catalog.with_root(root).any(|record| record.alias == alias)
+        };
+        let twins: Vec<_> = self.memory.iter().filter(is_twin).map(Block::alias).collect();
+        let mut is_useful = None;
+        for twin in twins {
+            let has_room = self.can_take(peer, Meaning::Block(twin), piece);
+            let block = self.memory.by_alias_mut(twin).filter(|_| has_room);
+            let is_taken = block.is_some_and(|block| {
+                accept(cx, block, &mut self.waiting, peer, piece.clone(), env)
+            });
+            *is_useful.get_or_insert(false) |= is_taken;
+        }
+        let is_needed = |block: &Block| block.is_live() || block.fetcher().is_some();
+        is_useful.filter(|_| !self.memory.by_alias(alias).is_some_and(is_needed))
+    }
+}
