@@ -70,3 +70,22 @@ number won every time.
 
 The headers for 128 entries were at first overhead like any other. With slots of 0.4 s, a report to 200 peers could take half of the bucket in the same instant, and
 seeds then waited for their headers: 0.66 s for one block of `fast-rounds`, simulated. Now the block pays for them, and the worst of 24 seeds is 0.29 s.
+
+## Many blocks in one window
+
+The block paid for those headers by handing 240 bytes to the bucket, and the proof said that this changed no sum. That holds for one block. With several in a
+window, the later blocks' bytes raise the bucket that the first is judged by. A review broke the bound by 6.5% with honest nodes, and one proposer
+with 48 blocks of 100 kB in 6 s breaks it by 38%. The checker was right: the node itself counted those bytes as upkeep, which belongs to every block.
+
+Figures are the median delivery in seconds, simulated: those 48 blocks among 48 validators, and blocks of 667 kB every 250 ms among 140 (seeds 2 and 3).
+
+| option | bound | 100 kB | 667 kB |
+|---|---|--:|--:|
+| the block hands bytes to the bucket | broken | 0.24 | 0.27, 0.25 |
+| the block pays for the header, which still waits for the bucket | held | 0.45 | |
+| the same, but it waits only until the bucket is half full | held | 0.32 | 0.36, 0.48 |
+| **the block pays for that whole packet, which does not wait** | held | 0.24 | 0.26, 0.24 |
+
+**Wrong guess:** that a bucket which no longer paid for headers would have room for them. Receipts and their acknowledgements for so many blocks want
+twice its rate, so it is always short. With the last option they travel in the header's packet. An entry can fill that packet, but it could already
+cost the block as much by losing one seed.

@@ -41,3 +41,13 @@ fn a_fast_proposer_does_not_spend_its_cap_on_one_liar_after_another() {
         run(Plan::resolve(scenario.as_ref().unwrap(), overrides).unwrap()).holds(&["P2a", "P5c"]);
     }
 }
+
+/// Each block sends its header to dozens of entries. Those of the later blocks in a window once
+/// counted against the first.
+#[test]
+fn one_proposer_keeps_the_cap_of_each_of_many_blocks_in_a_window() {
+    let blocks: Vec<_> =
+        (0..48).map(|slot| format!("{{ slot = {slot}, proposer = 0, size_mb = 0.1 }}")).collect();
+    let rest = format!("[node]\nslot_s = 0.125\n[blocks]\nlist = [{}]", blocks.join(", "));
+    run(plan(48, &rest)).holds(&["P2a", "P4"]);
+}

@@ -7,7 +7,7 @@
 //!
 //! | account | what it pays for | its limit |
 //! |---|---|---|
-//! | one of this node's own blocks | its pieces | an [`allowance`], from the proposer's cap |
+//! | one of this node's own blocks | its pieces, and one header for each entry | an [`allowance`], from the proposer's cap |
 //! | another's block | its pieces, and control in proportion to them | the uplink |
 //! | [`overhead`] | all else, and so whatever a peer can provoke | a token bucket, shared fairly |
 //!
@@ -49,8 +49,6 @@ tunable! {
 const PAUSE_WORTH: u32 = 4;
 /// The control that a piece, or a message about a block, pays for: one acknowledgement.
 const ACK_BYTES: usize = 96;
-/// A packet that carries a header.
-const HEADER_BYTES: usize = 240;
 /// Splitting a piece for a narrow path adds less than one part in this many.
 const FRAGMENT_PART: usize = 8;
 /// A block's credit on a link lapses after this long, which is a few delayed acknowledgements.
@@ -61,7 +59,7 @@ struct Account {
     sent_bytes: u64,
     /// Only this node's own blocks have one.
     allowance: Option<Allowance>,
-    /// The peers that it has been seeded to.
+    /// The peers that have been sent its pieces, if it is this node's own.
     entries: IndexSet,
 }
 
@@ -71,6 +69,8 @@ struct Credit {
     block: Alias,
     control_bytes: usize,
     fragment_bytes: usize,
+    /// This node's own block, if its first piece has just gone. It pays for the next control packet.
+    header_of: Option<Alias>,
     until: Time,
 }
 
@@ -145,7 +145,10 @@ impl Egress {
 
     /// When a control packet may next go to a peer. `is_needed` says that this node chose it.
     pub fn control_allowed_at(&self, peer: PeerId, is_needed: bool) -> Time {
-        self.overhead.allowed_at(peer, is_needed)
+        let header_of = self.credits.get(&peer).and_then(|credit| credit.header_of);
+        let allowance = header_of.and_then(|block| self.accounts.get(&block)?.allowance.as_ref());
+        let paid_at = allowance.map_or(Time::NEVER, Allowance::allowed_at);
+        self.overhead.allowed_at(peer, is_needed).min(paid_at)
     }
 
     /// How many handshakes may be under way, if the upload is capped at present.
@@ -263,7 +266,7 @@ impl Egress {
 /// Accounting.
 impl Egress {
     /// A block has used a link, so it pays for `message_bytes` and one acknowledgement there. This
-    /// node's own blocks pay for no control at all.
+    /// node's own blocks give no credit, since peers could then spend their allowance.
     pub fn credit(&mut self, now: Time, peer: PeerId, block: Alias, message_bytes: usize) {
         let is_own = self.is_own(block);
         let credit = self.credits.entry(peer).or_default();
@@ -287,28 +290,25 @@ impl Egress {
         bytes: usize,
     ) {
         self.credit(cx.now, peer, block, 0);
-        self.credits.entry(peer).or_default().fragment_bytes += bytes / FRAGMENT_PART;
         self.charge_block(cx, block, purpose, bytes);
-        if purpose == Purpose::Seed {
-            self.pay_for_header(cx, peer, block);
+        let credit = self.credits.entry(peer).or_default();
+        credit.fragment_bytes += bytes / FRAGMENT_PART;
+        let account = self.accounts.entry(block).or_default();
+        if account.allowance.is_some() && account.entries.insert(peer.0) {
+            credit.header_of = Some(block);
         }
     }
 
-    /// Seeds are of no use before their header. So a block hands the overhead what a new entry's
-    /// header will cost, and that need not wait behind other control.
-    fn pay_for_header(&mut self, cx: &mut Cx, entry: PeerId, block: Alias) {
-        if let Some(Account { allowance: Some(allowance), entries, .. }) =
-            self.accounts.get_mut(&block)
-            && cx.now >= allowance.allowed_at()
-            && entries.insert(entry.0)
-        {
-            allowance.spend(cx, HEADER_BYTES);
-            self.overhead.add(cx.now, HEADER_BYTES);
-        }
-    }
-
+    /// Accounts for a packet that has no piece.
+    ///
+    /// Seeds are of no use without their header. So a block pays for the one packet that carries it
+    /// to each entry, and that packet need not wait for the bucket. An entry can make it a full
+    /// packet, but it can cost as much by losing one seed.
     pub fn charge_control(&mut self, cx: &mut Cx, peer: PeerId, bytes: usize) {
-        match self.take_credit(cx.now, peer, bytes, |credit| &mut credit.control_bytes) {
+        let header_of = self.credits.get_mut(&peer).and_then(|credit| credit.header_of.take());
+        let payer = (header_of.filter(|&block| self.is_own(block)))
+            .or_else(|| self.take_credit(cx.now, peer, bytes, |credit| &mut credit.control_bytes));
+        match payer {
             Some(block) => self.charge_block(cx, block, Purpose::Control, bytes),
             None => {
                 self.count(cx, Purpose::Upkeep, bytes);

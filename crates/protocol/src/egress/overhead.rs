@@ -148,12 +148,6 @@ impl Overhead {
         }
     }
 
-    /// Takes in bytes that another account has given up.
-    pub fn add(&mut self, now: Time, bytes: usize) {
-        self.refill(now);
-        self.tokens += bytes as f64;
-    }
-
     /// Outside the cap the transport has limits of its own, and its handshakes must not hold up control.
     pub fn charge_transport(&mut self, now: Time, peer: Option<PeerId>, bytes: usize) {
         if self.is_capped() {

@@ -358,11 +358,29 @@ fn a_block_pays_for_its_messages_and_an_acknowledgement_of_each_and_no_more() {
 }
 
 #[test]
-fn a_nodes_own_block_pays_for_its_fragments_but_for_no_control() {
+fn a_nodes_own_block_pays_for_one_header_to_each_entry_and_gives_the_bucket_nothing() {
     let mut rig = Rig::new(FAST);
     rig.publish(0);
-    rig.egress.credit(START, PEER, OTHER, 200);
+    rig.egress.charge_control(&mut rig.world.cx, PEER, 2 * OVERHEAD_BURST as usize);
+    let free_at = rig.egress.control_allowed_at(PeerId(3), true);
+    rig.piece(OWN, PIECE_BYTES);
+    assert!(rig.try_control(PEER, true, 240), "it does not wait for the bucket");
+    assert_eq!(rig.egress.sent_bytes(OWN), PIECE_BYTES as u64 + 240);
+    assert_eq!(rig.egress.control_allowed_at(PeerId(3), true), free_at);
+    rig.piece(OWN, PIECE_BYTES);
+    assert!(!rig.try_control(PEER, true, 240));
+
+    rig.egress.charge_piece(&mut rig.world.cx, PeerId(4), OWN, Purpose::Seed, cap(0) as usize);
+    assert!(!rig.try_control(PeerId(4), true, 240), "a spent allowance pays for nothing");
+}
+
+#[test]
+fn a_nodes_own_block_pays_for_its_fragments_but_for_no_further_control() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(0);
     rig.piece(OWN, 100 * FRAGMENT_PART);
+    assert!(rig.try_control(PEER, true, 0), "its header");
+    rig.egress.credit(START, PEER, OTHER, 200);
     rig.piece(OWN, 100 * FRAGMENT_PART);
     assert!(rig.try_control(PEER, true, 5));
     rig.egress.charge_transport(&mut rig.world.cx, Some(PEER), 200);

@@ -273,6 +273,8 @@ impl Links {
 impl Links {
     /// Queues a control message, if the peer is connected. A peer that takes none loses its link.
     pub fn send(&mut self, cx: &mut Cx, peer: PeerId, message: Message) {
+        // Another account may pay for this message, so the upload budget is asked again.
+        self.sessions.entry(peer).and_modify(|session| session.held_until = Time::ZERO);
         if self.with_link(peer, |link| link.send(message)) == Some(false) {
             cx.count_drop(Dropped::ClogLink);
             self.close(cx, peer);
