@@ -1,8 +1,19 @@
-//! The parts together: a few swarms that talk to each other in virtual time.
+//! The parts together, in virtual time.
+//!
+//! The tests of this file join a few swarms. The modules below it show the effect of each connection
+//! between the parts, on one swarm among [`scripted`] peers. `scripts/cuts.py` finds those that lack one.
 
+mod accounts;
 mod batches;
+mod connections;
+mod epochs;
+mod fetching;
 mod network;
+mod publishing;
+mod rates;
+mod relaying;
 mod roots;
+mod scripted;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

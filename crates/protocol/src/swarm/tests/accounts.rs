@@ -1,0 +1,75 @@
+//! Which account pays for each byte, and when the proposer's cap is in force.
+
+use super::scripted::*;
+use crate::fixture::*;
+use crate::wire::{Hop, Message};
+use crate::{Input, PeerId, Purpose};
+
+/// Checks that something is sent at once, and that a block pays for it.
+fn assert_block_pays(node: &mut Scripted, act: impl FnOnce(&mut Scripted)) {
+    let sent = |node: &Scripted| {
+        [Purpose::Control, Purpose::Upkeep].map(|p| node.swarm().counters().sent_bytes.get(p))
+    };
+    let [control, upkeep] = sent(node);
+    node.during(ms(0), act);
+    assert!(sent(node)[0] > control);
+    assert_eq!(sent(node)[1], upkeep);
+}
+
+#[test]
+fn a_live_block_pays_for_the_acknowledgements_of_its_header_and_its_pieces() {
+    let mut node = Scripted::ready(4, SLOT);
+    let (block, mate) = (Sample::new(SLOT, 512), PeerId(2));
+    assert_block_pays(&mut node, |node| node.announce(mate, &block));
+    for first in [0, 100, 200] {
+        let chunks = set(first..first + 100);
+        assert_block_pays(&mut node, |node| node.send_chunks(mate, &block, &chunks, Hop::Copy));
+    }
+}
+
+#[test]
+fn a_live_block_pays_for_its_header_to_a_subscriber() {
+    let mut node = Scripted::ready(16, SLOT);
+    node.add_subscriber();
+    node.run(ms(2000));
+    assert_block_pays(&mut node, |node| node.announce(PROPOSER, &Sample::new(SLOT, 32)));
+}
+
+#[test]
+fn what_the_transport_sends_by_itself_is_counted() {
+    let mut node = Scripted::new(4, SLOT);
+    node.handle(Input::Overhead { peer: None, wire_bytes: 1234 });
+    assert_eq!(node.swarm().counters().sent_bytes.get(Purpose::Transport), 1234);
+}
+
+#[test]
+fn the_cap_is_in_force_from_when_a_client_begins_to_publish() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    assert_eq!(node.swarm().affordable_handshakes(), None);
+    node.handle(Input::Publishing { block_bytes: 1_000_000 });
+    assert!(node.swarm().affordable_handshakes().is_some());
+}
+
+/// Whether a node that starts in its own slot is still capped once its peers have answered.
+fn is_capped_after_start(
+    on_start: impl Fn(&mut Scripted),
+    on_link: impl Fn(&mut Scripted),
+) -> bool {
+    let mut node = Scripted::new(2, MY_SLOT);
+    on_start(&mut node);
+    node.connect(PROPOSER);
+    on_link(&mut node);
+    node.run(ms(4000));
+    assert!(node.swarm().is_ready());
+    node.swarm().affordable_handshakes().is_some()
+}
+
+#[test]
+fn a_restarted_node_stays_capped_if_its_disk_or_a_peer_shows_that_it_has_just_published() {
+    let own = header(MY_SLOT);
+    let restore =
+        |n: &mut Scripted| n.handle(Input::Restored { header: Box::new(own), chunks: set(0..64) });
+    assert!(!is_capped_after_start(|_| (), |_| ()));
+    assert!(is_capped_after_start(restore, |_| ()));
+    assert!(is_capped_after_start(|_| (), |node| node.say(PROPOSER, Message::Headers(vec![own]))));
+}

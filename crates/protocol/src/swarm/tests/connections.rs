@@ -1,0 +1,93 @@
+//! Links and subscriptions: what begins with them, keeps them and ends them.
+
+use super::scripted::*;
+use crate::fixture::*;
+use crate::wire::Message;
+use crate::{Input, PeerId};
+
+#[test]
+fn a_new_link_is_told_this_nodes_load_at_once() {
+    let mut node = Scripted::ready(4, SLOT);
+    node.disconnect(PROPOSER);
+    node.run(ms(1000));
+    let seen = node.during(ms(0), |node| node.connect(PROPOSER));
+    assert_eq!(seen.told(|message| matches!(message, Message::Load(_))), [PROPOSER]);
+}
+
+#[test]
+fn a_second_connection_replaces_the_first_and_ends_its_subscription() {
+    let mut node = Scripted::ready(16, SLOT);
+    let subscriber = node.add_subscriber();
+    node.connect(subscriber);
+    let status = node.status();
+    assert_eq!((status.peers.len(), status.subscribers), (15, 0));
+}
+
+#[test]
+fn a_banned_peer_that_connects_again_is_closed() {
+    let mut node = Scripted::ready(4, SLOT);
+    assert_eq!(node.during(ms(0), |n| n.handle(Input::Malformed(PROPOSER))).closed(), [PROPOSER]);
+    assert_eq!(node.during(ms(0), |node| node.connect(PROPOSER)).closed(), [PROPOSER]);
+}
+
+#[test]
+fn a_link_is_closed_only_when_neither_end_has_a_use_for_it() {
+    let mut node = Scripted::new(6, SLOT);
+    node.add_epoch(SLOT - 50, 4, PROPOSER);
+    let mut node = node.settled();
+    let [mate, unwanted, wanting] = [2, 4, 5].map(PeerId);
+    let seen = node.during(ms(15_000), |node| {
+        node.connect(unwanted);
+        node.connect(wanting);
+        node.say(unwanted, Message::Keep(false));
+        node.say(mate, Message::Keep(false));
+    });
+    assert_eq!(seen.closed(), [unwanted]);
+}
+
+#[test]
+fn a_peer_whose_link_ended_before_it_answered_is_asked_again_for_headers() {
+    let mut node = Scripted::new(2, SLOT);
+    node.answers_sync = false;
+    node.during(ms(500), |node| node.connect(PROPOSER));
+    node.disconnect(PROPOSER);
+    assert!(!node.swarm().is_ready());
+    node.answers_sync = true;
+    node.during(ms(500), |node| node.connect(PROPOSER));
+    assert!(node.swarm().is_ready());
+}
+
+#[test]
+fn a_node_whose_peers_all_send_blocks_of_a_far_later_slot_is_not_ready() {
+    let mut node = Scripted::ready(4, SLOT);
+    for peer in (1..4).map(PeerId) {
+        node.announce(peer, &Sample::new(SLOT + 10, 32));
+    }
+    assert!(!node.swarm().is_ready());
+}
+
+#[test]
+fn a_subscriber_can_leave() {
+    let mut node = Scripted::ready(16, SLOT);
+    let subscriber = node.add_subscriber();
+    assert_eq!(node.status().subscribers, 1);
+    node.say(subscriber, Message::Unsubscribe(0));
+    assert_eq!(node.status().subscribers, 0);
+}
+
+#[test]
+fn a_provider_that_offers_no_uplink_is_left_for_another() {
+    let mut node = Scripted::ready(16, SLOT);
+    let lane = node.far_lane();
+    let old = node.provider(lane).unwrap();
+    let seen = node.during(ms(1000), |node| node.offer_uplink(old, 0.0));
+    assert!(node.provider(lane).is_some_and(|new| new != old));
+    assert!(seen.messages(old).contains(&Message::Unsubscribe(0)));
+}
+
+#[test]
+fn a_node_whose_upload_is_capped_dials_only_a_few_peers_at_a_time() {
+    let dials = |slot| Scripted::new(16, slot).watch(ms(3000)).dials().len();
+    assert_eq!(dials(SLOT), 15);
+    assert!((1..8).contains(&dials(MY_SLOT)), "it may have published before it started");
+}

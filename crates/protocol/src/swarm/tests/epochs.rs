@@ -1,0 +1,106 @@
+//! What a new epoch changes, and what is forgotten as slots pass.
+
+use super::scripted::*;
+use crate::fixture::*;
+use crate::wire::{Hop, Message};
+use crate::{Config, IndexSet, Input, Output, PeerId, RETAINED_SLOTS, Slot};
+
+const MUCH_LATER: Slot = SLOT + RETAINED_SLOTS + 10;
+
+/// A node that trusts its chain's slots, and so deletes at once what has expired.
+fn trusting(size: u32) -> Scripted {
+    let config = Config { slots_follow_clock: false, ..config(ME) };
+    Scripted::with(config, epoch(validators(0..size)), SLOT).settled()
+}
+
+fn receive(node: &mut Scripted, block: &Sample) {
+    let seen = node.during(ms(100), |node| {
+        node.announce(PROPOSER, block);
+        node.send_chunks(PROPOSER, block, &set(0..32), Hop::Seed);
+    });
+    assert!(seen.has(block));
+}
+
+#[test]
+fn a_deleted_block_is_given_to_no_client_and_is_unknown_to_peers() {
+    let mut node = trusting(4);
+    let block = Sample::new(SLOT, 32);
+    receive(&mut node, &block);
+    let ask = |node: &mut Scripted| {
+        let seen = node.during(ms(0), |node| {
+            node.handle(Input::Fetch(block.id().root, node.now));
+            node.say(PROPOSER, Message::Query(block.id()));
+        });
+        let answers = pick!(seen.outputs, Output::Answer(..) => ()).len();
+        (answers, seen.told(|message| matches!(message, Message::Holding(..))).len())
+    };
+    assert_eq!(ask(&mut node), (1, 1));
+    node.handle(Input::Slot(MUCH_LATER));
+    assert_eq!(ask(&mut node), (0, 0));
+}
+
+/// An account shows from outside only when its alias is used again, 65,536 blocks later.
+#[test]
+fn the_account_of_a_deleted_block_is_closed() {
+    let mut node = trusting(4);
+    let block = Sample::new(SLOT, 32);
+    receive(&mut node, &block);
+    let alias = node.swarm().catalog.get(block.id()).unwrap().alias;
+    assert!(node.swarm().egress.sent_bytes(alias) > 0);
+    node.handle(Input::Slot(MUCH_LATER));
+    assert_eq!(node.swarm().egress.sent_bytes(alias), 0);
+}
+
+#[test]
+fn a_peer_can_use_the_alias_of_a_deleted_block_for_pieces_that_overtake_their_header() {
+    let mut node = trusting(4);
+    receive(&mut node, &Sample::new(SLOT, 32));
+    node.handle(Input::Slot(MUCH_LATER));
+    let block = Sample::new(MUCH_LATER, 32);
+    let seen = node.during(ms(100), |node| {
+        node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Seed);
+        node.announce(PROPOSER, &block);
+    });
+    assert!(seen.has(&block));
+}
+
+#[test]
+fn nobody_can_subscribe_for_an_epoch_that_has_been_deleted() {
+    let mut node = trusting(16);
+    let peer = node.members(node.far_lane())[0];
+    node.add_epoch(SLOT + 1, 16, PROPOSER);
+    for (slot, accepted) in [(SLOT + 1, true), (MUCH_LATER, false)] {
+        node.handle(Input::Slot(slot));
+        let seen = node.during(ms(100), |node| {
+            node.say(peer, Message::Subscribe { epoch: 0, limit: u16::MAX })
+        });
+        assert!(seen.messages(peer).contains(&Message::Subscribed { epoch: 0, accepted }));
+    }
+}
+
+#[test]
+fn a_block_whose_slot_a_late_epoch_gives_to_another_is_no_longer_listed_to_peers() {
+    let mut node = Scripted::ready(4, SLOT);
+    node.say(PROPOSER, Message::Headers(vec![header(SLOT - 9)]));
+    let is_listed = |node: &mut Scripted| {
+        let sync = Message::Sync { first: SLOT - 50, known: IndexSet::EMPTY, own: false };
+        let seen = node.during(ms(100), |node| node.say(PROPOSER, sync));
+        seen.messages(PROPOSER).contains(&Message::Headers(vec![header(SLOT - 9)]))
+    };
+    assert!(is_listed(&mut node));
+    node.add_epoch(SLOT - 20, 4, PeerId(2));
+    assert!(!is_listed(&mut node));
+}
+
+#[test]
+fn a_late_epoch_that_gives_this_node_more_to_keep_makes_it_look_for_that() {
+    let mut node = Scripted::new(16, SLOT);
+    let block = Sample::new(SLOT - 9, 32);
+    let chunks = node.lane_chunks(node.my_lane(), &block);
+    node.handle(Input::Restored { header: Box::new(block.header), chunks });
+    let mut node = node.settled();
+    let is_watch = |message: &Message| matches!(message, Message::Watch(_));
+    assert_eq!(node.seen.told(is_watch), []);
+    let seen = node.during(ms(2000), |node| node.add_epoch(SLOT - 20, 4, PROPOSER));
+    assert_ne!(seen.told(is_watch), []);
+}

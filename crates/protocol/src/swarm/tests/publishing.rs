@@ -1,0 +1,60 @@
+//! This node's own block: its seeds, and the receipts for it.
+
+use super::scripted::*;
+use crate::fixture::*;
+use crate::wire::Message;
+use crate::{PeerId, Receipt};
+
+fn sign(node: &mut Scripted, peer: PeerId, block: &Sample) {
+    let chunks = set(0..block.layout().k());
+    let receipt = Receipt::sign(&config(peer).chain, &key(peer), block.id(), chunks);
+    node.say(peer, Message::Receipts(block.id(), vec![(receipt.signer, receipt.signature)]));
+}
+
+fn is_request_for_receipts(message: &Message) -> bool {
+    matches!(message, Message::WantReceipts { .. })
+}
+
+#[test]
+fn seeds_stop_once_the_contacts_have_signed_for_the_block() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 1024);
+    node.publish(&block);
+    assert!(node.watch(ms(100)).piece_bytes() > 0);
+    let seen = node.during(ms(500), |node| (1..4).for_each(|p| sign(node, PeerId(p), &block)));
+    assert_eq!(seen.piece_bytes(), 0);
+}
+
+#[test]
+fn an_entry_that_refused_the_block_gets_seeds_again_when_it_looks_for_it() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    let (block, entry) = (Sample::new(MY_SLOT, 1024), PeerId(2));
+    node.during(ms(50), |node| node.publish(&block));
+    let seen = node.during(ms(100), |node| node.say(entry, Message::Refuse(block.id())));
+    assert_eq!(seen.pieces(entry), []);
+    let seen = node.during(ms(200), |node| {
+        [1, 3].map(PeerId).into_iter().for_each(|other| node.disconnect(other));
+        node.say(entry, Message::Watch(Box::new(block.header)));
+    });
+    assert_ne!(seen.pieces(entry), []);
+}
+
+#[test]
+fn receipts_that_are_overdue_are_asked_for_and_again_of_a_peer_that_has_reconnected() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    let seen = node.during(ms(5000), |node| node.publish(&Sample::new(MY_SLOT, 32)));
+    assert_eq!(seen.told(is_request_for_receipts), [1, 2, 3].map(PeerId));
+    node.disconnect(PROPOSER);
+    let seen = node.during(ms(3000), |node| node.connect(PROPOSER));
+    assert_eq!(seen.told(is_request_for_receipts), [PROPOSER]);
+}
+
+#[test]
+fn a_proposer_whose_contacts_do_not_sign_dials_more_validators() {
+    let mut node = Scripted::new(200, MY_SLOT);
+    node.answers_dials = true;
+    node.run(ms(15_000));
+    node.during(ms(2000), |node| node.publish(&Sample::new(MY_SLOT, 32)));
+    let seen = node.watch(ms(6000));
+    assert!(seen.dials().len() >= node.epoch.lanes().count(), "{:?}", seen.dials());
+}

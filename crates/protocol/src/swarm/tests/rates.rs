@@ -1,0 +1,130 @@
+//! Measuring the access link, pacing what is sent, and granting what may come.
+
+use super::scripted::*;
+use crate::fixture::*;
+use crate::wire::{Hop, Message};
+use crate::{BYTES_PER_MBIT, Confidence, Config, Input, Output, PeerId};
+
+fn is_near(mbps: f64, expected: f64) -> bool {
+    (0.8..1.25).contains(&(mbps / expected))
+}
+
+fn with_downlink_ceiling(size: u32, mbps: f64) -> Scripted {
+    let config = Config { max_down: Some(mbps * BYTES_PER_MBIT), ..config(ME) };
+    Scripted::with(config, epoch(validators(0..size)), SLOT)
+}
+
+#[test]
+fn the_rosters_rates_are_the_first_guess() {
+    let mut list = validators(0..4);
+    (list[0].up_mbps, list[0].down_mbps) = (Some(70.0), Some(300.0));
+    let status = Scripted::with(config(ME), epoch(list), SLOT).status();
+    assert!(is_near(status.up_mbps, 70.0) && is_near(status.down_mbps, 300.0), "{status:?}");
+}
+
+#[test]
+fn an_idle_node_measures_its_uplink_and_has_the_driver_remember_it() {
+    let mut node = Scripted::ready(16, SLOT);
+    node.run(ms(6000));
+    let status = node.status();
+    assert!(is_near(status.up_mbps, UPLINK_MBPS), "{}", status.up_mbps);
+    assert_eq!(status.up_confidence, Confidence::Measured);
+    let remembered = pick!(node.seen.outputs, Output::Remember(rates) => rates.up);
+    assert!(is_near(remembered.last().unwrap() / BYTES_PER_MBIT, UPLINK_MBPS));
+}
+
+#[test]
+fn pieces_leave_at_about_the_uplinks_rate_however_much_is_granted() {
+    let mut node = Scripted::ready(16, MY_SLOT);
+    node.publish(&Sample::new(MY_SLOT, 1024));
+    for _ in 0..3 {
+        let mbps = node.watch(ms(150)).piece_bytes() as f64 / 0.15 / BYTES_PER_MBIT;
+        assert!((0.5..2.5).contains(&(mbps / UPLINK_MBPS)), "{mbps}");
+    }
+}
+
+/// A node that has begun to send the train that a peer asked for.
+fn sending_a_train() -> Scripted {
+    let mut node = Scripted::ready(16, MY_SLOT - 1 - config(ME).leeway());
+    let is_padding = |seen: Seen| seen.packets.iter().any(|(_, packet)| packet.padding > 0);
+    assert!((0..9).any(|_| !is_padding(node.watch(ms(3000)))), "its own trains come to an end");
+    let ask = Message::WantTrain { kb_per_s: 1000, wait_ms: 0, span_ms: 200 };
+    let seen = node.during(ms(20), |node| node.say(PROPOSER, ask));
+    assert!(seen.padding_bytes(PROPOSER) > 0);
+    node
+}
+
+#[test]
+fn a_peer_gets_the_train_that_it_asks_for() {
+    assert!(sending_a_train().watch(ms(100)).padding_bytes(PROPOSER) > 50_000);
+}
+
+#[test]
+fn a_train_ends_at_once_when_a_client_begins_to_publish() {
+    let begin = |node: &mut Scripted| node.handle(Input::Publishing { block_bytes: 1_000_000 });
+    assert_eq!(sending_a_train().during(ms(100), begin).padding_bytes(PROPOSER), 0);
+}
+
+#[test]
+fn a_train_ends_at_once_when_a_block_is_published_with_no_warning() {
+    let publish = |node: &mut Scripted| node.publish(&Sample::new(MY_SLOT, 32));
+    assert_eq!(sending_a_train().during(ms(100), publish).padding_bytes(PROPOSER), 0);
+}
+
+#[test]
+fn a_node_with_a_ceiling_on_its_downlink_limits_each_new_peers_trains() {
+    let seen = with_downlink_ceiling(4, 10.0).during(ms(1000), |node| node.connect(PROPOSER));
+    assert_eq!(seen.told(|message| matches!(message, Message::LimitTrains(_))), [PROPOSER]);
+}
+
+#[test]
+fn a_peer_that_limits_trains_gets_less_padding_than_others() {
+    let mut node = Scripted::new(16, SLOT);
+    let seen = node.during(ms(8000), |node| {
+        (1..16).for_each(|peer| node.connect(PeerId(peer)));
+        node.say(PROPOSER, Message::LimitTrains(1));
+    });
+    let most = (2..16).map(|peer| seen.padding_bytes(PeerId(peer))).max().unwrap();
+    assert!(10 * seen.padding_bytes(PROPOSER) < most);
+}
+
+#[test]
+fn providers_share_the_downlink() {
+    let mut node = with_downlink_ceiling(16, 4.0).settled();
+    let providers = node.providers();
+    let seen = node.during(ms(0), |node| {
+        providers.iter().for_each(|&peer| node.say(peer, Message::Keep(true)))
+    });
+    let granted: f64 = providers.iter().map(|&peer| seen.grant(peer).unwrap()).sum();
+    // They carry three lanes of four.
+    let share = granted / BYTES_PER_MBIT / 4.0;
+    assert!((0.6..1.4).contains(&share), "{share}");
+}
+
+#[test]
+fn grants_fall_when_a_blocks_pieces_queue_in_front_of_the_downlink() {
+    let last_grant = |queue| {
+        let mut node = Scripted::ready(4, SLOT);
+        let block = Sample::new(SLOT, 512);
+        let senders = [1, 2, 3].map(PeerId);
+        senders.iter().for_each(|&peer| node.announce(peer, &block));
+        node.downlink_queue = queue;
+        for step in 0..40 {
+            for (peer, first) in senders.into_iter().zip((12 * step..).step_by(4)) {
+                node.send_chunks(peer, &block, &set(first..first + 4), Hop::Copy);
+            }
+            node.run(ms(20));
+        }
+        node.seen.grant(senders[1]).unwrap()
+    };
+    assert!(last_grant(ms(600)) < 0.8 * last_grant(ms(0)));
+}
+
+#[test]
+fn a_sender_hears_at_once_that_its_grant_has_been_cut() {
+    let mut node = with_downlink_ceiling(4, 1.0).settled();
+    let block = Sample::new(SLOT, 1024);
+    let before = node.during(ms(0), |node| node.announce(PROPOSER, &block)).grant(PROPOSER);
+    let seen = node.during(ms(0), |n| n.send_chunks(PROPOSER, &block, &set(0..24), Hop::Relay));
+    assert!(seen.grant(PROPOSER).is_some_and(|grant| grant < before.unwrap() / 2.0));
+}

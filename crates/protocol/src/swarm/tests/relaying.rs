@@ -1,0 +1,167 @@
+//! Another's live block: taking it in, passing it on, and moving a lane that does not flow.
+
+use super::scripted::*;
+use crate::fixture::*;
+use crate::wire::{Hop, Message, PieceId};
+use crate::{IndexSet, Input, Output, PeerId, Receipt};
+
+#[test]
+fn pieces_that_overtake_their_header_are_used_when_it_comes() {
+    let mut node = Scripted::ready(4, SLOT);
+    let block = Sample::new(SLOT, 32);
+    node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Seed);
+    assert!(node.during(ms(0), |node| node.announce(PROPOSER, &block)).has(&block));
+}
+
+/// A node with a subscriber, that has just had the header of a live block.
+struct Relay {
+    node: Scripted,
+    block: Sample,
+    subscriber: PeerId,
+}
+
+impl Relay {
+    fn new() -> Self {
+        let mut node = Scripted::ready(16, SLOT);
+        let (block, subscriber) = (Sample::new(SLOT, 128), node.add_subscriber());
+        node.during(ms(50), |node| node.announce(PROPOSER, &block));
+        Self { node, block, subscriber }
+    }
+
+    /// So many chunks of the node's lane, after the first `skipped`.
+    fn lane(&self, skipped: usize, count: usize) -> IndexSet {
+        let lane = self.node.lane_chunks(self.node.my_lane(), &self.block);
+        lane.iter().skip(skipped).take(count).collect()
+    }
+
+    fn seed(&mut self, chunks: &IndexSet) -> Seen {
+        self.node.during(ms(150), |n| n.send_chunks(PROPOSER, &self.block, chunks, Hop::Seed))
+    }
+}
+
+#[test]
+fn a_lost_chunk_is_sent_again() {
+    let mut relay = Relay::new();
+    let mates = relay.node.members(relay.node.my_lane());
+    mates.into_iter().for_each(|mate| relay.node.disconnect(mate));
+    relay.node.chunks_to_lose = 1;
+    let sent = relay.seed(&relay.lane(0, 8)).pieces(relay.subscriber);
+    let chunks = pick!(sent, PieceId::Chunk(index) => *index);
+    assert_eq!(chunks.len(), 9);
+    assert!(chunks[1..].contains(&chunks[0]));
+}
+
+#[test]
+fn a_subscriber_that_stops_or_refuses_a_block_gets_no_more_of_it() {
+    for message in [Message::Stop, Message::Refuse] {
+        let mut relay = Relay::new();
+        let (first, later) = (relay.lane(0, 8), relay.lane(8, 8));
+        assert_eq!(relay.seed(&first).chunks(relay.subscriber), first);
+        relay.node.say(relay.subscriber, message(relay.block.id()));
+        assert_eq!(relay.seed(&later).pieces(relay.subscriber), []);
+    }
+}
+
+#[test]
+fn a_subscriber_that_lacks_a_proof_gets_it_again() {
+    let mut relay = Relay::new();
+    let sent = relay.seed(&relay.lane(0, 1)).pieces(relay.subscriber);
+    let group = pick!(sent, PieceId::Proof(group) => *group)[0];
+    let ask = Message::NeedProof(relay.block.id(), group);
+    let seen = relay.node.during(ms(50), |node| node.say(relay.subscriber, ask));
+    assert_eq!(seen.pieces(relay.subscriber), [PieceId::Proof(group)]);
+}
+
+#[test]
+fn a_lane_mate_that_connects_during_a_block_gets_the_seeds_so_far() {
+    let mut relay = Relay::new();
+    let (mate, seeds) = (relay.node.members(relay.node.my_lane())[0], relay.lane(0, 4));
+    relay.node.disconnect(mate);
+    relay.seed(&seeds);
+    assert_eq!(relay.node.during(ms(200), |node| node.connect(mate)).chunks(mate), seeds);
+}
+
+/// Sends a block through every lane but one, whose other members say that they have it all. Returns
+/// the member that is then asked for that lane, which sends it.
+fn starve(node: &mut Scripted, starved: usize) -> Option<PeerId> {
+    let block = Sample::new(SLOT, 256);
+    let source = |lane| node.provider(lane).unwrap_or(node.members(lane)[0]);
+    let mut sources: Vec<_> = (0..4).map(|lane| (lane != starved).then(|| source(lane))).collect();
+    sources.iter().flatten().for_each(|&peer| node.announce(peer, &block));
+    let mut sent = [0; 4];
+    for _ in 0..40 {
+        let seen = node.during(ms(25), |node| {
+            for (lane, &peer) in sources.iter().enumerate() {
+                let Some(peer) = peer else { continue };
+                let chunks =
+                    node.lane_chunks(lane, &block).iter().skip(sent[lane]).take(2).collect();
+                let hop = if lane == node.my_lane() { Hop::Copy } else { Hop::Relay };
+                node.send_chunks(peer, &block, &chunks, hop);
+                sent[lane] += 2;
+            }
+        });
+        for peer in seen.told(|message| matches!(message, Message::Query(_))) {
+            node.say(peer, Message::Holding(block.id(), node.lane_chunks(starved, &block)));
+        }
+        if let [peer] = seen.told(|message| matches!(message, Message::Want { .. }))[..] {
+            node.announce(peer, &block);
+            sources[starved] = Some(peer);
+        }
+        if seen.has(&block) {
+            return sources[starved];
+        }
+    }
+    None
+}
+
+#[test]
+fn a_provider_that_withholds_loses_the_lane_of_this_block_and_then_the_subscription() {
+    let mut node = Scripted::ready(16, SLOT);
+    let lane = node.far_lane();
+    let liar = node.provider(lane).unwrap();
+    let helper = starve(&mut node, lane).expect("the lane moves");
+    assert!(helper != liar && node.members(lane).contains(&helper));
+    node.run(ms(2500));
+    assert!(node.provider(lane).is_some_and(|provider| provider != liar));
+}
+
+#[test]
+fn providers_that_send_nothing_as_a_block_begins_are_probed() {
+    at_any_time(|wait| {
+        let mut node = Scripted::ready(16, SLOT);
+        node.run(wait);
+        node.unreachable = pick!(node.providers(), &peer if peer != PROPOSER => peer);
+        let seen = node.during(ms(200), |node| node.announce(PROPOSER, &Sample::new(SLOT, 128)));
+        let is_probe = |packet: &crate::wire::Packet| packet.stamp.is_some_and(|s| s.urgent);
+        let probed = pick!(seen.packets, (peer, packet) if is_probe(packet) => *peer);
+        assert!(node.unreachable.iter().all(|peer| probed.contains(peer)));
+    });
+}
+
+/// A node that has just received and saved a block.
+fn holding(block: &Sample) -> Scripted {
+    let mut node = Scripted::ready(4, SLOT);
+    let seen = node.during(ms(100), |node| {
+        node.announce(PROPOSER, block);
+        node.send_chunks(PROPOSER, block, &set(0..32), Hop::Seed);
+    });
+    assert!(seen.has(block));
+    node
+}
+
+#[test]
+fn a_peer_that_asks_for_a_receipt_gets_it() {
+    let (block, peer) = (Sample::new(SLOT, 32), PeerId(2));
+    let ask = Message::WantReceipts { block: block.id(), lane: false };
+    let seen = holding(&block).during(ms(100), |node| node.say(peer, ask));
+    let receipt = Receipt::sign(&config(ME).chain, &key(ME), block.id(), set(0..32));
+    let answer = Message::Receipts(block.id(), vec![(receipt.signer, receipt.signature)]);
+    assert!(seen.messages(peer).contains(&answer));
+}
+
+#[test]
+fn chunks_that_the_disk_loses_are_saved_again_from_memory() {
+    let block = Sample::new(SLOT, 32);
+    let seen = holding(&block).during(ms(500), |n| n.handle(Input::Lost(block.id(), set(3..9))));
+    assert_eq!(pick!(seen.outputs, Output::Save(_, chunks) => chunks.indexes()), [set(3..9)]);
+}
