@@ -35,6 +35,7 @@
 //! |---|---|
 //! | `handle`, `validators`, `event`, `status`, `shed` | what a chain calls and is told |
 //! | `driver` | the network thread, and the workers that code and use the disk |
+//! | [`items`] | what is sent ahead, recipes and drafts |
 //! | `transport` | authenticated datagrams, over QUIC |
 //! | `socket`, `clock` | the world outside, which can be replaced |
 //! | [`config`], `prints`, [`http`], `metrics`, [`daemon`] | a node as a process of its own |
@@ -47,6 +48,7 @@ mod driver;
 mod event;
 mod handle;
 pub mod http;
+pub mod items;
 mod metrics;
 mod prints;
 mod shed;

@@ -1,0 +1,382 @@
+//! Which work on items and drafts is done next. It does none itself, and reads no clock.
+//!
+//! Work that needs the cache is given out one piece at a time, in this order:
+//!
+//! 1. a draft, for the slot nearest to the current one, after any items of that slot;
+//! 2. this node's own items, to be sent ahead;
+//! 3. others' items, for the nearest slot first.
+//!
+//! Each piece is short, so no proposer's items or recipe hold up another's block for long. Finishing
+//! a draft needs no cache, and waits for nothing.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swell_codec::{Encoded, Pieces};
+use swell_protocol::{
+    AheadError, BlockId, Config, Event, Header, Input, Output, Slot, Swarm, Time,
+};
+use swell_protocol::{MAX_ITEM_BLOBS, MAX_ITEMS_BLOB_BYTES};
+
+use super::Batch;
+
+/// Each holds a block's worth of memory. The one farthest from the current slot makes way.
+const MAX_DRAFTS: usize = 4;
+/// How often a draft is looked at again for late items. A proposer could drip them.
+const MAX_REFILLS: u32 = 4;
+/// What packing may add to a blob's items.
+const PACKING_BYTES: usize = 4096;
+
+/// Something for a worker to do. `D` is a draft.
+#[derive(Debug)]
+pub enum Work<D> {
+    /// Make a blob of those of these items that have not gone ahead for the slot.
+    Pack(Slot, Vec<Batch>),
+    /// Put the items of a proposer's blob in the cache.
+    Unpack(Slot, Bytes),
+    /// Drop the items that went ahead for this slot.
+    Forget(Slot),
+    /// Make a block's draft from its recipe.
+    Draft(Box<Header>, Bytes),
+    /// Fill a draft's holes with the items that have come since it was made.
+    Refill(Box<Header>, D),
+    /// Fill them from these parity chunks, and check the root. This alone needs no cache.
+    Mend(Box<Header>, D, Pieces),
+}
+
+/// What came of some [`Work`].
+#[derive(Debug)]
+pub enum Done<D> {
+    /// The blob and the length of its items, unless none of them was new.
+    Packed(Slot, Option<(Arc<Encoded>, u64)>),
+    /// Items were put in the cache, or dropped from it.
+    Stored,
+    /// A draft and the parity chunks that it needs, unless the recipe is of no use.
+    Drafted(BlockId, Option<(D, u32)>),
+    /// The block, if the draft gave its root.
+    Mended(BlockId, Option<Arc<Encoded>>),
+}
+
+/// What the planner has counted.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Tally {
+    /// Bytes of this node's items that went ahead.
+    pub sent_bytes: u64,
+    /// Those that were taken and never sent, because their slot had its block first.
+    pub unsent_bytes: u64,
+    /// Others' blobs that were dropped unread, because too many were waiting.
+    pub dropped_blobs: u64,
+    /// Blocks that came from a draft.
+    pub assembled_blocks: u64,
+    /// Recipes that were malformed, or whose drafts did not give the root.
+    pub false_recipes: u64,
+    /// Drafts that made way for others.
+    pub dropped_drafts: u64,
+}
+
+/// This node's items for one of its slots.
+#[derive(Default)]
+struct Outgoing {
+    gathered: VecDeque<Batch>,
+    gathered_bytes: u64,
+    /// How many of those batches are due to go now.
+    due: usize,
+    sent_bytes: u64,
+    blobs: usize,
+}
+
+/// A proposer's blobs that wait to be read.
+#[derive(Default)]
+struct Incoming {
+    blobs: VecDeque<Bytes>,
+    bytes: u64,
+}
+
+enum Stage<D> {
+    Recipe(Bytes),
+    Ready(D),
+    /// A worker has the recipe or the draft.
+    Away,
+}
+
+struct Assembly<D> {
+    header: Box<Header>,
+    stage: Stage<D>,
+    /// The parity chunks that the engine has been told of.
+    need: Option<u32>,
+    /// Whether items of its slot have come since the draft was last looked at.
+    is_stale: bool,
+    refills: u32,
+    parity: Option<Pieces>,
+}
+
+/// One node's plans. After each call, [`poll`](Self::poll) it until it gives nothing.
+pub struct Planner<D> {
+    gap: Duration,
+    leeway: Slot,
+    max_block_bytes: u64,
+    outgoing: BTreeMap<Slot, Outgoing>,
+    send_at: Time,
+    incoming: BTreeMap<Slot, Incoming>,
+    /// The slots for which the cache has items, and those of them whose block has come.
+    stocked: BTreeSet<Slot>,
+    finished: BTreeSet<Slot>,
+    assemblies: BTreeMap<BlockId, Assembly<D>>,
+    is_cache_in_use: bool,
+    tally: Tally,
+}
+
+impl<D> Planner<D> {
+    /// For a node with these settings.
+    pub fn new(config: &Config) -> Self {
+        Self {
+            gap: config.ahead_gap(),
+            leeway: config.leeway(),
+            max_block_bytes: config.max_block_bytes,
+            outgoing: BTreeMap::new(),
+            send_at: Time::ZERO,
+            incoming: BTreeMap::new(),
+            stocked: BTreeSet::new(),
+            finished: BTreeSet::new(),
+            assemblies: BTreeMap::new(),
+            is_cache_in_use: false,
+            tally: Tally::default(),
+        }
+    }
+
+    /// Totals since the start.
+    pub fn tally(&self) -> Tally {
+        self.tally
+    }
+
+    /// When to poll again if nothing happens.
+    pub fn deadline(&self) -> Time {
+        let is_waiting = self.outgoing.values().any(|own| own.gathered.len() > own.due);
+        if is_waiting { self.send_at } else { Time::NEVER }
+    }
+
+    /// Takes a client's items for one of this node's slots, all of them or none.
+    pub fn ahead(
+        &mut self,
+        swarm: &Swarm,
+        slot: Slot,
+        items: Vec<Batch>,
+    ) -> Result<(), AheadError> {
+        swarm.may_send_ahead(slot, 0)?;
+        let bytes: u64 = items.iter().map(|batch| batch.bytes() as u64).sum();
+        let own = self.outgoing.entry(slot).or_default();
+        if own.sent_bytes + own.gathered_bytes + bytes > self.max_block_bytes
+            || own.blobs >= MAX_ITEM_BLOBS
+        {
+            return Err(AheadError::TooMuch { max: self.max_block_bytes });
+        }
+        own.gathered.extend(items);
+        own.gathered_bytes += bytes;
+        Ok(())
+    }
+
+    /// The slot's block is being made, so items that have not left would only be in its way.
+    pub fn on_publishing(&mut self, slot: Slot) {
+        if let Some(own) = self.outgoing.get_mut(&slot) {
+            self.tally.unsent_bytes += std::mem::take(&mut own.gathered_bytes);
+            (own.gathered, own.due) = (VecDeque::new(), 0);
+        }
+    }
+
+    /// Takes note of any output of the engine. It may have an answer for the engine at once.
+    pub fn on_output(&mut self, swarm: &Swarm, output: &Output) -> Option<Input> {
+        match output {
+            Output::Items(slot, blob) => self.on_items(*slot, blob.clone()),
+            Output::Recipe(header, recipe) => {
+                return self.on_recipe(swarm.slot(), header.clone(), recipe.clone());
+            }
+            Output::Mend(id, parity) => match self.assemblies.get_mut(id) {
+                Some(assembly) => assembly.parity = Some(parity.clone()),
+                None => return Some(Input::Assembled(*id, None)),
+            },
+            Output::Answer(root, _) => self.assemblies.retain(|id, _| id.root != *root),
+            Output::Event(Event::Available(id, timing)) if !timing.verdict.is_zero() => {
+                self.incoming.remove(&id.slot);
+                self.finished.extend(self.stocked.get(&id.slot));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn on_items(&mut self, slot: Slot, blob: Bytes) {
+        let incoming = self.incoming.entry(slot).or_default();
+        if incoming.bytes > self.max_block_bytes || incoming.blobs.len() >= MAX_ITEM_BLOBS {
+            self.tally.dropped_blobs += 1;
+        } else {
+            incoming.bytes += blob.len() as u64;
+            incoming.blobs.push_back(blob);
+        }
+    }
+
+    fn on_recipe(&mut self, current: Slot, header: Box<Header>, recipe: Bytes) -> Option<Input> {
+        let (id, stage) = (header.id(), Stage::Recipe(recipe));
+        let assembly =
+            Assembly { header, stage, need: None, is_stale: false, refills: 0, parity: None };
+        self.assemblies.insert(id, assembly);
+        let farthest = self.assemblies.keys().max_by_key(|id| distance(current, id.slot));
+        let id = *farthest.filter(|_| self.assemblies.len() > MAX_DRAFTS)?;
+        self.tally.dropped_drafts += 1;
+        self.assemblies.remove(&id)?.need.is_none().then_some(Input::Drafted(id, None))
+    }
+
+    /// Takes the result of some work, and gives what the engine must be told of it.
+    pub fn on_done(&mut self, swarm: &Swarm, done: Done<D>) -> Option<Input> {
+        self.is_cache_in_use &= matches!(done, Done::Mended(..));
+        match done {
+            Done::Packed(slot, packed) => {
+                let (blob, item_bytes) = packed?;
+                let own = self.outgoing.get_mut(&slot);
+                let Some(own) = own.filter(|_| swarm.may_send_ahead(slot, item_bytes).is_ok())
+                else {
+                    self.tally.unsent_bytes += item_bytes;
+                    return None;
+                };
+                own.blobs += 1;
+                own.sent_bytes += item_bytes;
+                self.tally.sent_bytes += item_bytes;
+                Some(Input::Ahead { slot, blob, item_bytes })
+            }
+            Done::Stored => None,
+            Done::Drafted(id, None) => {
+                self.tally.false_recipes += 1;
+                match self.assemblies.remove(&id)?.parity {
+                    Some(_) => Some(Input::Assembled(id, None)),
+                    None => Some(Input::Drafted(id, None)),
+                }
+            }
+            Done::Drafted(id, Some((draft, need))) => {
+                let assembly = self.assemblies.get_mut(&id)?;
+                assembly.stage = Stage::Ready(draft);
+                let is_news = assembly.need.replace(need).is_none_or(|earlier| need < earlier);
+                if need == 0 {
+                    assembly.parity.get_or_insert_default();
+                }
+                (is_news && assembly.parity.is_none()).then_some(Input::Drafted(id, Some(need)))
+            }
+            Done::Mended(id, block) => {
+                self.assemblies.remove(&id);
+                self.tally.assembled_blocks += u64::from(block.is_some());
+                self.tally.false_recipes += u64::from(block.is_none());
+                Some(Input::Assembled(id, block))
+            }
+        }
+    }
+
+    /// The next work to start. Its result must come back through [`on_done`](Self::on_done).
+    pub fn poll(&mut self, now: Time, swarm: &Swarm) -> Option<Work<D>> {
+        let current = swarm.slot();
+        self.expire(current);
+        if now >= self.deadline() {
+            self.send_at = now + self.gap;
+            self.outgoing.values_mut().for_each(|own| own.due = own.gathered.len());
+        }
+        if let Some(mend) = self.assemblies.values_mut().find_map(Assembly::mend) {
+            return Some(mend);
+        }
+        if self.is_cache_in_use {
+            return None;
+        }
+        let work = self.draft(current).or_else(|| self.forget(current)).or_else(|| self.pack());
+        let work = work.or_else(|| {
+            let nearest = self.incoming.keys().min_by_key(|&&slot| distance(current, slot))?;
+            self.unpack(*nearest)
+        });
+        self.is_cache_in_use = work.is_some();
+        work
+    }
+
+    /// Drops what is of slots whose blocks no longer travel the lanes.
+    fn expire(&mut self, current: Slot) {
+        let is_live = |slot: Slot| slot.abs_diff(current) <= self.leeway;
+        self.assemblies.retain(|id, _| is_live(id.slot));
+        self.incoming.retain(|&slot, _| is_live(slot));
+        for (_, own) in self.outgoing.extract_if(.., |&slot, _| slot < current || !is_live(slot)) {
+            self.tally.unsent_bytes += own.gathered_bytes;
+        }
+    }
+
+    fn draft(&mut self, current: Slot) -> Option<Work<D>> {
+        let due = self.assemblies.iter().filter(|(_, assembly)| match assembly.stage {
+            Stage::Recipe(_) => true,
+            Stage::Ready(_) => assembly.is_stale && assembly.refills < MAX_REFILLS,
+            Stage::Away => false,
+        });
+        let id = *due.min_by_key(|(id, _)| distance(current, id.slot))?.0;
+        if let Some(unpack) = self.unpack(id.slot) {
+            return Some(unpack);
+        }
+        let assembly = self.assemblies.get_mut(&id)?;
+        assembly.refills += u32::from(assembly.need.is_some());
+        assembly.is_stale = false;
+        match std::mem::replace(&mut assembly.stage, Stage::Away) {
+            Stage::Recipe(recipe) => Some(Work::Draft(assembly.header.clone(), recipe)),
+            Stage::Ready(draft) => Some(Work::Refill(assembly.header.clone(), draft)),
+            Stage::Away => None,
+        }
+    }
+
+    fn forget(&mut self, current: Slot) -> Option<Work<D>> {
+        let is_over = |slot: &&Slot| slot.abs_diff(current) > self.leeway;
+        let slot = *self.finished.first().or(self.stocked.iter().find(is_over))?;
+        self.finished.remove(&slot);
+        self.stocked.remove(&slot);
+        Some(Work::Forget(slot))
+    }
+
+    fn pack(&mut self) -> Option<Work<D>> {
+        let mut open = self.outgoing.iter_mut().filter(|(_, own)| own.blobs < MAX_ITEM_BLOBS);
+        let (&slot, own) = open.find(|(_, own)| own.due > 0)?;
+        let (mut batches, mut room) = (Vec::new(), MAX_ITEMS_BLOB_BYTES - PACKING_BYTES);
+        while own.due > 0
+            && let Some(batch) = own.gathered.pop_front_if(|batch| batch.bytes() <= room)
+        {
+            room -= batch.bytes();
+            own.gathered_bytes -= batch.bytes() as u64;
+            own.due -= 1;
+            batches.push(batch);
+        }
+        self.stocked.insert(slot);
+        Some(Work::Pack(slot, batches))
+    }
+
+    fn unpack(&mut self, slot: Slot) -> Option<Work<D>> {
+        let incoming = self.incoming.get_mut(&slot)?;
+        let blob = incoming.blobs.pop_front()?;
+        incoming.bytes -= blob.len() as u64;
+        if incoming.blobs.is_empty() {
+            self.incoming.remove(&slot);
+        }
+        for (_, assembly) in self.assemblies.iter_mut().filter(|(id, _)| id.slot == slot) {
+            assembly.is_stale = true;
+        }
+        self.stocked.insert(slot);
+        Some(Work::Unpack(slot, blob))
+    }
+}
+
+impl<D> Assembly<D> {
+    fn mend(&mut self) -> Option<Work<D>> {
+        let parity = self.parity.take_if(|_| matches!(self.stage, Stage::Ready(_)))?;
+        match std::mem::replace(&mut self.stage, Stage::Away) {
+            Stage::Ready(draft) => Some(Work::Mend(self.header.clone(), draft, parity)),
+            _ => None,
+        }
+    }
+}
+
+/// Of two slots that are as far from the current one, the earlier comes first.
+fn distance(current: Slot, slot: Slot) -> (Slot, Slot) {
+    (slot.abs_diff(current), slot)
+}
+
+#[cfg(test)]
+mod tests;

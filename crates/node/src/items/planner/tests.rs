@@ -1,0 +1,247 @@
+use swell_codec::{Commitment, Root};
+use swell_protocol::{
+    Answer, ChainId, Engine, Epoch, Listed, Roster, SecretKey, Timing, Validator,
+};
+
+use super::*;
+
+const SLOT: Slot = 50;
+const MAX_BLOCK_BYTES: u64 = 5_000_000;
+
+/// A planner at a node that has every even slot. A draft is a number.
+struct Rig {
+    planner: Planner<u8>,
+    swarm: Swarm,
+    now: Time,
+}
+
+fn key(number: u8) -> SecretKey {
+    SecretKey::from_bytes([number; 32])
+}
+
+fn header(slot: Slot) -> Box<Header> {
+    let commitment = Commitment::new(slot, [0; 32]).unwrap();
+    Box::new(Header::sign(&ChainId::named("test"), &key(1), slot, commitment))
+}
+
+fn items(count: usize, bytes: usize) -> Vec<Batch> {
+    Batch::parse(Batch::body(vec![vec![7; bytes]; count]).unwrap()).unwrap()
+}
+
+fn blob() -> Arc<Encoded> {
+    Arc::new(swell_codec::encode("items".into()).unwrap())
+}
+
+impl Rig {
+    fn new() -> Self {
+        let validator = |number| Validator {
+            key: key(number).public(),
+            address: None,
+            stake: 1,
+            up_mbps: None,
+            down_mbps: None,
+            region: None,
+        };
+        let roster = Roster::new(vec![validator(0), validator(1)]).unwrap();
+        let epoch = Arc::new(Epoch::first(0, roster, [0; 32], Arc::new(Listed(vec![0, 1]))));
+        let defaults = Config::new(ChainId::named("test"), key(0), [0; 32]);
+        let config = Config { max_block_bytes: MAX_BLOCK_BYTES, ..defaults };
+        let (planner, now) = (Planner::new(&config), Time::ZERO);
+        Self { planner, swarm: Swarm::new(config, epoch, SLOT, now), now }
+    }
+
+    fn ahead(&mut self, slot: Slot, items: Vec<Batch>) -> Result<(), AheadError> {
+        self.planner.ahead(&self.swarm, slot, items)
+    }
+
+    fn hear(&mut self, output: Output) -> Option<Input> {
+        self.planner.on_output(&self.swarm, &output)
+    }
+
+    fn poll(&mut self) -> Option<Work<u8>> {
+        self.planner.poll(self.now, &self.swarm)
+    }
+
+    fn done(&mut self, done: Done<u8>) -> Option<Input> {
+        self.planner.on_done(&self.swarm, done)
+    }
+
+    /// Does all the work that there is, and names it. Every draft needs `need` parity chunks.
+    fn work(&mut self, need: u32) -> Vec<String> {
+        let mut names = Vec::new();
+        while let Some(work) = self.poll() {
+            let drafted = |header: &Header| Done::Drafted(header.id(), Some((0, need)));
+            let (name, slot, done) = match work {
+                Work::Pack(slot, batches) => {
+                    let bytes = batches.iter().map(Batch::bytes).sum::<usize>();
+                    assert!(bytes < MAX_ITEMS_BLOB_BYTES);
+                    ("pack", slot, Done::Packed(slot, Some((blob(), bytes as u64))))
+                }
+                Work::Unpack(slot, _) => ("unpack", slot, Done::Stored),
+                Work::Forget(slot) => ("forget", slot, Done::Stored),
+                Work::Draft(header, _) => ("draft", header.slot, drafted(&header)),
+                Work::Refill(header, _) => ("refill", header.slot, drafted(&header)),
+                Work::Mend(header, ..) => ("mend", header.slot, Done::Mended(header.id(), None)),
+            };
+            assert!(name == "mend" || self.poll().is_none(), "the cache has one user at a time");
+            let told = match self.done(done) {
+                Some(Input::Drafted(_, Some(need))) => format!(", needs {need}"),
+                _ => String::new(),
+            };
+            names.push(format!("{name} {slot}{told}"));
+        }
+        names
+    }
+}
+
+#[test]
+fn the_first_items_go_at_once_and_later_calls_are_gathered_for_a_gap() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.planner.deadline(), Time::NEVER);
+    rig.ahead(SLOT + 2, items(3, 100)).unwrap();
+    assert!(matches!(rig.poll(), Some(Work::Pack(52, _))));
+    let told = rig.done(Done::Packed(SLOT + 2, Some((blob(), 300))));
+    assert!(matches!(told, Some(Input::Ahead { slot: 52, item_bytes: 300, .. })));
+
+    (0..5).for_each(|_| rig.ahead(SLOT + 2, items(1, 100)).unwrap());
+    assert!(rig.poll().is_none());
+    assert_eq!(rig.planner.deadline(), rig.now + rig.planner.gap);
+    rig.now = rig.planner.deadline();
+    assert_eq!(rig.work(0), ["pack 52"]);
+    assert_eq!(rig.planner.deadline(), Time::NEVER);
+}
+
+#[test]
+fn a_large_call_is_split_and_no_more_than_a_block_goes_ahead() {
+    let mut rig = Rig::new();
+    let too_much = Err(AheadError::TooMuch { max: MAX_BLOCK_BYTES });
+    rig.ahead(SLOT, items(4, 1_000_000)).unwrap();
+    assert_eq!(rig.ahead(SLOT, items(1, 1_000_000)), too_much);
+    assert_eq!(rig.work(0), ["pack 50", "pack 50"]);
+    assert_eq!(rig.ahead(SLOT, items(1, 1_000_000)), too_much);
+    assert_eq!(rig.ahead(SLOT + 1, items(1, 1)), Err(AheadError::OutOfTurn(SLOT + 1)));
+    assert!(matches!(rig.ahead(SLOT + 4, items(1, 1)), Err(AheadError::WrongTime { .. })));
+    assert_eq!(rig.ahead(SLOT + 2, items(4, 1_000_000)), Ok(()));
+}
+
+#[test]
+fn a_slot_that_lasts_too_long_gets_no_more_blobs_than_peers_take() {
+    let mut rig = Rig::new();
+    for _ in 0..MAX_ITEM_BLOBS {
+        rig.ahead(SLOT, items(1, 1)).unwrap();
+        rig.now += rig.planner.gap;
+        assert_eq!(rig.work(0), ["pack 50"]);
+    }
+    assert!(matches!(rig.ahead(SLOT, items(1, 1)), Err(AheadError::TooMuch { .. })));
+}
+
+#[test]
+fn items_that_have_not_left_when_the_block_is_published_never_do() {
+    let mut rig = Rig::new();
+    rig.ahead(SLOT, items(1, 96)).unwrap();
+    assert!(rig.poll().is_some());
+    rig.ahead(SLOT, items(1, 196)).unwrap();
+    rig.planner.on_publishing(SLOT);
+    rig.swarm.handle(rig.now, Input::Publish(SLOT, blob()));
+    assert!(rig.done(Done::Packed(SLOT, Some((blob(), 100)))).is_none());
+    rig.now += rig.planner.gap;
+    assert!(rig.poll().is_none());
+    assert_eq!((rig.planner.tally().sent_bytes, rig.planner.tally().unsent_bytes), (0, 300));
+}
+
+#[test]
+fn the_nearest_slots_draft_comes_first_and_waits_only_for_its_own_items() {
+    let mut rig = Rig::new();
+    for slot in [SLOT + 2, SLOT + 1, SLOT] {
+        rig.hear(Output::Items(slot, Bytes::new()));
+    }
+    rig.hear(Output::Recipe(header(SLOT - 2), Bytes::new()));
+    rig.hear(Output::Recipe(header(SLOT + 1), Bytes::new()));
+    rig.ahead(SLOT + 2, items(1, 1)).unwrap();
+    let drafts = ["unpack 51", "draft 51, needs 9", "draft 48, needs 9"];
+    assert_eq!(rig.work(9), [drafts, ["pack 52", "unpack 50", "unpack 52"]].concat());
+}
+
+#[test]
+fn a_draft_is_finished_when_its_parity_comes_or_at_once_if_it_needs_none() {
+    let mut rig = Rig::new();
+    rig.hear(Output::Recipe(header(SLOT), Bytes::new()));
+    assert_eq!(rig.work(0), ["draft 50", "mend 50"]);
+
+    let id = header(SLOT + 1).id();
+    rig.hear(Output::Recipe(header(SLOT + 1), Bytes::new()));
+    assert_eq!(rig.work(5), ["draft 51, needs 5"]);
+    rig.hear(Output::Items(SLOT + 2, Bytes::new()));
+    assert!(matches!(rig.poll(), Some(Work::Unpack(..))));
+    assert!(rig.hear(Output::Mend(id, Pieces::default())).is_none());
+    assert!(matches!(rig.poll(), Some(Work::Mend(..))), "it does not wait for the cache");
+    assert!(matches!(rig.done(Done::Mended(id, Some(blob()))), Some(Input::Assembled(_, Some(_)))));
+    let again = rig.hear(Output::Mend(id, Pieces::default()));
+    assert!(matches!(again, Some(Input::Assembled(_, None))));
+}
+
+#[test]
+fn late_items_lower_a_drafts_need_but_cannot_be_dripped_for_ever() {
+    let mut rig = Rig::new();
+    rig.hear(Output::Recipe(header(SLOT), Bytes::new()));
+    rig.work(9);
+    let mut drip = |need| {
+        rig.hear(Output::Items(SLOT, Bytes::new()));
+        rig.work(need)
+    };
+    assert_eq!(drip(8), ["unpack 50", "refill 50, needs 8"]);
+    (1..MAX_REFILLS).for_each(|_| assert_eq!(drip(8), ["unpack 50", "refill 50"]));
+    assert_eq!(drip(1), ["unpack 50"]);
+}
+
+#[test]
+fn parity_that_comes_during_a_refill_is_used_after_it() {
+    let mut rig = Rig::new();
+    let id = header(SLOT).id();
+    rig.hear(Output::Recipe(header(SLOT), Bytes::new()));
+    assert!(rig.poll().is_some());
+    rig.hear(Output::Mend(id, Pieces::default()));
+    assert!(rig.poll().is_none() && rig.done(Done::Drafted(id, Some((0, 3)))).is_none());
+    assert_eq!(rig.work(3), ["mend 50"]);
+}
+
+#[test]
+fn the_farthest_draft_makes_way_and_a_verdict_ends_a_draft() {
+    let mut rig = Rig::new();
+    for slot in [SLOT + 2, SLOT - 2, SLOT - 1, SLOT + 1] {
+        assert!(rig.hear(Output::Recipe(header(slot), Bytes::new())).is_none());
+    }
+    let told = rig.hear(Output::Recipe(header(SLOT), Bytes::new()));
+    assert!(matches!(told, Some(Input::Drafted(id, None)) if id.slot == SLOT + 2));
+    for slot in [SLOT - 2, SLOT - 1, SLOT + 1] {
+        rig.hear(Output::Answer(header(slot).id().root, Answer::Invalid(None)));
+    }
+    assert_eq!(rig.work(1), ["draft 50, needs 1"]);
+}
+
+#[test]
+fn a_proposers_unread_blobs_are_bounded_and_push_out_nobody_elses() {
+    let mut rig = Rig::new();
+    let megabyte = Bytes::from(vec![0; 1_000_000]);
+    (0..20).for_each(|_| _ = rig.hear(Output::Items(SLOT + 1, megabyte.clone())));
+    rig.hear(Output::Items(SLOT, megabyte));
+    assert_eq!(rig.planner.tally().dropped_blobs, 14);
+    assert_eq!(rig.work(0), [&["unpack 50"][..], &["unpack 51"; 6]].concat());
+}
+
+#[test]
+fn a_slots_items_are_forgotten_when_its_block_has_come_or_its_time_is_over() {
+    let mut rig = Rig::new();
+    for slot in [SLOT, SLOT + 1] {
+        rig.hear(Output::Items(slot, Bytes::new()));
+    }
+    rig.work(0);
+    let id = BlockId { slot: SLOT + 1, root: Root::from_bytes([0; 32]) };
+    let timing = Timing { verdict: Duration::from_millis(1), ..Timing::default() };
+    rig.hear(Output::Event(Event::Available(id, timing)));
+    assert_eq!(rig.work(0), ["forget 51"]);
+    rig.swarm.handle(rig.now, Input::Slot(SLOT + rig.planner.leeway));
+    assert!(rig.poll().is_none());
+    rig.swarm.handle(rig.now, Input::Slot(SLOT + rig.planner.leeway + 1));
+    assert_eq!(rig.work(0), ["forget 50"]);
+}
