@@ -9,7 +9,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use swell_codec::{Commitment, Encoded, Layout, Pieces, Root, Verdict};
 
-use crate::blocks::Env;
 use crate::capacity::Capacity;
 use crate::catalog::{Catalog, Record};
 use crate::custody::Custody;
@@ -21,6 +20,7 @@ use crate::overlay::Overlays;
 use crate::peers::Peers;
 use crate::scores::Scores;
 use crate::signal::{Seek, Service, Signal};
+use crate::transfers::Env;
 use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId};
 use crate::{BlockId, ChainId, Config, Dropped, Epoch, Event, Header, Incident, IndexSet, Listed};
 use crate::{Offence, Output, PeerId, Roster, SecretKey, Slot, Time, Validator};

@@ -8,7 +8,7 @@
 //!
 //! | part | what it owns |
 //! |---|---|
-//! | `blocks` | the chunks in memory: seeding, checking, relaying and fetching. Start here to follow one |
+//! | `transfers` | the chunks in memory: seeding, checking, relaying and fetching. Start here to follow one |
 //! | `egress` | the one scheduler: what is sent next, and which account pays for it |
 //! | `catalog` | checked headers and their verdicts, and keeping that list complete |
 //! | `custody` | what is on disk |
@@ -23,8 +23,8 @@
 //! They are built on plain values: `network` (keys, rosters, schedules and lanes), `header` and
 //! `receipt` (the two signed statements), and [`wire`] (the bytes of a packet).
 
+#[allow(dead_code)]
 mod blob;
-mod blocks;
 mod bucket;
 mod capacity;
 mod catalog;
@@ -53,6 +53,8 @@ mod signal;
 mod status;
 mod swarm;
 mod time;
+#[allow(dead_code)]
+mod transfers;
 mod tunable;
 mod tuning;
 pub mod wire;

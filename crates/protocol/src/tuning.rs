@@ -1,7 +1,7 @@
 //! The parts' tuning values, gathered so that an experiment can change one by name.
 
 use crate::tunable::{MAX_VALUE, Value};
-use crate::{blocks, capacity, egress, overlay};
+use crate::{capacity, egress, overlay, transfers};
 
 /// Why a change to a tuning value was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -17,9 +17,9 @@ pub struct TuningError {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Tuning {
     pub(crate) overlay: overlay::Tuning,
-    pub(crate) seeder: blocks::SeederTuning,
-    pub(crate) fetcher: blocks::FetcherTuning,
-    pub(crate) feeds: blocks::FeedTuning,
+    pub(crate) seeder: transfers::SeederTuning,
+    pub(crate) fetcher: transfers::FetcherTuning,
+    pub(crate) feeds: transfers::FeedTuning,
     pub(crate) egress: egress::Tuning,
     pub(crate) capacity: capacity::Tuning,
 }

@@ -20,6 +20,7 @@ use tracing::debug;
 pub(crate) use self::announcements::{Announcements, Meaning};
 pub(crate) use self::retention::Retention;
 pub(crate) use self::sync::Sync;
+use crate::blob::Label;
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
@@ -67,6 +68,11 @@ pub(crate) struct Record {
 }
 
 impl Record {
+    /// What its transfer is opened with.
+    pub fn named(&self) -> (Label, Alias) {
+        (self.header.into(), self.alias)
+    }
+
     /// Whether every member should hear of it, and keep its lane.
     pub fn is_for_all(&self) -> bool {
         self.is_scheduled && !self.is_for_client

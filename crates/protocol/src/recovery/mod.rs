@@ -19,10 +19,10 @@ use tracing::debug;
 
 use self::requests::Requests;
 pub(crate) use self::watchers::{Watchers, servable};
-use crate::blocks::{Blocks, Env};
 use crate::catalog::{Catalog, Outcome, Record};
 use crate::cx::Cx;
 use crate::signal::{Goal, Seek, Signal};
+use crate::transfers::{Env, Transfers};
 use crate::{Answer, BlockId, Output, PeerId, Time};
 
 /// News that could start a fetch is acted on no more often than this, since peers can cause it.
@@ -84,8 +84,8 @@ impl Recovery {
     }
 
     /// Plans again if a fetch was waiting for room, and there is some.
-    pub fn on_tick(&mut self, now: Time, blocks: &Blocks) {
-        if self.is_waiting_for_room && blocks.has_room_to_fetch(now) {
+    pub fn on_tick(&mut self, now: Time, transfers: &Transfers) {
+        if self.is_waiting_for_room && transfers.has_room_to_fetch(now) {
             self.wake();
         }
     }
@@ -117,7 +117,7 @@ impl Recovery {
 
     /// Seeks the holders of every block that is wanted, and starts the fetches that can finish.
     /// Clients come first, in order of asking, and then custody, newest first.
-    pub fn plan(&mut self, cx: &mut Cx, catalog: &Catalog, blocks: &Blocks, env: &Env) {
+    pub fn plan(&mut self, cx: &mut Cx, catalog: &Catalog, transfers: &Transfers, env: &Env) {
         self.planned_at = cx.now;
         self.plan_at = Time::NEVER;
         self.is_waiting_for_room = false;
@@ -128,10 +128,10 @@ impl Recovery {
         let records = || catalog.iter().rev().map(|record| (record.header.id(), record));
         // A live block gets its time. After that it may be a twin that nobody is sending.
         let is_relied_on =
-            |id: BlockId| blocks.live_alias(id).is_none() || !self.is_missed(cx.now, id.root);
+            |id: BlockId| transfers.live_alias(id).is_none() || !self.is_missed(cx.now, id.root);
         let mut taken: BTreeSet<Root> = records()
             .filter(|&(id, _)| {
-                blocks.is_under_way(id, self.is_requested(id.root)) && is_relied_on(id)
+                transfers.is_under_way(id, self.is_requested(id.root)) && is_relied_on(id)
             })
             .map(|(id, _)| id.root)
             .collect();
@@ -139,7 +139,10 @@ impl Recovery {
         for (id, record) in records() {
             let since = self.requests.since(id.root);
             let is_wanted = since.is_some() || self.gaps.contains(&id);
-            if is_wanted && !blocks.is_under_way(id, since.is_some()) && !taken.contains(&id.root) {
+            if is_wanted
+                && !transfers.is_under_way(id, since.is_some())
+                && !taken.contains(&id.root)
+            {
                 taken.extend(since.map(|_| id.root));
                 let attempts = self.attempts.get(&id).map_or(0, |attempts| attempts.count);
                 let is_remote = env.custody.held_of(id.root).len() < k_of(record);
@@ -149,8 +152,8 @@ impl Recovery {
         wanted.sort_by_key(|&(order, _)| order);
 
         // Whether a fetch has room shows only after the one before it has asked for its chunks.
-        let mut may_start = blocks.has_room_to_fetch(cx.now);
-        let mut may_read = blocks.has_room_to_read(cx.now);
+        let mut may_start = transfers.has_room_to_fetch(cx.now);
+        let mut may_read = transfers.has_room_to_read(cx.now);
         for ((_, is_remote, attempts, since), record) in wanted {
             let id = record.header.id();
             let is_invalid = |record: &Record| record.outcome == Some(Outcome::Invalid);
@@ -198,9 +201,9 @@ impl Recovery {
     }
 
     /// One round: ends old requests, and looks further for the roots that are getting nowhere.
-    pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, blocks: &Blocks, env: &Env) {
+    pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, transfers: &Transfers, env: &Env) {
         self.requests.expire(cx.now);
-        self.plan(cx, catalog, blocks, env);
+        self.plan(cx, catalog, transfers, env);
         if env.is_quiet {
             let has_links = env.peers.links.live().next().is_some();
             let mut coming = BTreeSet::new();

@@ -9,7 +9,7 @@ const HOLDER: PeerId = PeerId(2);
 struct Rig {
     world: World,
     recovery: Recovery,
-    blocks: Blocks,
+    transfers: Transfers,
 }
 
 fn fetches(effects: &Effects) -> Vec<(Slot, Goal)> {
@@ -25,7 +25,7 @@ impl Rig {
     fn new() -> Self {
         let mut world = World::new(16);
         world.link([HOLDER]);
-        Self { blocks: Blocks::new(&world.config), recovery: Recovery::new(), world }
+        Self { transfers: Transfers::new(&world.config), recovery: Recovery::new(), world }
     }
 
     fn admit(&mut self, header: Header) {
@@ -53,23 +53,23 @@ impl Rig {
     }
 
     fn plan(&mut self) -> Effects {
-        let Self { world, recovery, blocks } = self;
-        world.call_with_catalog(|cx, catalog, env| recovery.plan(cx, catalog, blocks, env));
+        let Self { world, recovery, transfers } = self;
+        world.call_with_catalog(|cx, catalog, env| recovery.plan(cx, catalog, transfers, env));
         world.effects()
     }
 
     /// Whether a round asks peers for a root's headers.
     fn looks_further(&mut self) -> bool {
-        let Self { world, recovery, blocks } = self;
+        let Self { world, recovery, transfers } = self;
         world.wait(ms(5000));
-        world.call_with_catalog(|cx, catalog, env| recovery.tend(cx, catalog, blocks, env));
+        world.call_with_catalog(|cx, catalog, env| recovery.tend(cx, catalog, transfers, env));
         recovery.check_invariants();
         world.sent().iter().any(|(_, message)| matches!(message, Message::Find(_)))
     }
 
     fn start(&mut self, header: Header, goal: Goal) {
         self.world.call_with_catalog(|cx, catalog, env| {
-            self.blocks.fetch(cx, catalog.get(header.id()).unwrap(), goal, env)
+            self.transfers.fetch(cx, catalog.get(header.id()).unwrap(), goal, env)
         });
     }
 }
@@ -186,7 +186,7 @@ fn clients_go_first_in_order_of_asking_and_then_custody_newest_first_one_at_a_ti
         assert_eq!(rig.recovery.deadline(), rig.world.now() + PLAN_GAP);
     }
     assert_eq!(fetches(&rig.plan()), []);
-    rig.recovery.on_tick(rig.world.now(), &rig.blocks);
+    rig.recovery.on_tick(rig.world.now(), &rig.transfers);
     assert_eq!(rig.recovery.deadline(), Time::NEVER);
 }
 
@@ -200,10 +200,10 @@ fn a_fetch_that_waits_for_the_window_is_planned_when_there_is_room() {
     rig.start(header(OLD), Goal::Block);
     let effects = rig.plan();
     assert_eq!((fetches(&effects).len(), seeks(&effects).len()), (0, 1));
-    rig.recovery.on_tick(START, &rig.blocks);
+    rig.recovery.on_tick(START, &rig.transfers);
     assert_eq!(rig.recovery.deadline(), Time::NEVER);
-    rig.world.call(|cx, env| rig.blocks.tick(cx, env));
-    rig.recovery.on_tick(START, &rig.blocks);
+    rig.world.call(|cx, env| rig.transfers.tick(cx, env));
+    rig.recovery.on_tick(START, &rig.transfers);
     assert_eq!(rig.recovery.deadline(), START + PLAN_GAP);
 }
 
@@ -278,10 +278,10 @@ fn a_root_is_looked_for_further_if_it_is_unknown_or_no_link_has_it_or_fetches_ke
 fn a_node_that_has_a_header_and_no_link_dials_strangers() {
     let mut rig = Rig { world: World::new(16), ..Rig::new() };
     rig.request(header(OLD));
-    let Rig { world, recovery, blocks } = &mut rig;
+    let Rig { world, recovery, transfers } = &mut rig;
     for _ in 0..3 {
         world.wait(ms(5000));
-        world.call_with_catalog(|cx, catalog, env| recovery.tend(cx, catalog, blocks, env));
+        world.call_with_catalog(|cx, catalog, env| recovery.tend(cx, catalog, transfers, env));
     }
     assert_eq!(pick!(world.effects().signals, Signal::Connect(peer, _) => *peer).len(), 1);
 }

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use swell_codec::Root;
 
-use crate::blocks::Blocks;
 use crate::catalog::{Catalog, Record};
 use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::egress::Egress;
+use crate::transfers::Transfers;
 use crate::wire::Message;
 use crate::{IndexSet, PeerId, Time};
 
@@ -78,16 +78,16 @@ impl Watchers {
 pub(crate) fn servable(
     now: Time,
     record: &Record,
-    blocks: &Blocks,
+    transfers: &Transfers,
     custody: &Custody,
     egress: &Egress,
 ) -> IndexSet {
     let id = record.header.id();
-    if now < egress.allowed_at(record.alias) || blocks.askers_wait(now, id) {
+    if now < egress.allowed_at(record.alias) || transfers.askers_wait(now, id) {
         return IndexSet::EMPTY;
     }
     let mut held = custody.held_of(id.root);
-    held.add_all(blocks.chunks(id).unwrap_or(&IndexSet::EMPTY));
+    held.add_all(transfers.chunks(id).unwrap_or(&IndexSet::EMPTY));
     held
 }
 

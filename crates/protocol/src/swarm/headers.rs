@@ -1,9 +1,9 @@
 //! Where a peer's header goes: to the catalog, and then to the parts that were waiting for it.
 
 use super::Swarm;
-use crate::blocks::Env;
 use crate::catalog::Refusal;
 use crate::signal::{Alias, Signal};
+use crate::transfers::Env;
 use crate::{Dropped, Header, Offence, PeerId};
 
 impl Swarm {
@@ -12,7 +12,7 @@ impl Swarm {
         let is_requested = self.recovery.is_requested(header.id().root);
         let judged = self.catalog.admit(&mut self.cx, header, is_requested, &self.peers);
         if let Some(record) = self.catalog.get(header.id()).filter(|_| judged.is_ok() && may_flow) {
-            self.blocks.on_header(&mut self.cx, record, &self.catalog, env!(self));
+            self.transfers.on_header(&mut self.cx, record, &self.catalog, env!(self));
         }
         judged
     }
@@ -34,7 +34,7 @@ impl Swarm {
             Refusal::Forged => Err(refusal),
             Refusal::Early if header.slot >= self.peers.members.slot() => Err(refusal),
             // Chunks that were asked for by name are taken under any header that has their root.
-            _ => self.blocks.asker_of(header.id().root).ok_or(refusal),
+            _ => self.transfers.asker_of(header.id().root).ok_or(refusal),
         });
         self.sync.on_announce(peer, header.slot, &self.peers);
         let cx = &mut self.cx;
@@ -47,10 +47,10 @@ impl Swarm {
             self.sync.is_behind(&self.peers),
         );
         let meaning = self.announcements.meaning(peer, theirs);
-        if let Some(alias) = self.blocks.live_alias(header.id()).filter(|_| meaning != was) {
+        if let Some(alias) = self.transfers.live_alias(header.id()).filter(|_| meaning != was) {
             self.egress.credit(cx.now, peer, alias, 0);
         }
-        self.blocks.on_meaning(cx, peer, theirs, meaning, env!(self));
+        self.transfers.on_meaning(cx, peer, theirs, meaning, env!(self));
         self.wake();
     }
 

@@ -13,7 +13,6 @@ use std::time::Duration;
 use swell_codec::{Encoded, Verdict};
 use tracing::debug;
 
-use crate::blocks::{Blocks, Env, Outgoing};
 use crate::capacity::{self, Capacity, View};
 use crate::catalog::{Announcements, Catalog, Meaning, Retention, Sync};
 use crate::custody::Custody;
@@ -29,6 +28,7 @@ use crate::rates::Reminder;
 use crate::recovery::{Recovery, Watchers, servable};
 use crate::scores::Scores;
 use crate::signal::Signal;
+use crate::transfers::{Env, Outgoing, Transfers};
 use crate::wire::{Message, Packet, Piece};
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
 use crate::{Input, LinkRates, Offence, Output, PeerId, Purpose, Slot, Time};
@@ -48,7 +48,7 @@ pub struct Swarm {
     announcements: Announcements,
     sync: Sync,
     retention: Retention,
-    blocks: Blocks,
+    transfers: Transfers,
     custody: Custody,
     dispersal: Dispersal,
     recovery: Recovery,
@@ -104,7 +104,7 @@ impl Engine for Swarm {
             | Input::Ahead { .. }
             | Input::Drafted(..)
             | Input::Assembled(..) => {}
-            Input::Fetch(root, until) => match self.blocks.answer(root) {
+            Input::Fetch(root, until) => match self.transfers.answer(root) {
                 Some(answer) => self.recovery.answer(cx, root, answer),
                 None => self.recovery.on_request(cx, root, until),
             },
@@ -112,7 +112,7 @@ impl Engine for Swarm {
             Input::Saved(block, result) => self.custody.on_saved(cx, block, result, &self.config),
             Input::Loaded(block, result) => {
                 self.custody.on_loaded(cx, block, &result);
-                self.blocks.on_loaded(cx, block, result.as_ref().ok(), env!(self));
+                self.transfers.on_loaded(cx, block, result.as_ref().ok(), env!(self));
                 self.recovery.wake();
                 self.wake();
             }
@@ -135,7 +135,7 @@ impl Engine for Swarm {
     fn deadline(&self) -> Time {
         let egress = &self.egress;
         let piece_at = self
-            .blocks
+            .transfers
             .deadline(|block, class| egress.allowed_at(block).max(egress.room_at(class)));
         let timers = self.tick_at.min(self.housekeeping_at).min(self.recovery.deadline());
         let timers = timers.min(self.peers.capacity.tick_at());
@@ -168,7 +168,7 @@ impl Swarm {
             announcements: Announcements::default(),
             sync: Sync::new(now),
             retention: Retention::new(now, slot, config.slots_follow_clock),
-            blocks: Blocks::new(&config),
+            transfers: Transfers::new(&config),
             custody: Custody::new(config.max_block_bytes),
             dispersal: Dispersal::default(),
             recovery: Recovery::new(),
@@ -198,7 +198,7 @@ impl Swarm {
         }
         self.peers.links.on_connected(cx.now, peer, packet_bytes);
         self.overlays.on_link_up(cx, peer, &self.peers);
-        self.blocks.on_link_up(cx, peer);
+        self.transfers.on_link_up(cx, peer);
         self.recovery.on_link_up(cx, peer, &self.catalog);
         self.peers.capacity.on_link_up(cx, peer);
     }
@@ -213,7 +213,7 @@ impl Swarm {
         cx.output(Output::Expire(oldest));
         let first_kept = self.retention.first_kept(cx.now, &self.peers.members, &self.catalog);
         self.peers.members.prune(first_kept);
-        self.blocks.prune(cx, env!(self));
+        self.transfers.prune(cx, env!(self));
         self.overlays.prune(&self.peers);
         self.custody.prune(cx, first_kept);
         let aliases = self.catalog.prune(first_kept);
@@ -258,17 +258,17 @@ impl Swarm {
         self.egress.on_publishing(cx.now, block_bytes);
         self.egress.open_allowance(record.alias, block_bytes, cx.now);
         self.peers.capacity.on_publishing(cx.now, block_bytes);
-        self.blocks.publish(cx, record, block.clone(), env!(self));
+        self.transfers.publish(cx, record, block.clone(), env!(self));
         self.dispersal.on_publish(cx, header, &self.peers);
         self.on_verdict(header.id(), &Verdict::Available(block));
     }
 
     fn on_verdict(&mut self, id: BlockId, verdict: &Verdict) {
         self.recovery.answer(&mut self.cx, id.root, verdict.into());
-        let twins = self.blocks.unfinished(id.root).into_iter().filter(|&twin| twin != id);
+        let twins = self.transfers.unfinished(id.root).into_iter().filter(|&twin| twin != id);
         for id in std::iter::once(id).chain(twins) {
             self.catalog.on_verdict(&mut self.cx, id, verdict);
-            self.blocks.on_verdict(&mut self.cx, id, verdict, env!(self));
+            self.transfers.on_verdict(&mut self.cx, id, verdict, env!(self));
         }
         self.wake();
     }
@@ -312,7 +312,7 @@ impl Swarm {
                 [] => self.announcements.meaning(peer, piece.alias),
                 _ => Meaning::Unknown,
             };
-            if !self.blocks.can_take(peer, meaning, piece) {
+            if !self.transfers.can_take(peer, meaning, piece) {
                 return self.cx.count_drop(Dropped::UncheckablePiece);
             }
         }
@@ -329,7 +329,7 @@ impl Swarm {
     fn on_piece(&mut self, peer: PeerId, piece: Piece, sample: capacity::Sample) {
         let cx = &mut self.cx;
         let meaning = self.announcements.meaning(peer, piece.alias);
-        let purpose = self.blocks.on_piece(cx, peer, meaning, piece, env!(self));
+        let purpose = self.transfers.on_piece(cx, peer, meaning, piece, env!(self));
         cx.counters.received_bytes.add(purpose.unwrap_or(Purpose::Surplus), sample.bytes);
         match (meaning, purpose) {
             (Meaning::Block(alias), None) => {
@@ -358,40 +358,41 @@ impl Swarm {
             }
             Message::Unsubscribe(epoch) => self.overlays.on_unsubscribe(peer, epoch),
             Message::Announce(alias, header) => self.on_announce(peer, alias, *header),
-            Message::Stop(block) => self.blocks.on_stop(peer, block),
-            Message::Refuse(block) => self.blocks.on_refuse(cx, peer, block),
+            Message::Stop(block) => self.transfers.on_stop(peer, block),
+            Message::Refuse(block) => self.transfers.on_refuse(cx, peer, block),
             Message::Want { block, proofs, chunks } => {
-                match self.blocks.source_for(block, &self.catalog) {
+                match self.transfers.source_for(block, &self.catalog) {
                     Some(record) => {
-                        self.blocks.on_want(cx, peer, record, (&proofs, &chunks), env!(self));
+                        self.transfers.on_want(cx, peer, record, (&proofs, &chunks), env!(self));
                         self.tick_at = self.tick_at.min(cx.now + TICK);
                     }
                     None => cx.count_drop(Dropped::Request),
                 }
             }
             Message::NeedProof(block, group) => {
-                if let Some(record) = self.blocks.source_for(block, &self.catalog) {
-                    self.blocks.on_need_proof(cx.now, peer, record.header.id(), group);
+                if let Some(record) = self.transfers.source_for(block, &self.catalog) {
+                    self.transfers.on_need_proof(cx.now, peer, record.header.id(), group);
                 }
             }
             Message::Find(root) => Watchers::on_find(cx, peer, root, &self.catalog, &self.custody),
             Message::Query(block) => {
-                if let Some(record) = self.blocks.source_for(block, &self.catalog) {
-                    let held = servable(cx.now, record, &self.blocks, &self.custody, &self.egress);
+                if let Some(record) = self.transfers.source_for(block, &self.catalog) {
+                    let held =
+                        servable(cx.now, record, &self.transfers, &self.custody, &self.egress);
                     cx.send(peer, Message::Holding(block, held));
                 }
             }
             Message::Watch(header) => {
                 self.on_header(peer, *header);
-                self.blocks.on_watch(peer, header.id());
-                if let Some(record) = self.blocks.source(header.id().root, &self.catalog) {
+                self.transfers.on_watch(peer, header.id());
+                if let Some(record) = self.transfers.source(header.id().root, &self.catalog) {
                     let held =
-                        servable(self.cx.now, record, &self.blocks, &self.custody, &self.egress);
+                        servable(self.cx.now, record, &self.transfers, &self.custody, &self.egress);
                     self.watchers.on_watch(&mut self.cx, peer, record, held);
                 }
             }
             Message::Holding(block, chunks) => {
-                self.blocks.on_holding(cx, peer, block, &chunks, env!(self));
+                self.transfers.on_holding(cx, peer, block, &chunks, env!(self));
                 if self.holders.on_holding(cx, peer, block.root, &chunks, peers) {
                     self.recovery.wake();
                 }
@@ -462,7 +463,7 @@ impl Swarm {
             self.housekeeping();
         }
         if now >= self.recovery.deadline() {
-            self.recovery.plan(&mut self.cx, &self.catalog, &self.blocks, env!(self));
+            self.recovery.plan(&mut self.cx, &self.catalog, &self.transfers, env!(self));
             self.route();
             if now >= self.tick_at {
                 self.tick();
@@ -472,7 +473,7 @@ impl Swarm {
 
     fn tick(&mut self) {
         let now = self.cx.now;
-        let is_flowing = self.blocks.is_flowing(now);
+        let is_flowing = self.transfers.is_flowing(now);
         let members = &self.peers.members;
         let epoch = members.current_epoch();
         let is_used = |slot| self.catalog.signed_here(slot).is_some();
@@ -481,7 +482,7 @@ impl Swarm {
             links: &self.peers.links,
             contacts: self.overlays.of(epoch).contacts(),
             is_block_flowing: is_flowing,
-            is_fetching: self.blocks.is_gaining(now),
+            is_fetching: self.transfers.is_gaining(now),
             is_capped: self.egress.is_capped(),
             is_next: members.turn(now, epoch.first_slot(), is_used) == Turn::Next,
         };
@@ -490,11 +491,11 @@ impl Swarm {
         self.peers.links.limit_dials(self.egress.affordable_dials(now));
         self.retry_announcements();
         self.route();
-        let is_busy = self.blocks.tick(&mut self.cx, env!(self));
+        let is_busy = self.transfers.tick(&mut self.cx, env!(self));
         let is_busy = is_busy || is_flowing || self.announcements.held().next().is_some();
         self.tick_at = if is_busy { now + TICK } else { Time::NEVER };
         self.route();
-        self.recovery.on_tick(now, &self.blocks);
+        self.recovery.on_tick(now, &self.transfers);
     }
 
     fn housekeeping(&mut self) {
@@ -503,7 +504,7 @@ impl Swarm {
         self.cx.shrink();
         self.review_restart();
         let is_quiet = self.egress.is_quiet();
-        let is_seeding = !is_quiet && self.blocks.is_seeding();
+        let is_seeding = !is_quiet && self.transfers.is_seeding();
         let is_used = |slot| self.catalog.signed_here(slot).is_some();
         let turn = |epoch| {
             if is_seeding { Turn::Next } else { self.peers.members.turn(now, epoch, is_used) }
@@ -512,11 +513,11 @@ impl Swarm {
         self.sync.tend(&mut self.cx, is_quiet, &self.catalog, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
         self.watchers.tend(&mut self.cx, |root| {
-            let record = self.blocks.source(root, &self.catalog)?;
-            Some((record, servable(now, record, &self.blocks, &self.custody, &self.egress)))
+            let record = self.transfers.source(root, &self.catalog)?;
+            Some((record, servable(now, record, &self.transfers, &self.custody, &self.egress)))
         });
         self.holders.tend(now);
-        self.recovery.tend(&mut self.cx, &self.catalog, &self.blocks, env!(self));
+        self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));
         self.route();
         self.peers.links.tend(&mut self.cx, is_quiet);
         self.reminder.tend(&mut self.cx, &self.peers.capacity);
@@ -541,7 +542,7 @@ impl Swarm {
         let classes = self.egress.open_classes(now);
         let is_allowed = |block| self.egress.allowed_at(block) <= now;
         let Outgoing { peer, piece, purpose } =
-            self.blocks.next(&mut self.cx, classes, is_allowed, env!(self))?;
+            self.transfers.next(&mut self.cx, classes, is_allowed, env!(self))?;
         let block = piece.alias;
         let packet = self.peers.links.carry(&self.cx, &self.peers.capacity, peer, piece);
         self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
@@ -574,7 +575,7 @@ impl Swarm {
         self.catalog.check_invariants();
         self.announcements.check_invariants(is_linked);
         self.sync.check_invariants(&self.peers);
-        self.blocks.check_invariants(&self.catalog, env!(self));
+        self.transfers.check_invariants(&self.catalog, env!(self));
         self.custody.check_invariants(|id| self.catalog.get(id).is_some());
         self.dispersal.check_invariants();
         self.recovery.check_invariants();

@@ -107,7 +107,7 @@ impl Swarm {
     /// Whether it still waits for the answer to an [`Output::Rebuild`](crate::Output::Rebuild) of
     /// this block. If not, a rebuild that has not begun may be dropped.
     pub fn is_rebuilding(&self, block: BlockId) -> bool {
-        self.blocks.is_decoding(block)
+        self.transfers.is_decoding(block)
     }
 
     /// Whether a block that it is publishing could be lost if it stopped now, and saved if it stayed.
@@ -176,7 +176,7 @@ impl Swarm {
             state: match record.outcome {
                 Some(Outcome::Available) => BlockState::Available,
                 Some(Outcome::Invalid) => BlockState::Invalid,
-                None if self.blocks.is_under_way(id, false) => BlockState::Receiving,
+                None if self.transfers.is_under_way(id, false) => BlockState::Receiving,
                 None if self.custody.can_rebuild(id) => BlockState::Archived,
                 None => BlockState::Announced,
             },

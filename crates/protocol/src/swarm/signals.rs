@@ -1,8 +1,8 @@
 //! Where each [`Signal`] goes. This is the one place in which one part's decision reaches another.
 
 use super::Swarm;
-use crate::blocks::Env;
 use crate::signal::Signal;
+use crate::transfers::Env;
 use crate::{Event, PeerId};
 
 impl Swarm {
@@ -38,7 +38,7 @@ impl Swarm {
             Signal::Send(peer, _) | Signal::Grant(peer, _)
                 if self.peers.links.get(peer).is_none() => {}
             Signal::Send(peer, message) => {
-                if let Some(alias) = message.block().and_then(|id| self.blocks.live_alias(id)) {
+                if let Some(alias) = message.block().and_then(|id| self.transfers.live_alias(id)) {
                     self.egress.credit(now, peer, alias, message.wire_bytes());
                 }
                 self.peers.links.send(cx, peer, message);
@@ -48,7 +48,7 @@ impl Swarm {
             Signal::Keep(peer, span) => self.peers.links.keep(now, peer, span),
             Signal::Connect(peer, span) => self.peers.links.connect(cx, peer, span),
             Signal::LinkDown(peer) => self.on_link_down(peer),
-            Signal::Lost(peer, shipment) => self.blocks.on_lost(peer, shipment),
+            Signal::Lost(peer, shipment) => self.transfers.on_lost(peer, shipment),
             Signal::Service(peer, service) => self.peers.scores.observe(now, peer, service),
             Signal::Offence(peer, offence) => {
                 cx.counters.offences.add(offence, 1);
@@ -77,20 +77,20 @@ impl Swarm {
             Signal::ClaimFailed(block, peer) => self.holders.on_claim_failed(now, block.root, peer),
             Signal::Fetch(block, goal) => {
                 let Some(record) = self.catalog.get(block) else { return };
-                self.blocks.fetch(cx, record, goal, env!(self));
+                self.transfers.fetch(cx, record, goal, env!(self));
                 self.tick_at = now;
             }
             Signal::Save(header, chunks) => self.custody.save(cx, header, chunks),
             Signal::Load(block, chunks) => self.custody.load(cx, block, chunks),
             Signal::CustodyLost(block) => {
-                self.blocks.on_custody_lost(block);
+                self.transfers.on_custody_lost(block);
                 self.recovery.review_custody(block);
             }
             Signal::KeptWhole(block) => {
                 let Some(record) = self.catalog.get(block) else { return };
                 self.dispersal.on_kept_whole(cx, record, &self.config, &self.peers);
             }
-            Signal::Spread(block) => self.blocks.on_spread(block),
+            Signal::Spread(block) => self.transfers.on_spread(block),
         }
     }
 
@@ -99,7 +99,7 @@ impl Swarm {
         self.overlays.on_link_down(peer);
         self.announcements.on_link_down(peer);
         self.sync.on_link_down(peer);
-        self.blocks.on_link_down(&mut self.cx, peer);
+        self.transfers.on_link_down(&mut self.cx, peer);
         self.dispersal.on_link_down(peer);
         self.holders.on_link_down(peer);
         self.watchers.on_link_down(peer);

@@ -367,7 +367,7 @@ fn a_block_that_a_client_has_long_waited_for_goes_live_only_if_a_peer_is_sending
         let mut lone = Lone::new();
         lone.swarm.handle(START.before(ms(waited)), Input::Fetch(late.id().root, Time::NEVER));
         lone.send(vec![message], None);
-        lone.swarm.blocks.live_alias(late.id()).is_some()
+        lone.swarm.transfers.live_alias(late.id()).is_some()
     };
     assert!(goes_live(2000, Message::Headers(vec![late])));
     assert!(!goes_live(2001, Message::Headers(vec![late])));

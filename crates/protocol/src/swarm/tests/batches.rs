@@ -27,7 +27,7 @@ fn a_block_that_leaves_memory_and_comes_back_within_one_message_is_read_once() {
     let mut lone = short_of_memory(&stored);
     lone.send(vec![Message::Headers(vec![stored.header, header(SLOT + 2), stored.header])], None);
     assert_eq!(pick!(outputs(&mut lone), Output::Load(id, _) => *id), [stored.id()]);
-    assert!(lone.swarm.blocks.live_alias(stored.id()).is_some());
+    assert!(lone.swarm.transfers.live_alias(stored.id()).is_some());
 }
 
 #[test]

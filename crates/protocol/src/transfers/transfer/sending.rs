@@ -3,16 +3,16 @@
 //! Seeds come from the block's seeder. Every other piece comes from its feeds, which the uplink's
 //! classes serve by rank: lane-mates, then subscribers, then askers.
 
-use super::{Block, Live, State};
-use crate::blocks::env::Env;
-use crate::blocks::feeds::{Pick, Rank};
-use crate::blocks::order::{Contender, Kind, Progress};
+use super::{Live, State, Transfer};
 use crate::cx::Cx;
 use crate::signal::Class;
-use crate::wire::{Hop, Message, Piece, PieceId};
+use crate::transfers::env::Env;
+use crate::transfers::feeds::{Pick, Rank};
+use crate::transfers::order::{Contender, Kind, Progress};
+use crate::wire::{Hop, Piece, PieceId};
 use crate::{Dropped, IndexSet, PeerId, Slot, Time};
 
-impl Block {
+impl Transfer {
     pub(super) fn is_proposer(&self, peer: PeerId) -> bool {
         self.live.as_ref().is_some_and(|live| live.proposer == Some(peer))
     }
@@ -26,7 +26,7 @@ impl Block {
     /// Gives a peer the header and our alias, unless it has them.
     pub(super) fn announce(&mut self, cx: &mut Cx, peer: PeerId) {
         if self.announced.insert(peer.0) {
-            cx.send(peer, Message::Announce(self.alias, Box::new(self.header)));
+            cx.send(peer, self.label.announcement(self.alias));
         }
     }
 
@@ -153,7 +153,7 @@ impl Block {
         let kind = match &self.live {
             None => Kind::Old,
             Some(live) if live.is_contested => Kind::Contested,
-            Some(_) if self.header.slot == slot => Kind::Current,
+            Some(_) if self.id().slot == slot => Kind::Current,
             Some(_) => Kind::Neighbour,
         };
         let due_bytes = self.live.as_ref().map_or(0, |live| live.due_bytes);

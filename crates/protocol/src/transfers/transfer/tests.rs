@@ -1,8 +1,9 @@
 use super::disk::READ_AHEAD;
 use super::*;
-use crate::blocks::tests::{OLD, Rig, loads, saves};
 use crate::fixture::*;
 use crate::signal::Class;
+use crate::transfers::storage::PARTIAL_SAVE_AFTER;
+use crate::transfers::tests::{OLD, Rig, loads, saves};
 use crate::wire::PieceId::{Chunk, Proof};
 use crate::{DiskError, Purpose};
 
@@ -77,14 +78,14 @@ fn only_a_seed_of_this_nodes_lane_from_the_proposer_is_copied_to_its_mates() {
     rig.give(rig.stranger, &block, first(&own, 2), Hop::Seed);
     rig.give(PROPOSER, &block, first(&own, 3), Hop::Relay);
     rig.give(PROPOSER, &block, set(0..8).difference(&own), Hop::Seed);
-    assert!(rig.call(|blocks, cx, _| blocks.on_link_up(cx, mates[1])).is_empty());
+    assert!(rig.call(|transfers, cx, _| transfers.on_link_up(cx, mates[1])).is_empty());
     assert_eq!(rig.drain(Class::Copy), []);
 
     assert_eq!(announced(&rig.give(PROPOSER, &block, first(&own, 1), Hop::Seed)), mates[1..]);
     assert_eq!(rig.drain(Class::Copy).len(), 2 * (mates.len() - 1));
     rig.world.link([mates[0]]);
     for peer in [mates[0], rig.stranger] {
-        rig.call(|blocks, cx, _| blocks.on_link_up(cx, peer));
+        rig.call(|transfers, cx, _| transfers.on_link_up(cx, peer));
     }
     assert_eq!(rig.drain(Class::Copy), going_to(mates[0], &first(&own, 1)), "it was late");
 }
@@ -141,7 +142,7 @@ fn a_block_that_is_only_being_served_takes_no_pieces() {
     let block = Sample::new(OLD, 32);
     rig.want(rig.stranger, block.header, set(0..1));
     assert_eq!(rig.give(PROPOSER, &block, set(0..9), Hop::Seed).stopped(), [PROPOSER]);
-    assert_eq!(rig.blocks.chunks(block.id()), Some(&IndexSet::EMPTY));
+    assert_eq!(rig.transfers.chunks(block.id()), Some(&IndexSet::EMPTY));
 }
 
 #[test]
@@ -162,7 +163,7 @@ fn a_verdict_saves_k_chunks_and_the_lane_until_the_disk_has_them_and_again_if_it
         assert!(!rig.get(block.header).unwrap().is_unsaved());
 
         rig.world.custody.on_lost(&mut rig.world.cx, block.id(), &set(3..5));
-        rig.blocks.on_custody_lost(block.id());
+        rig.transfers.on_custody_lost(block.id());
         assert_eq!(saves(&rig.tick_after(NANO)), [set(3..5)]);
     }
 }
@@ -221,7 +222,7 @@ fn a_fetch_for_custody_saves_its_chunks_as_soon_as_they_are_there_and_then_ends(
     rig.give(rig.stranger, &block, own.clone(), Hop::Relay);
     let effects = rig.tick_after(NANO);
     assert_eq!((saves(&effects), effects.stopped()), (vec![own], vec![rig.stranger]));
-    assert!(!rig.blocks.is_under_way(block.id(), false));
+    assert!(!rig.transfers.is_under_way(block.id(), false));
 }
 
 #[test]
@@ -251,7 +252,7 @@ fn damage_that_a_read_for_an_asker_finds_has_the_rest_of_the_block_checked() {
     rig.want(rig.stranger, block.header, set(0..4));
     rig.tick_after(NANO);
     rig.loaded(&block, &set(0..3));
-    rig.blocks.on_custody_lost(block.id());
+    rig.transfers.on_custody_lost(block.id());
     assert_eq!(loads(&rig.tick_after(NANO)), [set(4..32)]);
 }
 
@@ -268,14 +269,14 @@ fn peers_that_ask_for_just_this_nodes_lane_of_a_live_block_rank_with_its_subscri
 #[test]
 fn the_blocks_of_a_proposer_that_equivocates_are_sent_after_all_other_live_ones() {
     let mut rig = Rig::new();
-    let blocks = [rig.complete(SLOT), rig.complete(SLOT + 1)];
+    let transfers = [rig.complete(SLOT), rig.complete(SLOT + 1)];
     rig.announce(header(SLOT));
-    for (block, chunks) in blocks.iter().zip([set(0..2), set(2..4)]) {
+    for (block, chunks) in transfers.iter().zip([set(0..2), set(2..4)]) {
         rig.want(rig.stranger, block.header, chunks);
     }
     assert_eq!(rig.drain(Class::Repair), [2, 3].map(|index| (rig.stranger, Chunk(index))));
     assert_eq!(rig.drain(Class::Contested), [0, 1].map(|index| (rig.stranger, Chunk(index))));
-    let is_contested = blocks.map(|block| rig.get(block.header).unwrap().is_contested());
+    let is_contested = transfers.map(|block| rig.get(block.header).unwrap().is_contested());
     assert_eq!(is_contested, [true, false]);
 }
 
@@ -285,7 +286,7 @@ fn a_peer_gets_a_proof_that_it_needs_only_if_it_has_been_sent_the_header() {
     let block = rig.complete(SLOT);
     rig.want(PeerId(2), block.header, set(0..0));
     for (peer, group) in [(2, 5), (2, 64), (3, 6)] {
-        rig.blocks.on_need_proof(START, PeerId(peer), block.id(), group);
+        rig.transfers.on_need_proof(START, PeerId(peer), block.id(), group);
     }
     let next = [(); 2].map(|()| rig.next(&Class::ALL).map(|next| (next.piece.id, next.purpose)));
     assert_eq!(next, [Some((Proof(5), Purpose::Proof)), None]);
@@ -297,18 +298,18 @@ fn a_peer_that_stops_or_refuses_or_leaves_gets_no_more_and_the_header_again_if_i
     let block = rig.complete(SLOT);
     let peers = [2, 3, 4].map(PeerId);
     peers.iter().for_each(|&peer| _ = rig.want(peer, block.header, set(0..9)));
-    rig.call(|blocks, cx, _| {
-        blocks.on_stop(peers[0], block.id());
-        blocks.on_refuse(cx, peers[1], block.id());
-        blocks.on_link_down(cx, peers[2]);
+    rig.call(|transfers, cx, _| {
+        transfers.on_stop(peers[0], block.id());
+        transfers.on_refuse(cx, peers[1], block.id());
+        transfers.on_link_down(cx, peers[2]);
     });
     assert!(rig.next(&Class::ALL).is_none());
     let told = peers.map(|peer| announced(&rig.want(peer, block.header, set(0..0))).len());
     assert_eq!(told, [0, 1, 1]);
 
-    let alias = rig.blocks.live_alias(block.id()).unwrap();
+    let alias = rig.transfers.live_alias(block.id()).unwrap();
     for (id, hop) in [(Chunk(1), Hop::Seed), (Chunk(2), Hop::Relay)] {
-        rig.blocks.on_lost(peers[0], crate::signal::Shipment { alias, id, hop });
+        rig.transfers.on_lost(peers[0], crate::signal::Shipment { alias, id, hop });
     }
     assert_eq!(rig.drain(Class::Repair), [(peers[0], Chunk(2))]);
 }
@@ -329,7 +330,7 @@ fn a_proposers_askers_wait_for_its_seeds_and_publishing_again_changes_nothing() 
     rig.publish(&block);
     rig.verdict(&block);
     rig.want(rig.stranger, block.header, set(0..4));
-    assert!(rig.blocks.is_seeding() && rig.blocks.askers_wait(START, block.id()));
+    assert!(rig.transfers.is_seeding() && rig.transfers.askers_wait(START, block.id()));
     assert_eq!(rig.drain(Class::Repair), []);
     assert_eq!(saves(&rig.tick_after(NANO)).len(), 1);
     let seeds = seed(&mut rig);
@@ -339,17 +340,17 @@ fn a_proposers_askers_wait_for_its_seeds_and_publishing_again_changes_nothing() 
     entries.dedup();
     assert_eq!(announced(&rig.world.effects()), entries);
     rig.publish(&block);
-    assert!(!rig.blocks.is_seeding() && !rig.blocks.askers_wait(rig.world.now(), block.id()));
+    assert!(!rig.transfers.is_seeding() && !rig.transfers.askers_wait(rig.world.now(), block.id()));
     assert_eq!(rig.drain(Class::Repair).len(), 4);
 
-    let alias = rig.blocks.live_alias(block.id()).unwrap();
+    let alias = rig.transfers.live_alias(block.id()).unwrap();
     let (peer, id) = seeds[1];
-    rig.blocks.on_lost(peer, crate::signal::Shipment { alias, id, hop: Hop::Relay });
-    assert!(!rig.blocks.is_seeding());
-    rig.blocks.on_lost(peer, crate::signal::Shipment { alias, id, hop: Hop::Seed });
-    assert!(rig.blocks.is_seeding() && rig.needs_ticks());
-    rig.blocks.on_spread(block.id());
-    assert!(!rig.blocks.is_seeding());
+    rig.transfers.on_lost(peer, crate::signal::Shipment { alias, id, hop: Hop::Relay });
+    assert!(!rig.transfers.is_seeding());
+    rig.transfers.on_lost(peer, crate::signal::Shipment { alias, id, hop: Hop::Seed });
+    assert!(rig.transfers.is_seeding() && rig.needs_ticks());
+    rig.transfers.on_spread(block.id());
+    assert!(!rig.transfers.is_seeding());
 }
 
 #[test]
@@ -357,13 +358,13 @@ fn a_proposer_whose_entries_all_refuse_serves_askers_and_seeds_again_to_those_th
     let mut rig = Rig::new();
     let block = Sample::new(MY_SLOT, 32);
     rig.publish(&block);
-    rig.call(|blocks, cx, _| {
-        (1..16).for_each(|peer| blocks.on_refuse(cx, PeerId(peer), block.id()))
+    rig.call(|transfers, cx, _| {
+        (1..16).for_each(|peer| transfers.on_refuse(cx, PeerId(peer), block.id()))
     });
     rig.want(rig.stranger, block.header, set(0..4));
     assert_eq!(seed(&mut rig), []);
     assert_eq!(rig.drain(Class::Repair).len(), 4);
-    rig.blocks.on_watch(rig.stranger, block.id());
+    rig.transfers.on_watch(rig.stranger, block.id());
     assert_eq!(seed(&mut rig).len(), 2 * 32, "one entry needs k chunks, and their proofs");
 }
 

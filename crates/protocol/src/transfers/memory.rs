@@ -10,10 +10,10 @@ use std::time::Duration;
 use swell_codec::Root;
 use tracing::debug;
 
-use super::block::Block;
 use super::env::Env;
 use super::feeds;
-use crate::catalog::Record;
+use super::transfer::Transfer;
+use crate::blob::Label;
 use crate::cx::Cx;
 use crate::signal::Alias;
 use crate::{BlockId, Dropped, Event, Time};
@@ -43,10 +43,10 @@ pub(super) enum Use {
     Live,
 }
 
-fn use_of(block: &Block) -> Use {
-    match block {
-        _ if block.is_live() => Use::Live,
-        _ if block.is_serving() => Use::Serve,
+fn use_of(transfer: &Transfer) -> Use {
+    match transfer {
+        _ if transfer.is_live() => Use::Live,
+        _ if transfer.is_serving() => Use::Serve,
         _ => Use::Fetch,
     }
 }
@@ -54,15 +54,15 @@ fn use_of(block: &Block) -> Use {
 struct Entry {
     alias: Alias,
     is_reported_missing: bool,
-    block: Box<Block>,
+    transfer: Box<Transfer>,
 }
 
 /// Some of the blocks, in the order of their coming.
 pub(super) struct Others<'a>(&'a [Entry]);
 
 impl Others<'_> {
-    pub fn iter(&self) -> impl Iterator<Item = &Block> + Clone {
-        self.0.iter().map(|entry| &*entry.block)
+    pub fn iter(&self) -> impl Iterator<Item = &Transfer> + Clone {
+        self.0.iter().map(|entry| &*entry.transfer)
     }
 }
 
@@ -83,19 +83,19 @@ impl Memory {
         Self { max_bytes: bytes.map_or(self.max_bytes, |b| b.get().min(self.max_bytes)), ..self }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Block> {
-        self.entries.iter().map(|entry| &*entry.block)
+    pub fn iter(&self) -> impl Iterator<Item = &Transfer> {
+        self.entries.iter().map(|entry| &*entry.transfer)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Block> {
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Transfer> {
         self.iter_mut_from(0)
     }
 
     /// Every block, beginning at place `first` and going round.
-    pub fn iter_mut_from(&mut self, first: usize) -> impl Iterator<Item = &mut Block> {
+    pub fn iter_mut_from(&mut self, first: usize) -> impl Iterator<Item = &mut Transfer> {
         let first = first % self.entries.len().max(1);
         let (early, late) = self.entries.split_at_mut(first);
-        late.iter_mut().chain(early).map(|entry| &mut *entry.block)
+        late.iter_mut().chain(early).map(|entry| &mut *entry.transfer)
     }
 
     pub fn len(&self) -> usize {
@@ -103,49 +103,49 @@ impl Memory {
     }
 
     /// The block at this place, between those that came earlier and those that came later.
-    pub fn split_at(&mut self, place: usize) -> (Others<'_>, &mut Block, Others<'_>) {
+    pub fn split_at(&mut self, place: usize) -> (Others<'_>, &mut Transfer, Others<'_>) {
         let (earlier, rest) = self.entries.split_at_mut(place);
         let (entry, later) = rest.split_first_mut().expect("there is a block at that place");
-        (Others(earlier), &mut entry.block, Others(later))
+        (Others(earlier), &mut entry.transfer, Others(later))
     }
 
-    pub fn get(&self, id: BlockId) -> Option<&Block> {
-        self.iter().find(|block| block.id() == id)
+    pub fn get(&self, id: BlockId) -> Option<&Transfer> {
+        self.iter().find(|transfer| transfer.id() == id)
     }
 
-    pub fn get_mut(&mut self, id: BlockId) -> Option<&mut Block> {
-        self.iter_mut().find(|block| block.id() == id)
+    pub fn get_mut(&mut self, id: BlockId) -> Option<&mut Transfer> {
+        self.iter_mut().find(|transfer| transfer.id() == id)
     }
 
-    pub fn of_root_mut(&mut self, root: Root) -> impl Iterator<Item = &mut Block> {
-        self.iter_mut().filter(move |block| block.id().root == root)
+    pub fn of_root_mut(&mut self, root: Root) -> impl Iterator<Item = &mut Transfer> {
+        self.iter_mut().filter(move |transfer| transfer.id().root == root)
     }
 
-    pub fn by_alias(&self, alias: Alias) -> Option<&Block> {
-        self.entries.iter().find(|entry| entry.alias == alias).map(|entry| &*entry.block)
+    pub fn by_alias(&self, alias: Alias) -> Option<&Transfer> {
+        self.entries.iter().find(|entry| entry.alias == alias).map(|entry| &*entry.transfer)
     }
 
-    pub fn by_alias_mut(&mut self, alias: Alias) -> Option<&mut Block> {
-        self.entries.iter_mut().find(|entry| entry.alias == alias).map(|entry| &mut *entry.block)
+    pub fn by_alias_mut(&mut self, alias: Alias) -> Option<&mut Transfer> {
+        self.entries.iter_mut().find(|entry| entry.alias == alias).map(|entry| &mut *entry.transfer)
     }
 
     /// The block, which is opened for this `purpose` if there is room or room can be made.
     pub fn open(
         &mut self,
         cx: &mut Cx,
-        record: &Record,
+        (label, alias): (Label, Alias),
         purpose: Use,
         env: &Env,
-    ) -> Option<&mut Block> {
-        if self.by_alias(record.alias).is_none() {
+    ) -> Option<&mut Transfer> {
+        if self.by_alias(alias).is_none() {
             while self.is_full(purpose) {
                 let place = self.least_useful(cx.now, purpose)?;
                 self.close(cx, place, env);
             }
-            let block = Box::new(Block::new(cx.now, record, self.tuning));
-            self.entries.push(Entry { alias: record.alias, is_reported_missing: false, block });
+            let transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
+            self.entries.push(Entry { alias, is_reported_missing: false, transfer });
         }
-        self.by_alias_mut(record.alias)
+        self.by_alias_mut(alias)
     }
 
     pub fn has_room(&self, now: Time, purpose: Use) -> bool {
@@ -153,39 +153,42 @@ impl Memory {
     }
 
     fn is_full(&self, purpose: Use) -> bool {
-        let same = || self.iter().filter(|block| use_of(block) == purpose);
+        let same = || self.iter().filter(|transfer| use_of(transfer) == purpose);
         same().count() >= MAX_BLOCKS
             || match purpose {
                 Use::Serve => false,
-                Use::Fetch => same().map(Block::bytes).sum::<u64>() >= self.max_bytes / 2,
-                Use::Live => self.iter().map(Block::bytes).sum::<u64>() >= self.max_bytes,
+                Use::Fetch => same().map(Transfer::bytes).sum::<u64>() >= self.max_bytes / 2,
+                Use::Live => self.iter().map(Transfer::bytes).sum::<u64>() >= self.max_bytes,
             }
     }
 
     /// The place of the block that should make way for one of this `purpose`, if any should. Being
     /// in use is no excuse for ever, or a leech could keep the room, and so could a dripping holder.
     fn least_useful(&self, now: Time, purpose: Use) -> Option<usize> {
-        let may_go = |block: &Block| match purpose {
+        let may_go = |transfer: &Transfer| match purpose {
             Use::Live => true,
-            _ if use_of(block) != purpose || block.is_decoding() => false,
-            _ if block.fetcher().is_some() || block.is_unsaved() => block.age(now) > FETCH_TURN,
+            _ if use_of(transfer) != purpose || transfer.is_decoding() => false,
+            _ if transfer.fetcher().is_some() || transfer.is_unsaved() => {
+                transfer.age(now) > FETCH_TURN
+            }
             _ => true,
         };
-        let worth = |block: &Block| {
-            let is_awaited = block.fetcher().is_some() || block.is_decoding() || block.is_seeding();
-            (use_of(block), is_awaited, block.is_unsaved(), block.used_at())
+        let worth = |transfer: &Transfer| {
+            let is_awaited =
+                transfer.fetcher().is_some() || transfer.is_decoding() || transfer.is_seeding();
+            (use_of(transfer), is_awaited, transfer.is_unsaved(), transfer.used_at())
         };
-        let places = self.iter().enumerate().filter(|(_, block)| may_go(block));
-        places.min_by_key(|(_, block)| worth(block)).map(|(place, _)| place)
+        let places = self.iter().enumerate().filter(|(_, transfer)| may_go(transfer));
+        places.min_by_key(|(_, transfer)| worth(transfer)).map(|(place, _)| place)
     }
 
     fn close(&mut self, cx: &mut Cx, place: usize, env: &Env) {
-        let mut block = self.entries.remove(place).block;
-        if block.fetcher().is_some() {
-            debug!(block = ?block.id(), "an unfinished block leaves memory");
+        let mut transfer = self.entries.remove(place).transfer;
+        if transfer.fetcher().is_some() {
+            debug!(block = ?transfer.id(), "an unfinished block leaves memory");
             cx.count_drop(Dropped::Transfer);
-            block.stop_fetching(cx, env);
-        } else if block.is_unsaved() {
+            transfer.stop_fetching(cx, env);
+        } else if transfer.is_unsaved() {
             cx.count_drop(Dropped::Unsaved);
         }
     }
@@ -193,10 +196,10 @@ impl Memory {
     /// Closes the blocks that have expired, and retires those whose epoch is forgotten.
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         let members = &env.peers.members;
-        self.entries.retain(|entry| entry.block.id().slot >= members.oldest_slot());
-        for block in self.iter_mut() {
-            if block.epoch().is_some_and(|epoch| !members.has_epoch(epoch.first_slot())) {
-                block.retire(cx);
+        self.entries.retain(|entry| entry.transfer.id().slot >= members.oldest_slot());
+        for transfer in self.iter_mut() {
+            if transfer.epoch().is_some_and(|epoch| !members.has_epoch(epoch.first_slot())) {
+                transfer.retire(cx);
             }
         }
     }
@@ -213,54 +216,59 @@ impl Memory {
         let now = cx.now;
         let members = &env.peers.members;
         let live_for = members.slot_duration().max(LIVE_FOR);
-        let newest = self.iter().filter(|block| block.is_live()).map(|block| block.id().slot).max();
+        let newest = self
+            .iter()
+            .filter(|transfer| transfer.is_live())
+            .map(|transfer| transfer.id().slot)
+            .max();
         // A node that lags would otherwise share its downlink among ever more blocks, and finish none.
         let first_live = newest.unwrap_or(0).min(members.slot()).saturating_sub(members.leeway());
-        for Entry { block, is_reported_missing, .. } in &mut self.entries {
-            let is_stalled = now - block.gained_at() > IDLE;
-            if block.is_live() && block.fetcher().is_some() {
-                let is_over =
-                    block.id().slot < first_live || (is_stalled && block.age(now) > LIVE_GIVE_UP);
-                if (is_over || block.age(now) > live_for)
+        for Entry { transfer, is_reported_missing, .. } in &mut self.entries {
+            let is_stalled = now - transfer.gained_at() > IDLE;
+            if transfer.is_live() && transfer.fetcher().is_some() {
+                let is_over = transfer.id().slot < first_live
+                    || (is_stalled && transfer.age(now) > LIVE_GIVE_UP);
+                if (is_over || transfer.age(now) > live_for)
                     && !std::mem::replace(is_reported_missing, true)
                 {
-                    cx.report(Event::Missing(block.id()));
+                    cx.report(Event::Missing(transfer.id()));
                 }
                 if is_over {
-                    block.retire(cx);
+                    transfer.retire(cx);
                 }
-            } else if block.is_live() {
+            } else if transfer.is_live() {
                 // A proposer that was cut off goes on trying, since nobody else has its block.
-                let stay = if block.is_seeding() { 2 * LIVE_GIVE_UP } else { LIVE_FOR };
-                if !block.is_decoding()
-                    && block.age(now) > stay
-                    && (now - block.used_at() > IDLE || block.age(now) > stay.max(live_for))
+                let stay = if transfer.is_seeding() { 2 * LIVE_GIVE_UP } else { LIVE_FOR };
+                if !transfer.is_decoding()
+                    && transfer.age(now) > stay
+                    && (now - transfer.used_at() > IDLE || transfer.age(now) > stay.max(live_for))
                 {
-                    block.retire(cx);
+                    transfer.retire(cx);
                 }
-            } else if is_stalled && !block.is_reading() {
-                block.stop_fetching(cx, env);
+            } else if is_stalled && !transfer.is_reading() {
+                transfer.stop_fetching(cx, env);
             }
         }
-        self.entries.retain(|Entry { block, .. }| {
-            let is_needed = block.is_live()
-                || block.fetcher().is_some()
-                || block.is_decoding()
-                || block.is_unsaved();
-            is_needed || now - block.used_at() <= IDLE
+        self.entries.retain(|Entry { transfer, .. }| {
+            let is_needed = transfer.is_live()
+                || transfer.fetcher().is_some()
+                || transfer.is_decoding()
+                || transfer.is_unsaved();
+            is_needed || now - transfer.used_at() <= IDLE
         });
         self.shed_cache();
     }
 
     fn shed_cache(&mut self) {
-        let is_cached = |block: &Block| use_of(block) == Use::Serve && block.bytes() > 0;
-        while self.iter().filter(|block| is_cached(block)).map(Block::bytes).sum::<u64>()
+        let is_cached =
+            |transfer: &Transfer| use_of(transfer) == Use::Serve && transfer.bytes() > 0;
+        while self.iter().filter(|transfer| is_cached(transfer)).map(Transfer::bytes).sum::<u64>()
             > self.max_bytes / CACHE_PART
         {
             let coldest = self
                 .iter_mut()
-                .filter(|block| is_cached(block))
-                .min_by_key(|block| block.used_at());
+                .filter(|transfer| is_cached(transfer))
+                .min_by_key(|transfer| transfer.used_at());
             coldest.expect("the cache is not empty").shed();
         }
     }

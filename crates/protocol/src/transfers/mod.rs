@@ -13,7 +13,6 @@
 //! This module also shares out what the blocks compete for: their [`order`] on each link, the
 //! [`downlink`], reads from the disk, and [`memory`]. Blocks that have the same root are [`twins`].
 
-mod block;
 mod downlink;
 mod env;
 mod feeds;
@@ -21,6 +20,8 @@ mod fetcher;
 mod memory;
 mod order;
 mod seeder;
+mod storage;
+mod transfer;
 mod twins;
 mod verified;
 mod waiting;
@@ -30,7 +31,6 @@ use std::time::Duration;
 
 use swell_codec::{Encoded, Pieces, Root, Verdict};
 
-use self::block::Block;
 use self::downlink::LiveLoad;
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::Tuning as FeedTuning;
@@ -38,6 +38,7 @@ pub(crate) use self::fetcher::Tuning as FetcherTuning;
 use self::fetcher::{Fetcher, Window};
 use self::memory::{LIVE_FOR, Memory, Use};
 pub(crate) use self::seeder::Tuning as SeederTuning;
+use self::transfer::Transfer;
 use self::verified::Checked;
 use self::waiting::{Awaited, Waiting};
 use crate::catalog::{Catalog, Meaning, Record};
@@ -69,7 +70,7 @@ pub(crate) struct Outgoing {
     pub purpose: Purpose,
 }
 
-pub(crate) struct Blocks {
+pub(crate) struct Transfers {
     seeder_tuning: SeederTuning,
     fetcher_tuning: FetcherTuning,
     memory: Memory,
@@ -84,55 +85,55 @@ pub(crate) struct Blocks {
 }
 
 /// Questions that other parts ask.
-impl Blocks {
+impl Transfers {
     /// Whether a live block is on the wire here.
     pub fn is_flowing(&self, now: Time) -> bool {
-        self.memory.iter().any(|block| {
-            let is_recent = block.is_seeding() || now - block.gained_at() < STRAGGLERS;
-            block.is_live() && is_recent && now - block.used_at() < FLOWING
+        self.memory.iter().any(|transfer| {
+            let is_recent = transfer.is_seeding() || now - transfer.gained_at() < STRAGGLERS;
+            transfer.is_live() && is_recent && now - transfer.used_at() < FLOWING
         })
     }
 
     /// Whether pieces of any block, live or old, have just been gained.
     pub fn is_gaining(&self, now: Time) -> bool {
-        let mut fetched = self.memory.iter().filter(|block| block.fetcher().is_some());
-        fetched.any(|block| now - block.gained_at() < FLOWING)
+        let mut fetched = self.memory.iter().filter(|transfer| transfer.fetcher().is_some());
+        fetched.any(|transfer| now - transfer.gained_at() < FLOWING)
     }
 
     pub fn is_seeding(&self) -> bool {
-        self.memory.iter().any(Block::is_seeding)
+        self.memory.iter().any(Transfer::is_seeding)
     }
 
     /// Whether this block's seeds are going out, which askers must wait for.
     pub fn askers_wait(&self, now: Time, id: BlockId) -> bool {
-        self.memory.get(id).is_some_and(|block| now < block.askers_wait_until())
+        self.memory.get(id).is_some_and(|transfer| now < transfer.askers_wait_until())
     }
 
     /// Our alias for a block, if it is live.
     pub fn live_alias(&self, id: BlockId) -> Option<Alias> {
-        self.memory.get(id).filter(|block| block.is_live()).map(Block::alias)
+        self.memory.get(id).filter(|transfer| transfer.is_live()).map(Transfer::alias)
     }
 
     pub fn answer(&self, root: Root) -> Option<Answer> {
-        self.memory.iter().filter(|block| block.id().root == root).find_map(Block::answer)
+        self.memory.iter().filter(|transfer| transfer.id().root == root).find_map(Transfer::answer)
     }
 
     /// The chunks of a block that are in memory.
     pub fn chunks(&self, id: BlockId) -> Option<&IndexSet> {
-        self.memory.get(id).map(|block| block.held().chunks())
+        self.memory.get(id).map(|transfer| transfer.held().chunks())
     }
 
     /// Whether the block needs no further fetch: for its verdict if `is_whole`, or else for custody.
     pub fn is_under_way(&self, id: BlockId, is_whole: bool) -> bool {
-        self.memory.get(id).is_some_and(|block| match block.fetcher() {
+        self.memory.get(id).is_some_and(|transfer| match transfer.fetcher() {
             Some(fetcher) => !is_whole || *fetcher.goal() == Goal::Block,
-            None => !block.is_serving(),
+            None => !transfer.is_serving(),
         })
     }
 
     /// Whether the block is in memory, and waits for its verdict.
     pub fn is_decoding(&self, id: BlockId) -> bool {
-        self.memory.get(id).is_some_and(Block::is_decoding)
+        self.memory.get(id).is_some_and(Transfer::is_decoding)
     }
 
     /// Whether one more old block could be read back and rebuilt.
@@ -142,7 +143,8 @@ impl Blocks {
 
     /// Whether one more old block could be fetched from peers without slowing those under way.
     pub fn has_room_to_fetch(&self, now: Time) -> bool {
-        let is_busy = self.memory.iter().any(|block| !block.is_live() && block.fetcher().is_some());
+        let is_busy =
+            self.memory.iter().any(|transfer| !transfer.is_live() && transfer.fetcher().is_some());
         (self.has_spare_window || !is_busy) && self.has_room_to_read(now)
     }
 
@@ -151,10 +153,10 @@ impl Blocks {
         let must_wait = || match meaning {
             Meaning::Unknown => true,
             Meaning::Refused => false,
-            Meaning::Block(alias) => self.memory.by_alias(alias).is_some_and(|block| {
-                let group = block.held().group_of(piece.id);
+            Meaning::Block(alias) => self.memory.by_alias(alias).is_some_and(|transfer| {
+                let group = transfer.held().group_of(piece.id);
                 matches!(piece.id, PieceId::Chunk(_))
-                    && group.is_some_and(|g| !block.held().proofs().contains(g))
+                    && group.is_some_and(|g| !transfer.held().proofs().contains(g))
             }),
         };
         self.waiting.has_room(peer) || !must_wait()
@@ -162,16 +164,16 @@ impl Blocks {
 
     /// When a piece may next be sent. `allowed_at` gives the scheduler's word on a block and class.
     pub fn deadline(&self, allowed_at: impl Fn(Alias, Class) -> Time) -> Time {
-        let deadlines = self.memory.iter().flat_map(|block| {
-            let pending = block.deadlines().into_iter().filter(|&(due, _)| due < Time::NEVER);
-            pending.map(|(due, class)| due.max(allowed_at(block.alias(), class)))
+        let deadlines = self.memory.iter().flat_map(|transfer| {
+            let pending = transfer.deadlines().into_iter().filter(|&(due, _)| due < Time::NEVER);
+            pending.map(|(due, class)| due.max(allowed_at(transfer.alias(), class)))
         });
         deadlines.min().unwrap_or(Time::NEVER)
     }
 }
 
 /// Opening blocks.
-impl Blocks {
+impl Transfers {
     pub fn new(config: &Config) -> Self {
         Self {
             seeder_tuning: config.tuning.seeder,
@@ -195,19 +197,25 @@ impl Blocks {
             && record.outcome.is_none()
             && cx.now - record.seen_at < LIVE_FOR
             && members.live_slots().contains(&id.slot)
-            && self.memory.get(id).is_none_or(|block| block.is_serving() && !block.is_live())
+            && self
+                .memory
+                .get(id)
+                .is_none_or(|transfer| transfer.is_serving() && !transfer.is_live())
             && !env.custody.can_rebuild(id);
         let overlay = members.epoch_of(id.slot).map(|epoch| env.overlays.of(epoch));
         let Some(overlay) = overlay.filter(|o| is_fresh && o.contacts().my_lane().is_some()) else {
             return;
         };
-        let block =
-            self.memory.open(cx, record, Use::Live, env).expect("a live block always has room");
-        block.go_live(cx, record.header, overlay, self.fetcher_tuning, env);
+        let transfer = self
+            .memory
+            .open(cx, record.named(), Use::Live, env)
+            .expect("a live block always has room");
+        transfer.go_live(cx, record.header.into(), overlay, self.fetcher_tuning, env);
         self.live_load.on_block_begins(cx.now);
         if catalog.blocks_of(id.slot).count() > 1 {
-            for block in self.memory.iter_mut().filter(|block| block.id().slot == id.slot) {
-                block.contest();
+            for transfer in self.memory.iter_mut().filter(|transfer| transfer.id().slot == id.slot)
+            {
+                transfer.contest();
             }
         }
     }
@@ -216,17 +224,25 @@ impl Blocks {
     pub fn publish(&mut self, cx: &mut Cx, record: &Record, encoded: Arc<Encoded>, env: &Env) {
         let epoch =
             env.peers.members.epoch_of(record.header.slot).expect("a proposer has an epoch");
-        let block =
-            self.memory.open(cx, record, Use::Live, env).expect("a live block always has room");
-        if !block.is_own() || block.epoch().is_some_and(|used| !Arc::ptr_eq(used, epoch)) {
-            block.publish(cx, record.header, encoded, env.overlays.of(epoch), self.seeder_tuning);
+        let transfer = self
+            .memory
+            .open(cx, record.named(), Use::Live, env)
+            .expect("a live block always has room");
+        if !transfer.is_own() || transfer.epoch().is_some_and(|used| !Arc::ptr_eq(used, epoch)) {
+            transfer.publish(
+                cx,
+                record.header.into(),
+                encoded,
+                env.overlays.of(epoch),
+                self.seeder_tuning,
+            );
         }
     }
 
     pub fn fetch(&mut self, cx: &mut Cx, record: &Record, goal: Goal, env: &Env) {
         self.has_spare_window = false;
-        if let Some(block) = self.memory.open(cx, record, Use::Fetch, env) {
-            block.fetch(cx, goal, self.fetcher_tuning, env);
+        if let Some(transfer) = self.memory.open(cx, record.named(), Use::Fetch, env) {
+            transfer.fetch(cx, goal, self.fetcher_tuning, env);
         }
     }
 
@@ -237,7 +253,7 @@ impl Blocks {
 }
 
 /// What peers send.
-impl Blocks {
+impl Transfers {
     /// Takes in a piece, and returns what its bytes are to be counted as. `None` means that its block
     /// is known and not in memory.
     pub fn on_piece(
@@ -259,11 +275,11 @@ impl Blocks {
                 if let Some(is_useful) = self.give_to_twins(cx, peer, alias, &piece, env) {
                     return Some(if is_useful { purpose } else { Purpose::Surplus });
                 }
-                let block = self.memory.by_alias_mut(alias)?;
-                if block.is_live() {
+                let transfer = self.memory.by_alias_mut(alias)?;
+                if transfer.is_live() {
                     self.live_load.on_piece(piece.bytes.len());
                 }
-                accept(cx, block, &mut self.waiting, peer, piece, env)
+                accept(cx, transfer, &mut self.waiting, peer, piece, env)
             }
             Meaning::Unknown => {
                 self.waiting.add(cx.now, Awaited::Header(peer, piece.alias), peer, piece);
@@ -308,21 +324,21 @@ impl Blocks {
         let others = self
             .memory
             .iter()
-            .filter(|block| block.alias() != record.alias && block.is_asking(peer));
-        let block = if others.count() < MAX_OPEN_REQUESTS {
-            self.memory.open(cx, record, Use::Serve, env)
+            .filter(|transfer| transfer.alias() != record.alias && transfer.is_asking(peer));
+        let transfer = if others.count() < MAX_OPEN_REQUESTS {
+            self.memory.open(cx, record.named(), Use::Serve, env)
         } else {
             None
         };
-        match block {
-            Some(block) => block.on_want(cx, peer, proofs, chunks, env),
+        match transfer {
+            Some(transfer) => transfer.on_want(cx, peer, proofs, chunks, env),
             None => cx.count_drop(Dropped::Request),
         }
     }
 
     pub fn on_need_proof(&mut self, now: Time, peer: PeerId, id: BlockId, group: u16) {
-        if let Some(block) = self.memory.get_mut(id) {
-            block.on_need_proof(now, peer, group);
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_need_proof(now, peer, group);
         }
     }
 
@@ -334,42 +350,42 @@ impl Blocks {
         chunks: &IndexSet,
         env: &Env,
     ) {
-        for block in self.memory.iter_mut().filter(|b| b.id() == id || b.asks_for(id.root)) {
-            block.on_holding(cx, peer, chunks, env);
+        for transfer in self.memory.iter_mut().filter(|b| b.id() == id || b.asks_for(id.root)) {
+            transfer.on_holding(cx, peer, chunks, env);
         }
     }
 
     pub fn on_watch(&mut self, peer: PeerId, id: BlockId) {
-        if let Some(block) = self.memory.get_mut(id) {
-            block.on_watch(peer);
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_watch(peer);
         }
     }
 
     /// A live block is stopped only under its own slot, so that no twin can end a subscription.
     pub fn on_stop(&mut self, peer: PeerId, id: BlockId) {
-        for block in self.memory.of_root_mut(id.root).filter(|b| b.id() == id || !b.is_live()) {
-            block.on_stop(peer);
+        for transfer in self.memory.of_root_mut(id.root).filter(|b| b.id() == id || !b.is_live()) {
+            transfer.on_stop(peer);
         }
     }
 
     pub fn on_refuse(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId) {
-        if let Some(block) = self.memory.get_mut(id) {
-            block.on_refuse(cx, peer);
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_refuse(cx, peer);
         }
     }
 }
 
 /// What other parts and the driver report.
-impl Blocks {
+impl Transfers {
     pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
-        for block in self.memory.iter_mut() {
-            block.on_link_up(cx, peer);
+        for transfer in self.memory.iter_mut() {
+            transfer.on_link_up(cx, peer);
         }
     }
 
     pub fn on_link_down(&mut self, cx: &mut Cx, peer: PeerId) {
-        for block in self.memory.iter_mut() {
-            block.on_link_down(peer);
+        for transfer in self.memory.iter_mut() {
+            transfer.on_link_down(peer);
         }
         let dropped = self
             .waiting
@@ -378,39 +394,39 @@ impl Blocks {
     }
 
     pub fn on_lost(&mut self, peer: PeerId, shipment: Shipment) {
-        if let Some(block) = self.memory.by_alias_mut(shipment.alias) {
-            block.on_lost(peer, shipment.id, shipment.hop);
+        if let Some(transfer) = self.memory.by_alias_mut(shipment.alias) {
+            transfer.on_lost(peer, shipment.id, shipment.hop);
         }
     }
 
     pub fn on_verdict(&mut self, cx: &mut Cx, id: BlockId, verdict: &Verdict, env: &Env) {
-        if let Some(block) = self.memory.get_mut(id) {
-            block.on_verdict(cx, verdict, env);
-            self.waiting.discard(block.alias());
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_verdict(cx, verdict, env);
+            self.waiting.discard(transfer.alias());
         }
     }
 
     pub fn on_loaded(&mut self, cx: &mut Cx, id: BlockId, pieces: Option<&Pieces>, env: &Env) {
-        for block in self.memory.of_root_mut(id.root) {
-            block.on_loaded(cx, pieces, env);
+        for transfer in self.memory.of_root_mut(id.root) {
+            transfer.on_loaded(cx, pieces, env);
         }
     }
 
     pub fn on_custody_lost(&mut self, id: BlockId) {
-        for block in self.memory.of_root_mut(id.root) {
-            block.on_custody_lost();
+        for transfer in self.memory.of_root_mut(id.root) {
+            transfer.on_custody_lost();
         }
     }
 
     pub fn on_spread(&mut self, id: BlockId) {
-        if let Some(block) = self.memory.get_mut(id) {
-            block.on_spread();
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_spread();
         }
     }
 }
 
 /// Sending, and timers.
-impl Blocks {
+impl Transfers {
     /// The next piece of the first of these classes that has one, from a block that `is_allowed`.
     pub fn next(
         &mut self,
@@ -423,21 +439,21 @@ impl Blocks {
         for &class in classes {
             let first = if class == Class::Background { self.ticks } else { 0 };
             for turn in 0..self.memory.len() {
-                let (earlier, block, later) =
+                let (earlier, transfer, later) =
                     self.memory.split_at((first + turn) % self.memory.len());
                 let must_wait = |peer, own| {
-                    let contender = |other: &Block| other.contender_for(peer, slot);
+                    let contender = |other: &Transfer| other.contender_for(peer, slot);
                     order::must_wait(
                         earlier.iter().filter_map(contender),
                         own,
                         later.iter().filter_map(contender),
                     )
                 };
-                if block.deadlines().iter().any(|&(due, _)| due <= cx.now)
-                    && is_allowed(block.alias())
-                    && let Some((pick, piece)) = block.next(cx, class, must_wait, env)
+                if transfer.deadlines().iter().any(|&(due, _)| due <= cx.now)
+                    && is_allowed(transfer.alias())
+                    && let Some((pick, piece)) = transfer.next(cx, class, must_wait, env)
                 {
-                    if block.id().slot != slot {
+                    if transfer.id().slot != slot {
                         for current in self.memory.iter_mut().filter(|b| b.id().slot == slot) {
                             current.on_overtaken(pick.peer, piece.bytes.len());
                         }
@@ -460,11 +476,11 @@ impl Blocks {
         self.ticks += 1;
         self.memory.tend(cx, env);
         let first = downlink::first_to_arrive(now, &self.memory, env.peers.members.slot());
-        let is_receiving = self.memory.iter().any(|block| downlink::is_arriving(now, block));
+        let is_receiving = self.memory.iter().any(|transfer| downlink::is_arriving(now, transfer));
         let spare = self.live_load.spare_share(now, is_receiving, env);
         let full =
             env.peers.capacity.downlink() * millis(self.fetcher_tuning.window_ms).as_secs_f64();
-        let fetchers = self.memory.iter().filter_map(Block::fetcher);
+        let fetchers = self.memory.iter().filter_map(Transfer::fetcher);
         let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();
         let mut live_window =
             Window { bytes: full as usize, is_yielding: false, may_hedge: true, slow: &slow };
@@ -474,15 +490,15 @@ impl Blocks {
             may_hedge: now - self.window_full_at >= WINDOW_IDLE,
             slow: &slow,
         };
-        for (place, block) in self.memory.iter_mut().enumerate() {
+        for (place, transfer) in self.memory.iter_mut().enumerate() {
             // It is nobody's fault if a block waits behind the first.
             let window = match first {
-                _ if !block.is_live() => (spare > 0.0).then_some(&mut old_window),
-                Some(first) if first < place || block.is_contested() => None,
-                Some(first) if first > place && downlink::is_on_lanes(now, block) => None,
+                _ if !transfer.is_live() => (spare > 0.0).then_some(&mut old_window),
+                Some(first) if first < place || transfer.is_contested() => None,
+                Some(first) if first > place && downlink::is_on_lanes(now, transfer) => None,
                 _ => Some(&mut live_window),
             };
-            block.tick(cx, window, env);
+            transfer.tick(cx, window, env);
         }
         self.has_spare_window = old_window.bytes as f64 > spare * full / 4.0;
         if !self.has_spare_window {
@@ -493,22 +509,28 @@ impl Blocks {
         self.ask_for_proofs(cx, env);
         is_reading
             || !self.waiting.is_empty()
-            || self.memory.iter().any(|block| block.fetcher().is_some() || block.is_seeding())
+            || self
+                .memory
+                .iter()
+                .any(|transfer| transfer.fetcher().is_some() || transfer.is_seeding())
     }
 
     /// Starts the reads that askers wait for, and says whether there are any. Reading keeps just
     /// ahead of sending, so asking costs the disk no more than it costs the uplink.
     fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
-        let is_loading =
-            |block: &Block| block.is_serving() && env.custody.is_loading(block.id().root);
-        let mut reads = self.memory.iter().filter(|block| is_loading(block)).count();
+        let is_loading = |transfer: &Transfer| {
+            transfer.is_serving() && env.custody.is_loading(transfer.id().root)
+        };
+        let mut reads = self.memory.iter().filter(|transfer| is_loading(transfer)).count();
         let mut is_sending = false;
-        for block in self.memory.iter_mut_from(self.ticks).filter(|block| block.has_read()) {
-            let is_idle = !env.custody.is_loading(block.id().root) && block.answer().is_none();
+        for transfer in self.memory.iter_mut_from(self.ticks).filter(|transfer| transfer.has_read())
+        {
+            let is_idle =
+                !env.custody.is_loading(transfer.id().root) && transfer.answer().is_none();
             if reads < MAX_READS && is_idle {
-                reads += usize::from(block.read_for_askers(cx, env));
+                reads += usize::from(transfer.read_for_askers(cx, env));
             }
-            is_sending |= cx.now - block.used_at() < FLOWING;
+            is_sending |= cx.now - transfer.used_at() < FLOWING;
         }
         reads > 0 || is_sending
     }
@@ -519,10 +541,10 @@ impl Blocks {
         let rtt = |peer| env.peers.links.get(peer).and_then(|link| link.recent_rtt());
         let patience = |peer| PROOF_PATIENCE + rtt(peer).unwrap_or_default();
         for (peer, alias, group) in self.waiting.overdue_proofs(cx.now, patience) {
-            if let Some(block) =
-                self.memory.by_alias(alias).filter(|block| block.fetcher().is_some())
+            if let Some(transfer) =
+                self.memory.by_alias(alias).filter(|transfer| transfer.fetcher().is_some())
             {
-                cx.send(peer, Message::NeedProof(block.id(), group));
+                cx.send(peer, Message::NeedProof(transfer.id(), group));
             }
         }
     }
@@ -530,9 +552,12 @@ impl Blocks {
     pub fn check_invariants(&self, catalog: &Catalog, env: &Env) {
         self.memory.check_invariants();
         self.waiting.check_invariants();
-        for block in self.memory.iter() {
-            assert_eq!(catalog.get(block.id()).map(|record| record.alias), Some(block.alias()));
-            block.check_invariants(env);
+        for transfer in self.memory.iter() {
+            assert_eq!(
+                catalog.get(transfer.id()).map(|record| record.alias),
+                Some(transfer.alias())
+            );
+            transfer.check_invariants(env);
         }
     }
 }
@@ -540,26 +565,26 @@ impl Blocks {
 /// Gives a piece to its block, and says whether it was, or may yet be, of use.
 fn accept(
     cx: &mut Cx,
-    block: &mut Block,
+    transfer: &mut Transfer,
     waiting: &mut Waiting,
     peer: PeerId,
     piece: Piece,
     env: &Env,
 ) -> bool {
-    let is_needed = block.fetcher().is_some();
-    match (block.accept(cx, peer, &piece, env), piece.id) {
+    let is_needed = transfer.fetcher().is_some();
+    match (transfer.accept(cx, peer, &piece, env), piece.id) {
         (Err(offence), _) => {
             cx.raise(Signal::Offence(peer, offence));
             return false;
         }
         (Ok(Checked::Held), _) => return false,
         (Ok(Checked::Uncheckable), id) => {
-            let group = block.held().group_of(id).expect("an uncheckable chunk has a group");
-            waiting.add(cx.now, Awaited::Proof(block.alias(), group as u16), peer, piece);
+            let group = transfer.held().group_of(id).expect("an uncheckable chunk has a group");
+            waiting.add(cx.now, Awaited::Proof(transfer.alias(), group as u16), peer, piece);
         }
         (Ok(Checked::New), PieceId::Proof(group)) => {
-            for (sender, chunk) in waiting.release(Awaited::Proof(block.alias(), group)) {
-                accept(cx, block, waiting, sender, chunk, env);
+            for (sender, chunk) in waiting.release(Awaited::Proof(transfer.alias(), group)) {
+                accept(cx, transfer, waiting, sender, chunk, env);
             }
         }
         (Ok(Checked::New), PieceId::Chunk(_)) => {}

@@ -6,25 +6,25 @@
 
 use swell_codec::Root;
 
-use super::block::Block;
-use super::{Blocks, Env, accept};
+use super::transfer::Transfer;
+use super::{Env, Transfers, accept};
 use crate::catalog::{Catalog, Meaning, Record};
 use crate::cx::Cx;
 use crate::signal::Alias;
 use crate::wire::Piece;
 use crate::{BlockId, PeerId};
 
-impl Block {
+impl Transfer {
     /// Whether it is fetching chunks of this root by name.
     pub(super) fn asks_for(&self, root: Root) -> bool {
         self.id().root == root && self.fetcher().is_some_and(|fetcher| !fetcher.follows_lanes())
     }
 }
 
-impl Blocks {
+impl Transfers {
     /// The block under which a root is served: the one of which most is in memory.
     pub fn source<'a>(&self, root: Root, catalog: &'a Catalog) -> Option<&'a Record> {
-        let in_memory = |id| self.memory.get(id).map(|block| block.held().count());
+        let in_memory = |id| self.memory.get(id).map(|transfer| transfer.held().count());
         catalog.with_root(root).max_by_key(|r| (in_memory(r.header.id()), r.header.slot))
     }
 
@@ -37,13 +37,13 @@ impl Blocks {
 
     /// Our alias for a block that is fetching this root by name.
     pub fn asker_of(&self, root: Root) -> Option<Alias> {
-        self.memory.iter().find(|block| block.asks_for(root)).map(Block::alias)
+        self.memory.iter().find(|transfer| transfer.asks_for(root)).map(Transfer::alias)
     }
 
     /// The blocks with this root that are still being fetched.
     pub fn unfinished(&self, root: Root) -> Vec<BlockId> {
-        let fetched = self.memory.iter().filter(|block| block.fetcher().is_some());
-        fetched.map(Block::id).filter(|id| id.root == root).collect()
+        let fetched = self.memory.iter().filter(|transfer| transfer.fetcher().is_some());
+        fetched.map(Transfer::id).filter(|id| id.root == root).collect()
     }
 
     /// Gives a piece to the twins of its block that ask for the root. If it is for them alone, this
@@ -56,23 +56,23 @@ impl Blocks {
         piece: &Piece,
         env: &Env,
     ) -> Option<bool> {
-        let is_twin = |block: &&Block| {
-            let root = block.id().root;
-            block.alias() != alias
-                && block.asks_for(root)
+        let is_twin = |transfer: &&Transfer| {
+            let root = transfer.id().root;
+            transfer.alias() != alias
+                && transfer.asks_for(root)
                 && env.catalog.with_root(root).any(|record| record.alias == alias)
         };
-        let twins: Vec<_> = self.memory.iter().filter(is_twin).map(Block::alias).collect();
+        let twins: Vec<_> = self.memory.iter().filter(is_twin).map(Transfer::alias).collect();
         let mut is_useful = None;
         for twin in twins {
             let has_room = self.can_take(peer, Meaning::Block(twin), piece);
-            let block = self.memory.by_alias_mut(twin).filter(|_| has_room);
-            let is_taken = block.is_some_and(|block| {
-                accept(cx, block, &mut self.waiting, peer, piece.clone(), env)
+            let transfer = self.memory.by_alias_mut(twin).filter(|_| has_room);
+            let is_taken = transfer.is_some_and(|transfer| {
+                accept(cx, transfer, &mut self.waiting, peer, piece.clone(), env)
             });
             *is_useful.get_or_insert(false) |= is_taken;
         }
-        let is_needed = |block: &Block| block.is_live() || block.fetcher().is_some();
+        let is_needed = |transfer: &Transfer| transfer.is_live() || transfer.fetcher().is_some();
         is_useful.filter(|_| !self.memory.by_alias(alias).is_some_and(is_needed))
     }
 }

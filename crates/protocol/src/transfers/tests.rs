@@ -11,7 +11,7 @@ pub const OLD: Slot = SLOT - 20;
 /// A node among 16 that is linked to all, and has a provider for each lane.
 pub struct Rig {
     pub world: World,
-    pub blocks: Blocks,
+    pub transfers: Transfers,
     /// A lane that has neither this node nor the proposer, and a member that is not its provider.
     pub far_lane: usize,
     pub stranger: PeerId,
@@ -39,12 +39,12 @@ impl Rig {
         let far_lane = world.far_lane();
         let mut members = world.members(far_lane).into_iter();
         let stranger = members.find(|&peer| peer != world.provider(far_lane)).unwrap();
-        Self { blocks: Blocks::new(&world.config), world, far_lane, stranger }
+        Self { transfers: Transfers::new(&world.config), world, far_lane, stranger }
     }
 
     /// Calls the blocks, and passes their saves and reads on to custody.
-    pub fn call(&mut self, call: impl FnOnce(&mut Blocks, &mut Cx, &Env)) -> Effects {
-        self.world.call(|cx, env| call(&mut self.blocks, cx, env));
+    pub fn call(&mut self, call: impl FnOnce(&mut Transfers, &mut Cx, &Env)) -> Effects {
+        self.world.call(|cx, env| call(&mut self.transfers, cx, env));
         self.settle()
     }
 
@@ -59,40 +59,41 @@ impl Rig {
             }
         }
         effects.outputs.extend(self.world.effects().outputs);
-        self.world.call_with_catalog(|_, catalog, env| self.blocks.check_invariants(catalog, env));
+        self.world
+            .call_with_catalog(|_, catalog, env| self.transfers.check_invariants(catalog, env));
         effects
     }
 
     fn open(
         &mut self,
         header: Header,
-        open: impl FnOnce(&mut Blocks, &mut Cx, &Record, &Catalog, &Env),
+        open: impl FnOnce(&mut Transfers, &mut Cx, &Record, &Catalog, &Env),
     ) -> Effects {
         self.world.know(header);
         self.world.call_with_catalog(|cx, catalog, env| {
-            open(&mut self.blocks, cx, catalog.get(header.id()).unwrap(), catalog, env)
+            open(&mut self.transfers, cx, catalog.get(header.id()).unwrap(), catalog, env)
         });
         self.settle()
     }
 
     pub fn announce(&mut self, header: Header) -> Effects {
-        self.open(header, Blocks::on_header)
+        self.open(header, Transfers::on_header)
     }
 
     pub fn fetch(&mut self, header: Header, goal: Goal) -> Effects {
-        self.open(header, |blocks, cx, record, _, env| blocks.fetch(cx, record, goal, env))
+        self.open(header, |transfers, cx, record, _, env| transfers.fetch(cx, record, goal, env))
     }
 
     pub fn publish(&mut self, block: &Sample) -> Effects {
         let encoded = block.encoded.clone();
-        self.open(block.header, |blocks, cx, record, _, env| {
-            blocks.publish(cx, record, encoded, env)
+        self.open(block.header, |transfers, cx, record, _, env| {
+            transfers.publish(cx, record, encoded, env)
         })
     }
 
     pub fn want(&mut self, peer: PeerId, header: Header, chunks: IndexSet) -> Effects {
-        self.open(header, |blocks, cx, record, _, env| {
-            blocks.on_want(cx, peer, record, (&IndexSet::EMPTY, &chunks), env)
+        self.open(header, |transfers, cx, record, _, env| {
+            transfers.on_want(cx, peer, record, (&IndexSet::EMPTY, &chunks), env)
         })
     }
 
@@ -101,7 +102,7 @@ impl Rig {
     }
 
     pub fn piece(&mut self, peer: PeerId, meaning: Meaning, piece: Piece) -> Option<Purpose> {
-        self.world.call(|cx, env| self.blocks.on_piece(cx, peer, meaning, piece, env))
+        self.world.call(|cx, env| self.transfers.on_piece(cx, peer, meaning, piece, env))
     }
 
     /// A peer sends these chunks, each after its proof.
@@ -119,7 +120,7 @@ impl Rig {
     }
 
     pub fn verdict(&mut self, block: &Sample) -> Effects {
-        self.call(|blocks, cx, env| blocks.on_verdict(cx, block.id(), &block.verdict(), env))
+        self.call(|transfers, cx, env| transfers.on_verdict(cx, block.id(), &block.verdict(), env))
     }
 
     /// A live block that has just got its verdict.
@@ -139,22 +140,24 @@ impl Rig {
     pub fn loaded(&mut self, block: &Sample, chunks: &IndexSet) -> Effects {
         let result = Ok(block.pieces(chunks));
         self.world.custody.on_loaded(&mut self.world.cx, block.id(), &result);
-        self.call(|blocks, cx, env| blocks.on_loaded(cx, block.id(), result.as_ref().ok(), env))
+        self.call(|transfers, cx, env| {
+            transfers.on_loaded(cx, block.id(), result.as_ref().ok(), env)
+        })
     }
 
     pub fn tick_after(&mut self, span: Duration) -> Effects {
         self.world.wait(span);
-        self.call(|blocks, cx, env| _ = blocks.tick(cx, env))
+        self.call(|transfers, cx, env| _ = transfers.tick(cx, env))
     }
 
     pub fn needs_ticks(&mut self) -> bool {
-        let is_busy = self.world.call(|cx, env| self.blocks.tick(cx, env));
+        let is_busy = self.world.call(|cx, env| self.transfers.tick(cx, env));
         self.settle();
         is_busy
     }
 
     pub fn next(&mut self, classes: &[Class]) -> Option<Outgoing> {
-        self.world.call(|cx, env| self.blocks.next(cx, classes, |_| true, env))
+        self.world.call(|cx, env| self.transfers.next(cx, classes, |_| true, env))
     }
 
     /// The pieces of one class that can go now.
@@ -163,12 +166,12 @@ impl Rig {
         all.map(|next| (next.peer, next.piece.id)).collect()
     }
 
-    pub fn get(&self, header: Header) -> Option<&Block> {
-        self.blocks.memory.get(header.id())
+    pub fn get(&self, header: Header) -> Option<&Transfer> {
+        self.transfers.memory.get(header.id())
     }
 
     pub fn is_live(&self, header: Header) -> bool {
-        self.blocks.live_alias(header.id()).is_some()
+        self.transfers.live_alias(header.id()).is_some()
     }
 }
 
@@ -215,7 +218,7 @@ fn a_piece_is_counted_by_its_hop_unless_it_is_of_no_use() {
     for (meaning, id, hop, purpose) in cases {
         assert_eq!(rig.piece(PROPOSER, meaning, block.piece(id, hop)), Some(purpose));
     }
-    assert_eq!(rig.blocks.chunks(block.id()), Some(&set(0..2)));
+    assert_eq!(rig.transfers.chunks(block.id()), Some(&set(0..2)));
 }
 
 #[test]
@@ -227,15 +230,15 @@ fn a_piece_that_overtakes_its_header_and_its_proof_waits_for_both_and_a_bad_one_
     let piece = block.piece(Chunk(0), Hop::Relay);
     let theirs = piece.alias;
     rig.piece(honest, Meaning::Unknown, piece.clone());
-    rig.call(|blocks, cx, _| blocks.on_link_down(cx, liar));
+    rig.call(|transfers, cx, _| transfers.on_link_down(cx, liar));
     assert!(rig.needs_ticks());
     rig.announce(block.header);
     let known = rig.meaning(&block);
-    rig.call(|blocks, cx, env| blocks.on_meaning(cx, honest, theirs, known, env));
+    rig.call(|transfers, cx, env| transfers.on_meaning(cx, honest, theirs, known, env));
     rig.piece(liar, known, Piece { id: Chunk(1), ..piece });
     rig.piece(honest, known, block.piece(Proof(0), Hop::Relay));
     assert_eq!(rig.world.effects().offences(), [(liar, Offence::BadChunk)]);
-    assert_eq!(rig.blocks.chunks(block.id()), Some(&set(0..1)));
+    assert_eq!(rig.transfers.chunks(block.id()), Some(&set(0..1)));
 }
 
 #[test]
@@ -247,15 +250,15 @@ fn when_a_peers_room_is_full_only_what_would_have_to_wait_is_declined() {
     rig.give(peer, &block, set(0..1), Hop::Relay);
     let piece = |id| block.piece(id, Hop::Relay);
     let mut taken = 0;
-    while rig.blocks.can_take(peer, Meaning::Unknown, &piece(Chunk(0))) && taken < 9999 {
+    while rig.transfers.can_take(peer, Meaning::Unknown, &piece(Chunk(0))) && taken < 9999 {
         rig.piece(peer, Meaning::Unknown, piece(Chunk(0)));
         taken += 1;
     }
-    let can_take = |meaning, id| rig.blocks.can_take(peer, meaning, &piece(id));
+    let can_take = |meaning, id| rig.transfers.can_take(peer, meaning, &piece(id));
     let known = rig.meaning(&block);
     assert!(can_take(known, Chunk(0)) && can_take(known, Proof(1)) && !can_take(known, Chunk(1)));
     assert!(can_take(Meaning::Refused, Chunk(1)) && can_take(Meaning::Block(99), Chunk(1)));
-    rig.call(|blocks, cx, _| blocks.on_link_down(cx, peer));
+    rig.call(|transfers, cx, _| transfers.on_link_down(cx, peer));
     assert!(taken > 0 && rig.world.dropped(Dropped::UncheckablePiece) == taken);
 }
 
@@ -278,8 +281,8 @@ fn a_chunks_sender_is_asked_for_an_overdue_proof_and_at_last_the_chunk_is_droppe
 fn a_request_for_pieces_that_the_block_does_not_have_is_an_offence() {
     for (proofs, chunks, offences) in [(64, 64, 0), (65, 0, 1), (0, 65, 1)] {
         let mut rig = Rig::new();
-        let effects = rig.open(header(OLD), |blocks, cx, record, _, env| {
-            blocks.on_want(cx, PROPOSER, record, (&set(0..proofs), &set(0..chunks)), env)
+        let effects = rig.open(header(OLD), |transfers, cx, record, _, env| {
+            transfers.on_want(cx, PROPOSER, record, (&set(0..proofs), &set(0..chunks)), env)
         });
         assert_eq!(effects.offences().len(), offences);
     }
@@ -293,21 +296,24 @@ fn one_peer_can_have_requests_open_for_only_so_many_blocks() {
     }
     rig.want(PeerId(3), header(99), set(0..1));
     assert_eq!(rig.world.dropped(Dropped::Request), 1);
-    assert_eq!(rig.blocks.memory.iter().count(), MAX_OPEN_REQUESTS + 1);
+    assert_eq!(rig.transfers.memory.iter().count(), MAX_OPEN_REQUESTS + 1);
 }
 
 #[test]
 fn a_block_flows_while_pieces_move_but_a_peer_that_keeps_asking_cannot_prolong_that() {
     let mut rig = Rig::new();
     rig.want(rig.stranger, header(OLD), set(0..1));
-    assert!(!rig.blocks.is_flowing(START));
+    assert!(!rig.transfers.is_flowing(START));
     let block = rig.complete(SLOT);
     assert!(
-        rig.blocks.is_flowing(START + (FLOWING - NANO)) && !rig.blocks.is_flowing(START + FLOWING)
+        rig.transfers.is_flowing(START + (FLOWING - NANO))
+            && !rig.transfers.is_flowing(START + FLOWING)
     );
     rig.world.wait(STRAGGLERS - NANO);
     rig.want(rig.stranger, block.header, set(0..1));
-    assert!(rig.blocks.is_flowing(rig.world.now()) && !rig.blocks.is_flowing(START + STRAGGLERS));
+    assert!(
+        rig.transfers.is_flowing(rig.world.now()) && !rig.transfers.is_flowing(START + STRAGGLERS)
+    );
 }
 
 #[test]
@@ -316,16 +322,16 @@ fn pieces_go_by_class_and_within_one_the_earlier_block_goes_first_if_the_schedul
     let old = Sample::new(OLD, 32);
     rig.fetch(old.header, Goal::Block);
     rig.verdict(&old);
-    let blocks = [old, rig.complete(SLOT), rig.complete(SLOT - 1), rig.complete(SLOT + 1)];
-    assert_eq!(rig.blocks.deadline(|_, _| START), Time::NEVER);
-    for (block, peer) in blocks.iter().zip(2..) {
+    let transfers = [old, rig.complete(SLOT), rig.complete(SLOT - 1), rig.complete(SLOT + 1)];
+    assert_eq!(rig.transfers.deadline(|_, _| START), Time::NEVER);
+    for (block, peer) in transfers.iter().zip(2..) {
         rig.want(PeerId(peer), block.header, set(0..2));
     }
     let allowed_at =
         |alias, class| START + ms(if class == Class::Background { 9 } else { u64::from(alias) });
-    assert_eq!(rig.blocks.deadline(allowed_at), START + ms(2));
+    assert_eq!(rig.transfers.deadline(allowed_at), START + ms(2));
     let next =
-        || rig.world.call(|cx, env| rig.blocks.next(cx, &Class::ALL, |alias| alias != 3, env));
+        || rig.world.call(|cx, env| rig.transfers.next(cx, &Class::ALL, |alias| alias != 3, env));
     let order: Vec<_> = std::iter::from_fn(next).map(|next| next.piece.alias).take(99).collect();
     assert_eq!(order, [2, 2, 4, 4, 1, 1]);
 }
@@ -359,14 +365,14 @@ fn old_blocks_share_one_window_and_holders_share_the_downlink_by_what_they_owe()
         }
     }
     rig.fetch(small, Goal::Block);
-    assert!(!rig.blocks.has_room_to_fetch(rig.world.now()), "it has yet to take its part");
+    assert!(!rig.transfers.has_room_to_fetch(rig.world.now()), "it has yet to take its part");
     assert_eq!(wanted(&rig.tick_after(NANO)), [(OLD, window as usize / 2)]);
-    assert!(rig.blocks.has_room_to_fetch(rig.world.now()));
+    assert!(rig.transfers.has_room_to_fetch(rig.world.now()));
 
     rig.fetch(large, Goal::Block);
     let effects = rig.tick_after(NANO);
     assert_eq!(wanted(&effects), [(OLD, window as usize - window as usize / 2)]);
-    assert!(!rig.blocks.has_room_to_fetch(rig.world.now()));
+    assert!(!rig.transfers.has_room_to_fetch(rig.world.now()));
     let grants = pick!(effects.signals, Signal::Grant(_, Demand::Request(share, until)) if *until > rig.world.now() => *share);
     assert_eq!(grants.len(), 2);
     assert!(grants.iter().all(|share| (share - 0.5).abs() < 0.02));
@@ -407,7 +413,7 @@ fn a_block_that_waits_for_a_peers_grant_is_not_overtaken_by_a_later_one() {
     let [first, second] = [1, 2];
     let mut next = |skipped| {
         let is_allowed = |alias| alias != skipped;
-        let next = rig.world.call(|cx, env| rig.blocks.next(cx, &Class::ALL, is_allowed, env));
+        let next = rig.world.call(|cx, env| rig.transfers.next(cx, &Class::ALL, is_allowed, env));
         rig.world.wait(ms(50));
         next.map(|next| next.piece.alias)
     };
@@ -467,7 +473,7 @@ fn a_block_is_under_way_only_if_its_fetch_will_bring_what_is_needed() {
     let mut rig = Rig::new();
     let block = Sample::new(OLD, 32);
     let under_way =
-        |rig: &Rig| [false, true].map(|whole| rig.blocks.is_under_way(block.id(), whole));
+        |rig: &Rig| [false, true].map(|whole| rig.transfers.is_under_way(block.id(), whole));
     rig.want(rig.stranger, block.header, set(0..1));
     assert_eq!(under_way(&rig), [false, false]);
     rig.fetch(block.header, Goal::Chunks(set(0..1)));
@@ -477,8 +483,10 @@ fn a_block_is_under_way_only_if_its_fetch_will_bring_what_is_needed() {
     assert!(rig.needs_ticks());
     rig.fetch(block.header, Goal::Block);
     assert_eq!(under_way(&rig), [true, true]);
-    assert!(rig.blocks.answer(block.id().root).is_none());
+    assert!(rig.transfers.answer(block.id().root).is_none());
     rig.verdict(&block);
     assert_eq!(under_way(&rig), [true, true]);
-    assert!(rig.blocks.answer(block.id().root).is_some() && rig.blocks.answer(root(0)).is_none());
+    assert!(
+        rig.transfers.answer(block.id().root).is_some() && rig.transfers.answer(root(0)).is_none()
+    );
 }

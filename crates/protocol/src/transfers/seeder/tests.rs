@@ -44,7 +44,7 @@ impl Rig {
         world.effects();
         let header = header_by(ME, MY_SLOT, k as u64 * 1408, 0);
         let contacts = world.overlays.of(&world.epoch).contacts();
-        let seeder = Seeder::new(world.now(), &header, contacts, tuning);
+        let seeder = Seeder::new(world.now(), header, contacts, tuning);
         Self { world, seeder, lane, members, log: Vec::new() }
     }
 

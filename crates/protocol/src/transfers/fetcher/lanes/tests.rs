@@ -51,7 +51,7 @@ impl Rig {
         let chunks = |lane| world.epoch.lanes().chunks(lane, block.layout()).iter().collect();
         let overlay = world.overlays.of(&world.epoch);
         Self {
-            monitor: LaneMonitor::new(world.now(), &block.header, overlay, tuning),
+            monitor: LaneMonitor::new(world.now(), block.header, overlay, tuning),
             held: Verified::new(block.header.commitment),
             coming: (0..4).map(chunks).collect(),
             others: sorted(world.members(lane).into_iter().filter(|&peer| peer != source)),

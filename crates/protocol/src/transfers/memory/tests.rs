@@ -1,7 +1,7 @@
 use super::*;
-use crate::blocks::tests::{OLD, Rig};
 use crate::fixture::*;
 use crate::signal::Goal;
+use crate::transfers::tests::{OLD, Rig};
 use crate::wire::Hop;
 use crate::{Header, PeerId, Slot};
 
@@ -9,7 +9,7 @@ use crate::{Header, PeerId, Slot};
 const WHOLE: u64 = 64 * 1408;
 
 fn slots(rig: &Rig) -> Vec<Slot> {
-    rig.blocks.memory.iter().map(|block| block.id().slot).collect()
+    rig.transfers.memory.iter().map(|block| block.id().slot).collect()
 }
 
 fn is_missing(effects: Effects) -> bool {
@@ -50,7 +50,7 @@ fn a_live_block_always_gets_room_from_the_cache_first_and_from_what_is_awaited_l
     for (nth, evicted) in [cached, saved, unsaved, awaited].iter().enumerate() {
         let rival = header_by(PROPOSER, SLOT + 1, 9, nth as u8);
         rig.world.wait(NANO);
-        rig.blocks.memory.max_bytes = rig.blocks.memory.iter().map(Block::bytes).sum();
+        rig.transfers.memory.max_bytes = rig.transfers.memory.iter().map(Transfer::bytes).sum();
         assert_eq!(rig.world.dropped(Dropped::Transfer), 0);
         rig.announce(rival);
         assert!(rig.is_live(rival) && rig.get(evicted.header).is_none());
@@ -62,21 +62,21 @@ fn a_live_block_always_gets_room_from_the_cache_first_and_from_what_is_awaited_l
 #[test]
 fn fetches_share_half_of_the_memory_and_one_makes_way_only_when_it_has_had_its_turn() {
     let mut rig = Rig::new();
-    rig.blocks.memory.max_bytes = 4 * WHOLE;
+    rig.transfers.memory.max_bytes = 4 * WHOLE;
     rig.complete(SLOT);
     let blocks = [OLD, OLD + 1].map(|slot| Sample::new(slot, 32));
     for block in &blocks {
-        assert!(rig.blocks.has_room_to_read(START));
+        assert!(rig.transfers.has_room_to_read(START));
         rig.world.custody.restore(&block.header, set(0..32));
         rig.fetch(block.header, Goal::Block);
     }
     rig.loaded(&blocks[0], &set(0..32));
     rig.world.wait(FETCH_TURN);
-    assert!(!rig.blocks.has_room_to_read(rig.world.now()));
+    assert!(!rig.transfers.has_room_to_read(rig.world.now()));
     rig.fetch(header(OLD + 2), Goal::Block);
     assert_eq!(slots(&rig), [SLOT, OLD, OLD + 1]);
     rig.world.wait(NANO);
-    assert!(rig.blocks.has_room_to_read(rig.world.now()));
+    assert!(rig.transfers.has_room_to_read(rig.world.now()));
     rig.fetch(header(OLD + 2), Goal::Block);
     assert_eq!(slots(&rig), [SLOT, OLD, OLD + 2], "one that is with the codec never does");
 }
@@ -84,14 +84,14 @@ fn fetches_share_half_of_the_memory_and_one_makes_way_only_when_it_has_had_its_t
 #[test]
 fn a_fetched_block_makes_way_as_soon_as_it_is_on_disk() {
     let mut rig = Rig::new();
-    rig.blocks.memory.max_bytes = 2 * WHOLE;
+    rig.transfers.memory.max_bytes = 2 * WHOLE;
     let block = Sample::new(OLD, 32);
     rig.fetch(block.header, Goal::Block);
     rig.verdict(&block);
-    assert!(!rig.blocks.has_room_to_read(START));
+    assert!(!rig.transfers.has_room_to_read(START));
     rig.saved(&block, Ok(()));
     rig.tick_after(NANO);
-    assert!(rig.blocks.has_room_to_read(START));
+    assert!(rig.transfers.has_room_to_read(START));
 }
 
 #[test]
@@ -108,14 +108,14 @@ fn askers_can_open_only_so_many_blocks_and_push_out_only_each_others() {
 #[test]
 fn the_cache_for_askers_lets_go_of_its_coldest_chunks_and_reads_them_again() {
     let mut rig = Rig::new();
-    rig.blocks.memory.max_bytes = WHOLE * CACHE_PART;
+    rig.transfers.memory.max_bytes = WHOLE * CACHE_PART;
     rig.complete(SLOT);
     rig.want(PeerId(2), header(OLD - 1), set(0..0));
     let blocks = [OLD, OLD + 1, OLD + 2].map(|slot| cache(&mut rig, slot));
     let effects = rig.tick_after(NANO);
-    let held = blocks.map(|block| rig.blocks.chunks(block.id()).unwrap().len());
+    let held = blocks.map(|block| rig.transfers.chunks(block.id()).unwrap().len());
     assert_eq!(held, [0, 32, 32]);
-    assert_eq!(crate::blocks::tests::loads(&effects), [set(0..32)]);
+    assert_eq!(crate::transfers::tests::loads(&effects), [set(0..32)]);
 }
 
 #[test]
@@ -195,9 +195,9 @@ fn a_proposer_that_cannot_place_its_seeds_goes_on_trying_for_long() {
     let mut rig = Rig::new();
     rig.publish(&Sample::new(MY_SLOT, 32));
     rig.tick_after(2 * LIVE_GIVE_UP);
-    assert!(rig.blocks.is_seeding());
+    assert!(rig.transfers.is_seeding());
     rig.tick_after(NANO);
-    assert!(!rig.blocks.is_seeding());
+    assert!(!rig.transfers.is_seeding());
 }
 
 #[test]
@@ -207,10 +207,10 @@ fn a_block_leaves_when_its_slot_expires_and_is_retired_when_its_epoch_is_forgott
     rig.fetch(header(oldest - 1), Goal::Block);
     rig.fetch(header(oldest), Goal::Block);
     rig.announce(header(SLOT));
-    rig.call(|blocks, cx, env| blocks.prune(cx, env));
+    rig.call(|transfers, cx, env| transfers.prune(cx, env));
     assert!(slots(&rig) == [oldest, SLOT] && rig.is_live(header(SLOT)));
     rig.world.add_epoch(oldest, validators(0..16), 1);
     rig.world.peers.members.prune(oldest);
-    rig.call(|blocks, cx, env| blocks.prune(cx, env));
+    rig.call(|transfers, cx, env| transfers.prune(cx, env));
     assert!(!rig.is_live(header(SLOT)) && is_fetching(&rig, header(SLOT)));
 }

@@ -16,13 +16,14 @@ use tracing::debug;
 use self::entries::{Entries, Testimony};
 use super::env::Env;
 use super::feeds::Pick;
+use crate::blob::Label;
 use crate::cx::Cx;
 use crate::overlay::{Contacts, CostModel};
 use crate::peers::Peers;
 use crate::signal::{Service, Signal};
 use crate::tunable::{millis, tunable};
 use crate::wire::{Hop, PieceId};
-use crate::{BlockId, Epoch, Header, Incident, IndexSet, PeerId, Purpose, Time};
+use crate::{BlockId, Epoch, Incident, IndexSet, PeerId, Purpose, Time};
 
 tunable! {
     /// Where uplink is scarce, the first k chunks go out in about this many rounds of the lanes.
@@ -113,8 +114,9 @@ enum Tier {
 }
 
 impl Seeder {
-    pub fn new(now: Time, header: &Header, contacts: &Contacts, tuning: Tuning) -> Self {
-        let layout = header.commitment.layout();
+    pub fn new(now: Time, label: impl Into<Label>, contacts: &Contacts, tuning: Tuning) -> Self {
+        let label = label.into();
+        let layout = label.commitment().layout();
         let mut lanes: Vec<_> = (0..contacts.lane_count()).map(|_| Lane::default()).collect();
         let lead = layout.groups() / GROUPS_FOR_LEAD * lanes.len() as u32;
         for group in 0..layout.groups() {
@@ -128,7 +130,7 @@ impl Seeder {
         let rounds = (tuning.scarce_rounds * contacts.cost().scarcity()).max(tuning.min_rounds);
         Self {
             tuning,
-            block: header.id(),
+            block: label.id(),
             layout,
             epoch: contacts.epoch().clone(),
             started_at: now,

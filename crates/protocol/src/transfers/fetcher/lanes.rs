@@ -11,15 +11,16 @@ use std::time::Duration;
 
 use tracing::debug;
 
-use crate::blocks::env::Env;
-use crate::blocks::verified::Verified;
+use crate::blob::Label;
 use crate::cx::Cx;
 use crate::links::LINGER;
 use crate::overlay::{Contacts, Overlay};
 use crate::signal::{Demand, Service, Signal};
+use crate::transfers::env::Env;
+use crate::transfers::verified::Verified;
 use crate::tunable::{millis, tunable};
 use crate::wire::Message;
-use crate::{BlockId, Epoch, Header, Incident, IndexSet, PeerId, Time};
+use crate::{BlockId, Epoch, Incident, IndexSet, PeerId, Time};
 
 tunable! {
     /// A provider that has not been heard from this long into a block is probed.
@@ -124,16 +125,17 @@ enum Trouble {
 }
 
 impl LaneMonitor {
-    pub fn new(now: Time, header: &Header, overlay: &Overlay, tuning: Tuning) -> Self {
+    pub fn new(now: Time, label: impl Into<Label>, overlay: &Overlay, tuning: Tuning) -> Self {
+        let label = label.into();
         let contacts = overlay.contacts();
-        let proposer = contacts.epoch().find(&header.proposer);
+        let proposer = contacts.epoch().find(&label.proposer());
         let lane = |lane| Lane {
             source: overlay.provider(lane).filter(|&provider| Some(provider) != proposer),
             ..Lane::default()
         };
         Self {
             tuning,
-            block: header.id(),
+            block: label.id(),
             epoch: contacts.epoch().clone(),
             proposer,
             started_at: now,

@@ -1,15 +1,15 @@
-//! One block while it is in memory: what is held of it, where more comes from, and who is owed.
+//! One block or blob while it is in memory: what is held of it, where more comes from, and who is owed.
 //!
 //! ```text
 //! Serving ──▶ Fetching ──▶ Decoding ──▶ Complete          Publishing
 //!    ▲───────────┘
 //! ```
 //!
-//! A block is *live* while it travels the lanes of one epoch, which it keeps hold of. So a later
+//! A transfer is *live* while it travels the lanes of one epoch, which it keeps hold of. So a later
 //! announcement of another epoch for its slot changes nothing under it.
 //!
-//! This file has the states, and the pieces that come in. [`sending`] has those that go out, and
-//! [`disk`] the saves and reads.
+//! It knows nothing of verdicts on record, receipts or clients. This file has the states, and the
+//! pieces that come in. [`sending`] has those that go out, and [`disk`] the saves and reads.
 
 mod disk;
 mod sending;
@@ -24,16 +24,14 @@ use super::env::Env;
 use super::feeds::{self, Feeds};
 use super::fetcher::{self, Fetcher, Window};
 use super::seeder::{self, Seeder};
+use super::storage::Storage;
 use super::verified::{Checked, Verified};
-use crate::catalog::Record;
+use crate::blob::Label;
 use crate::cx::Cx;
 use crate::overlay::Overlay;
 use crate::signal::{Alias, Goal, Signal};
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{Answer, BlockId, Epoch, Header, IndexSet, Offence, Output, PeerId, Time};
-
-/// A block without a verdict has its lane saved as far as it has come, once it is this overdue.
-const PARTIAL_SAVE_AFTER: Duration = Duration::from_millis(2500);
+use crate::{Answer, BlockId, Epoch, IndexSet, Offence, Output, PeerId, Time};
 
 enum State {
     /// Chunks are read from disk for others; nothing more is sought.
@@ -47,14 +45,6 @@ enum State {
     Publishing(Box<Seeder>),
 }
 
-/// How far a fetch has come with reading what is already in custody.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Read {
-    Needed,
-    Pending,
-    Done,
-}
-
 struct Live {
     epoch: Arc<Epoch>,
     my_lane: usize,
@@ -65,23 +55,21 @@ struct Live {
     is_contested: bool,
 }
 
-pub(super) struct Block {
-    header: Header,
+pub(super) struct Transfer {
+    label: Label,
     alias: Alias,
     state: State,
     live: Option<Live>,
     held: Verified,
     feeds: Feeds,
-    read: Read,
+    /// Only a block has one.
+    storage: Option<Storage>,
     started_at: Time,
     first_chunk_at: Option<Time>,
     /// When a new chunk last came.
     gained_at: Time,
     /// When any piece last came or went, or was asked for.
     used_at: Time,
-    partial_save_at: Time,
-    /// Whether all that should go into custody is there, since the verdict.
-    is_saved: bool,
     /// The peers that know our alias.
     announced: IndexSet,
     /// The peers that are sending pieces, and those that were told to stop.
@@ -90,9 +78,13 @@ pub(super) struct Block {
 }
 
 /// What the block is doing.
-impl Block {
+impl Transfer {
     pub fn id(&self) -> BlockId {
-        self.header.id()
+        self.label.id()
+    }
+
+    pub fn label(&self) -> &Label {
+        &self.label
     }
 
     pub fn alias(&self) -> Alias {
@@ -140,17 +132,18 @@ impl Block {
 
     /// Whether its custody has been read back, where that was needed.
     pub fn has_read(&self) -> bool {
-        self.read == Read::Done
+        self.storage.as_ref().is_none_or(Storage::has_read)
     }
 
     /// Whether a fetch waits for this node's own disk.
     pub fn is_reading(&self) -> bool {
-        self.fetcher().is_some() && self.read != Read::Done
+        self.fetcher().is_some() && !self.has_read()
     }
 
     /// Whether it has a verdict that is not yet on disk, so that this may be the last copy.
     pub fn is_unsaved(&self) -> bool {
-        matches!(self.state, State::Complete | State::Publishing(_)) && !self.is_saved
+        matches!(self.state, State::Complete | State::Publishing(_))
+            && self.storage.as_ref().is_some_and(|storage| !storage.is_saved())
     }
 
     pub fn is_asking(&self, peer: PeerId) -> bool {
@@ -177,31 +170,32 @@ impl Block {
 }
 
 /// Changes of state.
-impl Block {
-    pub fn new(now: Time, record: &Record, tuning: feeds::Tuning) -> Self {
+impl Transfer {
+    pub fn new(now: Time, label: Label, alias: Alias, tuning: feeds::Tuning) -> Self {
         Self {
-            header: record.header,
-            alias: record.alias,
+            alias,
             state: State::Serving,
             live: None,
-            held: Verified::new(record.header.commitment),
+            held: Verified::new(label.commitment()),
             feeds: Feeds::new(tuning),
-            read: Read::Done,
+            storage: label.block().map(|header| Storage::new(now, *header)),
             started_at: now,
             first_chunk_at: None,
             gained_at: now,
             used_at: now,
-            partial_save_at: now + PARTIAL_SAVE_AFTER,
-            is_saved: false,
             announced: IndexSet::EMPTY,
             senders: IndexSet::EMPTY,
             stopped: IndexSet::EMPTY,
+            label,
         }
     }
 
-    fn join(&mut self, now: Time, header: Header, overlay: &Overlay) {
+    fn join(&mut self, now: Time, label: Label, overlay: &Overlay) {
         let contacts = overlay.contacts();
-        self.header = header;
+        if let Some((storage, header)) = self.storage.as_mut().zip(label.block()) {
+            storage.set_header(*header);
+        }
+        self.label = label;
         self.started_at = now;
         self.feeds.set_scarcity(contacts.cost().scarcity());
         let my_lane = contacts.my_lane().expect("only a member takes part in a live block");
@@ -209,7 +203,7 @@ impl Block {
             epoch: contacts.epoch().clone(),
             my_lane,
             due_bytes: (contacts.share(my_lane) * self.held.layout().block_bytes() as f64) as usize,
-            proposer: contacts.epoch().find(&header.proposer),
+            proposer: contacts.epoch().find(&self.label.proposer()),
             is_contested: false,
         });
     }
@@ -218,19 +212,20 @@ impl Block {
     pub fn go_live(
         &mut self,
         cx: &mut Cx,
-        header: Header,
+        label: Label,
         overlay: &Overlay,
         tuning: fetcher::Tuning,
         env: &Env,
     ) {
         debug!(block = ?self.id(), "a block is live");
-        self.join(cx.now, header, overlay);
+        self.join(cx.now, label, overlay);
         // A node that was away has few providers. For a block that has passed by, asking for
         // chunks by name wastes nothing, and moving whole lanes would.
-        let fetcher = if header.slot < env.peers.members.slot() && !overlay.has_most_providers() {
-            Fetcher::by_name(cx, header, Goal::Block, tuning)
+        let has_passed = self.label.block().is_some() && self.id().slot < env.peers.members.slot();
+        let fetcher = if has_passed && !overlay.has_most_providers() {
+            Fetcher::by_name(cx, self.label.clone(), Goal::Block, tuning)
         } else {
-            Fetcher::live(cx, header, overlay, tuning)
+            Fetcher::live(cx, self.label.clone(), overlay, tuning)
         };
         self.begin_fetch(cx, fetcher, env);
         self.feeds.set_room(overlay.room(env.peers));
@@ -246,7 +241,7 @@ impl Block {
         match &mut self.state {
             State::Serving => {
                 self.started_at = cx.now;
-                let fetcher = Fetcher::by_name(cx, self.header, goal, tuning);
+                let fetcher = Fetcher::by_name(cx, self.label.clone(), goal, tuning);
                 self.begin_fetch(cx, fetcher, env);
             }
             State::Fetching(fetcher) if goal == Goal::Block => fetcher.go_for_block(),
@@ -258,7 +253,9 @@ impl Block {
         self.state = State::Fetching(Box::new(fetcher));
         self.gained_at = cx.now;
         self.stopped = IndexSet::EMPTY;
-        self.read = Read::Needed;
+        if let Some(storage) = &mut self.storage {
+            storage.on_fetch_begins();
+        }
         self.read_custody(cx, env);
     }
 
@@ -266,16 +263,20 @@ impl Block {
     pub fn publish(
         &mut self,
         cx: &mut Cx,
-        header: Header,
+        label: Label,
         encoded: Arc<Encoded>,
         overlay: &Overlay,
         tuning: seeder::Tuning,
     ) {
         self.stop_senders(cx, None);
-        self.join(cx.now, header, overlay);
+        self.join(cx.now, label, overlay);
         self.held.complete(encoded);
-        self.state =
-            State::Publishing(Box::new(Seeder::new(cx.now, &header, overlay.contacts(), tuning)));
+        self.state = State::Publishing(Box::new(Seeder::new(
+            cx.now,
+            self.label.clone(),
+            overlay.contacts(),
+            tuning,
+        )));
     }
 
     pub fn contest(&mut self) {
@@ -302,7 +303,9 @@ impl Block {
         if self.fetcher().is_some() {
             self.stop_senders(cx, None);
             self.state = State::Serving;
-            self.partial_save_at = cx.now;
+            if let Some(storage) = &mut self.storage {
+                storage.on_fetch_ends(cx.now);
+            }
             self.save(cx, env);
         }
     }
@@ -314,7 +317,7 @@ impl Block {
             return;
         };
         fetcher.finish(cx, &self.held, env);
-        cx.output(Output::Rebuild(self.id(), self.header.commitment, self.held.pieces()));
+        cx.output(Output::Rebuild(self.id(), self.label.commitment(), self.held.pieces()));
         cx.raise(Signal::Gathered(self.id(), self.first_chunk_at.unwrap_or(cx.now)));
         // Our own lane goes on until the verdict, because subscribers still wait for it.
         self.stop_senders(cx, self.live.as_ref().map(|live| live.my_lane));
@@ -355,14 +358,14 @@ impl Block {
         for peer in self.senders.iter().map(PeerId) {
             let lane = self.live.as_ref().and_then(|live| live.epoch.lanes().lane_of(peer));
             if (spared.is_none() || lane != spared) && self.stopped.insert(peer.0) {
-                cx.send(peer, Message::Stop(self.header.id()));
+                cx.send(peer, Message::Stop(self.label.id()));
             }
         }
     }
 }
 
 /// Pieces coming in.
-impl Block {
+impl Transfer {
     /// Checks a piece, and only then offers it to those who are owed it.
     pub fn accept(
         &mut self,
@@ -444,15 +447,16 @@ impl Block {
 }
 
 /// Timers and checks.
-impl Block {
+impl Transfer {
     /// Runs its timers. `window` is what it may ask for by name, or `None` if it must wait behind
     /// another block.
     pub fn tick(&mut self, cx: &mut Cx, window: Option<&mut Window>, env: &Env) {
         self.read_custody(cx, env);
         self.decode_if_ready(cx, env);
+        let is_reading = self.is_reading();
         match (&mut self.state, window) {
             (State::Publishing(seeder), _) => seeder.tick(cx, env),
-            (State::Fetching(_), _) if self.read != Read::Done => {}
+            (State::Fetching(_), _) if is_reading => {}
             (State::Fetching(fetcher), _) if fetcher.deficit(&self.held) == 0 => {
                 fetcher.finish(cx, &self.held, env);
                 return self.stop_fetching(cx, env);

@@ -19,6 +19,7 @@ use self::lanes::LaneMonitor;
 pub(crate) use self::lanes::Tuning;
 use super::env::Env;
 use super::verified::Verified;
+use crate::blob::Label;
 use crate::cx::Cx;
 use crate::holders::Search;
 use crate::links::LINGER;
@@ -26,7 +27,7 @@ use crate::overlay::Overlay;
 use crate::signal::{Goal, Seek, Service, Signal};
 use crate::tunable::millis;
 use crate::wire::Message;
-use crate::{BlockId, Header, Incident, IndexSet, PeerId, Time};
+use crate::{BlockId, Incident, IndexSet, PeerId, Time};
 
 /// A live block has stalled if [`Tuning::stall_ms`] brings less than one part in this many of it.
 const STALL_PART: u32 = 16;
@@ -63,7 +64,7 @@ struct Request {
 
 pub(super) struct Fetcher {
     tuning: Tuning,
-    header: Header,
+    label: Label,
     goal: Goal,
     /// Present while the subscriptions are the sources.
     lanes: Option<LaneMonitor>,
@@ -82,11 +83,12 @@ pub(super) struct Fetcher {
 
 impl Fetcher {
     /// A fetcher that asks for chunks by name.
-    pub fn by_name(cx: &mut Cx, header: Header, goal: Goal, tuning: Tuning) -> Self {
-        let layout = header.commitment.layout();
+    pub fn by_name(cx: &mut Cx, label: impl Into<Label>, goal: Goal, tuning: Tuning) -> Self {
+        let label = label.into();
+        let layout = label.commitment().layout();
         Self {
             tuning,
-            header,
+            label,
             goal,
             lanes: None,
             stalled: None,
@@ -99,13 +101,14 @@ impl Fetcher {
     }
 
     /// A fetcher that waits for the subscriptions.
-    pub fn live(cx: &mut Cx, header: Header, overlay: &Overlay, tuning: Tuning) -> Self {
-        let lanes = Some(LaneMonitor::new(cx.now, &header, overlay, tuning));
-        Self { lanes, ..Self::by_name(cx, header, Goal::Block, tuning) }
+    pub fn live(cx: &mut Cx, label: impl Into<Label>, overlay: &Overlay, tuning: Tuning) -> Self {
+        let label = label.into();
+        let lanes = Some(LaneMonitor::new(cx.now, label.clone(), overlay, tuning));
+        Self { lanes, ..Self::by_name(cx, label, Goal::Block, tuning) }
     }
 
     fn id(&self) -> BlockId {
-        self.header.id()
+        self.label.id()
     }
 
     pub fn goal(&self) -> &Goal {
@@ -218,7 +221,8 @@ impl Fetcher {
 
     /// Checks the deadlines, and asks for more. The `window` is lowered by what is on its way.
     pub fn tick(&mut self, cx: &mut Cx, held: &Verified, window: &mut Window, env: &Env) {
-        if self.follows_lanes() && self.has_stalled(cx.now, held) {
+        // A blob stays on its lanes. If they fail it, the block's own chunks take its place.
+        if self.follows_lanes() && self.label.block().is_some() && self.has_stalled(cx.now, held) {
             self.leave_lanes(cx);
         }
         if let Some(lanes) = &mut self.lanes {
@@ -327,7 +331,7 @@ impl Fetcher {
         });
         let sought = needed.min((window.bytes / layout.chunk_bytes()) as u32);
         let batch = sought.div_ceil(trusted.len().max(1) as u32).max(MIN_BATCH);
-        let slot = self.header.slot;
+        let slot = self.id().slot;
         let duty = LazyCell::new(|| env.peers.members.duty(slot, layout));
         for (peer, claim) in trusted {
             let owed = self.requests.get(&peer).map_or(0, |request| request.chunks.len());
@@ -348,7 +352,7 @@ impl Fetcher {
                     all
                 });
                 let count =
-                    if peer_is_proposer(peer, &self.header, env) { batch } else { MIN_BATCH };
+                    if peer_is_proposer(peer, &self.label, env) { batch } else { MIN_BATCH };
                 let chunks = self.choose(offer, &IndexSet::EMPTY, &asked, count);
                 self.request(cx, peer, chunks, false, held);
             }
@@ -364,7 +368,7 @@ impl Fetcher {
             search.claims().filter(|&(peer, _)| peers.links.is_live(peer)).collect();
         claims.sort_by_cached_key(|&(peer, _)| peers.links.rtt(peer).unwrap_or(Duration::MAX));
         claims.into_iter().partition(|&(peer, _)| {
-            !peers.scores.is_avoided(now, peer) && !peer_is_proposer(peer, &self.header, env)
+            !peers.scores.is_avoided(now, peer) && !peer_is_proposer(peer, &self.label, env)
         })
     }
 
@@ -422,9 +426,10 @@ impl Fetcher {
 
 type Claims<'a> = Vec<(PeerId, &'a IndexSet)>;
 
-fn peer_is_proposer(peer: PeerId, header: &Header, env: &Env) -> bool {
+fn peer_is_proposer(peer: PeerId, label: &Label, env: &Env) -> bool {
     let members = &env.peers.members;
-    members.live_slots().contains(&header.slot) && members.key_of(peer) == Some(header.proposer)
+    members.live_slots().contains(&label.id().slot)
+        && members.key_of(peer) == Some(label.proposer())
 }
 
 #[cfg(test)]

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::FLOWING;
-use super::block::Block;
 use super::env::Env;
 use super::memory::{LIVE_FOR, Memory};
+use super::transfer::Transfer;
 use crate::cx::Cx;
 use crate::signal::{Demand, Signal};
 use crate::{PeerId, Slot, Time};
@@ -53,24 +53,27 @@ impl LiveLoad {
 }
 
 /// Whether a live block is coming in.
-pub(super) fn is_arriving(now: Time, block: &Block) -> bool {
-    block.is_live() && block.fetcher().is_some() && now - block.gained_at() < FLOWING
+pub(super) fn is_arriving(now: Time, transfer: &Transfer) -> bool {
+    transfer.is_live() && transfer.fetcher().is_some() && now - transfer.gained_at() < FLOWING
 }
 
 /// Whether a live block is coming in through its lanes, so that it could hold up another.
-pub(super) fn is_on_lanes(now: Time, block: &Block) -> bool {
-    is_arriving(now, block)
-        && block.fetcher().is_some_and(|fetcher| fetcher.follows_lanes())
-        && !block.is_contested()
-        && block.age(now) < LIVE_FOR
+pub(super) fn is_on_lanes(now: Time, transfer: &Transfer) -> bool {
+    is_arriving(now, transfer)
+        && transfer.fetcher().is_some_and(|fetcher| fetcher.follows_lanes())
+        && !transfer.is_contested()
+        && transfer.age(now) < LIVE_FOR
 }
 
 /// The place of the block that the providers are sending first, by the [`order`](super::order).
 pub(super) fn first_to_arrive(now: Time, memory: &Memory, slot: Slot) -> Option<usize> {
-    let left = |block: &Block| block.held().layout().block_bytes().saturating_sub(block.bytes());
-    let current = memory.iter().find(|block| block.id().slot == slot && is_on_lanes(now, block));
+    let left = |transfer: &Transfer| {
+        transfer.held().layout().block_bytes().saturating_sub(transfer.bytes())
+    };
+    let current =
+        memory.iter().find(|transfer| transfer.id().slot == slot && is_on_lanes(now, transfer));
     let most = current.map_or(u64::MAX, left);
-    memory.iter().position(|block| is_on_lanes(now, block) && left(block) <= most)
+    memory.iter().position(|transfer| is_on_lanes(now, transfer) && left(transfer) <= most)
 }
 
 /// Divides the downlink among the holders that were asked by name, by how much each owes. Those of
@@ -78,10 +81,12 @@ pub(super) fn first_to_arrive(now: Time, memory: &Memory, slot: Slot) -> Option<
 pub(super) fn grant_requests(cx: &mut Cx, memory: &Memory, spare: f64) {
     let mut shares: BTreeMap<PeerId, f64> = BTreeMap::new();
     let mut total = 0.0;
-    for block in memory.iter() {
-        for (peer, chunks) in block.fetcher().into_iter().flat_map(|fetcher| fetcher.requests()) {
-            let bytes = f64::from(chunks) * block.held().layout().chunk_bytes() as f64;
-            *shares.entry(peer).or_default() += if block.is_live() { bytes } else { spare * bytes };
+    for transfer in memory.iter() {
+        for (peer, chunks) in transfer.fetcher().into_iter().flat_map(|fetcher| fetcher.requests())
+        {
+            let bytes = f64::from(chunks) * transfer.held().layout().chunk_bytes() as f64;
+            *shares.entry(peer).or_default() +=
+                if transfer.is_live() { bytes } else { spare * bytes };
             total += bytes;
         }
     }

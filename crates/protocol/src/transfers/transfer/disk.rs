@@ -1,0 +1,80 @@
+//! The transfer of a block and the disk: calls to its [`Storage`](crate::transfers::storage), and
+//! reads for askers. None of this does anything for a blob.
+
+use swell_codec::Pieces;
+
+use super::Transfer;
+use crate::IndexSet;
+use crate::cx::Cx;
+use crate::signal::Signal;
+use crate::transfers::env::Env;
+use crate::transfers::verified::Verified;
+use crate::wire::Message;
+
+/// So many chunks are read ahead for each asker: what a fast link takes in a few ticks.
+pub(super) const READ_AHEAD: usize = 256;
+/// The most chunks of one read for askers, so that a client's read does not wait long behind it.
+const MAX_READ: usize = 1024;
+
+impl Transfer {
+    pub(super) fn read_custody(&mut self, cx: &mut Cx, env: &Env) {
+        if let Some(storage) = &mut self.storage {
+            storage.read_back(cx, &self.held, env.custody);
+        }
+    }
+
+    /// The disk has answered, with nothing if the read failed.
+    pub fn on_loaded(&mut self, cx: &mut Cx, pieces: Option<&Pieces>, env: &Env) {
+        if self.storage.as_mut().is_some_and(|storage| storage.on_loaded(env.custody)) {
+            self.gained_at = cx.now;
+        }
+        if let Some(pieces) = pieces {
+            self.used_at = cx.now;
+            self.held.add(pieces);
+            self.feeds.on_new_pieces();
+            self.decode_if_ready(cx, env);
+        }
+    }
+
+    pub(super) fn save(&mut self, cx: &mut Cx, env: &Env) {
+        if let Some(storage) = &mut self.storage {
+            storage.save(cx, &self.held, &env.peers.members, env.custody);
+        }
+    }
+
+    pub fn on_custody_lost(&mut self) {
+        let is_serving = self.is_serving();
+        if let Some(storage) = &mut self.storage {
+            storage.on_custody_lost(is_serving);
+        }
+    }
+
+    /// Reads from disk what askers want next, and says whether it did. An asker that wants what is
+    /// not there is told what is.
+    pub fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
+        let id = self.id();
+        let on_disk = env.custody.held_of(id.root);
+        if self.is_serving() {
+            let mut obtainable = on_disk.clone();
+            obtainable.add_all(self.held.chunks());
+            for peer in self.feeds.drop_impossible(&obtainable) {
+                cx.send(peer, Message::Holding(id, obtainable.clone()));
+            }
+        }
+        let wanted = self.feeds.next_wanted(&on_disk, READ_AHEAD);
+        let unread: IndexSet =
+            wanted.difference(self.held.chunks()).iter().take(MAX_READ).collect();
+        let is_due = !unread.is_empty();
+        if is_due {
+            cx.raise(Signal::Load(id, unread));
+        }
+        is_due
+    }
+
+    /// Lets go of the chunks that were read for askers. They are read again if need be.
+    pub fn shed(&mut self) {
+        assert!(self.is_serving() && !self.is_live());
+        self.held = Verified::new(self.label.commitment());
+        self.feeds.end_standing();
+    }
+}
