@@ -86,6 +86,16 @@ impl Spare {
 impl Buffer {
     /// `len` zero bytes.
     pub fn zeroed(len: usize) -> Self {
+        let mut buffer = Self::for_overwriting(len);
+        if let Memory::Mapped(spare) = &mut buffer.memory {
+            spare.map[spare.start..spare.start + spare.dirty].fill(0);
+            spare.dirty = 0;
+        }
+        buffer
+    }
+
+    /// `len` bytes, which may be those of an earlier block. It saves a pass over the memory.
+    pub fn for_overwriting(len: usize) -> Self {
         let is_large = len >= HUGE_PAGE_BYTES / 2;
         let spare = is_large.then(|| Spare::take(len).or_else(|| Spare::map(len))).flatten();
         let Some(mut spare) = spare else {
@@ -94,8 +104,7 @@ impl Buffer {
             return Self { memory: Memory::Heap(heap), used: start..start + len };
         };
         let start = spare.start;
-        spare.map[start..start + spare.dirty].fill(0);
-        (spare.dirty, spare.passed_over) = (0, 0);
+        spare.passed_over = 0;
         Self { memory: Memory::Mapped(spare), used: start..start + len }
     }
 
@@ -134,7 +143,7 @@ impl DerefMut for Buffer {
         match &mut self.memory {
             Memory::Heap(heap) => &mut heap[self.used.clone()],
             Memory::Mapped(spare) => {
-                spare.dirty = self.used.len();
+                spare.dirty = spare.dirty.max(self.used.len());
                 &mut spare.map[self.used.clone()]
             }
         }
@@ -157,6 +166,8 @@ mod tests {
             let mut buffer = Buffer::zeroed(len);
             assert!(buffer.len() == len && buffer.iter().all(|&byte| byte == 0));
             buffer.fill(0xff);
+            drop(buffer);
+            Buffer::for_overwriting(len - 50).fill(0xff);
         }
     }
 }

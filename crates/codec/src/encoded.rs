@@ -71,6 +71,20 @@ impl Encoded {
         Self { commitment, block, chunks, proofs }
     }
 
+    /// The block in `chunks`, which must be a codeword, if `commitment` is to that block. The chunks
+    /// in `checked` must be among them.
+    pub(crate) fn verify(
+        commitment: &Commitment,
+        chunks: Chunks,
+        checked: &[Chunk],
+    ) -> Option<Self> {
+        let layout = commitment.layout();
+        let block = chunks.head.slice(..layout.block_bytes() as usize);
+        let is_padded = chunks.head[block.len()..].iter().all(|&padding| padding == 0);
+        let encoded = is_padded.then(|| Self::commit(layout, block, chunks, checked));
+        encoded.filter(|encoded| encoded.commitment == *commitment)
+    }
+
     /// The commitment to this block.
     pub fn commitment(&self) -> Commitment {
         self.commitment

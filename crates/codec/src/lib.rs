@@ -3,7 +3,8 @@
 //! A block becomes `n = 2k` Reed-Solomon chunks under one Merkle tree. Its [`Root`] depends on its
 //! bytes and nothing else. Whoever knows the root can check each chunk as it arrives, and any `k`
 //! chunks give the same [`Verdict`]: the block, or [`Evidence`] that the root is that of no block.
-//! `docs/commitment.md` specifies every byte.
+//! `docs/commitment.md` specifies every byte. A node that already has most of a block's bytes needs
+//! far fewer chunks: see [`Draft`].
 //!
 //! The crate is pure: no clock, no I/O and no randomness. [`encode`] and [`rebuild()`] take one to
 //! four milliseconds a megabyte, spread over the rayon pool that they are called in. Checking or
@@ -37,6 +38,7 @@
 mod buffer;
 mod code;
 mod commitment;
+mod draft;
 mod encoded;
 mod evidence;
 mod hash;
@@ -49,6 +51,7 @@ mod tree;
 
 pub use buffer::Buffer;
 pub use commitment::{Chunk, Commitment, Pieces, Proof, Rejected};
+pub use draft::{Draft, Holes};
 pub use encoded::{Encoded, encode};
 pub use evidence::{BadEvidence, Evidence};
 pub use layout::{Layout, MAX_BLOCK_BYTES, PACKET_CHUNK_BYTES, TooLarge};

@@ -50,30 +50,30 @@ pub fn prepare(layout: Layout) {
 pub fn rebuild(commitment: &Commitment, pieces: Pieces) -> Result<Verdict, TooFew> {
     let layout = commitment.layout();
     let checked = choose(commitment, pieces.chunks)?;
-    let chunks = decode(layout, &checked);
-
-    let block = chunks.head.slice(..layout.block_bytes() as usize);
-    if chunks.head[block.len()..].iter().all(|&padding| padding == 0) {
-        let encoded = Encoded::commit(layout, block, chunks, &checked);
-        if encoded.commitment() == *commitment {
-            return Ok(Verdict::Available(Arc::new(encoded)));
-        }
+    if let Some(encoded) = Encoded::verify(commitment, decode(layout, &checked), &checked) {
+        return Ok(Verdict::Available(Arc::new(encoded)));
     }
     Ok(Verdict::Invalid(Arc::new(Evidence::new(*commitment, checked.into_iter().collect()))))
 }
 
 /// Exactly `k` distinct chunks of this root, in order. Originals are preferred: with all of them,
 /// there is nothing to decode.
-fn choose(commitment: &Commitment, mut chunks: Vec<Chunk>) -> Result<Vec<Chunk>, TooFew> {
+fn choose(commitment: &Commitment, chunks: Vec<Chunk>) -> Result<Vec<Chunk>, TooFew> {
     let need = commitment.layout().k();
-    chunks.retain(|chunk| chunk.proof().root() == commitment.root());
-    chunks.sort_by_cached_key(Chunk::index);
-    chunks.dedup_by_key(|chunk| chunk.index());
+    let mut chunks = distinct(commitment, chunks);
     if chunks.len() < need as usize {
         return Err(TooFew { have: chunks.len() as u32, need });
     }
     chunks.truncate(need as usize);
     Ok(chunks)
+}
+
+/// The distinct chunks of this root, in order.
+pub(crate) fn distinct(commitment: &Commitment, mut chunks: Vec<Chunk>) -> Vec<Chunk> {
+    chunks.retain(|chunk| chunk.proof().root() == commitment.root());
+    chunks.sort_by_cached_key(Chunk::index);
+    chunks.dedup_by_key(|chunk| chunk.index());
+    chunks
 }
 
 /// The codeword through the chosen chunks: the originals in `head`, and the parity in `tail`.
@@ -86,7 +86,8 @@ fn decode(layout: Layout, checked: &[Chunk]) -> Chunks {
         given[chunk.index() as usize] = Some(&chunk.bytes()[..]);
     }
 
-    let [mut head, mut tail] = [(); 2].map(|()| Buffer::zeroed(layout.k() as usize * chunk_bytes));
+    let [mut head, mut tail] =
+        [(); 2].map(|()| Buffer::for_overwriting(layout.k() as usize * chunk_bytes));
     let places = head.par_chunks_mut(chunk_bytes).chain(tail.par_chunks_mut(chunk_bytes));
     let rows =
         places.zip(given).with_min_len(MIN_TASK_BYTES / chunk_bytes).map(|(place, given)| {

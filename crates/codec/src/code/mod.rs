@@ -141,7 +141,7 @@ impl<'a> Job<'a> {
         };
         let columns = missing[0].columns.len();
         let width = slice_columns(to.len()).min(columns);
-        let mut area = Buffer::zeroed(to.len() * width * COLUMN_BYTES);
+        let mut area = Buffer::for_overwriting(to.len() * width * COLUMN_BYTES);
 
         for start in (0..columns).step_by(width) {
             let end = columns.min(start + width);

@@ -1,6 +1,7 @@
 //! The codec as its callers see it, honest and otherwise.
 
 mod checking;
+mod draft;
 mod evidence;
 mod golden;
 mod layout;

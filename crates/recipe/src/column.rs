@@ -1,0 +1,171 @@
+//! What recipes and batches are made of: numbers, and columns of bytes that may be compressed.
+//!
+//! Like values go in one column, where they compress best. A column states its length, and a reader
+//! checks that against what it expects before it unpacks anything.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+
+use zstd::bulk::{Compressor, Decompressor};
+
+/// Level 3 leaves 2% less of real transactions, and takes twice as long.
+const LEVEL: i32 = 1;
+
+/// Whether a column compresses is judged from so many samples of this length.
+const SAMPLES: usize = 4;
+const SAMPLE_BYTES: usize = 4096;
+
+/// Compressing takes as long as sending a few hundredths of the bytes does.
+const MAX_USEFUL_RATIO: f64 = 0.95;
+
+thread_local! {
+    // Making either costs as much as packing a small column.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// A recipe or a batch that no honest proposer makes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("its proposer sent a malformed recipe or batch: {0}")]
+pub struct Malformed(pub(crate) &'static str);
+
+/// Appends a number in LEB128.
+pub(crate) fn put_number(out: &mut Vec<u8>, mut number: usize) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+/// Appends a column, compressed if that pays.
+pub(crate) fn put_column(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_sampled_column(out, bytes, bytes.len() <= SAMPLES * SAMPLE_BYTES || ratio(bytes) < 1.0);
+}
+
+/// Appends a column that has been [sampled](ratio) already.
+pub(crate) fn put_sampled_column(out: &mut Vec<u8>, bytes: &[u8], may_compress: bool) {
+    let packed = may_compress.then(|| compress(bytes)).filter(|packed| packed.len() < bytes.len());
+    let stored = packed.as_deref().unwrap_or(bytes);
+    put_number(out, bytes.len());
+    put_number(out, stored.len());
+    out.extend_from_slice(stored);
+}
+
+/// About what share of `bytes` compressing would leave, or 1 if it is not worth the time.
+pub(crate) fn ratio(bytes: &[u8]) -> f64 {
+    let parts = bytes.chunks(bytes.len().div_ceil(SAMPLES).max(1));
+    let samples = Vec::from_iter(parts.map(|part| &part[..part.len().min(SAMPLE_BYTES)])).concat();
+    let ratio = compress(&samples).len() as f64 / samples.len().max(1) as f64;
+    if ratio < MAX_USEFUL_RATIO { ratio } else { 1.0 }
+}
+
+fn compress(bytes: &[u8]) -> Vec<u8> {
+    COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes)).expect("any bytes can be compressed")
+}
+
+/// Lengths, as a column of their low bytes and one of the rest, which is mostly the same few values.
+#[derive(Default)]
+pub(crate) struct Lengths {
+    low: Vec<u8>,
+    high: Vec<u8>,
+}
+
+impl Lengths {
+    pub fn push(&mut self, length: usize) {
+        self.low.push(length as u8);
+        put_number(&mut self.high, length >> 8);
+    }
+
+    pub fn put(&self, out: &mut Vec<u8>) {
+        put_column(out, &self.low);
+        put_column(out, &self.high);
+    }
+}
+
+/// A column that has not been unpacked.
+#[derive(Clone, Copy)]
+pub(crate) struct Column<'a> {
+    pub len: usize,
+    pub stored: &'a [u8],
+}
+
+impl<'a> Column<'a> {
+    pub fn unpack(self) -> Result<Cow<'a, [u8]>, Malformed> {
+        if self.stored.len() == self.len {
+            return Ok(self.stored.into());
+        }
+        let mut bytes = vec![0; self.len];
+        self.unpack_into(&mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    /// Fills `out`, which has the column's length. Unpacking stops there, whatever a frame claims.
+    pub fn unpack_into(self, out: &mut [u8]) -> Result<(), Malformed> {
+        if self.stored.len() == self.len {
+            out.copy_from_slice(self.stored);
+            return Ok(());
+        }
+        match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(self.stored, out)) {
+            Ok(len) if len == self.len => Ok(()),
+            _ => Err(Malformed("a column does not unpack to its length")),
+        }
+    }
+}
+
+/// The bytes that have not been read yet.
+pub(crate) struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    pub fn bytes(&mut self, len: usize) -> Result<&'a [u8], Malformed> {
+        self.0.split_off(..len).ok_or(Malformed("it is cut short"))
+    }
+
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
+        Ok(self.bytes(N)?.try_into().expect("N bytes were taken"))
+    }
+
+    /// A number of up to five bytes, which may be `max` at most.
+    pub fn number(&mut self, max: usize) -> Result<usize, Malformed> {
+        let mut number = 0u64;
+        for shift in [0, 7, 14, 21, 28] {
+            let [byte] = self.array()?;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 && number <= max as u64 {
+                return Ok(number as usize);
+            } else if byte < 0x80 {
+                break;
+            }
+        }
+        Err(Malformed("a number is too large"))
+    }
+
+    /// A column that unpacks to `max` bytes at most.
+    pub fn column(&mut self, max: usize) -> Result<Column<'a>, Malformed> {
+        let len = self.number(max)?;
+        let stored_len = self.number(len)?;
+        Ok(Column { len, stored: self.bytes(stored_len)? })
+    }
+
+    pub fn column_of(&mut self, len: usize) -> Result<Column<'a>, Malformed> {
+        let column = self.column(len)?;
+        if column.len == len { Ok(column) } else { Err(Malformed("a column is too short")) }
+    }
+
+    /// So many [`Lengths`], each of which is below 2^29.
+    pub fn lengths(&mut self, count: usize) -> Result<Vec<u32>, Malformed> {
+        let low = self.column_of(count)?.unpack()?;
+        let high = self.column(3 * count)?.unpack()?;
+        let mut high = Reader(&high);
+        let mut lengths = Vec::with_capacity(count);
+        for &low in low.iter() {
+            lengths.push((high.number((1 << 21) - 1)? as u32) << 8 | u32::from(low));
+        }
+        high.end().map(|()| lengths)
+    }
+
+    pub fn end(self) -> Result<(), Malformed> {
+        if self.0.is_empty() { Ok(()) } else { Err(Malformed("something follows its end")) }
+    }
+}

@@ -1,0 +1,114 @@
+//! Finding cached items in a block's raw bytes, in any order and with anything between them.
+//!
+//! A window slides over the block. Where it is some item's anchor, the item is compared with the block,
+//! and if it is there the window jumps past it. Anybody can make transactions, so items and blocks
+//! are hostile. Work on false leads is therefore rationed, and paid for by skipping bytes. That keeps
+//! the search linear, and an item that is missed is only sent again.
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+use crate::SPAN_BYTES;
+use crate::shelf::{Hasher, Shelf, WINDOW_BYTES};
+
+/// For each byte that the window passes, this many may be compared in vain.
+const WASTE_PER_BYTE: usize = 16;
+/// Following a lead costs as much as comparing this many bytes, since it waits for memory.
+const LEAD_COST: usize = 128;
+/// What a span may waste before it has passed anything.
+const FIRST_CREDIT: usize = 64 << 10;
+/// Comparing stops within so many bytes of a difference.
+const COMPARED_AT_ONCE: usize = 1024;
+
+/// Which shelf an item is on, and its place there.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Place {
+    Ahead(usize),
+    Known(usize),
+}
+
+pub(crate) type Found = (Range<usize>, Place);
+
+pub(crate) struct Finder<'a> {
+    /// That of both shelves.
+    pub hasher: Hasher,
+    pub ahead: &'a Shelf,
+    /// So many of the items in `ahead` have been sent. The rest are of no use.
+    pub sent: usize,
+    pub known: &'a Shelf,
+}
+
+impl Finder<'_> {
+    /// The items in `block`, in order. None overlaps another.
+    pub fn find(&self, block: &[u8]) -> Vec<Found> {
+        if self.sent == 0 && self.known.len() == 0 {
+            return Vec::new();
+        }
+        let starts = (0..block.len()).into_par_iter().step_by(SPAN_BYTES);
+        let spans: Vec<_> = starts.map(|at| self.scan(block, at..at + SPAN_BYTES)).collect();
+        let mut all = Vec::with_capacity(spans.iter().map(Vec::len).sum());
+        spans.into_iter().flatten().for_each(|found| keep(&mut all, found));
+        all
+    }
+
+    /// The items whose anchors begin in `span`.
+    fn scan(&self, block: &[u8], span: Range<usize>) -> Vec<Found> {
+        let (may_be_ahead, may_be_known) = (self.ahead.filter(), self.known.filter());
+        let searched = &block[..block.len().min(span.end + WINDOW_BYTES - 1)];
+        let (mut found, mut at, mut wasted) = (Vec::<Found>::new(), span.start, 0usize);
+        loop {
+            let windows = searched.get(at..).unwrap_or_default().array_windows();
+            let mut hashes = windows.map(|window| self.hasher.hash(window)).zip(at..);
+            let Some((hash, lead)) = hashes.find(|&(h, _)| may_be_ahead(h) | may_be_known(h))
+            else {
+                return found;
+            };
+            let taken = found.last().map_or(0, |(range, _)| range.end);
+            let mut follow = |shelf: &Shelf, usable: usize| {
+                let (place, offset) = shelf.anchored(hash).filter(|&(place, _)| place < usable)?;
+                let (start, item) = (lead.checked_sub(offset), shelf.at(place).bytes());
+                let there = start.and_then(|start| block[start..].get(..item.len()));
+                let compared = there.map_or(Err(0), |there| compare(there, item));
+                wasted += match compared {
+                    // Bytes that an earlier item has covered are being read again.
+                    Ok(()) => taken.saturating_sub(start?),
+                    Err(bytes) => LEAD_COST + bytes,
+                };
+                compared.ok().and(start).map(|start| (start..start + item.len(), place))
+            };
+            let mut item = None;
+            if may_be_ahead(hash) {
+                item = follow(self.ahead, self.sent).map(|(at, place)| (at, Place::Ahead(place)));
+            }
+            if item.is_none() && may_be_known(hash) {
+                item = follow(self.known, usize::MAX).map(|(at, place)| (at, Place::Known(place)));
+            }
+            at = item.as_ref().map_or(lead + 1, |(range, _)| range.end);
+            at = at.max(span.start + wasted.saturating_sub(FIRST_CREDIT) / WASTE_PER_BYTE);
+            if let Some(item) = item {
+                keep(&mut found, item);
+            }
+        }
+    }
+}
+
+/// Whether two runs of one length are equal, and if not, how many bytes it took to see that.
+fn compare(a: &[u8], b: &[u8]) -> Result<(), usize> {
+    let mut pairs = a.chunks(COMPARED_AT_ONCE).zip(b.chunks(COMPARED_AT_ONCE));
+    pairs.position(|(a, b)| a != b).map_or(Ok(()), |equal| Err(equal * COMPARED_AT_ONCE))
+}
+
+/// Adds an item that ends no earlier than the last began. It takes the place of those that lie within
+/// it, and gives way to one that it only overlaps.
+fn keep(found: &mut Vec<Found>, item: Found) {
+    let Range { start, end } = item.0;
+    if found.last().is_none_or(|(last, _)| last.end <= start) {
+        return found.push(item);
+    }
+    let before = found.partition_point(|(earlier, _)| earlier.end <= start);
+    if found[before].0.start >= start && found[found.len() - 1].0.end <= end {
+        found.truncate(before);
+        found.push(item);
+    }
+}

@@ -1,0 +1,241 @@
+//! A proposer's side: making a recipe, and judging whether it is faster than the plain block.
+//!
+//! Everything is priced in bytes on the slowest link, processor time included. Bytes between items
+//! go into the recipe, because a hole costs the whole of every strip that it touches. But a node with
+//! an empty cache gets the recipe and then most of the block, so if that would take too long, the
+//! longer gaps are left as holes.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use swell_codec::{Buffer, Layout};
+
+use crate::column::{put_sampled_column, ratio};
+use crate::finder::{Finder, Found, Place};
+use crate::framing::Framing;
+use crate::plan::{Plan, Reference, Step};
+use crate::recipe::{ID_BYTES, ShortIds, write_head};
+use crate::{BatchId, Salt};
+
+/// What a byte of a recipe, and one of a block's chunks, takes on the wire with all its overhead.
+const RECIPE_COST: f64 = 1.2;
+const CHUNK_COST: f64 = 1.15;
+
+/// Nanoseconds that a recipe adds on two cores, at both ends together: for each byte of the block, to
+/// assemble it; of the recipe, to code it; and of the literals, to pack and unpack them.
+const ASSEMBLING_NS: f64 = 0.3;
+const CODING_NS: f64 = 1.7;
+const PACKING_NS: f64 = 1.5;
+
+/// These prices are rough, so a recipe must promise to save this share of the time, and this much.
+const MIN_GAIN: f64 = 0.03;
+const MIN_GAIN_S: f64 = 0.002;
+
+/// A node with an empty cache may take this many times as long as with the plain block. For 16 MB at
+/// 100 Mbps that is 0.26 s more.
+const MAX_EMPTY_CACHE_COST: f64 = 1.18;
+
+/// The longest literals to try, after trying no limit.
+const LONGEST_LITERALS: [usize; 4] = [4096, 1024, 256, 64];
+
+/// Parity is predicted for the unluckiest of so many made-up receivers, which lack this many times
+/// the usual share. Too much only keeps links busy afterwards, and too little costs round trips.
+const TRIALS: u64 = 4;
+const MISS_MARGIN: f64 = 1.15;
+
+/// The framing is chosen by so many items.
+const FRAMING_SAMPLES: usize = 256;
+
+/// What a proposer knows beyond its cache.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Options {
+    /// Fresh random bytes.
+    pub salt: Salt,
+    /// The rate of the slowest links that the block must cross. The faster they are, the less
+    /// processor time a byte is worth.
+    pub link_bytes_per_s: f64,
+    /// The share of the known items that a receiver lacks. If it is not given, it is the share that
+    /// this node has lately lacked of others' recipes.
+    pub miss_rate: Option<f64>,
+}
+
+impl Options {
+    /// For links of 100 Mbps.
+    pub fn new(salt: Salt) -> Self {
+        Self { salt, link_bytes_per_s: 12.5e6, miss_rate: None }
+    }
+}
+
+/// What a proposer should do with a block.
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    /// What to send before the block's parity. With none, the block is faster sent plainly.
+    pub recipe: Option<Made>,
+    /// The bytes of the items that went ahead for this slot, and were not found in the block.
+    pub unused_bytes: u64,
+}
+
+/// A recipe that is ready to send.
+#[derive(Clone, Debug)]
+pub struct Made {
+    /// What [`Recipe::parse`](crate::Recipe::parse) reads. It is shorter than the block.
+    pub bytes: Bytes,
+    /// How many of the block's parity chunks are enough for nearly all receivers.
+    pub parity: u32,
+    /// The bytes of the block that it takes from known items.
+    pub known_bytes: u64,
+    /// Those that it takes from items that went ahead.
+    pub ahead_bytes: u64,
+}
+
+/// One span's literals, and the share of them that packing is expected to leave.
+struct Literals<'a> {
+    bytes: Cow<'a, [u8]>,
+    ratio: f64,
+}
+
+pub(crate) struct Maker<'a> {
+    pub finder: Finder<'a>,
+    pub batches: &'a [(BatchId, u32)],
+    pub options: &'a Options,
+    pub miss_rate: f64,
+}
+
+impl Maker<'_> {
+    pub fn make(&self, block: &[u8]) -> Outcome {
+        let layout = Layout::of(block.len() as u64).ok();
+        let found = if layout.is_some() { self.finder.find(block) } else { Vec::new() };
+        let mut is_used = vec![false; self.finder.sent];
+        for (_, place) in &found {
+            if let Place::Ahead(place) = place {
+                is_used[*place] = true;
+            }
+        }
+        let unused = (0..is_used.len()).filter(|&place| !is_used[place]);
+        Outcome {
+            recipe: layout.and_then(|layout| self.recipe(block, self.plan(layout, block, &found))),
+            unused_bytes: unused
+                .map(|place| self.finder.ahead.at(place).bytes().len() as u64)
+                .sum(),
+        }
+    }
+
+    fn plan(&self, layout: Layout, block: &[u8], found: &[Found]) -> Plan {
+        // The length of the prefix that this framing would explain, if it is there.
+        let prefix_bytes = |framing: Framing, number: usize| {
+            let (item, _) = &found[number];
+            let gap_start = number.checked_sub(1).map_or(0, |before| found[before].0.end);
+            let prefix = framing.prefix(item.len() as u32);
+            if block[gap_start..item.start].ends_with(&prefix) { prefix.len() } else { 0 }
+        };
+        let samples = (0..found.len()).step_by(found.len().div_ceil(FRAMING_SAMPLES).max(1));
+        let explained = |&framing: &Framing| -> usize {
+            samples.clone().map(|number| prefix_bytes(framing, number)).sum()
+        };
+        let framing = Framing::ALL.into_iter().max_by_key(explained).expect("there are framings");
+
+        let ids = ShortIds::new(&self.options.salt);
+        let step = |(number, (item, place)): (usize, &Found)| Step {
+            gap_end: (item.start - prefix_bytes(framing, number)) as u32,
+            start: item.start as u32,
+            end: item.end as u32,
+            reference: match *place {
+                Place::Ahead(place) => Reference::Ahead(place as u32),
+                Place::Known(place) => {
+                    Reference::Known(ids.of(self.finder.known.at(place).digest()))
+                }
+            },
+        };
+        let steps = found.par_iter().enumerate().with_min_len(4096).map(step).collect();
+        Plan { layout, framing, longest_literal: block.len(), steps }
+    }
+
+    fn recipe(&self, block: &[u8], mut plan: Plan) -> Option<Made> {
+        let bytes_of = |is_ahead: bool| -> u64 {
+            let steps = plan.steps.iter();
+            let steps =
+                steps.filter(|step| matches!(step.reference, Reference::Ahead(_)) == is_ahead);
+            steps.map(|step| step.item().len() as u64).sum()
+        };
+        let (known_bytes, ahead_bytes) = (bytes_of(false), bytes_of(true));
+        let batches = if ahead_bytes > 0 { self.batches } else { &[] };
+        let layout = plan.layout;
+        let chunks_cost =
+            |chunks: u32| CHUNK_COST * f64::from(chunks) * layout.chunk_bytes() as f64;
+        let (plain, rate) = (chunks_cost(layout.k()), self.options.link_bytes_per_s);
+        let mut limits =
+            LONGEST_LITERALS.into_iter().filter(|&limit| limit < block.len()).peekable();
+        loop {
+            let ((head, [parity, empty_cache_parity]), literals) = rayon::join(
+                || (write_head(&self.options.salt, batches, &plan), self.needs(&plan)),
+                || gather_literals(block, &plan),
+            );
+            let compressed = literals.iter().filter(|span| span.ratio < 1.0);
+            let packing_ns =
+                PACKING_NS * compressed.map(|span| span.bytes.len() as f64).sum::<f64>();
+            let pays = |recipe_bytes: f64| {
+                let wire = RECIPE_COST * recipe_bytes + chunks_cost(parity);
+                let ns = ASSEMBLING_NS * block.len() as f64 + CODING_NS * recipe_bytes + packing_ns;
+                // What went ahead has been taken from the proposer's cap, so it must not be sent again.
+                let margin = if ahead_bytes > 0 { 0.0 } else { 1.0 };
+                wire + margin * ((ns * 1e-9 + MIN_GAIN_S) * rate + MIN_GAIN * plain) < plain
+                    && recipe_bytes < block.len() as f64
+            };
+            let packed = literals.iter().map(|span| span.ratio * span.bytes.len() as f64);
+            let expected = head.len() as f64 + packed.sum::<f64>();
+            if !pays(expected) {
+                return None;
+            }
+            let empty_cache = RECIPE_COST * expected + chunks_cost(empty_cache_parity);
+            let is_last_chance = ahead_bytes > 0 && limits.peek().is_none();
+            if empty_cache <= MAX_EMPTY_CACHE_COST * plain || is_last_chance {
+                let bytes = pack(head, &literals);
+                return pays(bytes.len() as f64).then_some(Made {
+                    bytes,
+                    parity,
+                    known_bytes,
+                    ahead_bytes,
+                });
+            }
+            plan.longest_literal = limits.next()?;
+        }
+    }
+
+    /// The parity that nearly all receivers will need, and what one with an empty cache will.
+    fn needs(&self, plan: &Plan) -> [u32; 2] {
+        // Short ids are as good as random, so each trial lacks those in another part of their range.
+        let ids = 1u64 << (8 * ID_BYTES);
+        let lacked = (self.miss_rate * MISS_MARGIN * ids as f64) as u64;
+        let trial = |trial: u64| {
+            let is_lacked = |id: u64| (id + trial * ids / TRIALS) % ids < lacked;
+            plan.holes(|_, step| matches!(step.reference, Reference::Known(id) if is_lacked(id)))
+                .need()
+        };
+        [(0..TRIALS).map(trial).max().unwrap_or(0), plan.holes(|_, _| true).need()]
+    }
+}
+
+fn gather_literals<'a>(block: &'a [u8], plan: &Plan) -> Vec<Literals<'a>> {
+    let gather = |span| {
+        let parts = Vec::from_iter(plan.literals_in(plan.span(span)).map(|part| &block[part]));
+        let bytes = if let [whole] = parts[..] { whole.into() } else { Cow::from(parts.concat()) };
+        Literals { ratio: ratio(&bytes), bytes }
+    };
+    (0..plan.spans()).into_par_iter().map(gather).collect()
+}
+
+fn pack(head: Vec<u8>, literals: &[Literals]) -> Bytes {
+    let column = |span: &Literals| {
+        let mut column = Vec::new();
+        put_sampled_column(&mut column, &span.bytes, span.ratio < 1.0);
+        column
+    };
+    let parts: Vec<_> = rayon::iter::once(head).chain(literals.par_iter().map(column)).collect();
+    let mut recipe = Buffer::for_overwriting(parts.iter().map(Vec::len).sum());
+    let mut rest = &mut recipe[..];
+    for part in &parts {
+        rest.split_off_mut(..part.len()).expect("the parts fit").copy_from_slice(part);
+    }
+    recipe.freeze()
+}
