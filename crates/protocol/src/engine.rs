@@ -122,6 +122,13 @@ pub enum Input {
     Loaded(BlockId, Result<Pieces, DiskError>),
     /// These chunks were in custody, and have been found damaged or gone. They will be fetched again.
     Lost(BlockId, IndexSet),
+    /// For tests: multiplies the estimates of the link, as if it had been measured that wrongly.
+    Falsify {
+        /// The uplink's factor, which is above zero.
+        up: f64,
+        /// The downlink's.
+        down: f64,
+    },
     /// At start-up, before any connection: a block of which the disk holds something.
     Restored {
         /// The block.

@@ -63,6 +63,13 @@ pub enum Action {
         /// The downlink's factor.
         down: f64,
     },
+    /// Multiply what the node believes of its link.
+    Falsify {
+        /// The uplink's factor.
+        up: f64,
+        /// The downlink's factor.
+        down: f64,
+    },
     /// Set the node's clock ahead of the true time, or behind it.
     SetClockSkew {
         /// By how much.
@@ -176,6 +183,7 @@ impl Condition {
             Action::Lag => self.lagging = true,
             Action::CatchUp => self.lagging = false,
             Action::SnapshotDisk
+            | Action::Falsify { .. }
             | Action::FetchAbsent { .. }
             | Action::GiveUp
             | Action::Publish { .. }

@@ -152,7 +152,7 @@ impl<'a> Resolver<'a> {
     pub(super) fn add_timed(&mut self, plan: &mut Plan) -> Result<(), Error> {
         let start = plan.slot_start(plan.first_slot);
         let events = self.scenario.events.iter().enumerate();
-        for (index, event) in events.filter(|(_, event)| !event.every_block) {
+        for (index, event) in events.filter(|(_, e)| !e.every_block && e.every_proposer.is_none()) {
             self.add(index, event, start, None, plan)?;
             let Some(period) = event.every_s.map(Duration::from_secs_f64) else { continue };
             let last_block_s = plan.blocks.last().map_or(start, |block| block.at).as_secs_f64();
@@ -167,10 +167,14 @@ impl<'a> Resolver<'a> {
 
     /// Adds the events that happen with every block.
     pub(super) fn add_repeated(&mut self, plan: &mut Plan) -> Result<(), Error> {
-        for block in plan.blocks.clone() {
-            let events = self.scenario.events.iter().enumerate();
-            for (index, event) in events.filter(|(_, event)| event.every_block) {
-                self.add(index, event, block.at, Some(block.proposer), plan)?;
+        for (nth, block) in plan.blocks.clone().into_iter().enumerate() {
+            for (index, event) in self.scenario.events.iter().enumerate() {
+                if event.every_block {
+                    self.add(index, event, block.at, Some(block.proposer), plan)?;
+                } else if event.every_proposer.is_some_and(|every| (nth + 1) % every == 0) {
+                    let who = Group { list: Some(vec![block.proposer]), ..Group::default() };
+                    self.add(index, &Event { who, ..event.clone() }, block.at, None, plan)?;
+                }
             }
         }
         Ok(())
@@ -190,7 +194,10 @@ impl<'a> Resolver<'a> {
         }
         self.partitions += 1;
         for (turn, validator) in members.into_iter().enumerate() {
-            let at_s = origin.as_secs_f64() + event.at_s + turn as f64 * event.stagger_s;
+            let mut at_s = origin.as_secs_f64() + event.at_s + turn as f64 * event.stagger_s;
+            if event.jitter_s > 0.0 {
+                at_s += self.rng.random_range(0.0..event.jitter_s);
+            }
             let at = Duration::from_secs_f64(at_s.max(0.0));
             let link = plan.validators[validator].link;
             let actions = self.actions(event, link, at, plan);
@@ -237,6 +244,13 @@ impl<'a> Resolver<'a> {
                 let &(up, down) = shifts.choose(&mut self.rng).expect("there are four");
                 Action::ScaleLink { up, down }
             }
+            Effect::RedrawLink(most) => Action::SetLink(self.redraw(link, most, plan)),
+            Effect::FalsifyUplink(by) => {
+                Action::Falsify { up: by.log_uniform(&mut self.rng), down: 1.0 }
+            }
+            Effect::FalsifyDownlink(by) => {
+                Action::Falsify { up: 1.0, down: by.log_uniform(&mut self.rng) }
+            }
             Effect::ClockSkewS(ahead) => Action::SetClockSkew { ahead_ms: (ahead * 1e3) as i64 },
             Effect::SlowDiskMs(ms) => Action::SetDiskFault(Some(DiskFault::Slow(millis(ms)))),
             Effect::FullDisk => Action::SetDiskFault(Some(DiskFault::Full)),
@@ -258,6 +272,19 @@ impl<'a> Resolver<'a> {
             Effect::Fetch { blocks, skew } => return self.fetches(blocks, skew, at, plan),
         };
         vec![action]
+    }
+
+    /// A fall is as likely as a rise, and a large change is more likely than a small one.
+    fn redraw(&mut self, link: Link, most: f64, plan: &Plan) -> Link {
+        let (falls, position) = (self.rng.random::<bool>(), self.rng.random::<f64>());
+        let factor = |bps: fn(Link) -> u64| {
+            let slowest = plan.validators.iter().map(|v| bps(v.link)).min().unwrap_or(bps(link));
+            if falls { slowest as f64 / bps(link) as f64 } else { most }.powf(position.sqrt())
+        };
+        let (up, down) = (factor(|link| link.up_bps), factor(|link| link.down_bps));
+        let changes = [(up, 1.0), (1.0, down), (up, down)];
+        let &(up, down) = changes.choose(&mut self.rng).expect("there are three");
+        link.scaled_each(up, down)
     }
 
     /// Draws from the blocks that are at least a slot old, and will be in custody for a while yet.
@@ -321,7 +348,7 @@ fn undo(event: &Event, link: Link) -> Option<Action> {
         Stop | Kill | PowerLoss => Some(Action::Restart(event.disk)),
         Pause => Some(Action::Resume),
         BlackHole | Partition | OneWayPartition(_) => Some(Action::Heal),
-        LinkSpeed(_) => Some(Action::SetLink(link)),
+        LinkSpeed(_) | RedrawLink(_) => Some(Action::SetLink(link)),
         // What undoes these depends on what was drawn.
         ScaleUplink(_) | ScaleDownlink(_) | ShiftLink(_) => None,
         ClockSkewS(_) => Some(Action::SetClockSkew { ahead_ms: 0 }),
@@ -329,6 +356,7 @@ fn undo(event: &Event, link: Link) -> Option<Action> {
         Lag => Some(Action::CatchUp),
         Restart | Resume | Heal | MendDisk | CatchUp | Fetch { .. } | Audit => None,
         FetchSlots { .. } | FetchAbsent(_) | GiveUp | Publish { .. } => None,
+        FalsifyUplink(_) | FalsifyDownlink(_) => None,
     }
 }
 

@@ -82,6 +82,19 @@ fn a_storm_is_as_the_standard_defines_it() {
 }
 
 #[test]
+fn an_event_can_strike_every_other_proposer_shortly_before_its_block() {
+    let event = "every_proposer = 2\nat_s = -3\njitter_s = 2\ndo = { falsify-uplink = [2, 3] }";
+    let plan = resolve(&format!("[blocks]\ncount = 4\n[[events]]\n{event}")).unwrap();
+    let steps = plan.steps.iter().filter(|step| matches!(step.action, Action::Falsify { .. }));
+    assert_eq!(steps.clone().count(), 2);
+    for (step, block) in steps.zip([&plan.blocks[1], &plan.blocks[3]]) {
+        assert_eq!(step.validator, block.proposer);
+        assert!((1.0..=3.0).contains(&(block.at - step.at).as_secs_f64()));
+        assert!(matches!(step.action, Action::Falsify { up: 2.0..=3.0, down: 1.0 }));
+    }
+}
+
+#[test]
 fn a_repeated_event_draws_afresh_for_every_block() {
     let plan = shipped("tidewater-crash.toml", 0);
     let silent = |block: &Block| -> Vec<_> {

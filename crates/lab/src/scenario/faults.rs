@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Amount;
 use super::tactics::{Field, Pulse, Request, Topic, Victims};
 
 /// Some validators. The filters narrow the set, then `share` or `count` picks from what is left.
@@ -58,6 +59,9 @@ pub struct Event {
     /// Repeats it `at_s` after the start of every publish, on a fresh draw without the proposer.
     #[serde(default)]
     pub every_block: bool,
+    /// Does it to the proposer of one block in this many instead, `at_s` after its publish starts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub every_proposer: Option<usize>,
     /// Repeats it this often until the last block, each time on a fresh draw.
     pub every_s: Option<f64>,
     /// Undoes it after this long.
@@ -70,6 +74,9 @@ pub struct Event {
     /// Takes the group's members one at a time, this far apart, as in a rolling restart.
     #[serde(default)]
     pub stagger_s: f64,
+    /// Each validator's turn comes later by a random time up to this long.
+    #[serde(default)]
+    pub jitter_s: f64,
 }
 
 /// What an event does to each validator of its group.
@@ -104,6 +111,13 @@ pub enum Effect {
     ScaleDownlink(f64),
     /// Multiplies or divides the uplink or the downlink by this. Each validator draws which.
     ShiftLink(f64),
+    /// Draws a new uplink, downlink or both: between the slowest that any validator started with, and
+    /// this multiple of its own at the start.
+    RedrawLink(f64),
+    /// Multiplies what the node believes of its uplink. A range is drawn from on a logarithmic scale.
+    FalsifyUplink(Amount),
+    /// The same for its downlink.
+    FalsifyDownlink(Amount),
     /// Sets the node's clock this many seconds ahead, or behind if negative.
     ClockSkewS(f64),
     /// Makes every sync take this many milliseconds longer.

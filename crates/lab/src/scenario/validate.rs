@@ -368,8 +368,15 @@ fn validate_event(path: &str, event: &Event) -> Result<(), Error> {
     within(&field("for_s"), event.for_s, SECONDS)?;
     within(&field("stagger_s"), event.stagger_s, SECONDS)?;
     within(&field("every_s"), event.every_s, 0.1..=*SECONDS.end())?;
+    within(&field("jitter_s"), event.jitter_s, SECONDS)?;
     let one_period = event.every_s.is_none() || !event.every_block;
     require(path, one_period, "has both `every_s` and `every_block`; keep one")?;
+    if let Some(nth) = event.every_proposer {
+        within(&field("every_proposer"), nth as f64, 1.0..=*SLOTS.end())?;
+        let is_alone =
+            event.every_s.is_none() && !event.every_block && event.who == Group::default();
+        require(path, is_alone, "has `every_proposer`; remove `who`, `every_s` and `every_block`")?;
+    }
     let restarts = event.effect == Restart
         || (matches!(event.effect, Stop | Kill | PowerLoss) && event.for_s.is_some());
     require(
@@ -384,13 +391,17 @@ fn validate_event(path: &str, event: &Event) -> Result<(), Error> {
     }
     let asks = matches!(event.effect, Fetch { .. } | FetchSlots { .. } | FetchAbsent(_));
     let calls = asks || matches!(event.effect, GiveUp | Publish { .. } | Audit);
-    let lasts = !calls && !matches!(event.effect, Restart | Resume | Heal | MendDisk | CatchUp);
+    let ends = matches!(event.effect, Restart | Resume | Heal | MendDisk | CatchUp);
+    let lasts = !calls && !ends && !matches!(event.effect, FalsifyUplink(_) | FalsifyDownlink(_));
     require(&field("for_s"), lasts || event.for_s.is_none(), "has nothing to undo; remove it")?;
     match event.effect {
         LinkSpeed(factor) => within(&field("do.link-speed"), factor, FACTOR),
         ScaleUplink(factor) => within(&field("do.scale-uplink"), factor, FACTOR),
         ScaleDownlink(factor) => within(&field("do.scale-downlink"), factor, FACTOR),
         ShiftLink(factor) => within(&field("do.shift-link"), factor, FACTOR),
+        RedrawLink(factor) => within(&field("do.redraw-link"), factor, 1.0..=*FACTOR.end()),
+        FalsifyUplink(factor) => both_within(&field("do.falsify-uplink"), factor, FACTOR),
+        FalsifyDownlink(factor) => both_within(&field("do.falsify-downlink"), factor, FACTOR),
         ClockSkewS(seconds) => within(&field("do.clock-skew-s"), seconds, SIGNED_SECONDS),
         SlowDiskMs(ms) => within(&field("do.slow-disk-ms"), ms, MILLISECONDS),
         FetchSlots { from, to } => {

@@ -12,11 +12,13 @@ pub(super) fn event(effect: Effect, who: Group, at_s: f64) -> Event {
         who,
         at_s,
         every_block: false,
+        every_proposer: None,
         every_s: None,
         for_s: None,
         disk,
         disk_from_s: None,
         stagger_s: 0.0,
+        jitter_s: 0.0,
     }
 }
 

@@ -170,6 +170,9 @@ impl Machine {
             Action::SetLink(_) | Action::ScaleLink { .. } => {
                 self.wire.set_link(stage.conditions[self.me].link);
             }
+            Action::Falsify { up, down } => {
+                self.process.iter_mut().for_each(|it| it.tell(now, Input::Falsify { up, down }));
+            }
             Action::GiveUp => self.client.give_up(),
             Action::FetchAbsent { roots } => {
                 let roots = stage.plan.absent_roots(roots);

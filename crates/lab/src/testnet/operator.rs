@@ -122,6 +122,7 @@ impl Harness {
             | Action::CatchUp
             | Action::SetLink(_)
             | Action::ScaleLink { .. }
+            | Action::Falsify { .. }
             | Action::SetClockSkew { .. }
             | Action::SetDiskFault(_) => {}
         }

@@ -98,9 +98,21 @@ fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
         let sent = |purpose| (purpose, board.sent_bytes(index, purpose).load(Relaxed));
         let (earlier, bans) = (Purpose::iter().map(sent).collect(), setup.bans_file(index));
         let census = Census::default();
-        Box::new(Metered { engine, board, index, earlier, clock: run_clock, bans, census })
+        let falsifications = falsifications(plan, index, run_clock.now());
+        let clock = run_clock;
+        Box::new(Metered { engine, board, index, earlier, clock, bans, census, falsifications })
     };
     Ok((builder.wrap_engine(wrap), config))
+}
+
+/// The inputs that are yet to falsify a validator's estimates, with their times, the next one last.
+fn falsifications(plan: &Plan, index: usize, now: Duration) -> Vec<(Duration, Input)> {
+    let steps = plan.steps.iter().rev().filter(|step| step.validator == index && step.at >= now);
+    let inputs = steps.filter_map(|step| match step.action {
+        Action::Falsify { up, down } => Some((step.at, Input::Falsify { up, down })),
+        _ => None,
+    });
+    inputs.collect()
 }
 
 /// Among liars every chunk is probed. Otherwise a sample is, so as to spend no CPU that would show.
@@ -178,7 +190,7 @@ impl Follower {
 }
 
 /// Passes on what the API does not give: an engine's own count of its bytes at every moment, whom
-/// it bans, and the most links that it has had.
+/// it bans, and the most links that it has had. It also falsifies estimates, which the API cannot.
 struct Metered {
     engine: Box<dyn Engine>,
     board: Arc<Board>,
@@ -188,6 +200,7 @@ struct Metered {
     clock: RunClock,
     bans: PathBuf,
     census: Census,
+    falsifications: Vec<(Duration, Input)>,
 }
 
 impl Metered {
@@ -205,6 +218,9 @@ impl Metered {
 
 impl Engine for Metered {
     fn handle(&mut self, now: Time, input: Input) {
+        while let Some((_, due)) = self.falsifications.pop_if(|(at, _)| *at <= self.clock.now()) {
+            self.engine.handle(now, due);
+        }
         if let Some(links) = self.census.input(&input) {
             self.board.raise(self.index, Count::MostLinks, links);
         }

@@ -286,6 +286,15 @@ impl Capacity {
         }
     }
 
+    /// Multiplies the estimates, for a test.
+    pub fn falsify(&mut self, up: f64, down: f64) {
+        for (gauge, factor) in self.gauges.iter_mut().zip([up, down]) {
+            if factor != 1.0 {
+                gauge.estimate.set(factor * gauge.estimate.rate());
+            }
+        }
+    }
+
     pub fn on_demand(&mut self, peer: PeerId, demand: Demand) {
         self.grants.on_demand(peer, demand);
     }

@@ -117,6 +117,7 @@ impl Engine for Swarm {
                 self.wake();
             }
             Input::Lost(block, chunks) => self.custody.on_lost(cx, block, &chunks),
+            Input::Falsify { up, down } => self.peers.capacity.falsify(up, down),
             Input::Restored { header, chunks } => self.on_restored(*header, chunks),
         }
         self.route();

@@ -23,6 +23,15 @@ fn the_rosters_rates_are_the_first_guess() {
 }
 
 #[test]
+fn a_test_can_falsify_the_estimates() {
+    let mut node = Scripted::ready(16, SLOT);
+    let before = node.status();
+    node.handle(Input::Falsify { up: 3.0, down: 0.5 });
+    assert!(is_near(node.status().up_mbps, 3.0 * before.up_mbps));
+    assert!(is_near(node.status().down_mbps, 0.5 * before.down_mbps));
+}
+
+#[test]
 fn an_idle_node_measures_its_uplink_and_has_the_driver_remember_it() {
     let mut node = Scripted::ready(16, SLOT);
     node.run(ms(6000));
