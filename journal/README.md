@@ -34,6 +34,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 **How we know**
 
 - [Emulated links](emulated-links.md), and [the simulator](simulator.md).
+- [Comparing builds on paired seeds](comparing-builds.md), and [testing the connections between parts](testing-the-connections.md).
 - [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
 - [An audit of the new core](audit-of-the-new-core.md), on real processes.
 - [Attackers that collude](attackers.md), and what each attack did to the first version.

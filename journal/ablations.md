@@ -27,7 +27,8 @@ out of three, and the exceptions to the proposer's ledger.
 Simulated, at `d3c37b6`: the mean change of p99 in milliseconds, over 3 seeds of 3 or 4 blocks. An empty cell is no change at all. Each scenario but `brief-storm` was
 cut to 120 validators. *Crash* is `scaled-storm` with the kill 0.3 s into the first block. *Fails* means that a seed delivered nothing, or ran out of time.
 
-**The last three columns are chaotic.** Any change at all moves them by 200 to 400 ms, so only larger figures mean anything there. In the first three, the noise is 10 to 30 ms.
+**The last three columns are chaotic.** Any change at all moves them by 200 to 400 ms, so three seeds are no evidence there: it takes
+hundreds to see 30 ms ([comparing builds](comparing-builds.md)). In the first three, the noise is 10 to 30 ms.
 
 | change | brief-storm | real-links-storm | five-regions | crash | attack-tenth | attack-third | shared-links |
 |---|--:|--:|--:|--:|--:|--:|--:|

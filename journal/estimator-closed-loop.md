@@ -8,8 +8,8 @@ talk it down.
 
 ## The idea
 
-Offer a little more than is delivered. [The specification](../docs/protocol.md#10-measuring-links) has
-the rules. Conservation of packets is from Jacobson's congestion avoidance. The aim for the queue, the
+Offer a little more than is delivered. This design [lost to trains](measuring-links.md), so the
+specification does not describe it. Conservation of packets is from Jacobson's congestion avoidance. The aim for the queue, the
 headroom that grows while the rate rises, and the test for a competing flow are after Copa. Grants that
 the receiver overcommits are from Homa, and the limit on one path is in the spirit of TFRC.
 

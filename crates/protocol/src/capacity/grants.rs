@@ -36,7 +36,7 @@ const MAX_YIELD: f64 = 0.02;
 const CLOSING_TIME: Duration = Duration::from_millis(500);
 /// A path is held to this many times what it delivered, and the limit grows by that in each period.
 const PATH_GAIN: f64 = 1.15;
-/// A path's limit is forgotten after this long without a new reason, which spans two slots.
+/// A path's limit is forgotten after this long without a new reason, however long a slot is.
 const PATH_MEMORY: Duration = Duration::from_secs(15);
 
 #[derive(Default)]

@@ -27,7 +27,7 @@ use crate::signal::{Shipment, Signal};
 use crate::wire::{Ack, Message, Packet, Piece, Stamp};
 use crate::{Dropped, Incident, Output, PeerId, Time};
 
-/// How long a link is usually kept after its last use: over a slot, so that it serves the next.
+/// How long a link is usually kept after its last use. With slots of 6 s, it serves the next block.
 pub(crate) const LINGER: Duration = Duration::from_secs(8);
 /// A new link is kept for this long, in which either end can say that it has a use for it.
 const FIRST_LINGER: Duration = Duration::from_secs(2);
@@ -40,10 +40,10 @@ const SAMPLED_LINKS: usize = 2;
 const SAMPLE_AFTER: Duration = Duration::from_secs(1);
 /// When one link falls silent all are probed, but no more often than this.
 const PROBE_ALL_GAP: Duration = Duration::from_millis(2500);
-/// A link that has been silent for two slots is closed.
+/// A link that has been silent for this long is closed, however long a slot is.
 const SILENCE_LIMIT: Duration = Duration::from_secs(12);
 /// Dialling backs off from the first of these to the second. With the time that a dial takes to
-/// fail, that is about a slot.
+/// fail, a dead peer is tried every 6 s or so.
 const FIRST_REDIAL: Duration = Duration::from_millis(500);
 const MAX_REDIAL: Duration = Duration::from_secs(4);
 /// The most handshakes that this node has under way: enough to reach a lane in one go.
