@@ -27,6 +27,7 @@ pub struct Args {
 /// Runs `swell check`.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let history = History::load(&args.run_dir)?;
+    history.run.plan.check_files()?;
     Ok(finish(&history, &args.run_dir, args.json)?.exit_code())
 }
 

@@ -81,6 +81,7 @@ mod tests {
                 let block = Block {
                     superseded: false,
                     content: Default::default(),
+                    items: None,
                     slot: 1,
                     at: Duration::ZERO,
                     proposer: 0,

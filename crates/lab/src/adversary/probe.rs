@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use rustc_hash::FxHashMap;
 use swell_codec::{Commitment, Proof, Root};
 use swell_protocol::wire::{Message, Packet, Piece, PieceId};
-use swell_protocol::{BlockId, Engine, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::{BlockId, Engine, Input, Output, PeerId, Slot, Swarm, Time};
 
 use super::Census;
 
 /// The roots whose proofs are remembered, and the aliases that are for each peer.
-const RECENT: usize = 8;
+const RECENT: usize = 16;
 
 /// What a probe found in one sender's pieces.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,18 +39,21 @@ pub struct Probe {
     findings: Arc<Mutex<BTreeMap<usize, Checked>>>,
     /// For each of the validator's own blocks, the wire bytes of the packets that name it.
     sent: Arc<Mutex<BTreeMap<BlockId, Sent>>>,
+    /// For each slot, the wire bytes of the pieces that it has sent of that slot's blobs.
+    blob_bytes: Arc<Mutex<BTreeMap<Slot, u64>>>,
     most_links: Arc<AtomicUsize>,
 }
 
 impl Probe {
     /// A probe that checks every proof, and one chunk in `one_in`.
     pub fn new(one_in: u32) -> Self {
-        Self { one_in, findings: Arc::default(), sent: Arc::default(), most_links: Arc::default() }
+        let (findings, sent, blob_bytes, most_links) = Default::default();
+        Self { one_in, findings, sent, blob_bytes, most_links }
     }
 
     /// Watches what arrives at this engine, and changes nothing.
     pub fn wrap(&self, inner: Box<dyn Engine>) -> Box<dyn Engine> {
-        let (aliases, proofs, own, census) = Default::default();
+        let (aliases, proofs, own, own_blobs, own_slots, census) = Default::default();
         Box::new(Probed {
             inner,
             probe: self.clone(),
@@ -58,18 +61,18 @@ impl Probe {
             aliases,
             proofs,
             own,
+            own_blobs,
+            own_slots,
             census,
         })
     }
 
-    /// The wire bytes of the packets that named one of the validator's own blocks.
+    /// The wire bytes of the packets that named one of the validator's own blocks, or that had a
+    /// piece of one of its slot's blobs.
     pub fn sent_for(&self, block: BlockId) -> Sent {
-        self.sent
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-            .get(&block)
-            .copied()
-            .unwrap_or_default()
+        let mut sent = locked(&self.sent).get(&block).copied().unwrap_or_default();
+        sent.piece_bytes += locked(&self.blob_bytes).get(&block.slot).unwrap_or(&0);
+        sent
     }
 
     /// The most links that the validator has had at one time.
@@ -79,12 +82,12 @@ impl Probe {
 
     /// What has been found since the last call, by sender.
     pub fn take(&self) -> BTreeMap<usize, Checked> {
-        std::mem::take(&mut self.findings())
+        std::mem::take(&mut locked(&self.findings))
     }
+}
 
-    fn findings(&self) -> MutexGuard<'_, BTreeMap<usize, Checked>> {
-        self.findings.lock().unwrap_or_else(PoisonError::into_inner)
-    }
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 struct Probed {
@@ -95,27 +98,54 @@ struct Probed {
     proofs: VecDeque<(Root, FxHashMap<u32, Proof>)>,
     /// The last blocks that it was given to publish, and its aliases once it has announced them.
     own: VecDeque<(BlockId, Option<u16>)>,
+    /// The last slots that it was given blobs for.
+    own_slots: VecDeque<Slot>,
+    /// The slots of their blobs, by alias.
+    own_blobs: FxHashMap<u16, Slot>,
     census: Census,
 }
 
 impl Probed {
     fn inspect(&mut self, peer: PeerId, packet: &Packet) {
         for (_, message) in &packet.messages {
-            if let Message::Announce(alias, header) = message {
-                let aliases = self.aliases.entry(peer).or_default();
-                aliases.truncate(RECENT - 1);
-                aliases.push_front((*alias, header.commitment));
-            }
+            let announced = match message {
+                Message::Announce(alias, header) => (*alias, header.commitment),
+                Message::AnnounceBlob(alias, header) => (*alias, header.commitment()),
+                _ => continue,
+            };
+            let aliases = self.aliases.entry(peer).or_default();
+            aliases.truncate(RECENT - 1);
+            aliases.push_front(announced);
         }
         if let Some(is_good) = packet.piece.as_ref().and_then(|piece| self.check(peer, piece)) {
-            let mut findings = self.probe.findings();
+            let mut findings = locked(&self.probe.findings);
             let found = findings.entry(peer.index()).or_default();
             found.checked += 1;
             found.bad += u64::from(!is_good);
         }
     }
 
+    fn count_blob(&mut self, packet: &Packet) {
+        for (_, message) in &packet.messages {
+            match message {
+                Message::AnnounceBlob(alias, blob) if self.own_slots.contains(&blob.id().slot) => {
+                    self.own_blobs.insert(*alias, blob.id().slot)
+                }
+                Message::Announce(alias, _) | Message::AnnounceBlob(alias, _) => {
+                    self.own_blobs.remove(alias)
+                }
+                _ => None,
+            };
+        }
+        if let Some(&slot) = packet.piece.as_ref().and_then(|p| self.own_blobs.get(&p.alias)) {
+            *locked(&self.probe.blob_bytes).entry(slot).or_default() += packet.wire_bytes() as u64;
+        }
+    }
+
     fn count(&mut self, packet: &Packet) {
+        if !self.own_slots.is_empty() {
+            self.count_blob(packet);
+        }
         for (block, alias) in &mut self.own {
             let has_piece = packet.piece.as_ref().is_some_and(|piece| Some(piece.alias) == *alias);
             let mut is_named = has_piece;
@@ -126,7 +156,7 @@ impl Probed {
                 is_named = true;
             }
             if is_named {
-                let mut sent = self.probe.sent.lock().unwrap_or_else(PoisonError::into_inner);
+                let mut sent = locked(&self.probe.sent);
                 let sent = sent.entry(*block).or_default();
                 let bytes = if has_piece { &mut sent.piece_bytes } else { &mut sent.message_bytes };
                 *bytes += packet.wire_bytes() as u64;
@@ -175,6 +205,12 @@ impl Engine for Probed {
             Input::Packet(peer, packet) => self.inspect(*peer, packet),
             Input::Connected { peer, .. } | Input::Disconnected(peer) => {
                 self.aliases.remove(peer);
+            }
+            Input::Ahead { slot, .. } | Input::Hint { slot, .. }
+                if !self.own_slots.contains(slot) =>
+            {
+                self.own_slots.truncate(RECENT - 1);
+                self.own_slots.push_front(*slot);
             }
             Input::Publish(slot, block) => {
                 let id = BlockId { slot: *slot, root: block.commitment().root() };

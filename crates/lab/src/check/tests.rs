@@ -6,7 +6,8 @@ use std::time::Duration;
 use super::{Status, check};
 use crate::history::{Answer, Digest, Event, Found, History, Record, Run, Runner};
 use crate::plan::{
-    Action, Bottleneck, Carries, Conduct, Direction, DiskFault, DiskState, Epoch, Overrides, Plan,
+    Action, Bottleneck, Carries, Conduct, Direction, DiskFault, DiskState, Epoch, Items, Overrides,
+    Plan,
 };
 use crate::scenario::Scenario;
 use crate::summary::Summary;
@@ -128,6 +129,7 @@ impl Script {
 }
 
 mod excuses;
+mod items;
 mod upload;
 
 const NONE: [&str; 0] = [];

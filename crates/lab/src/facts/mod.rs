@@ -16,7 +16,7 @@ use std::ops::Range;
 
 use swell_protocol::RETAINED_SLOTS;
 
-use crate::history::{Answer, Digest, Event, History, Record};
+use crate::history::{Answer, Digest, Event, History, Record, TRAFFIC_WINDOW_S};
 use crate::plan::{Action, Conduct, Plan};
 pub(crate) use life::Life;
 pub(crate) use pairs::{Delivery, LIVE_AFTER_S, LIVE_BEFORE_S, Pair, floor_deadline_s};
@@ -49,7 +49,13 @@ pub(crate) struct Facts<'a> {
 pub(crate) struct Publish {
     /// When it began; if it never did, when it should have.
     pub start_s: f64,
+    /// When its traffic is counted: from its first items if any are due to go ahead, or from then.
+    pub window: Range<f64>,
     pub dispersed_s: Option<f64>,
+    /// The length of the items that its proposer's node took to send ahead.
+    pub ahead_bytes: u64,
+    /// The part of that which is not in the block.
+    pub unused_bytes: u64,
     pub error: Option<String>,
     /// The root of its first variant.
     pub root: Option<Digest>,
@@ -162,6 +168,11 @@ impl<'a> Facts<'a> {
             roots: BTreeMap::new(),
         };
         history.records.iter().for_each(|record| facts.add(record));
+        for (block, publish) in plan.blocks.iter().zip(&mut facts.publishes) {
+            let ahead = Some(block.opens()).filter(|&opens| opens < block.at);
+            let opens_s = ahead.map_or(publish.start_s, |opens| opens.as_secs_f64());
+            publish.window = opens_s..publish.start_s + TRAFFIC_WINDOW_S;
+        }
         facts.deliveries = (0..plan.blocks.len()).map(|block| facts.delivery(block)).collect();
         facts
     }
@@ -169,6 +180,10 @@ impl<'a> Facts<'a> {
     fn add(&mut self, record: &'a Record) {
         let &Record { t_s, node, .. } = record;
         match record.event {
+            Event::Ahead { block, item_bytes, unused_bytes, error: None } => {
+                self.publishes[block].ahead_bytes += item_bytes;
+                self.publishes[block].unused_bytes += unused_bytes;
+            }
             Event::PubStart { block } => self.publishes[block].start_s = t_s,
             Event::PubRoot { block, variant, root, n, k, digest } => {
                 self.publishes[block].root.get_or_insert(root);

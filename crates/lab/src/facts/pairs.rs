@@ -11,6 +11,9 @@ pub(crate) const LIVE_AFTER_S: f64 = 4.0;
 /// Links "can do" a deadline that leaves this much over their floor, for headers, proofs and hops.
 /// It is low enough to hold 2 MB at 10 Mbps, whose floor is 1.6 s, to 2 s.
 const HEADROOM: f64 = 1.2;
+/// What a validator is allowed beyond a plain block's deadline, if its proposer takes it to know items
+/// and it knows none.
+const EMPTY_CACHE_S: f64 = 0.3;
 
 /// The deadline of links too slow for the usual one.
 pub(crate) fn floor_deadline_s(floor_s: f64) -> f64 {
@@ -78,11 +81,13 @@ impl Facts<'_> {
             let from_s = block.at.as_secs_f64();
             let held_s = dialogue.and_then(|dialogue| dialogue.first_available_s(from_s));
             let in_reach = floor_s * HEADROOM <= usual_s;
+            let plain_s = if in_reach { usual_s } else { floor_deadline_s(floor_s) };
+            let is_empty = self.plan.has_empty_cache(validator, block);
             Pair {
                 validator,
                 latency_s: held_s.map_or(f64::INFINITY, |t_s| (t_s - start_s).max(0.0)),
                 floor_s,
-                deadline_s: if in_reach { usual_s } else { floor_deadline_s(floor_s) },
+                deadline_s: plain_s + if is_empty { EMPTY_CACHE_S } else { 0.0 },
                 link,
             }
         };

@@ -1,12 +1,11 @@
 //! Which block the bytes on a receiver's link are charged to.
 //!
 //! The shaper cannot see into packets, so bytes are charged by time: to the latest block that has
-//! been published, for one window at most. Each byte is then counted once, however short the slots
-//! are. When blocks overlap, the end of one is charged to the next, which leaves the means right.
+//! been published or had items sent ahead, for its window at most. Each byte is then counted once,
+//! however short the slots are. When blocks overlap, the end of one is charged to the next, which leaves the means right.
 //! The bound on the proposer is stricter, and uses the whole window; see `upload`.
 
-use super::{Facts, Publish};
-use crate::history::TRAFFIC_WINDOW_S;
+use super::Facts;
 
 /// What one validator's link carried for one block.
 pub(crate) struct Charged {
@@ -17,29 +16,33 @@ pub(crate) struct Charged {
 }
 
 impl Facts<'_> {
-    /// A validator's traffic from the start of a publish until the next one, or the window's end.
+    /// A validator's traffic from the start of a block's window until the next one's, or its end.
     pub fn charged(&self, block: usize, validator: usize) -> Option<Charged> {
         let publish = &self.publishes[block];
         let &(egress_bytes, ingress_bytes) = publish.traffic.get(&validator)?;
-        let mut charged = Charged { egress_bytes, ingress_bytes, span_s: TRAFFIC_WINDOW_S };
-        if let Some(next) = self.next_sent(block)
+        let window = &publish.window;
+        let mut charged =
+            Charged { egress_bytes, ingress_bytes, span_s: window.end - window.start };
+        if let Some(next) = self.next_sent(block).map(|next| &self.publishes[next])
             && let Some(from) = publish.traffic_before.get(&validator)
             && let Some(until) = next.traffic_before.get(&validator)
         {
             charged.egress_bytes = egress_bytes.min(until.0.saturating_sub(from.0));
             charged.ingress_bytes = ingress_bytes.min(until.1.saturating_sub(from.1));
-            charged.span_s = TRAFFIC_WINDOW_S.min(next.start_s - publish.start_s);
+            charged.span_s = charged.span_s.min(next.window.start - window.start);
         }
         Some(charged)
     }
 
     /// The next block that went out. One whose proposer was down put nothing on the links.
-    fn next_sent(&self, block: usize) -> Option<&Publish> {
-        let mut later = self.plan.blocks.iter().zip(&self.publishes).skip(block + 1);
-        let sent = later.find(|(planned, publish)| {
-            let at_s = publish.start_s;
-            publish.root.is_some() && self.lives[planned.proposer].live(at_s, at_s)
-        });
-        sent.map(|(_, publish)| publish)
+    fn next_sent(&self, block: usize) -> Option<usize> {
+        let order = |block: usize| (self.publishes[block].window.start, block);
+        let is_sent = |&other: &usize| {
+            let (publish, proposer) = (&self.publishes[other], self.plan.blocks[other].proposer);
+            let is_up = self.lives[proposer].live(publish.start_s, publish.start_s);
+            publish.ahead_bytes > 0 || (publish.root.is_some() && is_up)
+        };
+        let later = (0..self.publishes.len()).filter(|&other| order(other) > order(block));
+        later.filter(is_sent).min_by(|&a, &b| order(a).0.total_cmp(&order(b).0))
     }
 }

@@ -25,12 +25,17 @@ pub(crate) enum Attribution {
 }
 
 impl Facts<'_> {
+    /// What a block's traffic is measured against: its length, and that of unused items sent ahead.
+    pub fn offered_bytes(&self, block: usize) -> u64 {
+        self.plan.blocks[block].size_bytes as u64 + self.publishes[block].unused_bytes
+    }
+
     /// The wire bytes that a block cost its proposer.
     pub fn proposer_upload(&self, block: usize) -> Option<(u64, Attribution)> {
         let publish = &self.publishes[block];
         let &(egress, _) = publish.traffic.get(&self.plan.blocks[block].proposer)?;
         // Liars, and nodes that restore their custody, read old roots with no call in the history.
-        let recent = publish.start_s - RESTORE_S..publish.start_s + TRAFFIC_WINDOW_S;
+        let recent = publish.window.start - RESTORE_S..publish.window.end;
         let mut returns = self.lives.iter().flat_map(|life| life.spans(can_keep_custody));
         let restoring = returns.any(|live| recent.contains(&live.start));
         let has_liars = self.plan.validators.iter().any(|v| v.adversary.is_some());
@@ -69,9 +74,29 @@ fn has_equivocated(facts: &Facts, block: usize) -> bool {
     })
 }
 
-/// Whether another block was published during a block's window, or a live node was asked for another
-/// root.
+/// Whether items were sent ahead for another block during a block's window, or its own items went
+/// ahead during another's.
+fn overlaps_items(facts: &Facts, block: usize) -> bool {
+    let items_of = |block: usize| {
+        let publish = &facts.publishes[block];
+        (publish.ahead_bytes > 0).then_some(publish.window.start..publish.start_s)
+    };
+    let meet = |sender: usize, other: usize| {
+        let window = &facts.publishes[other].window;
+        items_of(sender).is_some_and(|items| items.start < window.end && window.start < items.end)
+    };
+    let mut others = (0..facts.publishes.len()).filter(|&other| other != block);
+    others.any(|other| {
+        meet(other, block) || (facts.publishes[other].root.is_some() && meet(block, other))
+    })
+}
+
+/// Whether another block was published or had items under way during a block's window, or a live
+/// node was asked for another root.
 fn shares_window(facts: &Facts, block: usize) -> bool {
+    if overlaps_items(facts, block) {
+        return true;
+    }
     let (at, publish) = (facts.plan.blocks[block].at, &facts.publishes[block]);
     let planned = at..at + Duration::from_secs_f64(TRAFFIC_WINDOW_S);
     let real = publish.start_s..publish.start_s + TRAFFIC_WINDOW_S;
@@ -81,7 +106,7 @@ fn shares_window(facts: &Facts, block: usize) -> bool {
     {
         return true;
     }
-    let (from_s, to_s) = (publish.start_s, publish.start_s + TRAFFIC_WINDOW_S - WINDOW_EDGE_S);
+    let (from_s, to_s) = (publish.window.start, publish.window.end - WINDOW_EDGE_S);
     let others = facts.roots.iter().filter(|&(&root, _)| Some(root) != publish.root);
     others.flat_map(|(_, said)| &said.dialogues).any(|(&node, dialogue)| {
         dialogue.gets.iter().any(|get| {

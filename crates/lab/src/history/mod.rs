@@ -104,6 +104,9 @@ pub struct Record {
 #[serde(tag = "event", rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's comment explains its fields")]
 pub enum Event {
+    /// The proposer's client called `ahead` with `item_bytes`, of which the block will lack
+    /// `unused_bytes`. The node took them, or refused with `error`.
+    Ahead { block: usize, item_bytes: u64, unused_bytes: u64, error: Option<String> },
     /// The proposer's client began its publish call. Latency counts from here.
     PubStart { block: usize },
     /// The proposer signed `root` for that variant of the block, whose bytes have `digest`.
@@ -129,12 +132,13 @@ pub enum Event {
     Applied { action: Action },
     /// The node's process ended, or its code panicked, and the harness had not asked for it.
     Crashed { detail: String },
-    /// What the node's shaper passed, in the [`TRAFFIC_WINDOW_S`] from the start of a publish.
+    /// What the node's shaper passed, from when a block [opens](crate::plan::Block::opens) until
+    /// [`TRAFFIC_WINDOW_S`] after the start of its publish.
     /// `before` is its total egress and ingress when the window opened, which tells how far the
     /// windows of two blocks overlap.
     Traffic { block: usize, egress_bytes: u64, ingress_bytes: u64, before: Option<(u64, u64)> },
     /// The proposer's own count of its egress in that window, split into pieces of other roots
-    /// and all the rest. Control and handshakes belong to no root, and count against this one.
+    /// and other slots' items, and all the rest. Control and handshakes belong to no root, and count against this one.
     ProposerBytes { block: usize, root_bytes: u64, other_bytes: u64 },
     /// Since its last such record, probes at the node's peers verified `checked` chunks that it
     /// sent, of which `bad` failed their proofs.

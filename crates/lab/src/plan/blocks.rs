@@ -6,7 +6,8 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{
-    Action, Block, Condition, Conduct, Content, DiskFault, DiskState, Plan, Step, stream, zipf,
+    Action, Block, Condition, Conduct, Content, DiskFault, DiskState, Items, Plan, Step, stream,
+    zipf,
 };
 use crate::scenario::{self, Error, Scenario};
 
@@ -45,6 +46,10 @@ pub(super) fn lay_out(scenario: &Scenario, count: Option<usize>, plan: &mut Plan
             slot,
             size_mb: Some(drawn_mb),
             offset_s: late.then_some(late_by_s),
+            items: blocks
+                .items
+                .clone()
+                .filter(|items| plan.blocks.len().is_multiple_of(items.one_in)),
             ..scenario::Block::default()
         };
         plan.blocks.push(settle(listed.unwrap_or(&usual), &usual, seed, blocks.content, plan));
@@ -68,6 +73,10 @@ fn settle(
     let offset_s = listed.offset_s.or(usual.offset_s).unwrap_or(0.0);
     let offset = Duration::from_secs_f64(offset_s.abs());
     let start = plan.slot_start(slot);
+    let items = listed.items.as_ref().or(usual.items.as_ref()).filter(|_| listed.content.is_none());
+    let taken =
+        |block: &Block| Some(block.size_bytes as f64 * (1.0 + block.items.as_ref()?.unused));
+    let taken_bytes = plan.blocks.iter().filter_map(taken).sum::<f64>() as usize;
     Block {
         slot,
         at: if offset_s < 0.0 { start.saturating_sub(offset) } else { start + offset },
@@ -76,6 +85,8 @@ fn settle(
         conduct: listed.conduct,
         superseded: listed.superseded,
         content: listed.content.unwrap_or(content),
+        items: items
+            .map(|items| Items { skip_bytes: items.skip_bytes + taken_bytes, ..items.clone() }),
         seed,
     }
 }

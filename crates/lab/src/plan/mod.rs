@@ -7,7 +7,7 @@
 //! A runner does four things:
 //!
 //! 1. Starts every validator at time 0, with [`Plan::schedule`] as the chain's schedule.
-//! 2. Publishes each [`Block`] at its time.
+//! 2. Publishes each [`Block`] at its time, after the calls of its [`Workload`] if it has one.
 //! 3. Plays the client of every honest member. As soon as a root is known the client asks for
 //!    it ([`Block::variant_for`] says which, if there are several), and asks again until it is told
 //!    "available" or "invalid". The client of a node that was down carries on when it is back.
@@ -22,6 +22,7 @@ mod slots;
 #[cfg(test)]
 mod tests;
 mod validators;
+mod workload;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,13 +33,14 @@ use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 
 pub use crate::scenario::{
-    Behaviour, Conduct, Content, Direction, DiskState, Expect, Flaw, Loss, LossPlace, NodeSettings,
-    Slots,
+    Behaviour, Conduct, Content, Direction, DiskState, Expect, Flaw, Items, Loss, LossPlace,
+    NodeSettings, Slots,
 };
 use crate::scenario::{Error, Scenario, Tactic};
 pub use action::{Action, Condition, DiskFault, Step};
 pub use epochs::Epoch;
 pub use links::{Bottleneck, Carries, Queue, Queues};
+pub use workload::{Batch, Item, Workload};
 
 /// Everything that a run will do.
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
@@ -198,6 +200,9 @@ pub struct Block {
     /// What its bytes are.
     #[serde(default)]
     pub content: Content,
+    /// The items that it is made of instead, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub items: Option<Items>,
     /// Settles its bytes.
     pub seed: u64,
 }
@@ -229,6 +234,9 @@ impl Block {
 
     /// The bytes of one variant. An honest block has only variant 0.
     pub fn bytes(&self, variant: u32) -> Vec<u8> {
+        if let Some(workload) = self.workload(variant) {
+            return workload.bytes.into();
+        }
         match self.content {
             Content::Zeros => return vec![0; self.size_bytes],
             Content::Repeated(byte) => return vec![byte; self.size_bytes],
@@ -368,7 +376,10 @@ fn warm_up_s(scenario: &Scenario) -> f64 {
     let events = scenario.events.iter().map(|event| event.disk_from_s.unwrap_or(event.at_s));
     let blocks = scenario.blocks.list.iter();
     let blocks = blocks.map(|b| b.slot as f64 * scenario.node.slot_s + b.offset_s.unwrap_or(0.0));
-    let lead_s = events.chain(blocks).map(|at_s| -at_s).fold(0.0, f64::max);
+    let listed = scenario.blocks.list.iter().filter_map(|b| Some((b.slot, b.items.as_ref()?)));
+    let items = listed.chain(scenario.blocks.items.iter().map(|items| (0, items)));
+    let items = items.map(|(slot, items)| slot as f64 * scenario.node.slot_s - items.over_s);
+    let lead_s = events.chain(blocks).chain(items).map(|at_s| -at_s).fold(0.0, f64::max);
     scenario.warm_up_s.unwrap_or(connect_s + lead_s).max(lead_s)
 }
 

@@ -6,6 +6,7 @@
 //! changes nothing else. Unknown fields are errors: a misspelt fault must not pass as a calm run.
 
 mod faults;
+mod items;
 mod network;
 mod tactics;
 mod validate;
@@ -18,6 +19,8 @@ use serde::{Deserialize, Serialize};
 pub use faults::{
     Adversary, Behaviour, Conduct, Direction, DiskState, Effect, Event, Flaw, Group, Pick, Tactic,
 };
+pub use items::Items;
+pub(crate) use items::read_items;
 pub use network::{
     Amount, Class, Declared, Loss, LossPlace, Network, QueueKind, Region, Regions, Sites, Stake,
     ThinPath, Validator,
@@ -171,6 +174,8 @@ pub struct Blocks {
     pub size_mb: f64,
     /// What their bytes are.
     pub content: Content,
+    /// Makes them of items instead.
+    pub items: Option<Items>,
     /// Draws sizes from a Pareto distribution.
     pub heavy_tail: Option<HeavyTail>,
     /// The least share of blocks whose proposer has the slowest uplink.
@@ -193,6 +198,7 @@ impl Default for Blocks {
             count: None,
             size_mb: 2.0,
             content: Content::Random,
+            items: None,
             heavy_tail: None,
             slowest_proposers: 0.25,
             proposer_skew: None,
@@ -243,8 +249,10 @@ pub struct Block {
     pub by_attacker: bool,
     /// The size in MB, exact to the byte.
     pub size_mb: Option<f64>,
-    /// What its bytes are.
+    /// What its bytes are. It is then a plain block.
     pub content: Option<Content>,
+    /// What its items are.
+    pub items: Option<Items>,
     /// How long after the start of the slot publishing begins, or before it if negative.
     pub offset_s: Option<f64>,
     /// It is published under the old schedule, by a node that has not yet been told of the slot's

@@ -6,8 +6,8 @@ use swell_protocol::RETAINED_SLOTS;
 use swell_protocol::wire::Packet;
 
 use super::{
-    Amount, Behaviour, Conduct, Content, Declared, DiskState, Effect, Error, Event, Group, Loss,
-    QueueKind, Region, Scenario, Slots, Stake, Tactic, Victims,
+    Amount, Behaviour, Conduct, Content, Declared, DiskState, Effect, Error, Event, Group, Items,
+    Loss, QueueKind, Region, Scenario, Slots, Stake, Tactic, Victims, read_items,
 };
 
 type Range = RangeInclusive<f64>;
@@ -236,8 +236,15 @@ impl Scenario {
             within("blocks.heavy_tail.shape", tail.shape, 0.1..=10.0)?;
             within("blocks.heavy_tail.max_mb", tail.max_mb, blocks.size_mb..=*SIZE_MB.end())?;
         }
+        blocks.items.iter().try_for_each(|items| Self::validate_items("blocks.items", items))?;
         for (index, block) in blocks.list.iter().enumerate() {
             let field = |name| format!("blocks.list[{index}].{name}");
+            block
+                .items
+                .iter()
+                .try_for_each(|items| Self::validate_items(&field("items"), items))?;
+            let one_kind = block.content.is_none() || block.items.is_none();
+            require(&field("items"), one_kind, "cannot be given with `content`; keep one")?;
             within(&field("slot"), block.slot as f64, SLOTS)?;
             let mut alike =
                 blocks.list[..index].iter().filter(|b| b.superseded == block.superseded);
@@ -273,6 +280,27 @@ impl Scenario {
             }
         }
         Ok(())
+    }
+
+    fn validate_items(path: &str, items: &Items) -> Result<(), Error> {
+        let field = |name| format!("{path}.{name}");
+        within(&field("one_in"), items.one_in as f64, 1.0..=*SLOTS.end())?;
+        within(&field("median_bytes"), items.median_bytes, 1.0..=100_000.0)?;
+        within(&field("sigma"), items.sigma, EXPONENT)?;
+        within(&field("compress_to"), items.compress_to, 0.15..=1.0)?;
+        within(&field("skip_bytes"), items.skip_bytes as f64, 0.0..=1e10)?;
+        within(&field("every_ms"), items.every_ms, 10.0..=*MILLISECONDS.end())?;
+        within(&field("over_s"), items.over_s, 2.0 * items.every_ms / 1e3..=3_600.0)?;
+        within(&field("public"), items.public, SHARE)?;
+        within(&field("miss"), items.miss, SHARE)?;
+        within(&field("empty_caches"), items.empty_caches, SHARE)?;
+        within(&field("cut_off_ms"), items.cut_off_ms, MILLISECONDS)?;
+        within(&field("unused"), items.unused, 0.0..=10.0)?;
+        let Some(file) = &items.file else { return Ok(()) };
+        let problem = "cannot change the bytes of a `file`; keep one";
+        require(&field("compress_to"), items.compress_to.is_none(), problem)?;
+        let unreadable = |error| Error::value(field("file"), format!("cannot be read: {error}"));
+        read_items(file).map(drop).map_err(unreadable)
     }
 
     fn validate_epochs(&self, regions: &[Region]) -> Result<(), Error> {

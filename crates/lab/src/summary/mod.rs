@@ -6,6 +6,7 @@
 
 mod footprint;
 mod table;
+mod workload;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -13,6 +14,7 @@ use std::io::{self, Write};
 use serde::Serialize;
 
 pub use self::footprint::Footprint;
+pub use self::workload::Kind;
 use crate::check::{Status, Verdicts};
 use crate::facts::{Delivery, Facts, LIVE_AFTER_S, Pair};
 use crate::history::{Event, History, Runner};
@@ -71,6 +73,8 @@ pub struct Summary {
     pub by_proposer_link: Vec<Band>,
     /// The times, split by the receiver's downlink.
     pub by_receiver_link: Vec<Band>,
+    /// The times, split by what receivers could have had beforehand. It is empty if all blocks are plain.
+    pub by_workload: Vec<Kind>,
     /// The validator with the greatest share of late blocks, if any was late.
     pub worst_validator: Option<usize>,
     /// That share.
@@ -79,10 +83,11 @@ pub struct Summary {
     pub catch_up: Option<CatchUp>,
     /// The greatest n/k of any block.
     pub expansion: Option<f64>,
-    /// The most that a proposer sent for its block, as a multiple of the block.
+    /// The most that a proposer sent for its block, as a multiple of the block and its unused items.
     pub proposer_upload_max: Option<f64>,
     /// What a receiver sent for a block, on average, as a multiple of the block. A block's bytes
-    /// are those from its publish until the next one, for 6 s at most.
+    /// are those from its publish, or its first items, until the next one's; and for 6 s after its
+    /// publish at most. The chain's own gossip is not counted.
     pub upload_mean: Option<f64>,
     /// What a receiver took in, likewise.
     pub download_mean: Option<f64>,
@@ -264,6 +269,7 @@ impl Summary {
             two_thirds_stake_max_s: two_thirds.percentile(100),
             by_proposer_link: bands(facts, |block, _| uplink(block)),
             by_receiver_link: bands(facts, |_, pair| pair.link.down_bps),
+            by_workload: workload::kinds(facts),
             worst_validator: worst.map(|(validator, _)| validator),
             worst_validator_late_share: worst.map_or(0.0, |(_, share)| share),
             catch_up: CatchUp::of(facts),
@@ -361,7 +367,8 @@ fn block_summary(facts: &Facts, index: usize) -> BlockSummary {
         floor_s: timed.then(|| delivery.floor_s()),
         dispersed_s: publish.dispersed_s.map(|t_s| t_s - publish.start_s),
         two_thirds_stake_s: timed.then(|| two_thirds_stake_s(facts, index)),
-        proposer_upload: egress.and_then(|(sent, _)| ratio(sent as f64, block.size_bytes as f64)),
+        proposer_upload: egress
+            .and_then(|(sent, _)| ratio(sent as f64, facts.offered_bytes(index) as f64)),
         uplink_use_max: uses.percentile(100),
         uplink_use_median: uses.percentile(50),
     }

@@ -113,6 +113,10 @@ impl Summary {
                 bands.iter().map(|band| format!("{} at {}", seconds(band.p99_s), band.label()));
             rows.push((label, bands.collect::<Vec<_>>().join(", ")));
         }
+        if self.by_workload.len() > 1 {
+            let kinds = self.by_workload.iter().map(|k| format!("{} {}", seconds(k.p99_s), k.kind));
+            rows.push(("p99 by workload", kinds.collect::<Vec<_>>().join(", ")));
+        }
         if let Some(validator) = self.worst_validator {
             let percent = 100.0 * self.worst_validator_late_share;
             rows.push((
@@ -137,6 +141,10 @@ impl Summary {
             rows.push(("proposer upload", format!("at most {proposer} the block")));
             rows.push(("each validator", format!("{down} the block down, {up} up, on average")));
             rows.push(("busiest uplink", format!("{busiest} as loaded as the median")));
+            if !self.by_workload.is_empty() {
+                let note = "those sent ahead are counted; the mempool's own gossip is not";
+                rows.push(("items", note.into()));
+            }
         }
         rows.extend(
             self.cpu_ms_per_node_block.map(|ms| ("CPU", format!("{ms:.0} ms a node a block"))),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Result;
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
@@ -93,16 +93,32 @@ impl Api {
         Ok(json::<Published>(self.call(Method::POST, &path, bytes).await?).await?.root)
     }
 
+    /// Tells the node of items that everybody probably has.
+    pub async fn known(&self, items: &[Bytes]) -> Result<()> {
+        self.post("/v1/known", framed(items)).await
+    }
+
+    /// Has the node send items ahead.
+    pub async fn ahead(&self, slot: u64, items: &[Bytes]) -> Result<()> {
+        self.post(&format!("/v1/slots/{slot}/ahead"), framed(items)).await
+    }
+
+    async fn post(&self, path: &str, body: Bytes) -> Result<()> {
+        let response = self.call(Method::POST, path, body).await?;
+        if !response.status().is_success() {
+            return refusal(response).await;
+        }
+        Ok(response.collect().await.map(drop)?)
+    }
+
     /// Begins a slot, on a node whose chain drives them.
     pub async fn begin_slot(&self, slot: u64) -> Result<()> {
-        let response = self.call(Method::POST, &format!("/v1/slots/{slot}"), Bytes::new()).await?;
-        if response.status().is_success() { Ok(()) } else { refusal(response).await }
+        self.post(&format!("/v1/slots/{slot}"), Bytes::new()).await
     }
 
     /// Announces the next validator set.
     pub async fn set_validators(&self, epoch: &EpochFile) -> Result<()> {
-        let response = self.call(Method::POST, EPOCHS, serde_json::to_vec(epoch)?.into()).await?;
-        if response.status().is_success() { Ok(()) } else { refusal(response).await }
+        self.post(EPOCHS, serde_json::to_vec(epoch)?.into()).await
     }
 
     /// Asks for a block, and reads all of it.
@@ -146,6 +162,15 @@ impl Api {
         }
         Ok(Events { body: response.into_body(), unread: BytesMut::new() })
     }
+}
+
+fn framed(items: &[Bytes]) -> Bytes {
+    let mut body = BytesMut::with_capacity(items.iter().map(|item| 4 + item.len()).sum());
+    for item in items {
+        body.put_u32(item.len() as u32);
+        body.put_slice(item);
+    }
+    body.freeze()
 }
 
 async fn json<T: DeserializeOwned>(response: Response<Incoming>) -> Result<T> {

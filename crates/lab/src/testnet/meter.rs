@@ -61,7 +61,7 @@ impl Harness {
     pub fn open_window(&self, block: usize) -> Result<()> {
         let (blocks, mut windows) = (&self.setup.plan.blocks, locked(&self.windows));
         for window in windows.iter_mut().filter(|window| window.closed.is_none()) {
-            if window_end(&blocks[window.block]) <= blocks[block].at {
+            if window_end(&blocks[window.block]) <= blocks[block].opens() {
                 window.closed = Some(self.counts(window.block)?);
             }
         }
@@ -92,7 +92,9 @@ impl Harness {
             && let Some(own) =
                 status.swarm.blocks.iter().find(|b| (b.slot, b.root) == (planned.slot, root))
         {
-            let root_bytes = own.sent_bytes + closed.rootless_bytes - opened.rootless_bytes;
+            let ahead = status.swarm.ahead.iter().filter(|ahead| ahead.slot == planned.slot);
+            let own_bytes = own.sent_bytes + ahead.map(|ahead| ahead.sent_bytes).sum::<u64>();
+            let root_bytes = own_bytes + closed.rootless_bytes - opened.rootless_bytes;
             let other_bytes = counted.saturating_sub(root_bytes);
             self.record(node.index, Event::ProposerBytes { block, root_bytes, other_bytes });
         }

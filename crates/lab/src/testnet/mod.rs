@@ -24,6 +24,7 @@ mod harness;
 mod kernel;
 pub mod lend;
 mod memory;
+mod mempool;
 mod meter;
 mod node;
 mod noise;

@@ -41,7 +41,9 @@ impl Harness {
         let honest = plan.honest();
 
         self.clock.until(planned.at).await;
-        self.open_window(block)?;
+        if planned.opens() == planned.at {
+            self.open_window(block)?;
+        }
         let publish = async {
             let Some(proposer) = self.node(planned.proposer) else { return Ok(()) };
             self.publish(proposer, block, held[0].bytes.clone()).await

@@ -44,7 +44,8 @@ impl Harness {
         let plan = &self.setup.plan;
         let operators = (0..plan.validators.len()).map(|v| tokio::spawn(self.clone().operate(v)));
         let blocks = (0..plan.blocks.len()).map(|b| tokio::spawn(self.clone().carry(b)));
-        let tasks = operators.chain(blocks).map(|task| async { task.await? });
+        let items = (0..plan.blocks.len()).map(|b| tokio::spawn(self.clone().collect_items(b)));
+        let tasks = operators.chain(blocks).chain(items).map(|task| async { task.await? });
         let tasks = try_join_all(tasks.collect::<Vec<_>>());
         let work = async {
             tokio::try_join!(tasks, self.watch_host(agreement.as_ref()), self.steer_kernel())

@@ -1,4 +1,4 @@
-//! The span after a publish in which its traffic is counted.
+//! The span in which a block's traffic is counted.
 
 use std::time::Duration;
 
