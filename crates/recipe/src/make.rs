@@ -58,12 +58,14 @@ pub struct Options {
     /// The share of the known items that a receiver lacks. If it is not given, it is the share that
     /// this node has lately lacked of others' recipes.
     pub miss_rate: Option<f64>,
+    /// So many of the slot's last batches may not have arrived yet. The parity then covers their items.
+    pub late_batches: usize,
 }
 
 impl Options {
     /// For links of 100 Mbps.
     pub fn new(salt: Salt) -> Self {
-        Self { salt, link_bytes_per_s: 12.5e6, miss_rate: None }
+        Self { salt, link_bytes_per_s: 12.5e6, miss_rate: None, late_batches: 0 }
     }
 }
 
@@ -207,10 +209,14 @@ impl Maker<'_> {
         // Short ids are as good as random, so each trial lacks those in another part of their range.
         let ids = 1u64 << (8 * ID_BYTES);
         let lacked = (self.miss_rate * MISS_MARGIN * ids as f64) as u64;
+        let timely = &self.batches[..self.batches.len().saturating_sub(self.options.late_batches)];
+        let first_late: u32 = timely.iter().map(|(_, items)| items).sum();
         let trial = |trial: u64| {
-            let is_lacked = |id: u64| (id + trial * ids / TRIALS) % ids < lacked;
-            plan.holes(|_, step| matches!(step.reference, Reference::Known(id) if is_lacked(id)))
-                .need()
+            let holes = plan.holes(|_, step| match step.reference {
+                Reference::Known(id) => (id + trial * ids / TRIALS) % ids < lacked,
+                Reference::Ahead(number) => number >= first_late,
+            });
+            holes.need()
         };
         [(0..TRIALS).map(trial).max().unwrap_or(0), plan.holes(|_, _| true).need()]
     }

@@ -4,6 +4,7 @@
 //! The literals stay packed until a draft is made, and are then unpacked straight into it.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -130,6 +131,12 @@ impl Recipe {
         }
         reader.end()?;
         Ok(Self(Arc::new(Parsed { salt, batches, plan, literals })))
+    }
+
+    /// How many parity chunks a node needs that has just the items for which `is_held` is true. It is
+    /// given each item's place in the block. With this, a simulator needs no caches.
+    pub fn need_if(&self, mut is_held: impl FnMut(Range<usize>) -> bool) -> u32 {
+        self.0.plan.holes(|_, step| !is_held(step.item())).need()
     }
 
     /// The batches that it was made with. A node that gets one of them later may need less parity.

@@ -1,9 +1,11 @@
 //! Honest proposers: what each path sends, and that the block comes out.
 
+use std::collections::BTreeSet;
+
 use proptest::prelude::*;
 use rand::Rng;
 use swell_codec::Layout;
-use swell_recipe::{Item, Options, join_items};
+use swell_recipe::{Batch, Item, Options, Recipe, join_items};
 
 use crate::workload::*;
 use crate::{deliver, look_up, make, options};
@@ -46,6 +48,22 @@ fn a_lost_batch_is_holes_until_it_comes() {
     receiver.add_batch(SLOT, late.clone());
     assert_eq!(deliver(&receiver, &made, &block), 0);
     assert_eq!(look_up(&receiver, &made, &block).need_with(|_| true, |id| id != late.id()), need);
+}
+
+#[test]
+fn the_parity_covers_batches_that_may_be_late() {
+    let (items, mut proposer, mut receiver) = (items(1, BLOCK_BYTES), cache(1), cache(2));
+    let batches = send_ahead(&mut proposer, &items, 200_000);
+    let timely = &batches[..batches.len() - 2];
+    timely.iter().for_each(|batch| assert!(receiver.add_batch(SLOT, batch.clone())));
+    let block = join_items(shuffled(1, &items));
+    let made =
+        proposer.make(SLOT, &block, &Options { late_batches: 2, ..options() }).recipe.unwrap();
+    assert!(made.parity > 0 && made.parity == deliver(&receiver, &made, &block));
+
+    let held = BTreeSet::from_iter(timely.iter().flat_map(Batch::items));
+    let recipe = Recipe::parse(made.bytes, Layout::of(block.len() as u64).unwrap()).unwrap();
+    assert_eq!(recipe.need_if(|place| held.contains(&block[place])), made.parity);
 }
 
 #[test]
