@@ -40,8 +40,9 @@ pub fn encode(block: Bytes) -> Result<Encoded, TooLarge> {
     let chunk_bytes = layout.chunk_bytes();
     let head = block.slice(..block.len() / chunk_bytes * chunk_bytes);
 
-    let mut tail = Buffer::zeroed(layout.n() as usize * chunk_bytes - head.len());
+    let mut tail = Buffer::for_overwriting(layout.n() as usize * chunk_bytes - head.len());
     let (padded, parity) = tail.split_at_mut(layout.k() as usize * chunk_bytes - head.len());
+    padded.fill(0);
     padded[..block.len() - head.len()].copy_from_slice(&block[head.len()..]);
     let originals = head.chunks(chunk_bytes).chain(padded.chunks(chunk_bytes)).map(Row::Known);
     code::complete(originals.chain(parity.chunks_mut(chunk_bytes).map(Row::Missing)).collect());

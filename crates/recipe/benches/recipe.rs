@@ -1,7 +1,7 @@
 //! What each path sends, and its processor time: `cargo bench -p swell-recipe [-- ITEMS...]`.
 //!
 //! The block has 16 MB of random items, or the items in the given files, which are bodies as for
-//! `POST /v1/known`. Times are medians in milliseconds. Set `RAYON_NUM_THREADS` to time one size of
+//! `POST /v1/known`. Times are the best of 15, in milliseconds. Set `RAYON_NUM_THREADS` to time one size of
 //! pool, and not 1, 2 and 4.
 
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
@@ -131,11 +131,10 @@ fn bench(Case { block, proposer, receiver, .. }: &Case) -> String {
 }
 
 fn time<T, R>(prepare: impl Fn() -> T, run: impl Fn(T) -> R) -> String {
-    let mut times = Vec::from_iter((0..RUNS).map(|_| {
+    let times = (0..RUNS).map(|_| {
         let (input, start) = (prepare(), Instant::now());
         let _result = black_box(run(input));
         start.elapsed()
-    }));
-    times.sort_unstable();
-    format!("{:.1}", times[RUNS / 2].as_secs_f64() * 1e3)
+    });
+    format!("{:.1}", times.min().unwrap_or_default().as_secs_f64() * 1e3)
 }

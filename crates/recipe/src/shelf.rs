@@ -171,5 +171,16 @@ fn word_of(hash: u64, words: usize) -> usize {
 
 #[inline(always)]
 fn bits_of(hash: u64) -> u64 {
-    1 << (hash >> 14 & 63) | 1 << (hash >> 20 & 63) | 1 << (hash >> 26 & 63)
+    PATTERNS[(hash >> 20) as usize % PATTERNS.len()]
 }
+
+/// Words with up to three bits set. Looking one up is faster than making it.
+static PATTERNS: [u64; 2048] = {
+    let (mut patterns, mut n) = ([0; 2048], 0);
+    while n < patterns.len() {
+        let mixed = (n as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        patterns[n] = 1 << (mixed >> 58) | 1 << (mixed >> 52 & 63) | 1 << (mixed >> 46 & 63);
+        n += 1;
+    }
+    patterns
+};

@@ -3,12 +3,18 @@
 //! An element is written as its coordinates in a Cantor basis, so that the points `0..2^i` form a
 //! subspace and adding is XOR. The logarithm tables are those of `reed-solomon-simd`.
 
+use std::array::from_fn;
+use std::sync::OnceLock;
+
 use reed_solomon_simd::engine::{GF_BITS, tables::get_exp_log};
 
 pub(super) type Element = u16;
 
 /// A logarithm, modulo 65,535. Zero may be written as 0 or as 65,535, and the tables accept both.
 type Log = u16;
+
+/// For each power of two, the transform of so many logarithms. A draft makes a locator for each strip.
+static TRANSFORMED_LOGS: [OnceLock<Vec<Log>>; GF_BITS + 1] = [const { OnceLock::new() }; _];
 
 pub(super) fn log(element: Element) -> Log {
     get_exp_log().log[usize::from(element)]
@@ -48,9 +54,10 @@ impl Locator {
         let mut marks = vec![0; points];
         erased.for_each(|point| marks[point] = one_over_points);
         // The table's entry for the logarithm of zero is 65,535, which leaves `x = e` out of the sum.
-        let logs = get_exp_log().log[..points].to_vec();
+        let logs = TRANSFORMED_LOGS[points.ilog2() as usize]
+            .get_or_init(|| walsh_hadamard(get_exp_log().log[..points].to_vec()));
 
-        let products = walsh_hadamard(marks).into_iter().zip(walsh_hadamard(logs)).map(|(a, b)| {
+        let products = walsh_hadamard(marks).into_iter().zip(logs).map(|(a, &b)| {
             let product = u32::from(a) * u32::from(b);
             add(product as Log, (product >> GF_BITS) as Log)
         });
@@ -66,15 +73,27 @@ impl Locator {
     }
 }
 
-/// In the form whose every round has the same shape, which the compiler vectorises.
+/// The values are taken as a table, and transformed down its columns and then along its rows. Turning
+/// the table for that lets every step work on whole rows, which the compiler vectorises.
 fn walsh_hadamard(mut values: Vec<Log>) -> Vec<Log> {
-    let mut next = vec![0; values.len()];
-    for _ in 0..values.len().ilog2() {
-        let (low, high) = values.split_at(values.len() / 2);
-        for ((pair, &a), &b) in next.as_chunks_mut().0.iter_mut().zip(low).zip(high) {
-            *pair = [add(a, b), add(a, !b)];
-        }
-        std::mem::swap(&mut values, &mut next);
+    const WIDTH: usize = 8;
+    for tile in values.as_chunks_mut::<WIDTH>().0.as_chunks_mut::<WIDTH>().0 {
+        let mut turned: [[Log; WIDTH]; WIDTH] = from_fn(|a| from_fn(|b| tile[b][a]));
+        transform_rows(&mut turned);
+        *tile = from_fn(|a| from_fn(|b| turned[b][a]));
     }
+    transform_rows(values.as_chunks_mut::<WIDTH>().0);
     values
+}
+
+#[inline(always)]
+fn transform_rows<const WIDTH: usize>(rows: &mut [[Log; WIDTH]]) {
+    for level in 0..rows.len().ilog2() {
+        for pair in rows.chunks_exact_mut(2 << level) {
+            let (low, high) = pair.split_at_mut(1 << level);
+            for (a, b) in low.iter_mut().zip(high) {
+                (*a, *b) = (from_fn(|n| add(a[n], b[n])), from_fn(|n| add(a[n], !b[n])));
+            }
+        }
+    }
 }
