@@ -16,8 +16,9 @@ use tokio::sync::watch;
 
 use crate::clock::Timetable;
 use crate::config::{self, ConfigFile, FileError, RosterFile};
-use crate::driver::{AddressBook, Clients, Driver, Preparation, Workers, inbox};
+use crate::driver::{AddressBook, Clients, Driver, Items, Preparation, Workers, inbox};
 use crate::handle::{BlockingJobs, Shared};
+use crate::items::{self, Stock};
 use crate::prints::settings_print;
 use crate::transport::Transport;
 use crate::{Clock, EpochFile, MAX_SLOT, Node, Socket, UdpSocket, ValidatorSet};
@@ -108,6 +109,7 @@ pub struct Builder {
     genesis_unix_ms: Option<u64>,
     slot: Option<Slot>,
     store: Options,
+    items: items::Settings,
     coding_threads: usize,
     tick: Duration,
     clock: Clock,
@@ -137,6 +139,7 @@ impl Builder {
             data_dir: data_dir.into(),
             genesis_unix_ms: None,
             store: Options::default(),
+            items: items::Settings::default(),
             coding_threads: cores.min(DEFAULT_CODING_THREADS),
             tick: DEFAULT_TICK,
             clock: Clock::default(),
@@ -162,6 +165,10 @@ impl Builder {
         }
         builder.config.max_up = file.max_up_mbps.map(|mbps| mbps * BYTES_PER_MBIT);
         builder.config.max_down = file.max_down_mbps.map(|mbps| mbps * BYTES_PER_MBIT);
+        if let Some(mb) = file.cache_mb {
+            builder = builder.cache_bytes(u64::from(mb) * 1_000_000);
+        }
+        builder.items.compress = file.compress.unwrap_or(builder.items.compress);
         builder.coding_threads = file.coding_threads.unwrap_or(builder.coding_threads);
         builder.tick = file.tick_us.map_or(builder.tick, Duration::from_micros);
         Ok(builder)
@@ -209,6 +216,20 @@ impl Builder {
     /// The most that it lets its peers send to it, likewise.
     pub fn max_down_mbps(mut self, mbps: f64) -> Self {
         self.config.max_down = Some(mbps * BYTES_PER_MBIT);
+        self
+    }
+
+    /// The most memory for items that are [known](Node::known) or were sent [ahead](Node::ahead).
+    /// The default is 128 MB. A node with none gets every block all the same, but no sooner.
+    pub fn cache_bytes(mut self, bytes: u64) -> Self {
+        self.items.cache_bytes = bytes;
+        self
+    }
+
+    /// Whether this node compresses its blocks, where that pays. By default it does. It takes
+    /// what others have compressed either way.
+    pub fn compress(mut self, compress: bool) -> Self {
+        self.items.compress = compress;
         self
     }
 
@@ -295,6 +316,10 @@ impl Builder {
         let mut transport = Transport::new(&config.chain, &config.key, socket);
         addresses.brief(&mut transport);
 
+        let workers = Workers::new(Arc::new(store), mailer.clone(), self.coding_threads.max(1))?;
+        let stock = Stock::new(self.items, max_block_bytes, config::random_bytes());
+        let items = Items::new(&config, stock, workers.coding_pool(), mailer.clone())?;
+
         let now = clock.now();
         let mut engine = (self.wrapper)(Swarm::new(config, epochs[0].clone(), slot, now.time));
         let later = epochs[1..].iter().cloned().map(Input::Epoch);
@@ -305,7 +330,8 @@ impl Builder {
             engine,
             transport,
             addresses,
-            workers: Workers::new(Arc::new(store), mailer.clone(), self.coding_threads.max(1))?,
+            workers,
+            items,
             clients,
             tick: clock.real(self.tick),
             clock,
@@ -320,6 +346,7 @@ impl Builder {
             mailer,
             store: Arc::downgrade(driver.workers.store()),
             coding: driver.workers.coding_pool(),
+            stock: driver.items.stock.clone(),
             jobs: BlockingJobs::default(),
             shed: driver.clients.shed.clone(),
             events: driver.clients.events.downgrade(),

@@ -60,6 +60,12 @@ pub struct ConfigFile {
     /// See [`Builder::max_down_mbps`](crate::Builder::max_down_mbps).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_down_mbps: Option<f64>,
+    /// See [`Builder::cache_bytes`](crate::Builder::cache_bytes).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cache_mb: Option<u32>,
+    /// See [`Builder::compress`](crate::Builder::compress).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compress: Option<bool>,
     /// See [`Builder::coding_threads`](crate::Builder::coding_threads).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub coding_threads: Option<usize>,
@@ -93,6 +99,8 @@ impl ConfigFile {
             monitor: None,
             max_up_mbps: None,
             max_down_mbps: None,
+            cache_mb: None,
+            compress: None,
             coding_threads: None,
             tick_us: None,
             dispersal_margin: None,

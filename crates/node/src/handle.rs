@@ -3,6 +3,8 @@
 //! A call that is dropped soon costs nothing: a get renews its own lease on the search, and nothing
 //! else does. Work that blocks runs on the caller's runtime, a few jobs of each kind at a time.
 
+mod items;
+
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -10,13 +12,16 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rayon::ThreadPool;
 use swell_codec::{Chunk, Commitment, Encoded, Evidence, Root, TooLarge};
-use swell_protocol::{Answer, Certificate, Epoch, Header, IndexSet, PublishError, Slot};
+use swell_protocol::{
+    AheadError, Answer, Certificate, Epoch, Header, IndexSet, PublishError, Slot,
+};
 use swell_store::{GuardError, Store};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout_at;
 
 use crate::driver::inbox::Mailer;
-use crate::driver::{Driver, FETCH_LEASE, Holding, SLOW_DISK};
+use crate::driver::{Driver, FETCH_LEASE, Holding, SLOW_DISK, SharedStock};
+use crate::items::{BadItems, Hint};
 use crate::metrics::SocketId;
 use crate::shed::{Shed, ShedCounts};
 use crate::{BadEpoch, Event, Events, MAX_FUTURE_EPOCHS, MAX_SLOT, Status, ValidatorSet};
@@ -49,14 +54,16 @@ const MAX_PUBLISHING: usize = 2;
 /// Reads of single chunks, at once. They are short, and more would compete with custody for the disk.
 const MAX_READING: usize = 4;
 
-/// All blocking jobs at once: those above, one that saves a validator set and one that gathers metrics.
-pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_READING + 2;
+/// All blocking jobs at once: those above, and one each to take in known items, to save a validator
+/// set and to gather metrics.
+pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_READING + 3;
 
 /// Permits for each kind of blocking job, so that no kind waits for threads that another has taken.
 /// A job cannot be cancelled, so it keeps its permit even if its caller has gone.
 pub(crate) struct BlockingJobs {
     publishing: Arc<Semaphore>,
     reading: Arc<Semaphore>,
+    caching: Arc<Semaphore>,
     saving_epoch: Arc<Semaphore>,
     gathering_metrics: Arc<Semaphore>,
 }
@@ -67,6 +74,7 @@ impl Default for BlockingJobs {
         Self {
             publishing: permits(MAX_PUBLISHING),
             reading: permits(MAX_READING),
+            caching: permits(1),
             saving_epoch: permits(1),
             gathering_metrics: permits(1),
         }
@@ -85,6 +93,12 @@ pub enum Error {
     /// The protocol would not take the block.
     #[error(transparent)]
     Refused(#[from] PublishError),
+    /// The protocol would not send the items ahead.
+    #[error(transparent)]
+    NotAhead(#[from] AheadError),
+    /// A list of items is wrong in itself.
+    #[error(transparent)]
+    BadItems(#[from] BadItems),
     /// The disk could not rule out that another block was signed for the slot.
     #[error(transparent)]
     Guard(#[from] GuardError),
@@ -220,6 +234,7 @@ pub(crate) struct Shared {
     /// Weak, so that a node that has stopped frees its data directory.
     pub store: Weak<Store>,
     pub coding: Arc<ThreadPool>,
+    pub stock: Arc<SharedStock>,
     pub jobs: BlockingJobs,
     pub shed: ShedCounts,
     pub events: broadcast::WeakSender<Event>,
@@ -240,20 +255,21 @@ impl Node {
     /// Sends `block` to every validator, and returns as soon as its root is known.
     ///
     /// `slot` must be this validator's, and about now. Publishing the same bytes again is harmless.
-    /// Other bytes for the same slot are refused, even after a restart.
+    /// Other bytes for the same slot are refused, even after a restart. Items that are
+    /// [`known`](Self::known) or went [`ahead`](Self::ahead) are found in it, and do not travel again.
     pub async fn publish(&self, slot: Slot, block: impl Into<Bytes>) -> Result<Publication, Error> {
         let block = block.into();
         let bytes = block.len() as u64;
         self.may_publish(slot, bytes, None).await?;
         let permit = permit(&self.0.jobs.publishing).await;
-        let coding = self.0.coding.clone();
-        let encode = move |store: &Store| encode_and_reserve(&coding, store, slot, block);
-        let encoded = Arc::new(self.on_disk(&permit, encode).await??);
+        let (coding, stock) = (self.0.coding.clone(), self.0.stock.clone());
+        let encode = move |store: &Store| encode_and_reserve(&coding, &stock, store, slot, block);
+        let (encoded, hint) = self.on_disk(&permit, encode).await??;
         let commitment = encoded.commitment();
         // Peers may remember a block that our disk does not, and then this one must leave no trace.
         self.may_publish(slot, bytes, Some(commitment.root())).await?;
         self.on_disk(&permit, move |store| store.guard().record(slot, commitment.root())).await??;
-        self.ask(move |driver| driver.publish(slot, encoded)).await?
+        self.ask(move |driver| driver.publish(slot, Arc::new(encoded), hint)).await?
     }
 
     /// Asks the protocol, and gives it a moment if it is catching up.
@@ -497,17 +513,22 @@ async fn run_blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(job).await.map_err(|_| Error::Stopped)
 }
 
-/// Encodes the block while the disk notes that the slot is being signed.
+/// Encodes the block and makes its recipe, while the disk notes that the slot is being signed.
 fn encode_and_reserve(
     coding: &ThreadPool,
+    stock: &SharedStock,
     store: &Store,
     slot: Slot,
     block: Bytes,
-) -> Result<Encoded, Error> {
-    let mut encoded = None;
+) -> Result<(Encoded, Hint), Error> {
+    let (mut encoded, mut hint) = (None, Hint::default());
     coding.in_place_scope(|scope| {
-        scope.spawn(|_| encoded = Some(swell_codec::encode(block)));
+        scope.spawn(|_| encoded = Some(swell_codec::encode(block.clone())));
+        let (stock, salt) = (stock.lock(), crate::config::random_bytes());
+        let salt = *salt.first_chunk().expect("a salt is shorter than a key");
+        let (block, hint) = (&block, &mut hint);
+        scope.spawn(move |_| *hint = stock.with(|stock| stock.hint(slot, block, salt)));
         store.reserve(slot)
     })?;
-    Ok(encoded.expect("a scope waits for its work")?)
+    Ok((encoded.expect("a scope waits for its work")?, hint))
 }

@@ -66,11 +66,11 @@ pub use event::{Event, Events};
 pub use handle::{Error, Node, Outcome, Publication};
 pub use prints::{EpochPrint, Mismatch, RosterPrints};
 pub use socket::{Burst, Route, SOCKET_BUFFER_BYTES, Socket, UdpSocket};
-pub use status::{Counters, Counts, Status, StoreStatus};
+pub use status::{Counters, Counts, ItemsStatus, Status, StoreStatus};
 pub use swell_codec::{Evidence, Root};
 pub use swell_protocol::{
-    Answer, Certificate, Confidence, Header, PublicKey, PublishError, Roster, Schedule, SecretKey,
-    Slot, Validator,
+    AheadError, Answer, Certificate, Confidence, Header, PublicKey, PublishError, Roster, Schedule,
+    SecretKey, Slot, Validator,
 };
 pub use transport::{Probed, QuicSettings, TransportCounters, TransportDrops, probe};
 pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, MAX_SLOT, Turns, ValidatorSet};

@@ -14,8 +14,8 @@ use swell_protocol::wire::VERSIONS;
 use swell_protocol::{BYTES_PER_MBIT, BlockId, Confidence, Event as News, Slot};
 use swell_store::FORMAT_VERSION;
 
-use crate::Status;
 use crate::status::Counts;
+use crate::{ItemsStatus, Status};
 
 /// Finest around the deadline of two seconds.
 const DELIVERY_BUCKETS_S: [f64; 14] =
@@ -149,8 +149,8 @@ impl SocketId {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 18] {
-    let Status { swarm, store, .. } = status;
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 21] {
+    let Status { swarm, store, items, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
     [
@@ -166,6 +166,9 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 18] {
         ("uplink_bytes_per_second", "What the uplink is believed to carry", swarm.up_mbps * BYTES_PER_MBIT),
         ("downlink_bytes_per_second", "What the downlink is believed to carry", swarm.down_mbps * BYTES_PER_MBIT),
         ("known_blocks", "Blocks of the retained slots", swarm.blocks.len() as f64),
+        ("cache_limit_bytes", "The size of the cache of items", items.cache.cache_bytes as f64),
+        ("cache_known_bytes", "What known items take of it", items.cache.known_bytes as f64),
+        ("cache_ahead_bytes", "What items that went ahead take of it", items.cache.ahead_bytes as f64),
         ("store_healthy", "Whether the disk takes custody, and keeps up", store.fault.is_none().into()),
         ("store_saving_bytes", "Memory held by saves under way", store.saving_bytes as f64),
         ("custody_blocks", "Blocks of which chunks are in custody", store.custody_blocks as f64),
@@ -176,7 +179,7 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 18] {
 }
 
 #[rustfmt::skip]
-fn totals(status: &Status) -> [(&'static str, &'static str, u64); 13] {
+fn totals(status: &Status) -> [(&'static str, &'static str, u64); 14] {
     let (wire, store) = (&status.counters.transport, &status.store);
     [
         ("transport_sent_bytes", "Wire bytes that left the socket", wire.sent_bytes),
@@ -188,6 +191,7 @@ fn totals(status: &Status) -> [(&'static str, &'static str, u64); 13] {
         ("transport_handshakes", "Handshakes that ended in a connection", wire.handshakes),
         ("transport_failed_dials", "Dials that did not", wire.failed_dials),
         ("transport_retries", "Diallers that had to prove their address", wire.retries),
+        ("cache_evicted_items", "Known items that made way for newer ones", status.items.cache.evicted_items),
         ("store_damaged_chunks", "Chunks in custody that failed their check", store.damaged_chunks),
         ("store_failed_saves", "Saves that the disk did not take", store.failed_saves),
         ("store_failed_reads", "Reads of custody that failed", store.failed_reads),
@@ -196,8 +200,8 @@ fn totals(status: &Status) -> [(&'static str, &'static str, u64); 13] {
 }
 
 #[rustfmt::skip]
-fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Counts); 8] {
-    let all = status.counters.clone();
+fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Counts); 14] {
+    let (all, ItemsStatus { cache, work }) = (status.counters.clone(), &status.items);
     [
         ("sent_bytes", "Wire bytes sent", "purpose", all.sent_bytes),
         ("received_bytes", "Wire bytes received; surplus is duplicates", "purpose", all.received_bytes),
@@ -207,7 +211,17 @@ fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Coun
         ("transport_dropped", "Things that the transport dropped", "reason", fields(all.transport.dropped)),
         ("queue_overflows", "Work that found its queue full", "queue", fields(all.overflows)),
         ("clients_shed", "Clients that were refused or cut off", "reason", all.shed),
+        ("cache_hits", "Items of blocks that were in the cache", "source", named([("known", cache.known_hits), ("ahead", cache.ahead_hits)])),
+        ("cache_misses", "Those that their proposer expected there, and were not", "source", named([("known", cache.known_misses), ("ahead", cache.ahead_misses)])),
+        ("saved_bytes", "Bytes of blocks that did not have to come after their publishing", "source", named([("known", cache.known_saved_bytes), ("ahead", cache.ahead_saved_bytes), ("compression", cache.compression_saved_bytes)])),
+        ("ahead_bytes", "This node's items, by whether they left before their block", "fate", named([("sent", work.sent_bytes), ("unsent", work.unsent_bytes)])),
+        ("recipes", "Recipes, by what became of them", "fate", named([("assembled", work.assembled_blocks), ("false", work.false_recipes), ("dropped", work.dropped_drafts)])),
+        ("item_blobs_dropped", "Blobs of items that did not reach the cache", "reason", named([("queue", work.dropped_blobs), ("refused", cache.refused_blobs)])),
     ]
+}
+
+fn named<const N: usize>(counts: [(&str, u64); N]) -> Counts {
+    counts.map(|(name, count)| (name.into(), count)).into()
 }
 
 /// A struct of counts, by the names of its fields.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::items::{Tally, Usage};
 use crate::{QueueDrops, RosterPrints, TransportCounters};
 
 /// Counts by name.
@@ -31,8 +32,22 @@ pub struct Status {
     pub narrow_paths: usize,
     /// The disk.
     pub store: StoreStatus,
+    /// The cache of items, and what it has saved.
+    #[serde(default)]
+    pub items: ItemsStatus,
     /// Totals since the start.
     pub counters: Counters,
+}
+
+/// The cache of items, and totals since the start.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct ItemsStatus {
+    /// What is in the cache, and what was found there.
+    #[serde(flatten)]
+    pub cache: Usage,
+    /// What went ahead, and what came of recipes.
+    #[serde(flatten)]
+    pub work: Tally,
 }
 
 /// The data directory's health and size.

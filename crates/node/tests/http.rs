@@ -157,6 +157,33 @@ fn bad_requests_are_refused_with_a_word_and_advice() {
 }
 
 #[test]
+fn items_are_taken_whole_or_refused_with_a_word_and_advice() {
+    let served = serve(2);
+    let api = served.apis[0];
+    let item = |bytes: usize| [&(bytes as u32).to_be_bytes()[..], &block(1, bytes)].concat();
+    let two = [item(100), item(200)].concat();
+    assert_eq!(api.call("POST", "/v1/known", b"").0, 204);
+    assert_eq!(api.call("POST", "/v1/slots/2/ahead", &two).0, 204);
+    api.json("POST", "/v1/slots/0/block", b"one");
+    for (path, body, expected) in [
+        ("/v1/known", &two[..two.len() - 1], "400 bad_request"),
+        ("/v1/known", &[&two[..], &item((1 << 20) + 1)].concat(), "413 too_large"),
+        ("/v1/slots/2/ahead", &two[..2], "400 bad_request"),
+        ("/v1/slots/2/ahead", &item(1_000_000).repeat(4), "413 too_much_ahead"),
+        ("/v1/slots/0/ahead", &two, "409 already_signed"),
+        ("/v1/slots/1/ahead", &two, "403 out_of_turn"),
+        ("/v1/slots/4/ahead", &two, "409 wrong_time"),
+    ] {
+        assert_eq!(api.refusal("POST", path, body), expected, "{path}");
+    }
+    assert_eq!(api.json("GET", "/v1/status", b"")["items"]["known_items"], 0);
+    assert_eq!(api.call("POST", "/v1/known", &two).0, 204);
+    assert_eq!(api.json("GET", "/v1/status", b"")["items"]["known_items"], 2);
+    let metrics = String::from_utf8(api.call("GET", "/metrics", b"").1).unwrap();
+    assert!(metrics.contains("swell_cache_hits_total{source=\"known\"} 0\n"), "{metrics}");
+}
+
+#[test]
 fn every_documented_path_exists_and_only_probes_are_open() {
     let served = serve(1);
     let stranger = Api(served.apis[0].0, "a-wrong-token");

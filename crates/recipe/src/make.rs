@@ -58,6 +58,8 @@ pub struct Options {
     /// The share of the known items that a receiver lacks. If it is not given, it is the share that
     /// this node has lately lacked of others' recipes.
     pub miss_rate: Option<f64>,
+    /// Whether the bytes between items may be compressed.
+    pub compress: bool,
     /// So many of the slot's last batches may not have arrived yet. The parity then covers their items.
     pub late_batches: usize,
 }
@@ -65,7 +67,7 @@ pub struct Options {
 impl Options {
     /// For links of 100 Mbps.
     pub fn new(salt: Salt) -> Self {
-        Self { salt, link_bytes_per_s: 12.5e6, miss_rate: None, late_batches: 0 }
+        Self { salt, link_bytes_per_s: 12.5e6, miss_rate: None, late_batches: 0, compress: true }
     }
 }
 
@@ -171,7 +173,7 @@ impl Maker<'_> {
         loop {
             let ((head, [parity, empty_cache_parity]), literals) = rayon::join(
                 || (write_head(&self.options.salt, batches, &plan), self.needs(&plan)),
-                || gather_literals(block, &plan),
+                || gather_literals(block, &plan, self.options.compress),
             );
             let compressed = literals.iter().filter(|span| span.ratio < 1.0);
             let packing_ns =
@@ -222,11 +224,11 @@ impl Maker<'_> {
     }
 }
 
-fn gather_literals<'a>(block: &'a [u8], plan: &Plan) -> Vec<Literals<'a>> {
+fn gather_literals<'a>(block: &'a [u8], plan: &Plan, compress: bool) -> Vec<Literals<'a>> {
     let gather = |span| {
         let parts = Vec::from_iter(plan.literals_in(plan.span(span)).map(|part| &block[part]));
         let bytes = if let [whole] = parts[..] { whole.into() } else { Cow::from(parts.concat()) };
-        Literals { ratio: ratio(&bytes), bytes }
+        Literals { ratio: if compress { ratio(&bytes) } else { 1.0 }, bytes }
     };
     (0..plan.spans()).into_par_iter().map(gather).collect()
 }

@@ -4,6 +4,7 @@ mod client;
 mod doctor;
 mod get;
 mod init;
+mod items;
 mod join;
 mod publish;
 mod roster;
@@ -44,6 +45,10 @@ enum Command {
     Run(run::Args),
     /// Publish a file as a block, through a running validator
     Publish(publish::Args),
+    /// Tell a running validator of items that everybody has, so that they need not travel in a block
+    Known(items::Known),
+    /// Send items to every validator now, for a block that this one is about to publish
+    Ahead(items::Ahead),
     /// Get a block by its root, through a running validator
     Get(get::Args),
     /// Show a running validator's peers, lanes, blocks and custody
@@ -92,6 +97,8 @@ fn main() -> ExitCode {
         Command::Doctor(args) => doctor::run(args),
         Command::Run(args) => run::run(args),
         Command::Publish(args) => publish::run(args),
+        Command::Known(args) => items::known(args),
+        Command::Ahead(args) => items::ahead(args),
         Command::Get(args) => get::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),

@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
 
     let answer = insist(timeout, || {
-        let slot = args.slot.map_or_else(|| await_turn(&client), Ok)?;
+        let slot = args.slot.map_or_else(|| await_turn(&client, 0), Ok)?;
         client.post(&format!("/v1/slots/{slot}/block{query}"), &block)
     })?;
     let published: Published = serde_json::from_slice(&answer)?;
@@ -86,14 +86,15 @@ fn insist(patience: Duration, mut attempt: impl FnMut() -> Result<Reply>) -> Res
     }
 }
 
-fn await_turn(client: &Client) -> Result<Slot> {
+/// Waits until this validator's next turn is at most `early` slots away, and gives its slot.
+pub fn await_turn(client: &Client, early: Slot) -> Result<Slot> {
     let mut awaited = None;
     loop {
         let status = client.status()?;
         let Some(turn) = status.next_turn else {
             bail!("this validator has no turn in sight; check its stake, or publish at another");
         };
-        if turn <= status.swarm.slot {
+        if turn <= status.swarm.slot + early {
             return Ok(turn);
         }
         let wait = status.next_turn_in_ms.map(Duration::from_millis);
@@ -101,7 +102,7 @@ fn await_turn(client: &Client) -> Result<Slot> {
             let when = wait.map(|wait| format!(", in {:.1} s", wait.as_secs_f64()));
             eprintln!("waiting for this validator's turn: slot {turn}{}", when.unwrap_or_default());
         }
-        sleep(wait.unwrap_or(POLL).max(Duration::from_millis(1)));
+        sleep(wait.filter(|_| early == 0).unwrap_or(POLL).max(Duration::from_millis(1)));
     }
 }
 

@@ -57,6 +57,12 @@ pub struct Settings {
     /// Ignored: whole blocks are always kept
     #[arg(long, env = "SWELL_ARCHIVE_BYTES", value_name = "BYTES")]
     archive_bytes: Option<u64>,
+    /// The most memory for items that are known or were sent ahead [default: 128]
+    #[arg(long, env = "SWELL_CACHE_MB", value_name = "MB")]
+    cache_mb: Option<u32>,
+    /// Whether to compress this validator's blocks, where that pays [default: true]
+    #[arg(long, env = "SWELL_COMPRESS", value_name = "BOOL")]
+    compress: Option<bool>,
     /// Threads that encode and rebuild
     #[arg(long, env = "SWELL_CODING_THREADS", value_name = "N")]
     coding_threads: Option<usize>,
@@ -82,6 +88,8 @@ impl Settings {
             max_up_mbps: self.max_up_mbps.or(file.max_up_mbps),
             max_down_mbps: self.max_down_mbps.or(file.max_down_mbps),
             archive_bytes: self.archive_bytes.or(file.archive_bytes),
+            cache_mb: self.cache_mb.or(file.cache_mb),
+            compress: self.compress.or(file.compress),
             coding_threads: self.coding_threads.or(file.coding_threads),
             tick_us: self.tick_us.or(file.tick_us),
             dispersal_margin: self.dispersal_margin.or(file.dispersal_margin),

@@ -90,6 +90,12 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     )?;
     let (bytes, blocks) = (size(store.custody_bytes), store.custody_blocks);
     writeln!(out, "custody    {bytes} of {blocks} blocks, {} of them whole", store.archive_blocks)?;
+    let cache = &status.items.cache;
+    let (used, limit) = (size(cache.known_bytes + cache.ahead_bytes), size(cache.cache_bytes));
+    let saved = [cache.known_saved_bytes, cache.ahead_saved_bytes, cache.compression_saved_bytes];
+    let [known, ahead, compressed] = saved.map(size);
+    writeln!(out, "cache      {used} of {limit}")?;
+    writeln!(out, "saved      {known} known, {ahead} sent ahead, {compressed} by compression")?;
     store.fault.iter().try_for_each(|fault| writeln!(out, "DISK       {fault}"))
 }
 

@@ -7,6 +7,7 @@
 mod addresses;
 mod clients;
 pub mod inbox;
+mod items;
 mod prepare;
 mod snapshot;
 mod workers;
@@ -23,6 +24,7 @@ use swell_protocol::{
 use tokio::sync::oneshot;
 
 use crate::clock::{Now, Timetable};
+use crate::items::Hint;
 use crate::transport::Transport;
 use crate::turn::{self, Host};
 use crate::{Clock, Error, Publication, ValidatorSet};
@@ -30,6 +32,7 @@ pub use addresses::AddressBook;
 use clients::MAX_WAITING;
 pub use clients::{Clients, FETCH_LEASE, Holding};
 use inbox::Inbox;
+pub use items::{Items, SharedStock};
 pub use prepare::Preparation;
 pub use snapshot::SLOW_DISK;
 pub use workers::{QueueDrops, Workers};
@@ -49,6 +52,7 @@ pub struct Driver {
     pub transport: Transport,
     pub addresses: AddressBook,
     pub workers: Workers,
+    pub items: Items,
     pub clients: Clients,
     pub clock: Clock,
     /// Absent if the chain advances the slots.
@@ -100,6 +104,7 @@ impl Driver {
             errands += 1;
         }
         let more = turn::exchange(self);
+        self.start_work();
         self.transport.socket().flush(self.now.real);
         more || errands == inbox::CAPACITY
     }
@@ -154,6 +159,7 @@ impl Driver {
             real + self.tick
         } else {
             let deadline = self.engine.deadline().min(self.transport.deadline());
+            let deadline = deadline.min(self.items.planner.deadline());
             let timer = real + self.clock.real((deadline - time).min(CHORE_INTERVAL));
             let held = self.transport.socket().next_due();
             held.unwrap_or(timer).min(timer).min(self.next_chores)
@@ -203,6 +209,7 @@ impl Host for Driver {
     }
 
     fn obey(&mut self, output: Output) -> Option<Input> {
+        let answer = self.items.planner.on_output(self.engine.swarm(), &output);
         match output {
             Output::Dial(peer) => {
                 let slot = self.engine.swarm().slot();
@@ -213,7 +220,7 @@ impl Host for Driver {
                 let swarm = self.engine.swarm();
                 self.workers.rebuild(block, commitment, pieces, |id| swarm.is_rebuilding(id));
             }
-            Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => {}
+            Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => self.start_work(),
             Output::Save(header, chunks) => return self.workers.save(header, chunks),
             Output::Load(block, chunks) => return self.workers.load(block, chunks),
             Output::Expire(before) => {
@@ -240,7 +247,7 @@ impl Host for Driver {
                 self.clients.tell(self.engine.swarm().slot(), event);
             }
         }
-        None
+        answer
     }
 }
 
@@ -282,16 +289,26 @@ impl Driver {
     ) -> Result<(), PublishError> {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
-        turn::may_publish(self, slot, bytes, root)
+        turn::may_publish(self, slot, bytes, root)?;
+        self.items.planner.on_publishing(slot);
+        Ok(())
     }
 
-    pub fn publish(&mut self, slot: Slot, encoded: Arc<Encoded>) -> Result<Publication, Error> {
+    pub fn publish(
+        &mut self,
+        slot: Slot,
+        encoded: Arc<Encoded>,
+        hint: Hint,
+    ) -> Result<Publication, Error> {
         let commitment = encoded.commitment();
         self.may_publish(slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
         let block = BlockId { slot, root: commitment.root() };
         let certificate = self.clients.certificates.add(block, MAX_WAITING);
         let certificate = certificate.inspect_err(|_| self.workers.dropped.client += 1)?;
         let epoch = self.epoch_of(slot).ok_or(PublishError::OutOfTurn(slot))?;
+        if let Some(hint) = hint.into_input(block) {
+            self.handle(hint);
+        }
         self.handle(Input::Publish(slot, encoded));
         Ok(Publication { commitment, slot, epoch, certificate })
     }

@@ -2,7 +2,7 @@
 
 use super::Driver;
 use crate::RosterPrints;
-use crate::status::{Counters, Counts, Status, StoreStatus};
+use crate::status::{Counters, Counts, ItemsStatus, Status, StoreStatus};
 
 /// What the status, the log and the readiness check say of a disk that does not keep up.
 pub const SLOW_DISK: &str = "the disk is too slow, so this node's custody and its own blocks are \
@@ -35,6 +35,10 @@ impl Status {
                 failed_saves: usage.failed_saves,
                 failed_reads: usage.failed_reads,
                 unarchived: 0,
+            },
+            items: ItemsStatus {
+                cache: driver.items.stock.usage(),
+                work: driver.items.planner.tally(),
             },
             counters: Counters {
                 sent_bytes: counts(counters.sent_bytes.iter()),

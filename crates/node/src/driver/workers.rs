@@ -85,6 +85,13 @@ impl Rebuilds {
     fn queue(&self) -> MutexGuard<'_, VecDeque<(BlockId, Commitment, Pieces)>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
+
+    /// A block goes before any blob, whose name is never its root.
+    fn take_next(&self) -> Option<(BlockId, Commitment, Pieces)> {
+        let mut queue = self.queue();
+        let block = queue.iter().position(|(id, commitment, _)| id.root == commitment.root());
+        queue.remove(block.unwrap_or(0))
+    }
 }
 
 pub struct Workers {
@@ -143,7 +150,7 @@ impl Workers {
 
         let (rebuilds, mailer) = (self.rebuilds.clone(), self.mailer.clone());
         self.coding.spawn_fifo(move || {
-            let Some((block, commitment, pieces)) = rebuilds.queue().pop_front() else { return };
+            let Some((block, commitment, pieces)) = rebuilds.take_next() else { return };
             match swell_codec::rebuild(&commitment, pieces) {
                 Ok(verdict) => report(&mailer, Input::Rebuilt(block, verdict)),
                 Err(error) => tracing::error!(?block, %error, "a rebuild was asked for too early"),

@@ -4,11 +4,12 @@ use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use swell_protocol::PublishError;
+use swell_protocol::{AheadError, PublishError};
 use swell_store::GuardError;
 
 use super::model::Problem;
 use crate::Error;
+use crate::items::BadItems;
 
 pub struct Failure(StatusCode, Problem);
 
@@ -52,7 +53,17 @@ impl From<Error> for Failure {
             Error::Refused(WrongTime { .. }) => (StatusCode::CONFLICT, "wrong_time"),
             Error::Refused(TooLarge { .. }) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Error::Refused(CatchingUp) => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
+            Error::NotAhead(AheadError::OutOfTurn(_)) => (StatusCode::FORBIDDEN, "out_of_turn"),
+            Error::NotAhead(AheadError::WrongTime { .. }) => (StatusCode::CONFLICT, "wrong_time"),
+            Error::NotAhead(AheadError::TooMuch { .. }) => {
+                (StatusCode::PAYLOAD_TOO_LARGE, "too_much_ahead")
+            }
+            Error::BadItems(BadItems::TooLarge { .. }) => {
+                (StatusCode::PAYLOAD_TOO_LARGE, "too_large")
+            }
+            Error::BadItems(BadItems::CutShort(_)) => return Self::bad_request(error),
             Error::Refused(AlreadySigned(..))
+            | Error::NotAhead(AheadError::Published(_))
             | Error::Guard(GuardError::AlreadySigned(..) | GuardError::MayHaveSigned(_)) => {
                 (StatusCode::CONFLICT, "already_signed")
             }

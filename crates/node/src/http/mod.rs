@@ -69,6 +69,8 @@ impl FromRef<Shared> for Node {
     security(("token" = [])),
     paths(
         routes::publish,
+        routes::known,
+        routes::ahead,
         routes::advance_slot,
         routes::set_validators,
         routes::block,
@@ -184,6 +186,8 @@ fn router(token: blake3::Hash) -> Router<Shared> {
     Router::new()
         .route("/v1/slots/{slot}", post(routes::advance_slot))
         .route("/v1/slots/{slot}/block", post(routes::publish))
+        .route("/v1/slots/{slot}/ahead", post(routes::ahead))
+        .route("/v1/known", post(routes::known))
         .route("/v1/epochs", post(routes::set_validators))
         .route("/v1/blocks/{root}", get(routes::block))
         .route("/v1/blocks/{root}/header", get(routes::header))

@@ -20,7 +20,9 @@ use utoipa::{IntoParams, ToSchema};
 use super::Shared;
 use super::connections::Connection;
 use super::failure::Failure;
+use super::memory::Hold;
 use super::model::{Custody, Problem, ProvenChunk, Published};
+use crate::items::Batch;
 use crate::shed::Shed;
 use crate::{EpochFile, Error, Event, Node, Outcome, Status, ValidatorSet};
 
@@ -32,6 +34,9 @@ const DEFAULT_GET_TIMEOUT_MS: u64 = 2_000;
 
 /// Room for a roster of 10,000 validators.
 const MAX_JSON_BYTES: u64 = 8 << 20;
+
+/// One request may have a block's worth of items, or this much where blocks are smaller.
+const LEAST_ITEMS_BYTES: u64 = 8 << 20;
 
 type Client = Extension<Arc<Connection>>;
 type Reply<T> = Result<T, Failure>;
@@ -118,6 +123,73 @@ pub async fn publish(
         total_stake: certificate.is_some().then(|| epoch.total_stake()),
         certificate,
     }))
+}
+
+/// Say which items the chain has
+///
+/// The body is any number of items, each a big-endian 4-byte length and that many bytes. Other
+/// validators probably have them too, so they need not travel again when they turn up in a block.
+#[utoipa::path(
+    post,
+    path = "/v1/known",
+    request_body(content = [u8], content_type = "application/octet-stream"),
+    responses(
+        (status = 204),
+        (status = 400, body = Problem, description = "An item is cut short"),
+        (status = 413, body = Problem, description = "An item, or the body, is too large"),
+    )
+)]
+pub async fn known(
+    State(shared): State<Shared>,
+    Extension(client): Client,
+    body: Body,
+) -> Reply<StatusCode> {
+    let (items, _hold) = receive_items(&shared, client, body).await?;
+    shared.node.cache(items).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Send items ahead of a block
+///
+/// The body is as for `/v1/known`. This validator may put the items in its block for the slot, which
+/// is the current one or one of the next two. Every validator can read them at once.
+#[utoipa::path(
+    post,
+    path = "/v1/slots/{slot}/ahead",
+    params(("slot" = u64, Path)),
+    request_body(content = [u8], content_type = "application/octet-stream"),
+    responses(
+        (status = 204),
+        (status = 400, body = Problem, description = "An item is cut short"),
+        (status = 403, body = Problem, description = "The slot is another validator's"),
+        (status = 409, body = Problem, description = "The slot has its block, or is not near"),
+        (status = 413, body = Problem, description = "An item is too large, or the slot has had too much"),
+    )
+)]
+pub async fn ahead(
+    State(shared): State<Shared>,
+    Extension(client): Client,
+    slot: InPath<u64>,
+    body: Body,
+) -> Reply<StatusCode> {
+    let Path(slot) = slot?;
+    let (items, _hold) = receive_items(&shared, client, body).await?;
+    shared.node.send_ahead(slot, items).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn receive_items(
+    Shared { node, uploads, .. }: &Shared,
+    client: Arc<Connection>,
+    body: Body,
+) -> Reply<(Vec<Batch>, Hold)> {
+    let max = node.max_block_bytes().max(LEAST_ITEMS_BYTES);
+    let too_large = |_| {
+        let advice = format!("send {max} bytes of items at most in one request");
+        Failure::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", advice)
+    };
+    let (body, hold) = uploads.receive(body, client, max, too_large).await?;
+    Ok((Batch::parse(body).map_err(Error::from)?, hold))
 }
 
 /// Begin a slot

@@ -118,6 +118,7 @@ pub struct Planner<D> {
     gap: Duration,
     leeway: Slot,
     max_block_bytes: u64,
+    max_ahead_bytes: u64,
     outgoing: BTreeMap<Slot, Outgoing>,
     send_at: Time,
     incoming: BTreeMap<Slot, Incoming>,
@@ -136,6 +137,7 @@ impl<D> Planner<D> {
             gap: config.ahead_gap(),
             leeway: config.leeway(),
             max_block_bytes: config.max_block_bytes,
+            max_ahead_bytes: config.max_block_bytes,
             outgoing: BTreeMap::new(),
             send_at: Time::ZERO,
             incoming: BTreeMap::new(),
@@ -145,6 +147,11 @@ impl<D> Planner<D> {
             is_cache_in_use: false,
             tally: Tally::default(),
         }
+    }
+
+    /// Refuses a client's items beyond this many bytes for a slot, for which the cache has no room.
+    pub fn with_room(self, bytes: u64) -> Self {
+        Self { max_ahead_bytes: self.max_ahead_bytes.min(bytes), ..self }
     }
 
     /// Totals since the start.
@@ -168,10 +175,10 @@ impl<D> Planner<D> {
         swarm.may_send_ahead(slot, 0)?;
         let bytes: u64 = items.iter().map(|batch| batch.bytes() as u64).sum();
         let own = self.outgoing.entry(slot).or_default();
-        if own.sent_bytes + own.gathered_bytes + bytes > self.max_block_bytes
+        if own.sent_bytes + own.gathered_bytes + bytes > self.max_ahead_bytes
             || own.blobs >= MAX_ITEM_BLOBS
         {
-            return Err(AheadError::TooMuch { max: self.max_block_bytes });
+            return Err(AheadError::TooMuch { max: self.max_ahead_bytes });
         }
         own.gathered.extend(items);
         own.gathered_bytes += bytes;

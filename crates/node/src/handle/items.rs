@@ -1,0 +1,48 @@
+//! The two calls by which a chain makes less of its blocks travel.
+
+use swell_protocol::Slot;
+
+use super::{Error, Node, permit, run_blocking};
+use crate::items::{Batch, Stock};
+
+impl Node {
+    /// Tells the node that the chain has these items, and that other validators probably have too.
+    ///
+    /// An item is any run of bytes that may turn up in a block, such as a transaction. Give each as
+    /// it comes by the chain's own gossip, at every validator. They are in the cache when this
+    /// returns, and the oldest make way. A wrong guess costs time, and never a right answer.
+    pub async fn known(&self, items: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<(), Error> {
+        self.cache(Batch::parse(Batch::body(items)?)?).await
+    }
+
+    /// Sends items to every validator now, because this one may put them in its block for `slot`.
+    ///
+    /// `slot` must be this validator's, and the current one or one of the next two. The block may
+    /// have the items in any order, or not at all. This returns at once, and calls that follow each
+    /// other closely share a blob. Items that have gone ahead for the slot before are left out.
+    ///
+    /// **Every validator can read the items seconds before the block exists**, used or not.
+    pub async fn ahead(
+        &self,
+        slot: Slot,
+        items: impl IntoIterator<Item: AsRef<[u8]>>,
+    ) -> Result<(), Error> {
+        self.send_ahead(slot, Batch::parse(Batch::body(items)?)?).await
+    }
+
+    pub(crate) async fn cache(&self, items: Vec<Batch>) -> Result<(), Error> {
+        let (permit, stock) = (permit(&self.0.jobs.caching).await, self.0.stock.clone());
+        if self.0.store.strong_count() == 0 {
+            return Err(Error::Stopped);
+        }
+        let add = move |batch| {
+            let items = Stock::hash(&batch);
+            stock.lock().with(|stock| stock.add_known(items));
+        };
+        run_blocking(&permit, || items.into_iter().for_each(add)).await
+    }
+
+    pub(crate) async fn send_ahead(&self, slot: Slot, items: Vec<Batch>) -> Result<(), Error> {
+        Ok(self.ask(move |driver| driver.send_ahead(slot, items)).await??)
+    }
+}

@@ -1,0 +1,215 @@
+//! The work itself: on the cache, on recipes and on drafts. It runs on the current rayon pool.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swell_codec::{Encoded, Pieces};
+use swell_protocol::{BlockId, Header, Input, MAX_ITEMS_BLOB_BYTES, Slot};
+use swell_recipe::{Assembly, Cache, DEFAULT_CACHE_BYTES, Item, Limits, Options, Recipe, Salt};
+
+use super::{Batch, Done, Work};
+
+/// What an operator may choose.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// The size of the cache.
+    pub cache_bytes: u64,
+    /// Whether this node compresses its blocks.
+    pub compress: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { cache_bytes: DEFAULT_CACHE_BYTES as u64, compress: true }
+    }
+}
+
+/// What is in the cache, and what it has saved of the blocks that came from drafts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Usage {
+    /// The size of the cache.
+    pub cache_bytes: u64,
+    /// Known items that it holds.
+    pub known_items: u64,
+    /// What they take of it.
+    pub known_bytes: u64,
+    /// What items that went ahead take of it, this node's own included.
+    pub ahead_bytes: u64,
+    /// Known items that made way for newer ones.
+    pub evicted_items: u64,
+    /// Blobs of items that were malformed or found no room, this node's own included.
+    pub refused_blobs: u64,
+    /// Items of blocks that the proposer took to be known, and that this node had.
+    pub known_hits: u64,
+    /// Those that it lacked.
+    pub known_misses: u64,
+    /// Items of blocks that went ahead, and that this node had.
+    pub ahead_hits: u64,
+    /// Those that it lacked.
+    pub ahead_misses: u64,
+    /// Bytes of blocks that did not travel, because they were known.
+    pub known_saved_bytes: u64,
+    /// Those that had come ahead.
+    pub ahead_saved_bytes: u64,
+    /// Those that compression took off.
+    pub compression_saved_bytes: u64,
+}
+
+/// What a proposer knows of its block beside the bytes.
+#[derive(Clone, Debug, Default)]
+pub struct Hint {
+    recipe: Option<swell_protocol::Recipe>,
+    unused_bytes: u64,
+}
+
+impl Hint {
+    /// What the engine must be told just before it publishes the block, if anything.
+    pub fn into_input(self, BlockId { slot, root }: BlockId) -> Option<Input> {
+        let Self { recipe, unused_bytes } = self;
+        let is_news = recipe.is_some() || unused_bytes > 0;
+        is_news.then_some(Input::Hint { slot, root, recipe, unused_bytes })
+    }
+}
+
+/// A block with holes, and what it was made from.
+#[derive(Debug)]
+pub struct Draft {
+    recipe: Recipe,
+    assembly: Assembly,
+    block: swell_codec::Draft,
+}
+
+/// One node's cache, and all that is done with it.
+#[derive(Debug)]
+pub struct Stock {
+    settings: Settings,
+    cache: Cache,
+    refused_blobs: u64,
+}
+
+impl Stock {
+    /// An empty cache. `seed` keys its tables, and peers should not be able to guess it.
+    pub fn new(settings: Settings, max_block_bytes: u64, seed: [u8; 32]) -> Self {
+        let cache_bytes = settings.cache_bytes.try_into().unwrap_or(usize::MAX);
+        let cache = Cache::new(Limits::new(cache_bytes, max_block_bytes), seed);
+        Self { settings, cache, refused_blobs: 0 }
+    }
+
+    /// The most that it takes for one slot, with the items' lengths.
+    pub fn room_ahead(&self) -> u64 {
+        self.cache.limits().ahead_bytes as u64
+    }
+
+    /// Its size, contents and totals.
+    pub fn usage(&self) -> Usage {
+        let counters = self.cache.counters();
+        Usage {
+            cache_bytes: self.settings.cache_bytes,
+            known_items: counters.known_items,
+            known_bytes: counters.known_bytes,
+            ahead_bytes: counters.ahead_bytes,
+            evicted_items: counters.evicted_items,
+            refused_blobs: counters.dropped_batches + self.refused_blobs,
+            known_hits: counters.known_hits,
+            known_misses: counters.known_misses,
+            ahead_hits: counters.ahead_hits,
+            ahead_misses: counters.ahead_misses,
+            known_saved_bytes: counters.known_saved_bytes,
+            ahead_saved_bytes: counters.ahead_saved_bytes,
+            compression_saved_bytes: counters.compression_saved_bytes,
+        }
+    }
+
+    /// The slow half of taking in items, which needs no cache.
+    pub fn hash(batch: &Batch) -> Vec<Item> {
+        let usable = batch.items().filter(|item| item.len() >= swell_recipe::MIN_ITEM_BYTES);
+        usable.map(Item::new).collect()
+    }
+
+    /// Takes in items that the chain has.
+    pub fn add_known(&mut self, items: Vec<Item>) {
+        self.cache.add_known(items);
+    }
+
+    /// Makes and encodes the recipe of this node's own block, if one pays. `salt` must be fresh.
+    pub fn hint(&self, slot: Slot, block: &[u8], salt: Salt) -> Hint {
+        let options = Options { compress: self.settings.compress, ..Options::new(salt) };
+        let outcome = self.cache.make(slot, block, &options);
+        let recipe = outcome
+            .recipe
+            .map(|made| swell_protocol::Recipe { blob: encode(made.bytes), parity: made.parity });
+        Hint { recipe, unused_bytes: outcome.unused_bytes }
+    }
+
+    /// Does what the planner has asked for.
+    pub fn work(&mut self, work: Work<Draft>) -> Done<Draft> {
+        match work {
+            Work::Pack(slot, batches) => Done::Packed(slot, self.pack(slot, &batches)),
+            Work::Unpack(slot, blob) => {
+                match swell_recipe::Batch::unpack(&blob, self.cache.limits().ahead_bytes) {
+                    Ok(items) => _ = self.cache.add_batch(slot, items),
+                    Err(_) => self.refused_blobs += 1,
+                }
+                Done::Stored
+            }
+            Work::Forget(slot) => {
+                self.cache.forget(slot);
+                Done::Stored
+            }
+            Work::Draft(header, recipe) => {
+                let recipe = Recipe::parse(recipe, header.commitment.layout()).ok();
+                drafted(&header, recipe.and_then(|recipe| self.draft(header.slot, recipe)))
+            }
+            Work::Refill(header, draft) => drafted(&header, self.refill(header.slot, draft)),
+            Work::Mend(header, draft, parity) => {
+                let (done, used) = Self::mend(&header, draft, parity);
+                used.inspect(|assembly| self.record(assembly));
+                done
+            }
+        }
+    }
+
+    /// Does [`Work::Mend`] without the cache. If a block came of it, the second half of the result
+    /// should be [recorded](Self::record).
+    pub fn mend(header: &Header, draft: Draft, parity: Pieces) -> (Done<Draft>, Option<Assembly>) {
+        let block = draft.block.finish(&header.commitment, parity);
+        let used = block.is_some().then_some(draft.assembly);
+        (Done::Mended(header.id(), block), used)
+    }
+
+    /// Counts what the cache gave to a block.
+    pub fn record(&mut self, used: &Assembly) {
+        self.cache.record(used);
+    }
+
+    fn pack(&mut self, slot: Slot, batches: &[Batch]) -> Option<(Arc<Encoded>, u64)> {
+        let items = Vec::from_iter(batches.iter().flat_map(Self::hash));
+        self.refused_blobs += u64::from(self.cache.queue_ahead(slot, &items).is_err());
+        let packed = self.cache.pack_ahead(slot, MAX_ITEMS_BLOB_BYTES)?;
+        Some((encode(packed.blob), packed.item_bytes))
+    }
+
+    fn draft(&self, slot: Slot, recipe: Recipe) -> Option<Draft> {
+        let assembly = self.cache.look_up(slot, &recipe);
+        Some(Draft { block: assembly.draft().ok()?, recipe, assembly })
+    }
+
+    fn refill(&self, slot: Slot, draft: Draft) -> Option<Draft> {
+        let assembly = self.cache.look_up(slot, &draft.recipe);
+        if assembly.need() >= draft.block.need() {
+            return Some(draft);
+        }
+        drop(draft.block);
+        Some(Draft { block: assembly.draft().ok()?, recipe: draft.recipe, assembly })
+    }
+}
+
+fn drafted(header: &Header, draft: Option<Draft>) -> Done<Draft> {
+    let need = draft.as_ref().map(|draft| draft.block.need());
+    Done::Drafted(header.id(), draft.zip(need))
+}
+
+fn encode(blob: Bytes) -> Arc<Encoded> {
+    Arc::new(swell_codec::encode(blob).expect("a blob is shorter than the longest block"))
+}
