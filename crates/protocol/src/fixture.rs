@@ -34,6 +34,8 @@ pub const PROPOSER: PeerId = PeerId(1);
 /// The slot in which a world begins. It is far from this node's turns.
 pub const SLOT: Slot = 1050;
 pub const MY_SLOT: Slot = 1000;
+/// What [`Links::linger`] is with the usual slots.
+pub const LINK_LINGER: Duration = Duration::from_secs(8);
 pub const PACKET_BYTES: usize = 1440;
 
 pub const fn ms(millis: u64) -> Duration {
@@ -176,12 +178,12 @@ impl World {
         let mut cx = Cx::new(START, config.seed);
         let peers = Peers {
             members: Membership::new(START, &config, epoch.clone(), slot),
-            links: Links::default(),
+            links: Links::new(config.slot_duration),
             scores: Scores::default(),
             capacity: Capacity::new(&mut cx, &config),
         };
         let mut overlays = Overlays::new(config.tuning.overlay);
-        overlays.add(&mut cx, epoch.clone(), &peers);
+        overlays.add(&mut cx, epoch.clone(), &peers.for_overlay());
         Self {
             catalog: Catalog::new(&config),
             custody: Custody::new(config.max_block_bytes),
@@ -250,7 +252,7 @@ impl World {
         let newest = self.peers.members.epochs().last().unwrap();
         let epoch = Arc::new(newest.next(first, roster, [1; 32], Arc::new(Listed(vec![position]))));
         assert!(self.peers.members.add_epoch(&epoch));
-        self.overlays.add(&mut self.cx, epoch.clone(), &self.peers);
+        self.overlays.add(&mut self.cx, epoch.clone(), &self.peers.for_overlay());
         epoch
     }
 
@@ -305,12 +307,24 @@ impl World {
         self.peers.links.on_ack(&mut self.cx, peer, &ack);
     }
 
-    /// One round of the overlay, in which every member that is asked for its lane agrees.
+    pub fn tend_overlays(&mut self, turn: Turn) {
+        let (members, view) = (&self.peers.members, self.peers.for_overlay());
+        self.overlays.tend(&mut self.cx, |epoch| members.is_active(epoch).then_some(turn), &view);
+        self.overlays.check_invariants(members.epochs(), &view);
+    }
+
+    /// The overlay's housekeeping, in which every member that is asked for its lane agrees.
     pub fn subscribe(&mut self) {
-        self.overlays.tend(&mut self.cx, true, |_| Turn::Far, &self.peers);
+        self.tend_overlays(Turn::Far);
         for (peer, message) in self.sent() {
             if let Message::Subscribe { epoch, .. } = message {
-                self.overlays.on_subscribed(&mut self.cx, peer, epoch, true, &self.peers);
+                self.overlays.on_subscribed(
+                    &mut self.cx,
+                    peer,
+                    epoch,
+                    true,
+                    &self.peers.for_overlay(),
+                );
             }
         }
         self.effects();
@@ -321,7 +335,7 @@ impl World {
     }
 
     pub fn add_subscriber(&mut self, peer: PeerId) {
-        self.overlays.on_subscribe(&mut self.cx, peer, 0, u16::MAX, &self.peers);
+        self.overlays.on_subscribe(&mut self.cx, peer, 0, u16::MAX, &self.peers.for_overlay());
         self.effects();
     }
 
@@ -333,12 +347,20 @@ impl World {
     /// The control packets that are due, if the budget holds none back.
     pub fn poll_links(&mut self) -> Vec<(PeerId, Packet)> {
         let Peers { links, capacity, .. } = &mut self.peers;
+        let now = self.cx.now;
+        let intake = |peer| capacity.intake(now, peer);
         let packets =
-            std::iter::from_fn(|| links.poll_control(&mut self.cx, capacity, |_, _| Time::ZERO));
+            std::iter::from_fn(|| links.poll_control(&mut self.cx, intake, |_, _| Time::ZERO));
         let packets: Vec<_> = packets.take(1000).collect();
         assert!(links.deadline() > self.cx.now, "the links never let the driver sleep");
         links.check_invariants();
         packets
+    }
+
+    /// Puts a piece in a packet for a peer.
+    pub fn carry(&mut self, peer: PeerId, piece: Piece) -> Packet {
+        let intake = self.peers.capacity.intake(self.cx.now, peer);
+        self.peers.links.carry(&self.cx, peer, piece, || intake)
     }
 
     /// The peer acknowledges this packet and all before it.

@@ -1,10 +1,11 @@
-//! The four parts that nearly every other one reads, gathered to be passed as one reference.
+//! The four parts that most others read, gathered to be passed as one reference. None of the four
+//! knows of this file, and neither does the overlay, which gets a narrower view.
 
 use crate::capacity::Capacity;
 use crate::links::Links;
 use crate::membership::Membership;
 use crate::scores::Scores;
-use crate::{Epoch, PeerId, Time};
+use crate::{Epoch, PeerId, Time, overlay};
 
 /// What this node knows of its peers. Only the router ever has it mutably.
 pub(crate) struct Peers {
@@ -15,11 +16,13 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
+    pub fn for_overlay(&self) -> overlay::View<'_> {
+        let (me, rates) = (self.members.me(), self.capacity.rates());
+        overlay::View { me, rates, links: &self.links, scores: &self.scores }
+    }
+
     /// Whether a dial to this member of `epoch` would go out now.
     pub fn can_dial(&self, now: Time, epoch: &Epoch, peer: PeerId) -> bool {
-        Some(peer) != self.members.me()
-            && epoch.validator(peer).is_some_and(|validator| validator.address.is_some())
-            && self.links.may_dial(now, peer)
-            && !self.scores.is_banned(now, peer)
+        self.for_overlay().can_dial(now, epoch, peer)
     }
 }

@@ -21,29 +21,29 @@ use tracing::debug;
 
 pub(crate) use self::link::Link;
 use crate::bucket::Bucket;
-use crate::capacity::{Capacity, Sample};
+use crate::capacity::{Intake, Sample};
 use crate::cx::Cx;
 use crate::signal::{Shipment, Signal};
 use crate::wire::{Ack, Message, Packet, Piece, Stamp};
 use crate::{Dropped, Incident, Output, PeerId, Time};
 
-/// How long a link is usually kept after its last use. With slots of 6 s, it serves the next block.
-pub(crate) const LINGER: Duration = Duration::from_secs(8);
+/// Links are kept for times that follow the slot's length, within these bounds. Shorter times would
+/// cost more in handshakes than they save, and the transport ends a link that is idle for 30 s.
+const MIN_SLOT: Duration = Duration::from_secs(6);
+const MAX_SLOT: Duration = Duration::from_secs(15);
 /// A new link is kept for this long, in which either end can say that it has a use for it.
 const FIRST_LINGER: Duration = Duration::from_secs(2);
 /// A link on which nothing has been heard for this long is probed. NATs forget a flow after 30 s.
 const HEARTBEAT: Duration = Duration::from_secs(12);
-/// Each round also probes this many of the links that have been quiet longest. A sample is enough
-/// to notice the failures that matter, which are those of many peers at once.
+/// Housekeeping also probes this many of the links that have been quiet longest. A sample is
+/// enough to notice the failures that matter, which are those of many peers at once.
 const SAMPLED_LINKS: usize = 2;
 /// A link that was heard from more lately than this is not sampled.
 const SAMPLE_AFTER: Duration = Duration::from_secs(1);
 /// When one link falls silent all are probed, but no more often than this.
 const PROBE_ALL_GAP: Duration = Duration::from_millis(2500);
-/// A link that has been silent for this long is closed, however long a slot is.
-const SILENCE_LIMIT: Duration = Duration::from_secs(12);
-/// Dialling backs off from the first of these to the second. With the time that a dial takes to
-/// fail, a dead peer is tried every 6 s or so.
+/// Dialling backs off from the first of these to the second. A dead peer then costs one
+/// handshake in several seconds, and one that returns is found again soon.
 const FIRST_REDIAL: Duration = Duration::from_millis(500);
 const MAX_REDIAL: Duration = Duration::from_secs(4);
 /// The most handshakes that this node has under way: enough to reach a lane in one go.
@@ -84,6 +84,8 @@ impl Session {
 
 #[derive(Default)]
 pub(crate) struct Links {
+    /// The length of a slot, within [`MIN_SLOT`] and [`MAX_SLOT`].
+    slot: Duration,
     sessions: FxHashMap<PeerId, Box<Session>>,
     /// The keys of `sessions`, in the order of connecting.
     linked: Vec<PeerId>,
@@ -101,6 +103,11 @@ pub(crate) struct Links {
 impl Links {
     pub fn get(&self, peer: PeerId) -> Option<&Link> {
         self.sessions.get(&peer).map(|session| &session.link)
+    }
+
+    /// How long a link is usually kept after its last use: over a slot, so that it serves the next.
+    pub fn linger(&self) -> Duration {
+        self.slot * 4 / 3
     }
 
     /// Every connected peer, silent or not.
@@ -155,6 +162,10 @@ impl Links {
 
 /// Opening and closing.
 impl Links {
+    pub fn new(slot: Duration) -> Self {
+        Self { slot: slot.clamp(MIN_SLOT, MAX_SLOT), ..Self::default() }
+    }
+
     pub fn limit_dials(&mut self, limit: Option<usize>) {
         self.dial_limit = limit;
     }
@@ -225,22 +236,19 @@ impl Links {
         }
     }
 
-    /// Probes quiet links, and closes the dead and the unneeded. Unless the network `is_quiet`, all
-    /// that can wait does: the links that matter to a block show their state anyway.
-    pub fn tend(&mut self, cx: &mut Cx, is_quiet: bool) {
+    /// Probes quiet links, and closes the unneeded and those that have been silent for two slots.
+    pub fn tend(&mut self, cx: &mut Cx) {
         let now = cx.now;
-        if is_quiet {
-            self.probe_sample(now);
-        }
+        self.probe_sample(now);
         for peer in self.linked.clone() {
             let keep = self.is_needed(now, peer);
             let session = self.sessions.get_mut(&peer).expect("a linked peer has a session");
-            if session.link.silent_since().is_some_and(|since| now - since > SILENCE_LIMIT) {
+            if session.link.silent_since().is_some_and(|since| now - since > 2 * self.slot) {
                 debug!(?peer, "closing a silent link");
                 self.close(cx, peer);
             } else if !keep && !session.we_keep && !session.they_keep {
                 self.close(cx, peer);
-            } else if keep != session.we_keep && (keep || is_quiet) {
+            } else if keep != session.we_keep {
                 session.we_keep = keep;
                 self.send(cx, peer, Message::Keep(keep));
             } else if now - session.link.heard_at() >= HEARTBEAT {
@@ -329,10 +337,16 @@ impl Links {
         self.with_link(peer, |link| link.review_grant(now, grant));
     }
 
-    /// Puts a piece in a packet for a connected peer.
-    pub fn carry(&mut self, cx: &Cx, capacity: &Capacity, peer: PeerId, piece: Piece) -> Packet {
+    /// Puts a piece in a packet for a connected peer. `intake` is for an acknowledgement beside it.
+    pub fn carry(
+        &mut self,
+        cx: &Cx,
+        peer: PeerId,
+        piece: Piece,
+        intake: impl FnOnce() -> Intake,
+    ) -> Packet {
         let packet = self.with_link(peer, |link| {
-            let packet = link.carry(cx.now, piece, || capacity.intake(cx.now, peer));
+            let packet = link.carry(cx.now, piece, intake);
             link.set_link_bytes(cx.counters.sent_bytes.total());
             packet
         });
@@ -355,7 +369,7 @@ impl Links {
     pub fn poll_control(
         &mut self,
         cx: &mut Cx,
-        capacity: &Capacity,
+        intake: impl Fn(PeerId) -> Intake,
         allowed_at: impl Fn(PeerId, bool) -> Time,
     ) -> Option<(PeerId, Packet)> {
         let now = cx.now;
@@ -371,7 +385,7 @@ impl Links {
             if session.due() <= now {
                 let was_silent = session.link.silent_since().is_some();
                 let mut lost = Vec::new();
-                packet = session.link.poll(now, capacity.intake(now, peer), &mut lost);
+                packet = session.link.poll(now, intake(peer), &mut lost);
                 if packet.as_ref().is_some_and(|packet| packet.stamp.is_some()) {
                     session.link.set_link_bytes(cx.counters.sent_bytes.total());
                 }

@@ -14,14 +14,14 @@ fn one_link() -> World {
 }
 
 fn dial(world: &mut World, peer: PeerId) -> bool {
-    world.peers.links.connect(&mut world.cx, peer, LINGER);
+    world.peers.links.connect(&mut world.cx, peer, LINK_LINGER);
     world.peers.links.check_invariants();
     matches!(world.effects().outputs[..], [Output::Dial(to)] if to == peer)
 }
 
-/// One round, in which every packet is acknowledged. Returns those packets.
-fn round(world: &mut World, is_quiet: bool) -> Vec<(PeerId, Packet)> {
-    world.peers.links.tend(&mut world.cx, is_quiet);
+/// Housekeeping, in which every packet is acknowledged. Returns those packets.
+fn tend(world: &mut World) -> Vec<(PeerId, Packet)> {
+    world.peers.links.tend(&mut world.cx);
     let packets = world.poll_links();
     packets.iter().for_each(|(peer, packet)| world.acknowledge(*peer, packet));
     packets
@@ -31,11 +31,11 @@ fn said(packets: Vec<(PeerId, Packet)>) -> Vec<Message> {
     packets.into_iter().flat_map(|(_, packet)| packet.messages).map(|(_, said)| said).collect()
 }
 
-fn probed(world: &mut World, is_quiet: bool) -> Vec<u32> {
+fn probed(world: &mut World) -> Vec<u32> {
     for peer in world.peers.links.linked.clone() {
-        world.peers.links.keep(world.cx.now, peer, LINGER);
+        world.peers.links.keep(world.cx.now, peer, LINK_LINGER);
     }
-    sorted(round(world, is_quiet).into_iter().map(|(peer, _)| peer.0))
+    sorted(tend(world).into_iter().map(|(peer, _)| peer.0))
 }
 
 /// The peer sends its `nth` packet, with its `nth` message if any. Says whether it was taken.
@@ -47,7 +47,7 @@ fn receive(world: &mut World, nth: u16, urgent: bool, message: Option<Message>) 
 
 fn carry(world: &mut World, index: u16) -> Packet {
     let piece = Piece { alias: 1, id: PieceId::Chunk(index), hop: Hop::Relay, bytes: Bytes::new() };
-    world.peers.links.carry(&world.cx, &world.peers.capacity, PEER, piece)
+    world.carry(PEER, piece)
 }
 
 fn lost(effects: &Effects) -> Vec<PieceId> {
@@ -104,19 +104,18 @@ fn only_a_reachable_member_that_is_not_banned_can_be_dialled() {
 fn a_link_closes_only_when_neither_end_has_a_use_for_it_and_that_is_no_failure() {
     let mut world = one_link();
     world.wait(FIRST_LINGER - NANO);
-    assert_eq!(said(round(&mut world, true)), []);
+    assert_eq!(said(tend(&mut world)), []);
     world.wait(NANO);
-    assert_eq!(said(round(&mut world, false)), [], "it can wait until the block is over");
-    assert_eq!(said(round(&mut world, true)), [Message::Keep(false)]);
-    assert_eq!(said(round(&mut world, true)), []);
+    assert_eq!(said(tend(&mut world)), [Message::Keep(false)]);
+    assert_eq!(said(tend(&mut world)), []);
 
     world.peers.links.on_keep(PEER, false);
-    world.peers.links.keep(world.cx.now, PEER, LINGER);
+    world.peers.links.keep(world.cx.now, PEER, LINK_LINGER);
     world.peers.links.keep(world.cx.now, PEER, Duration::ZERO);
-    assert_eq!(said(round(&mut world, false)), [Message::Keep(true)]);
-    world.wait(LINGER);
-    assert_eq!(said(round(&mut world, true)), [Message::Keep(false)]);
-    round(&mut world, true);
+    assert_eq!(said(tend(&mut world)), [Message::Keep(true)]);
+    world.wait(LINK_LINGER);
+    assert_eq!(said(tend(&mut world)), [Message::Keep(false)]);
+    tend(&mut world);
     let effects = world.effects();
     assert!(matches!(effects.outputs[..], [Output::Close(PEER)]));
     assert!(matches!(effects.signals[..], [Signal::LinkDown(PEER)]));
@@ -153,41 +152,41 @@ fn a_peer_that_stops_answering_is_doubted_then_silent_and_at_last_closed() {
     assert_eq!(lost(&world.effects()), [PieceId::Chunk(5)]);
     world.miss_probes(PEER, 8);
     assert_eq!(world.incidents(Incident::PeerSilent), 1);
-    for (after, is_open) in [(SILENCE_LIMIT, true), (SILENCE_LIMIT + NANO, false)] {
+    let limit = 2 * world.config.slot_duration;
+    for (after, is_open) in [(limit, true), (limit + NANO, false)] {
         world.cx.now = since + after;
-        world.peers.links.tend(&mut world.cx, true);
+        world.peers.links.tend(&mut world.cx);
         assert_eq!(world.peers.links.get(PEER).is_some(), is_open);
     }
 }
 
 #[test]
-fn each_quiet_round_probes_the_links_that_were_heard_least_lately() {
+fn housekeeping_probes_the_links_that_were_heard_least_lately() {
     let mut world = World::new(2);
     for peer in 1..=2 * SAMPLED_LINKS as u32 {
         world.link([PeerId(peer)]);
         world.wait(NANO);
     }
-    assert_eq!(probed(&mut world, true), [0; 0]);
+    assert_eq!(probed(&mut world), [0; 0]);
     world.wait(SAMPLE_AFTER);
-    assert_eq!(probed(&mut world, false), [0; 0]);
     let count = SAMPLED_LINKS as u32;
-    assert_eq!(probed(&mut world, true), sorted(1..=count));
-    assert_eq!(probed(&mut world, true), sorted(count + 1..=2 * count));
+    assert_eq!(probed(&mut world), sorted(1..=count));
+    assert_eq!(probed(&mut world), sorted(count + 1..=2 * count));
     world.wait(HEARTBEAT);
-    assert_eq!(probed(&mut world, false), sorted(1..=2 * count), "a NAT must not forget a link");
+    assert_eq!(probed(&mut world), sorted(1..=2 * count), "a NAT must not forget a link");
 }
 
 #[test]
 fn one_silent_link_has_all_others_probed_but_not_again_and_again() {
     let mut world = World::linked(12);
     world.silence(PeerId(1));
-    assert_eq!(probed(&mut world, true), sorted(2..12));
+    assert_eq!(probed(&mut world), sorted(2..12));
     world.peers.links.should_probe_all = true;
-    assert_eq!(probed(&mut world, true), [0; 0]);
+    assert_eq!(probed(&mut world), [0; 0]);
     world.wait(PROBE_ALL_GAP);
-    assert_eq!(probed(&mut world, true), sorted(1..12));
+    assert_eq!(probed(&mut world), sorted(1..12));
     world.wait(PROBE_ALL_GAP);
-    assert_eq!(probed(&mut world, true).len(), SAMPLED_LINKS);
+    assert_eq!(probed(&mut world).len(), SAMPLED_LINKS);
 }
 
 #[test]
@@ -273,9 +272,19 @@ fn control_that_the_budget_holds_back_goes_when_it_is_allowed() {
     world.peers.links.send(&mut world.cx, PEER, Message::Keep(true));
     let allowed_at = |_, is_needed| if is_needed { START + ms(50) } else { Time::NEVER };
     let Peers { links, capacity, .. } = &mut world.peers;
-    assert!(links.poll_control(&mut world.cx, capacity, allowed_at).is_none());
+    let intake = |peer| capacity.intake(START, peer);
+    assert!(links.poll_control(&mut world.cx, intake, allowed_at).is_none());
     assert_eq!(links.deadline(), START + ms(50));
     world.cx.now = links.deadline();
-    assert!(links.poll_control(&mut world.cx, capacity, allowed_at).is_some());
+    assert!(links.poll_control(&mut world.cx, intake, allowed_at).is_some());
     assert_eq!(world.incidents(Incident::ControlHeld), 1);
+}
+
+#[test]
+fn a_link_outlasts_a_long_slot_and_a_short_slot_does_not_hurry_its_end() {
+    let linger = |slot| Links::new(ms(slot)).linger();
+    assert_eq!(
+        [400, 6000, 12_000, 600_000].map(linger),
+        [LINK_LINGER, LINK_LINGER, ms(16_000), ms(20_000)]
+    );
 }

@@ -14,11 +14,11 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
+use super::View;
 use super::cost::{CostModel, Tuning, quantile};
 use crate::cx::Cx;
-use crate::links::{LINGER, Links};
+use crate::links::Links;
 use crate::network::Seat;
-use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::wire::Load;
 use crate::{Epoch, PeerId, Time};
@@ -168,10 +168,10 @@ impl Contacts {
 }
 
 impl Contacts {
-    pub(super) fn new(epoch: Arc<Epoch>, tuning: Tuning, peers: &Peers) -> Self {
+    pub(super) fn new(epoch: Arc<Epoch>, tuning: Tuning, view: &View) -> Self {
         let count = epoch.lanes().count();
         let mut contacts = Self {
-            cost: CostModel::of(tuning, peers.capacity.rates(), std::iter::empty()),
+            cost: CostModel::of(tuning, view.rates, std::iter::empty()),
             by_lane: (0..count).map(|_| Vec::new()).collect(),
             loads: FxHashMap::default(),
             uplinks: vec![0.0; count],
@@ -179,7 +179,7 @@ impl Contacts {
             region_ms: BTreeMap::new(),
             is_crowded: false,
             epoch,
-            me: peers.members.me(),
+            me: view.me,
         };
         for lane in 0..count {
             let members = contacts.epoch.lanes().members(lane).iter().copied();
@@ -211,73 +211,74 @@ impl Contacts {
     }
 
     /// Makes a member a contact, or keeps it as one, and links to it.
-    pub(super) fn keep(&mut self, cx: &mut Cx, peer: PeerId, peers: &Peers) {
+    pub(super) fn keep(&mut self, cx: &mut Cx, peer: PeerId, view: &View) {
         let lane = self.seat(peer).expect("only members are contacts").lane;
-        let until = cx.now + LINGER;
+        let linger = view.links.linger();
+        let until = cx.now + linger;
         match self.by_lane[lane].iter_mut().find(|contact| contact.peer == peer) {
             Some(contact) => contact.until = contact.until.max(until),
             None => self.by_lane[lane].push(Contact { peer, until, drawn_until: Time::ZERO }),
         }
         let signal =
-            if peers.can_dial(cx.now, &self.epoch, peer) { Signal::Connect } else { Signal::Keep };
-        cx.raise(signal(peer, LINGER));
+            if view.can_dial(cx.now, &self.epoch, peer) { Signal::Connect } else { Signal::Keep };
+        cx.raise(signal(peer, linger));
     }
 
     /// Whether a member could serve as a contact now, or is being dialled.
-    fn is_usable(&self, now: Time, peer: PeerId, peers: &Peers) -> bool {
-        let links = &peers.links;
+    fn is_usable(&self, now: Time, peer: PeerId, view: &View) -> bool {
+        let links = view.links;
         let is_coming = links.is_dialling(peer) && !links.seems_down(peer);
         let is_ready = links.is_live(peer) && self.uplink(peer) > 0.0;
-        is_coming || (is_ready && !peers.scores.is_avoided(now, peer))
+        is_coming || (is_ready && !view.scores.is_avoided(now, peer))
     }
 
     /// Picks one more member, unless the lane has `enough` usable contacts.
-    pub(super) fn widen(&mut self, cx: &mut Cx, lane: usize, enough: usize, peers: &Peers) {
-        if self.of_lane(lane).filter(|&peer| self.is_usable(cx.now, peer, peers)).count() < enough
-            && let Some(peer) = self.stranger(cx, lane, peers)
+    pub(super) fn widen(&mut self, cx: &mut Cx, lane: usize, enough: usize, view: &View) {
+        if self.of_lane(lane).filter(|&peer| self.is_usable(cx.now, peer, view)).count() < enough
+            && let Some(peer) = self.stranger(cx, lane, view)
         {
-            self.keep(cx, peer, peers);
+            self.keep(cx, peer, view);
         }
     }
 
     /// Keeps as contacts the first `count` members in this node's order of a lane, but for those that
     /// have failed.
-    pub(super) fn keep_first(&mut self, cx: &mut Cx, lane: usize, count: usize, peers: &Peers) {
+    pub(super) fn keep_first(&mut self, cx: &mut Cx, lane: usize, count: usize, view: &View) {
         let now = cx.now;
         let mut first = self.me.map_or(Vec::new(), |me| self.epoch.lanes().order(me, lane));
         first.retain(|&peer| {
-            self.is_usable(now, peer, peers)
-                || (peers.can_dial(now, &self.epoch, peer) && !has_failed(now, peer, peers))
+            self.is_usable(now, peer, view)
+                || (view.can_dial(now, &self.epoch, peer) && !has_failed(now, peer, view))
         });
         for peer in first.into_iter().take(count) {
-            self.keep(cx, peer, peers);
+            self.keep(cx, peer, view);
         }
     }
 
     /// Keeps a lane's panel, and draws one more member for it unless `enough` are usable.
-    pub(super) fn draw(&mut self, cx: &mut Cx, lane: usize, enough: usize, peers: &Peers) {
+    pub(super) fn draw(&mut self, cx: &mut Cx, lane: usize, enough: usize, view: &View) {
         let now = cx.now;
-        let links = &peers.links;
+        let links = view.links;
         let mut panel: Vec<_> = self.panel(now, lane).collect();
-        if panel.iter().filter(|&&peer| self.is_usable(now, peer, peers)).count() < enough {
+        if panel.iter().filter(|&&peer| self.is_usable(now, peer, view)).count() < enough {
             let members = self.epoch.lanes().members(lane).iter().copied();
-            let is_reachable = |peer| links.is_live(peer) || peers.can_dial(now, &self.epoch, peer);
+            let is_reachable = |peer| links.is_live(peer) || view.can_dial(now, &self.epoch, peer);
             let eligible = members.filter(|&peer| {
                 self.is_core(peer)
                     && !panel.contains(&peer)
                     && is_reachable(peer)
-                    && (self.is_usable(now, peer, peers) || !has_failed(now, peer, peers))
+                    && (self.is_usable(now, peer, view) || !has_failed(now, peer, view))
             });
             let drawn = eligible.choose(&mut cx.rng);
             panel.extend(drawn);
             if let Some(peer) = drawn {
                 // It moves to the end if it was a contact, so the panel stays in the order of the draw.
                 self.by_lane[lane].retain(|contact| contact.peer != peer);
-                self.keep(cx, peer, peers);
+                self.keep(cx, peer, view);
             }
         }
         for &peer in panel.iter().filter(|&&peer| links.is_live(peer)) {
-            self.keep(cx, peer, peers);
+            self.keep(cx, peer, view);
         }
         for contact in self.by_lane[lane].iter_mut().filter(|c| panel.contains(&c.peer)) {
             contact.drawn_until = contact.until;
@@ -287,27 +288,27 @@ impl Contacts {
     /// A member of the lane that could become a live contact now. Those that have not failed come
     /// first, and among them the near ones, with some chance; in a crowd, the best placed. The core has
     /// no preference, or the uplinks of all other members would go unused.
-    pub(super) fn stranger(&self, cx: &mut Cx, lane: usize, peers: &Peers) -> Option<PeerId> {
+    pub(super) fn stranger(&self, cx: &mut Cx, lane: usize, view: &View) -> Option<PeerId> {
         let now = cx.now;
         let members = self.epoch.lanes().members(lane).iter().copied();
         let strangers = members.filter(|&peer| {
-            peers.can_dial(now, &self.epoch, peer)
-                || (peers.links.is_live(peer) && !self.contains(peer))
+            view.can_dial(now, &self.epoch, peer)
+                || (view.links.is_live(peer) && !self.contains(peer))
         });
         let ranked = strangers.map(|peer| {
-            let has_failed = has_failed(now, peer, peers);
+            let has_failed = has_failed(now, peer, view);
             if self.is_crowded {
                 return (has_failed, self.place_at(peer) as f64, peer);
             }
             let draw = (-cx.rng.random::<f64>().ln()).ln() * SAME_DISTANCE_MS;
-            (has_failed, self.one_way_ms(peer, &peers.links) + draw, peer)
+            (has_failed, self.one_way_ms(peer, view.links) + draw, peer)
         });
         ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., peer)| peer)
     }
 
     /// Drops the contacts that are unused or gone, and brings shares and distances up to date.
-    pub(super) fn survey(&mut self, now: Time, peers: &Peers) {
-        let links = &peers.links;
+    pub(super) fn survey(&mut self, now: Time, view: &View) {
+        let links = view.links;
         for contacts in &mut self.by_lane {
             contacts.retain(|&Contact { peer, until, .. }| {
                 let is_there = links.get(peer).is_some() || links.is_dialling(peer);
@@ -316,7 +317,7 @@ impl Contacts {
         }
         let lanes = 0..self.lane_count();
         let loads = self.all_live(links).filter_map(|peer| self.loads.get(&peer).copied());
-        self.cost = CostModel::of(self.cost.tuning, peers.capacity.rates(), loads);
+        self.cost = CostModel::of(self.cost.tuning, view.rates, loads);
         self.uplinks = self.lane_uplinks(links);
         let alive = lanes.filter(|&lane| self.live(lane, links).next().is_some());
         let total: f64 = alive.map(|lane| self.uplinks[lane]).sum();
@@ -382,8 +383,8 @@ impl Contacts {
     }
 }
 
-fn has_failed(now: Time, peer: PeerId, peers: &Peers) -> bool {
-    peers.links.seems_down(peer) || peers.scores.is_avoided(now, peer)
+fn has_failed(now: Time, peer: PeerId, view: &View) -> bool {
+    view.links.seems_down(peer) || view.scores.is_avoided(now, peer)
 }
 
 #[cfg(test)]

@@ -1,7 +1,8 @@
 //! The standing routes of a block: whom this node links to, subscribes to and provides for.
 //!
-//! This part owns one [`Overlay`] for each epoch. It works between blocks, so that a block finds
-//! its routes ready. It reads [`Peers`], and raises signals to dial, to send and to grant.
+//! This part owns one [`Overlay`] for each epoch. It keeps the routes ready for the next block, and
+//! never waits for a pause: a block that is under way keeps the routes with which it began. It reads
+//! a [`View`] of other parts, and raises signals to dial, to send and to grant.
 
 mod contacts;
 mod cost;
@@ -17,18 +18,39 @@ pub(crate) use self::cost::{CostModel, Tuning};
 use self::providers::Providers;
 use self::subscribers::Subscribers;
 use crate::cx::Cx;
-use crate::links::LINGER;
+use crate::links::Links;
 use crate::membership::Turn;
-use crate::peers::Peers;
+use crate::scores::Scores;
 use crate::signal::{Demand, Signal};
 use crate::wire::{Load, Message};
-use crate::{Epoch, PeerId, Slot, Time};
+use crate::{Epoch, LinkRates, PeerId, Slot, Time};
 
 /// Of two standing contacts, the one with the lower key dials. The other tries too after this
 /// long, which is most of a handshake's timeout, in case the first cannot reach it.
 const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
 /// The links that a node keeps to the members of an epoch that it is not in.
 const OUTSIDER_LINKS: usize = 4;
+
+/// All that this part knows of the others.
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    /// This node, if any roster has it.
+    pub me: Option<PeerId>,
+    /// The estimates of its own link.
+    pub rates: LinkRates,
+    pub links: &'a Links,
+    pub scores: &'a Scores,
+}
+
+impl View<'_> {
+    /// Whether a dial to this member of `epoch` would go out now.
+    pub fn can_dial(&self, now: Time, epoch: &Epoch, peer: PeerId) -> bool {
+        Some(peer) != self.me
+            && epoch.validator(peer).is_some_and(|validator| validator.address.is_some())
+            && self.links.may_dial(now, peer)
+            && !self.scores.is_banned(now, peer)
+    }
+}
 
 pub(crate) struct Overlays {
     tuning: Tuning,
@@ -62,9 +84,9 @@ impl Overlays {
         self.overlays.iter_mut().find(|overlay| overlay.first_slot() == first_slot)
     }
 
-    pub fn add(&mut self, cx: &mut Cx, epoch: Arc<Epoch>, peers: &Peers) {
+    pub fn add(&mut self, cx: &mut Cx, epoch: Arc<Epoch>, view: &View) {
         let first_slot = epoch.first_slot();
-        let mut contacts = Contacts::new(epoch, self.tuning, peers);
+        let mut contacts = Contacts::new(epoch, self.tuning, view);
         for (peer, load) in self.early_loads.extract_if(.., |_, load| load.epoch == first_slot) {
             contacts.on_load(peer, load);
         }
@@ -77,14 +99,20 @@ impl Overlays {
         self.overlays.push(overlay);
     }
 
-    /// Forgets the epochs that the membership has forgotten.
-    pub fn prune(&mut self, peers: &Peers) {
-        self.overlays.retain(|overlay| peers.members.has_epoch(overlay.first_slot()));
+    /// Forgets the epochs that the membership has forgotten. An epoch is named by its first slot.
+    pub fn prune(&mut self, is_known: impl Fn(Slot) -> bool) {
+        self.overlays.retain(|overlay| is_known(overlay.first_slot()));
     }
 
-    pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId, peers: &Peers) {
-        for overlay in self.overlays.iter().filter(|o| peers.members.is_active(o.first_slot())) {
-            cx.send(peer, Message::Load(overlay.subscribers.load(&overlay.contacts, peers)));
+    pub fn on_link_up(
+        &self,
+        cx: &mut Cx,
+        peer: PeerId,
+        is_active: impl Fn(Slot) -> bool,
+        view: &View,
+    ) {
+        for overlay in self.overlays.iter().filter(|o| is_active(o.first_slot())) {
+            cx.send(peer, Message::Load(overlay.subscribers.load(&overlay.contacts, view)));
         }
     }
 
@@ -110,11 +138,11 @@ impl Overlays {
         peer: PeerId,
         epoch: Slot,
         limit: u16,
-        peers: &Peers,
+        view: &View,
     ) {
         match self.named(epoch) {
             Some(overlay) => {
-                overlay.subscribers.on_subscribe(cx, peer, limit, &overlay.contacts, peers)
+                overlay.subscribers.on_subscribe(cx, peer, limit, &overlay.contacts, view)
             }
             None => cx.send(peer, Message::Subscribed { epoch, accepted: false }),
         }
@@ -126,10 +154,10 @@ impl Overlays {
         peer: PeerId,
         epoch: Slot,
         accepted: bool,
-        peers: &Peers,
+        view: &View,
     ) {
         if let Some(overlay) = self.named(epoch) {
-            overlay.providers.on_answer(cx, peer, accepted, &mut overlay.contacts, peers);
+            overlay.providers.on_answer(cx, peer, accepted, &mut overlay.contacts, view);
         }
     }
 
@@ -140,35 +168,28 @@ impl Overlays {
     }
 
     /// Picks one more contact in a lane, unless it has `count`.
-    pub fn widen(&mut self, cx: &mut Cx, epoch: Slot, lane: usize, count: usize, peers: &Peers) {
+    pub fn widen(&mut self, cx: &mut Cx, epoch: Slot, lane: usize, count: usize, view: &View) {
         if let Some(overlay) = self.named(epoch) {
-            overlay.contacts.widen(cx, lane, count, peers);
+            overlay.contacts.widen(cx, lane, count, view);
         }
     }
 
-    /// One round of housekeeping. `turn` says how soon this node proposes in an epoch.
-    pub fn tend(
-        &mut self,
-        cx: &mut Cx,
-        is_quiet: bool,
-        turn: impl Fn(Slot) -> Turn,
-        peers: &Peers,
-    ) {
+    /// Housekeeping. `turn` says how soon this node proposes in an epoch, if that is active.
+    pub fn tend(&mut self, cx: &mut Cx, turn: impl Fn(Slot) -> Option<Turn>, view: &View) {
         for overlay in &mut self.overlays {
-            if peers.members.is_active(overlay.first_slot()) {
-                overlay.tend(cx, is_quiet, turn(overlay.first_slot()), peers);
-            } else {
-                overlay.providers.clear(cx, &overlay.contacts);
+            match turn(overlay.first_slot()) {
+                Some(turn) => overlay.tend(cx, turn, view),
+                None => overlay.providers.clear(cx, &overlay.contacts),
             }
         }
     }
 
-    pub fn check_invariants(&self, peers: &Peers) {
-        for epoch in peers.members.epochs() {
+    pub fn check_invariants(&self, epochs: &[Arc<Epoch>], view: &View) {
+        for epoch in epochs {
             let overlay = self.of(epoch);
             overlay.contacts.check_invariants();
-            overlay.providers.check_invariants(&overlay.contacts, peers);
-            overlay.subscribers.check_invariants(peers);
+            overlay.providers.check_invariants(&overlay.contacts, view);
+            overlay.subscribers.check_invariants(view);
         }
     }
 }
@@ -197,9 +218,9 @@ impl Overlay {
         &self,
         now: Time,
         lane: usize,
-        peers: &Peers,
-    ) -> impl Iterator<Item = PeerId> {
-        self.providers.alternatives(now, lane, &self.contacts, peers)
+        view: &View,
+    ) -> impl Iterator<Item = PeerId> + use<> {
+        self.providers.alternatives(now, lane, &self.contacts, view)
     }
 
     /// Every subscriber.
@@ -213,43 +234,43 @@ impl Overlay {
     }
 
     /// How many subscribers can be served side by side. In a crowd, all are served by place.
-    pub fn room(&self, peers: &Peers) -> usize {
-        if self.contacts.is_crowded() { 0 } else { Subscribers::room(&self.contacts, peers) }
+    pub fn room(&self, view: &View) -> usize {
+        if self.contacts.is_crowded() { 0 } else { Subscribers::room(&self.contacts, view) }
     }
 
-    fn tend(&mut self, cx: &mut Cx, is_quiet: bool, turn: Turn, peers: &Peers) {
-        self.contacts.survey(cx.now, peers);
-        let room = Subscribers::room(&self.contacts, peers);
-        self.contacts.judge_crowd(self.subscribers().len(), room, &peers.links);
+    fn tend(&mut self, cx: &mut Cx, turn: Turn, view: &View) {
+        self.contacts.survey(cx.now, view);
+        let room = Subscribers::room(&self.contacts, view);
+        self.contacts.judge_crowd(self.subscribers().len(), room, view.links);
         let Some(my_lane) = self.contacts.my_lane() else {
             // A node outside the epoch gets no live blocks, but its clients may still ask for any.
-            return self.contacts.draw(cx, 0, if is_quiet { OUTSIDER_LINKS } else { 0 }, peers);
+            return self.contacts.draw(cx, 0, OUTSIDER_LINKS, view);
         };
         for lane in 0..self.contacts.lane_count() {
             if lane == my_lane || self.contacts.is_full_mesh() {
                 // A dead lane-mate is always tried again. Others are tried again before our turn.
-                let retries = is_quiet && (lane == my_lane || turn == Turn::Near);
-                self.link_standing(cx, lane, retries, peers);
+                let retries = lane == my_lane || turn == Turn::Near;
+                self.link_standing(cx, lane, retries, view);
             } else if turn != Turn::Far {
                 let Tuning { entries, panel_share, .. } = self.contacts.cost().tuning;
                 let count = (entries * panel_share) as usize / self.contacts.lane_count();
-                self.contacts.draw(cx, lane, if is_quiet { count } else { 0 }, peers);
+                self.contacts.draw(cx, lane, count, view);
             }
             if lane != my_lane {
-                self.providers.tend(cx, lane, is_quiet, &mut self.contacts, peers);
+                self.providers.tend(cx, lane, &mut self.contacts, view);
             }
         }
         let mate_share = self.contacts.share(my_lane) * self.contacts.cost().tuning.mate_share;
-        for mate in self.contacts.live(my_lane, &peers.links) {
+        for mate in self.contacts.live(my_lane, view.links) {
             cx.raise(Signal::Grant(mate, Demand::Standing(mate_share)));
         }
-        self.subscribers.report(cx, turn == Turn::Next, is_quiet, &self.contacts, peers);
+        self.subscribers.report(cx, turn == Turn::Next, &self.contacts, view);
     }
 
     /// Links to the contacts that the deal gives, and to those that seem down if it `retries`.
-    fn link_standing(&self, cx: &mut Cx, lane: usize, retries: bool, peers: &Peers) {
+    fn link_standing(&self, cx: &mut Cx, lane: usize, retries: bool, view: &View) {
         let epoch = self.contacts.epoch();
-        let mine = peers.members.me().and_then(|me| epoch.validator(me));
+        let mine = view.me.and_then(|me| epoch.validator(me));
         let is_patient = cx.now - self.created_at < DIAL_PATIENCE;
         for peer in self.contacts.of_lane(lane) {
             let waits = is_patient
@@ -257,13 +278,10 @@ impl Overlay {
                     .zip(epoch.validator(peer))
                     .is_some_and(|(mine, theirs)| mine.address.is_some() && mine.key > theirs.key);
             let dials = !waits
-                && peers.can_dial(cx.now, epoch, peer)
-                && (retries || !peers.links.seems_down(peer));
-            cx.raise(if dials {
-                Signal::Connect(peer, LINGER)
-            } else {
-                Signal::Keep(peer, LINGER)
-            });
+                && view.can_dial(cx.now, epoch, peer)
+                && (retries || !view.links.seems_down(peer));
+            let signal = if dials { Signal::Connect } else { Signal::Keep };
+            cx.raise(signal(peer, view.links.linger()));
         }
     }
 }

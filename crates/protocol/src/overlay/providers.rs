@@ -12,9 +12,9 @@ use std::time::Duration;
 use rand::Rng;
 use tracing::debug;
 
+use super::View;
 use super::contacts::Contacts;
 use crate::cx::Cx;
-use crate::peers::Peers;
 use crate::signal::{Demand, Service, Signal};
 use crate::wire::Message;
 use crate::{Incident, PeerId, Time};
@@ -69,7 +69,7 @@ impl Providers {
         peer: PeerId,
         accepted: bool,
         contacts: &mut Contacts,
-        peers: &Peers,
+        view: &View,
     ) {
         let Some(lane) = contacts.epoch().lanes().lane_of(peer) else { return };
         let subscription = &mut self.lanes[lane];
@@ -87,8 +87,8 @@ impl Providers {
             return;
         }
         subscription.refusals += 1;
-        if subscription.refusals <= MAX_REFUSALS && self.working(lane, contacts, peers).is_none() {
-            self.reconsider(cx, lane, contacts, peers);
+        if subscription.refusals <= MAX_REFUSALS && self.working(lane, contacts, view).is_none() {
+            self.reconsider(cx, lane, contacts, view);
         }
     }
 
@@ -102,17 +102,10 @@ impl Providers {
         }
     }
 
-    /// Looks after one lane. Unless the network `is_quiet`, it only replaces a provider that is gone.
-    pub fn tend(
-        &mut self,
-        cx: &mut Cx,
-        lane: usize,
-        is_quiet: bool,
-        contacts: &mut Contacts,
-        peers: &Peers,
-    ) {
+    /// Looks after one lane.
+    pub fn tend(&mut self, cx: &mut Cx, lane: usize, contacts: &mut Contacts, view: &View) {
         let now = cx.now;
-        let is_orphaned = self.working(lane, contacts, peers).is_none();
+        let is_orphaned = self.working(lane, contacts, view).is_none();
         let subscription = &mut self.lanes[lane];
         // Refusals fade only with a provider, or one member that kept refusing would be asked for ever.
         subscription.refusals = subscription.refusals.saturating_sub((!is_orphaned).into());
@@ -122,25 +115,23 @@ impl Providers {
             cx.raise(Signal::Service(peer, Service::Late));
         }
         let wanted = contacts.cost().tuning.contacts as usize;
-        if is_quiet && contacts.is_crowded() {
-            contacts.keep_first(cx, lane, contacts.cost().tuning.crowd_contacts as usize, peers);
+        if contacts.is_crowded() {
+            contacts.keep_first(cx, lane, contacts.cost().tuning.crowd_contacts as usize, view);
         }
-        if is_quiet || is_orphaned {
-            self.reconsider(cx, lane, contacts, peers);
-            contacts.widen(cx, lane, wanted + usize::from(is_orphaned), peers);
-        }
-        for standby in self.alternatives(now, lane, contacts, peers).take(wanted - 1) {
-            contacts.keep(cx, standby, peers);
+        self.reconsider(cx, lane, contacts, view);
+        contacts.widen(cx, lane, wanted + usize::from(is_orphaned), view);
+        for standby in self.alternatives(now, lane, contacts, view).take(wanted - 1) {
+            contacts.keep(cx, standby, view);
         }
         if let Some(provider) = self.get(lane) {
-            contacts.keep(cx, provider, peers);
+            contacts.keep(cx, provider, view);
             cx.raise(Signal::Grant(provider, Demand::Standing(contacts.share(lane))));
         }
     }
 
     /// The lane's provider, unless it is silent or is about to propose.
-    fn working(&self, lane: usize, contacts: &Contacts, peers: &Peers) -> Option<PeerId> {
-        self.get(lane).filter(|&peer| peers.links.is_live(peer) && contacts.uplink(peer) > 0.0)
+    fn working(&self, lane: usize, contacts: &Contacts, view: &View) -> Option<PeerId> {
+        self.get(lane).filter(|&peer| view.links.is_live(peer) && contacts.uplink(peer) > 0.0)
     }
 
     /// The contacts that could take over a lane, cheapest first.
@@ -149,9 +140,9 @@ impl Providers {
         now: Time,
         lane: usize,
         contacts: &Contacts,
-        peers: &Peers,
+        view: &View,
     ) -> impl Iterator<Item = PeerId> + use<> {
-        self.priced_alternatives(now, lane, contacts, peers).into_iter().map(|(_, peer)| peer)
+        self.priced_alternatives(now, lane, contacts, view).into_iter().map(|(_, peer)| peer)
     }
 
     fn priced_alternatives(
@@ -159,13 +150,13 @@ impl Providers {
         now: Time,
         lane: usize,
         contacts: &Contacts,
-        peers: &Peers,
+        view: &View,
     ) -> Vec<(Price, PeerId)> {
-        let others = contacts.live(lane, &peers.links).filter(|&peer| Some(peer) != self.get(lane));
+        let others = contacts.live(lane, view.links).filter(|&peer| Some(peer) != self.get(lane));
         let mut priced: Vec<_> = (others.filter(|&peer| contacts.uplink(peer) > 0.0))
             .map(|peer| {
                 let subscribers = contacts.subscribers(peer).saturating_add(1);
-                (price(now, lane, peer, subscribers, contacts, peers), peer)
+                (price(now, lane, peer, subscribers, contacts, view), peer)
             })
             .collect();
         priced.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("a price is a number"));
@@ -177,24 +168,24 @@ impl Providers {
         now: Time,
         lane: usize,
         contacts: &Contacts,
-        peers: &Peers,
+        view: &View,
     ) -> Option<Price> {
-        let provider = self.working(lane, contacts, peers)?;
-        let price = price(now, lane, provider, contacts.subscribers(provider), contacts, peers);
+        let provider = self.working(lane, contacts, view)?;
+        let price = price(now, lane, provider, contacts.subscribers(provider), contacts, view);
         // A provider that has missed one probe is given the time until it falls silent.
-        Some(Price { is_suspect: peers.scores.is_avoided(now, provider), ..price })
+        Some(Price { is_suspect: view.scores.is_avoided(now, provider), ..price })
     }
 
     /// Asks the cheapest alternative for the lane, if that is worth it.
-    fn reconsider(&mut self, cx: &mut Cx, lane: usize, contacts: &mut Contacts, peers: &Peers) {
+    fn reconsider(&mut self, cx: &mut Cx, lane: usize, contacts: &mut Contacts, view: &View) {
         let Subscription { asked: None, refusals, .. } = self.lanes[lane] else { return };
         let now = cx.now;
         let worth_moving_ms = contacts.cost().tuning.worth_moving_ms;
-        let alternatives = self.priced_alternatives(now, lane, contacts, peers);
+        let alternatives = self.priced_alternatives(now, lane, contacts, view);
         // After refusals, others get a chance: the cheapest may be lying about its room.
         let pick = refusals.saturating_sub(MAX_REFUSALS) as usize % alternatives.len().max(1);
         let Some(&(offer, peer)) = alternatives.get(pick) else { return };
-        let current_ms = match self.current_price(now, lane, contacts, peers) {
+        let current_ms = match self.current_price(now, lane, contacts, view) {
             Some(current) if offer.is_suspect && !current.is_suspect => return,
             Some(current) if offer.is_suspect == current.is_suspect => {
                 // A provider's subscribers all see the same load. Only a few should act on it.
@@ -218,20 +209,20 @@ impl Providers {
         } else {
             let known = contacts.subscribers(peer).min(INSIST - 1);
             let is_acceptable =
-                |&count: &u16| price(now, lane, peer, count + 1, contacts, peers).ms <= bar_ms;
+                |&count: &u16| price(now, lane, peer, count + 1, contacts, view).ms <= bar_ms;
             (known..known.saturating_add(256)).take_while(is_acceptable).last().unwrap_or(known)
         };
         self.lanes[lane].asked = Some((peer, now));
-        contacts.keep(cx, peer, peers);
+        contacts.keep(cx, peer, view);
         cx.send(peer, Message::Subscribe { epoch: contacts.epoch().first_slot(), limit });
     }
 
-    pub fn check_invariants(&self, contacts: &Contacts, peers: &Peers) {
+    pub fn check_invariants(&self, contacts: &Contacts, view: &View) {
         for (lane, subscription) in self.lanes.iter().enumerate() {
             if let Some(provider) = subscription.provider {
                 assert_eq!(contacts.epoch().lanes().lane_of(provider), Some(lane));
                 assert_ne!(contacts.my_lane(), Some(lane));
-                assert!(peers.links.get(provider).is_some(), "a provider without a link");
+                assert!(view.links.get(provider).is_some(), "a provider without a link");
             }
         }
     }
@@ -244,7 +235,7 @@ fn price(
     peer: PeerId,
     subscribers: u16,
     contacts: &Contacts,
-    peers: &Peers,
+    view: &View,
 ) -> Price {
     let cost = contacts.cost();
     let uplink = contacts.uplink(peer);
@@ -253,9 +244,9 @@ fn price(
         PLACE_MS * (contacts.place_at(peer) + 1) as f64 * slowness
     } else {
         let blocks = cost.relayed(f64::from(subscribers) * contacts.share(lane), uplink);
-        contacts.one_way_ms(peer, &peers.links) + cost.load_ms(blocks, uplink)
+        contacts.one_way_ms(peer, view.links) + cost.load_ms(blocks, uplink)
     };
-    Price { is_suspect: peers.scores.is_avoided(now, peer) || !peers.links.answers(peer), ms }
+    Price { is_suspect: view.scores.is_avoided(now, peer) || !view.links.answers(peer), ms }
 }
 
 #[cfg(test)]

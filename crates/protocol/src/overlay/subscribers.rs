@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
+use super::View;
 use super::contacts::Contacts;
 use super::providers::INSIST;
 use crate::cx::Cx;
-use crate::peers::Peers;
 use crate::wire::{Load, Message};
 use crate::{PeerId, Time};
 
-/// The least time between two reports to every link. It skips every second round.
+/// The least time between two reports to every link. Every second housekeeping can send one.
 const REPORT_GAP: Duration = Duration::from_millis(450);
 /// The changes that are worth a report, in per cent: each is about what would move a subscriber.
 const SUBSCRIBERS_STEP: u64 = 4;
@@ -36,23 +36,22 @@ impl Subscribers {
     }
 
     /// How many subscribers can be served side by side.
-    pub fn room(contacts: &Contacts, peers: &Peers) -> usize {
+    pub fn room(contacts: &Contacts, view: &View) -> usize {
         let cost = contacts.cost();
         contacts.my_seat().map_or(0, |seat| {
-            let fair = peers.capacity.uplink().min(cost.max_uplink)
-                / cost.mean_uplink
-                / contacts.share(seat.lane);
+            let fair =
+                view.rates.up.min(cost.max_uplink) / cost.mean_uplink / contacts.share(seat.lane);
             (cost.tuning.max_load * fair) as usize + MIN_ROOM
         })
     }
 
-    pub fn load(&self, contacts: &Contacts, peers: &Peers) -> Load {
+    pub fn load(&self, contacts: &Contacts, view: &View) -> Load {
         let epoch = contacts.epoch();
         let Some(seat) = contacts.my_seat() else {
             return Load { epoch: epoch.first_slot(), ..Load::default() };
         };
-        let uplink = if self.is_reserved { 0.0 } else { peers.capacity.uplink() };
-        let mates = contacts.live(seat.lane, &peers.links);
+        let uplink = if self.is_reserved { 0.0 } else { view.rates.up };
+        let mates = contacts.live(seat.lane, view.links);
         let mut lane_uplink = uplink.min(contacts.cost().max_uplink)
             + mates.map(|mate| contacts.uplink(mate)).sum::<f64>();
         if !seat.core {
@@ -62,12 +61,12 @@ impl Subscribers {
         }
         // A subscriber that offers no uplink proposes the next block, and will take none of it.
         let takes_blocks =
-            |&&peer: &&PeerId| peers.links.is_live(peer) && contacts.uplink(peer) > 0.0;
+            |&&peer: &&PeerId| view.links.is_live(peer) && contacts.uplink(peer) > 0.0;
         Load {
             epoch: epoch.first_slot(),
             subscribers: self.peers.iter().filter(takes_blocks).count() as u16,
             uplink_kb_per_s: (uplink / 1e3) as u32,
-            downlink_kb_per_s: (peers.capacity.downlink() / 1e3) as u32,
+            downlink_kb_per_s: (view.rates.down / 1e3) as u32,
             lane_kb_per_s: (lane_uplink / 1e3) as u32,
         }
     }
@@ -78,18 +77,18 @@ impl Subscribers {
         peer: PeerId,
         limit: u16,
         contacts: &Contacts,
-        peers: &Peers,
+        view: &View,
     ) {
         self.remove(peer);
-        let count = self.load(contacts, peers).subscribers;
-        let has_room = count <= limit && usize::from(count) < Self::room(contacts, peers);
+        let count = self.load(contacts, view).subscribers;
+        let has_room = count <= limit && usize::from(count) < Self::room(contacts, view);
         let lanes = contacts.my_lane().zip(contacts.epoch().lanes().lane_of(peer));
         let accepted = lanes.is_some_and(|(mine, theirs)| mine != theirs)
             && (limit == INSIST || (has_room && !self.is_reserved));
         if accepted {
             self.peers.push(peer);
         }
-        cx.send(peer, Message::Load(self.load(contacts, peers)));
+        cx.send(peer, Message::Load(self.load(contacts, view)));
         cx.send(peer, Message::Subscribed { epoch: contacts.epoch().first_slot(), accepted });
     }
 
@@ -97,24 +96,17 @@ impl Subscribers {
         self.peers.retain(|&other| other != peer);
     }
 
-    /// Tells every link of this node's load, if it has changed and the network `is_quiet`.
+    /// Tells every link of this node's load, if it has changed.
     ///
     /// That the uplink `is_reserved` is told at once. It sends the subscribers away, and the
     /// acknowledgements show which entries are alive.
-    pub fn report(
-        &mut self,
-        cx: &mut Cx,
-        is_reserved: bool,
-        is_quiet: bool,
-        contacts: &Contacts,
-        peers: &Peers,
-    ) {
+    pub fn report(&mut self, cx: &mut Cx, is_reserved: bool, contacts: &Contacts, view: &View) {
         let is_urgent = is_reserved && !self.is_reserved;
         self.is_reserved = is_reserved;
-        if !is_urgent && (!is_quiet || cx.now - self.reported_at < REPORT_GAP) {
+        if !is_urgent && cx.now - self.reported_at < REPORT_GAP {
             return;
         }
-        let load = self.load(contacts, peers);
+        let load = self.load(contacts, view);
         let old = self.reported;
         let differs = |new: u32, old: u32, percent: u64| {
             u64::from(new.abs_diff(old)) * 100 > u64::from(old) * percent
@@ -127,15 +119,15 @@ impl Subscribers {
         {
             self.reported = load;
             self.reported_at = cx.now;
-            for peer in peers.links.live() {
+            for peer in view.links.live() {
                 cx.send(peer, Message::Load(load));
             }
         }
     }
 
-    pub fn check_invariants(&self, peers: &Peers) {
-        assert!(self.peers.len() <= peers.links.linked().len());
-        assert!(self.peers.iter().all(|&peer| peers.links.get(peer).is_some()));
+    pub fn check_invariants(&self, view: &View) {
+        assert!(self.peers.len() <= view.links.linked().len());
+        assert!(self.peers.iter().all(|&peer| view.links.get(peer).is_some()));
     }
 }
 

@@ -41,15 +41,13 @@ impl Rig {
         self.overlay().contacts()
     }
 
-    pub fn change<T>(&mut self, change: impl FnOnce(&mut Overlay, &mut Cx, &Peers) -> T) -> T {
+    pub fn change<T>(&mut self, change: impl FnOnce(&mut Overlay, &mut Cx, &View) -> T) -> T {
         let World { overlays, cx, peers, .. } = &mut self.world;
-        change(overlays.named(0).unwrap(), cx, peers)
+        change(overlays.named(0).unwrap(), cx, &peers.for_overlay())
     }
 
-    pub fn round(&mut self, is_quiet: bool, turn: Turn) -> Effects {
-        let World { overlays, cx, peers, .. } = &mut self.world;
-        overlays.tend(cx, is_quiet, |_| turn, peers);
-        overlays.check_invariants(peers);
+    pub fn tend(&mut self, turn: Turn) -> Effects {
+        self.world.tend_overlays(turn);
         self.world.effects()
     }
 
@@ -96,14 +94,13 @@ fn of_two_standing_contacts_the_lower_key_dials_first_unless_it_cannot_reach_the
 
     let mut list = validators(0..16);
     list[0].address = None;
-    let mut dials =
-        dialled(&Rig::of(World::with(config(ME), epoch(list), SLOT)).round(true, Turn::Far));
+    let mut dials = dialled(&Rig::of(World::with(config(ME), epoch(list), SLOT)).tend(Turn::Far));
     dials.dedup();
     assert_eq!(dials, everybody);
 }
 
 #[test]
-fn a_dead_mate_is_dialled_again_between_blocks_and_other_dead_contacts_before_this_nodes_turn() {
+fn a_dead_mate_is_always_dialled_again_and_other_dead_contacts_before_this_nodes_turn() {
     let mut rig = Rig::mesh(16);
     let [mate, other] = [rig.world.mates()[0], rig.members[0]];
     rig.world.subscribe();
@@ -111,40 +108,38 @@ fn a_dead_mate_is_dialled_again_between_blocks_and_other_dead_contacts_before_th
     rig.unlink(mate);
     rig.unlink(other);
     rig.world.wait(ms(9000));
-    assert_eq!(dialled(&rig.round(false, Turn::Near)), []);
-    assert_eq!(dialled(&rig.round(true, Turn::Far)), [mate]);
-    assert_eq!(dialled(&rig.round(true, Turn::Near)), sorted([mate, other]));
+    assert_eq!(dialled(&rig.tend(Turn::Far)), [mate]);
+    assert_eq!(dialled(&rig.tend(Turn::Near)), sorted([mate, other]));
 }
 
 #[test]
 fn a_node_in_a_large_network_keeps_a_few_contacts_in_each_lane_and_more_for_its_turn() {
     let mut rig = Rig::large(validators(0..64));
-    let settle = |rig: &mut Rig, is_quiet, turn| {
+    let settle = |rig: &mut Rig, turn| {
         for _ in 0..20 {
-            rig.world.wait(LINGER / 8);
-            let effects = rig.round(is_quiet, turn);
+            rig.world.wait(LINK_LINGER / 8);
+            let effects = rig.tend(turn);
             let mut dials = dialled(&effects);
             dials.dedup();
             rig.world.link(dials);
             for peer in pick!(effects.sent(), (peer, Message::Subscribe { .. }) => *peer) {
                 let World { overlays, cx, peers, .. } = &mut rig.world;
-                overlays.on_subscribed(cx, peer, 0, true, peers);
+                overlays.on_subscribed(cx, peer, 0, true, &peers.for_overlay());
             }
         }
         rig.contacts().of_lane(rig.lane).count()
     };
-    let usual = settle(&mut rig, true, Turn::Far);
+    let usual = settle(&mut rig, Turn::Far);
     let wanted = Tuning::default().contacts as usize;
     assert!((wanted..=wanted + 2).contains(&usual), "{usual}");
     assert!(rig.world.mates().iter().all(|&mate| rig.world.peers.links.is_live(mate)));
-    assert!(settle(&mut rig, false, Turn::Near) <= usual);
     let panel = |rig: &Rig| rig.contacts().panel(rig.world.now(), rig.lane).count();
     assert_eq!(panel(&rig), 0);
-    for (is_quiet, turn) in [(true, Turn::Near), (false, Turn::Next)] {
-        assert!(settle(&mut rig, is_quiet, turn) >= 55 / 8);
+    for turn in [Turn::Near, Turn::Next] {
+        assert!(settle(&mut rig, turn) >= 55 / 8);
         assert_eq!(panel(&rig), 55 / 8);
     }
-    assert!(settle(&mut rig, false, Turn::Far) <= usual);
+    assert!(settle(&mut rig, Turn::Far) <= usual);
 }
 
 #[test]
@@ -171,7 +166,7 @@ fn a_member_gains_no_seat_on_the_panel_by_dialling_in_or_by_being_near() {
 fn providers_and_mates_are_granted_their_lanes_share_and_nobody_else_is() {
     let mut rig = Rig::mesh(16);
     rig.world.subscribe();
-    let signals = rig.round(false, Turn::Far).signals;
+    let signals = rig.tend(Turn::Far).signals;
     let grants = pick!(signals, Signal::Grant(peer, Demand::Standing(share)) => (*peer, *share));
     assert_eq!(grants.len(), 3 + 3);
     for (peer, share) in grants {
@@ -200,16 +195,24 @@ fn an_epoch_that_is_over_gives_up_its_subscriptions_and_is_no_longer_reported_on
     let provider = rig.world.provider(rig.lane);
     rig.world.add_epoch(SLOT + 1, validators(0..16), 1);
     let reported = |rig: &mut Rig| {
-        rig.world.overlays.on_link_up(&mut rig.world.cx, provider, &rig.world.peers);
+        let World { overlays, cx, peers, .. } = &mut rig.world;
+        let is_active = |epoch| peers.members.is_active(epoch);
+        overlays.on_link_up(cx, provider, is_active, &peers.for_overlay());
         pick!(rig.world.sent(), (_, Message::Load(load)) => load.epoch)
     };
     assert_eq!(reported(&mut rig), [0, SLOT + 1]);
     rig.world.begin_slot(SLOT + 50);
     assert_eq!(reported(&mut rig), [SLOT + 1]);
-    assert!(rig.round(true, Turn::Far).sent().contains(&(provider, Message::Unsubscribe(0))));
+    assert!(rig.tend(Turn::Far).sent().contains(&(provider, Message::Unsubscribe(0))));
     assert_eq!(rig.overlay().provider(rig.lane), None);
     rig.world.peers.members.prune(SLOT + 1);
-    rig.world.overlays.prune(&rig.world.peers);
-    rig.world.overlays.on_subscribe(&mut rig.world.cx, provider, 0, u16::MAX, &rig.world.peers);
+    rig.world.overlays.prune(|epoch| rig.world.peers.members.has_epoch(epoch));
+    rig.world.overlays.on_subscribe(
+        &mut rig.world.cx,
+        provider,
+        0,
+        u16::MAX,
+        &rig.world.peers.for_overlay(),
+    );
     assert_eq!(rig.world.sent(), [(provider, Message::Subscribed { epoch: 0, accepted: false })]);
 }

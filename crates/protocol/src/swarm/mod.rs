@@ -158,7 +158,7 @@ impl Swarm {
         let mut cx = Cx::new(now, config.seed);
         let peers = Peers {
             members: Membership::new(now, &config, epoch.clone(), slot),
-            links: Links::default(),
+            links: Links::new(config.slot_duration),
             scores: Scores::default(),
             capacity: Capacity::new(&mut cx, &config),
         };
@@ -184,7 +184,7 @@ impl Swarm {
             config,
         };
         swarm.catalog.expire(swarm.peers.members.oldest_slot());
-        swarm.overlays.add(&mut swarm.cx, epoch, &swarm.peers);
+        swarm.overlays.add(&mut swarm.cx, epoch, &swarm.peers.for_overlay());
         swarm.on_schedule_changed();
         swarm
     }
@@ -198,7 +198,8 @@ impl Swarm {
             return self.peers.links.close(cx, peer);
         }
         self.peers.links.on_connected(cx.now, peer, packet_bytes);
-        self.overlays.on_link_up(cx, peer, &self.peers);
+        let is_active = |epoch| self.peers.members.is_active(epoch);
+        self.overlays.on_link_up(cx, peer, is_active, &self.peers.for_overlay());
         self.transfers.on_link_up(cx, peer);
         self.recovery.on_link_up(cx, peer, &self.catalog);
         self.peers.capacity.on_link_up(cx, peer);
@@ -215,7 +216,7 @@ impl Swarm {
         let first_kept = self.retention.first_kept(cx.now, &self.peers.members, &self.catalog);
         self.peers.members.prune(first_kept);
         self.transfers.prune(cx, env!(self));
-        self.overlays.prune(&self.peers);
+        self.overlays.prune(|epoch| self.peers.members.has_epoch(epoch));
         self.custody.prune(cx, first_kept);
         let aliases = self.catalog.prune(first_kept);
         self.announcements.prune(&aliases);
@@ -227,7 +228,7 @@ impl Swarm {
         if !self.peers.members.add_epoch(&epoch) {
             return;
         }
-        self.overlays.add(&mut self.cx, epoch.clone(), &self.peers);
+        self.overlays.add(&mut self.cx, epoch.clone(), &self.peers.for_overlay());
         self.catalog.reschedule(&self.peers.members);
         self.dispersal.on_epoch(self.cx.now, epoch.first_slot(), &self.peers);
         for record in self.catalog.in_slots(epoch.first_slot()..=Slot::MAX) {
@@ -352,10 +353,10 @@ impl Swarm {
             Message::Keep(keep) => self.peers.links.on_keep(peer, keep),
             Message::Load(load) => self.overlays.on_load(peer, load),
             Message::Subscribe { epoch, limit } => {
-                self.overlays.on_subscribe(cx, peer, epoch, limit, peers)
+                self.overlays.on_subscribe(cx, peer, epoch, limit, &peers.for_overlay())
             }
             Message::Subscribed { epoch, accepted } => {
-                self.overlays.on_subscribed(cx, peer, epoch, accepted, peers)
+                self.overlays.on_subscribed(cx, peer, epoch, accepted, &peers.for_overlay())
             }
             Message::Unsubscribe(epoch) => self.overlays.on_unsubscribe(peer, epoch),
             Message::Announce(alias, header) => self.on_announce(peer, alias, *header),
@@ -505,12 +506,14 @@ impl Swarm {
         self.cx.shrink();
         self.review_restart();
         let is_quiet = self.egress.is_quiet();
-        let is_seeding = !is_quiet && self.transfers.is_seeding();
+        let is_seeding = self.transfers.is_flowing(now) && self.transfers.is_seeding();
         let is_used = |slot| self.catalog.signed_here(slot).is_some();
+        let members = &self.peers.members;
         let turn = |epoch| {
-            if is_seeding { Turn::Next } else { self.peers.members.turn(now, epoch, is_used) }
+            let turn = if is_seeding { Turn::Next } else { members.turn(now, epoch, is_used) };
+            members.is_active(epoch).then_some(turn)
         };
-        self.overlays.tend(&mut self.cx, is_quiet, turn, &self.peers);
+        self.overlays.tend(&mut self.cx, turn, &self.peers.for_overlay());
         self.sync.tend(&mut self.cx, is_quiet, &self.catalog, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
         self.watchers.tend(&mut self.cx, |root| {
@@ -520,7 +523,7 @@ impl Swarm {
         self.holders.tend(now);
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));
         self.route();
-        self.peers.links.tend(&mut self.cx, is_quiet);
+        self.peers.links.tend(&mut self.cx);
         self.reminder.tend(&mut self.cx, &self.peers.capacity);
         self.route();
         if now >= self.tick_at {
@@ -530,7 +533,9 @@ impl Swarm {
 
     fn next_control(&mut self) -> Option<(PeerId, Packet)> {
         let allowed_at = |peer, is_needed| self.egress.control_allowed_at(peer, is_needed);
-        let next = self.peers.links.poll_control(&mut self.cx, &self.peers.capacity, allowed_at);
+        let now = self.cx.now;
+        let intake = |peer| self.peers.capacity.intake(now, peer);
+        let next = self.peers.links.poll_control(&mut self.cx, intake, allowed_at);
         if let Some((peer, packet)) = &next {
             self.egress.charge_control(&mut self.cx, *peer, packet.wire_bytes());
         }
@@ -545,7 +550,8 @@ impl Swarm {
         let Outgoing { peer, piece, purpose } =
             self.transfers.next(&mut self.cx, classes, is_allowed, env!(self))?;
         let block = piece.alias;
-        let packet = self.peers.links.carry(&self.cx, &self.peers.capacity, peer, piece);
+        let intake = || self.peers.capacity.intake(now, peer);
+        let packet = self.peers.links.carry(&self.cx, peer, piece, intake);
         self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
         self.wake();
         self.route();
@@ -572,7 +578,7 @@ impl Swarm {
         self.peers.links.check_invariants();
         self.peers.scores.check_invariants();
         self.peers.capacity.check_invariants(is_linked);
-        self.overlays.check_invariants(&self.peers);
+        self.overlays.check_invariants(self.peers.members.epochs(), &self.peers.for_overlay());
         self.catalog.check_invariants();
         self.announcements.check_invariants(is_linked);
         self.sync.check_invariants(&self.peers);

@@ -58,7 +58,7 @@ impl Swarm {
                 }
             }
             Signal::NeedContacts { epoch, lane, count } => {
-                self.overlays.widen(cx, epoch, lane, count, &self.peers)
+                self.overlays.widen(cx, epoch, lane, count, &self.peers.for_overlay())
             }
             Signal::Admitted(block) => {
                 self.recovery.review_custody(block);

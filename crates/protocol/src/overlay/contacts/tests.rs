@@ -4,7 +4,7 @@ use crate::overlay::tests::{Rig, dialled};
 
 /// Asks for so many contacts in the rig's lane, and returns who is dialled.
 fn widen(rig: &mut Rig, count: usize) -> Vec<PeerId> {
-    rig.world.overlays.widen(&mut rig.world.cx, 0, rig.lane, count, &rig.world.peers);
+    rig.world.overlays.widen(&mut rig.world.cx, 0, rig.lane, count, &rig.world.peers.for_overlay());
     dialled(&rig.world.effects())
 }
 
@@ -55,9 +55,9 @@ fn a_picked_contact_is_dropped_when_it_is_unused_or_its_link_is_gone() {
     let mut rig = Rig::large(validators(0..16));
     let [used, unused, dialling, gone] = rig.members[..] else { panic!() };
     rig.world.link([used, unused]);
-    rig.world.peers.links.connect(&mut rig.world.cx, dialling, LINGER);
+    rig.world.peers.links.connect(&mut rig.world.cx, dialling, LINK_LINGER);
     [used, unused, dialling, gone].into_iter().for_each(|peer| keep(&mut rig, peer));
-    rig.world.wait(LINGER - NANO);
+    rig.world.wait(LINK_LINGER - NANO);
     keep(&mut rig, used);
     rig.survey();
     assert_eq!(Vec::from_iter(rig.contacts().of_lane(rig.lane)), [used, unused, dialling]);
@@ -75,7 +75,8 @@ fn a_lane_is_widened_unless_enough_contacts_are_usable_or_coming() {
         rig.world.effects();
         widen(&mut rig, 1).is_empty()
     };
-    let dial = |rig: &mut Rig, peer| rig.world.peers.links.connect(&mut rig.world.cx, peer, LINGER);
+    let dial =
+        |rig: &mut Rig, peer| rig.world.peers.links.connect(&mut rig.world.cx, peer, LINK_LINGER);
     assert!(is_usable(&dial) && is_usable(&|rig, peer| rig.world.link([peer])));
     assert!(!is_usable(&|rig, peer| {
         rig.unlink(peer);

@@ -4,7 +4,13 @@ use crate::membership::Turn;
 use crate::overlay::tests::Rig;
 
 fn subscribe(rig: &mut Rig, peer: PeerId, limit: u16) -> bool {
-    rig.world.overlays.on_subscribe(&mut rig.world.cx, peer, 0, limit, &rig.world.peers);
+    rig.world.overlays.on_subscribe(
+        &mut rig.world.cx,
+        peer,
+        0,
+        limit,
+        &rig.world.peers.for_overlay(),
+    );
     match rig.world.sent()[..] {
         [(_, Message::Load(_)), (_, Message::Subscribed { accepted, .. })] => accepted,
         _ => panic!("the answer comes after a fresh report"),
@@ -12,12 +18,12 @@ fn subscribe(rig: &mut Rig, peer: PeerId, limit: u16) -> bool {
 }
 
 fn load(rig: &Rig) -> Load {
-    rig.overlay().subscribers.load(rig.contacts(), &rig.world.peers)
+    rig.overlay().subscribers.load(rig.contacts(), &rig.world.peers.for_overlay())
 }
 
-fn reports(rig: &mut Rig, wait: Duration, is_quiet: bool, turn: Turn) -> usize {
+fn reports(rig: &mut Rig, wait: Duration, turn: Turn) -> usize {
     rig.world.wait(wait);
-    pick!(rig.round(is_quiet, turn).sent(), (_, Message::Load(_)) => ()).len()
+    pick!(rig.tend(turn).sent(), (_, Message::Load(_)) => ()).len()
 }
 
 #[test]
@@ -48,7 +54,7 @@ fn the_room_is_a_few_times_a_fair_load_and_only_a_peer_that_insists_gets_in_beyo
 
     (1..64).for_each(|peer| rig.report(PeerId(peer), |load| load.uplink_kb_per_s *= 2));
     rig.survey();
-    let slow_room = rig.overlay().room(&rig.world.peers);
+    let slow_room = rig.overlay().room(&rig.world.peers.for_overlay());
     assert_eq!(slow_room, (max_load * 4.0) as usize + MIN_ROOM, "a slow member has less");
 }
 
@@ -76,14 +82,13 @@ fn a_member_outside_the_core_reports_for_the_mates_that_it_cannot_see() {
 }
 
 #[test]
-fn a_change_is_reported_to_all_between_blocks_and_not_too_often() {
+fn a_change_is_reported_to_all_but_not_too_often() {
     let mut rig = Rig::mesh(16);
-    assert_eq!(reports(&mut rig, NANO, true, Turn::Far), 15);
+    assert_eq!(reports(&mut rig, NANO, Turn::Far), 15);
     rig.world.add_subscriber(rig.members[0]);
-    assert_eq!(reports(&mut rig, REPORT_GAP - NANO, true, Turn::Far), 0);
-    assert_eq!(reports(&mut rig, NANO, false, Turn::Far), 0);
-    assert_eq!(reports(&mut rig, Duration::ZERO, true, Turn::Far), 15);
-    assert_eq!(reports(&mut rig, REPORT_GAP, true, Turn::Far), 0);
+    assert_eq!(reports(&mut rig, REPORT_GAP - NANO, Turn::Far), 0);
+    assert_eq!(reports(&mut rig, NANO, Turn::Far), 15);
+    assert_eq!(reports(&mut rig, REPORT_GAP, Turn::Far), 0);
 }
 
 #[test]
@@ -100,7 +105,7 @@ fn only_a_change_beyond_its_step_is_worth_a_report() {
             let mut old = load(&rig);
             *field(&mut old) = (u64::from(*field(&mut old)) * 100 / (100 + percent)) as u32;
             rig.change(|overlay, _, _| overlay.subscribers.reported = old);
-            assert_eq!(reports(&mut rig, NANO, true, Turn::Far), count);
+            assert_eq!(reports(&mut rig, NANO, Turn::Far), count);
         }
     }
 }
@@ -109,9 +114,9 @@ fn only_a_change_beyond_its_step_is_worth_a_report() {
 fn a_node_that_proposes_next_says_at_once_that_it_offers_nothing_and_takes_no_new_subscribers() {
     let mut rig = Rig::mesh(16);
     let peer = rig.members[0];
-    assert_eq!([(); 2].map(|()| reports(&mut rig, NANO, false, Turn::Next)), [15, 0]);
+    assert_eq!([(); 2].map(|()| reports(&mut rig, NANO, Turn::Next)), [15, 0]);
     assert_eq!(load(&rig).uplink_kb_per_s, 0);
     assert!(!subscribe(&mut rig, peer, 9) && subscribe(&mut rig, peer, INSIST));
-    assert_eq!(reports(&mut rig, REPORT_GAP, true, Turn::Far), 15);
+    assert_eq!(reports(&mut rig, REPORT_GAP, Turn::Far), 15);
     assert_eq!(load(&rig).uplink_kb_per_s, rig.usual_load().uplink_kb_per_s);
 }

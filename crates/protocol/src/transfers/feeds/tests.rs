@@ -205,9 +205,8 @@ fn a_feed_sleeps_while_its_grant_is_used_up_or_its_link_is_silent_and_holds_up_n
     let mut rig = Rig::new();
     rig.world.silence(B);
     rig.world.grant(A, 0);
-    let World { cx, peers, .. } = &mut rig.world;
-    peers.links.carry(cx, &peers.capacity, A, rig.block.piece(Chunk(0), Hop::Relay));
-    let ready_at = peers.links.get(A).unwrap().ready_at().unwrap();
+    rig.world.carry(A, rig.block.piece(Chunk(0), Hop::Relay));
+    let ready_at = rig.world.peers.links.get(A).unwrap().ready_at().unwrap();
     for peer in [B, A, PeerId(4)] {
         rig.want(peer, set(0..0), set(0..1));
     }

@@ -13,7 +13,6 @@ use tracing::debug;
 
 use crate::blob::Label;
 use crate::cx::Cx;
-use crate::links::LINGER;
 use crate::overlay::{Contacts, Overlay};
 use crate::signal::{Demand, Service, Signal};
 use crate::transfers::env::Env;
@@ -218,8 +217,9 @@ impl LaneMonitor {
     /// Asks other contacts in a troubled lane what they hold, and looks for more if there are none.
     fn query(&mut self, cx: &mut Cx, at: usize, overlay: &Overlay, env: &Env) {
         let lane = &mut self.lanes[at];
-        let untried =
-            overlay.alternatives(cx.now, at, env.peers).filter(|&peer| !lane.has_tried(peer));
+        let untried = overlay
+            .alternatives(cx.now, at, &env.peers.for_overlay())
+            .filter(|&peer| !lane.has_tried(peer));
         lane.queried = untried.take(QUERIED_MEMBERS).collect();
         for &peer in &lane.queried {
             cx.send(peer, Message::Query(self.block));
@@ -347,7 +347,7 @@ impl LaneMonitor {
         lane.rounds = 0;
         lane.query_at = now;
         cx.count(Incident::LaneMoved);
-        cx.raise(Signal::Keep(peer, LINGER));
+        cx.raise(Signal::Keep(peer, env.peers.links.linger()));
         cx.raise(Signal::Grant(
             peer,
             Demand::Request(self.tuning.catch_up_share * share, now + CATCH_UP),

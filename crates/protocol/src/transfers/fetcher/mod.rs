@@ -22,7 +22,6 @@ use super::verified::Verified;
 use crate::blob::Label;
 use crate::cx::Cx;
 use crate::holders::Search;
-use crate::links::LINGER;
 use crate::overlay::Overlay;
 use crate::signal::{Goal, Seek, Service, Signal};
 use crate::tunable::millis;
@@ -340,7 +339,7 @@ impl Fetcher {
                 let chunks = self.choose(claim.intersection(&open), &duty, &common, count);
                 open = open.difference(&chunks);
                 in_flight += chunks.len();
-                self.request(cx, peer, chunks, true, held);
+                self.request(cx, peer, chunks, true, held, env);
             }
         }
         window.bytes = window.bytes.saturating_sub(in_flight as usize * layout.chunk_bytes());
@@ -354,7 +353,7 @@ impl Fetcher {
                 let count =
                     if peer_is_proposer(peer, &self.label, env) { batch } else { MIN_BATCH };
                 let chunks = self.choose(offer, &IndexSet::EMPTY, &asked, count);
-                self.request(cx, peer, chunks, false, held);
+                self.request(cx, peer, chunks, false, held, env);
             }
         }
         is_short
@@ -397,6 +396,7 @@ impl Fetcher {
         chunks: IndexSet,
         is_trusted: bool,
         held: &Verified,
+        env: &Env,
     ) {
         if chunks.is_empty() {
             return;
@@ -414,7 +414,7 @@ impl Fetcher {
         request.asked_at = now;
         request.late_at = now + BATCH_TIME;
         request.is_trusted = is_trusted;
-        cx.raise(Signal::Keep(peer, LINGER));
+        cx.raise(Signal::Keep(peer, env.peers.links.linger()));
         cx.send(peer, held.want(self.id(), chunks));
     }
 

@@ -170,7 +170,7 @@ fn a_few_early_bursts_go_to_other_members_of_the_panel_however_cheap_one_seems()
             members[1..].iter().for_each(|&peer| world.measure(peer, ms(5000)));
             world.measure(members[0], ms(1));
             for _ in members {
-                world.overlays.tend(&mut world.cx, true, |_| Turn::Near, &world.peers);
+                world.tend_overlays(Turn::Near);
             }
         });
         let picks = rig.send(K / 4);
@@ -200,7 +200,7 @@ fn an_entry_is_passed_over_while_its_grant_is_used_up() {
         world.grant(members[0], 0);
         let piece = Sample::new(SLOT, 32).piece(Chunk(0), Hop::Seed);
         for _ in 0..50 {
-            world.peers.links.carry(&world.cx, &world.peers.capacity, members[0], piece.clone());
+            world.carry(members[0], piece.clone());
         }
     });
     assert_eq!(count(&rig.send(K), rig.members[0]), 0);

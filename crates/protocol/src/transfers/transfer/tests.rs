@@ -57,7 +57,7 @@ fn subscribers_get_the_header_at_once_and_then_this_nodes_lane_and_no_other() {
 fn a_crowd_of_subscribers_is_served_by_place_and_an_asker_joins_it() {
     let mut rig = Rig::new();
     rig.world = World::linked(100);
-    let room = rig.world.overlays.of(&rig.world.epoch).room(&rig.world.peers);
+    let room = rig.world.overlays.of(&rig.world.epoch).room(&rig.world.peers.for_overlay());
     let others = (2..100).map(PeerId).filter(|peer| !rig.world.mates().contains(peer));
     let crowd: Vec<_> = others.take(room + 2).collect();
     crowd[1..].iter().for_each(|&peer| rig.world.add_subscriber(peer));
