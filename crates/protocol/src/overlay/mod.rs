@@ -28,6 +28,8 @@ use crate::{Epoch, LinkRates, PeerId, Slot, Time};
 /// Of two standing contacts, the one with the lower key dials. The other tries too after this
 /// long, which is most of a handshake's timeout, in case the first cannot reach it.
 const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
+/// A contact that was heard from this lately needs no probe before a block.
+const JUST_HEARD: Duration = Duration::from_millis(100);
 /// The links that a node keeps to the members of an epoch that it is not in.
 const OUTSIDER_LINKS: usize = 4;
 
@@ -164,6 +166,19 @@ impl Overlays {
     pub fn on_unsubscribe(&mut self, peer: PeerId, epoch: Slot) {
         if let Some(overlay) = self.named(epoch) {
             overlay.subscribers.remove(peer);
+        }
+    }
+
+    /// This node's block is being encoded, so its contacts are asked for a sign of life. Seeds then go
+    /// to those that have answered, and are not spent on finding out who has died.
+    pub fn on_publishing(&self, cx: &mut Cx, links: &Links) {
+        let now = cx.now;
+        let is_unheard =
+            |&peer: &PeerId| links.get(peer).is_some_and(|link| now - link.heard_at() > JUST_HEARD);
+        for overlay in &self.overlays {
+            for peer in overlay.contacts.all_live(links).filter(is_unheard) {
+                cx.raise(Signal::Probe(peer));
+            }
         }
     }
 

@@ -98,6 +98,7 @@ impl Engine for Swarm {
             Input::Publishing { block_bytes } => {
                 self.egress.on_publishing(now, block_bytes);
                 self.peers.capacity.on_publishing(now, block_bytes);
+                self.overlays.on_publishing(cx, &self.peers.links);
             }
             Input::Publish(slot, block) => self.on_publish(slot, block),
             Input::Hint { .. }

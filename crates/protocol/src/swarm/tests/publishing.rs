@@ -3,7 +3,7 @@
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::Message;
-use crate::{PeerId, Receipt};
+use crate::{Input, PeerId, Receipt};
 
 fn sign(node: &mut Scripted, peer: PeerId, block: &Sample) {
     let chunks = set(0..block.layout().k());
@@ -57,4 +57,17 @@ fn a_proposer_whose_contacts_do_not_sign_dials_more_validators() {
     node.during(ms(2000), |node| node.publish(&Sample::new(MY_SLOT, 32)));
     let seen = node.watch(ms(6000));
     assert!(seen.dials().len() >= node.epoch.lanes().count(), "{:?}", seen.dials());
+}
+
+#[test]
+fn an_entry_that_has_just_died_gets_no_seeds() {
+    let mut node = Scripted::ready(16, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 512);
+    let dead = node.members(node.far_lane())[..2].to_vec();
+    node.unreachable = dead.clone();
+    let block_bytes = block.layout().block_bytes();
+    node.during(ms(30), |node| node.handle(Input::Publishing { block_bytes }));
+    let seen = node.during(ms(300), |node| node.publish(&block));
+    assert!(seen.piece_bytes() > 0);
+    assert!(dead.iter().all(|&peer| seen.pieces(peer).is_empty()));
 }
