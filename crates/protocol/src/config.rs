@@ -11,6 +11,8 @@ pub const RETAINED_SLOTS: u64 = 100;
 const LEEWAY_MS: u64 = 3000;
 /// Shorter slots get no more leeway than these, which bounds the number of live blocks.
 const SHORTEST_SLOT_MS: u128 = 100;
+/// Batches of items are never closer than this, however short the slots.
+const MIN_AHEAD_GAP: Duration = Duration::from_millis(100);
 
 /// One node's settings.
 #[derive(Clone, Debug)]
@@ -62,7 +64,8 @@ impl Config {
     /// A driver sends one batch of items ahead in this time at most, and gathers calls meanwhile. So
     /// the slots in which it may send them do not take more than [`MAX_ITEM_BLOBS`].
     pub fn ahead_gap(&self) -> Duration {
-        self.slot_duration * (AHEAD_SLOTS as u32 + 1) / (MAX_ITEM_BLOBS as u32 * 4 / 5)
+        let even = self.slot_duration * (AHEAD_SLOTS as u32 + 1) / (MAX_ITEM_BLOBS as u32 * 4 / 5);
+        even.max(MIN_AHEAD_GAP)
     }
 
     /// How many slots a block may be early or late and still be relayed as live: two, or more where

@@ -106,6 +106,8 @@ pub enum Incident {
     EntryAbandoned,
     /// A block's chunks had to be asked for by name, outside the subscriptions.
     Repair,
+    /// What came unasked of a blob, or of a block with a recipe, was not enough.
+    AskedForMore,
     /// A slot's proposer signed a second root.
     Equivocation,
     /// A control packet had to wait for the upload budget.

@@ -12,6 +12,7 @@
 //! | `egress` | the one scheduler: what is sent next, and which account pays for it |
 //! | `catalog` | checked headers and their verdicts, and keeping that list complete |
 //! | `custody` | what is on disk |
+//! | `ahead` | this node's own items, until the network has confirmed them |
 //! | `dispersal` | receipts and certificates |
 //! | `recovery`, `holders` | the blocks that did not come by themselves, and who has them |
 //! | `overlay` | contacts and subscriptions |
@@ -23,7 +24,7 @@
 //! They are built on plain values: `network` (keys, rosters, schedules and lanes), `header` and
 //! `receipt` (the two signed statements), and [`wire`] (the bytes of a packet).
 
-#[allow(dead_code)]
+mod ahead;
 mod blob;
 mod bucket;
 mod capacity;
@@ -53,7 +54,6 @@ mod signal;
 mod status;
 mod swarm;
 mod time;
-#[allow(dead_code)]
 mod transfers;
 mod tunable;
 mod tuning;

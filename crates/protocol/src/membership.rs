@@ -190,6 +190,12 @@ impl Membership {
         duty.unwrap_or_default()
     }
 
+    /// When a slot that is not over is expected to end.
+    pub fn end_of(&self, slot: Slot) -> Time {
+        let slots = slot.saturating_sub(self.slot).min(LOOKAHEAD) as u32 + 1;
+        self.slot_began_at + self.slot_duration * slots
+    }
+
     /// Whether the middle of the slot has passed, and at least `span` of it is left.
     pub fn is_between_blocks(&self, now: Time, span: Duration) -> bool {
         let elapsed = now - self.slot_began_at;

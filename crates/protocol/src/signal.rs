@@ -56,6 +56,8 @@ pub(crate) enum Signal {
     KeptWhole(BlockId),
     /// Most contacts hold this node's own block, so further seeds would be wasted.
     Spread(BlockId),
+    /// Most of those who were asked have this node's own blob, whose items have this length.
+    Confirmed(BlockId, u64),
 }
 
 /// Enough to send a piece again.
@@ -118,11 +120,20 @@ pub(crate) enum Class {
     Repair,
     /// A live block that is one of several for its slot.
     Contested,
+    /// Items that go ahead of their block, on any hop.
+    Items,
     /// An old block.
     Background,
 }
 
 impl Class {
-    pub const ALL: [Self; 6] =
-        [Self::Seed, Self::Copy, Self::Relay, Self::Repair, Self::Contested, Self::Background];
+    pub const ALL: [Self; 7] = [
+        Self::Seed,
+        Self::Copy,
+        Self::Relay,
+        Self::Repair,
+        Self::Contested,
+        Self::Items,
+        Self::Background,
+    ];
 }

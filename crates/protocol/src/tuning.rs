@@ -20,6 +20,7 @@ pub struct Tuning {
     pub(crate) seeder: transfers::SeederTuning,
     pub(crate) fetcher: transfers::FetcherTuning,
     pub(crate) feeds: transfers::FeedTuning,
+    pub(crate) limit: transfers::LimitTuning,
     pub(crate) egress: egress::Tuning,
     pub(crate) capacity: capacity::Tuning,
 }
@@ -53,6 +54,7 @@ impl Tuning {
             ("seeder", self.seeder.values()),
             ("fetcher", self.fetcher.values()),
             ("feeds", self.feeds.values()),
+            ("limit", self.limit.values()),
             ("egress", self.egress.values()),
             ("capacity", self.capacity.values()),
         ];

@@ -11,10 +11,11 @@ use rustc_hash::FxHashMap;
 use tracing::debug;
 
 use super::{Catalog, Refusal};
+use crate::blob::Label;
 use crate::cx::Cx;
 use crate::signal::{Alias, Signal};
 use crate::wire::Message;
-use crate::{Dropped, Header, IndexSet, Offence, PeerId, Time};
+use crate::{Dropped, IndexSet, Offence, PeerId, Time};
 
 /// An early header is refused after this long: about as far as a chain's nodes are apart in time.
 const PATIENCE: Duration = Duration::from_millis(150);
@@ -45,7 +46,7 @@ struct Names {
 
 struct Held {
     alias: Alias,
-    header: Header,
+    label: Label,
     since: Time,
 }
 
@@ -66,9 +67,9 @@ impl Announcements {
     }
 
     /// The announcements that should be tried again.
-    pub fn held(&self) -> impl Iterator<Item = (PeerId, Alias, Header)> {
+    pub fn held(&self) -> impl Iterator<Item = (PeerId, Alias, Label)> {
         let held = self.held.iter().flat_map(|(&peer, held)| held.iter().map(move |h| (peer, h)));
-        held.map(|(peer, held)| (peer, held.alias, held.header))
+        held.map(|(peer, held)| (peer, held.alias, held.label.clone()))
     }
 
     /// Notes what the catalog made of an announcement, the first time or again. A node that
@@ -77,15 +78,17 @@ impl Announcements {
         &mut self,
         cx: &mut Cx,
         peer: PeerId,
-        (theirs, header): (Alias, Header),
+        (theirs, label): (Alias, impl Into<Label>),
         judged: Result<Alias, Refusal>,
         is_behind: bool,
     ) {
+        let label = label.into();
+        let id = label.id();
         let names = self.names.entry(peer).or_default();
         names.aliases.retain(|&(alias, ours)| alias != theirs && Ok(ours) != judged);
         let held = self.held.entry(peer).or_default();
         let earlier = held.extract_if(.., |held| held.alias == theirs).next();
-        let since = earlier.filter(|held| held.header == header).map(|held| held.since);
+        let since = earlier.filter(|held| held.label == label).map(|held| held.since);
         if since.is_none() || judged.is_ok() {
             names.refused.remove(theirs.into());
         }
@@ -103,7 +106,7 @@ impl Announcements {
             Err(Refusal::Early) => {
                 if cx.now - since < HOLD {
                     held.drain(..(held.len() + 1).saturating_sub(MAX_HELD));
-                    held.push(Held { alias: theirs, header, since });
+                    held.push(Held { alias: theirs, label, since });
                 }
                 (is_behind || cx.now - since >= PATIENCE).then_some(Dropped::FutureHeader)
             }
@@ -114,9 +117,9 @@ impl Announcements {
         if let Some(reason) = refusal
             && names.refused.insert(theirs.into())
         {
-            debug!(block = ?header.id(), ?peer, ?reason, "a header is refused");
+            debug!(block = ?id, ?peer, ?reason, "a header is refused");
             cx.count_drop(reason);
-            cx.send(peer, Message::Refuse(header.id()));
+            cx.send(peer, Message::Refuse(id));
         }
     }
 
@@ -125,9 +128,9 @@ impl Announcements {
         cx.count_drop(Dropped::UnwantedPiece);
         let names = self.names.entry(peer).or_default();
         if names.stopped.replace(ours) != Some(ours)
-            && let Some(record) = catalog.iter().rev().find(|record| record.alias == ours)
+            && let Some(id) = catalog.id_of(ours)
         {
-            cx.send(peer, Message::Stop(record.header.id()));
+            cx.send(peer, Message::Stop(id));
         }
     }
 

@@ -8,6 +8,7 @@
 //! can disagree about the schedule for a while, and never about a forgery.
 
 mod announcements;
+mod blobs;
 mod retention;
 mod sync;
 
@@ -18,6 +19,7 @@ use swell_codec::{Root, Verdict};
 use tracing::debug;
 
 pub(crate) use self::announcements::{Announcements, Meaning};
+pub(crate) use self::blobs::BlobRecord;
 pub(crate) use self::retention::Retention;
 pub(crate) use self::sync::Sync;
 use crate::blob::Label;
@@ -83,6 +85,7 @@ pub(crate) struct Catalog {
     chain: ChainId,
     max_block_bytes: u64,
     records: BTreeMap<BlockId, Record>,
+    blobs: blobs::Blobs,
     /// What this node's key has signed, as far as is known. It includes slots that are not admitted.
     own: BTreeMap<Slot, Root>,
     last_alias: Alias,
@@ -127,6 +130,13 @@ impl Catalog {
         self.iter().rev().filter(move |record| record.header.commitment.root() == root)
     }
 
+    /// The block or blob that has this alias.
+    pub fn id_of(&self, alias: Alias) -> Option<BlockId> {
+        let blocks = self.records.iter().rev().map(|(id, record)| (id, record.alias));
+        let blobs = self.blobs.iter().map(|(id, record)| (id, record.alias));
+        blobs.chain(blocks).find(|&(_, other)| other == alias).map(|(&id, _)| id)
+    }
+
     /// The root that this node is known to have signed for a slot.
     pub fn signed_here(&self, slot: Slot) -> Option<Root> {
         self.own.get(&slot).copied()
@@ -139,6 +149,7 @@ impl Catalog {
             chain: config.chain,
             max_block_bytes: config.max_block_bytes,
             records: BTreeMap::new(),
+            blobs: BTreeMap::new(),
             own: BTreeMap::new(),
             last_alias: 0,
             oldest: 0,
@@ -251,7 +262,7 @@ impl Catalog {
     /// a clock that leapt may have admitted a block of a slot far ahead, which does not expire.
     fn next_alias(&mut self) -> Alias {
         let mut in_turn = (1..=Alias::MAX).map(|step| self.last_alias.wrapping_add(step));
-        let free = in_turn.find(|&alias| self.records.values().all(|record| record.alias != alias));
+        let free = in_turn.find(|&alias| self.id_of(alias).is_none());
         self.last_alias = free.expect("there are far fewer records than aliases");
         self.last_alias
     }
@@ -325,6 +336,10 @@ impl Catalog {
         for (id, record) in &self.records {
             assert_eq!(*id, record.header.id());
             assert!(aliases.insert(record.alias.into()), "two blocks share an alias");
+        }
+        for (id, record) in &self.blobs {
+            assert_eq!(*id, record.header.id());
+            assert!(aliases.insert(record.alias.into()), "a blob's alias is in use");
         }
     }
 }

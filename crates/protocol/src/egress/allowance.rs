@@ -36,6 +36,8 @@ pub(super) struct Allowance {
     spent: usize,
     renew_at: Time,
     has_begun: bool,
+    /// What its first window has lost to the items that went ahead.
+    taken: usize,
 }
 
 impl Allowance {
@@ -45,7 +47,29 @@ impl Allowance {
         let cap = CAP_IN_BLOCKS * block_bytes as f64 + fixed;
         let overhead = OVERHEAD_BURST + overhead_rate(block_bytes) * WINDOW.as_secs_f64();
         let bytes = (cap - overhead - SLACK_BYTES - block_bytes as f64 / SLACK_PART) as usize;
-        Self { bytes, spent: bytes, renew_at: start, has_begun: false }
+        Self { bytes, spent: bytes, renew_at: start, has_begun: false, taken: 0 }
+    }
+
+    /// An allowance that is never renewed, and has nothing until it is [set](Self::set_bytes).
+    pub fn once() -> Self {
+        Self { bytes: 0, spent: 0, renew_at: Time::NEVER, has_begun: false, taken: 0 }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn set_bytes(&mut self, bytes: usize) {
+        self.bytes = bytes;
+    }
+
+    pub fn spent(&self) -> usize {
+        self.spent
+    }
+
+    /// Takes this much off the first window.
+    pub fn take(&mut self, bytes: usize) {
+        self.taken += bytes;
     }
 
     pub fn has_begun(&self) -> bool {
@@ -62,7 +86,7 @@ impl Allowance {
     pub fn spend(&mut self, cx: &mut Cx, bytes: usize) {
         if cx.now >= self.renew_at {
             self.has_begun = true;
-            self.spent = 0;
+            self.spent = std::mem::take(&mut self.taken);
             self.renew_at = cx.now + WINDOW;
         }
         if self.spent < self.bytes && self.spent + bytes >= self.bytes {

@@ -8,6 +8,7 @@
 //! | account | what it pays for | its limit |
 //! |---|---|---|
 //! | one of this node's own blocks | its pieces, and one header for each entry | an [`allowance`], from the proposer's cap |
+//! | this node's [`items`] for one slot | their blobs, likewise | a part of the coming block's cap |
 //! | another's block | its pieces, and control in proportion to them | the uplink |
 //! | [`overhead`] | all else, and so whatever a peer can provoke | a token bucket, shared fairly |
 //!
@@ -15,14 +16,17 @@
 //! other, and their sum keeps the cap.
 
 mod allowance;
+mod items;
 mod overhead;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use self::allowance::Allowance;
 pub(crate) use self::allowance::WINDOW;
+use self::items::{Items, Payer};
 use self::overhead::Overhead;
 use crate::bucket::Bucket;
 use crate::catalog::Record;
@@ -30,7 +34,7 @@ use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::signal::{Alias, Class};
 use crate::tunable::{millis, tunable};
-use crate::{IndexSet, PeerId, Purpose, Time};
+use crate::{IndexSet, PeerId, Purpose, Slot, Time};
 
 tunable! {
     /// Pieces are sent until this much waits in front of the uplink, and again when half of it has
@@ -82,8 +86,12 @@ pub(crate) struct Egress {
     /// The operator's limit on the uplink, in bytes a second.
     ceiling: Option<f64>,
     overhead: Overhead,
-    /// One for each block of the catalog at most.
+    /// One for each block and blob of the catalog at most.
     accounts: FxHashMap<Alias, Account>,
+    /// Who pays for each blob.
+    payers: FxHashMap<Alias, Payer>,
+    /// One for each retained slot at most.
+    items: BTreeMap<Slot, Items>,
     /// One for each link at most.
     credits: FxHashMap<PeerId, Credit>,
     is_block_flowing: bool,
@@ -111,7 +119,7 @@ impl Egress {
         } else if queue >= millis(self.tuning.queue_ms) {
             1
         } else {
-            Class::ALL.len() - usize::from(queue >= self.background_queue())
+            Class::ALL.len() - 2 * usize::from(queue >= self.background_queue())
         };
         &Class::ALL[..open]
     }
@@ -127,7 +135,9 @@ impl Egress {
             Class::Seed => {
                 self.queue.free_at().before(millis(self.tuning.seed_queue_ms) - queue / 2)
             }
-            Class::Background => self.queue.free_at().before(self.background_queue() / 2),
+            Class::Items | Class::Background => {
+                self.queue.free_at().before(self.background_queue() / 2)
+            }
             _ => self.queue.free_at().before(queue / 2),
         }
     }
@@ -135,8 +145,7 @@ impl Egress {
     /// When one of this node's own blocks may next send a piece. Any other block always may.
     /// Beyond its allowance, a block may have the overhead that nobody has needed.
     pub fn allowed_at(&self, block: Alias) -> Time {
-        let allowance = self.accounts.get(&block).and_then(|account| account.allowance.as_ref());
-        match allowance {
+        match self.allowance(block) {
             None => Time::ZERO,
             Some(allowance) if !allowance.has_begun() => allowance.allowed_at(),
             Some(allowance) => allowance.allowed_at().min(self.overhead.surplus_at()),
@@ -146,7 +155,7 @@ impl Egress {
     /// When a control packet may next go to a peer. `is_needed` says that this node chose it.
     pub fn control_allowed_at(&self, peer: PeerId, is_needed: bool) -> Time {
         let header_of = self.credits.get(&peer).and_then(|credit| credit.header_of);
-        let allowance = header_of.and_then(|block| self.accounts.get(&block)?.allowance.as_ref());
+        let allowance = header_of.and_then(|block| self.allowance(block));
         let paid_at = allowance.map_or(Time::NEVER, Allowance::allowed_at);
         self.overhead.allowed_at(peer, is_needed).min(paid_at)
     }
@@ -187,6 +196,8 @@ impl Egress {
             ceiling: None,
             overhead: Overhead::new(now),
             accounts: FxHashMap::default(),
+            payers: FxHashMap::default(),
+            items: BTreeMap::new(),
             credits: FxHashMap::default(),
             is_block_flowing: false,
             deferred: Duration::ZERO,
@@ -211,6 +222,7 @@ impl Egress {
         self.is_block_flowing = is_block_flowing;
         self.queue.set_rate(send_rate);
         self.overhead.update(now, send_rate, is_block_flowing);
+        self.review_items(now);
     }
 
     /// A client has begun to publish a block of this length, so the cap is in force.
@@ -245,7 +257,7 @@ impl Egress {
     }
 
     fn is_own(&self, block: Alias) -> bool {
-        self.accounts.get(&block).is_some_and(|account| account.allowance.is_some())
+        self.allowance(block).is_some()
     }
 
     /// Gives one of this node's own blocks its allowance, from `start` on, unless it has one.
@@ -260,6 +272,7 @@ impl Egress {
 
     pub fn prune(&mut self, aliases: &IndexSet) {
         self.accounts.retain(|&alias, _| !aliases.contains(alias.into()));
+        self.payers.retain(|&alias, _| !aliases.contains(alias.into()));
     }
 }
 
@@ -291,11 +304,14 @@ impl Egress {
     ) {
         self.credit(cx.now, peer, block, 0);
         self.charge_block(cx, block, purpose, bytes);
-        let credit = self.credits.entry(peer).or_default();
-        credit.fragment_bytes += bytes / FRAGMENT_PART;
-        let account = self.accounts.entry(block).or_default();
-        if account.allowance.is_some() && account.entries.insert(peer.0) {
-            credit.header_of = Some(block);
+        self.credits.entry(peer).or_default().fragment_bytes += bytes / FRAGMENT_PART;
+        self.pay_for_header(peer, block);
+    }
+
+    /// This node's own block or blob pays for the next control packet to a peer, once.
+    pub fn pay_for_header(&mut self, peer: PeerId, block: Alias) {
+        if self.is_own(block) && self.accounts.entry(block).or_default().entries.insert(peer.0) {
+            self.credits.entry(peer).or_default().header_of = Some(block);
         }
     }
 
@@ -357,9 +373,15 @@ impl Egress {
 
     fn charge_block(&mut self, cx: &mut Cx, block: Alias, purpose: Purpose, bytes: usize) {
         self.count(cx, purpose, bytes);
-        let account = self.accounts.entry(block).or_default();
-        account.sent_bytes += bytes as u64;
-        match &mut account.allowance {
+        let (sent_bytes, allowance) = match self.payer(block) {
+            Payer::Block(block) => {
+                let account = self.accounts.entry(block).or_default();
+                (&mut account.sent_bytes, account.allowance.as_mut())
+            }
+            Payer::Items(slot) => self.items.entry(slot).or_default().books(),
+        };
+        *sent_bytes += bytes as u64;
+        match allowance {
             Some(allowance) if cx.now >= allowance.allowed_at() => allowance.spend(cx, bytes),
             Some(_) => self.overhead.charge(cx.now, None, bytes),
             None => {}

@@ -45,6 +45,10 @@ pub(super) struct Overhead {
     cap: Option<Cap>,
     /// When the cap ends for a block that was perhaps published before the restart.
     restart_cap: Option<Time>,
+    /// Whether items have gone ahead of a block that is yet to come.
+    has_items: bool,
+    /// All that has been charged.
+    total: u64,
     /// The bytes sent to each peer since `forgotten_at`. There is one entry for each validator at most.
     used: FxHashMap<PeerId, usize>,
     forgotten_at: Time,
@@ -58,6 +62,8 @@ impl Overhead {
             uncapped_rate: overhead_rate(0),
             cap: None,
             restart_cap: None,
+            has_items: false,
+            total: 0,
             used: FxHashMap::default(),
             forgotten_at: now,
         }
@@ -65,7 +71,7 @@ impl Overhead {
 
     fn rate(&self) -> f64 {
         match &self.cap {
-            _ if self.restart_cap.is_some() => overhead_rate(0),
+            _ if self.restart_cap.is_some() || self.has_items => overhead_rate(0),
             Some(cap) => cap.rate,
             None => self.uncapped_rate,
         }
@@ -110,8 +116,17 @@ impl Overhead {
         self.restart_cap = until;
     }
 
+    pub fn set_has_items(&mut self, now: Time, has_items: bool) {
+        self.refill(now);
+        self.has_items = has_items;
+    }
+
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
     pub fn is_capped(&self) -> bool {
-        self.cap.is_some() || self.restart_cap.is_some()
+        self.cap.is_some() || self.restart_cap.is_some() || self.has_items
     }
 
     pub fn allowed_at(&self, peer: PeerId, is_needed: bool) -> Time {
@@ -143,6 +158,7 @@ impl Overhead {
     pub fn charge(&mut self, now: Time, peer: Option<PeerId>, bytes: usize) {
         self.refill(now);
         self.tokens -= bytes as f64;
+        self.total += bytes as u64;
         if let Some(peer) = peer {
             *self.used.entry(peer).or_default() += bytes;
         }

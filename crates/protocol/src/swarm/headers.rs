@@ -1,6 +1,7 @@
 //! Where a peer's header goes: to the catalog, and then to the parts that were waiting for it.
 
 use super::Swarm;
+use crate::blob::Label;
 use crate::catalog::Refusal;
 use crate::signal::{Alias, Signal};
 use crate::transfers::Env;
@@ -8,7 +9,7 @@ use crate::{Dropped, Header, Offence, PeerId};
 
 impl Swarm {
     /// Takes in a header. Its block may go live only if it `may_flow` through the lanes.
-    fn admit(&mut self, header: Header, may_flow: bool) -> Result<Alias, Refusal> {
+    pub(super) fn admit(&mut self, header: Header, may_flow: bool) -> Result<Alias, Refusal> {
         let is_requested = self.recovery.is_requested(header.id().root);
         let judged = self.catalog.admit(&mut self.cx, header, is_requested, &self.peers);
         if let Some(record) = self.catalog.get(header.id()).filter(|_| judged.is_ok() && may_flow) {
@@ -28,26 +29,32 @@ impl Swarm {
         }
     }
 
-    /// A peer is about to send pieces of this block, under the alias `theirs`.
-    pub(super) fn on_announce(&mut self, peer: PeerId, theirs: Alias, header: Header) {
-        let judged = self.admit(header, true).or_else(|refusal| match refusal {
-            Refusal::Forged => Err(refusal),
-            Refusal::Early if header.slot >= self.peers.members.slot() => Err(refusal),
-            // Chunks that were asked for by name are taken under any header that has their root.
-            _ => self.transfers.asker_of(header.id().root).ok_or(refusal),
-        });
-        self.sync.on_announce(peer, header.slot, &self.peers);
+    /// A peer is about to send pieces of this block or blob, under the alias `theirs`.
+    pub(super) fn on_announce(&mut self, peer: PeerId, theirs: Alias, label: Label) {
+        let id = label.id();
+        let judged = match &label {
+            Label::Blob(header) => self.admit_blob(header),
+            Label::Block(header) => self.admit(**header, true).or_else(|refusal| match refusal {
+                Refusal::Forged => Err(refusal),
+                Refusal::Early if id.slot >= self.peers.members.slot() => Err(refusal),
+                // Chunks that were asked for by name are taken under any header that has their root.
+                _ => self.transfers.asker_of(id.root).ok_or(refusal),
+            }),
+        };
+        if !label.is_items() {
+            self.sync.on_announce(peer, id.slot, &self.peers);
+        }
         let cx = &mut self.cx;
         let was = self.announcements.meaning(peer, theirs);
         self.announcements.on_judged(
             cx,
             peer,
-            (theirs, header),
+            (theirs, label),
             judged,
             self.sync.is_behind(&self.peers),
         );
         let meaning = self.announcements.meaning(peer, theirs);
-        if let Some(alias) = self.transfers.live_alias(header.id()).filter(|_| meaning != was) {
+        if let Some(alias) = self.transfers.live_alias(id).filter(|_| meaning != was) {
             self.egress.credit(cx.now, peer, alias, 0);
         }
         self.transfers.on_meaning(cx, peer, theirs, meaning, env!(self));
@@ -56,10 +63,8 @@ impl Swarm {
 
     /// Tries again the announcements that came too early to be judged.
     pub(super) fn retry_announcements(&mut self) {
-        for (peer, theirs, header) in self.announcements.held().collect::<Vec<_>>() {
-            self.one_by_one(peer, [header], |swarm, header| {
-                swarm.on_announce(peer, theirs, header)
-            });
+        for (peer, theirs, label) in self.announcements.held().collect::<Vec<_>>() {
+            self.one_by_one(peer, [label], |swarm, label| swarm.on_announce(peer, theirs, label));
         }
     }
 }

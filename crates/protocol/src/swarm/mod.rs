@@ -2,7 +2,7 @@
 //!
 //! It holds no policy and no state of its own, beyond two timers. Each input goes to the parts that
 //! it concerns, and each [`Signal`] that they raise goes on to others, until there are none.
-//! Inputs, packets and timers are routed here, peers' headers in [`headers`], and signals in
+//! Inputs and timers are routed here, and the rest in [`packets`], [`headers`], [`blobs`] and
 //! [`signals`]. [`report`] answers the driver's questions.
 
 mod report;
@@ -13,8 +13,9 @@ use std::time::Duration;
 use swell_codec::{Encoded, Verdict};
 use tracing::debug;
 
-use crate::capacity::{self, Capacity, View};
-use crate::catalog::{Announcements, Catalog, Meaning, Retention, Sync};
+use crate::ahead::Ahead;
+use crate::capacity::{Capacity, View};
+use crate::catalog::{Announcements, Catalog, Retention, Sync};
 use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::dispersal::Dispersal;
@@ -29,9 +30,9 @@ use crate::recovery::{Recovery, Watchers, servable};
 use crate::scores::Scores;
 use crate::signal::Signal;
 use crate::transfers::{Env, Outgoing, Transfers};
-use crate::wire::{Message, Packet, Piece};
+use crate::wire::Packet;
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
-use crate::{Input, LinkRates, Offence, Output, PeerId, Purpose, Slot, Time};
+use crate::{Input, LinkRates, Offence, Output, PeerId, Slot, Time};
 
 /// The timers of moving blocks run this often, and only while there are any.
 const TICK: Duration = Duration::from_millis(25);
@@ -51,6 +52,8 @@ pub struct Swarm {
     transfers: Transfers,
     custody: Custody,
     dispersal: Dispersal,
+    ahead: Ahead,
+    hint: Option<blobs::Hint>,
     recovery: Recovery,
     holders: Holders,
     watchers: Watchers,
@@ -75,7 +78,9 @@ macro_rules! env {
 }
 
 // These modules use the macro above, so they must come after it.
+mod blobs;
 mod headers;
+mod packets;
 mod signals;
 
 impl Engine for Swarm {
@@ -101,15 +106,22 @@ impl Engine for Swarm {
                 self.overlays.on_publishing(cx, &self.peers.links);
             }
             Input::Publish(slot, block) => self.on_publish(slot, block),
-            Input::Hint { .. }
-            | Input::Ahead { .. }
-            | Input::Drafted(..)
-            | Input::Assembled(..) => {}
+            Input::Hint { slot, root, recipe, unused_bytes } => {
+                self.hint = Some(blobs::Hint { slot, root, recipe, unused_bytes })
+            }
+            Input::Ahead { slot, blob, item_bytes } => self.on_ahead(slot, blob, item_bytes),
+            Input::Drafted(block, need) => self.transfers.on_drafted(cx, block, need, env!(self)),
+            Input::Assembled(id, block) => self.on_assembled(id, block),
             Input::Fetch(root, until) => match self.transfers.answer(root) {
                 Some(answer) => self.recovery.answer(cx, root, answer),
                 None => self.recovery.on_request(cx, root, until),
             },
-            Input::Rebuilt(block, verdict) => self.on_verdict(block, &verdict),
+            Input::Rebuilt(id, verdict) => match self.catalog.blob(id) {
+                Some(blob) => self.on_blob_rebuilt(&blob.header.clone(), &verdict),
+                // A blob that was forgotten meanwhile must not pass for a block.
+                None if self.catalog.get(id).is_none() => {}
+                None => self.on_verdict(id, &verdict),
+            },
             Input::Saved(block, result) => self.custody.on_saved(cx, block, result, &self.config),
             Input::Loaded(block, result) => {
                 self.custody.on_loaded(cx, block, &result);
@@ -173,6 +185,8 @@ impl Swarm {
             transfers: Transfers::new(&config),
             custody: Custody::new(config.max_block_bytes),
             dispersal: Dispersal::default(),
+            ahead: Ahead::default(),
+            hint: None,
             recovery: Recovery::new(),
             holders: Holders::new(),
             watchers: Watchers::default(),
@@ -219,9 +233,12 @@ impl Swarm {
         self.transfers.prune(cx, env!(self));
         self.overlays.prune(|epoch| self.peers.members.has_epoch(epoch));
         self.custody.prune(cx, first_kept);
-        let aliases = self.catalog.prune(first_kept);
+        let mut aliases = self.catalog.prune(first_kept);
+        aliases.add_all(&self.catalog.prune_blobs(self.peers.members.live_slots()));
+        self.ahead.prune(self.peers.members.live_slots());
         self.announcements.prune(&aliases);
         self.egress.prune(&aliases);
+        self.egress.prune_items(oldest);
         self.on_schedule_changed();
     }
 
@@ -259,10 +276,18 @@ impl Swarm {
         self.catalog.add_own(cx, header, &self.peers);
         let record = self.catalog.get(header.id()).expect("it has just been added");
         self.egress.on_publishing(cx.now, block_bytes);
-        self.egress.open_allowance(record.alias, block_bytes, cx.now);
+        let hint =
+            self.hint.take().filter(|hint| (hint.slot, hint.root) == (slot, header.id().root));
+        let unused_bytes = hint.as_ref().map_or(0, |hint| hint.unused_bytes);
+        self.egress.open_allowance(record.alias, block_bytes + unused_bytes, cx.now);
+        self.egress.take_over_items(cx.now, slot, record.alias);
         self.peers.capacity.on_publishing(cx.now, block_bytes);
         self.transfers.publish(cx, record, block.clone(), env!(self));
         self.dispersal.on_publish(cx, header, &self.peers);
+        let unsent_bytes = self.ahead.on_publish(slot);
+        if let Some(recipe) = hint.and_then(|hint| hint.recipe) {
+            self.seed_recipe(header, recipe, unsent_bytes);
+        }
         self.on_verdict(header.id(), &Verdict::Available(block));
     }
 
@@ -289,164 +314,6 @@ impl Swarm {
             self.cx.now,
             self.sync.may_have_published(self.cx.now, WINDOW, &self.config, &self.peers),
         );
-    }
-}
-
-/// Packets from peers.
-impl Swarm {
-    fn on_packet(&mut self, peer: PeerId, packet: Packet) {
-        let now = self.cx.now;
-        let wire_bytes = packet.wire_bytes();
-        let Packet { stamp, ack, messages, piece, padding } = packet;
-        self.peers.capacity.on_arrival(now, wire_bytes);
-        if piece.is_none() {
-            let purpose = if padding > 0 { Purpose::Train } else { Purpose::Control };
-            self.cx.counters.received_bytes.add(purpose, wire_bytes);
-        }
-        if let Some(ack) = ack
-            && let Some(sample) = self.peers.links.on_ack(&mut self.cx, peer, &ack)
-        {
-            self.peers.capacity.on_delivered(peer, sample);
-        }
-        let Some(stamp) = stamp else { return };
-        if let Some(piece) = &piece {
-            // The packet's own messages could change what the alias means.
-            let meaning = match messages[..] {
-                [] => self.announcements.meaning(peer, piece.alias),
-                _ => Meaning::Unknown,
-            };
-            if !self.transfers.can_take(peer, meaning, piece) {
-                return self.cx.count_drop(Dropped::UncheckablePiece);
-            }
-        }
-        let taken = self.peers.links.on_stamped(&mut self.cx, peer, stamp, wire_bytes, messages);
-        let Some((sample, messages)) = taken else { return };
-        self.peers.capacity.on_received(peer, sample);
-        self.one_by_one(peer, messages, |swarm, message| swarm.on_message(peer, message));
-        if let Some(piece) = piece.filter(|_| self.peers.links.get(peer).is_some()) {
-            self.peers.links.review_grant(now, peer, self.peers.capacity.intake(now, peer).grant);
-            self.on_piece(peer, piece, sample);
-        }
-    }
-
-    fn on_piece(&mut self, peer: PeerId, piece: Piece, sample: capacity::Sample) {
-        let cx = &mut self.cx;
-        let meaning = self.announcements.meaning(peer, piece.alias);
-        let purpose = self.transfers.on_piece(cx, peer, meaning, piece, env!(self));
-        cx.counters.received_bytes.add(purpose.unwrap_or(Purpose::Surplus), sample.bytes);
-        match (meaning, purpose) {
-            (Meaning::Block(alias), None) => {
-                self.announcements.stop(cx, peer, alias, &self.catalog)
-            }
-            (Meaning::Block(alias), Some(purpose)) if purpose != Purpose::Surplus => {
-                self.peers.capacity.on_useful_piece(peer, sample);
-                self.egress.credit(cx.now, peer, alias, 0);
-            }
-            _ => {}
-        }
-        self.wake();
-    }
-
-    fn on_message(&mut self, peer: PeerId, message: Message) {
-        let cx = &mut self.cx;
-        let peers = &self.peers;
-        match message {
-            Message::Keep(keep) => self.peers.links.on_keep(peer, keep),
-            Message::Load(load) => self.overlays.on_load(peer, load),
-            Message::Subscribe { epoch, limit } => {
-                self.overlays.on_subscribe(cx, peer, epoch, limit, &peers.for_overlay())
-            }
-            Message::Subscribed { epoch, accepted } => {
-                self.overlays.on_subscribed(cx, peer, epoch, accepted, &peers.for_overlay())
-            }
-            Message::Unsubscribe(epoch) => self.overlays.on_unsubscribe(peer, epoch),
-            Message::Announce(alias, header) => self.on_announce(peer, alias, *header),
-            Message::Stop(block) => self.transfers.on_stop(peer, block),
-            Message::Refuse(block) => self.transfers.on_refuse(cx, peer, block),
-            Message::Want { block, proofs, chunks } => {
-                match self.transfers.source_for(block, &self.catalog) {
-                    Some(record) => {
-                        self.transfers.on_want(cx, peer, record, (&proofs, &chunks), env!(self));
-                        self.tick_at = self.tick_at.min(cx.now + TICK);
-                    }
-                    None => cx.count_drop(Dropped::Request),
-                }
-            }
-            Message::NeedProof(block, group) => {
-                if let Some(record) = self.transfers.source_for(block, &self.catalog) {
-                    self.transfers.on_need_proof(cx.now, peer, record.header.id(), group);
-                }
-            }
-            Message::Find(root) => Watchers::on_find(cx, peer, root, &self.catalog, &self.custody),
-            Message::Query(block) => {
-                if let Some(record) = self.transfers.source_for(block, &self.catalog) {
-                    let held =
-                        servable(cx.now, record, &self.transfers, &self.custody, &self.egress);
-                    cx.send(peer, Message::Holding(block, held));
-                }
-            }
-            Message::Watch(header) => {
-                self.on_header(peer, *header);
-                self.transfers.on_watch(peer, header.id());
-                if let Some(record) = self.transfers.source(header.id().root, &self.catalog) {
-                    let held =
-                        servable(self.cx.now, record, &self.transfers, &self.custody, &self.egress);
-                    self.watchers.on_watch(&mut self.cx, peer, record, held);
-                }
-            }
-            Message::Holding(block, chunks) => {
-                self.transfers.on_holding(cx, peer, block, &chunks, env!(self));
-                if self.holders.on_holding(cx, peer, block.root, &chunks, peers) {
-                    self.recovery.wake();
-                }
-            }
-            Message::Sync { first, known, own } => {
-                Sync::answer(cx, peer, (first, &known, own), &self.catalog, peers)
-            }
-            Message::Headers(headers) => self.one_by_one(peer, headers, |swarm, header| {
-                swarm.on_header(peer, header);
-                if swarm.recovery.is_requested(header.id().root) {
-                    swarm.holders.on_lead(&mut swarm.cx, peer, header.id().root, &swarm.catalog);
-                }
-            }),
-            Message::Synced { slot, has_blocks } => {
-                self.sync.on_synced(cx.now, peer, slot, has_blocks, peers)
-            }
-            Message::WantReceipts { block, lane } => {
-                if let Some(record) = self.catalog.get(block) {
-                    self.dispersal.on_want(
-                        cx,
-                        peer,
-                        (&record.header, lane),
-                        &self.config,
-                        &self.custody,
-                        peers,
-                    );
-                }
-            }
-            Message::Receipts(block, receipts) => {
-                self.dispersal.on_receipts(
-                    cx,
-                    peer,
-                    (block, receipts),
-                    &self.config,
-                    &self.overlays,
-                    peers,
-                );
-            }
-            Message::WantTrain { kb_per_s, wait_ms, span_ms } => {
-                let [wait, span] = [wait_ms, span_ms].map(|ms| Duration::from_millis(ms.into()));
-                let train = (f64::from(kb_per_s) * 1e3, wait, span);
-                self.peers.capacity.on_want_train(cx, peer, train, &self.peers.links);
-            }
-            Message::LimitTrains(kb_per_s) => {
-                self.peers.capacity.on_limit_trains(peer, f64::from(kb_per_s) * 1e3)
-            }
-            Message::AnnounceBlob(..) | Message::More(_) => {}
-            Message::Optional(tag, _) => {
-                debug!(?peer, tag, "an unknown optional message is skipped")
-            }
-        }
     }
 }
 
@@ -494,7 +361,8 @@ impl Swarm {
         self.peers.links.limit_dials(self.egress.affordable_dials(now));
         self.retry_announcements();
         self.route();
-        let is_busy = self.transfers.tick(&mut self.cx, env!(self));
+        self.send_ahead();
+        let is_busy = self.transfers.tick(&mut self.cx, env!(self)) || self.ahead.is_waiting();
         let is_busy = is_busy || is_flowing || self.announcements.held().next().is_some();
         self.tick_at = if is_busy { now + TICK } else { Time::NEVER };
         self.route();
@@ -585,6 +453,7 @@ impl Swarm {
         self.sync.check_invariants(&self.peers);
         self.transfers.check_invariants(&self.catalog, env!(self));
         self.custody.check_invariants(|id| self.catalog.get(id).is_some());
+        self.ahead.check_invariants();
         self.dispersal.check_invariants();
         self.recovery.check_invariants();
         self.holders.check_invariants(&self.peers);

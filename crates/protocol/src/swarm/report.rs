@@ -4,7 +4,9 @@ use swell_codec::{Commitment, Root};
 
 use super::Swarm;
 use crate::catalog::{Outcome, Record};
-use crate::{AHEAD_SLOTS, AheadError, BlockId, PeerStatus, PublishError, Slot, Status};
+use crate::{
+    AHEAD_SLOTS, AheadError, AheadStatus, BlockId, PeerStatus, PublishError, Slot, Status,
+};
 use crate::{BYTES_PER_MBIT, BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId};
 
 impl Swarm {
@@ -65,11 +67,17 @@ impl Swarm {
             Err(AheadError::WrongTime { slot, current })
         } else if self.catalog.signed_here(slot).is_some() {
             Err(AheadError::Published(slot))
-        } else if item_bytes > max {
+        } else if !self.ahead.has_room(slot, item_bytes, max) {
             Err(AheadError::TooMuch { max })
         } else {
             Ok(())
         }
+    }
+
+    /// How long a blob may be, when the driver splits a new batch of items of this length. The first
+    /// of a slot are short, because the items that wait behind a blob are what pays for it.
+    pub fn items_blob_bytes(&self, slot: Slot, batch_bytes: u64) -> usize {
+        self.ahead.blob_bytes(slot, batch_bytes)
     }
 
     /// The header of the latest retained block with this root whose signer still has the slot.
@@ -148,6 +156,7 @@ impl Swarm {
                 silent: !links.is_live(peer),
             })
         };
+        let ahead_status = |(slot, sent_bytes)| AheadStatus { slot, sent_bytes };
         Status {
             key: members.key(),
             slot: members.slot(),
@@ -163,7 +172,7 @@ impl Swarm {
             lanes: (0..epoch.lanes().count()).map(lane_status).collect(),
             peers: links.linked().iter().filter_map(peer_status).collect(),
             blocks: self.catalog.iter().map(|record| self.block_status(record)).collect(),
-            ahead: Vec::new(),
+            ahead: self.egress.sent_ahead().map(ahead_status).collect(),
         }
     }
 

@@ -3,6 +3,7 @@
 use super::Swarm;
 use crate::signal::Signal;
 use crate::transfers::Env;
+use crate::wire::Message;
 use crate::{Event, PeerId};
 
 impl Swarm {
@@ -40,6 +41,9 @@ impl Swarm {
             Signal::Send(peer, message) => {
                 if let Some(alias) = message.block().and_then(|id| self.transfers.live_alias(id)) {
                     self.egress.credit(now, peer, alias, message.wire_bytes());
+                    if let Message::AnnounceBlob(..) = message {
+                        self.egress.pay_for_header(peer, alias);
+                    }
                 }
                 self.peers.links.send(cx, peer, message);
             }
@@ -90,7 +94,16 @@ impl Swarm {
                 let Some(record) = self.catalog.get(block) else { return };
                 self.dispersal.on_kept_whole(cx, record, &self.config, &self.peers);
             }
-            Signal::Spread(block) => self.transfers.on_spread(block),
+            Signal::Spread(block) => {
+                self.transfers.on_spread(block);
+                if let Some(recipe) = self.catalog.recipe_of(block.slot) {
+                    self.transfers.on_spread(recipe.id());
+                }
+            }
+            Signal::Confirmed(blob, item_bytes) => {
+                self.transfers.on_spread(blob);
+                self.egress.on_confirmed(now, blob.slot, item_bytes);
+            }
         }
     }
 

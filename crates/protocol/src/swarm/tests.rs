@@ -5,6 +5,7 @@
 
 mod accounts;
 mod batches;
+mod blobs;
 mod connections;
 mod epochs;
 mod fetching;
@@ -22,6 +23,7 @@ use self::network::Network;
 use super::*;
 use crate::fixture::*;
 use crate::wire::{Hop, PieceId, Stamp};
+use crate::wire::{Message, Piece};
 use crate::{Answer, BlockState, Event, Incident, PublishError};
 
 /// Nodes 2 to 7, of eight.

@@ -62,6 +62,7 @@ pub(super) fn is_on_lanes(now: Time, transfer: &Transfer) -> bool {
     is_arriving(now, transfer)
         && transfer.fetcher().is_some_and(|fetcher| fetcher.follows_lanes())
         && !transfer.is_contested()
+        && !transfer.label().is_items()
         && transfer.age(now) < LIVE_FOR
 }
 

@@ -78,6 +78,8 @@ struct Feed {
     /// How many pieces it has been sent again or by name.
     extras: usize,
     progress: Progress,
+    /// How many chunks of the lane it has been sent, until it says More.
+    unasked: Option<u32>,
     /// No longer than the link's packets in flight.
     lost: VecDeque<(PieceId, Hop)>,
     /// Whether it is in a queue to be served, or asleep.
@@ -129,6 +131,8 @@ pub(super) struct Feeds {
     /// How many feeds have been ranked as subscribers, and how many of those can take turns.
     subscribers: usize,
     room: usize,
+    /// How many chunks of the lane a subscriber is sent unasked.
+    relay_limit: u32,
 }
 
 impl Feeds {
@@ -145,6 +149,7 @@ impl Feeds {
             sent_in_burst: 0,
             subscribers: 0,
             room: usize::MAX,
+            relay_limit: u32::MAX,
         }
     }
 
@@ -155,6 +160,16 @@ impl Feeds {
 
     pub fn set_room(&mut self, room: usize) {
         self.room = room;
+    }
+
+    pub fn limit_relays(&mut self, chunks: u32) {
+        self.relay_limit = chunks;
+    }
+
+    /// A subscriber wants the lane beyond the limit.
+    pub fn on_more(&mut self, peer: PeerId) {
+        self.feeds.entry(peer).and_modify(|feed| feed.unasked = None);
+        self.wake([peer]);
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -172,6 +187,7 @@ impl Feeds {
             quota_renews_at: Time::ZERO,
             extras: 0,
             progress: Progress::default(),
+            unasked: Some(0),
             lost: VecDeque::new(),
             is_scheduled: false,
             is_stopped: false,
@@ -434,13 +450,16 @@ impl Feeds {
             feed.progress.sent_bytes += held.layout().chunk_bytes();
             return pick(id, Hop::Relay, Purpose::Repair);
         }
-        if let Some((hop, place)) = &mut feed.cursor {
+        let is_at_limit = feed.unasked.is_some_and(|sent| sent >= self.relay_limit);
+        let may_go_on = |(hop, _): &&mut (Hop, usize)| *hop == Hop::Copy || !is_at_limit;
+        if let Some((hop, place)) = feed.cursor.as_mut().filter(may_go_on) {
             let (log, purpose) = match hop {
                 Hop::Copy => (&mut self.seeds, Purpose::Copy),
                 _ => (&mut self.lane, Purpose::Relay),
             };
             if let Some(&id) = log.order.get(*place) {
                 *place += 1;
+                feed.unasked = feed.unasked.map(|n| n + u32::from(matches!(id, PieceId::Chunk(_))));
                 feed.progress.sent_bytes += held.layout().chunk_bytes();
                 return pick(id, *hop, purpose);
             }

@@ -1,9 +1,10 @@
 //! Which blocks are in memory, in what order, and for how long.
 //!
-//! Memory has three uses, and none can take from one before it. A live block always gets room.
+//! Memory has four uses, and none can take from one before it. A live block always gets room.
 //! Old blocks that this node fetches share half of it. What is read from disk for peers has a small
-//! cache of its own. A verdict that the disk has not taken stays until its room is needed.
+//! cache of its own, and blobs of items have a third. A verdict that the disk has not taken stays until its room is needed.
 
+use std::cmp::Reverse;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -40,11 +41,13 @@ const FETCH_TURN: Duration = Duration::from_secs(4);
 pub(super) enum Use {
     Serve,
     Fetch,
+    Items,
     Live,
 }
 
 fn use_of(transfer: &Transfer) -> Use {
     match transfer {
+        _ if transfer.label().is_items() => Use::Items,
         _ if transfer.is_live() => Use::Live,
         _ if transfer.is_serving() => Use::Serve,
         _ => Use::Fetch,
@@ -148,6 +151,14 @@ impl Memory {
         self.by_alias_mut(alias)
     }
 
+    /// Moves one transfer to just before another, if it is behind it.
+    pub fn put_before(&mut self, id: BlockId, other: BlockId) {
+        let [from, to] = [id, other].map(|id| self.iter().position(|t| t.id() == id));
+        if let Some((from, to)) = from.zip(to).filter(|(from, to)| from > to) {
+            self.entries[to..=from].rotate_right(1);
+        }
+    }
+
     pub fn has_room(&self, now: Time, purpose: Use) -> bool {
         !self.is_full(purpose) || self.least_useful(now, purpose).is_some()
     }
@@ -158,6 +169,7 @@ impl Memory {
             || match purpose {
                 Use::Serve => false,
                 Use::Fetch => same().map(Transfer::bytes).sum::<u64>() >= self.max_bytes / 2,
+                Use::Items => same().map(Transfer::bytes).sum::<u64>() >= self.max_bytes / 3,
                 Use::Live => self.iter().map(Transfer::bytes).sum::<u64>() >= self.max_bytes,
             }
     }
@@ -168,6 +180,7 @@ impl Memory {
         let may_go = |transfer: &Transfer| match purpose {
             Use::Live => true,
             _ if use_of(transfer) != purpose || transfer.is_decoding() => false,
+            Use::Items => true,
             _ if transfer.fetcher().is_some() || transfer.is_unsaved() => {
                 transfer.age(now) > FETCH_TURN
             }
@@ -176,7 +189,12 @@ impl Memory {
         let worth = |transfer: &Transfer| {
             let is_awaited =
                 transfer.fetcher().is_some() || transfer.is_decoding() || transfer.is_seeding();
-            (use_of(transfer), is_awaited, transfer.is_unsaved(), transfer.used_at())
+            // The proposer that has the most blobs loses one, so that none can push out another's.
+            let items_of = |t: &Transfer| t.label().is_items().then(|| t.id().slot);
+            let fellows =
+                self.iter().filter_map(items_of).filter(|&slot| Some(slot) == items_of(transfer));
+            let fellows = Reverse(fellows.count());
+            (use_of(transfer), is_awaited, transfer.is_unsaved(), fellows, transfer.used_at())
         };
         let places = self.iter().enumerate().filter(|(_, transfer)| may_go(transfer));
         places.min_by_key(|(_, transfer)| worth(transfer)).map(|(place, _)| place)
@@ -196,7 +214,13 @@ impl Memory {
     /// Closes the blocks that have expired, and retires those whose epoch is forgotten.
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         let members = &env.peers.members;
-        self.entries.retain(|entry| entry.transfer.id().slot >= members.oldest_slot());
+        self.entries.retain(|Entry { transfer, .. }| match transfer.label() {
+            Label::Block(header) => header.slot >= members.oldest_slot(),
+            Label::Blob(header) => {
+                members.live_slots().contains(&header.id().slot)
+                    && transfer.epoch().is_some_and(|epoch| members.has_epoch(epoch.first_slot()))
+            }
+        });
         for transfer in self.iter_mut() {
             if transfer.epoch().is_some_and(|epoch| !members.has_epoch(epoch.first_slot())) {
                 transfer.retire(cx);
@@ -210,6 +234,7 @@ impl Memory {
     ///   when newer blocks have left its slot behind, or when it has stalled after [`LIVE_GIVE_UP`].
     /// - **Live and complete.** After [`LIVE_FOR`] it stops being live as soon as it is idle, and
     ///   after a slot's time in any case. A block that is still being seeded stays for longer.
+    /// - **A blob** leaves memory when it has been idle, and never becomes old.
     /// - **Old.** A fetch that has stalled is stopped. The block leaves memory once it is idle,
     ///   unless it is being decoded or has yet to be saved.
     pub fn tend(&mut self, cx: &mut Cx, env: &Env) {
@@ -223,7 +248,14 @@ impl Memory {
             .max();
         // A node that lags would otherwise share its downlink among ever more blocks, and finish none.
         let first_live = newest.unwrap_or(0).min(members.slot()).saturating_sub(members.leeway());
-        for Entry { transfer, is_reported_missing, .. } in &mut self.entries {
+        self.entries.retain(|Entry { transfer, .. }| {
+            let is_busy =
+                transfer.fetcher().is_some() || transfer.is_decoding() || transfer.is_spreading();
+            let patience = if is_busy { live_for } else { IDLE };
+            transfer.label().block().is_some() || now - transfer.used_at() <= patience
+        });
+        let blocks = self.entries.iter_mut().filter(|e| e.transfer.label().block().is_some());
+        for Entry { transfer, is_reported_missing, .. } in blocks {
             let is_stalled = now - transfer.gained_at() > IDLE;
             if transfer.is_live() && transfer.fetcher().is_some() {
                 let is_over = transfer.id().slot < first_live
@@ -238,7 +270,7 @@ impl Memory {
                 }
             } else if transfer.is_live() {
                 // A proposer that was cut off goes on trying, since nobody else has its block.
-                let stay = if transfer.is_seeding() { 2 * LIVE_GIVE_UP } else { LIVE_FOR };
+                let stay = if transfer.is_spreading() { 2 * LIVE_GIVE_UP } else { LIVE_FOR };
                 if !transfer.is_decoding()
                     && transfer.age(now) > stay
                     && (now - transfer.used_at() > IDLE || transfer.age(now) > stay.max(live_for))

@@ -13,6 +13,7 @@
 //! This module also shares out what the blocks compete for: their [`order`] on each link, the
 //! [`downlink`], reads from the disk, and [`memory`]. Blocks that have the same root are [`twins`].
 
+mod blobs;
 mod downlink;
 mod env;
 mod feeds;
@@ -38,15 +39,17 @@ pub(crate) use self::fetcher::Tuning as FetcherTuning;
 use self::fetcher::{Fetcher, Window};
 use self::memory::{LIVE_FOR, Memory, Use};
 pub(crate) use self::seeder::Tuning as SeederTuning;
+pub(crate) use self::transfer::LimitTuning;
 use self::transfer::Transfer;
 use self::verified::Checked;
 use self::waiting::{Awaited, Waiting};
+use crate::blob::Label;
 use crate::catalog::{Catalog, Meaning, Record};
 use crate::cx::Cx;
 use crate::signal::{Alias, Class, Goal, Shipment, Signal};
 use crate::tunable::millis;
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{Answer, BlockId, Config, Dropped, IndexSet, Offence, PeerId, Purpose, Time};
+use crate::{Answer, BlockId, Config, Dropped, IndexSet, Offence, PeerId, Purpose, Slot, Time};
 
 /// A block counts as flowing for this long after a piece of it came or went: once round the world.
 const FLOWING: Duration = Duration::from_millis(300);
@@ -73,6 +76,7 @@ pub(crate) struct Outgoing {
 pub(crate) struct Transfers {
     seeder_tuning: SeederTuning,
     fetcher_tuning: FetcherTuning,
+    limit_tuning: LimitTuning,
     memory: Memory,
     waiting: Waiting,
     live_load: LiveLoad,
@@ -90,7 +94,8 @@ impl Transfers {
     pub fn is_flowing(&self, now: Time) -> bool {
         self.memory.iter().any(|transfer| {
             let is_recent = transfer.is_seeding() || now - transfer.gained_at() < STRAGGLERS;
-            transfer.is_live() && is_recent && now - transfer.used_at() < FLOWING
+            let is_block = transfer.is_live() && !transfer.label().is_items();
+            is_block && is_recent && now - transfer.used_at() < FLOWING
         })
     }
 
@@ -178,6 +183,7 @@ impl Transfers {
         Self {
             seeder_tuning: config.tuning.seeder,
             fetcher_tuning: config.tuning.fetcher,
+            limit_tuning: config.tuning.limit,
             memory: Memory::new(config.max_block_bytes, config.tuning.feeds)
                 .with_ceiling(config.max_memory_bytes),
             waiting: Waiting::default(),
@@ -213,11 +219,13 @@ impl Transfers {
         transfer.go_live(cx, record.header.into(), overlay, self.fetcher_tuning, env);
         self.live_load.on_block_begins(cx.now);
         if catalog.blocks_of(id.slot).count() > 1 {
-            for transfer in self.memory.iter_mut().filter(|transfer| transfer.id().slot == id.slot)
-            {
-                transfer.contest();
-            }
+            self.contest(id.slot);
         }
+    }
+
+    /// The slot's proposer has signed several blocks, so all that it sends goes behind honest ones.
+    fn contest(&mut self, slot: Slot) {
+        self.memory.iter_mut().filter(|t| t.id().slot == slot).for_each(Transfer::contest);
     }
 
     /// Starts to seed this node's own block, unless it is doing so.
@@ -313,20 +321,20 @@ impl Transfers {
         &mut self,
         cx: &mut Cx,
         peer: PeerId,
-        record: &Record,
+        (label, alias): (Label, Alias),
         (proofs, chunks): (&IndexSet, &IndexSet),
         env: &Env,
     ) {
-        let layout = record.header.commitment.layout();
+        let layout = label.commitment().layout();
         if proofs.end() > layout.groups() || chunks.end() > layout.n() {
             return cx.raise(Signal::Offence(peer, Offence::Malformed));
         }
         let others = self
             .memory
             .iter()
-            .filter(|transfer| transfer.alias() != record.alias && transfer.is_asking(peer));
+            .filter(|transfer| transfer.alias() != alias && transfer.is_asking(peer));
         let transfer = if others.count() < MAX_OPEN_REQUESTS {
-            self.memory.open(cx, record.named(), Use::Serve, env)
+            self.memory.open(cx, (label, alias), Use::Serve, env)
         } else {
             None
         };
@@ -490,10 +498,14 @@ impl Transfers {
             may_hedge: now - self.window_full_at >= WINDOW_IDLE,
             slow: &slow,
         };
+        let items_in_turn = self.items_in_turn(now);
         for (place, transfer) in self.memory.iter_mut().enumerate() {
             // It is nobody's fault if a block waits behind the first.
             let window = match first {
                 _ if !transfer.is_live() => (spare > 0.0).then_some(&mut old_window),
+                _ if transfer.label().is_items() => {
+                    items_in_turn.contains(transfer.alias().into()).then_some(&mut live_window)
+                }
                 Some(first) if first < place || transfer.is_contested() => None,
                 Some(first) if first > place && downlink::is_on_lanes(now, transfer) => None,
                 _ => Some(&mut live_window),
@@ -512,7 +524,7 @@ impl Transfers {
             || self
                 .memory
                 .iter()
-                .any(|transfer| transfer.fetcher().is_some() || transfer.is_seeding())
+                .any(|transfer| transfer.fetcher().is_some() || transfer.is_spreading())
     }
 
     /// Starts the reads that askers wait for, and says whether there are any. Reading keeps just
@@ -553,10 +565,7 @@ impl Transfers {
         self.memory.check_invariants();
         self.waiting.check_invariants();
         for transfer in self.memory.iter() {
-            assert_eq!(
-                catalog.get(transfer.id()).map(|record| record.alias),
-                Some(transfer.alias())
-            );
+            assert_eq!(catalog.id_of(transfer.alias()), Some(transfer.id()));
             transfer.check_invariants(env);
         }
     }

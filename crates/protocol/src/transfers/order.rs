@@ -19,6 +19,7 @@ pub(super) enum Kind {
     /// A live block of an earlier or a later slot.
     Neighbour,
     Contested,
+    Items,
     Old,
 }
 
@@ -66,7 +67,7 @@ pub(super) fn must_wait(
         Kind::Current => all.find(|(_, other)| best.1.yields_to(other)).unwrap_or(best),
         _ => best,
     };
-    // Contested and old blocks take turns with their like.
+    // Contested blocks, items and old blocks take turns with their like.
     !is_own && (first.kind != own.kind || own.kind < Kind::Contested)
 }
 

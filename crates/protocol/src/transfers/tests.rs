@@ -93,7 +93,7 @@ impl Rig {
 
     pub fn want(&mut self, peer: PeerId, header: Header, chunks: IndexSet) -> Effects {
         self.open(header, |transfers, cx, record, _, env| {
-            transfers.on_want(cx, peer, record, (&IndexSet::EMPTY, &chunks), env)
+            transfers.on_want(cx, peer, record.named(), (&IndexSet::EMPTY, &chunks), env)
         })
     }
 
@@ -282,7 +282,7 @@ fn a_request_for_pieces_that_the_block_does_not_have_is_an_offence() {
     for (proofs, chunks, offences) in [(64, 64, 0), (65, 0, 1), (0, 65, 1)] {
         let mut rig = Rig::new();
         let effects = rig.open(header(OLD), |transfers, cx, record, _, env| {
-            transfers.on_want(cx, PROPOSER, record, (&set(0..proofs), &set(0..chunks)), env)
+            transfers.on_want(cx, PROPOSER, record.named(), (&set(0..proofs), &set(0..chunks)), env)
         });
         assert_eq!(effects.offences().len(), offences);
     }

@@ -10,8 +10,11 @@
 //!
 //! It knows nothing of verdicts on record, receipts or clients. This file has the states, and the
 //! pieces that come in. [`sending`] has those that go out, and [`disk`] the saves and reads.
+//! A blob, and a block with a recipe, have a [`limit`], and such a block has a [`draft`].
 
 mod disk;
+mod draft;
+mod limit;
 mod sending;
 
 use std::sync::Arc;
@@ -20,6 +23,9 @@ use std::time::Duration;
 use swell_codec::{Encoded, Verdict};
 use tracing::debug;
 
+use self::draft::Draft;
+use self::limit::Limit;
+pub(crate) use self::limit::Tuning as LimitTuning;
 use super::env::Env;
 use super::feeds::{self, Feeds};
 use super::fetcher::{self, Fetcher, Window};
@@ -49,7 +55,7 @@ struct Live {
     epoch: Arc<Epoch>,
     my_lane: usize,
     /// The part of the block that a subscriber expects from that lane.
-    due_bytes: usize,
+    share: f64,
     proposer: Option<PeerId>,
     /// Whether its proposer has signed another block for the slot.
     is_contested: bool,
@@ -64,6 +70,10 @@ pub(super) struct Transfer {
     feeds: Feeds,
     /// Only a block has one.
     storage: Option<Storage>,
+    limit: Option<Limit>,
+    draft: Option<Draft>,
+    /// Whether a blob's proposer waits to hear that this node has it.
+    owes_confirmation: bool,
     started_at: Time,
     first_chunk_at: Option<Time>,
     /// When a new chunk last came.
@@ -186,6 +196,9 @@ impl Transfer {
             announced: IndexSet::EMPTY,
             senders: IndexSet::EMPTY,
             stopped: IndexSet::EMPTY,
+            limit: None,
+            draft: None,
+            owes_confirmation: false,
             label,
         }
     }
@@ -202,7 +215,7 @@ impl Transfer {
         self.live = Some(Live {
             epoch: contacts.epoch().clone(),
             my_lane,
-            due_bytes: (contacts.share(my_lane) * self.held.layout().block_bytes() as f64) as usize,
+            share: contacts.share(my_lane),
             proposer: contacts.epoch().find(&self.label.proposer()),
             is_contested: false,
         });
@@ -271,6 +284,7 @@ impl Transfer {
         self.stop_senders(cx, None);
         self.join(cx.now, label, overlay);
         self.held.complete(encoded);
+        self.limit = None;
         self.state = State::Publishing(Box::new(Seeder::new(
             cx.now,
             self.label.clone(),
@@ -314,7 +328,7 @@ impl Transfer {
     fn decode_if_ready(&mut self, cx: &mut Cx, env: &Env) {
         let Some(fetcher) = self.fetcher().filter(|_| self.held.count() >= self.held.layout().k())
         else {
-            return;
+            return self.mend_if_ready(cx);
         };
         fetcher.finish(cx, &self.held, env);
         cx.output(Output::Rebuild(self.id(), self.label.commitment(), self.held.pieces()));
@@ -340,11 +354,16 @@ impl Transfer {
         if let Some(live) = &self.live {
             let layout = self.held.layout();
             let lane = live.epoch.lanes().chunks(live.my_lane, layout);
-            for index in lane.intersection(self.held.chunks()).iter() {
+            // The order is that of the seeds, which begin with parity beside a recipe.
+            let first = if self.draft.is_some() { layout.k() } else { 0 };
+            let mut lane = Vec::from_iter(lane.intersection(self.held.chunks()).iter());
+            lane.sort_by_key(|&index| index < first);
+            for index in lane {
                 self.feeds.add_to_lane(PieceId::Proof(layout.group_of(index) as u16));
                 self.feeds.add_to_lane(PieceId::Chunk(index as u16));
             }
         }
+        self.confirm_if_owed(cx);
         self.save(cx, env);
     }
 
@@ -454,6 +473,11 @@ impl Transfer {
         self.read_custody(cx, env);
         self.decode_if_ready(cx, env);
         let is_reading = self.is_reading();
+        let window = window.filter(|_| !self.waits_for_driver(cx.now));
+        if window.is_some() {
+            self.ask_if_short(cx, env);
+        }
+        self.raise_limit_if_overdue(cx);
         match (&mut self.state, window) {
             (State::Publishing(seeder), _) => seeder.tick(cx, env),
             (State::Fetching(_), _) if is_reading => {}
@@ -477,21 +501,22 @@ impl Transfer {
     }
 
     pub fn answer(&self) -> Option<Answer> {
-        self.held.answer()
+        self.held.answer().filter(|_| self.label.block().is_some())
     }
 
     pub fn check_invariants(&self, env: &Env) {
         self.held.check_invariants();
         self.feeds.check_invariants(&env.peers.links);
         assert!(self.epoch().is_none_or(|epoch| env.peers.members.has_epoch(epoch.first_slot())));
+        assert!(self.is_live() || self.label.block().is_some(), "a blob that is not live");
         match &self.state {
-            State::Serving => assert!(self.answer().is_none()),
+            State::Serving => assert!(self.held.answer().is_none()),
             State::Fetching(fetcher) => {
                 assert!(self.is_live() || !fetcher.follows_lanes());
                 fetcher.check_invariants(env);
             }
             State::Decoding => assert!(self.held.count() >= self.held.layout().k()),
-            State::Complete => assert!(self.answer().is_some()),
+            State::Complete => assert!(self.held.answer().is_some()),
             State::Publishing(seeder) => {
                 assert!(self.is_live());
                 seeder.check_invariants();

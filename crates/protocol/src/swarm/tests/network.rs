@@ -8,9 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use swell_codec::{Chunk, Root, rebuild};
+use swell_codec::{Chunk, Encoded, Root, rebuild};
 
 use crate::fixture::*;
 use crate::wire::{Message, Packet};
@@ -36,6 +37,11 @@ pub struct Network {
     pub disks: Vec<Disk>,
     /// The nodes whose reads never end, so that they claim chunks and send none.
     pub withholders: BTreeSet<usize>,
+    /// For each node, the parity that its drafts need, and the block that they then give.
+    pub drafts: Vec<(Option<u32>, Option<Arc<Encoded>>)>,
+    /// Whether proposers never hear that a peer has their blob.
+    pub loses_confirmations: bool,
+    pub items: Vec<Vec<(Slot, Bytes)>>,
     pub events: Vec<Vec<Event>>,
     pub sent_bytes: Vec<u64>,
     pub received_bytes: Vec<u64>,
@@ -65,6 +71,9 @@ impl Network {
             disk_errors: 0.0,
             disks: vec![Disk::new(); size],
             withholders: BTreeSet::new(),
+            drafts: vec![(None, None); size],
+            loses_confirmations: false,
+            items: vec![Vec::new(); size],
             events: vec![Vec::new(); size],
             sent_bytes: vec![0; size],
             received_bytes: vec![0; size],
@@ -113,7 +122,10 @@ impl Network {
 
     /// What a client is told within two seconds.
     pub fn fetch(&mut self, node: usize, block: &Sample) -> Option<Answer> {
-        let root = block.id().root;
+        self.fetch_root(node, block.id().root)
+    }
+
+    pub fn fetch_root(&mut self, node: usize, root: Root) -> Option<Answer> {
         self.answers.clear();
         self.handle(node, Input::Fetch(root, self.now + ms(2000)));
         (0..20).find_map(|_| {
@@ -193,7 +205,12 @@ impl Network {
     fn poll(&mut self, node: usize) {
         for count in 0.. {
             assert!(count < 10_000, "it sends without end");
-            let Some((to, packet)) = self.swarms[node].poll_transmit(self.now) else { break };
+            let Some((to, mut packet)) = self.swarms[node].poll_transmit(self.now) else { break };
+            for (_, message) in packet.messages.iter_mut().filter(|_| self.loses_confirmations) {
+                if matches!(message, Message::Holding(_, chunks) if chunks.len() == chunks.end()) {
+                    *message = Message::Keep(true);
+                }
+            }
             self.sent_bytes[node] += packet.wire_bytes() as u64;
             if self.links.contains(&(node, to.index()))
                 && self.has_path(node, to.index())
@@ -229,6 +246,17 @@ impl Network {
             Output::Rebuild(id, commitment, pieces) => {
                 let verdict = rebuild(&commitment, pieces).unwrap();
                 self.post(self.work_time, node, Input::Rebuilt(id, verdict));
+            }
+            Output::Items(slot, bytes) => self.items[node].push((slot, bytes)),
+            Output::Recipe(header, _) => {
+                self.post(self.work_time, node, Input::Drafted(header.id(), self.drafts[node].0))
+            }
+            Output::Mend(id, parity) => {
+                let (need, block) = self.drafts[node].clone();
+                let k = block.as_ref().map_or(0, |block| block.commitment().layout().k());
+                let usable = parity.chunks.iter().filter(|chunk| chunk.index() >= k).count();
+                assert!(need.is_some_and(|need| usable >= need as usize));
+                self.post(self.work_time, node, Input::Assembled(id, block));
             }
             Output::Save(header, chunks) => {
                 let result = self.use_disk().map(|()| save(&mut self.disks[node], *header, chunks));

@@ -71,6 +71,10 @@ pub(super) struct Seeder {
     started_at: Time,
     lanes: Vec<Lane>,
     entries: Entries,
+    /// The most chunks to place.
+    limit: u32,
+    /// They go out in about so many rounds of the lanes.
+    rounds: u32,
     burst_chunks: u32,
     burst: Option<Burst>,
     /// Proofs for entries that got chunks of a group, and not its proof from their lane-mate.
@@ -117,28 +121,17 @@ impl Seeder {
     pub fn new(now: Time, label: impl Into<Label>, contacts: &Contacts, tuning: Tuning) -> Self {
         let label = label.into();
         let layout = label.commitment().layout();
-        let mut lanes: Vec<_> = (0..contacts.lane_count()).map(|_| Lane::default()).collect();
-        let lead = layout.groups() / GROUPS_FOR_LEAD * lanes.len() as u32;
-        for group in 0..layout.groups() {
-            let queue = &mut lanes[contacts.epoch().lanes().lane_of_group(group)].queue;
-            let proofs = (group < lead).then_some(group).into_iter().chain([group + lead]);
-            let proofs = proofs.filter(|&group| group < layout.groups());
-            queue.extend(proofs.map(|group| PieceId::Proof(group as u16)));
-            queue.extend(layout.chunks_of(group).map(|index| PieceId::Chunk(index as u16)));
-        }
-        let least = if layout.group_size() <= SMALL_GROUP { layout.group_size() } else { 1 };
         let rounds = (tuning.scarce_rounds * contacts.cost().scarcity()).max(tuning.min_rounds);
-        Self {
+        let mut seeder = Self {
             tuning,
             block: label.id(),
             layout,
             epoch: contacts.epoch().clone(),
             started_at: now,
-            burst_chunks: layout
-                .k()
-                .div_ceil(lanes.len() as u32 * rounds as u32)
-                .clamp(least, MAX_BURST),
-            lanes,
+            rounds: rounds as u32,
+            limit: layout.n(),
+            burst_chunks: 1,
+            lanes: (0..contacts.lane_count()).map(|_| Lane::default()).collect(),
             entries: Entries::default(),
             burst: None,
 
@@ -147,13 +140,59 @@ impl Seeder {
             blocked_until: now,
             is_wary: contacts.is_crowded(),
             is_stopped: false,
+        };
+        seeder.lay_out(0);
+        seeder.limit_to(layout.n());
+        seeder
+    }
+
+    /// Queues every piece in its lane, from the group `first` on and round to it.
+    fn lay_out(&mut self, first: u32) {
+        let layout = self.layout;
+        let lead = (layout.groups() / GROUPS_FOR_LEAD) as usize;
+        for (at, lane) in self.lanes.iter_mut().enumerate() {
+            let groups = (first..layout.groups()).chain(0..first);
+            let groups = groups.filter(|&group| self.epoch.lanes().lane_of_group(group) == at);
+            let mut proofs = groups.clone().map(|group| PieceId::Proof(group as u16));
+            lane.queue.clear();
+            for (nth, group) in groups.enumerate() {
+                lane.queue.extend(proofs.by_ref().take(if nth < lead { 2 } else { 1 }));
+                lane.queue
+                    .extend(layout.chunks_of(group).map(|index| PieceId::Chunk(index as u16)));
+            }
         }
+    }
+
+    /// Parity goes first, unless seeds have gone. Any parity chunk mends a draft, and few others do.
+    pub fn begin_with_parity(&mut self) {
+        if self.lanes.iter().all(|lane| lane.spent == 0) {
+            self.lay_out(self.layout.k().div_ceil(self.layout.group_size()));
+        }
+    }
+
+    /// Seeds stop when so many chunks have been placed.
+    pub fn limit_to(&mut self, chunks: u32) {
+        let Self { layout, rounds, .. } = *self;
+        let least = if layout.group_size() <= SMALL_GROUP { layout.group_size() } else { 1 };
+        let burst = chunks.min(layout.k()).div_ceil(self.lanes.len() as u32 * rounds);
+        self.burst_chunks = burst.clamp(least, MAX_BURST);
+        self.limit = chunks;
+    }
+
+    fn is_at_limit(&self) -> bool {
+        let placed = || self.lanes.iter().map(|lane| lane.sent).sum::<u32>();
+        self.limit < self.layout.n() && placed() >= self.limit
+    }
+
+    /// When the last seed went, if only the limit holds the next one back.
+    pub fn at_limit_since(&self) -> Option<Time> {
+        (!self.is_stopped && self.is_at_limit()).then_some(self.last_seed_at)
     }
 
     /// Whether there are pieces still to be placed.
     pub fn has_work(&self) -> bool {
-        !self.is_stopped
-            && (!self.owed_proofs.is_empty() || self.lanes.iter().any(|lane| !lane.is_empty()))
+        let has_seeds = || !self.is_at_limit() && self.lanes.iter().any(|lane| !lane.is_empty());
+        !self.is_stopped && (!self.owed_proofs.is_empty() || has_seeds())
     }
 
     /// Until when more seeds are expected to follow the last. If none has, the entries are gone.
@@ -200,6 +239,9 @@ impl Seeder {
                     purpose: Purpose::Resend,
                 });
             }
+        }
+        if self.is_at_limit() {
+            return None;
         }
         let contacts = env.overlays.of(&self.epoch).contacts();
         let unfinished = self.burst.take().filter(|burst| {

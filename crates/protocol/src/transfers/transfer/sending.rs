@@ -9,7 +9,7 @@ use crate::signal::Class;
 use crate::transfers::env::Env;
 use crate::transfers::feeds::{Pick, Rank};
 use crate::transfers::order::{Contender, Kind, Progress};
-use crate::wire::{Hop, Piece, PieceId};
+use crate::wire::{Hop, Message, Piece, PieceId};
 use crate::{Dropped, IndexSet, PeerId, Slot, Time};
 
 impl Transfer {
@@ -24,7 +24,7 @@ impl Transfer {
     }
 
     /// Gives a peer the header and our alias, unless it has them.
-    pub(super) fn announce(&mut self, cx: &mut Cx, peer: PeerId) {
+    pub fn announce(&mut self, cx: &mut Cx, peer: PeerId) {
         if self.announced.insert(peer.0) {
             cx.send(peer, self.label.announcement(self.alias));
         }
@@ -85,6 +85,25 @@ impl Transfer {
         }
     }
 
+    /// Says what is held of a blob. Its proposer is told only when that is all of it.
+    pub fn on_blob_query(&mut self, cx: &mut Cx, peer: PeerId) {
+        if self.is_proposer(peer) {
+            self.owes_confirmation = true;
+            self.confirm_if_owed(cx);
+        } else if !self.is_own() {
+            cx.send(peer, Message::Holding(self.id(), self.held.chunks().clone()));
+        }
+    }
+
+    pub(super) fn confirm_if_owed(&mut self, cx: &mut Cx) {
+        if let Some(proposer) = self.live.as_ref().and_then(|live| live.proposer)
+            && self.held.count() == self.held.layout().n()
+            && std::mem::take(&mut self.owes_confirmation)
+        {
+            cx.send(proposer, Message::Holding(self.id(), self.held.chunks().clone()));
+        }
+    }
+
     /// A peer that looks for the block has its header, even if it refused that earlier.
     pub fn on_watch(&mut self, peer: PeerId) {
         if let State::Publishing(seeder) = &mut self.state {
@@ -122,10 +141,15 @@ impl Transfer {
     /// The class of its feeds, or the highest of several.
     fn feed_class(&self) -> Class {
         match &self.live {
+            _ if self.label.is_items() => Class::Items,
             Some(live) if live.is_contested => Class::Contested,
             Some(_) => Class::Copy,
             None => Class::Background,
         }
+    }
+
+    fn seed_class(&self) -> Class {
+        if self.label.is_items() { Class::Items } else { Class::Seed }
     }
 
     /// Seeds are a better use of a proposer's allowance than askers, who wait while any go out.
@@ -143,7 +167,7 @@ impl Transfer {
             _ => Time::NEVER,
         };
         [
-            (seed_at, Class::Seed),
+            (seed_at, self.seed_class()),
             (self.feeds.deadline().max(self.askers_wait_until()), self.feed_class()),
         ]
     }
@@ -152,11 +176,13 @@ impl Transfer {
     fn contender(&self, slot: Slot) -> Contender {
         let kind = match &self.live {
             None => Kind::Old,
+            _ if self.label.is_items() => Kind::Items,
             Some(live) if live.is_contested => Kind::Contested,
             Some(_) if self.id().slot == slot => Kind::Current,
             Some(_) => Kind::Neighbour,
         };
-        let due_bytes = self.live.as_ref().map_or(0, |live| live.due_bytes);
+        let share = self.live.as_ref().map_or(0.0, |live| live.share);
+        let due_bytes = (share * self.held.layout().block_bytes() as f64) as usize;
         Contender { kind, due_bytes, progress: Progress::default() }
     }
 
@@ -192,12 +218,16 @@ impl Transfer {
             (class, own) if class == own => &Rank::ALL,
             _ => &[],
         };
-        let pick = match &mut self.state {
-            State::Publishing(seeder) if class == Class::Seed => seeder.next(cx.now, env)?,
-            _ => ranks.iter().find_map(|&rank| {
-                self.feeds.next(cx.now, rank, &self.held, &env.peers.links, must_wait)
-            })?,
+        let seed_class = self.seed_class();
+        let seed = match &mut self.state {
+            State::Publishing(seeder) if class == seed_class => seeder.next(cx.now, env),
+            _ => None,
         };
+        let pick = seed.or_else(|| {
+            ranks.iter().find_map(|&rank| {
+                self.feeds.next(cx.now, rank, &self.held, &env.peers.links, must_wait)
+            })
+        })?;
         self.used_at = cx.now;
         self.announce(cx, pick.peer);
         let bytes = self.held.get(pick.id).expect("only what is held is picked");

@@ -1,0 +1,104 @@
+//! The blobs of the live slots whose headers this node has checked.
+//!
+//! Each slot has room for one largest block of items and for one recipe, so a proposer can fill only
+//! its own. A proposer that signs more harms only itself: nodes then hold different ones, and fall
+//! back on the block's chunks.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Catalog, Refusal, first_in};
+use crate::blob::{AHEAD_SLOTS, MAX_ITEM_BLOBS};
+use crate::membership::Membership;
+use crate::signal::Alias;
+use crate::{BlobHeader, BlockId, Content, Dropped, IndexSet, Slot, Time};
+
+/// Packing adds a length to each item, so blobs may be longer than their items by one part in this many.
+const PACKING_PART: u64 = 4;
+/// So many blobs of one slot are taken in a second. Each costs a few messages on every subscription,
+/// and peers would decline more, and a live block's with them.
+const MAX_BLOBS_PER_S: usize = 24;
+
+pub(crate) struct BlobRecord {
+    pub header: Arc<BlobHeader>,
+    /// It shares the blocks' aliases.
+    pub alias: Alias,
+    seen_at: Time,
+}
+
+pub(super) type Blobs = BTreeMap<BlockId, BlobRecord>;
+
+impl Catalog {
+    pub fn blob(&self, id: BlockId) -> Option<&BlobRecord> {
+        self.blobs.get(&id)
+    }
+
+    fn blobs_of(&self, slot: Slot) -> impl Iterator<Item = &BlobRecord> {
+        let from_first = self.blobs.range(first_in(slot)..).map(|(_, record)| record);
+        from_first.take_while(move |record| record.header.id().slot == slot)
+    }
+
+    pub fn recipe_of(&self, slot: Slot) -> Option<&BlobHeader> {
+        let mut headers = self.blobs_of(slot).map(|record| &*record.header);
+        headers.find(|header| *header.content() != Content::Items)
+    }
+
+    /// Whether a slot has room for one more blob of items, of this length.
+    pub fn has_room_for_items(&self, slot: Slot, bytes: u64) -> bool {
+        let items = || self.blobs_of(slot).filter(|blob| *blob.header.content() == Content::Items);
+        let held: u64 = items().map(|blob| blob.header.commitment().layout().block_bytes()).sum();
+        items().count() < MAX_ITEM_BLOBS
+            && held + bytes <= self.max_block_bytes + self.max_block_bytes / PACKING_PART
+    }
+
+    /// Checks the header of a blob that is not known. The signature is checked last.
+    pub fn check_blob(
+        &self,
+        now: Time,
+        header: &BlobHeader,
+        members: &Membership,
+    ) -> Result<(), Refusal> {
+        let slot = header.id().slot;
+        let bytes = header.commitment().layout().block_bytes();
+        let (is_early, has_room) = match header.content() {
+            Content::Items => {
+                let recent =
+                    self.blobs_of(slot).filter(|b| now - b.seen_at < Duration::from_secs(1));
+                (
+                    slot > members.slot().saturating_add(AHEAD_SLOTS)
+                        || recent.count() >= MAX_BLOBS_PER_S,
+                    self.has_room_for_items(slot, bytes),
+                )
+            }
+            Content::Recipe { block, .. } => (
+                slot > *members.live_slots().end(),
+                bytes < block.commitment.layout().block_bytes() && self.recipe_of(slot).is_none(),
+            ),
+        };
+        if slot < *members.live_slots().start() {
+            Err(Refusal::Unwanted(Dropped::StaleHeader))
+        } else if is_early || members.proposer(slot) != Some(header.proposer()) {
+            Err(Refusal::Early)
+        } else if !has_room {
+            Err(Refusal::Unwanted(Dropped::ExtraBlob))
+        } else {
+            header.is_signed(&self.chain).then_some(()).ok_or(Refusal::Forged)
+        }
+    }
+
+    /// Adds a blob that has been checked.
+    pub fn add_blob(&mut self, now: Time, header: Arc<BlobHeader>) -> Alias {
+        let alias = self.next_alias();
+        let earlier = self.blobs.insert(header.id(), BlobRecord { header, alias, seen_at: now });
+        assert!(earlier.is_none(), "a blob is added twice");
+        alias
+    }
+
+    /// Forgets the blobs of all but the `live` slots, and returns the aliases that they had.
+    pub fn prune_blobs(&mut self, live: RangeInclusive<Slot>) -> IndexSet {
+        let old = self.blobs.extract_if(.., |id, _| !live.contains(&id.slot));
+        old.map(|(_, record)| u32::from(record.alias)).collect()
+    }
+}

@@ -1,0 +1,142 @@
+//! What a proposer may spend on the items that it sends ahead.
+//!
+//! They are part of its block's cap, of 2.4 times the block and the items that it does not use. So
+//! each byte of an item brings at least 2.4, whatever the block turns out to be. Half of that is kept
+//! back, to send the byte again in the block if nobody has kept it. Most of that half is released when
+//! its blob is confirmed. The cap's time begins with the first item, so overhead is paid from it too.
+
+use super::Egress;
+use super::allowance::{Allowance, WINDOW, overhead_rate};
+use crate::signal::Alias;
+use crate::{Slot, Time};
+
+/// What a byte of an item brings at once. It also pays for sending that byte once, in a blob.
+const AT_ONCE: f64 = 1.2;
+/// What it brings when it is confirmed. The rest is for the recipe, and for nodes that missed it.
+const WHEN_CONFIRMED: f64 = 0.9;
+
+/// The account that a transfer's bytes go into.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Payer {
+    /// A block pays for itself and for its recipe.
+    Block(Alias),
+    Items(Slot),
+}
+
+/// The account of one slot's items.
+#[derive(Default)]
+pub(super) struct Items {
+    sent_bytes: u64,
+    /// Only this node's own have one, until their block is published.
+    budget: Option<Budget>,
+}
+
+struct Budget {
+    allowance: Allowance,
+    earned: f64,
+    /// What the blobs that have begun are expected to cost.
+    promised: f64,
+    /// The node's total of overhead when the first item came.
+    overhead_before: u64,
+    /// When the slot is expected to end.
+    ends_at: Time,
+}
+
+impl Items {
+    pub fn books(&mut self) -> (&mut u64, Option<&mut Allowance>) {
+        (&mut self.sent_bytes, self.budget.as_mut().map(|budget| &mut budget.allowance))
+    }
+}
+
+impl Egress {
+    pub(super) fn payer(&self, transfer: Alias) -> Payer {
+        self.payers.get(&transfer).copied().unwrap_or(Payer::Block(transfer))
+    }
+
+    /// The allowance that a transfer draws on, if it is this node's own.
+    pub(super) fn allowance(&self, transfer: Alias) -> Option<&Allowance> {
+        match self.payer(transfer) {
+            Payer::Block(block) => self.accounts.get(&block)?.allowance.as_ref(),
+            Payer::Items(slot) => Some(&self.items.get(&slot)?.budget.as_ref()?.allowance),
+        }
+    }
+
+    fn budget(&mut self, slot: Slot) -> Option<&mut Budget> {
+        self.items.get_mut(&slot)?.budget.as_mut()
+    }
+
+    /// The wire bytes that have been sent for each slot's items.
+    pub fn sent_ahead(&self) -> impl Iterator<Item = (Slot, u64)> {
+        self.items.iter().map(|(&slot, items)| (slot, items.sent_bytes))
+    }
+
+    /// A blob is the recipe of this `block`, or else has items for this slot.
+    pub fn on_blob(&mut self, blob: Alias, slot: Slot, block: Option<Alias>) {
+        self.payers.insert(blob, block.map_or(Payer::Items(slot), Payer::Block));
+    }
+
+    /// The driver has handed over items for a slot that is expected to end at this time.
+    pub fn on_items(&mut self, now: Time, slot: Slot, item_bytes: u64, ends_at: Time) {
+        let budget = self.items.entry(slot).or_default().budget.get_or_insert(Budget {
+            allowance: Allowance::once(),
+            earned: 0.0,
+            promised: 0.0,
+            overhead_before: self.overhead.total(),
+            ends_at,
+        });
+        budget.earned += AT_ONCE * item_bytes as f64;
+        self.review_items(now);
+    }
+
+    pub fn on_confirmed(&mut self, now: Time, slot: Slot, item_bytes: u64) {
+        if let Some(budget) = self.budget(slot) {
+            budget.earned += WHEN_CONFIRMED * item_bytes as f64;
+        }
+        self.review_items(now);
+    }
+
+    /// Sets each allowance to what is earned, less the overhead so far and the most that is to come.
+    pub(super) fn review_items(&mut self, now: Time) {
+        let mut last_end = None;
+        for budget in self.items.values_mut().filter_map(|items| items.budget.as_mut()) {
+            let so_far = (self.overhead.total() - budget.overhead_before) as f64;
+            let to_come = overhead_rate(0) * (budget.ends_at - now).as_secs_f64();
+            budget.allowance.set_bytes((budget.earned - so_far - to_come) as usize);
+            last_end = last_end.max(Some(budget.ends_at));
+        }
+        self.overhead.set_has_items(now, last_end.is_some_and(|end| now < end + WINDOW));
+    }
+
+    /// Sets the cost of a blob aside if its slot has that much, and says whether it had.
+    pub fn begin_items(&mut self, slot: Slot, blob_bytes: u64) -> bool {
+        let Some(Budget { allowance, promised, .. }) = self.budget(slot) else { return false };
+        let total = promised.max(allowance.spent() as f64) + AT_ONCE * blob_bytes as f64;
+        let is_affordable = total <= allowance.bytes() as f64;
+        if is_affordable {
+            *promised = total;
+        }
+        is_affordable
+    }
+
+    /// The slot's block has its allowance. That loses what the items have cost, if any really went,
+    /// and pays for the rest of them.
+    pub fn take_over_items(&mut self, now: Time, slot: Slot, block: Alias) {
+        let Some(budget) = self.items.get_mut(&slot).and_then(|items| items.budget.take()) else {
+            return;
+        };
+        let overhead = (self.overhead.total() - budget.overhead_before) as usize;
+        if let Some(allowance) = self.accounts.get_mut(&block).and_then(|a| a.allowance.as_mut())
+            && budget.allowance.spent() > 0
+        {
+            allowance.take(budget.allowance.spent() + overhead);
+        }
+        for payer in self.payers.values_mut().filter(|payer| **payer == Payer::Items(slot)) {
+            *payer = Payer::Block(block);
+        }
+        self.review_items(now);
+    }
+
+    pub fn prune_items(&mut self, oldest: Slot) {
+        self.items.retain(|&slot, _| slot >= oldest);
+    }
+}

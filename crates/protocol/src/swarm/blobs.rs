@@ -1,0 +1,151 @@
+//! Where blobs go: this node's own to the network, and peers' to the driver.
+
+use std::sync::Arc;
+
+use swell_codec::{Encoded, Root, Verdict};
+
+use super::Swarm;
+use crate::ahead::Queued;
+use crate::catalog::Refusal;
+use crate::signal::Alias;
+use crate::transfers::Env;
+use crate::wire::Message;
+use crate::{BlobHeader, BlockId, Content, Dropped, Header, Output, Recipe, Slot};
+
+/// Holes are spread unevenly over a draft's columns, so they need this many times their length in parity.
+const PARITY_PER_HOLE: f64 = 1.25;
+
+/// What the driver has said of the block that it is about to publish.
+pub(super) struct Hint {
+    pub slot: Slot,
+    pub root: Root,
+    pub recipe: Option<Recipe>,
+    pub unused_bytes: u64,
+}
+
+/// This node's own blobs.
+impl Swarm {
+    pub(super) fn on_ahead(&mut self, slot: Slot, blob: Arc<Encoded>, item_bytes: u64) {
+        if self.may_send_ahead(slot, item_bytes).is_err() {
+            return self.cx.count_drop(Dropped::ExtraBlob);
+        }
+        self.ahead.add(slot, Queued { blob, item_bytes });
+        let ends_at = self.peers.members.end_of(slot);
+        self.egress.on_items(self.cx.now, slot, item_bytes, ends_at);
+        self.send_ahead();
+        self.wake();
+    }
+
+    /// Begins the next blob of items, if its slot can afford it and no other slot's block would suffer.
+    pub(super) fn send_ahead(&mut self) {
+        let now = self.cx.now;
+        let members = &self.peers.members;
+        let may_begin = |slot, bytes| {
+            members.is_my_slot(slot)
+                && !self.transfers.is_other_block_arriving(now, slot)
+                && self.catalog.has_room_for_items(slot, bytes)
+                && self.egress.begin_items(slot, bytes)
+        };
+        let Some((slot, Queued { blob, item_bytes })) = self.ahead.next(now, may_begin) else {
+            return;
+        };
+        let Some(id) = self.seed_blob(slot, blob, Content::Items).map(|header| header.id()) else {
+            return;
+        };
+        let epoch = self.peers.members.epoch_of(slot).expect("a proposer has an epoch");
+        let contacts = self.overlays.of(epoch).contacts();
+        let sample = (0..contacts.lane_count()).flat_map(|lane| contacts.panel(now, lane));
+        let sample = sample.filter(|&peer| self.peers.links.is_live(peer));
+        for peer in self.ahead.on_sent(&mut self.cx, id, item_bytes, sample) {
+            self.transfers.announce(&mut self.cx, peer, id);
+            self.cx.send(peer, Message::Query(id));
+        }
+    }
+
+    /// Signs a blob and starts to seed it, unless it is known.
+    fn seed_blob(
+        &mut self,
+        slot: Slot,
+        blob: Arc<Encoded>,
+        content: Content,
+    ) -> Option<Arc<BlobHeader>> {
+        let (chain, key) = (&self.config.chain, &self.config.key);
+        let header = Arc::new(BlobHeader::sign(chain, key, slot, blob.commitment(), content));
+        if self.catalog.blob(header.id()).is_some() {
+            return None;
+        }
+        self.open_blob(header.clone(), Some(blob));
+        Some(header)
+    }
+
+    /// Seeds the recipe of a block that has just been published, unless its slot has had one.
+    /// `unsent_bytes` of the items that it names never left, and are holes for everybody.
+    pub(super) fn seed_recipe(&mut self, block: Header, recipe: Recipe, unsent_bytes: u64) {
+        let layout = block.commitment.layout();
+        let holes = PARITY_PER_HOLE * unsent_bytes as f64 / layout.chunk_bytes() as f64;
+        let parity = recipe.parity.saturating_add(holes.ceil() as u32);
+        let bytes = recipe.blob.commitment().layout().block_bytes();
+        let total = bytes + u64::from(parity) * layout.chunk_bytes() as u64;
+        if total < layout.block_bytes() && self.catalog.recipe_of(block.slot).is_none() {
+            self.seed_blob(block.slot, recipe.blob, Content::Recipe { block, parity });
+        }
+    }
+}
+
+/// Anybody's blobs.
+impl Swarm {
+    /// Takes in a peer's header of a blob, and with a recipe that of its block.
+    pub(super) fn admit_blob(&mut self, header: &Arc<BlobHeader>) -> Result<Alias, Refusal> {
+        if let Some(known) = self.catalog.blob(header.id()) {
+            return Ok(known.alias);
+        }
+        self.catalog.check_blob(self.cx.now, header, &self.peers.members)?;
+        if let Content::Recipe { block, .. } = header.content() {
+            self.admit(*block, true)?;
+        }
+        Ok(self.open_blob(header.clone(), None))
+    }
+
+    fn open_blob(&mut self, header: Arc<BlobHeader>, own: Option<Arc<Encoded>>) -> Alias {
+        let alias = self.catalog.add_blob(self.cx.now, header.clone());
+        let block = match header.content() {
+            Content::Items => None,
+            Content::Recipe { block, .. } => self.catalog.get(block.id()).map(|block| block.alias),
+        };
+        self.egress.on_blob(alias, header.id().slot, block);
+        let record = self.catalog.blob(header.id()).expect("it has just been added");
+        self.transfers.open_blob(&mut self.cx, record, own, env!(self));
+        self.transfers.tie_to_block(&header);
+        alias
+    }
+
+    /// k chunks of a blob have been decoded. An inconsistent blob is simply of no use.
+    pub(super) fn on_blob_rebuilt(&mut self, header: &BlobHeader, verdict: &Verdict) {
+        let cx = &mut self.cx;
+        self.transfers.on_verdict(cx, header.id(), verdict, env!(self));
+        let bytes = match verdict {
+            Verdict::Available(encoded) => Some(encoded.block()),
+            Verdict::Invalid(_) => None,
+        };
+        let output = match header.content() {
+            Content::Items => bytes.map(|bytes| Output::Items(header.id().slot, bytes)),
+            Content::Recipe { block, .. } => {
+                let is_wanted = self.transfers.on_recipe(cx.now, block.id(), bytes.is_some());
+                bytes.filter(|_| is_wanted).map(|bytes| Output::Recipe(Box::new(*block), bytes))
+            }
+        };
+        if let Some(output) = output {
+            cx.output(output);
+        }
+        self.wake();
+    }
+
+    /// A draft has been mended. If that failed, the block goes on to k chunks.
+    pub(super) fn on_assembled(&mut self, id: BlockId, block: Option<Arc<Encoded>>) {
+        match block.filter(|block| block.commitment().root() == id.root) {
+            Some(_) if self.catalog.get(id).is_none_or(|record| record.outcome.is_some()) => {}
+            Some(block) => self.on_verdict(id, &Verdict::Available(block)),
+            None => self.transfers.on_drafted(&mut self.cx, id, None, env!(self)),
+        }
+    }
+}

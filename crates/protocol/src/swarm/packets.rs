@@ -1,0 +1,192 @@
+//! Where the parts of a peer's packet go: its acknowledgement, its messages and its piece.
+
+use std::time::Duration;
+
+use tracing::debug;
+
+use super::{Swarm, TICK};
+use crate::blob::Label;
+use crate::catalog::{Meaning, Sync};
+use crate::recovery::{Watchers, servable};
+use crate::transfers::Env;
+use crate::wire::{Message, Packet, Piece};
+use crate::{Dropped, PeerId, Purpose, capacity};
+
+impl Swarm {
+    pub(super) fn on_packet(&mut self, peer: PeerId, packet: Packet) {
+        let now = self.cx.now;
+        let wire_bytes = packet.wire_bytes();
+        let Packet { stamp, ack, messages, piece, padding } = packet;
+        self.peers.capacity.on_arrival(now, wire_bytes);
+        if piece.is_none() {
+            let purpose = if padding > 0 { Purpose::Train } else { Purpose::Control };
+            self.cx.counters.received_bytes.add(purpose, wire_bytes);
+        }
+        if let Some(ack) = ack
+            && let Some(sample) = self.peers.links.on_ack(&mut self.cx, peer, &ack)
+        {
+            self.peers.capacity.on_delivered(peer, sample);
+        }
+        let Some(stamp) = stamp else { return };
+        if let Some(piece) = &piece {
+            // The packet's own messages could change what the alias means.
+            let meaning = match messages[..] {
+                [] => self.announcements.meaning(peer, piece.alias),
+                _ => Meaning::Unknown,
+            };
+            if !self.transfers.can_take(peer, meaning, piece) {
+                return self.cx.count_drop(Dropped::UncheckablePiece);
+            }
+        }
+        let taken = self.peers.links.on_stamped(&mut self.cx, peer, stamp, wire_bytes, messages);
+        let Some((sample, messages)) = taken else { return };
+        self.peers.capacity.on_received(peer, sample);
+        self.one_by_one(peer, messages, |swarm, message| swarm.on_message(peer, message));
+        if let Some(piece) = piece.filter(|_| self.peers.links.get(peer).is_some()) {
+            self.peers.links.review_grant(now, peer, self.peers.capacity.intake(now, peer).grant);
+            self.on_piece(peer, piece, sample);
+        }
+    }
+
+    fn on_piece(&mut self, peer: PeerId, piece: Piece, sample: capacity::Sample) {
+        let cx = &mut self.cx;
+        let meaning = self.announcements.meaning(peer, piece.alias);
+        let purpose = self.transfers.on_piece(cx, peer, meaning, piece, env!(self));
+        cx.counters.received_bytes.add(purpose.unwrap_or(Purpose::Surplus), sample.bytes);
+        match (meaning, purpose) {
+            (Meaning::Block(alias), None) => {
+                self.announcements.stop(cx, peer, alias, &self.catalog)
+            }
+            (Meaning::Block(alias), Some(purpose)) if purpose != Purpose::Surplus => {
+                self.peers.capacity.on_useful_piece(peer, sample);
+                self.egress.credit(cx.now, peer, alias, 0);
+            }
+            _ => {}
+        }
+        self.wake();
+    }
+
+    fn on_message(&mut self, peer: PeerId, message: Message) {
+        let cx = &mut self.cx;
+        let peers = &self.peers;
+        match message {
+            Message::Keep(keep) => self.peers.links.on_keep(peer, keep),
+            Message::Load(load) => self.overlays.on_load(peer, load),
+            Message::Subscribe { epoch, limit } => {
+                self.overlays.on_subscribe(cx, peer, epoch, limit, &peers.for_overlay())
+            }
+            Message::Subscribed { epoch, accepted } => {
+                self.overlays.on_subscribed(cx, peer, epoch, accepted, &peers.for_overlay())
+            }
+            Message::Unsubscribe(epoch) => self.overlays.on_unsubscribe(peer, epoch),
+            Message::Announce(alias, header) => self.on_announce(peer, alias, (*header).into()),
+            Message::AnnounceBlob(alias, header) => {
+                self.on_announce(peer, alias, Label::Blob(header))
+            }
+            Message::More(block) => self.transfers.on_more(peer, block, env!(self)),
+            Message::Want { block, proofs, chunks } if self.catalog.blob(block).is_some() => {
+                self.transfers.on_blob_want(cx, peer, block, (&proofs, &chunks), env!(self))
+            }
+            Message::NeedProof(blob, group) if self.catalog.blob(blob).is_some() => {
+                self.transfers.on_need_proof(cx.now, peer, blob, group)
+            }
+            Message::Query(blob) if self.catalog.blob(blob).is_some() => {
+                self.transfers.on_blob_query(cx, peer, blob)
+            }
+            Message::Stop(block) => self.transfers.on_stop(peer, block),
+            Message::Refuse(block) => self.transfers.on_refuse(cx, peer, block),
+            Message::Want { block, proofs, chunks } => {
+                match self.transfers.source_for(block, &self.catalog) {
+                    Some(record) => {
+                        self.transfers.on_want(
+                            cx,
+                            peer,
+                            record.named(),
+                            (&proofs, &chunks),
+                            env!(self),
+                        );
+                        self.tick_at = self.tick_at.min(cx.now + TICK);
+                    }
+                    None => cx.count_drop(Dropped::Request),
+                }
+            }
+            Message::NeedProof(block, group) => {
+                if let Some(record) = self.transfers.source_for(block, &self.catalog) {
+                    self.transfers.on_need_proof(cx.now, peer, record.header.id(), group);
+                }
+            }
+            Message::Find(root) => Watchers::on_find(cx, peer, root, &self.catalog, &self.custody),
+            Message::Query(block) => {
+                if let Some(record) = self.transfers.source_for(block, &self.catalog) {
+                    let held =
+                        servable(cx.now, record, &self.transfers, &self.custody, &self.egress);
+                    cx.send(peer, Message::Holding(block, held));
+                }
+            }
+            Message::Watch(header) => {
+                self.on_header(peer, *header);
+                self.transfers.on_watch(peer, header.id());
+                if let Some(record) = self.transfers.source(header.id().root, &self.catalog) {
+                    let held =
+                        servable(self.cx.now, record, &self.transfers, &self.custody, &self.egress);
+                    self.watchers.on_watch(&mut self.cx, peer, record, held);
+                }
+            }
+            Message::Holding(block, chunks) => {
+                let n = self.catalog.blob(block).map(|blob| blob.header.commitment().layout().n());
+                if n == Some(chunks.len()) {
+                    self.ahead.on_whole(cx, peer, block);
+                }
+                self.transfers.on_holding(cx, peer, block, &chunks, env!(self));
+                if self.holders.on_holding(cx, peer, block.root, &chunks, peers) {
+                    self.recovery.wake();
+                }
+            }
+            Message::Sync { first, known, own } => {
+                Sync::answer(cx, peer, (first, &known, own), &self.catalog, peers)
+            }
+            Message::Headers(headers) => self.one_by_one(peer, headers, |swarm, header| {
+                swarm.on_header(peer, header);
+                if swarm.recovery.is_requested(header.id().root) {
+                    swarm.holders.on_lead(&mut swarm.cx, peer, header.id().root, &swarm.catalog);
+                }
+            }),
+            Message::Synced { slot, has_blocks } => {
+                self.sync.on_synced(cx.now, peer, slot, has_blocks, peers)
+            }
+            Message::WantReceipts { block, lane } => {
+                if let Some(record) = self.catalog.get(block) {
+                    self.dispersal.on_want(
+                        cx,
+                        peer,
+                        (&record.header, lane),
+                        &self.config,
+                        &self.custody,
+                        peers,
+                    );
+                }
+            }
+            Message::Receipts(block, receipts) => {
+                self.dispersal.on_receipts(
+                    cx,
+                    peer,
+                    (block, receipts),
+                    &self.config,
+                    &self.overlays,
+                    peers,
+                );
+            }
+            Message::WantTrain { kb_per_s, wait_ms, span_ms } => {
+                let [wait, span] = [wait_ms, span_ms].map(|ms| Duration::from_millis(ms.into()));
+                let train = (f64::from(kb_per_s) * 1e3, wait, span);
+                self.peers.capacity.on_want_train(cx, peer, train, &self.peers.links);
+            }
+            Message::LimitTrains(kb_per_s) => {
+                self.peers.capacity.on_limit_trains(peer, f64::from(kb_per_s) * 1e3)
+            }
+            Message::Optional(tag, _) => {
+                debug!(?peer, tag, "an unknown optional message is skipped")
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Opening the transfers of blobs, and tying a recipe to its block.
+//!
+//! A blob is in memory only while it is live. It is never fetched by name or read from a disk.
+
+use std::sync::Arc;
+
+use swell_codec::Encoded;
+
+use super::memory::Use;
+use super::transfer::Transfer;
+use super::{Env, Transfers, downlink};
+use crate::blob::Label;
+use crate::catalog::BlobRecord;
+use crate::cx::Cx;
+use crate::{BlobHeader, BlockId, Content, IndexSet, PeerId, Slot, Time};
+
+impl Transfers {
+    /// Starts to receive a blob whose header is new, or to seed it if it is this node's `own`.
+    pub fn open_blob(
+        &mut self,
+        cx: &mut Cx,
+        record: &BlobRecord,
+        own: Option<Arc<Encoded>>,
+        env: &Env,
+    ) {
+        let header = &record.header;
+        let overlay = env.peers.members.epoch_of(header.id().slot).map(|e| env.overlays.of(e));
+        let Some(overlay) = overlay.filter(|overlay| overlay.contacts().my_lane().is_some()) else {
+            return;
+        };
+        let label = Label::Blob(header.clone());
+        let purpose = if label.is_items() { Use::Items } else { Use::Live };
+        let Some(transfer) = self.memory.open(cx, (label.clone(), record.alias), purpose, env)
+        else {
+            return;
+        };
+        match own {
+            Some(encoded) => transfer.publish(cx, label, encoded, overlay, self.seeder_tuning),
+            None => transfer.go_live(cx, label, overlay, self.fetcher_tuning, env),
+        }
+        // A recipe that needs no parity takes the place of its block, and travels as that would.
+        if !matches!(header.content(), Content::Recipe { parity: 0, .. }) {
+            transfer.limit_to(header.commitment().layout().k(), self.limit_tuning);
+        }
+    }
+
+    /// Has a recipe's block wait for it, and take only the parity that it names.
+    pub fn tie_to_block(&mut self, recipe: &BlobHeader) {
+        let Content::Recipe { block, parity } = recipe.content() else { return };
+        self.memory.put_before(recipe.id(), block.id());
+        let Some(transfer) = self.memory.get_mut(block.id()) else { return };
+        transfer.expect_recipe();
+        transfer.limit_to(*parity, self.limit_tuning);
+        if transfer.is_contested() {
+            self.contest(block.slot);
+        }
+    }
+
+    /// A block's recipe has been rebuilt. Says whether the block still has a use for it.
+    pub fn on_recipe(&mut self, now: Time, block: BlockId, is_sound: bool) -> bool {
+        let transfer = self.memory.get_mut(block).filter(|block| block.fetcher().is_some());
+        transfer.map(|transfer| transfer.on_recipe(now, is_sound)).is_some()
+    }
+
+    pub fn on_drafted(&mut self, cx: &mut Cx, id: BlockId, need: Option<u32>, env: &Env) {
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_drafted(cx, need, env);
+        }
+    }
+
+    pub fn on_more(&mut self, peer: PeerId, id: BlockId, env: &Env) {
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_more(peer, env);
+        }
+    }
+
+    pub fn on_blob_want(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        id: BlockId,
+        wanted: (&IndexSet, &IndexSet),
+        env: &Env,
+    ) {
+        let named = self.memory.get(id).map(|blob| (blob.label().clone(), blob.alias()));
+        if let Some(named) = named {
+            self.on_want(cx, peer, named, wanted, env);
+        }
+    }
+
+    pub fn on_blob_query(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId) {
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_blob_query(cx, peer);
+        }
+    }
+
+    /// Gives this node's own blob to a peer that is to confirm it.
+    pub fn announce(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId) {
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.announce(cx, peer);
+        }
+    }
+
+    /// Whether the block of a slot other than this one is coming in.
+    pub fn is_other_block_arriving(&self, now: Time, slot: Slot) -> bool {
+        let is_other = |transfer: &&Transfer| transfer.id().slot != slot;
+        self.memory.iter().filter(is_other).any(|other| downlink::is_on_lanes(now, other))
+    }
+
+    /// The blobs of items that may watch their lanes now. Those of one slot do so a few at a time,
+    /// so that a proposer cannot have honest nodes flood each other with questions.
+    pub(super) fn items_in_turn(&self, now: Time) -> IndexSet {
+        let mut slots = Vec::new();
+        let arriving = self.memory.iter().filter(|t| t.label().is_items() && t.fetcher().is_some());
+        let in_turn = arriving.filter(|blob| {
+            let slot = blob.id().slot;
+            slots.push(slot);
+            slots.iter().filter(|&&other| other == slot).count() <= MAX_WATCHED
+                && !self.is_other_block_arriving(now, slot)
+        });
+        in_turn.map(|blob| u32::from(blob.alias())).collect()
+    }
+}
+
+/// So many blobs of one slot have their lanes watched at once: a second's worth.
+const MAX_WATCHED: usize = 4;

@@ -1,0 +1,138 @@
+//! Transfers of which less than everything comes unasked.
+//!
+//! A plain block is pushed until its receiver says Stop. By then a fast link has taken a round trip's
+//! worth too much. That is little beside a block, and more than a whole blob, or than the parity that
+//! a recipe leaves. So these have a *limit*: the proposer seeds a little more than most receivers
+//! need, and each provider relays its lane's share of that.
+//!
+//! A receiver for which that is too little says More, and its providers go on as for a plain block.
+//! If many say so, the proposer goes on too. So a node with an empty cache needs no mode of its own.
+
+use std::time::Duration;
+
+use tracing::debug;
+
+use super::draft::Draft;
+use super::{State, Transfer};
+use crate::cx::Cx;
+use crate::transfers::env::Env;
+use crate::tunable::{millis, tunable};
+use crate::wire::Message;
+use crate::{Incident, IndexSet, PeerId};
+
+tunable! {
+    /// A limit is this share more than is needed, since nodes disagree a little about the lanes' shares.
+    margin = 0.08;
+    /// Where a client waits, it is this share more again, so that few wait for a lost packet.
+    spare = 0.3;
+    /// That is so many chunks at most, which cost a slow link 25 ms.
+    max_spare = 200.0;
+    /// A receiver says More when nothing has come for this long.
+    dry_ms = 150.0;
+    /// The same before the first chunk, whose path is longer than that of the header.
+    first_dry_ms = 600.0;
+    /// The proposer goes on when this share of its random sample have said More. Fewer can be
+    /// supplied by the rest.
+    askers = 0.25;
+}
+
+/// If seeds have stopped at their limit for this long and the transfer has not spread, more follow.
+const PATIENCE: Duration = Duration::from_millis(1000);
+/// The limit then rises by one part in this many of k.
+const RAISE_PART: u32 = 4;
+/// With fewer lanes, the providers do not have enough for a node that needs all k chunks.
+const MIN_LANES: usize = 3;
+
+pub(super) struct Limit {
+    tuning: Tuning,
+    /// How many chunks come unasked.
+    chunks: u32,
+    /// Whether this node has said More.
+    has_asked: bool,
+    /// The peers of its random sample that have said More, if this node is the proposer.
+    askers: IndexSet,
+}
+
+impl Transfer {
+    /// Limits a live transfer of which most receivers `need` so many chunks.
+    pub fn limit_to(&mut self, need: u32, tuning: Tuning) {
+        let Some(live) = self.live.as_ref().filter(|_| self.limit.is_none()) else { return };
+        let need = f64::from(need.min(self.held.layout().k()));
+        let spare = if self.label.is_items() { 0.0 } else { tuning.spare * need };
+        let chunks = (need * (1.0 + tuning.margin) + spare.min(tuning.max_spare)).ceil();
+        self.feeds.limit_relays((chunks * live.share).ceil() as u32);
+        let chunks = chunks as u32;
+        if let State::Publishing(seeder) = &mut self.state {
+            seeder.limit_to(chunks);
+        }
+        self.limit = Some(Limit { tuning, chunks, has_asked: false, askers: IndexSet::EMPTY });
+    }
+
+    /// Says More, once, if what comes unasked is not going to be enough.
+    pub(super) fn ask_if_short(&mut self, cx: &mut Cx, env: &Env) {
+        let (Some(limit), Some(live), State::Fetching(fetcher)) =
+            (&mut self.limit, &self.live, &mut self.state)
+        else {
+            return;
+        };
+        let is_short = match self.draft {
+            Some(Draft::Needs(need)) => need > limit.chunks,
+            draft => draft == Some(Draft::Useless),
+        };
+        let Tuning { dry_ms, first_dry_ms, .. } = limit.tuning;
+        let has_begun = self.held.count() > 0 || matches!(self.draft, Some(Draft::Needs(_)));
+        let is_dry =
+            cx.now - self.gained_at > millis(if has_begun { dry_ms } else { first_dry_ms });
+        if !(is_short || is_dry) || std::mem::replace(&mut limit.has_asked, true) {
+            return;
+        }
+        debug!(block = ?self.label.id(), is_short, "more is asked for");
+        cx.count(Incident::AskedForMore);
+        // The proposer of items has chosen whom it listens to.
+        let proposer = live.proposer.filter(|_| !self.label.is_items());
+        let providers = env.overlays.of(&live.epoch);
+        let providers = (0..live.epoch.lanes().count()).filter_map(|lane| providers.provider(lane));
+        for peer in providers.filter(|&peer| Some(peer) != live.proposer).chain(proposer) {
+            cx.send(peer, Message::More(self.label.id()));
+        }
+        if self.label.block().is_some() && live.epoch.lanes().count() < MIN_LANES {
+            fetcher.leave_lanes(cx);
+        }
+    }
+
+    pub fn on_more(&mut self, peer: PeerId, env: &Env) {
+        self.feeds.on_more(peer);
+        let (Some(limit), Some(live), State::Publishing(seeder)) =
+            (&mut self.limit, &self.live, &mut self.state)
+        else {
+            return;
+        };
+        let contacts = env.overlays.of(&live.epoch).contacts();
+        let lanes = 0..contacts.lane_count();
+        let sample = lanes.flat_map(|lane| contacts.panel(self.started_at, lane));
+        let sample: Vec<_> = sample.filter(|&peer| env.peers.links.is_live(peer)).collect();
+        if sample.contains(&peer) && !self.label.is_items() {
+            limit.askers.insert(peer.0);
+        }
+        if f64::from(limit.askers.len()) > limit.tuning.askers * sample.len() as f64 {
+            seeder.limit_to(self.held.layout().n());
+        }
+    }
+
+    /// Whether it has seeds to send, now or if it does not spread without them.
+    pub fn is_spreading(&self) -> bool {
+        self.is_seeding()
+            || matches!(&self.state, State::Publishing(seeder) if seeder.at_limit_since().is_some())
+    }
+
+    /// Seeds some more if those so far have not been enough, whatever the reason.
+    pub(super) fn raise_limit_if_overdue(&mut self, cx: &mut Cx) {
+        if let (Some(limit), State::Publishing(seeder)) = (&mut self.limit, &mut self.state)
+            && seeder.at_limit_since().is_some_and(|since| cx.now - since > PATIENCE)
+        {
+            debug!(block = ?self.label.id(), "a limit is raised");
+            limit.chunks += self.held.layout().k() / RAISE_PART;
+            seeder.limit_to(limit.chunks);
+        }
+    }
+}
