@@ -68,6 +68,12 @@ fn synthetic_cases() -> Vec<Case> {
         .add_known((0..24).map(|shift| Item::new(&[&pattern.repeat(99)[shift..], &[1]].concat())));
     let block = pattern.repeat(BLOCK_BYTES / 24).into();
     cases.push(Case { name: "false leads", block, proposer, receiver: cache(2) });
+
+    let (mut proposer, mut receiver) = (cache(1), cache(2));
+    let batch = send_ahead(&mut proposer, &[Item::new(&pattern[..16])], usize::MAX).remove(0);
+    receiver.add_batch(SLOT, batch);
+    let block = pattern[..16].repeat(BLOCK_BYTES / 16).into();
+    cases.push(Case { name: "a million items", block, proposer, receiver });
     cases
 }
 

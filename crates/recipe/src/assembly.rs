@@ -20,14 +20,16 @@ pub struct Assembly {
     recipe: Recipe,
     /// For each step, its item's source.
     sources: Vec<Source>,
+    known: Vec<Item>,
     batches: Vec<Option<Batch>>,
 }
 
-#[derive(Clone)]
+/// It is small, since a hostile recipe has a step for every 16 bytes of its block.
+#[derive(Clone, Copy)]
 enum Source {
     Missing,
-    Known(Item),
-    Ahead { batch: u32, number: u32 },
+    Known(u32),
+    Ahead { batch: u16, number: u32 },
 }
 
 /// How many references of one kind were found or not, and the bytes of those that were.
@@ -53,12 +55,13 @@ impl Assembly {
             let number = item - firsts[batch];
             let bytes = batches[batch].as_ref()?.item(number as usize)?;
             (bytes.len() == step.item().len())
-                .then_some(Source::Ahead { batch: batch as u32, number })
+                .then_some(Source::Ahead { batch: batch as u16, number })
         };
         let steps = parsed.plan.steps.iter();
         let mut sources = Vec::from_iter(steps.map(|step| source(step).unwrap_or(Source::Missing)));
-        find_known(&ShortIds::new(&parsed.salt), &parsed.plan.steps, known, &mut sources);
-        Self { recipe: recipe.clone(), sources, batches }
+        let known =
+            find_known(&ShortIds::new(&parsed.salt), &parsed.plan.steps, known, &mut sources);
+        Self { recipe: recipe.clone(), sources, known, batches }
     }
 
     /// How many parity chunks the draft will need. If that is the block's `k`, it is of no use.
@@ -74,10 +77,10 @@ impl Assembly {
         mut has_batch: impl FnMut(BatchId) -> bool,
     ) -> u32 {
         let has_batch = Vec::from_iter(self.recipe.batches().map(&mut has_batch));
-        let holes = self.recipe.0.plan.holes(|step, _| match &self.sources[step] {
+        let holes = self.recipe.0.plan.holes(|step, _| match self.sources[step] {
             Source::Missing => true,
-            Source::Known(item) => !has_known(item),
-            Source::Ahead { batch, .. } => !has_batch[*batch as usize],
+            Source::Known(item) => !has_known(&self.known[item as usize]),
+            Source::Ahead { batch, .. } => !has_batch[batch as usize],
         });
         holes.need()
     }
@@ -115,17 +118,17 @@ impl Assembly {
         for number in plan.steps_in(&span) {
             let step = &plan.steps[number];
             write(step.prefix(), &plan.framing.prefix(step.end - step.start));
-            if let Some(bytes) = self.bytes_of(&self.sources[number]) {
+            if let Some(bytes) = self.bytes_of(self.sources[number]) {
                 write(step.item(), bytes);
             }
         }
         Ok(())
     }
 
-    fn bytes_of<'a>(&'a self, source: &'a Source) -> Option<&'a [u8]> {
-        match *source {
+    fn bytes_of(&self, source: Source) -> Option<&[u8]> {
+        match source {
             Source::Missing => None,
-            Source::Known(ref item) => Some(item.bytes()),
+            Source::Known(item) => Some(self.known[item as usize].bytes()),
             Source::Ahead { batch, number } => {
                 self.batches[batch as usize].as_ref()?.item(number as usize)
             }
@@ -153,9 +156,9 @@ impl Assembly {
     }
 }
 
-/// Gives each step that has a short id the one cached item with that id and length. If there are
-/// two, the step stays a hole, which costs far less than a wrong guess.
-fn find_known(ids: &ShortIds, steps: &[Step], known: &Shelf, sources: &mut [Source]) {
+/// Gives each step that has a short id the one cached item with that id and length, and returns
+/// those items. If there are two, the step stays a hole, which costs less than a wrong guess.
+fn find_known(ids: &ShortIds, steps: &[Step], known: &Shelf, sources: &mut [Source]) -> Vec<Item> {
     let key = |(number, step): (u32, &Step)| match step.reference {
         Reference::Known(id) => Some(((id, step.end - step.start), number)),
         Reference::Ahead(_) => None,
@@ -163,7 +166,7 @@ fn find_known(ids: &ShortIds, steps: &[Step], known: &Shelf, sources: &mut [Sour
     // The sender chose the ids, so they are sorted, and not hashed.
     let mut wanted = Vec::from_iter((0..).zip(steps).filter_map(key));
     if wanted.is_empty() {
-        return;
+        return Vec::new();
     }
     wanted.sort_unstable();
     // Most cached items are not wanted, and a bit for each id shows that at once.
@@ -183,13 +186,16 @@ fn find_known(ids: &ShortIds, steps: &[Step], known: &Shelf, sources: &mut [Sour
     let places = (0..known.len()).into_par_iter().with_min_len(MIN_TASK_ITEMS);
     let mut matches: Vec<_> = places.filter_map(first_wanting).collect();
     matches.sort_unstable();
+    let mut items = Vec::with_capacity(matches.len());
     for candidates in matches.chunk_by(|a, b| a.0 == b.0) {
         if let &[(first, place)] = candidates {
             for (_, step) in wanted[first..].iter().take_while(|(key, _)| *key == wanted[first].0) {
-                sources[*step as usize] = Source::Known(known.at(place).clone());
+                sources[*step as usize] = Source::Known(items.len() as u32);
             }
+            items.push(known.at(place).clone());
         }
     }
+    items
 }
 
 impl fmt::Debug for Assembly {

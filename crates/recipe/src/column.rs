@@ -8,8 +8,8 @@ use std::cell::RefCell;
 
 use zstd::bulk::{Compressor, Decompressor};
 
-/// Level 3 leaves 2% less of real transactions, and takes twice as long.
-const LEVEL: i32 = 1;
+/// For real transactions at 100 Mbps, this gives the least time in all on one to four cores, or nearly.
+const LEVEL: i32 = 2;
 
 /// Whether a column compresses is judged from so many samples of this length.
 const SAMPLES: usize = 4;

@@ -96,8 +96,7 @@ impl Shelf {
     /// Adds an item that is usable, and is not here yet.
     pub fn push(&mut self, item: Item) {
         let (number, hasher) = (self.first.wrapping_add(self.len() as Number), self.hasher);
-        let (items, first) = (&self.items, self.first);
-        let rehash = |&n: &Number| hasher.hash(items[n.wrapping_sub(first) as usize].0.digest());
+        let rehash = digest_hash(hasher, &self.items, self.first);
         self.by_digest.insert_unique(hasher.hash(item.digest()), number, rehash);
         let anchor = self.free_window(item.bytes());
         self.items.push_back((item, anchor.map_or(0, |(hash, _)| hash)));
@@ -148,7 +147,17 @@ impl Shelf {
         if let Ok(entry) = self.anchors.find_entry(anchor, |anchor| anchor.number == number) {
             entry.remove();
         }
+        if self.len() < self.items.capacity() / 4 {
+            self.shrink();
+        }
         Some(item)
+    }
+
+    /// Gives back the room that many small items took, when large ones have replaced them.
+    fn shrink(&mut self) {
+        self.items.shrink_to_fit();
+        self.anchors.shrink_to_fit(|anchor| anchor.hash);
+        self.by_digest.shrink_to_fit(digest_hash(self.hasher, &self.items, self.first));
     }
 
     /// A quick test of a window's hash, which is passed by every anchor and by few others.
@@ -162,6 +171,14 @@ impl Shelf {
         let anchor = self.anchors.find(hash, |anchor| anchor.hash == hash)?;
         Some((anchor.number.wrapping_sub(self.first) as usize, anchor.offset as usize))
     }
+}
+
+fn digest_hash(
+    hasher: Hasher,
+    items: &VecDeque<(Item, u64)>,
+    first: Number,
+) -> impl Fn(&Number) -> u64 {
+    move |number| hasher.hash(items[number.wrapping_sub(first) as usize].0.digest())
 }
 
 #[inline(always)]

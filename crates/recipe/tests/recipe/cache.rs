@@ -25,7 +25,7 @@ fn the_spaces_add_up_to_the_caches_size() {
 #[test]
 fn the_oldest_known_items_make_way_and_the_rest_are_still_found() {
     let mut cache = Cache::new(LIMITS, [1; 32]);
-    let mut added = 0;
+    let mut added = cache.add_known((0..9000u128).map(|n| Item::new(&n.to_be_bytes())));
     for round in 0..30 {
         let items = items(round, 150_000);
         added += cache.add_known(items.clone());
