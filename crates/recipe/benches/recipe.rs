@@ -10,11 +10,13 @@
 mod workload;
 
 use std::hint::black_box;
+use std::iter::from_fn;
 use std::time::Instant;
 
 use bytes::Bytes;
-use swell_codec::{Pieces, encode, rebuild};
-use swell_recipe::{Cache, Item, Options, Recipe, join_items, split_items};
+use rand::Rng;
+use swell_codec::{Layout, Pieces, encode, rebuild};
+use swell_recipe::{Batch, Cache, Item, Options, Packed, Recipe, join_items, split_items};
 
 use self::workload::*;
 
@@ -34,10 +36,14 @@ struct Case {
 fn main() {
     let paths = std::env::args().skip(1).filter(|arg| !arg.starts_with("--"));
     let body = Vec::from_iter(paths.flat_map(|path| std::fs::read(path).expect("a file of items")));
-    let cases = match split_items(&body, usize::MAX).expect("a file of items") {
-        none if none.is_empty() => synthetic_cases(),
-        items => cases(&shuffled(0, &items)),
-    };
+    let (items, cases);
+    if body.is_empty() {
+        items = self::items(1, BLOCK_BYTES);
+        cases = Vec::from_iter(self::cases(&items).into_iter().chain(made_up_cases()));
+    } else {
+        items = split_items(&body, usize::MAX).expect("a file of items");
+        cases = self::cases(&items);
+    }
     let pools = match std::env::var("RAYON_NUM_THREADS") {
         Ok(threads) => vec![threads.parse().expect("RAYON_NUM_THREADS is a number")],
         Err(_) => vec![1, 2, 4],
@@ -51,14 +57,74 @@ fn main() {
             println!("{:<16} {threads:>7}{}", case.name, pool.install(|| bench(case)));
         }
     }
+    let named = |name| cases.iter().find(|case| case.name == name).unwrap();
+    misses(named("known"));
+    handling(&items);
+}
+
+/// What receivers lack, which asking for items would fetch, and the parity that mends it.
+fn misses(Case { block, proposer, .. }: &Case) {
+    const RECEIVERS: usize = 300;
+    println!("\nkB{}", row(["rate", "lacking", "p99", "parity", "p99", "sent", "enough"]));
+    let layout = Layout::of(block.len() as u64).unwrap();
+    for rate in [0.001, 0.005, 0.02, 0.05, 0.1] {
+        let options = Options { miss_rate: Some(rate), ..Options::new([3; 16]) };
+        let made = proposer.make(SLOT, block, &options).recipe.unwrap();
+        let (recipe, mut rng) = (Recipe::parse(made.bytes, layout).unwrap(), rng(1));
+        let (mut lacked, mut parity) = ([0; RECEIVERS], [0; RECEIVERS]);
+        for (lacked, parity) in lacked.iter_mut().zip(&mut parity) {
+            let need = recipe.need_if(|item| {
+                let lacks = rng.random_bool(rate);
+                *lacked += if lacks { item.len() } else { 0 };
+                !lacks
+            });
+            *parity = need as usize * layout.chunk_bytes();
+        }
+        let predicted = made.parity as usize * layout.chunk_bytes();
+        let enough = parity.iter().filter(|&&bytes| bytes <= predicted).count() * 100 / RECEIVERS;
+        let quantiles = [lacked, parity].map(|mut bytes| {
+            bytes.sort_unstable();
+            [bytes[RECEIVERS / 2], bytes[RECEIVERS * 99 / 100]]
+        });
+        let kilobytes =
+            quantiles.into_iter().flatten().chain([predicted]).map(|bytes| bytes / 1000);
+        println!("  {:>8}%{}{enough:>8}%", rate * 100.0, row(kilobytes));
+    }
+}
+
+/// The work on all of a block's items before it is published. It runs on one thread.
+fn handling(items: &[Item]) {
+    let queued = || {
+        let mut proposer = cache(1);
+        proposer.queue_ahead(SLOT, items).unwrap();
+        proposer
+    };
+    let pack = |mut cache: Cache| Vec::from_iter(from_fn(|| cache.pack_ahead(SLOT, 700_000)));
+    let (blobs, older) = (pack(queued()), self::items(2, 60_000_000));
+    let unpack = |packed: &Packed| Batch::unpack(&packed.blob, usize::MAX);
+    let full = || {
+        let mut cache = cache(1);
+        cache.add_known(older.clone());
+        cache
+    };
+    let times = [
+        time(|| (), |()| Vec::from_iter(items.iter().map(|item| Item::new(item.bytes())))),
+        time(full, |mut cache| (cache.add_known(items.to_vec()), cache)),
+        time(|| (), |()| queued()),
+        time(queued, pack),
+        time(|| (), |()| Vec::from_iter(blobs.iter().map(unpack))),
+    ];
+    let bytes: usize = blobs.iter().map(|packed| packed.blob.len()).sum();
+    println!("\n{}", row(["hash", "add", "queue", "pack", "unpack", "blobs kB"]));
+    println!("{}{:>9}", row(times), bytes / 1000);
 }
 
 fn row(cells: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
     cells.into_iter().map(|cell| format!("{cell:>9}")).collect()
 }
 
-fn synthetic_cases() -> Vec<Case> {
-    let mut cases = cases(&items(1, BLOCK_BYTES));
+fn made_up_cases() -> Vec<Case> {
+    let mut cases = Vec::new();
     let block = compressible(1, BLOCK_BYTES).into();
     cases.push(Case { name: "compressible", block, proposer: cache(1), receiver: cache(2) });
 
@@ -102,6 +168,7 @@ fn cases(items: &[Item]) -> Vec<Case> {
         case("none known", Some(0.0), false),
         case("known", Some(0.7), false),
         case("ahead", None, true),
+        Case { block: join_items(items).into(), ..case("ahead, in order", None, true) },
         case("ahead and known", Some(0.7), true),
     ]
 }
