@@ -16,7 +16,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use rand::Rng;
 use swell_codec::{Layout, Pieces, encode, rebuild};
-use swell_recipe::{Batch, Cache, Item, Options, Packed, Recipe, join_items, split_items};
+use swell_recipe::{Batch, Cache, Item, Options, Packed, Recipe};
 
 use self::workload::*;
 
@@ -41,7 +41,7 @@ fn main() {
         items = self::items(1, BLOCK_BYTES);
         cases = Vec::from_iter(self::cases(&items).into_iter().chain(made_up_cases()));
     } else {
-        items = split_items(&body, usize::MAX).expect("a file of items");
+        items = split_items(&body);
         cases = self::cases(&items);
     }
     let pools = match std::env::var("RAYON_NUM_THREADS") {
@@ -49,7 +49,7 @@ fn main() {
         Err(_) => vec![1, 2, 4],
     };
     let times = ["encode", "make", "look up", "draft", "finish", "rebuild"];
-    let sizes = ["block kB", "recipe", "parity", "needed", "if empty"];
+    let sizes = ["block kB", "recipe", "parity", "needed", "if empty", "unfound"];
     println!("{:<16} threads{}{}", "", row(times), row(sizes));
     for case in &cases {
         for &threads in &pools {
@@ -117,6 +117,13 @@ fn handling(items: &[Item]) {
     let bytes: usize = blobs.iter().map(|packed| packed.blob.len()).sum();
     println!("\n{}", row(["hash", "add", "queue", "pack", "unpack", "blobs kB"]));
     println!("{}{:>9}", row(times), bytes / 1000);
+}
+
+fn split_items(mut body: &[u8]) -> Vec<Item> {
+    Vec::from_iter(from_fn(|| {
+        let length = u32::from_be_bytes(*body.split_off(..4)?.first_chunk()?);
+        body.split_off(..length as usize).map(Item::new)
+    }))
 }
 
 fn row(cells: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
@@ -200,6 +207,9 @@ fn bench(Case { block, proposer, receiver, .. }: &Case) -> String {
     let chunks = [made.parity, assembly.need(), assembly.need_with(|_| false, |_| false)];
     let bytes = chunks.map(|chunks| chunks as usize * layout.chunk_bytes());
     let bytes = [block.len(), made.bytes.len()].into_iter().chain(bytes);
+    // All that went ahead is in the block, so what seems unused was missed by the finder.
+    let bytes =
+        bytes.chain([proposer.make(SLOT, block, &Options::new([3; 16])).unused_bytes as usize]);
     row(first) + &row(rest) + &row(bytes.map(|bytes| bytes / 1000))
 }
 

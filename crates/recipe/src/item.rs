@@ -1,4 +1,4 @@
-//! Items, and the body in which a chain hands them over.
+//! The unit that is cached and referred to: usually one transaction.
 
 use std::fmt;
 use std::sync::Arc;
@@ -8,8 +8,6 @@ pub const MIN_ITEM_BYTES: usize = 16;
 
 /// The longest item. It bounds what one false lead can cost the finder.
 pub const MAX_ITEM_BYTES: usize = 8 << 20;
-
-const LENGTH_BYTES: usize = 4;
 
 /// The first half of an item's BLAKE3 hash. A collision could only make a draft fail.
 pub(crate) type Digest = [u8; 16];
@@ -48,73 +46,6 @@ impl fmt::Debug for Item {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Item({:032x}, {} bytes)", u128::from_be_bytes(self.digest), self.bytes.len())
     }
-}
-
-/// Why a body of items was refused. Items are counted from zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BadBody {
-    /// It ends in the middle of a length or of an item.
-    #[error(
-        "the body ends inside item {item}, which begins at byte {at}; \
-         each item must be a big-endian u32 length and that many bytes"
-    )]
-    CutShort {
-        /// Which item.
-        item: usize,
-        /// Where its length begins.
-        at: usize,
-    },
-    /// An item is too long.
-    #[error(
-        "item {item} has a length of {bytes}, but the limit is {max}; split it, or leave it out"
-    )]
-    TooLarge {
-        /// Which item.
-        item: usize,
-        /// Its length.
-        bytes: usize,
-        /// The limit.
-        max: usize,
-    },
-}
-
-/// The items of a body, in which each is a big-endian `u32` length and that many bytes.
-///
-/// None may be longer than `max_bytes`, or than [`MAX_ITEM_BYTES`]. Those that are shorter than
-/// [`MIN_ITEM_BYTES`] are left out, so the result is never much larger than the body.
-pub fn split_items(body: &[u8], max_bytes: usize) -> Result<Vec<Item>, BadBody> {
-    let (max, mut rest, mut items) = (max_bytes.min(MAX_ITEM_BYTES), body, Vec::new());
-    for item in 0.. {
-        if rest.is_empty() {
-            break;
-        }
-        let cut_short = BadBody::CutShort { item, at: body.len() - rest.len() };
-        let (length, after) = rest.split_first_chunk::<LENGTH_BYTES>().ok_or(cut_short)?;
-        let bytes = u32::from_be_bytes(*length) as usize;
-        if bytes > max {
-            return Err(BadBody::TooLarge { item, bytes, max });
-        }
-        let content;
-        (content, rest) = after.split_at_checked(bytes).ok_or(cut_short)?;
-        if bytes >= MIN_ITEM_BYTES {
-            items.push(Item::new(content));
-        }
-    }
-    Ok(items)
-}
-
-/// The body that [`split_items`] reads.
-///
-/// # Panics
-/// If an item's length does not fit a `u32`.
-pub fn join_items(items: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
-    let mut body = Vec::new();
-    for item in items {
-        let length = u32::try_from(item.as_ref().len()).expect("an item is under 4 GiB");
-        body.extend(length.to_be_bytes());
-        body.extend_from_slice(item.as_ref());
-    }
-    body
 }
 
 impl AsRef<[u8]> for Item {

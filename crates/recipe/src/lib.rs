@@ -55,7 +55,7 @@ pub use assembly::Assembly;
 pub use batch::{Batch, BatchId};
 pub use cache::{Cache, Counters, DEFAULT_CACHE_BYTES, Limits, NoRoom, Packed};
 pub use column::Malformed;
-pub use item::{BadBody, Item, MAX_ITEM_BYTES, MIN_ITEM_BYTES, join_items, split_items};
+pub use item::{Item, MAX_ITEM_BYTES, MIN_ITEM_BYTES};
 pub use make::{Made, Options, Outcome};
 pub use recipe::{Recipe, Salt};
 

@@ -6,6 +6,7 @@
 //! longer gaps are left as holes.
 
 use std::borrow::Cow;
+use std::cmp::Reverse;
 
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -39,10 +40,14 @@ const MAX_EMPTY_CACHE_COST: f64 = 1.18;
 /// The longest literals to try, after trying no limit.
 const LONGEST_LITERALS: [usize; 4] = [4096, 1024, 256, 64];
 
-/// Parity is predicted for the unluckiest of so many made-up receivers, which lack this many times
-/// the usual share. Too much only keeps links busy afterwards, and too little costs round trips.
-const TRIALS: u64 = 4;
-const MISS_MARGIN: f64 = 1.15;
+/// Parity is predicted for the unluckiest of so many made-up receivers. Real items vary so much in
+/// length that a few trials would miss the large ones. Too much parity only keeps links busy
+/// afterwards, and too little costs round trips.
+const TRIALS: usize = 256;
+/// Holes are counted exactly for so many of them: those that lack the most bytes.
+const EXACT_TRIALS: usize = 3;
+/// They lack this many times the usual share, which is only an estimate.
+const MISS_MARGIN: f64 = 1.05;
 
 /// The framing is chosen by so many items.
 const FRAMING_SAMPLES: usize = 256;
@@ -210,17 +215,31 @@ impl Maker<'_> {
     fn needs(&self, plan: &Plan) -> [u32; 2] {
         // Short ids are as good as random, so each trial lacks those in another part of their range.
         let ids = 1u64 << (8 * ID_BYTES);
-        let lacked = (self.miss_rate * MISS_MARGIN * ids as f64) as u64;
+        let lacked = (self.miss_rate.min(1.0) * MISS_MARGIN * ids as f64) as u64;
+        let stride = ids / TRIALS as u64;
+        let mut lacked_bytes = [0; TRIALS];
+        for step in &plan.steps {
+            if let Reference::Known(id) = step.reference {
+                for back in 0..lacked.saturating_sub(id % stride).div_ceil(stride) {
+                    let trial = (id / stride).wrapping_sub(back) as usize % TRIALS;
+                    lacked_bytes[trial] += step.item().len();
+                }
+            }
+        }
+        let mut trials = Vec::from_iter(0..TRIALS);
+        trials.sort_by_key(|&trial| Reverse(lacked_bytes[trial]));
+
         let timely = &self.batches[..self.batches.len().saturating_sub(self.options.late_batches)];
         let first_late: u32 = timely.iter().map(|(_, items)| items).sum();
-        let trial = |trial: u64| {
+        let need = |&trial: &usize| {
             let holes = plan.holes(|_, step| match step.reference {
-                Reference::Known(id) => (id + trial * ids / TRIALS) % ids < lacked,
+                Reference::Known(id) => id.wrapping_sub(trial as u64 * stride) % ids < lacked,
                 Reference::Ahead(number) => number >= first_late,
             });
             holes.need()
         };
-        [(0..TRIALS).map(trial).max().unwrap_or(0), plan.holes(|_, _| true).need()]
+        let most = trials[..EXACT_TRIALS].iter().map(need).max().unwrap_or(0);
+        [most, plan.holes(|_, _| true).need()]
     }
 }
 

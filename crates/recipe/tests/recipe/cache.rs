@@ -1,6 +1,6 @@
-//! What a cache takes, what it lets go, and the bodies that fill it.
+//! What a cache takes, and what it lets go.
 
-use swell_recipe::{BadBody, Batch, Cache, Item, Limits, NoRoom, join_items, split_items};
+use swell_recipe::{Batch, Cache, Item, Limits, NoRoom};
 
 use crate::workload::*;
 use crate::{deliver, make, options};
@@ -109,18 +109,4 @@ fn a_batch_is_compressed_if_that_pays() {
         Batch::unpack(&packed.blob, 404_000).unwrap().items().eq(items.iter().map(Item::bytes))
     );
     assert!(Batch::unpack(&packed.blob, 403_999).is_err());
-}
-
-#[test]
-fn a_body_is_items_with_their_lengths_or_an_error_that_says_where() {
-    let body = join_items([&[1; 20][..], &[], &[2; 15], &[3; 16]]);
-    let items = split_items(&body, 20).unwrap();
-    assert_eq!(Vec::from_iter(items.iter().map(Item::bytes)), [&[1; 20][..], &[3; 16]]);
-    assert!(split_items(&[], 0).unwrap().is_empty());
-
-    let error = |body, max| split_items(body, max).unwrap_err();
-    assert_eq!(error(&body, 19), BadBody::TooLarge { item: 0, bytes: 20, max: 19 });
-    assert_eq!(error(&body[..26], 20), BadBody::CutShort { item: 1, at: 24 });
-    assert_eq!(error(&body[..body.len() - 1], 20), BadBody::CutShort { item: 3, at: 47 });
-    assert!(error(b"{\"items\": []}", usize::MAX).to_string().contains("the limit is 8388608"));
 }

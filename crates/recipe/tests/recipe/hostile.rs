@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use proptest::prelude::*;
 use swell_codec::{Encoded, Layout};
-use swell_recipe::{Batch, Cache, Item, Options, Recipe, join_items};
+use swell_recipe::{Batch, Cache, Item, Options, Recipe};
 
 use crate::workload::*;
 use crate::{deliver, encode, finish, look_up, make, options};

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use proptest::prelude::*;
 use rand::Rng;
 use swell_codec::Layout;
-use swell_recipe::{Batch, Item, Options, Recipe, join_items};
+use swell_recipe::{Batch, Item, Options, Recipe};
 
 use crate::workload::*;
 use crate::{deliver, look_up, make, options};
@@ -102,6 +102,18 @@ fn the_predicted_parity_is_enough_for_nearly_all_and_not_much_more() {
     let mut receiver = cache(2);
     receiver.add_known(some(2, &some(1, &items, 0.7), 0.98));
     assert!((needs[0] / 2..2 * needs[199]).contains(&deliver(&receiver, &made, &block)));
+}
+
+#[test]
+fn the_predicted_parity_allows_for_a_few_large_items() {
+    let large = (0..4).map(|seed| Item::new(&random_bytes(&mut rng(seed), 100_000)));
+    let (items, mut proposer) = (Vec::from_iter(large.chain(items(1, 1_000_000))), cache(1));
+    proposer.add_known(items.clone());
+    let block = join_items(&items);
+    let made = make(&proposer, &block);
+    let (all, mut rng) = (look_up(&proposer, &made, &block), rng(1));
+    let needs = (0..300).map(|_| all.need_with(|_| !rng.random_bool(0.02), |_| true));
+    assert!(needs.filter(|&need| need > made.parity).count() <= 6);
 }
 
 #[test]

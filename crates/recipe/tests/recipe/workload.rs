@@ -32,6 +32,16 @@ pub fn items(seed: u64, mut bytes: usize) -> Vec<Item> {
     }))
 }
 
+/// The items, each after its length.
+pub fn join_items(items: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
+    let mut block = Vec::new();
+    for item in items {
+        block.extend((item.as_ref().len() as u32).to_be_bytes());
+        block.extend_from_slice(item.as_ref());
+    }
+    block
+}
+
 /// Bytes of which zstd leaves a little over half.
 pub fn compressible(seed: u64, len: usize) -> Vec<u8> {
     let mut bytes = random_bytes(&mut rng(seed), len);
