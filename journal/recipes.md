@@ -105,8 +105,8 @@ these are the milliseconds to pack, send and unpack 16 MB on two cores, in the c
   since its length must match too.
 - **It salted the cache with SipHash**, in 16 ms. The digests are fixed before the salt is drawn, so a universal hash is enough. The whole look-up now takes 7 ms, in a cache of 55 MB where the prototype had 128.
 - **Its finder was a trie that could not forget**, and took 94 ms to build. Ours keeps one anchor for each item, as items come and go.
-- **It made each strip's erasure locator from scratch.** Keeping one of its three transforms, and vectorising the others, took mending from 41 to 30 ms.
-- **It chose zstd's level 1 and frames of 256 kB.** Level 2 with 1 MiB finds Solana's repeated keys.
+- **It made each strip's erasure locator from scratch.** Keeping one of its three transforms, and vectorising the others, took mending from about 40 to 32 ms.
+- **It chose zstd's level 1 and frames of 256 kB.** That leaves 0.42 of Solana's transactions, and level 2 with frames of 1 MiB leaves 0.33.
 
 ## Our own wrong guesses
 
