@@ -382,6 +382,11 @@ pub enum Conduct {
 }
 
 impl Conduct {
+    /// Whether the proposer sends blobs that no honest node would.
+    pub fn misleads(self) -> bool {
+        false
+    }
+
     /// Whether the proposer follows the protocol for as long as it lives.
     pub fn is_honest(self) -> bool {
         !matches!(self, Self::Inconsistent(_) | Self::Equivocate(_))

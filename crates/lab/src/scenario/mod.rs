@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use swell_node::items::Settings;
 
 pub use faults::{
     Adversary, Behaviour, Conduct, Direction, DiskState, Effect, Event, Flaw, Group, Pick, Tactic,
@@ -276,6 +277,11 @@ pub struct NodeSettings {
     pub slots: Slots,
     /// Accepted and ignored: a node keeps every block whole.
     pub archive_mb: Option<u64>,
+    /// The size of its cache of items, if that is not the node's default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cache_mb: Option<u32>,
+    /// Whether it compresses what it sends.
+    pub compress: bool,
     /// The timeout of each `get`. A client that is told "missing" asks again.
     pub get_timeout_s: f64,
     /// Changes to the protocol's tuning values, by name, for experiments.
@@ -283,6 +289,12 @@ pub struct NodeSettings {
 }
 
 impl NodeSettings {
+    /// What an operator would choose about items.
+    pub fn item_settings(&self) -> Settings {
+        let given = self.cache_mb.map(|mb| u64::from(mb) * 1_000_000);
+        Settings { cache_bytes: given.unwrap_or(Settings::default().cache_bytes), compress: self.compress }
+    }
+
     /// The protocol's default tuning, with this scenario's changes.
     pub fn protocol_tuning(&self) -> Result<swell_protocol::Tuning, swell_protocol::TuningError> {
         swell_protocol::Tuning::with(self.tuning.iter().map(|(name, &value)| (&**name, value)))
@@ -295,6 +307,7 @@ impl Default for NodeSettings {
             slot_s: 6.0,
             slots: Slots::Clock,
             archive_mb: None,
+ cache_mb: None, compress: true,
             get_timeout_s: 4.0,
             tuning: BTreeMap::new(),
         }

@@ -8,11 +8,12 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swell_codec::Root;
-use swell_protocol::{BlockId, Counters, Engine, Input, Slot, Swarm, Time};
+use swell_protocol::{Counters, Engine, Input, Slot, Swarm, Time};
 
 use super::client::Client;
 use super::clock::Clock;
 use super::disk::Disk;
+use super::items::Items;
 use super::post::{Bag, Post};
 use super::process::{Parts, Process, Running};
 use super::transport::Transport;
@@ -28,6 +29,9 @@ const PROBE_ONE_IN: u32 = 16;
 /// The protocol's counters, by family and name.
 pub(super) type Totals = BTreeMap<(&'static str, &'static str), u64>;
 
+/// Wire bytes for each block, and with no root for each slot's items.
+pub(super) type Spent = BTreeMap<(Slot, Option<Root>), u64>;
+
 pub(super) struct Machine {
     me: usize,
     rng: ChaCha8Rng,
@@ -38,7 +42,7 @@ pub(super) struct Machine {
     pub probe: Probe,
     /// What its dead processes had counted.
     retired: Totals,
-    retired_blocks: BTreeMap<BlockId, u64>,
+    retired_blocks: Spent,
     /// The next tick at which its process has something to do.
     wakes: u64,
 }
@@ -131,6 +135,7 @@ impl Machine {
             Slots::Clock => stage.slot_at(self.me, now),
             Slots::Chain => restored.iter().filter_map(slot_of).max().unwrap_or(0),
         };
+        let items = Items::new(stage, self.me, &config);
         let mut engine: Box<dyn Engine> =
             Box::new(Swarm::new(config, stage.chain.epochs[0].clone(), slot, clock.read(now)));
         if let Some(wrapper) = &stage.wrapper {
@@ -142,7 +147,7 @@ impl Machine {
             engine = trace::wrap(engine, clock);
         }
         let transport = Transport::new(self.me, stage.is_exact, now);
-        let mut process = Process::new(self.me, engine, transport, clock, slot);
+        let mut process = Process::new(self.me, engine, transport, items, clock, slot);
         process.announce_epochs(now, stage);
         restored.into_iter().for_each(|input| process.tell(now, input));
         process.make_noise(now, 0, stage);
@@ -243,12 +248,13 @@ impl Machine {
         totals
     }
 
-    /// The wire bytes that all its processes say they have spent on each block.
-    pub fn sent_by_block(&self) -> BTreeMap<BlockId, u64> {
+    /// The wire bytes that all its processes say they have spent on each block and slot.
+    pub fn sent_by_block(&self) -> Spent {
         let mut sent = self.retired_blocks.clone();
-        for block in self.process.iter().flat_map(|p| p.engine.swarm().status().blocks) {
-            let id = BlockId { slot: block.slot, root: block.root };
-            *sent.entry(id).or_default() += block.sent_bytes;
+        if let Some(status) = self.process.as_ref().map(|it| it.engine.swarm().status()) {
+            let blocks = status.blocks.iter().map(|b| ((b.slot, Some(b.root)), b.sent_bytes));
+            let items = status.ahead.iter().map(|ahead| ((ahead.slot, None), ahead.sent_bytes));
+            blocks.chain(items).for_each(|(key, bytes)| *sent.entry(key).or_default() += bytes);
         }
         sent
     }

@@ -10,7 +10,8 @@
 //! | `machine` | one validator: `wire`, `disk` and `client`, and a `process` while it is up |
 //! | `bottlenecks`, `bulk` | the caps that several machines share, and TCP on one machine's link |
 //! | `process` | the node around the engine, with `transport` for QUIC and `cost` for CPU time |
-//! | `library`, `sketch` | what stands in for rebuilds and for the store in a large run |
+//! | `items` | that node's cache and drafts |
+//! | `library`, `recipes`, `sketch` | what stands in for rebuilds, for caches and for the store in a large run |
 //! | `diagnose`, `trace` | nothing: they print what a block, or a validator, is doing |
 
 mod bottlenecks;
@@ -20,10 +21,12 @@ mod clock;
 mod cost;
 mod diagnose;
 mod disk;
+mod items;
 mod library;
 mod machine;
 mod post;
 mod process;
+mod recipes;
 mod sketch;
 mod ticker;
 mod trace;
@@ -31,6 +34,7 @@ mod transport;
 mod wire;
 mod world;
 
+use std::collections::BTreeMap;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
@@ -44,7 +48,7 @@ use crate::chain::Chain;
 use crate::finish::finish;
 use crate::history::{History, Run, Runner};
 use crate::links::Routes;
-use crate::plan::{Condition, Overrides, Plan, Slots};
+use crate::plan::{Condition, Overrides, Plan, Slots, Workload};
 use crate::scenario::Scenario;
 use library::Library;
 use world::World;
@@ -175,6 +179,7 @@ impl Simulation {
             conditions: plan.validators.iter().map(|v| Condition::new(v.link)).collect(),
             routes: Routes::new(&plan),
             library: Library::new(!is_exact),
+ workloads: BTreeMap::new(),
             plan: Arc::new(plan.clone()),
             is_exact,
             wrapper,
@@ -193,6 +198,8 @@ struct Stage {
     conditions: Vec<Condition>,
     routes: Routes,
     library: Library,
+    /// The items of each block that has rounds, from the first until its window closes.
+    workloads: BTreeMap<usize, Arc<Workload>>,
     /// Whether every node parses, rebuilds and stores for itself.
     is_exact: bool,
     wrapper: Option<Wrapper>,

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use swell_codec::{Commitment, Encoded, Pieces, Root};
+use swell_node::items::{Done, Hint, Work};
 use swell_node::turn::{self, Host};
 use swell_protocol::wire::Packet;
 use swell_protocol::{
@@ -19,6 +21,7 @@ use swell_protocol::{
 use super::client::Client;
 use super::clock::Clock;
 use super::disk::Disk;
+use super::items::{self, Draft, Items};
 use super::post::Post;
 use super::transport::{NOISE_BYTES, Transport};
 use super::wire::{TICK, Wire};
@@ -46,6 +49,8 @@ enum Job {
     Save(Box<Header>, ToSave),
     Load(BlockId, IndexSet),
     Prune(Slot),
+    /// Some work on items or on a draft, of which the planner has yet to hear.
+    Report(Done<Draft>),
     /// An answer that the disk has read, and that takes time to check.
     Tell(Input),
     HandOver(Root, history::Answer),
@@ -58,6 +63,7 @@ pub(super) struct Process {
     me: usize,
     pub engine: Box<dyn Engine>,
     pub transport: Transport,
+    pub items: Items,
     clock: Clock,
     slot: Slot,
     jobs: BTreeMap<(Duration, u64), Job>,
@@ -81,6 +87,7 @@ impl Process {
         me: usize,
         engine: Box<dyn Engine>,
         transport: Transport,
+        items: Items,
         clock: Clock,
         slot: Slot,
     ) -> Self {
@@ -88,6 +95,7 @@ impl Process {
             me,
             engine,
             transport,
+            items,
             clock,
             slot,
             jobs: BTreeMap::new(),
@@ -136,7 +144,7 @@ impl Process {
             parts.wire.next_arrival(),
             parts.client.deadline(),
         ];
-        let engine = self.clock.when(self.engine.deadline());
+        let engine = self.clock.when(self.engine.deadline().min(self.items.planner.deadline()));
         others.into_iter().flatten().fold(engine, Duration::min).max(self.network_free)
     }
 
@@ -238,6 +246,7 @@ impl Process {
                 let takes = cost::LOAD.of(read.as_ref().map_or(0, bytes_of));
                 self.begin(now + takes, Job::Tell(Input::Loaded(block, read)));
             }
+            Job::Report(done) => return self.items.planner.on_done(self.engine.swarm(), done),
             Job::Prune(before) => parts.disk.prune(before),
             Job::MakeNoise(sent) => self.make_noise(now, sent, parts.stage),
             Job::Tell(input) => return Some(input),
@@ -274,6 +283,19 @@ impl Process {
         }
         let pause = Duration::from_secs_f64(gap_s * burst as f64);
         self.begin(now + pause, Job::MakeNoise(sent + burst));
+    }
+
+    /// Starts the work that the planner has. Drafts borrow the coder, and the rest has a thread.
+    fn start_work(&mut self, now: Duration, stage: &Stage) {
+        while let Some(work) = self.items.planner.poll(self.clock.read(now), self.engine.swarm()) {
+            let is_coding = matches!(work, Work::Draft(..) | Work::Refill(..) | Work::Mend(..));
+            let (done, takes) = self.items.work(stage, work);
+            if is_coding {
+                self.code(now, takes, Job::Report(done));
+            } else {
+                self.begin(now + takes, Job::Report(done));
+            }
+        }
     }
 
     fn code(&mut self, now: Duration, takes: Duration, job: Job) {
@@ -324,6 +346,7 @@ impl Running<'_> {
         turn::exchange(self);
 
         let process = &mut *self.process;
+        process.start_work(now, stage);
         process.network_free = now + cost::CHECK.of(std::mem::take(&mut process.checked_bytes));
         process.turns += 1;
         if process.turns.is_multiple_of(if stage.is_exact { CHECK_TURNS } else { 16 * CHECK_TURNS })
@@ -341,11 +364,36 @@ impl Running<'_> {
         }
     }
 
+    /// Takes a client's call of `ahead`.
+    pub fn send_ahead(&mut self, slot: Slot, items: &[Bytes]) -> anyhow::Result<()> {
+        let Process { items: own, engine, .. } = &mut *self.process;
+        Ok(own.planner.ahead(engine.swarm(), slot, items::batches(items))?)
+    }
+
+    /// Takes a client's publish call as far as the encoding, and says how long its recipe takes. A
+    /// refusal is left until the node is asked again, with the encoded block.
+    pub fn prepare(&mut self, slot: Slot, block: &[u8]) -> (Hint, Duration) {
+        if turn::may_publish(self, slot, block.len() as u64, None).is_ok() {
+            self.process.items.planner.on_publishing(slot);
+        }
+        self.process.items.hint(self.parts.stage, slot, block)
+    }
+
     /// Hands an encoded block to the engine, if it agrees to publish it.
-    pub fn publish(&mut self, slot: Slot, encoded: Arc<Encoded>) -> anyhow::Result<()> {
-        let commitment = encoded.commitment();
+    pub fn publish(&mut self, slot: Slot, encoded: Arc<Encoded>, hint: Hint) -> anyhow::Result<()> {
+        let (stage, commitment) = (self.parts.stage, encoded.commitment());
         turn::may_publish(self, slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
+        self.process.items.planner.on_publishing(slot);
         self.parts.disk.guard(slot, commitment.root())?;
+        if let Some(mut hint) = hint.into_input(BlockId { slot, root: commitment.root() }) {
+            if let Input::Hint { recipe: Some(recipe), .. } = &mut hint
+                && !stage.is_exact
+            {
+                recipe.blob = stage.library.add_blob(recipe.blob.clone());
+                stage.library.recipes.add(stage, slot, recipe.blob.block(), &encoded);
+            }
+            turn::handle(self, hint);
+        }
         turn::handle(self, Input::Publish(slot, encoded));
         Ok(())
     }
@@ -398,8 +446,9 @@ impl Host for Running<'_> {
     }
 
     fn obey(&mut self, output: Output) -> Option<Input> {
+        let answer = self.process.items.planner.on_output(self.process.engine.swarm(), &output);
         self.process.obey(self.now, output, &mut self.parts);
-        None
+        answer
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::{Encoded, Root};
-use swell_node::turn;
+use swell_node::items::Hint;
 use swell_protocol::{BlockId, PublishError, Purpose, RETAINED_SLOTS};
 
 use super::machine::{Machine, Totals};
@@ -18,13 +18,19 @@ use crate::plan::{Action, Conduct, DiskState, Step};
 
 /// A node that has only just started says to try again in a moment. The block's clock runs on.
 const PUBLISH_RETRY: Duration = Duration::from_millis(100);
+/// No node drafts a block that is older than this, or than three slots.
+const KEEP_RECIPES: Duration = Duration::from_secs(18);
 
 enum Task {
     Apply(Step),
+    /// A block's traffic window begins.
+    Open(usize),
+    /// Clients tell their nodes of the items that have arrived in one of a block's rounds.
+    Round(usize, usize),
     /// A client begins its publish call.
     Begin(usize),
     /// The node has the bytes, and has encoded them.
-    Publish(usize, Vec<(Arc<Encoded>, Digest)>),
+    Publish(usize, Vec<(Arc<Encoded>, Digest)>, Hint),
     /// A block's traffic window ends.
     Close(usize, Vec<Reading>),
 }
@@ -41,7 +47,7 @@ pub(super) struct Window<'a> {
     pub machines: &'a [Machine],
     pub block: usize,
     pub roots: &'a [Root],
-    /// The meters as the publish began.
+    /// The meters as it began.
     pub before: &'a [Reading],
     /// Since when each validator has been live, if it is.
     pub live_since: &'a [Option<Duration>],
@@ -83,6 +89,12 @@ impl World {
             world.schedule(step.at, Task::Apply(step));
         }
         for (index, block) in plan.blocks.iter().enumerate() {
+            if block.opens() < block.at {
+                world.schedule(block.opens(), Task::Open(index));
+            }
+            for (round, at) in block.rounds().into_iter().enumerate() {
+                world.schedule(at, Task::Round(index, round));
+            }
             world.schedule(block.at, Task::Begin(index));
         }
         world
@@ -139,8 +151,10 @@ impl World {
     fn perform(&mut self, now: Duration, task: Task, watch: &mut dyn FnMut(Window)) {
         match task {
             Task::Apply(Step { validator, action, .. }) => self.apply(now, validator, action),
+            Task::Open(block) => self.open(block),
+            Task::Round(block, round) => self.round(now, block, round),
             Task::Begin(block) => self.begin(now, block),
-            Task::Publish(block, variants) => self.publish(now, block, variants),
+            Task::Publish(block, variants, hint) => self.publish(now, block, variants, hint),
             Task::Close(block, before) => {
                 self.close(now, block, &before);
                 let Self { stage, machines, live_since, .. } = &*self;
@@ -175,45 +189,68 @@ impl World {
         let encoded = Arc::new(encoded.expect("a plan's blocks are not too large"));
         let machine = &mut self.machines[validator];
         let node = machine.call(&self.stage, now, self.ticker.post());
-        let accepted = node.and_then(|mut node| node.publish(planned.slot, encoded)).is_ok();
+        let accepted = node.is_ok_and(|mut node| {
+            let (hint, _) = node.prepare(planned.slot, &encoded.block());
+            node.publish(planned.slot, encoded, hint).is_ok()
+        });
         machine.client.record(now, Event::ExtraPublish { block, other_bytes, accepted });
+    }
+
+    fn open(&mut self, block: usize) {
+        let read =
+            |machine: &Machine| Reading { traffic: machine.wire.traffic, totals: machine.totals() };
+        let before = self.machines.iter().map(read).collect();
+        let begins = time_of(tick_at(self.stage.plan.blocks[block].at));
+        self.schedule(begins + Duration::from_secs_f64(TRAFFIC_WINDOW_S), Task::Close(block, before));
+    }
+
+    fn round(&mut self, now: Duration, block: usize, round: usize) {
+        let planned = &self.stage.plan.blocks[block];
+        let make = || Arc::new(planned.workload(0).expect("only a block of items has rounds"));
+        let workload = self.stage.workloads.entry(block).or_insert_with(make).clone();
+        let (stage, post) = (&self.stage, self.ticker.post());
+        for machine in self.machines.iter_mut().filter(|it| stage.conditions[it.index()].is_up()) {
+            machine.process.iter_mut().for_each(|it| it.items.hear(stage, block, &workload, round));
+        }
+        let (proposer, batch) = (&mut self.machines[planned.proposer], workload.ahead(round));
+        if !batch.items.is_empty() {
+            let node = proposer.call(stage, now, post);
+            let outcome = node.and_then(|mut node| node.send_ahead(planned.slot, &batch.items));
+            proposer.client.record(now, batch.event(block, outcome));
+        }
     }
 
     fn begin(&mut self, now: Duration, index: usize) {
         let block = self.stage.plan.blocks[index].clone();
-        self.machines[block.proposer].client.record(now, Event::PubStart { block: index });
-        if let Ok(mut node) =
-            self.machines[block.proposer].call(&self.stage, now, self.ticker.post())
-        {
-            // A refusal is recorded when the node is asked again, with the encoded block.
-            turn::may_publish(&mut node, block.slot, block.size_bytes as u64, None).ok();
-        }
-        let read =
-            |machine: &Machine| Reading { traffic: machine.wire.traffic, totals: machine.totals() };
-        let before = self.machines.iter().map(read).collect();
-        self.schedule(now + Duration::from_secs_f64(TRAFFIC_WINDOW_S), Task::Close(index, before));
-
         let make = |variant| {
             let is_consistent = !matches!(block.conduct, Conduct::Inconsistent(_));
             self.stage.library.add(adversary::encoding(&block, variant), is_consistent)
         };
-        let variants = (0..block.variants()).map(make).collect();
+        let variants: Vec<_> = (0..block.variants()).map(make).collect();
+        let proposer = &mut self.machines[block.proposer];
+        proposer.client.record(now, Event::PubStart { block: index });
+        let node = proposer.call(&self.stage, now, self.ticker.post());
+        let prepared = node.map(|mut node| node.prepare(block.slot, &variants[0].0.block()));
+        let (hint, recipe_takes) = prepared.unwrap_or_default();
+        if block.opens() == block.at {
+            self.open(index);
+        }
         let takes = cost::HAND_OVER.of(block.size_bytes) + cost::ENCODE.of(block.size_bytes);
-        self.schedule(now + takes, Task::Publish(index, variants));
+        self.schedule(now + takes + recipe_takes, Task::Publish(index, variants, hint));
     }
 
-    fn publish(&mut self, now: Duration, block: usize, variants: Vec<(Arc<Encoded>, Digest)>) {
+    fn publish(&mut self, now: Duration, block: usize, variants: Vec<(Arc<Encoded>, Digest)>, hint: Hint) {
         let plan = self.stage.plan.clone();
         let planned = &plan.blocks[block];
         let proposer = &mut self.machines[planned.proposer];
         let published = proposer.call(&self.stage, now, self.ticker.post()).and_then(|mut node| {
-            node.publish(planned.slot, variants[0].0.clone())?;
+            node.publish(planned.slot, variants[0].0.clone(), hint.clone())?;
             node.process.await_dispersal(now, planned.slot, block, &self.stage);
             Ok(())
         });
         if let Err(error) = published {
             if error.downcast_ref() == Some(&PublishError::CatchingUp) {
-                return self.schedule(now + PUBLISH_RETRY, Task::Publish(block, variants));
+                return self.schedule(now + PUBLISH_RETRY, Task::Publish(block, variants, hint));
             }
             let error = Some(error.to_string());
             return proposer.client.record(now, Event::PubDone { block, error });
@@ -238,6 +275,9 @@ impl World {
     }
 
     fn close(&mut self, now: Duration, block: usize, before: &[Reading]) {
+        self.stage.workloads.remove(&block);
+        let over = now.saturating_sub(KEEP_RECIPES.max(3 * self.stage.plan.slot_length()));
+        self.stage.library.recipes.prune(self.stage.plan.slot_at(over));
         for (machine, before) in self.machines.iter_mut().zip(before) {
             let egress_bytes = machine.wire.traffic.egress_bytes - before.traffic.egress_bytes;
             let ingress_bytes = machine.wire.traffic.ingress_bytes - before.traffic.ingress_bytes;
@@ -259,10 +299,11 @@ impl World {
             let sent = |purpose: Purpose| totals.get(&("sent", purpose.into())).copied();
             ROOTLESS.into_iter().filter_map(sent).sum()
         };
-        let slot = self.stage.plan.blocks[block].slot;
+        let (slot, spent) = (self.stage.plan.blocks[block].slot, machine.sent_by_block());
         if let Some(id) = self.roots[block].first().map(|&root| BlockId { slot, root })
-            && let Some(&claimed) = machine.sent_by_block().get(&id)
+            && let Some(&claimed) = spent.get(&(slot, Some(id.root)))
         {
+            let claimed = claimed + spent.get(&(slot, None)).unwrap_or(&0);
             // The node's word on which block a packet was for is not taken where the packet says.
             // A proposer counts the messages about its own block as upkeep.
             let seen = machine.probe.sent_for(id);

@@ -93,6 +93,8 @@ impl Setup {
                 token_file: self.token_file(),
                 max_up_mbps: self.plan.validators[index].max_up_bps.map(|bps| bps as f64 / 1e6),
                 max_down_mbps: self.plan.validators[index].max_down_bps.map(|bps| bps as f64 / 1e6),
+                cache_mb: self.plan.node.cache_mb,
+ compress: Some(self.plan.node.compress),
                 coding_threads: tuning.coding_threads,
                 tick_us: tuning.tick_us,
                 ..ConfigFile::new(&roster, self.listen(index), self.api(index))

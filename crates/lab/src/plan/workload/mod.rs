@@ -13,7 +13,7 @@ use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, LogNormal};
 
-use super::{Block, Items, Plan, stream};
+use super::{Block, Content, Items, Plan, stream};
 use crate::history::Event;
 use crate::scenario::read_items;
 
@@ -71,6 +71,14 @@ impl Block {
     /// When its traffic begins: with the first items that go ahead, or else with the publish.
     pub fn opens(&self) -> Duration {
         self.rounds().first().copied().filter(|&at| self.sends_ahead_at(at)).unwrap_or(self.at)
+    }
+
+    /// Whether its bytes are other than random.
+    pub fn compresses(&self) -> bool {
+        match &self.items {
+            Some(spec) => spec.compress_to.is_some() || spec.file.is_some(),
+            None => self.content != Content::Random,
+        }
     }
 
     /// Its items, if it is made of them.

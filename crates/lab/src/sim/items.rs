@@ -1,0 +1,148 @@
+//! What a process does with items and drafts: the node's own [`Planner`], and its own [`Stock`] too
+//! unless it may use the [library's](super::recipes).
+//!
+//! Work is done as it begins, and the planner hears of it when its [`cost`] has passed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use swell_node::items::{self, Batch, Done, Hint, Planner, Stock, Work};
+use swell_protocol::{Config, Header, Slot};
+
+use super::recipes::Holdings;
+use super::{Stage, cost};
+use crate::plan::{Block, Workload};
+
+/// A draft.
+pub(super) enum Draft {
+    Own(Box<items::Draft>),
+    /// It has no bytes, and only knows how many parity chunks it needs.
+    Shared(u32),
+}
+
+enum Cache {
+    Own(Box<Stock>),
+    Shared(Holdings),
+}
+
+pub(super) struct Items {
+    me: usize,
+    pub planner: Planner<Draft>,
+    cache: Cache,
+    /// The slots for which its client has given it items.
+    stocked: BTreeSet<Slot>,
+}
+
+impl Items {
+    pub fn new(stage: &Stage, me: usize, config: &Config) -> Self {
+        let (plan, planner) = (&stage.plan, Planner::new(config));
+        // What a proposer has lately lacked decides how much parity it sends.
+        let needs_own = |block: &Block| block.proposer == me || block.conduct.misleads();
+        if !stage.is_exact && !plan.blocks.iter().any(needs_own) {
+            let cache = Cache::Shared(Holdings::default());
+            return Self { me, planner, cache, stocked: BTreeSet::new() };
+        }
+        let seed = blake3::derive_key("swell lab cache", &plan.validators[me].key_seed);
+        let stock = Stock::new(plan.node.item_settings(), config.max_block_bytes, seed);
+        let planner = planner.with_room(stock.room_ahead());
+        Self { me, planner, cache: Cache::Own(Box::new(stock)), stocked: BTreeSet::new() }
+    }
+
+    /// Its client calls `known` in one of a block's rounds.
+    pub fn hear(&mut self, stage: &Stage, block: usize, workload: &Workload, round: usize) {
+        self.stocked.insert(stage.plan.blocks[block].slot);
+        match &mut self.cache {
+            Cache::Own(stock) => {
+                for batch in batches(&workload.known(&stage.plan, self.me, round)) {
+                    stock.add_known(Stock::hash(&batch));
+                }
+            }
+            Cache::Shared(holdings) => holdings.hear(block, round),
+        }
+    }
+
+    /// The recipe of its own block, and how long that takes to make.
+    pub fn hint(&self, stage: &Stage, slot: Slot, block: &[u8]) -> (Hint, Duration) {
+        // Only a call that will be refused comes to a node that proposes nothing.
+        let Cache::Own(stock) = &self.cache else { return Default::default() };
+        let salt = blake3::hash(&[stage.plan.seed, slot].map(u64::to_le_bytes).concat());
+        let hint = stock.hint(slot, block, *salt.as_bytes().first_chunk().expect("it is shorter"));
+        let search = if self.stocked.is_empty() { cost::SAMPLE } else { cost::FIND };
+        let write = |bytes| cost::ENCODE.of(bytes) + stage.if_packed(slot, cost::COMPRESS.of(bytes));
+        let takes = search.of(block.len()) + hint.recipe_bytes().map_or(Duration::ZERO, write);
+        (hint, takes)
+    }
+
+    /// Does some work, and says how long it takes.
+    pub fn work(&mut self, stage: &Stage, work: Work<Draft>) -> (Done<Draft>, Duration) {
+        let mut takes = cost_of(stage, &work);
+        let mut done = match &mut self.cache {
+            Cache::Own(stock) => wrap(stock.work(unwrap(work))),
+            Cache::Shared(holdings) => stage.library.recipes.work(stage, self.me, holdings, work),
+        };
+        match &mut done {
+            Done::Packed(slot, Some((blob, _))) => {
+                let bytes = blob.commitment().layout().block_bytes() as usize;
+                takes += cost::ENCODE.of(bytes) + stage.if_packed(*slot, cost::COMPRESS.of(bytes));
+                *blob = stage.library.add_items(*slot, blob.clone());
+            }
+            Done::Mended(_, Some(block)) => *block = stage.library.shared_copy(block.clone()),
+            _ => {}
+        }
+        (done, takes)
+    }
+}
+
+/// Items as a node takes them from its client.
+pub(super) fn batches(items: &[Bytes]) -> Vec<Batch> {
+    Batch::body(items).and_then(Batch::parse).expect("a workload's items are not too long")
+}
+
+impl Stage {
+    /// This cost if the bytes of a slot's block compress, and otherwise none.
+    fn if_packed(&self, slot: Slot, cost: Duration) -> Duration {
+        let mut blocks = self.plan.blocks.iter();
+        cost * u32::from(blocks.any(|block| block.slot == slot && block.compresses()))
+    }
+}
+
+fn cost_of(stage: &Stage, work: &Work<Draft>) -> Duration {
+    let length = |header: &Header| header.commitment.layout().block_bytes() as usize;
+    let expand = |slot, bytes: &Bytes| stage.if_packed(slot, cost::EXPAND.of(bytes.len()));
+    match work {
+        Work::Pack(_, batches) => cost::PACK.of(batches.iter().map(Batch::bytes).sum()),
+        Work::Unpack(slot, blob) => cost::UNPACK.of(blob.len()) + expand(*slot, blob),
+        Work::Forget(_) => Duration::ZERO,
+        Work::Draft(header, recipe) => cost::DRAFT.of(length(header)) + expand(header.slot, recipe),
+        Work::Refill(header, _) => cost::DRAFT.of(length(header)),
+        Work::Mend(header, _, parity) if parity.chunks.is_empty() => cost::ENCODE.of(length(header)),
+        Work::Mend(header, ..) => cost::MEND.of(length(header)),
+    }
+}
+
+fn unwrap(work: Work<Draft>) -> Work<items::Draft> {
+    let own = |draft| match draft {
+        Draft::Own(draft) => *draft,
+        Draft::Shared(_) => unreachable!("a node with a cache of its own makes its own drafts"),
+    };
+    match work {
+        Work::Pack(slot, batches) => Work::Pack(slot, batches),
+        Work::Unpack(slot, blob) => Work::Unpack(slot, blob),
+        Work::Forget(slot) => Work::Forget(slot),
+        Work::Draft(header, recipe) => Work::Draft(header, recipe),
+        Work::Refill(header, draft) => Work::Refill(header, own(draft)),
+        Work::Mend(header, draft, parity) => Work::Mend(header, own(draft), parity),
+    }
+}
+
+fn wrap(done: Done<items::Draft>) -> Done<Draft> {
+    match done {
+        Done::Packed(slot, packed) => Done::Packed(slot, packed),
+        Done::Stored => Done::Stored,
+        Done::Drafted(id, made) => {
+            Done::Drafted(id, made.map(|(draft, need)| (Draft::Own(Box::new(draft)), need)))
+        }
+        Done::Mended(id, block) => Done::Mended(id, block),
+    }
+}
