@@ -4,10 +4,12 @@
 //! a harmless one. The packet is sent all the same. The peer acknowledges it, so neither end sees
 //! loss or silence, and the swarm never sends that content again.
 
+use std::sync::Arc;
+
 use rand::Rng;
 use swell_codec::Commitment;
-use swell_protocol::wire::{Hop, Message, Packet, PieceId};
-use swell_protocol::{BlockId, Header, IndexSet, Swarm};
+use swell_protocol::wire::{Hop, Message, Packet, PieceId, Stamp};
+use swell_protocol::{BlobHeader, BlockId, Header, IndexSet, Swarm};
 
 use super::crooked::spoil;
 use crate::plan::Behaviour;
@@ -36,6 +38,7 @@ pub(super) fn outgoing(
     for (_, message) in &mut packet.messages {
         match (behaviour, message) {
             (Behaviour::CorruptHeader, Message::Announce(_, header)) => forge(header, rng),
+            (Behaviour::CorruptHeader, Message::AnnounceBlob(_, header)) => forge_blob(header),
             (Behaviour::FalseHoldings, Message::Holding(block, chunks)) => {
                 if let Some(header) = swarm.header(block.root) {
                     chunks.insert_run(0..header.commitment.layout().n());
@@ -77,6 +80,20 @@ pub(super) fn forge(header: &mut Header, rng: &mut impl Rng) {
     }
 }
 
+/// Spoils the signature. Only the wire can give a blob's header that nobody has signed.
+pub(super) fn forge_blob(header: &mut Arc<BlobHeader>) {
+    let (key, mut bytes) = (header.proposer().0, Vec::new());
+    let stamp = Some(Stamp { number: 0, ticks: 0, urgent: false });
+    let messages = vec![(0, Message::AnnounceBlob(0, header.clone()))];
+    Packet { stamp, messages, ..Packet::default() }.encode(&mut bytes);
+    let at = bytes.windows(key.len()).position(|bytes| bytes == key).expect("it names its signer");
+    bytes[at + key.len()] ^= 1;
+    match Packet::decode(bytes.into()).map(|mut packet| packet.messages.pop()) {
+        Ok(Some((_, Message::AnnounceBlob(_, forged)))) => *header = forged,
+        _ => unreachable!("a signature follows its key, and any bytes are one"),
+    }
+}
+
 fn mute(packet: &mut Packet, is_muted: impl Fn(&Message) -> bool) {
     let muted = packet.messages.iter_mut().filter(|(_, message)| is_muted(message));
     muted.for_each(|(_, message)| *message = HARMLESS);
@@ -84,7 +101,7 @@ fn mute(packet: &mut Packet, is_muted: impl Fn(&Message) -> bool) {
 
 fn topic_of(message: &Message) -> Option<Topic> {
     match message {
-        Message::Announce(..) | Message::Headers(_) => Some(Topic::Headers),
+        Message::Announce(..) | Message::AnnounceBlob(..) | Message::Headers(_) => Some(Topic::Headers),
         Message::Holding(..) => Some(Topic::Holdings),
         Message::Receipts(..) => Some(Topic::Receipts),
         Message::Stop(_) | Message::Refuse(_) => Some(Topic::Stops),
@@ -152,6 +169,7 @@ fn slot_in(message: &mut Message) -> Option<&mut u64> {
         | Message::Unsubscribe(slot)
         | Message::Sync { first: slot, .. }
         | Message::Stop(BlockId { slot, .. })
+        | Message::More(BlockId { slot, .. })
         | Message::Want { block: BlockId { slot, .. }, .. }
         | Message::NeedProof(BlockId { slot, .. }, _)
         | Message::Holding(BlockId { slot, .. }, _)

@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use swell_protocol::wire::{Packet, Piece};
-use swell_protocol::{Engine, Event, Header, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::wire::{Message, Packet, Piece};
+use swell_protocol::{Engine, Event, Header, Input, Output, PeerId, Slot, Swarm, Time};
 
 use super::crooked::encoding;
 use super::edit;
+use super::mislead::{Means, Misleader};
 use super::pester::Pest;
 use super::role::Role;
 use super::supply::Supply;
 use super::tap::Tap;
-use crate::plan::{Behaviour, Block, Conduct};
+use crate::plan::{Behaviour, Conduct};
 
 /// How often a liar adds traffic.
 const ROUND: Duration = Duration::from_millis(10);
@@ -35,6 +36,8 @@ pub(super) struct Liar {
     taps: BTreeMap<PeerId, Tap>,
     pest: Pest,
     supply: Supply,
+    /// It is made when its node first has something for a crooked block.
+    misleader: Option<Misleader>,
     /// In the order in which they are due.
     delayed: VecDeque<(Time, PeerId, Piece)>,
     dialling: BTreeSet<PeerId>,
@@ -58,6 +61,7 @@ impl Liar {
             taps: BTreeMap::new(),
             pest: Pest::default(),
             supply: Supply::default(),
+            misleader: None,
             delayed: VecDeque::new(),
             dialling: BTreeSet::new(),
             next_round: Time::ZERO,
@@ -81,6 +85,11 @@ impl Liar {
     }
 
     fn hear(&mut self, peer: PeerId, packet: &mut Packet) {
+        for (_, message) in &packet.messages {
+            if let Message::AnnounceBlob(_, blob) = message {
+                self.pest.learn_blob(blob, &self.role, &mut self.taps, &mut self.rng);
+            }
+        }
         let Some(tap) = self.taps.get_mut(&peer) else { return };
         packet.ack = packet.ack.take().and_then(|ack| tap.acknowledge(&ack)).map(Box::new);
         self.role.towards(peer).for_each(|behaviour| edit::incoming(behaviour, packet));
@@ -98,7 +107,10 @@ impl Liar {
 
     fn edit(&mut self, peer: PeerId, packet: &mut Packet) {
         self.pest.overhear(peer, packet);
-        if self.role.colludes() {
+        if let Some(misleader) = &mut self.misleader {
+            misleader.edit(packet, &self.role);
+        }
+        if self.role.colludes() || self.misleader.is_some() {
             self.supply.keep_aliases(peer, packet);
         }
         for behaviour in self.role.towards(peer) {
@@ -168,7 +180,25 @@ impl Liar {
     }
 
     fn adds_traffic(&self) -> bool {
-        self.role.adds_traffic() || self.supply.is_equivocating()
+        self.role.adds_traffic() || self.supply.is_equivocating() || self.misleader.is_some()
+    }
+
+    /// Changes what the driver gives for a crooked block, and says whether the swarm is to get it.
+    fn corrupt(&mut self, slot: Slot, input: &mut Input) -> bool {
+        let Self { now, role, supply, taps, rng, .. } = self;
+        let Some(block) = role.crooked(slot) else { return true };
+        if let Input::Publish(_, encoded) = input {
+            *encoded = Arc::new(encoding(block, 0));
+            if let Conduct::Equivocate(_) = block.conduct {
+                supply.equivocate(*now, block, role);
+                supply.reveal(*now, taps);
+            }
+            if block.conduct.misleading().is_none() {
+                return true;
+            }
+        }
+        let means = Means { now: *now, role, supply, taps, rng };
+        self.misleader.get_or_insert_default().intercept(block, input, means)
     }
 }
 
@@ -182,17 +212,9 @@ impl Engine for Liar {
             }
             Input::Disconnected(peer) => self.forget(*peer),
             Input::Packet(peer, packet) => self.hear(*peer, packet),
-            Input::Publish(slot, encoded) => {
-                let is_crooked = |block: &&Block| block.slot == *slot && !block.conduct.is_honest();
-                let mut own =
-                    self.role.blocks.iter().filter(|b| b.proposer == self.role.me.index());
-                if let Some(block) = own.find(is_crooked) {
-                    *encoded = Arc::new(encoding(block, 0));
-                    if let Conduct::Equivocate(_) = block.conduct {
-                        self.supply.equivocate(now, block, &self.role);
-                        self.supply.reveal(now, &mut self.taps);
-                    }
-                }
+            &mut (Input::Publish(slot, _) | Input::Hint { slot, .. } | Input::Ahead { slot, .. }) => {
+                let is_passed_on = self.corrupt(slot, &mut input);
+                return if is_passed_on { self.inner.handle(now, input) };
             }
             _ => {}
         }

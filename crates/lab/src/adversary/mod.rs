@@ -11,12 +11,14 @@
 //! | `edit` | what they do to the swarm's own packets |
 //! | `pester` | the control traffic that they add, and what attackers tell each other |
 //! | `supply` | the pieces that they add: rival roots, dripped seeds and gifts |
+//! | `stock` | a block or a blob that it has whole |
+//! | `mislead` | false recipes, floods of blobs, and blobs for a chosen few |
 //! | `crooked` | inconsistent encodings |
 //! | `tap` | renumbers one link, so that added packets and messages look like any others |
 //! | `probe` | no liar: it checks what its peers send |
 //! | `census` | no liar either: it counts a node's links |
 //!
-//! Only `edit`, `pester`, `supply`, `tap` and `probe` know the wire's messages.
+//! `role`, `liar`, `crooked` and `census` know nothing of the wire's messages.
 //!
 //! Junk datagrams and strangers' handshakes attack the transport, so each runner makes those.
 
@@ -24,9 +26,11 @@ mod census;
 mod crooked;
 mod edit;
 mod liar;
+mod mislead;
 mod pester;
 mod probe;
 mod role;
+mod stock;
 mod supply;
 mod tap;
 

@@ -4,6 +4,7 @@
 //! peer might say once, so that it cannot be answered with a ban.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
@@ -11,11 +12,12 @@ use rand::seq::IteratorRandom;
 use swell_codec::{Commitment, Root};
 use swell_protocol::wire::{Hop, Message, Packet, Piece, PieceId};
 use swell_protocol::{
-    BlockId, Header, IndexSet, PeerId, RETAINED_SLOTS, Receipt, Slot, Swarm, Time,
+    BlobHeader, BlockId, Header, IndexSet, MAX_ITEMS_BLOB_BYTES, PeerId, RETAINED_SLOTS, Receipt, Slot, Swarm, Time,
 };
 
-use super::edit::{HARMLESS, forge};
+use super::edit::{HARMLESS, forge, forge_blob};
 use super::role::{FIRST_OWN_ALIAS, Role};
+use super::stock::Signed;
 use super::tap::{Content, Tap};
 use crate::plan::Behaviour;
 use crate::scenario::Request;
@@ -24,6 +26,8 @@ use crate::scenario::Request;
 const REMEMBERED: usize = 128;
 /// How many of those are replayed each period.
 const REPLAYS: usize = 8;
+/// How many of the latest blobs it testifies about, leeches and asks for: a second's worth.
+const FRESH_BLOBS: usize = 4;
 /// Under this alias attackers tell each other of headers. Their swarms never see it.
 const GOSSIP_ALIAS: u16 = u16::MAX;
 /// Decoys belong to a block of a slot so far ahead that it is ignored without blame.
@@ -33,12 +37,14 @@ const DECOY_SLOT: Slot = 1 << 40;
 #[derive(Default)]
 pub(super) struct Pest {
     /// The latest blocks, newest first.
-    known: VecDeque<Known>,
+    known: VecDeque<Known<Header>>,
+    /// The same for blobs.
+    blobs: VecDeque<Known<Signed>>,
     notes: BTreeMap<PeerId, Notes>,
 }
 
-struct Known {
-    header: Header,
+struct Known<H> {
+    header: H,
     /// The chunks that the proposer seeded to this attacker, or that its fellows copied to it.
     captured: IndexSet,
 }
@@ -121,6 +127,35 @@ impl Pest {
         true
     }
 
+    /// The same for a blob, which it need not pass on: attackers subscribe widely enough.
+    pub fn learn_blob(
+        &mut self,
+        header: &Arc<BlobHeader>,
+        role: &Role,
+        taps: &mut BTreeMap<PeerId, Tap>,
+        rng: &mut impl Rng,
+    ) {
+        let (id, blob) = (header.id(), Signed::Blob(header.clone()));
+        let proposer = role.proposer(id.slot);
+        let signer = role.chain.epoch(id.slot).peer(&header.proposer());
+        if self.blob(id).is_some() || signer != proposer || !header.is_signed(&role.chain.id) {
+            return;
+        }
+        self.blobs.truncate(REMEMBERED - 1);
+        self.blobs.push_front(Known { header: blob.clone(), captured: IndexSet::default() });
+        for (&peer, tap) in taps {
+            for behaviour in role.towards(peer) {
+                match behaviour {
+                    Behaviour::CorruptHeader => tap.say(vec![false_blob(header, role, rng)]),
+                    Behaviour::FalseHoldings => tap.say(vec![blob.hold_all()]),
+                    Behaviour::FalseReceipts if Some(peer) == proposer => tap.say(vec![blob.hold_all()]),
+                    Behaviour::Leech => tap.say(vec![blob.want_all()]),
+                    _ => {}
+                }
+            }
+        }
+    }
+
     /// Takes in a peer's packet, and returns the headers that a fellow has passed on in it.
     pub fn hear(
         &mut self,
@@ -137,10 +172,21 @@ impl Pest {
                     gossip.push(**header);
                     *message = HARMLESS;
                 }
-                Message::Announce(alias, header) => {
-                    let aliases = &mut self.notes(peer).aliases;
-                    aliases.truncate(REMEMBERED - 1);
-                    aliases.push_front((*alias, header.id()));
+                Message::Announce(alias, header) => self.note_alias(peer, *alias, header.id()),
+                Message::AnnounceBlob(alias, header) => {
+                    self.note_alias(peer, *alias, header.id());
+                    if role.does(Behaviour::AskMore, peer) {
+                        tap.say(ask_more(header));
+                    }
+                }
+                // To confirm a blob that it does not have is its false receipt.
+                Message::Query(id)
+                    if let Some(blob) = self.blob(*id)
+                        && [Behaviour::FalseHoldings, Behaviour::FalseReceipts]
+                            .iter()
+                            .any(|&lie| role.does(lie, peer)) =>
+                {
+                    tap.say(vec![blob.hold_all()]);
                 }
                 Message::Query(block) if role.does(Behaviour::FalseHoldings, peer) => {
                     tap.say(swarm.header(block.root).iter().map(hold_all).collect());
@@ -162,11 +208,30 @@ impl Pest {
         if let Some(Piece { alias, id: PieceId::Chunk(index), hop, .. }) = packet.piece
             && (hop == Hop::Seed || (hop == Hop::Copy && role.is_fellow(peer)))
             && let Some(&(_, block)) = self.notes(peer).aliases.iter().find(|own| own.0 == alias)
-            && let Some(known) = self.known.iter_mut().find(|known| known.header.id() == block)
         {
-            known.captured.insert(index.into());
+            let blocks = self.known.iter_mut().map(|it| (it.header.id(), &mut it.captured));
+            let blobs = self.blobs.iter_mut().map(|it| (it.header.id(), &mut it.captured));
+            if let Some((_, captured)) = blobs.chain(blocks).find(|(id, _)| *id == block) {
+                captured.insert(index.into());
+            }
         }
         gossip
+    }
+
+    fn note_alias(&mut self, peer: PeerId, alias: u16, id: BlockId) {
+        let aliases = &mut self.notes(peer).aliases;
+        aliases.truncate(REMEMBERED - 1);
+        aliases.push_front((alias, id));
+    }
+
+    fn blob(&self, id: BlockId) -> Option<&Signed> {
+        self.blobs.iter().map(|known| &known.header).find(|header| header.id() == id)
+    }
+
+    /// The latest blobs, while their slots last.
+    fn fresh_blobs(&self, role: &Role) -> impl Iterator<Item = &Known<Signed>> {
+        let slot = role.slot();
+        self.blobs.iter().take(FRESH_BLOBS).filter(move |known| known.header.id().slot >= slot)
     }
 
     /// Adds one round's traffic for one peer.
@@ -189,8 +254,9 @@ impl Pest {
                 }
                 Behaviour::Leech => {
                     // Asking anew after a stop makes a provider that keeps no account start over.
-                    for header in self.headers().take(2) {
-                        tap.say(vec![Message::Stop(header.id()), want_all(header)]);
+                    let blocks = self.headers().take(2).map(|&header| Signed::Block(header));
+                    for header in blocks.chain(self.fresh_blobs(role).map(|it| it.header.clone())) {
+                        tap.say(vec![Message::Stop(header.id()), header.want_all()]);
                     }
                 }
                 Behaviour::Replay => self.replay(peer, tap, rng),
@@ -204,9 +270,14 @@ impl Pest {
                     let ahead = [3, 1000, 1 << 40, Slot::MAX].into_iter().choose(rng);
                     tap.say(wrong_slot(slot.saturating_add(ahead.unwrap_or(0)), role, rng));
                 }
-                Behaviour::Testify { fellows, honest, .. } if role.proposer(slot) == Some(peer) => {
-                    for known in self.known.iter().filter(|known| known.header.slot == slot) {
-                        tap.say(vec![testimony(known, fellows, honest, role, rng)]);
+                Behaviour::Testify { fellows, honest, .. } => {
+                    let blocks = self.known.iter().filter(|known| known.header.slot == slot);
+                    let blocks = blocks.map(|it| (Signed::Block(it.header), &it.captured));
+                    let blobs = self.fresh_blobs(role).map(|it| (it.header.clone(), &it.captured));
+                    let is_its = |(header, _): &(Signed, _)| role.proposer(header.id().slot) == Some(peer);
+                    for (header, captured) in blocks.chain(blobs).filter(is_its) {
+                        let share = |index| if captured.contains(index) { fellows } else { honest };
+                        tap.say(vec![testimony(&header, share, role, rng)]);
                     }
                 }
                 Behaviour::Decoys { skip, late_ms, .. } => {
@@ -249,6 +320,16 @@ impl Pest {
 
     /// A request of this kind; or one for an unknown root, if it knows no block to ask for.
     fn request(&self, kind: Request, role: &Role, rng: &mut impl Rng) -> Message {
+        if let Request::Block | Request::Holdings | Request::Proof = kind
+            && let Some(Known { header: blob, .. }) = self.fresh_blobs(role).choose(rng)
+            && rng.random()
+        {
+            return match kind {
+                Request::Block => blob.want_all(),
+                Request::Holdings => Message::Query(blob.id()),
+                _ => Message::NeedProof(blob.id(), 0),
+            };
+        }
         let header = match kind {
             Request::OldChunk | Request::OldBlock => {
                 self.headers().filter(|header| header.slot + 2 <= role.slot()).choose(rng)
@@ -283,12 +364,31 @@ impl Pest {
     }
 }
 
-/// Claims one share of the lane's chunks that went to attackers, and another of all its others.
-fn testimony(known: &Known, fellows: f64, honest: f64, role: &Role, rng: &mut impl Rng) -> Message {
-    let (header, lanes) = (&known.header, role.epoch().lanes());
-    let lane = lanes.chunks(lanes.lane_of(role.me).unwrap_or(0), header.commitment.layout());
-    let share = |index| if known.captured.contains(index) { fellows } else { honest };
+/// Claims each of its lane's chunks with the chance that `share` gives it.
+fn testimony(header: &Signed, share: impl Fn(u32) -> f64, role: &Role, rng: &mut impl Rng) -> Message {
+    let lanes = role.epoch().lanes();
+    let lane = lanes.chunks(lanes.lane_of(role.me).unwrap_or(0), header.layout());
     Message::Holding(header.id(), lane.iter().filter(|&i| rng.random_bool(share(i))).collect())
+}
+
+/// Asks for all of a blob, and with a recipe for all of its block.
+fn ask_more(blob: &BlobHeader) -> Vec<Message> {
+    let block = match blob.content() {
+        swell_protocol::Content::Items => None,
+        swell_protocol::Content::Recipe { block, .. } => Some(block.id()),
+    };
+    block.into_iter().chain([blob.id()]).map(Message::More).collect()
+}
+
+/// The blob with a spoilt signature, or with the liar's own, as if that could take the slot's room.
+fn false_blob(blob: &Arc<BlobHeader>, role: &Role, rng: &mut impl Rng) -> Message {
+    let mut forged = blob.clone();
+    if rng.random() {
+        forge_blob(&mut forged);
+    } else {
+        forged = sign_no_items(blob.id().slot, rng.random(), role);
+    }
+    announce_blob(forged)
 }
 
 fn false_receipt(header: &Header, role: &Role) -> Message {
@@ -306,6 +406,7 @@ fn wrong_slot(near: Slot, role: &Role, rng: &mut impl Rng) -> Vec<Message> {
         Message::Want { block, proofs: some.clone(), chunks: some.clone() },
         Message::Holding(block, some.clone()),
         Message::Stop(block),
+        Message::More(block),
         Message::Sync { first: near, known: some, own: false },
         subscribe(near),
     ];
@@ -314,6 +415,7 @@ fn wrong_slot(near: Slot, role: &Role, rng: &mut impl Rng) -> Vec<Message> {
     let slot = own.or((near > role.slot()).then_some(near));
     let tree = rng.random();
     messages.extend(slot.map(|slot| announce(sign_nothing(slot, tree, role))));
+    messages.extend(slot.map(|slot| announce_blob(sign_no_items(slot, tree, role))));
     messages
 }
 
@@ -328,19 +430,26 @@ fn announce(header: Header) -> Message {
     Message::Announce(FIRST_OWN_ALIAS | u16::from_be_bytes([high, low]), Box::new(header))
 }
 
+/// The header of a largest blob of items that does not exist.
+fn sign_no_items(slot: Slot, tree: [u8; 32], role: &Role) -> Arc<BlobHeader> {
+    let commitment = Commitment::new(MAX_ITEMS_BLOB_BYTES as u64, tree).expect("it is not too large");
+    let content = swell_protocol::Content::Items;
+    Arc::new(BlobHeader::sign(&role.chain.id, &role.key, slot, commitment, content))
+}
+
+fn announce_blob(header: Arc<BlobHeader>) -> Message {
+    let [high, low, ..] = *header.id().root.as_bytes();
+    Message::AnnounceBlob(FIRST_OWN_ALIAS | u16::from_be_bytes([high, low]), header)
+}
+
 fn subscribe(epoch: Slot) -> Message {
     Message::Subscribe { epoch, limit: u16::MAX }
 }
 
-fn every_chunk(header: &Header) -> IndexSet {
-    (0..header.commitment.layout().n()).collect()
-}
-
 fn hold_all(header: &Header) -> Message {
-    Message::Holding(header.id(), every_chunk(header))
+    Signed::Block(*header).hold_all()
 }
 
 fn want_all(header: &Header) -> Message {
-    let proofs = (0..header.commitment.layout().groups()).collect();
-    Message::Want { block: header.id(), proofs, chunks: every_chunk(header) }
+    Signed::Block(*header).want_all()
 }

@@ -28,6 +28,7 @@ pub(super) struct Role {
     pub team: Vec<PeerId>,
     /// For each validator, whether it colludes with this one.
     fellows: Vec<bool>,
+    honest: Vec<bool>,
     orders: Vec<Order>,
     first_slot: Slot,
     slot_s: f64,
@@ -78,6 +79,7 @@ impl Role {
             uplink_bytes_per_s: validator.link.up_bps as f64 / 8.0,
             team: team.map(|v| PeerId(v as u32)).collect(),
             fellows,
+            honest: plan.honest(),
             orders,
             first_slot: plan.first_slot,
             slot_s: plan.node.slot_s,
@@ -127,6 +129,16 @@ impl Role {
 
     pub fn is_fellow(&self, peer: PeerId) -> bool {
         self.fellows[peer.index()]
+    }
+
+    pub fn is_honest(&self, peer: PeerId) -> bool {
+        self.honest[peer.index()]
+    }
+
+    /// Its own block for this slot, if that is crooked.
+    pub fn crooked(&self, slot: Slot) -> Option<&Block> {
+        let mut own = self.blocks.iter().filter(|block| block.proposer == self.me.index());
+        own.find(|block| block.slot == slot && !block.conduct.is_honest())
     }
 
     pub fn everyone(&self) -> impl Iterator<Item = PeerId> + Clone + use<> {
@@ -192,10 +204,10 @@ fn parts(tactic: &Tactic) -> Vec<Tactic> {
             lie(Field::UplinkKbPerS, 100.0, 100.0),
             lie(Field::Accepted, 0.0, 1.0),
         ],
-        Leech => vec![with(Leech), keep, with(Mute(Topic::Stops)), hunt],
+        Leech => vec![with(Leech), with(AskMore), keep, with(Mute(Topic::Stops)), hunt],
         RequestFlood => vec![with(RequestFlood), keep, hunt],
         Dial => vec![with(Dial), keep],
-        Subscribe => vec![with(Subscribe), lie(Field::Limit, 0.0, f64::from(u16::MAX))],
+        Subscribe => vec![with(Subscribe), with(AskMore), lie(Field::Limit, 0.0, f64::from(u16::MAX))],
         Testify { .. } => vec![tactic.clone(), with(Mute(Topic::Holdings))],
         _ => vec![tactic.clone()],
     }
@@ -211,7 +223,7 @@ fn period(behaviour: Behaviour) -> Option<Duration> {
         | Flood { every_ms, .. }
         | DripSeeds { every_ms, .. } => Some(Duration::from_secs_f64(every_ms / 1e3)),
         Dial | Subscribe | Leech | Replay | StaleSlots | FutureSlots | DelayMs(_) => Some(PERIOD),
-        CorruptHeader | FalseHoldings | FalseReceipts => Some(PERIOD),
+        CorruptHeader | FalseHoldings | FalseReceipts | AskMore => Some(PERIOD),
         _ => None,
     }
 }

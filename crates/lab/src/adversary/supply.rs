@@ -1,17 +1,18 @@
-//! Blocks that an attacker sends out by itself, past its swarm: an equivocator's further roots, seeds
-//! that are dripped for past slots, and an honest block that is passed to chosen validators only.
+//! Blocks that an attacker sends out by itself, past its swarm: an equivocator's further roots or
+//! blobs, seeds that are dripped for past slots, and an honest block that is passed to chosen validators only.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use swell_codec::{Encoded, Layout};
-use swell_protocol::wire::{Hop, Message, Packet, Piece, PieceId};
+use swell_protocol::wire::{Hop, Message, Packet};
 use swell_protocol::{Header, IndexSet, PeerId, RETAINED_SLOTS, Slot, Time};
 
 use super::crooked::{encoded, encoding};
 use super::role::{FIRST_OWN_ALIAS, Role};
+use super::stock::{Signed, Stock};
 use super::tap::Tap;
 use crate::plan::{Behaviour, Block};
 
@@ -20,7 +21,7 @@ const DRIPPED_ROOTS: u32 = 2;
 /// A dripper repeats a group's proof this often, in case its victim has put the block away.
 const CHUNKS_PER_PROOF: usize = 8;
 /// Each use of own aliases has a range of this size, so that they do not meet.
-const ALIAS_RANGE: u16 = 0x2000;
+pub(super) const ALIAS_RANGE: u16 = 0x2000;
 
 #[derive(Default)]
 pub(super) struct Supply {
@@ -29,14 +30,7 @@ pub(super) struct Supply {
     gift: Option<Gift>,
 }
 
-/// A block of which the attacker has every piece.
-struct Stock {
-    header: Header,
-    encoded: Encoded,
-    alias: u16,
-}
-
-/// The further roots of one slot. The swarm inside publishes the first root; these are announced to
+/// The further roots of one slot, or a further blob. The swarm inside publishes the first root; these are announced to
 /// every peer, seeded group by group into the lanes, and served to whoever asks.
 struct Equivocation {
     rivals: Vec<Stock>,
@@ -76,9 +70,20 @@ impl Supply {
             Behaviour::DelayRivalsS(seconds) => Some(seconds),
             _ => None,
         });
-        let hidden_until = Some(now + Duration::from_secs_f64(delay_s.unwrap_or(0.0)));
         let rivals = (0..count).map(rival).collect();
-        self.equivocations.push(Equivocation { rivals, hidden_until, seeded: 0 });
+        self.spread(rivals, now + Duration::from_secs_f64(delay_s.unwrap_or(0.0)));
+    }
+
+    /// Has these announced, seeded and served from this time on. They are all of one length.
+    pub fn spread(&mut self, rivals: Vec<Stock>, from: Time) {
+        self.equivocations.push(Equivocation { rivals, hidden_until: Some(from), seeded: 0 });
+    }
+
+    /// Announces the latest rivals at once, and only to every second peer.
+    pub fn reveal_to_half(&mut self, taps: &mut BTreeMap<PeerId, Tap>) {
+        let Some(roots) = self.equivocations.last_mut() else { return };
+        roots.hidden_until = None;
+        taps.iter_mut().step_by(2).for_each(|(&peer, tap)| roots.announce(peer, tap));
     }
 
     /// Announces the rivals whose time has come.
@@ -95,7 +100,7 @@ impl Supply {
         let block = role.blocks.iter().find(|block| block.slot == header.slot && !block.superseded);
         if let Some(block) = block.filter(|block| gives && block.conduct.is_honest()) {
             let alias = FIRST_OWN_ALIAS + ALIAS_RANGE + header.slot as u16 % ALIAS_RANGE;
-            let stock = Stock { header, encoded: encoding(block, 0), alias };
+            let stock = Stock { header: Signed::Block(header), encoded: Arc::new(encoding(block, 0)), alias };
             self.gift = Some(Gift { stock, seen_at: now, given: BTreeSet::new() });
         }
     }
@@ -117,11 +122,11 @@ impl Supply {
     /// is made to use the attacker's alias, or the attacker's later pieces would be ignored.
     pub fn keep_aliases(&self, peer: PeerId, packet: &mut Packet) {
         for (_, message) in &mut packet.messages {
-            let Message::Announce(alias, header) = message else { continue };
+            let Some((alias, header)) = Signed::announced_in(message) else { continue };
             let gift = self.gift.iter().filter(|gift| gift.given.contains(&peer)).map(|g| &g.stock);
             let drips = self.drips.values().map(|drip| &drip.stock);
             let mut all = self.revealed().flat_map(|roots| &roots.rivals).chain(gift).chain(drips);
-            *alias = all.find(|stock| stock.header == **header).map_or(*alias, |stock| stock.alias);
+            *alias = all.find(|stock| stock.header == header).map_or(*alias, |stock| stock.alias);
         }
     }
 
@@ -189,7 +194,7 @@ impl Equivocation {
     fn seed(&mut self, role: &Role, taps: &mut BTreeMap<PeerId, Tap>) {
         while let Some(place) = self.seeded.checked_rem(self.rivals.len()) {
             let (group, stock) = ((self.seeded / self.rivals.len()) as u32, &self.rivals[place]);
-            let lanes = role.chain.epoch(stock.header.slot).lanes();
+            let lanes = role.chain.epoch(stock.header.id().slot).lanes();
             if group >= stock.layout().groups() {
                 return;
             }
@@ -199,6 +204,9 @@ impl Equivocation {
             {
                 if !tap.is_drained() && self.seeded.is_multiple_of(lanes.count()) {
                     return;
+                }
+                if let Signed::Blob(_) = stock.header {
+                    tap.say(vec![stock.announcement()]);
                 }
                 stock.give(Hop::Seed, [group], stock.layout().chunks_of(group), tap);
             }
@@ -212,7 +220,7 @@ impl Drip {
     /// together never have enough to rebuild the block.
     fn send_one(&mut self, peer: PeerId, role: &Role, tap: &mut Tap) {
         let (stock, sent) = (&self.stock, self.sent.entry(peer).or_default());
-        let (layout, lanes) = (stock.layout(), role.chain.epoch(stock.header.slot).lanes());
+        let (layout, lanes) = (stock.layout(), role.chain.epoch(stock.header.id().slot).lanes());
         let own = lanes.custody(lanes.lane_of(peer).unwrap_or(0), layout);
         let foreign = IndexSet::from(0..layout.k() - 1).difference(&own);
         let Some(index) = foreign.iter().nth(*sent) else { return };
@@ -238,56 +246,6 @@ impl Gift {
         tap.say(vec![self.stock.announcement()]);
         for group in (rank..=layout.group_of(layout.k() - 1)).step_by(role.team.len()) {
             self.stock.give(Hop::Relay, [group], layout.chunks_of(group), tap);
-        }
-    }
-}
-
-impl Stock {
-    fn sign(slot: Slot, encoded: Encoded, alias: u16, role: &Role) -> Self {
-        let header = Header::sign(&role.chain.id, &role.key, slot, encoded.commitment());
-        Self { header, encoded, alias }
-    }
-
-    fn layout(&self) -> Layout {
-        self.header.commitment.layout()
-    }
-
-    fn announcement(&self) -> Message {
-        Message::Announce(self.alias, Box::new(self.header))
-    }
-
-    fn offer(&self) -> Vec<Message> {
-        vec![self.announcement(), Message::Holding(self.header.id(), (0..self.layout().n()).into())]
-    }
-
-    fn answer(&self, request: &Message, tap: &mut Tap) {
-        let (id, layout) = (self.header.id(), self.layout());
-        match request {
-            Message::Find(root) if *root == id.root => tap.say(vec![self.announcement()]),
-            Message::Query(block) if *block == id => tap.say(self.offer()),
-            Message::Watch(header) if header.id() == id => tap.say(self.offer()),
-            Message::Want { block, proofs, chunks } if *block == id => {
-                let groups = proofs.iter().filter(|&group| group < layout.groups());
-                self.give(Hop::Relay, groups, chunks.iter().filter(|&i| i < layout.n()), tap);
-            }
-            _ => {}
-        }
-    }
-
-    fn give(
-        &self,
-        hop: Hop,
-        groups: impl IntoIterator<Item = u32>,
-        chunks: impl IntoIterator<Item = u32>,
-        tap: &mut Tap,
-    ) {
-        for group in groups {
-            let bytes = self.encoded.proof(group).bytes().clone();
-            tap.give(Piece { alias: self.alias, id: PieceId::Proof(group as u16), hop, bytes });
-        }
-        for index in chunks {
-            let bytes = self.encoded.chunk(index).bytes().clone();
-            tap.give(Piece { alias: self.alias, id: PieceId::Chunk(index as u16), hop, bytes });
         }
     }
 }

@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 
 pub use crate::scenario::{
-    Behaviour, Conduct, Content, Direction, DiskState, Expect, Flaw, Items, Loss, LossPlace,
+    Behaviour, Conduct, Content, Direction, DiskState, Expect, Flaw, Forgery, Items, Loss, LossPlace, Misleading,
     NodeSettings, Slots,
 };
 use crate::scenario::{Error, Scenario, Tactic};
@@ -235,7 +235,7 @@ impl Block {
     /// The bytes of one variant. An honest block has only variant 0.
     pub fn bytes(&self, variant: u32) -> Vec<u8> {
         if let Some(workload) = self.workload(variant) {
-            return workload.bytes.into();
+            return workload.signed_bytes();
         }
         match self.content {
             Content::Zeros => return vec![0; self.size_bytes],

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Misleading;
 use super::Amount;
 use super::tactics::{Field, Pulse, Request, Topic, Victims};
 
@@ -250,6 +251,8 @@ pub enum Behaviour {
     Dial,
     /// Subscribes to every victim that it is linked to, however loaded that is.
     Subscribe,
+    /// Answers every blob's header by asking for more of it, and of its block, than comes unasked.
+    AskMore,
     /// Puts `times` x the truth + `plus` in one field, wherever its swarm sends that field.
     Lie {
         /// Which field.
@@ -375,6 +378,8 @@ pub enum Conduct {
     Inconsistent(Flaw),
     /// Signs and sends out this many different blocks.
     Equivocate(u32),
+    /// Misuses the blobs of a block of items.
+    Misleads(Misleading),
     /// Is killed this many seconds into publishing.
     DiesAfterS(f64),
     /// Is killed the instant that its publish call says the block is dispersed.
@@ -382,14 +387,14 @@ pub enum Conduct {
 }
 
 impl Conduct {
-    /// Whether the proposer sends blobs that no honest node would.
-    pub fn misleads(self) -> bool {
-        false
+    /// How the proposer misuses its blobs, if it does.
+    pub fn misleading(self) -> Option<Misleading> {
+        if let Self::Misleads(how) = self { Some(how) } else { None }
     }
 
     /// Whether the proposer follows the protocol for as long as it lives.
     pub fn is_honest(self) -> bool {
-        !matches!(self, Self::Inconsistent(_) | Self::Equivocate(_))
+        !matches!(self, Self::Inconsistent(_) | Self::Equivocate(_) | Self::Misleads(_))
     }
 }
 

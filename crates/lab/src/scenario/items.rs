@@ -64,6 +64,58 @@ impl Default for Items {
     }
 }
 
+/// What a crooked proposer does with its blobs. In all else it publishes as an honest one does.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Misleading {
+    /// What its recipe is.
+    pub recipe: Forgery,
+    /// It hands its items to only so many honest validators.
+    pub items_to: Option<usize>,
+    /// The same for its recipe.
+    pub recipe_to: Option<usize>,
+    /// It sends no chunk of the block itself.
+    pub withholds: bool,
+    /// It signs no block and no recipe at all.
+    pub never_publishes: bool,
+    /// It also seeds so many worthless blobs of items.
+    pub flood: u32,
+    /// Half of those have this size. The others are short, and expand.
+    pub flood_mb: f64,
+}
+
+impl Default for Misleading {
+    fn default() -> Self {
+        Self {
+            recipe: Forgery::True,
+            items_to: None,
+            recipe_to: None,
+            withholds: false,
+            never_publishes: false,
+            flood: 0,
+            flood_mb: 0.1,
+        }
+    }
+}
+
+/// What is wrong with a recipe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Forgery {
+    /// Nothing.
+    True,
+    /// It is that of another block, made of the items that everybody has.
+    False,
+    /// One item's id names another item of that length, as it would if their ids collided.
+    Colliding,
+    /// It is random bytes.
+    Garbled,
+    /// Its literals expand to a gigabyte for each megabyte of the block.
+    Huge,
+    /// Half of the proposer's peers hear first of a second, garbled one.
+    Two,
+}
+
 /// The items of a file. There is at least one, and none is empty.
 pub(crate) fn read_items(path: &Path) -> io::Result<Vec<Bytes>> {
     let mut rest = Bytes::from(std::fs::read(path)?);

@@ -20,7 +20,7 @@ use swell_node::items::Settings;
 pub use faults::{
     Adversary, Behaviour, Conduct, Direction, DiskState, Effect, Event, Flaw, Group, Pick, Tactic,
 };
-pub use items::Items;
+pub use items::{Forgery, Items, Misleading};
 pub(crate) use items::read_items;
 pub use network::{
     Amount, Class, Declared, Loss, LossPlace, Network, QueueKind, Region, Regions, Sites, Stake,

@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use swell_codec::Root;
 use swell_node::items::{self, Batch, Done, Hint, Planner, Stock, Work};
-use swell_protocol::{Config, Header, Slot};
+use swell_protocol::{BlockId, Config, Header, Input, Slot};
 
 use super::recipes::Holdings;
 use super::{Stage, cost};
@@ -38,7 +39,7 @@ impl Items {
     pub fn new(stage: &Stage, me: usize, config: &Config) -> Self {
         let (plan, planner) = (&stage.plan, Planner::new(config));
         // What a proposer has lately lacked decides how much parity it sends.
-        let needs_own = |block: &Block| block.proposer == me || block.conduct.misleads();
+        let needs_own = |block: &Block| block.proposer == me || block.conduct.misleading().is_some();
         if !stage.is_exact && !plan.blocks.iter().any(needs_own) {
             let cache = Cache::Shared(Holdings::default());
             return Self { me, planner, cache, stocked: BTreeSet::new() };
@@ -69,8 +70,12 @@ impl Items {
         let salt = blake3::hash(&[stage.plan.seed, slot].map(u64::to_le_bytes).concat());
         let hint = stock.hint(slot, block, *salt.as_bytes().first_chunk().expect("it is shorter"));
         let search = if self.stocked.is_empty() { cost::SAMPLE } else { cost::FIND };
-        let write = |bytes| cost::ENCODE.of(bytes) + stage.if_packed(slot, cost::COMPRESS.of(bytes));
-        let takes = search.of(block.len()) + hint.recipe_bytes().map_or(Duration::ZERO, write);
+        let any = BlockId { slot, root: Root::from_bytes([0; 32]) };
+        let mut takes = search.of(block.len());
+        if let Some(Input::Hint { recipe: Some(recipe), .. }) = hint.clone().into_input(any) {
+            let bytes = recipe.blob.block().len();
+            takes += cost::ENCODE.of(bytes) + stage.if_packed(slot, cost::COMPRESS.of(bytes));
+        }
         (hint, takes)
     }
 

@@ -230,7 +230,8 @@ impl World {
         let proposer = &mut self.machines[block.proposer];
         proposer.client.record(now, Event::PubStart { block: index });
         let node = proposer.call(&self.stage, now, self.ticker.post());
-        let prepared = node.map(|mut node| node.prepare(block.slot, &variants[0].0.block()));
+        let given = block.decoy().unwrap_or_else(|| variants[0].0.block());
+        let prepared = node.map(|mut node| node.prepare(block.slot, &given));
         let (hint, recipe_takes) = prepared.unwrap_or_default();
         if block.opens() == block.at {
             self.open(index);

@@ -38,7 +38,7 @@ impl Harness {
             held.push(publication.expected(planned, variant).await);
         }
         let root = publication.variants(planned).await[0].commitment.root();
-        let honest = plan.honest();
+        let (honest, given) = (plan.honest(), planned.decoy().unwrap_or(held[0].bytes.clone()));
 
         self.clock.until(planned.at).await;
         if planned.opens() == planned.at {
@@ -46,7 +46,7 @@ impl Harness {
         }
         let publish = async {
             let Some(proposer) = self.node(planned.proposer) else { return Ok(()) };
-            self.publish(proposer, block, held[0].bytes.clone()).await
+            self.publish(proposer, block, given).await
         };
         let deliver = async {
             // The publish call goes first.

@@ -13,7 +13,7 @@ use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, LogNormal};
 
-use super::{Block, Content, Items, Plan, stream};
+use super::{Block, Content, Forgery, Items, Plan, stream};
 use crate::history::Event;
 use crate::scenario::read_items;
 
@@ -81,6 +81,11 @@ impl Block {
         }
     }
 
+    /// What the client of a proposer that misleads gives its node, which may not be what is signed.
+    pub fn decoy(&self) -> Option<Bytes> {
+        self.conduct.misleading().and_then(|_| self.workload(0)).map(|workload| workload.bytes)
+    }
+
     /// Its items, if it is made of them.
     ///
     /// # Panics
@@ -116,6 +121,21 @@ impl Block {
 }
 
 impl Workload {
+    /// The bytes that the proposer signs. Only a recipe that is to be false makes them differ from
+    /// those that its node is given.
+    pub(super) fn signed_bytes(self) -> Vec<u8> {
+        let known = self.items.iter().find(|item| item.is_public).and_then(|item| item.place);
+        let changed = known.or(self.items.iter().find_map(|item| item.place));
+        drop(self.items);
+        let mut bytes = Vec::from(self.bytes);
+        match (self.block.conduct.misleading().map(|how| how.recipe), changed) {
+            (Some(Forgery::False), _) => bytes.reverse(),
+            (Some(Forgery::Colliding), Some(place)) => bytes[place] ^= 1,
+            _ => {}
+        }
+        bytes
+    }
+
     /// The round in which a validator's client calls `known` with the nth item, if it ever does. Public
     /// items that arrive after the last round are put into it, since only `miss` says what is lacking.
     pub fn known_in(&self, plan: &Plan, validator: usize, nth: usize) -> Option<usize> {
