@@ -101,7 +101,9 @@ fn mute(packet: &mut Packet, is_muted: impl Fn(&Message) -> bool) {
 
 fn topic_of(message: &Message) -> Option<Topic> {
     match message {
-        Message::Announce(..) | Message::AnnounceBlob(..) | Message::Headers(_) => Some(Topic::Headers),
+        Message::Announce(..) | Message::AnnounceBlob(..) | Message::Headers(_) => {
+            Some(Topic::Headers)
+        }
         Message::Holding(..) => Some(Topic::Holdings),
         Message::Receipts(..) => Some(Topic::Receipts),
         Message::Stop(_) | Message::Refuse(_) => Some(Topic::Stops),

@@ -212,9 +212,13 @@ impl Engine for Liar {
             }
             Input::Disconnected(peer) => self.forget(*peer),
             Input::Packet(peer, packet) => self.hear(*peer, packet),
-            &mut (Input::Publish(slot, _) | Input::Hint { slot, .. } | Input::Ahead { slot, .. }) => {
+            &mut (Input::Publish(slot, _)
+            | Input::Hint { slot, .. }
+            | Input::Ahead { slot, .. }) => {
                 let is_passed_on = self.corrupt(slot, &mut input);
-                return if is_passed_on { self.inner.handle(now, input) };
+                return if is_passed_on {
+                    self.inner.handle(now, input)
+                };
             }
             _ => {}
         }

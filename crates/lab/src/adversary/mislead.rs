@@ -47,7 +47,12 @@ pub(super) struct Means<'a, R> {
 
 impl Misleader {
     /// Takes what the driver gives for a crooked block, and says whether the swarm is still to get it.
-    pub fn intercept(&mut self, block: &Block, input: &mut Input, mut means: Means<impl Rng>) -> bool {
+    pub fn intercept(
+        &mut self,
+        block: &Block,
+        input: &mut Input,
+        mut means: Means<impl Rng>,
+    ) -> bool {
         let how = block.conduct.misleading().unwrap_or_default();
         if self.flooded.insert(block.slot) {
             self.flood(block.slot, how, &mut means);
@@ -64,7 +69,8 @@ impl Misleader {
                 let Role { chain, key, .. } = means.role;
                 let header = Header::sign(&chain.id, key, block.slot, commitment);
                 *root = commitment.root();
-                *recipe = recipe.take().and_then(|recipe| self.pass(header, recipe, how, &mut means));
+                *recipe =
+                    recipe.take().and_then(|recipe| self.pass(header, recipe, how, &mut means));
                 true
             }
             _ => !how.never_publishes,
@@ -85,7 +91,13 @@ impl Misleader {
     }
 
     /// Forges a recipe and hands it out. Gives what is left for the swarm to send.
-    fn pass(&mut self, block: Header, mut recipe: Recipe, how: Misleading, means: &mut Means<impl Rng>) -> Option<Recipe> {
+    fn pass(
+        &mut self,
+        block: Header,
+        mut recipe: Recipe,
+        how: Misleading,
+        means: &mut Means<impl Rng>,
+    ) -> Option<Recipe> {
         let content = Content::Recipe { block, parity: recipe.parity };
         let bytes = recipe.blob.block().len();
         match how.recipe {

@@ -12,7 +12,8 @@ use rand::seq::IteratorRandom;
 use swell_codec::{Commitment, Root};
 use swell_protocol::wire::{Hop, Message, Packet, Piece, PieceId};
 use swell_protocol::{
-    BlobHeader, BlockId, Header, IndexSet, MAX_ITEMS_BLOB_BYTES, PeerId, RETAINED_SLOTS, Receipt, Slot, Swarm, Time,
+    BlobHeader, BlockId, Header, IndexSet, MAX_ITEMS_BLOB_BYTES, PeerId, RETAINED_SLOTS, Receipt,
+    Slot, Swarm, Time,
 };
 
 use super::edit::{HARMLESS, forge, forge_blob};
@@ -137,8 +138,9 @@ impl Pest {
     ) {
         let (id, blob) = (header.id(), Signed::Blob(header.clone()));
         let proposer = role.proposer(id.slot);
-        let signer = role.chain.epoch(id.slot).peer(&header.proposer());
-        if self.blob(id).is_some() || signer != proposer || !header.is_signed(&role.chain.id) {
+        let is_its_turn =
+            || role.chain.epoch(id.slot).proposer_key(id.slot) == Some(header.proposer());
+        if self.blob(id).is_some() || !is_its_turn() || !header.is_signed(&role.chain.id) {
             return;
         }
         self.blobs.truncate(REMEMBERED - 1);
@@ -148,7 +150,9 @@ impl Pest {
                 match behaviour {
                     Behaviour::CorruptHeader => tap.say(vec![false_blob(header, role, rng)]),
                     Behaviour::FalseHoldings => tap.say(vec![blob.hold_all()]),
-                    Behaviour::FalseReceipts if Some(peer) == proposer => tap.say(vec![blob.hold_all()]),
+                    Behaviour::FalseReceipts if Some(peer) == proposer => {
+                        tap.say(vec![blob.hold_all()])
+                    }
                     Behaviour::Leech => tap.say(vec![blob.want_all()]),
                     _ => {}
                 }
@@ -274,7 +278,8 @@ impl Pest {
                     let blocks = self.known.iter().filter(|known| known.header.slot == slot);
                     let blocks = blocks.map(|it| (Signed::Block(it.header), &it.captured));
                     let blobs = self.fresh_blobs(role).map(|it| (it.header.clone(), &it.captured));
-                    let is_its = |(header, _): &(Signed, _)| role.proposer(header.id().slot) == Some(peer);
+                    let is_its =
+                        |(header, _): &(Signed, _)| role.proposer(header.id().slot) == Some(peer);
                     for (header, captured) in blocks.chain(blobs).filter(is_its) {
                         let share = |index| if captured.contains(index) { fellows } else { honest };
                         tap.say(vec![testimony(&header, share, role, rng)]);
@@ -365,7 +370,12 @@ impl Pest {
 }
 
 /// Claims each of its lane's chunks with the chance that `share` gives it.
-fn testimony(header: &Signed, share: impl Fn(u32) -> f64, role: &Role, rng: &mut impl Rng) -> Message {
+fn testimony(
+    header: &Signed,
+    share: impl Fn(u32) -> f64,
+    role: &Role,
+    rng: &mut impl Rng,
+) -> Message {
     let lanes = role.epoch().lanes();
     let lane = lanes.chunks(lanes.lane_of(role.me).unwrap_or(0), header.layout());
     Message::Holding(header.id(), lane.iter().filter(|&i| rng.random_bool(share(i))).collect())
@@ -432,7 +442,8 @@ fn announce(header: Header) -> Message {
 
 /// The header of a largest blob of items that does not exist.
 fn sign_no_items(slot: Slot, tree: [u8; 32], role: &Role) -> Arc<BlobHeader> {
-    let commitment = Commitment::new(MAX_ITEMS_BLOB_BYTES as u64, tree).expect("it is not too large");
+    let commitment =
+        Commitment::new(MAX_ITEMS_BLOB_BYTES as u64, tree).expect("it is not too large");
     let content = swell_protocol::Content::Items;
     Arc::new(BlobHeader::sign(&role.chain.id, &role.key, slot, commitment, content))
 }

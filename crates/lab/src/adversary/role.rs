@@ -207,7 +207,9 @@ fn parts(tactic: &Tactic) -> Vec<Tactic> {
         Leech => vec![with(Leech), with(AskMore), keep, with(Mute(Topic::Stops)), hunt],
         RequestFlood => vec![with(RequestFlood), keep, hunt],
         Dial => vec![with(Dial), keep],
-        Subscribe => vec![with(Subscribe), with(AskMore), lie(Field::Limit, 0.0, f64::from(u16::MAX))],
+        Subscribe => {
+            vec![with(Subscribe), with(AskMore), lie(Field::Limit, 0.0, f64::from(u16::MAX))]
+        }
         Testify { .. } => vec![tactic.clone(), with(Mute(Topic::Holdings))],
         _ => vec![tactic.clone()],
     }

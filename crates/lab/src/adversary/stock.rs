@@ -69,8 +69,15 @@ impl Stock {
         Self { header: Signed::Block(header), encoded: Arc::new(encoded), alias }
     }
 
-    pub fn sign_blob(slot: Slot, encoded: Arc<Encoded>, content: Content, alias: u16, role: &Role) -> Self {
-        let header = BlobHeader::sign(&role.chain.id, &role.key, slot, encoded.commitment(), content);
+    pub fn sign_blob(
+        slot: Slot,
+        encoded: Arc<Encoded>,
+        content: Content,
+        alias: u16,
+        role: &Role,
+    ) -> Self {
+        let header =
+            BlobHeader::sign(&role.chain.id, &role.key, slot, encoded.commitment(), content);
         Self { header: Signed::Blob(Arc::new(header)), encoded, alias }
     }
 

@@ -100,7 +100,11 @@ impl Supply {
         let block = role.blocks.iter().find(|block| block.slot == header.slot && !block.superseded);
         if let Some(block) = block.filter(|block| gives && block.conduct.is_honest()) {
             let alias = FIRST_OWN_ALIAS + ALIAS_RANGE + header.slot as u16 % ALIAS_RANGE;
-            let stock = Stock { header: Signed::Block(header), encoded: Arc::new(encoding(block, 0)), alias };
+            let stock = Stock {
+                header: Signed::Block(header),
+                encoded: Arc::new(encoding(block, 0)),
+                alias,
+            };
             self.gift = Some(Gift { stock, seen_at: now, given: BTreeSet::new() });
         }
     }

@@ -33,8 +33,8 @@ use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 
 pub use crate::scenario::{
-    Behaviour, Conduct, Content, Direction, DiskState, Expect, Flaw, Forgery, Items, Loss, LossPlace, Misleading,
-    NodeSettings, Slots,
+    Behaviour, Conduct, Content, Direction, DiskState, Expect, Flaw, Forgery, Items, Loss,
+    LossPlace, Misleading, NodeSettings, Slots,
 };
 use crate::scenario::{Error, Scenario, Tactic};
 pub use action::{Action, Condition, DiskFault, Step};

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Misleading;
 use super::Amount;
+use super::Misleading;
 use super::tactics::{Field, Pulse, Request, Topic, Victims};
 
 /// Some validators. The filters narrow the set, then `share` or `count` picks from what is left.

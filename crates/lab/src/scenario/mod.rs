@@ -20,8 +20,8 @@ use swell_node::items::Settings;
 pub use faults::{
     Adversary, Behaviour, Conduct, Direction, DiskState, Effect, Event, Flaw, Group, Pick, Tactic,
 };
-pub use items::{Forgery, Items, Misleading};
 pub(crate) use items::read_items;
+pub use items::{Forgery, Items, Misleading};
 pub use network::{
     Amount, Class, Declared, Loss, LossPlace, Network, QueueKind, Region, Regions, Sites, Stake,
     ThinPath, Validator,
@@ -292,7 +292,10 @@ impl NodeSettings {
     /// What an operator would choose about items.
     pub fn item_settings(&self) -> Settings {
         let given = self.cache_mb.map(|mb| u64::from(mb) * 1_000_000);
-        Settings { cache_bytes: given.unwrap_or(Settings::default().cache_bytes), compress: self.compress }
+        Settings {
+            cache_bytes: given.unwrap_or(Settings::default().cache_bytes),
+            compress: self.compress,
+        }
     }
 
     /// The protocol's default tuning, with this scenario's changes.
@@ -307,7 +310,8 @@ impl Default for NodeSettings {
             slot_s: 6.0,
             slots: Slots::Clock,
             archive_mb: None,
- cache_mb: None, compress: true,
+            cache_mb: None,
+            compress: true,
             get_timeout_s: 4.0,
             tuning: BTreeMap::new(),
         }

@@ -273,7 +273,8 @@ impl Scenario {
                     within(&field("conduct.equivocate"), f64::from(roots), 2.0..=1_000.0)?;
                 }
                 Conduct::Misleads(how) => {
-                    let has_items = block.items.is_some() || (block.content.is_none() && blocks.items.is_some());
+                    let has_items = block.items.is_some()
+                        || (block.content.is_none() && blocks.items.is_some());
                     require(&field("conduct.misleads"), has_items, "needs a block of `items`")?;
                     within(&field("conduct.misleads.flood"), f64::from(how.flood), 0.0..=1_000.0)?;
                     within(&field("conduct.misleads.flood_mb"), how.flood_mb, SIZE_MB)?;

@@ -24,8 +24,10 @@ pub(super) const ENCODE: Cost = Cost { fixed_us: 100, us_per_mb: 1000 };
 pub(super) const REBUILD: Cost = Cost { fixed_us: 100, us_per_mb: 1750 };
 /// Seeing whether a block compresses, with no items to look for.
 pub(super) const SAMPLE: Cost = Cost { fixed_us: 0, us_per_mb: 30 };
-/// Finding items in a block, and writing its references.
-pub(super) const FIND: Cost = Cost { fixed_us: 100, us_per_mb: 1250 };
+/// Looking for items in a block: in the bytes of known ones, of those that went ahead, and of none.
+pub(super) const FIND_KNOWN: Cost = Cost { fixed_us: 0, us_per_mb: 1400 };
+pub(super) const FIND_AHEAD: Cost = Cost { fixed_us: 0, us_per_mb: 700 };
+pub(super) const FIND_NOTHING: Cost = Cost { fixed_us: 0, us_per_mb: 2400 };
 /// Hashing, indexing and packing the items that a proposer sends ahead.
 pub(super) const PACK: Cost = Cost { fixed_us: 50, us_per_mb: 2500 };
 /// Putting a blob of those in a receiver's cache.
@@ -33,10 +35,11 @@ pub(super) const UNPACK: Cost = Cost { fixed_us: 20, us_per_mb: 500 };
 /// Compressing, and expanding again, by the length of the compressed bytes.
 pub(super) const COMPRESS: Cost = Cost { fixed_us: 0, us_per_mb: 3600 };
 pub(super) const EXPAND: Cost = Cost { fixed_us: 0, us_per_mb: 1000 };
-/// Reading a recipe, looking its items up and putting the block together.
-pub(super) const DRAFT: Cost = Cost { fixed_us: 100, us_per_mb: 700 };
+/// Reading a recipe and putting the block together; and looking its ids up, if any items are known.
+pub(super) const DRAFT: Cost = Cost { fixed_us: 100, us_per_mb: 350 };
+pub(super) const LOOK_UP: Cost = Cost { fixed_us: 0, us_per_mb: 400 };
 /// Filling a draft's holes from parity, encoding again and comparing roots.
-pub(super) const MEND: Cost = Cost { fixed_us: 100, us_per_mb: 3000 };
+pub(super) const MEND: Cost = Cost { fixed_us: 100, us_per_mb: 1900 };
 /// Hashing a piece as it arrives, on the network thread.
 pub(super) const CHECK: Cost = Cost { fixed_us: 0, us_per_mb: 1200 };
 /// Moving a block between a node and its client, over HTTP on loopback.

@@ -3,7 +3,6 @@
 //!
 //! Work is done as it begins, and the planner hears of it when its [`cost`] has passed.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,28 +30,29 @@ pub(super) struct Items {
     me: usize,
     pub planner: Planner<Draft>,
     cache: Cache,
-    /// The slots for which its client has given it items.
-    stocked: BTreeSet<Slot>,
+    /// Whether its client has ever called `known`.
+    knows_any: bool,
 }
 
 impl Items {
     pub fn new(stage: &Stage, me: usize, config: &Config) -> Self {
         let (plan, planner) = (&stage.plan, Planner::new(config));
         // What a proposer has lately lacked decides how much parity it sends.
-        let needs_own = |block: &Block| block.proposer == me || block.conduct.misleading().is_some();
+        let needs_own =
+            |block: &Block| block.proposer == me || block.conduct.misleading().is_some();
         if !stage.is_exact && !plan.blocks.iter().any(needs_own) {
             let cache = Cache::Shared(Holdings::default());
-            return Self { me, planner, cache, stocked: BTreeSet::new() };
+            return Self { me, planner, cache, knows_any: false };
         }
         let seed = blake3::derive_key("swell lab cache", &plan.validators[me].key_seed);
         let stock = Stock::new(plan.node.item_settings(), config.max_block_bytes, seed);
         let planner = planner.with_room(stock.room_ahead());
-        Self { me, planner, cache: Cache::Own(Box::new(stock)), stocked: BTreeSet::new() }
+        Self { me, planner, cache: Cache::Own(Box::new(stock)), knows_any: false }
     }
 
     /// Its client calls `known` in one of a block's rounds.
     pub fn hear(&mut self, stage: &Stage, block: usize, workload: &Workload, round: usize) {
-        self.stocked.insert(stage.plan.blocks[block].slot);
+        self.knows_any |= stage.plan.blocks[block].items.as_ref().is_some_and(|it| it.public > 0.0);
         match &mut self.cache {
             Cache::Own(stock) => {
                 for batch in batches(&workload.known(&stage.plan, self.me, round)) {
@@ -69,19 +69,38 @@ impl Items {
         let Cache::Own(stock) = &self.cache else { return Default::default() };
         let salt = blake3::hash(&[stage.plan.seed, slot].map(u64::to_le_bytes).concat());
         let hint = stock.hint(slot, block, *salt.as_bytes().first_chunk().expect("it is shorter"));
-        let search = if self.stocked.is_empty() { cost::SAMPLE } else { cost::FIND };
         let any = BlockId { slot, root: Root::from_bytes([0; 32]) };
-        let mut takes = search.of(block.len());
-        if let Some(Input::Hint { recipe: Some(recipe), .. }) = hint.clone().into_input(any) {
-            let bytes = recipe.blob.block().len();
-            takes += cost::ENCODE.of(bytes) + stage.if_packed(slot, cost::COMPRESS.of(bytes));
-        }
+        let recipe_bytes = match hint.clone().into_input(any) {
+            Some(Input::Hint { recipe: Some(recipe), .. }) => Some(recipe.blob.block().len()),
+            _ => None,
+        };
+        let write =
+            |bytes| cost::ENCODE.of(bytes) + stage.if_packed(slot, cost::COMPRESS.of(bytes));
+        let takes =
+            self.search_cost(stage, slot, block.len()) + recipe_bytes.map_or(Duration::ZERO, write);
         (hint, takes)
+    }
+
+    /// How long it takes to find the items of its own block.
+    fn search_cost(&self, stage: &Stage, slot: Slot, bytes: usize) -> Duration {
+        let mut own = stage.plan.blocks.iter().filter(|block| block.proposer == self.me);
+        let spec = own.find(|block| block.slot == slot).and_then(|block| block.items.as_ref());
+        let (known, ahead) = spec.map_or((0.0, 0.0), |spec| {
+            let in_time = (1.0 - spec.cut_off_ms.max(spec.every_ms) / 1e3 / spec.over_s).max(0.0);
+            (spec.public, f64::from(spec.ahead) * (1.0 - spec.public) * in_time)
+        });
+        if !self.knows_any && ahead == 0.0 {
+            return cost::SAMPLE.of(bytes);
+        }
+        let part = |share: f64| (share * bytes as f64) as usize;
+        cost::FIND_KNOWN.of(part(known))
+            + cost::FIND_AHEAD.of(part(ahead))
+            + cost::FIND_NOTHING.of(part(1.0 - known - ahead))
     }
 
     /// Does some work, and says how long it takes.
     pub fn work(&mut self, stage: &Stage, work: Work<Draft>) -> (Done<Draft>, Duration) {
-        let mut takes = cost_of(stage, &work);
+        let mut takes = cost_of(stage, &work, self.knows_any);
         let mut done = match &mut self.cache {
             Cache::Own(stock) => wrap(stock.work(unwrap(work))),
             Cache::Shared(holdings) => stage.library.recipes.work(stage, self.me, holdings, work),
@@ -112,16 +131,19 @@ impl Stage {
     }
 }
 
-fn cost_of(stage: &Stage, work: &Work<Draft>) -> Duration {
+fn cost_of(stage: &Stage, work: &Work<Draft>, knows_any: bool) -> Duration {
     let length = |header: &Header| header.commitment.layout().block_bytes() as usize;
+    let draft = |bytes| cost::DRAFT.of(bytes) + cost::LOOK_UP.of(bytes) * u32::from(knows_any);
     let expand = |slot, bytes: &Bytes| stage.if_packed(slot, cost::EXPAND.of(bytes.len()));
     match work {
         Work::Pack(_, batches) => cost::PACK.of(batches.iter().map(Batch::bytes).sum()),
         Work::Unpack(slot, blob) => cost::UNPACK.of(blob.len()) + expand(*slot, blob),
         Work::Forget(_) => Duration::ZERO,
-        Work::Draft(header, recipe) => cost::DRAFT.of(length(header)) + expand(header.slot, recipe),
-        Work::Refill(header, _) => cost::DRAFT.of(length(header)),
-        Work::Mend(header, _, parity) if parity.chunks.is_empty() => cost::ENCODE.of(length(header)),
+        Work::Draft(header, recipe) => draft(length(header)) + expand(header.slot, recipe),
+        Work::Refill(header, _) => draft(length(header)),
+        Work::Mend(header, _, parity) if parity.chunks.is_empty() => {
+            cost::ENCODE.of(length(header))
+        }
         Work::Mend(header, ..) => cost::MEND.of(length(header)),
     }
 }

@@ -38,8 +38,8 @@ impl Library {
     }
 
     /// Takes note of a block. Gives it back as its proposer is to have it, with its digest.
-    pub fn add(&self, encoded: Encoded, is_consistent: bool) -> (Arc<Encoded>, Digest) {
-        let encoded = Arc::new(if self.shares { encoded.pinned() } else { encoded });
+    pub fn add(&self, encoded: Arc<Encoded>, is_consistent: bool) -> (Arc<Encoded>, Digest) {
+        let encoded = if self.shares { Arc::new(encoded.pinned()) } else { encoded };
         let (commitment, block) = (encoded.commitment(), encoded.block());
         let digest = Digest::of(&block);
         let verdict = || {
@@ -56,7 +56,7 @@ impl Library {
 
     /// Takes note of a blob that a node has made, and gives it back as that node is to send it.
     pub fn add_blob(&self, blob: Arc<Encoded>) -> Arc<Encoded> {
-        if self.shares { self.add(Arc::unwrap_or_clone(blob), true).0 } else { blob }
+        if self.shares { self.add(blob, true).0 } else { blob }
     }
 
     /// The same, for a blob of items.

@@ -179,7 +179,7 @@ impl Simulation {
             conditions: plan.validators.iter().map(|v| Condition::new(v.link)).collect(),
             routes: Routes::new(&plan),
             library: Library::new(!is_exact),
- workloads: BTreeMap::new(),
+            workloads: BTreeMap::new(),
             plan: Arc::new(plan.clone()),
             is_exact,
             wrapper,

@@ -96,7 +96,13 @@ impl Recipes {
     }
 
     /// Does a receiver's work.
-    pub fn work(&self, stage: &Stage, me: usize, held: &mut Holdings, work: Work<Draft>) -> Done<Draft> {
+    pub fn work(
+        &self,
+        stage: &Stage,
+        me: usize,
+        held: &mut Holdings,
+        work: Work<Draft>,
+    ) -> Done<Draft> {
         match work {
             Work::Pack(..) => unreachable!("a proposer has a cache of its own"),
             Work::Unpack(slot, blob) => {
@@ -122,7 +128,9 @@ impl Recipes {
     fn need(&self, stage: &Stage, me: usize, held: &Holdings, id: BlockId) -> Option<u32> {
         let assembled = self.assembled.read().expect(UNPOISONED);
         let Assembled { assembly, workload, places, .. } = assembled.get(&id)?;
-        let heard = workload.as_ref().and_then(|(block, workload)| Some((held.rounds.get(block)?, workload)));
+        let heard = workload
+            .as_ref()
+            .and_then(|(block, workload)| Some((held.rounds.get(block)?, workload)));
         let has_known = |item: &Item| {
             heard.is_some_and(|(rounds, workload)| {
                 let round = workload.known_in(&stage.plan, me, places[item.digest()]);
@@ -135,7 +143,8 @@ impl Recipes {
     fn mend(&self, header: &Header, draft: &Draft, parity: &Pieces) -> Option<Arc<Encoded>> {
         let (id, k) = (header.id(), header.commitment.layout().k());
         let own = parity.chunks.iter().filter(|chunk| chunk.proof().root() == id.root);
-        let distinct: IndexSet = own.map(|chunk| chunk.index()).filter(|&index| index >= k).collect();
+        let distinct: IndexSet =
+            own.map(|chunk| chunk.index()).filter(|&index| index >= k).collect();
         let block = self.assembled.read().expect(UNPOISONED).get(&id)?.block.clone();
         block.filter(|_| matches!(*draft, Draft::Shared(need) if distinct.len() >= need))
     }

@@ -201,7 +201,10 @@ impl World {
             |machine: &Machine| Reading { traffic: machine.wire.traffic, totals: machine.totals() };
         let before = self.machines.iter().map(read).collect();
         let begins = time_of(tick_at(self.stage.plan.blocks[block].at));
-        self.schedule(begins + Duration::from_secs_f64(TRAFFIC_WINDOW_S), Task::Close(block, before));
+        self.schedule(
+            begins + Duration::from_secs_f64(TRAFFIC_WINDOW_S),
+            Task::Close(block, before),
+        );
     }
 
     fn round(&mut self, now: Duration, block: usize, round: usize) {
@@ -224,7 +227,7 @@ impl World {
         let block = self.stage.plan.blocks[index].clone();
         let make = |variant| {
             let is_consistent = !matches!(block.conduct, Conduct::Inconsistent(_));
-            self.stage.library.add(adversary::encoding(&block, variant), is_consistent)
+            self.stage.library.add(adversary::encoding(&block, variant).into(), is_consistent)
         };
         let variants: Vec<_> = (0..block.variants()).map(make).collect();
         let proposer = &mut self.machines[block.proposer];
@@ -240,7 +243,13 @@ impl World {
         self.schedule(now + takes + recipe_takes, Task::Publish(index, variants, hint));
     }
 
-    fn publish(&mut self, now: Duration, block: usize, variants: Vec<(Arc<Encoded>, Digest)>, hint: Hint) {
+    fn publish(
+        &mut self,
+        now: Duration,
+        block: usize,
+        variants: Vec<(Arc<Encoded>, Digest)>,
+        hint: Hint,
+    ) {
         let plan = self.stage.plan.clone();
         let planned = &plan.blocks[block];
         let proposer = &mut self.machines[planned.proposer];

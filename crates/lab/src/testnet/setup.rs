@@ -94,7 +94,7 @@ impl Setup {
                 max_up_mbps: self.plan.validators[index].max_up_bps.map(|bps| bps as f64 / 1e6),
                 max_down_mbps: self.plan.validators[index].max_down_bps.map(|bps| bps as f64 / 1e6),
                 cache_mb: self.plan.node.cache_mb,
- compress: Some(self.plan.node.compress),
+                compress: Some(self.plan.node.compress),
                 coding_threads: tuning.coding_threads,
                 tick_us: tuning.tick_us,
                 ..ConfigFile::new(&roster, self.listen(index), self.api(index))
