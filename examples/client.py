@@ -6,7 +6,8 @@ Import `Swell`, or run this against a testnet that was started with --keep:
     swell testnet --keep --out runs/demo
     python3 examples/client.py runs/demo/nodes.json
 
-It publishes a block at whichever validator's turn comes first, and reads it back from all.
+It publishes a block at whichever validator's turn comes first, and reads it back from all. Half of
+the block's transactions are known to everybody, and the rest are sent ahead.
 """
 
 import hashlib
@@ -24,6 +25,10 @@ class Refused(Exception):
     def __init__(self, problem):
         super().__init__(problem["message"])
         self.error = problem["error"]
+
+
+def listed(items):
+    return b"".join(len(item).to_bytes(4, "big") + item for item in items)
 
 
 class Swell:
@@ -45,6 +50,14 @@ class Swell:
     def status(self):
         return json.load(self.call("/v1/status"))
 
+    def known(self, items):
+        """Says that the chain has these byte strings, and that the other validators probably have."""
+        self.call("/v1/known", listed(items))
+
+    def ahead(self, slot, items):
+        """Sends byte strings to every validator now, because this slot's block may have them."""
+        self.call(f"/v1/slots/{slot}/ahead", listed(items))
+
     def publish(self, slot, block):
         """Returns the root and the certificate, once the block no longer needs this node."""
         return json.load(self.call(f"/v1/slots/{slot}/block?wait=dispersed", block))
@@ -64,12 +77,15 @@ class Swell:
         return (json.loads(line[5:]) for line in lines if line.startswith(b"data:"))
 
 
-def publish_in_turn(nodes, block):
-    """Offers the block to every node until one of them has a free slot."""
+def publish_in_turn(nodes, private, block):
+    """Finds a node that has a free slot, and has it send `private` ahead and then the block."""
     while True:
         for node in nodes:
             try:
-                return node.publish(node.status()["slot"], block)
+                slot = node.status()["slot"]
+                node.ahead(slot, private)
+                time.sleep(0.5)  # A real chain is still collecting transactions.
+                return node.publish(slot, block)
             except Refused as refusal:
                 if refusal.error not in ("out_of_turn", "already_signed", "wrong_time"):
                     raise
@@ -77,11 +93,14 @@ def publish_in_turn(nodes, block):
 
 
 def main(nodes_file):
-    with open(nodes_file) as listed:
-        nodes = [Swell(node["api"], node["token_file"]) for node in json.load(listed)]
-    block, events = os.urandom(500_000), nodes[0].events()
+    with open(nodes_file) as file:
+        nodes = [Swell(node["api"], node["token_file"]) for node in json.load(file)]
+    public, private = ([os.urandom(246) for _ in range(1000)] for _ in range(2))
+    block, events = listed(public + private), nodes[0].events()
+    for node in nodes:
+        node.known(public)
 
-    published = publish_in_turn(nodes, block)
+    published = publish_in_turn(nodes, private, block)
     root, receipts = published["root"], published["certificate"]["receipts"]
     print(f"published {root} in slot {published['slot']}, with {len(receipts)} receipts")
 
@@ -92,6 +111,9 @@ def main(nodes_file):
         if node.get(root, timeout_ms=30_000) != block:
             sys.exit(f"validator {index} did not return the block")
     print(f"all {len(nodes)} validators returned the same {len(block)} bytes")
+    saved = [node.status()["items"] for node in nodes]
+    saved = max(items["known_saved_bytes"] + items["ahead_saved_bytes"] for items in saved)
+    print(f"up to {saved} of them were there before the block was published")
 
     if nodes[0].get(hashlib.sha256(b"no such block").hexdigest(), timeout_ms=100) is None:
         print("a root that nobody published is missing")

@@ -3,6 +3,8 @@
 mod common;
 #[path = "handle/epochs.rs"]
 mod epochs;
+#[path = "handle/items.rs"]
+mod items;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -5,9 +5,10 @@ mod common;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use common::Network;
+use common::{Network, eventually};
 use swell_codec::Encoded;
 use swell_node::config;
+use swell_node::items::Batch;
 use swell_protocol::{ChainId, Header};
 
 const UNKNOWN_ROOT: &str = "0101010101010101010101010101010101010101010101010101010101010101";
@@ -33,6 +34,30 @@ fn a_file_published_at_one_process_comes_out_at_the_others() {
     assert!(network.succeeds(verify).contains(&root));
     network.edit_roster(|roster| roster.chain = "another".into());
     network.fails(verify, "is this the right chain and roster?");
+}
+
+#[test]
+fn files_that_are_known_or_sent_ahead_are_found_in_a_block() {
+    let network = Network::init(2, "--slot-ms 3600000");
+    network.edit_roster(|roster| roster.epochs[0].schedule = Some(vec![0]));
+    let _running = network.start(0..2);
+    let random = || (0..10_000).flat_map(|_| config::random_bytes()).collect::<Vec<u8>>();
+    let (public, private) = (random(), random());
+    fs::write(network.path("public"), &public).unwrap();
+    fs::write(network.path("list"), Batch::body(private.chunks(320)).unwrap()).unwrap();
+    let block = [private, public].concat();
+    fs::write(network.path("block"), &block).unwrap();
+
+    network.fails("known --list public @0", "counting from 0");
+    network.fails("ahead public --slot 0 @1", "only for a slot of our own");
+    network.succeeds("known public @0");
+    network.succeeds("known public @1");
+    let slot = network.succeeds("ahead --list list @0");
+    eventually("the items come", || network.status(1).items.cache.ahead_bytes > 0);
+    let root = network.succeeds(&format!("publish block --slot {slot} @0"));
+    assert!(network.output(&format!("get {root} --timeout-ms 60000 @1")).stdout == block);
+    let saved = "320.0 kB known, 320.0 kB sent ahead";
+    eventually("the status shows it", || network.succeeds("status @1").contains(saved));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Items as a client hands them over: each is a big-endian `u32` length and that many bytes.
 //!
 //! They stay in that form until they are worked on, so a million short items cost no more than their
-//! bytes, and the network thread never walks through them.
+//! bytes, and the network thread walks through a blob's worth at most.
 
 use bytes::{Buf, Bytes};
 
@@ -81,6 +81,18 @@ impl Batch {
             let bytes = rest.try_get_u32().ok()?;
             rest.split_off(..bytes as usize)
         })
+    }
+
+    /// Takes items off its front until they come to `enough` bytes, or the next would pass `most`.
+    pub(super) fn split_to(&mut self, enough: usize, most: usize) -> Self {
+        let mut end = 0;
+        for next in self.items().map(|item| LENGTH_BYTES + item.len()) {
+            if end >= enough || end + next > most {
+                break;
+            }
+            end += next;
+        }
+        Self(self.0.split_to(end))
     }
 
     /// The length of its items, and of their lengths.

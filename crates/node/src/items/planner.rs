@@ -82,8 +82,8 @@ pub struct Tally {
 struct Outgoing {
     gathered: VecDeque<Batch>,
     gathered_bytes: u64,
-    /// How many of those batches are due to go now.
-    due: usize,
+    /// How much of that is due to go now.
+    due_bytes: u64,
     sent_bytes: u64,
     blobs: usize,
 }
@@ -161,7 +161,7 @@ impl<D> Planner<D> {
 
     /// When to poll again if nothing happens.
     pub fn deadline(&self) -> Time {
-        let is_waiting = self.outgoing.values().any(|own| own.gathered.len() > own.due);
+        let is_waiting = self.outgoing.values().any(|own| own.gathered_bytes > own.due_bytes);
         if is_waiting { self.send_at } else { Time::NEVER }
     }
 
@@ -189,7 +189,7 @@ impl<D> Planner<D> {
     pub fn on_publishing(&mut self, slot: Slot) {
         if let Some(own) = self.outgoing.get_mut(&slot) {
             self.tally.unsent_bytes += std::mem::take(&mut own.gathered_bytes);
-            (own.gathered, own.due) = (VecDeque::new(), 0);
+            (own.gathered, own.due_bytes) = (VecDeque::new(), 0);
         }
     }
 
@@ -284,7 +284,7 @@ impl<D> Planner<D> {
         self.expire(current);
         if now >= self.deadline() {
             self.send_at = now + self.gap;
-            self.outgoing.values_mut().for_each(|own| own.due = own.gathered.len());
+            self.outgoing.values_mut().for_each(|own| own.due_bytes = own.gathered_bytes);
         }
         if let Some(mend) = self.assemblies.values_mut().find_map(Assembly::mend) {
             return Some(mend);
@@ -292,7 +292,8 @@ impl<D> Planner<D> {
         if self.is_cache_in_use {
             return None;
         }
-        let work = self.draft(current).or_else(|| self.forget(current)).or_else(|| self.pack());
+        let work =
+            self.draft(current).or_else(|| self.forget(current)).or_else(|| self.pack(swarm));
         let work = work.or_else(|| {
             let nearest = self.incoming.keys().min_by_key(|&&slot| distance(current, slot))?;
             self.unpack(*nearest)
@@ -339,18 +340,22 @@ impl<D> Planner<D> {
         Some(Work::Forget(slot))
     }
 
-    fn pack(&mut self) -> Option<Work<D>> {
+    fn pack(&mut self, swarm: &Swarm) -> Option<Work<D>> {
         let mut open = self.outgoing.iter_mut().filter(|(_, own)| own.blobs < MAX_ITEM_BLOBS);
-        let (&slot, own) = open.find(|(_, own)| own.due > 0)?;
-        let (mut batches, mut room) = (Vec::new(), MAX_ITEMS_BLOB_BYTES - PACKING_BYTES);
-        while own.due > 0
-            && let Some(batch) = own.gathered.pop_front_if(|batch| batch.bytes() <= room)
-        {
-            room -= batch.bytes();
-            own.gathered_bytes -= batch.bytes() as u64;
-            own.due -= 1;
-            batches.push(batch);
+        let (&slot, own) = open.find(|(_, own)| own.due_bytes > 0)?;
+        let enough = swarm.items_blob_bytes(slot, own.due_bytes);
+        let most = (own.due_bytes as usize).min(MAX_ITEMS_BLOB_BYTES - PACKING_BYTES);
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        while let Some(first) = own.gathered.front_mut() {
+            let part = first.split_to(enough.saturating_sub(bytes), most - bytes);
+            bytes += part.bytes();
+            batches.push(part);
+            if own.gathered.pop_front_if(|first| first.bytes() == 0).is_none() {
+                break;
+            }
         }
+        own.gathered_bytes -= bytes as u64;
+        own.due_bytes -= bytes as u64;
         self.stocked.insert(slot);
         Some(Work::Pack(slot, batches))
     }

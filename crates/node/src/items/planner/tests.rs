@@ -63,7 +63,11 @@ impl Rig {
     }
 
     fn done(&mut self, done: Done<u8>) -> Option<Input> {
-        self.planner.on_done(&self.swarm, done)
+        let told = self.planner.on_done(&self.swarm, done);
+        if let Some(ahead @ Input::Ahead { .. }) = &told {
+            self.swarm.handle(self.now, ahead.clone());
+        }
+        told
     }
 
     /// Does all the work that there is, and names it. Every draft needs `need` parity chunks.
@@ -117,11 +121,22 @@ fn a_large_call_is_split_and_no_more_than_a_block_goes_ahead() {
     let too_much = Err(AheadError::TooMuch { max: MAX_BLOCK_BYTES });
     rig.ahead(SLOT, items(4, 1_000_000)).unwrap();
     assert_eq!(rig.ahead(SLOT, items(1, 1_000_000)), too_much);
-    assert_eq!(rig.work(0), ["pack 50", "pack 50"]);
+    assert_eq!(rig.work(0), ["pack 50"; 2]);
     assert_eq!(rig.ahead(SLOT, items(1, 1_000_000)), too_much);
     assert_eq!(rig.ahead(SLOT + 1, items(1, 1)), Err(AheadError::OutOfTurn(SLOT + 1)));
     assert!(matches!(rig.ahead(SLOT + 4, items(1, 1)), Err(AheadError::WrongTime { .. })));
     assert_eq!(rig.ahead(SLOT + 2, items(4, 1_000_000)), Ok(()));
+}
+
+#[test]
+fn a_slots_first_call_is_cut_into_blobs_that_the_rest_of_it_can_pay_for() {
+    let mut rig = Rig::new();
+    rig.ahead(SLOT, items(1000, 596)).unwrap();
+    assert_eq!(rig.work(0), ["pack 50"; 3]);
+    rig.now += rig.planner.gap;
+    rig.ahead(SLOT, items(500, 596)).unwrap();
+    assert_eq!(rig.work(0), ["pack 50"]);
+    assert_eq!(rig.planner.tally().sent_bytes, 900_000);
 }
 
 #[test]
