@@ -38,10 +38,13 @@ fn a_file_published_at_one_process_comes_out_at_the_others() {
 
 #[test]
 fn files_that_are_known_or_sent_ahead_are_found_in_a_block() {
-    let network = Network::init(2, "--slot-ms 3600000");
-    network.edit_roster(|roster| roster.epochs[0].schedule = Some(vec![0]));
+    let network = Network::init(2, "");
+    network.edit_roster(|roster| {
+        roster.genesis_unix_ms = None;
+        roster.epochs[0].schedule = Some(vec![0]);
+    });
     let _running = network.start(0..2);
-    let random = || (0..10_000).flat_map(|_| config::random_bytes()).collect::<Vec<u8>>();
+    let random = || (0..30_000).flat_map(|_| config::random_bytes()).collect::<Vec<u8>>();
     let (public, private) = (random(), random());
     fs::write(network.path("public"), &public).unwrap();
     fs::write(network.path("list"), Batch::body(private.chunks(320)).unwrap()).unwrap();
@@ -53,10 +56,10 @@ fn files_that_are_known_or_sent_ahead_are_found_in_a_block() {
     network.succeeds("known public @0");
     network.succeeds("known public @1");
     let slot = network.succeeds("ahead --list list @0");
-    eventually("the items come", || network.status(1).items.cache.ahead_bytes > 0);
+    eventually("the items come", || network.status(1).items.cache.ahead_bytes >= 960_000);
     let root = network.succeeds(&format!("publish block --slot {slot} @0"));
     assert!(network.output(&format!("get {root} --timeout-ms 60000 @1")).stdout == block);
-    let saved = "320.0 kB known, 320.0 kB sent ahead";
+    let saved = "960.0 kB known, 960.0 kB sent ahead";
     eventually("the status shows it", || network.succeeds("status @1").contains(saved));
 }
 
