@@ -54,6 +54,8 @@ pub(crate) enum Signal {
     CustodyLost(BlockId),
     /// This node now keeps the first k chunks of the block on its disk, and so can sign for it.
     KeptWhole(BlockId),
+    /// Seeds are about to leave, and should be tried at this many bytes a second at least.
+    Seeding(f64),
     /// Most contacts hold this node's own block, so further seeds would be wasted.
     Spread(BlockId),
     /// Most of those who were asked have this node's own blob, whose items have this length.

@@ -5,6 +5,7 @@ mod attacks;
 mod certificates;
 mod chain;
 mod clocks;
+mod first_hop;
 mod harness;
 mod incidents;
 mod links;

@@ -157,6 +157,14 @@ impl Estimate {
         }
     }
 
+    /// Begins a slow start at this rate, if the estimate is lower.
+    pub fn open_at(&mut self, rate: f64) {
+        if self.rate < rate.min(self.ceiling) {
+            (self.rate, self.carried) = (rate / MAX_GAIN, 0.0);
+            (self.full_at, self.confidence) = (None, Confidence::AtLeast);
+        }
+    }
+
     /// The rate at which the link was full, or else the roster's. One train can bear it out.
     pub fn expected(&self) -> Option<f64> {
         if self.was_full() { Some(self.rate()) } else { self.hint }

@@ -36,6 +36,9 @@ const MAX_YIELD: f64 = 0.02;
 const CLOSING_TIME: Duration = Duration::from_millis(500);
 /// A path is held to this many times what it delivered, and the limit grows by that in each period.
 const PATH_GAIN: f64 = 1.15;
+/// One period cuts a grant to this share at most. A full downlink can drop a path's only burst, and
+/// a path that was held to next to nothing would never carry enough to be judged again.
+const MAX_CUT: f64 = 0.5;
 /// A path's limit is forgotten after this long without a new reason, however long a slot is.
 const PATH_MEMORY: Duration = Duration::from_secs(15);
 
@@ -66,6 +69,8 @@ pub(super) struct Grants {
     /// The latest delay on each path, in this step.
     delays: BTreeMap<PeerId, Duration>,
     queue: Duration,
+    /// The downlink's rate at the last tick.
+    rate: f64,
 }
 
 impl Grants {
@@ -77,6 +82,7 @@ impl Grants {
             marks: VecDeque::new(),
             delays: BTreeMap::new(),
             queue: Duration::ZERO,
+            rate: 0.0,
         }
     }
 
@@ -124,9 +130,10 @@ impl Grants {
             return;
         };
         for (peer, tally) in meter.busy_paths() {
+            let least = MAX_CUT * self.grant(now, peer, self.rate);
             let shares = self.shares.entry(peer).or_default();
             if tally.yielded() < self.tuning.thin_path * usual {
-                shares.limit = PATH_GAIN * tally.rate();
+                shares.limit = least.max(PATH_GAIN * tally.rate());
                 shares.limit_until = now + PATH_MEMORY;
             } else if now < shares.limit_until {
                 shares.limit = shares.limit.max(PATH_GAIN * PATH_GAIN * tally.rate());
@@ -144,6 +151,7 @@ impl Grants {
         overflow: f64,
         is_picked: impl Fn(PeerId) -> bool,
     ) {
+        self.rate = rate;
         if self.marks.back().is_some_and(|mark| now - mark.at < STEP) {
             return;
         }

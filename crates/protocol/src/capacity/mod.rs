@@ -373,6 +373,11 @@ impl Capacity {
         self.gauges[Direction::Up as usize].estimate.doubt(opening);
     }
 
+    /// Offers the uplink this rate at least, until it is seen to be full.
+    pub fn open_at(&mut self, rate: f64) {
+        self.gauges[Direction::Up as usize].estimate.open_at(rate);
+    }
+
     /// A block has begun, or is about to, so all trains end.
     fn make_way(&mut self, now: Time) {
         self.is_busy = true;

@@ -17,7 +17,7 @@ use crate::Time;
 use crate::bucket::Bucket;
 use crate::capacity::{Intake, PADDED_BYTES, Sample};
 use crate::signal::Shipment;
-use crate::wire::{Ack, Message, Packet, Piece, Stamp, ticks};
+use crate::wire::{Ack, Hop, Message, Packet, Piece, Stamp, ticks};
 
 /// A grant that has changed by this factor is not kept waiting for the next acknowledgement.
 const GRANT_STEP: f64 = 1.12;
@@ -35,6 +35,8 @@ const MAX_IN_FLIGHT: usize = 8192;
 const MIN_GRANT: f64 = 16_000.0;
 /// Unused grant is saved up for this long, since pieces reach a provider in bursts.
 const GRANT_CREDIT: Duration = Duration::from_millis(50);
+/// Acknowledgements free a proposer's allowance, so its seeds ask for a prompt one this often.
+const PROMPT_GAP: Duration = Duration::from_millis(20);
 
 pub(crate) struct Link {
     packet_bytes: usize,
@@ -44,6 +46,8 @@ pub(crate) struct Link {
     grant: Bucket,
     heard_at: Time,
     probe_at: Time,
+    /// When a seed may next ask for a prompt acknowledgement.
+    prompt_at: Time,
     /// How many probes in a row are unanswered, and since when.
     unanswered: u32,
     unanswered_since: Time,
@@ -60,6 +64,7 @@ impl Link {
             grant: Bucket::new(MIN_GRANT, GRANT_CREDIT),
             heard_at: now,
             probe_at: Time::NEVER,
+            prompt_at: now,
             unanswered: 0,
             unanswered_since: now,
             silent: false,
@@ -84,6 +89,11 @@ impl Link {
     /// How many probes in a row have gone unanswered, the one in flight included.
     pub fn unanswered_probes(&self) -> u32 {
         self.unanswered
+    }
+
+    /// When the oldest packet was sent of which no acknowledgement has told.
+    pub fn unacknowledged_since(&self) -> Option<Time> {
+        self.outbound.oldest_at()
     }
 
     /// Since when it has not answered, if it has been given up on.
@@ -176,7 +186,11 @@ impl Link {
         {
             packet.ack = self.inbound.ack(now, intake()).map(Box::new);
         }
-        let wire_bytes = self.stamp(now, &mut packet, Cargo::Piece(shipment), false);
+        let urgent = shipment.hop == Hop::Seed && now >= self.prompt_at;
+        if urgent {
+            self.prompt_at = now + PROMPT_GAP;
+        }
+        let wire_bytes = self.stamp(now, &mut packet, Cargo::Piece(shipment), urgent);
         self.grant.spend(now, wire_bytes);
         packet
     }

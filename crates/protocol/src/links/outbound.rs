@@ -61,6 +61,10 @@ impl Outbound {
         self.flight.len()
     }
 
+    pub fn oldest_at(&self) -> Option<Time> {
+        self.flight.front().map(|sent| sent.at)
+    }
+
     pub fn push(&mut self, sent: Sent) {
         self.next = sent.number + 1;
         self.flight.push_back(sent);

@@ -36,6 +36,8 @@ tunable! {
     crowd_uplink = 3.0;
     /// A lane-mate is granted this many times its lane's share, since it may be the only entry.
     mate_share = 1.25;
+    /// All the lane-mates that may be entries together are granted no more than this many downlinks.
+    all_mates_share = 1.0;
 }
 
 /// A claim of uplink counts for no more than this many times the median claim.

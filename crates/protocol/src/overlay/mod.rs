@@ -275,7 +275,11 @@ impl Overlay {
                 self.providers.tend(cx, lane, &mut self.contacts, view);
             }
         }
-        let mate_share = self.contacts.share(my_lane) * self.contacts.cost().tuning.mate_share;
+        let tuning = self.contacts.cost().tuning;
+        let mates = self.contacts.live(my_lane, view.links).count() as f64;
+        let entries = mates.min(tuning.entries / self.contacts.lane_count() as f64);
+        let mate_share = (self.contacts.share(my_lane) * tuning.mate_share)
+            .min(tuning.all_mates_share / entries);
         for mate in self.contacts.live(my_lane, view.links) {
             cx.raise(Signal::Grant(mate, Demand::Standing(mate_share)));
         }

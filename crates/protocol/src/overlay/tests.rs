@@ -163,6 +163,13 @@ fn a_member_gains_no_seat_on_the_panel_by_dialling_in_or_by_being_near() {
 }
 
 #[test]
+fn the_mates_of_a_single_lane_share_the_downlink() {
+    let mut rig = Rig { world: World::linked(5), lane: 0, members: Vec::new() };
+    let signals = rig.tend(Turn::Far).signals;
+    assert_eq!(pick!(signals, Signal::Grant(_, Demand::Standing(share)) => *share), [0.25; 4]);
+}
+
+#[test]
 fn providers_and_mates_are_granted_their_lanes_share_and_nobody_else_is() {
     let mut rig = Rig::mesh(16);
     rig.world.subscribe();

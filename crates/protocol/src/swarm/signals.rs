@@ -94,6 +94,10 @@ impl Swarm {
                 let Some(record) = self.catalog.get(block) else { return };
                 self.dispersal.on_kept_whole(cx, record, &self.config, &self.peers);
             }
+            Signal::Seeding(least_rate) => {
+                self.peers.capacity.open_at(least_rate);
+                self.tick_at = now;
+            }
             Signal::Spread(block) => {
                 self.transfers.on_spread(block);
                 if let Some(recipe) = self.catalog.recipe_of(block.slot) {

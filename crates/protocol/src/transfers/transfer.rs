@@ -285,12 +285,11 @@ impl Transfer {
         self.join(cx.now, label, overlay);
         self.held.complete(encoded);
         self.limit = None;
-        self.state = State::Publishing(Box::new(Seeder::new(
-            cx.now,
-            self.label.clone(),
-            overlay.contacts(),
-            tuning,
-        )));
+        let seeder = Seeder::new(cx.now, self.label.clone(), overlay.contacts(), tuning);
+        if self.label.block().is_some() {
+            cx.raise(Signal::Seeding(seeder.least_rate()));
+        }
+        self.state = State::Publishing(Box::new(seeder));
     }
 
     pub fn contest(&mut self) {

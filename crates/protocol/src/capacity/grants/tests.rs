@@ -283,6 +283,15 @@ fn a_limit_grows_while_its_path_keeps_up_and_falls_only_when_it_does_not() {
 }
 
 #[test]
+fn one_bad_period_only_halves_a_grant() {
+    let mut link = Downlink::new();
+    link.step(1.0, target());
+    let free = link.share(PEER);
+    link.review(0.001 * RATE, 900, 0);
+    assert_near(link.share(PEER), MAX_CUT * free);
+}
+
+#[test]
 fn a_limit_is_forgotten_without_a_new_reason() {
     let mut link = Downlink::new();
     link.review(0.1 * RATE, 900, 0);

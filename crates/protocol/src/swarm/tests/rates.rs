@@ -32,6 +32,15 @@ fn a_test_can_falsify_the_estimates() {
 }
 
 #[test]
+fn a_block_opens_at_a_useful_rate_however_low_the_estimate_is() {
+    let mut node = Scripted::ready(16, MY_SLOT);
+    node.handle(Input::Falsify { up: 0.01, down: 1.0 });
+    let before = node.status().up_mbps;
+    node.publish(&Sample::new(MY_SLOT, 1024));
+    assert!(node.status().up_mbps > 5.0 * before);
+}
+
+#[test]
 fn an_idle_node_measures_its_uplink_and_has_the_driver_remember_it() {
     let mut node = Scripted::ready(16, SLOT);
     node.run(ms(6000));

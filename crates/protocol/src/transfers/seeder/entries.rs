@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use swell_codec::Layout;
 
-use crate::links::Links;
+use super::budget::ONE_LIAR_IN;
+use crate::links::{Link, Links};
 use crate::{IndexSet, PeerId, Time};
 
 /// An entry has this long, beyond the time on the wire, to copy a chunk: its queue and a burst.
@@ -26,7 +27,6 @@ const MIN_MISSING: usize = 2;
 pub(super) struct Entries {
     /// One for each contact at most.
     entries: BTreeMap<PeerId, Entry>,
-    placed: u32,
 }
 
 #[derive(Default)]
@@ -37,6 +37,9 @@ struct Entry {
     proofs: BTreeMap<u32, Time>,
     /// The witnesses whose latest word is that they lack this entry's chunks.
     accusers: BTreeSet<PeerId>,
+    /// How many of its chunks did not arrive, and how many more it was accused of withholding.
+    lost: u32,
+    withheld: u32,
     is_accused: bool,
     has_refused: bool,
 }
@@ -66,13 +69,36 @@ impl Entries {
         self.seeds(peer).len() as u32
     }
 
-    pub fn count_since(&self, peer: PeerId, since: Time) -> u32 {
-        self.count(peer) - self.seeds(peer).partition_point(|seed| seed.given_at < since) as u32
+    /// The chunks that it wasted, and those that it has been given since this time. While any witness
+    /// lacks its chunks, all of them.
+    pub fn at_risk(&self, peer: PeerId, since: Time) -> u32 {
+        let Some(entry) = self.entries.get(&peer) else { return 0 };
+        let recent = self.count_since(peer, since) + entry.withheld;
+        entry.lost + if entry.accusers.is_empty() { recent } else { self.count(peer) }
     }
 
-    /// How many chunks were given to entries, and are not known to be lost on the way.
-    pub fn placed(&self) -> u32 {
-        self.placed
+    /// The share of its chunks that did not arrive. A few losses among a few chunks mean little.
+    pub fn loss(&self, peer: PeerId) -> f64 {
+        let lost = self.entries.get(&peer).map_or(0, |entry| entry.lost);
+        f64::from(lost) / f64::from(lost + self.count(peer) + 16)
+    }
+
+    /// How many chunks can be counted on. Those must have been acknowledged and not withheld, and a
+    /// third of those that are still at risk are written off.
+    pub fn delivered(&self, since: Time, links: &Links) -> f64 {
+        let of_entry = |(&peer, entry): (&PeerId, &Entry)| {
+            let unacknowledged = links.get(peer).and_then(Link::unacknowledged_since);
+            let on_the_way = unacknowledged.map_or(0, |since| self.count_since(peer, since));
+            let arrived = (self.count(peer) - on_the_way).saturating_sub(entry.withheld);
+            let recent = self.count_since(peer, since).saturating_sub(on_the_way).min(arrived);
+            let at_risk = if entry.accusers.is_empty() { recent } else { arrived };
+            f64::from(arrived) - f64::from(at_risk) / ONE_LIAR_IN
+        };
+        self.entries.iter().map(of_entry).sum()
+    }
+
+    fn count_since(&self, peer: PeerId, since: Time) -> u32 {
+        self.count(peer) - self.seeds(peer).partition_point(|seed| seed.given_at < since) as u32
     }
 
     pub fn has_proof(&self, peer: PeerId, group: u32) -> bool {
@@ -101,7 +127,6 @@ impl Entries {
     }
 
     pub fn give_chunk(&mut self, now: Time, peer: PeerId, index: u16) {
-        self.placed += 1;
         let seed = Seed { index, given_at: now, is_taken_back: false };
         self.entries.entry(peer).or_default().seeds.push(seed);
     }
@@ -120,8 +145,10 @@ impl Entries {
         let Some(place) = entry.seeds.iter().rposition(|seed| seed.index == index) else {
             return false;
         };
-        self.placed -= 1;
-        !entry.seeds.remove(place).is_taken_back
+        let is_taken_back = entry.seeds.remove(place).is_taken_back;
+        entry.lost += 1;
+        entry.withheld -= u32::from(is_taken_back);
+        !is_taken_back
     }
 
     /// Notes that an entry has dropped all that it was given, and returns the chunks that were its.
@@ -129,7 +156,7 @@ impl Entries {
         let entry = self.entries.entry(peer).or_default();
         entry.has_refused = true;
         entry.proofs.clear();
-        self.placed -= entry.seeds.len() as u32;
+        entry.withheld = 0;
         entry.seeds.drain(..).filter(|seed| !seed.is_taken_back).map(|seed| seed.index).collect()
     }
 
@@ -178,6 +205,7 @@ impl Entries {
             if entry.is_accused && is_lacking {
                 for seed in missing.into_iter().filter(|seed| !seed.is_taken_back) {
                     seed.is_taken_back = true;
+                    entry.withheld += 1;
                     withheld.push(seed.index);
                 }
             }
@@ -186,7 +214,12 @@ impl Entries {
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!(self.placed, self.entries.keys().map(|&peer| self.count(peer)).sum::<u32>());
+        for entry in self.entries.values() {
+            assert_eq!(
+                entry.withheld as usize,
+                entry.seeds.iter().filter(|seed| seed.is_taken_back).count()
+            );
+        }
     }
 }
 

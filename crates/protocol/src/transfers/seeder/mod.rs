@@ -3,7 +3,15 @@
 //! Lanes are fed side by side, each in proportion to its live uplink, and in order of index, so that
 //! the block's own bytes go out before any parity. Each burst goes to whichever contact is the best
 //! entry at that moment. A lost piece goes back to the front of its lane, for any entry to take.
+//!
+//! | module | what it decides |
+//! |---|---|
+//! | [`budget`] | how many seeds may be at risk, in the uplink and at each entry |
+//! | [`choice`] | which lane and entry get the next burst |
+//! | [`entries`] | whether an entry has passed on what it was given |
 
+mod budget;
+mod choice;
 mod entries;
 
 use std::collections::VecDeque;
@@ -13,16 +21,18 @@ use std::time::Duration;
 use swell_codec::Layout;
 use tracing::debug;
 
+use self::budget::Budget;
 use self::entries::{Entries, Testimony};
 use super::env::Env;
 use super::feeds::Pick;
 use crate::blob::Label;
 use crate::cx::Cx;
-use crate::overlay::{Contacts, CostModel};
+use crate::links::Links;
+use crate::overlay::Contacts;
 use crate::peers::Peers;
 use crate::signal::{Service, Signal};
-use crate::tunable::{millis, tunable};
-use crate::wire::{Hop, PieceId};
+use crate::tunable::tunable;
+use crate::wire::{FRAMING_BYTES, Hop, PieceId};
 use crate::{BlockId, Epoch, Incident, IndexSet, PeerId, Purpose, Time};
 
 tunable! {
@@ -44,9 +54,15 @@ tunable! {
     usual_load = 0.8;
     /// An entry's uplink counts for no more than this many times the mean, for the same reason.
     max_uplink = 1.5, at least 0.1;
-    /// Beyond `ENOUGH` chunks, seeds wait until witnesses have had this long to speak. Otherwise a
-    /// fast proposer could spend its whole allowance on liars.
+    /// The witnesses take this long to speak. Until then a seed is at risk.
     witness_ms = 600.0;
+    /// What an entry costs that loses all of its seeds. A share of them counts by its square.
+    loss_ms = 2000.0;
+    /// The uplink is tried at this share of the slowest receivers' pace, whatever its estimate. It is
+    /// under 1, so that a proposer which is one of the slowest keeps a good estimate.
+    least_pace = 0.8;
+    /// Each group goes whole to one entry if there are this many for the square of the lanes.
+    whole_groups = 64.0;
 }
 
 /// The longest burst to one entry. It leaves in one system call.
@@ -56,8 +72,6 @@ const SMALL_GROUP: u32 = 4;
 /// For each so many groups in a block, a lane's proofs go one more group ahead of its chunks. A proof
 /// has then crossed from one entry to the others when they need it. A small block cannot afford that.
 const GROUPS_FOR_LEAD: u32 = 256;
-/// With this many times k chunks placed, stragglers on the way hold nobody up.
-const ENOUGH: f64 = 1.2;
 /// A lane with no entry has the time of a far handshake to find one. Then anybody gets its chunks.
 const ORPHAN_AFTER: Duration = Duration::from_millis(500);
 /// If no entry is ready, the seeder looks again after this long, which is under half of its queue.
@@ -75,7 +89,13 @@ pub(super) struct Seeder {
     limit: u32,
     /// They go out in about so many rounds of the lanes.
     rounds: u32,
+    budget: Budget,
+    /// The chunks that may be sent before the budget is asked again.
+    credit: f64,
     burst_chunks: u32,
+    /// Whether a burst is a group with its proof. Where lanes are few, copies from different entries
+    /// fall far out of step, and a chunk would wait long for a proof that took another way.
+    is_by_group: bool,
     burst: Option<Burst>,
     /// Proofs for entries that got chunks of a group, and not its proof from their lane-mate.
     owed_proofs: VecDeque<(PeerId, u16)>,
@@ -105,22 +125,12 @@ struct Burst {
     chunks_left: u32,
 }
 
-/// How far an entry is relied on. Among those that are ready, the best tier is used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Tier {
-    Good,
-    /// It may be dead, or the seeder is wary and it is not on the panel.
-    Doubtful,
-    /// It has failed this node lately, or is outside the core and cannot reach all of its lane.
-    Poor,
-    /// The witnesses say that it withholds. The lane rather waits than use it.
-    Accused,
-}
-
 impl Seeder {
     pub fn new(now: Time, label: impl Into<Label>, contacts: &Contacts, tuning: Tuning) -> Self {
         let label = label.into();
         let layout = label.commitment().layout();
+        let lanes = contacts.lane_count() as u32;
+        let pace = contacts.cost().pace / wire_bytes(layout);
         let rounds = (tuning.scarce_rounds * contacts.cost().scarcity()).max(tuning.min_rounds);
         let mut seeder = Self {
             tuning,
@@ -131,8 +141,11 @@ impl Seeder {
             rounds: rounds as u32,
             limit: layout.n(),
             burst_chunks: 1,
-            lanes: (0..contacts.lane_count()).map(|_| Lane::default()).collect(),
+            lanes: (0..lanes).map(|_| Lane::default()).collect(),
+            is_by_group: layout.groups() >= tuning.whole_groups as u32 * lanes * lanes,
             entries: Entries::default(),
+            budget: Budget::new(now, layout.k(), pace, tuning),
+            credit: 0.0,
             burst: None,
 
             owed_proofs: VecDeque::new(),
@@ -149,7 +162,7 @@ impl Seeder {
     /// Queues every piece in its lane, from the group `first` on and round to it.
     fn lay_out(&mut self, first: u32) {
         let layout = self.layout;
-        let lead = (layout.groups() / GROUPS_FOR_LEAD) as usize;
+        let lead = if self.is_by_group { 0 } else { (layout.groups() / GROUPS_FOR_LEAD) as usize };
         for (at, lane) in self.lanes.iter_mut().enumerate() {
             let groups = (first..layout.groups()).chain(0..first);
             let groups = groups.filter(|&group| self.epoch.lanes().lane_of_group(group) == at);
@@ -189,6 +202,11 @@ impl Seeder {
         (!self.is_stopped && self.is_at_limit()).then_some(self.last_seed_at)
     }
 
+    /// The least rate at which to try the uplink, in bytes a second.
+    pub fn least_rate(&self) -> f64 {
+        self.budget.least_rate() * wire_bytes(self.layout)
+    }
+
     /// Whether there are pieces still to be placed.
     pub fn has_work(&self) -> bool {
         let has_seeds = || !self.is_at_limit() && self.lanes.iter().any(|lane| !lane.is_empty());
@@ -197,11 +215,7 @@ impl Seeder {
 
     /// Until when more seeds are expected to follow the last. If none has, the entries are gone.
     pub fn busy_until(&self) -> Time {
-        if self.has_work() {
-            self.last_seed_at.max(self.held_until()) + 2 * ORPHAN_AFTER
-        } else {
-            Time::ZERO
-        }
+        if self.has_work() { self.last_seed_at + 2 * ORPHAN_AFTER } else { Time::ZERO }
     }
 
     /// An entry that refused the block may be used again.
@@ -214,14 +228,9 @@ impl Seeder {
         self.is_stopped = true;
     }
 
-    fn held_until(&self) -> Time {
-        let has_enough = f64::from(self.entries.placed()) >= ENOUGH * f64::from(self.layout.k());
-        if has_enough { self.started_at + millis(self.tuning.witness_ms) } else { Time::ZERO }
-    }
-
     /// When there may next be a piece to send.
     pub fn deadline(&self) -> Time {
-        if self.has_work() { self.blocked_until.max(self.held_until()) } else { Time::NEVER }
+        if self.has_work() { self.blocked_until } else { Time::NEVER }
     }
 
     /// The next piece to send.
@@ -243,6 +252,10 @@ impl Seeder {
         if self.is_at_limit() {
             return None;
         }
+        if !self.has_credit(now, links) {
+            self.blocked_until = now + RETRY;
+            return None;
+        }
         let contacts = env.overlays.of(&self.epoch).contacts();
         let unfinished = self.burst.take().filter(|burst| {
             burst.chunks_left > 0
@@ -257,6 +270,15 @@ impl Seeder {
         self.burst = Some(burst);
         self.last_seed_at = now;
         Some(pick)
+    }
+
+    fn has_credit(&mut self, now: Time, links: &Links) -> bool {
+        if self.credit <= 0.0 {
+            let spent: u32 = self.lanes.iter().map(|lane| lane.spent).sum();
+            let delivered = self.entries.delivered(self.budget.at_risk_since(now), links);
+            self.credit = self.budget.limit(now, delivered) - f64::from(spent);
+        }
+        self.credit > 0.0
     }
 
     /// The next piece of a burst.
@@ -277,10 +299,15 @@ impl Seeder {
             PieceId::Proof(group) => self.entries.give_proof(now, peer, group),
             PieceId::Chunk(index) => {
                 self.entries.give_chunk(now, peer, index);
-
-                self.lanes[burst.lane].sent += 1;
-                self.lanes[burst.lane].spent += 1;
+                self.credit -= 1.0;
+                let lane = &mut self.lanes[burst.lane];
+                lane.sent += 1;
+                lane.spent += 1;
                 burst.chunks_left -= 1;
+                let ends_group = matches!(lane.queue.front(), Some(PieceId::Proof(_)));
+                if self.is_by_group && ends_group && purpose == Purpose::Seed {
+                    burst.chunks_left = 0;
+                }
             }
         }
         Pick { peer, id, hop: Hop::Seed, purpose }
@@ -311,131 +338,6 @@ impl Seeder {
 
     fn is_usable(&self, peer: PeerId, peers: &Peers) -> bool {
         peers.links.is_live(peer) && !self.entries.has_refused(peer)
-    }
-
-    fn is_ready(&self, now: Time, peer: PeerId, peers: &Peers) -> bool {
-        let ready_at = peers.links.get(peer).and_then(|link| link.ready_at());
-        ready_at.is_some_and(|at| at <= now)
-            && peers.links.answers(peer)
-            && self.is_usable(peer, peers)
-            && self.has_room(now, peer, peers)
-    }
-
-    /// The allowance is little over 2 k, so no one entry may waste half of it. None needs more than
-    /// k chunks, and none gets more than half of those in the time that its refusal would take.
-    fn has_room(&self, now: Time, peer: PeerId, peers: &Peers) -> bool {
-        let rtt = peers.links.get(peer).and_then(|link| link.recent_rtt()).unwrap_or_default();
-        self.entries.count(peer) < self.layout.k()
-            && 2 * self.entries.count_since(peer, now.before(rtt)) < self.layout.k()
-    }
-
-    /// The next burst: for the lane that is furthest behind its share and has an entry ready.
-    fn choose(&self, now: Time, contacts: &Contacts, peers: &Peers) -> Option<Burst> {
-        let fed = |lane: usize| {
-            let share = if self.is_wary { 1.0 } else { contacts.share(lane) };
-            f64::from(2 * self.lanes[lane].spent + self.burst_chunks) / share
-        };
-        let mut lanes: Vec<_> =
-            (0..self.lanes.len()).filter(|&at| !self.lanes[at].is_empty()).collect();
-        lanes.sort_by(|&a, &b| fed(a).total_cmp(&fed(b)));
-        let burst = lanes.iter().find_map(|&lane| {
-            let sample = self.sample(now, lane, contacts, peers);
-            let entry = sample.or_else(|| self.best_entry(now, lane, contacts, peers))?;
-            Some(Burst { lane, entry, chunks_left: self.burst_chunks })
-        });
-        burst.or_else(|| {
-            // What is left belongs to dead lanes. Any contact may take it, for the others to fetch.
-            let is_dead =
-                |&lane: &usize| !contacts.of_lane(lane).any(|peer| self.is_usable(peer, peers));
-            if now - self.started_at < ORPHAN_AFTER || !lanes.iter().all(is_dead) {
-                return None;
-            }
-            let ready =
-                contacts.all_live(&peers.links).filter(|&peer| self.is_ready(now, peer, peers));
-            let entry = ready.min_by_key(|&peer| self.entries.count(peer))?;
-            Some(Burst { lane: *lanes.first()?, entry, chunks_left: self.layout.group_size() })
-        })
-    }
-
-    /// The entry for a burst that goes by lot, if this is one. They are the lane's second, fourth and
-    /// so on, since a slow first burst would leave downlinks idle. A small network needs none: copying
-    /// to a few mates is so cheap that every entry is soon used.
-    fn sample(&self, now: Time, lane: usize, contacts: &Contacts, peers: &Peers) -> Option<PeerId> {
-        let nth = self.lanes[lane].spent / self.burst_chunks;
-        if nth.is_multiple_of(2) || nth / 2 >= self.tuning.samples as u32 || contacts.is_full_mesh()
-        {
-            return None;
-        }
-        contacts.panel(self.started_at, lane).find(|&peer| {
-            self.entries.count(peer) == 0
-                && self.is_ready(now, peer, peers)
-                && self.tier(now, peer, lane, contacts, peers) == Tier::Good
-        })
-    }
-
-    fn best_entry(
-        &self,
-        now: Time,
-        lane: usize,
-        contacts: &Contacts,
-        peers: &Peers,
-    ) -> Option<PeerId> {
-        let tiers: Vec<_> = (contacts.of_lane(lane))
-            .filter(|&peer| self.is_usable(peer, peers) && peers.links.answers(peer))
-            .map(|peer| (self.tier(now, peer, lane, contacts, peers), peer))
-            .collect();
-        let has_hope = tiers.iter().any(|&(tier, _)| tier < Tier::Accused);
-        (tiers.into_iter())
-            .filter(|&(tier, _)| tier < Tier::Accused || !has_hope)
-            .filter(|&(_, peer)| self.is_ready(now, peer, peers))
-            .map(|(tier, peer)| (tier, self.cost_ms(peer, lane, contacts, peers), peer))
-            .min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))
-            .map(|(.., peer)| peer)
-    }
-
-    fn tier(
-        &self,
-        now: Time,
-        peer: PeerId,
-        lane: usize,
-        contacts: &Contacts,
-        peers: &Peers,
-    ) -> Tier {
-        if self.entries.is_accused(peer) {
-            Tier::Accused
-        } else if peers.scores.is_avoided(now, peer) || !contacts.is_core(peer) {
-            Tier::Poor
-        } else if peers.links.get(peer).is_some_and(|link| link.unanswered_probes() > 0)
-            || (self.is_wary && !contacts.panel(self.started_at, lane).any(|drawn| drawn == peer))
-        {
-            Tier::Doubtful
-        } else {
-            Tier::Good
-        }
-    }
-
-    /// The delay that one more burst through this entry would add.
-    fn cost_ms(&self, peer: PeerId, lane: usize, contacts: &Contacts, peers: &Peers) -> f64 {
-        let usual = contacts.cost();
-        let cost = CostModel { pace: peers.capacity.uplink().min(usual.mean_uplink), ..*usual };
-        let given = f64::from(self.entries.count(peer) + self.burst_chunks);
-        let part = (given / f64::from(self.lanes[lane].sent + self.burst_chunks)).min(1.0);
-        let copied = part * (contacts.live_members(lane) - 1.0).max(0.0) * contacts.share(lane);
-        let claimed = f64::from(contacts.subscribers(peer)) * contacts.share(lane);
-        let believed = if self.is_wary { 0.0 } else { claimed };
-        let load = (believed * cost.mean_uplink / contacts.uplink(peer).max(1.0))
-            .max(self.tuning.usual_load);
-        let uplink = contacts.uplink(peer).min(self.tuning.max_uplink * cost.mean_uplink);
-        let relayed = load * uplink / cost.mean_uplink;
-
-        let concentration_ms = if self.is_wary {
-            self.tuning.wary_concentration_ms
-        } else {
-            self.tuning.concentration_ms
-        };
-        contacts.one_way_ms(peer, &peers.links)
-            + cost.load_ms(relayed + copied, uplink)
-            + concentration_ms * part
     }
 
     fn lane_of(&mut self, id: PieceId) -> &mut Lane {
@@ -548,6 +450,11 @@ impl Seeder {
             "a chunk has vanished"
         );
     }
+}
+
+/// About what a chunk takes on a link.
+fn wire_bytes(layout: Layout) -> f64 {
+    (layout.chunk_bytes() + FRAMING_BYTES) as f64
 }
 
 impl Lane {

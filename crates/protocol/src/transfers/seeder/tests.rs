@@ -17,13 +17,11 @@ struct Rig {
 }
 
 const K: usize = 512;
+/// The test's slow receivers take much longer over this than witnesses need to speak.
+const LARGE_K: usize = 4096;
 
 fn chunks<'a>(picks: impl IntoIterator<Item = &'a Pick>) -> Vec<u16> {
     pick!(Vec::from_iter(picks), Pick { id: Chunk(index), .. } => *index)
-}
-
-fn unpaced() -> Tuning {
-    Tuning { witness_ms: 0.0, ..Tuning::default() }
 }
 
 fn count(picks: &[Pick], peer: PeerId) -> usize {
@@ -136,13 +134,76 @@ fn bursts_grow_with_the_block_up_to_a_limit_and_a_small_group_is_not_split() {
 }
 
 #[test]
-fn seeds_wait_for_witnesses_once_there_are_enough() {
-    let mut rig = Rig::with(K, Tuning { witness_ms: 3000.0, ..Tuning::default() }, |_, _| {});
-    let enough = (ENOUGH * K as f64).ceil() as usize;
-    assert_eq!(chunks(&rig.send_within(usize::MAX, ms(2999))).len(), enough);
-    assert!(rig.seeder.busy_until() > START + ms(3000));
-    assert_eq!(chunks(&rig.send(usize::MAX)).len(), 2 * K - enough);
-    assert!(rig.tick().is_empty());
+fn unacknowledged_seeds_stop_at_the_stake_and_then_go_slowly_until_acknowledgements_come() {
+    let mut rig = Rig::with(LARGE_K, Tuning::default(), |_, _| {});
+    let piece = Sample::new(SLOT, 32).piece(Chunk(0), Hop::Seed);
+    let peers: Vec<_> = (1..16).map(PeerId).collect();
+    let packets = pick!(peers, peer => rig.world.carry(*peer, piece.clone()));
+    assert!(packets[0].stamp.unwrap().urgent, "a seed asks for a prompt acknowledgement");
+    let mut share_within =
+        |span| chunks(&rig.send_within(usize::MAX, span)).len() as f64 / LARGE_K as f64;
+    assert!((0.2..0.3).contains(&share_within(ms(100))), "the stake does not leave in one burst");
+    assert!((0.4..0.5).contains(&share_within(ms(300))));
+    assert!((0.2..0.3).contains(&share_within(ms(1000))));
+    for (&peer, packet) in peers.iter().zip(&packets) {
+        rig.world.acknowledge(peer, packet);
+    }
+    assert!(chunks(&rig.send_within(usize::MAX, ms(10))).len() > LARGE_K / 2);
+}
+
+/// A large block, and a member of the lane that costs far less than the others.
+fn with_cheap_entry() -> (Rig, PeerId) {
+    let tuning = Tuning { concentration_ms: 0.0, loss_ms: 0.0, ..Tuning::default() };
+    let rig = Rig::with(LARGE_K, tuning, |world, members| {
+        members[1..].iter().for_each(|&peer| world.measure(peer, ms(900)));
+        world.measure(members[0], ms(1));
+    });
+    let cheap = rig.members[0];
+    (rig, cheap)
+}
+
+#[test]
+fn an_entry_gets_only_its_part_of_the_stake_until_its_lane_has_had_time_to_complain() {
+    // It is one of 16 entries, of which five may lie.
+    let part = 0.6 * LARGE_K as f64 * 3.0 / 16.0;
+    for is_disputed in [false, true] {
+        let (mut rig, cheap) = with_cheap_entry();
+        rig.send(LARGE_K * 2 / 3);
+        assert!((part..1.1 * part).contains(&(count(&rig.log, cheap) as f64)));
+        rig.world.wait(ms(1100));
+        if is_disputed {
+            rig.testify(rig.members[1], &[cheap]);
+        }
+        let more = count(&rig.send(LARGE_K * 2 / 3), cheap) as f64;
+        assert_eq!(more < part / 3.0, is_disputed, "{more} of {part}");
+    }
+}
+
+#[test]
+fn an_entry_that_loses_its_seeds_costs_more_and_can_waste_only_its_part_of_the_stake() {
+    let (mut rig, cheap) = with_cheap_entry();
+    rig.seeder.tuning.loss_ms = Tuning::default().loss_ms;
+    while let [.., pick] = rig.send(1)[..] {
+        if pick.peer == cheap && matches!(pick.id, Chunk(_)) {
+            rig.seeder.on_lost(cheap, pick.id);
+        }
+    }
+    assert!(!rig.seeder.has_work());
+    assert!(
+        count(&rig.log[..LARGE_K / 2], cheap) < 40,
+        "while others have room, they get the seeds"
+    );
+    assert!(count(&rig.log, cheap) < LARGE_K / 7);
+}
+
+#[test]
+fn where_lanes_are_few_a_group_goes_whole_to_one_entry_behind_its_proof() {
+    let tuning = Tuning { whole_groups: 4.0, ..Tuning::default() };
+    let picks = Rig::with(LARGE_K, tuning, |_, _| {}).send(LARGE_K);
+    for group in picks.chunks(33) {
+        assert!(matches!(group[0].id, Proof(_)));
+        assert!(group.iter().all(|pick| pick.peer == group[0].peer));
+    }
 }
 
 #[test]
@@ -272,7 +333,7 @@ fn an_entry_that_lacks_a_proof_gets_it_once_and_only_for_chunks_that_it_was_give
 
 #[test]
 fn a_dead_lanes_chunks_go_to_anybody_but_only_last_and_after_time_for_a_handshake() {
-    let mut rig = Rig::with(K, unpaced(), |world, members| {
+    let mut rig = Rig::with(K, Tuning::default(), |world, members| {
         members.iter().for_each(|&peer| world.peers.links.end_session(&mut world.cx, peer));
     });
     assert_eq!(chunks(&rig.send_within(usize::MAX, ORPHAN_AFTER - NANO)).len(), 2 * K * 3 / 4);

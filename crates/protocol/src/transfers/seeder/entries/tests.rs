@@ -106,7 +106,7 @@ fn a_lost_chunk_counts_once_and_only_against_the_entry_that_was_given_it() {
     (8..16).for_each(|index| entries.give_chunk(START, witnesses[0], index));
     assert!((0..4).all(|index| entries.on_lost(*entry, index)));
     assert!(!entries.on_lost(*entry, 0) && !entries.on_lost(*entry, 8) && !entries.on_lost(ME, 8));
-    assert_eq!((entries.placed(), entries.count(*entry)), (12, 4));
+    assert_eq!(entries.count(*entry), 4);
     assert!(entries.has_chunk_in(*entry, 0..5) && !entries.has_chunk_in(*entry, 0..4));
     entries.check_invariants();
 }
@@ -118,7 +118,9 @@ fn an_entry_that_refuses_gives_back_everything_until_it_is_readmitted() {
     let Rig { entries, entry, .. } = &mut rig;
     assert!(entries.has_proof(*entry, 0) && !entries.has_refused(*entry));
     assert_eq!(entries.on_refuse(*entry), [0, 1, 2, 3, 4]);
-    assert!(entries.has_refused(*entry) && !entries.has_proof(*entry, 0) && entries.placed() == 0);
+    assert!(
+        entries.has_refused(*entry) && !entries.has_proof(*entry, 0) && entries.count(*entry) == 0
+    );
     entries.readmit(*entry);
     assert!(!entries.has_refused(*entry));
 }

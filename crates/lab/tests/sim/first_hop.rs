@@ -1,0 +1,66 @@
+//! Everybody waits for the proposer, so no mistake of its own, and no entry, may hold its block up.
+
+use rayon::prelude::*;
+use swell_lab::plan::{Overrides, Plan};
+use swell_lab::scenario::Scenario;
+
+use crate::harness::{Outcome, run};
+
+/// Validators on 12.5 Mbps that declare no rates. A block of 2 MB takes 1.28 s on their links.
+fn run_slow(count: usize, rest: &str) -> Outcome {
+    run_seed(
+        &format!(
+            "warm_up_s = 18
+             validators = {{ count = {count}, classes = [{{ mbps = 12.5, share = 0.25, declared = false }}, {{ name = 'fast', mbps = [20, 60], declared = false }}] }}
+             network.regions = 'world'
+             {rest}"
+        ),
+        0,
+    )
+}
+
+fn run_seed(text: &str, seed: u64) -> Outcome {
+    let scenario = Scenario::parse(text).unwrap_or_else(|error| panic!("{error}"));
+    run(Plan::resolve(&scenario, Overrides { seed: Some(seed), blocks: None }).unwrap())
+}
+
+#[test]
+fn a_block_is_on_time_though_its_proposers_estimate_is_thirty_times_wrong() {
+    [0.0333, 0.333, 3.0, 30.0].par_iter().for_each(|factor| {
+        let rest = format!(
+            "blocks = {{ count = 2, slowest_proposers = 1 }}
+             events = [{{ every_proposer = 1, do = {{ falsify-uplink = {factor} }} }}]"
+        );
+        run_slow(24, &rest).holds(&["P2a", "P4"]);
+    });
+}
+
+#[test]
+fn a_proposer_whose_uplink_has_just_fallen_does_not_spend_its_allowance_on_its_own_queue() {
+    let rest = "blocks = { count = 2, slowest_proposers = 1 }
+        events = [{ at_s = -18, for_s = 17.5, do = { scale-uplink = 4 } }]";
+    run_slow(24, rest).holds(&["P2a", "P4"]);
+}
+
+#[test]
+fn a_proposer_whose_uplink_has_recovered_is_not_believed_slow() {
+    let rest = "blocks.list = [{ slot = 0, proposer = 1 }]
+        events = [{ at_s = -18, for_s = 17.5, do = { scale-uplink = 0.04 }, who = { list = [1] } }]";
+    run_slow(24, rest).holds(&["P2a", "P4"]);
+}
+
+#[test]
+fn one_of_four_cannot_use_up_the_allowance_by_losing_or_withholding_seeds() {
+    let loses = include_str!("../../../../scenarios/few/one-of-4-loses.toml");
+    let withholds = include_str!("../../../../scenarios/few/one-of-4-withholds.toml");
+    [(loses, 1), (loses, 2), (withholds, 0), (withholds, 1)].par_iter().for_each(|(text, seed)| {
+        let text = text.replace("count = 20", "count = 3");
+        run_seed(&text, *seed).holds(&["P2a", "P4", "P5c"]);
+    });
+}
+
+#[test]
+fn four_honest_validators_get_full_blocks_on_time() {
+    let text = include_str!("../../../../scenarios/few-validators.toml");
+    run_seed(&text.replace("count = 20", "count = 6"), 1).holds(&["P2a", "P4"]);
+}
