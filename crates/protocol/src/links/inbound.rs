@@ -7,8 +7,11 @@ use crate::capacity::{Intake, Sample};
 use crate::wire::{Ack, Stamp, TICK, ticks};
 
 /// How long an acknowledgement of pieces may be held. A link of a small block carries a packet
-/// every 10-30 ms, and each acknowledgement costs a twentieth of one. Losses are reported at once.
+/// every 10-30 ms, and each acknowledgement costs a twentieth of one. Losses are reported sooner.
 pub(super) const ACK_DELAY: Duration = Duration::from_millis(250);
+/// Every path is allowed this much reordering, since most links carry too few packets to learn
+/// theirs. A missing packet is reported once it is this late.
+pub(super) const REORDERING: Duration = Duration::from_millis(8);
 /// Acknowledge at least this often, so that the bitmap spans several acknowledgements.
 const ACK_EVERY: u32 = 48;
 /// Each packet is reported this many times, so that a lost acknowledgement causes no resending.
@@ -21,6 +24,7 @@ pub(super) struct Inbound {
     /// One more than the newest packet's number, unwrapped; zero before the first.
     end: u64,
     newest_at: Time,
+    newest_ticks: u16,
     /// Bit `i` is for packet `end - 2 - i`.
     earlier: [u8; Ack::MAX_EARLIER_BYTES],
     /// `end` as it was at each of the last acknowledgements, oldest first.
@@ -31,6 +35,9 @@ pub(super) struct Inbound {
     granted: f64,
     granted_at: Time,
     ack_due: Option<Time>,
+    /// The sender's clock in the first and the last packet that came after a gap, until an
+    /// acknowledgement has settled those gaps.
+    gaps: Option<[u16; 2]>,
     baseline: Option<Baseline>,
     queue: Duration,
 }
@@ -52,6 +59,10 @@ impl Inbound {
             }
             self.end += skipped as u64 + 1;
             self.newest_at = now;
+            self.newest_ticks = stamp.ticks;
+            if skipped > 0 {
+                self.gaps.get_or_insert([stamp.ticks; 2])[1] = stamp.ticks;
+            }
         } else if let Ok(late) = usize::try_from(-2 - i32::from(ahead)) {
             self.mark(late);
             // The next acknowledgements must reach back to it.
@@ -61,7 +72,7 @@ impl Inbound {
 
         self.unreported += 1;
         self.unreported_bytes += wire_bytes;
-        let at_once = stamp.urgent || ahead > 0 || self.unreported >= ACK_EVERY;
+        let at_once = stamp.urgent || self.unreported >= ACK_EVERY;
         let due = if at_once { now } else { now + ACK_DELAY };
         self.ack_due = Some(self.ack_due.map_or(due, |earlier| earlier.min(due)));
         self.queue = self.queueing(now, ticks(now).wrapping_sub(stamp.ticks));
@@ -76,7 +87,13 @@ impl Inbound {
     }
 
     pub fn ack_due(&self) -> Option<Time> {
-        self.ack_due
+        self.ack_due.into_iter().chain(self.gaps.map(|[first, _]| self.settles_at(first))).min()
+    }
+
+    /// From when an acknowledgement shows the sender that a gap at this time of its clock is a loss.
+    fn settles_at(&self, gap_ticks: u16) -> Time {
+        let overtaken_by = TICK * self.newest_ticks.wrapping_sub(gap_ticks).into();
+        self.newest_at + REORDERING.saturating_sub(overtaken_by)
     }
 
     /// The last grant given, and the rate at which the peer has sent since.
@@ -91,6 +108,8 @@ impl Inbound {
 
     /// An acknowledgement of all that has come.
     pub fn ack(&mut self, now: Time, Intake { grant, own_queue }: Intake) -> Option<Ack> {
+        let last_gap = self.gaps.map(|[_, last]| last);
+        self.gaps = last_gap.filter(|&last| now < self.settles_at(last)).map(|last| [last; 2]);
         // A first packet can claim to be a late one, and leave nothing to report.
         self.ack_due = None;
         let newest = self.end.checked_sub(1)?;

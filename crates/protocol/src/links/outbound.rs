@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::inbound::ACK_DELAY;
+use super::inbound::{ACK_DELAY, REORDERING};
 use crate::Time;
 use crate::signal::Shipment;
 use crate::wire::{Ack, TICK};
@@ -41,8 +41,10 @@ pub(super) struct Outbound {
     flight: VecDeque<Sent>,
     /// The latest packet given up for lost, in case it turns up.
     last_lost: Option<u64>,
-    /// How much older than an acknowledged packet a missing one must be to count as lost.
+    /// How late a packet of this path has been seen to come.
     reordering: Duration,
+    /// When the newest packet that has been acknowledged was sent.
+    newest_at: Time,
     rtt: Option<Rtt>,
 }
 
@@ -78,7 +80,7 @@ impl Outbound {
     }
 
     /// Tells `settle` of each packet whose fate is now known, and whether it arrived. Returns
-    /// whether the peer has heard anything that it had not reported before.
+    /// whether there were any.
     pub fn acknowledge(
         &mut self,
         now: Time,
@@ -94,31 +96,35 @@ impl Outbound {
                 .is_some_and(|byte| byte >> ((back - 1) % 8) & 1 == 1),
         };
         if self.last_lost.take_if(|lost| arrived(*lost)).is_some() {
-            self.reordering = (self.reordering * 2 + TICK * 8).min(MAX_REORDERING);
+            self.reordering = (2 * self.reordering.max(REORDERING)).min(MAX_REORDERING);
         }
 
         let covered = self.flight.partition_point(|sent| sent.number <= newest);
         let Some(last) = covered.checked_sub(1).map(|at| &self.flight[at]) else { return false };
-        let (newest_at, fresh) = (last.at, last.number == newest);
-        if fresh {
-            self.sample(now - newest_at, TICK * ack.held_ticks.into());
+        let held = TICK * ack.held_ticks.into();
+        if last.number == newest {
+            self.newest_at = last.at;
+            self.sample(now - self.newest_at, held);
         }
+        // A packet that was sent by then has had its time to arrive. The peer counts in whole ticks.
+        let overdue = (self.newest_at + held + 2 * TICK).before(self.reordering.max(REORDERING));
         let mut undecided = Vec::new();
         for sent in self.flight.drain(..covered) {
             if arrived(sent.number) {
                 settle(sent, true);
-            } else if newest_at - sent.at >= self.reordering {
+            } else if sent.at <= overdue {
                 self.last_lost = Some(sent.number);
                 settle(sent, false);
             } else {
                 undecided.push(sent);
             }
         }
+        let has_settled = undecided.len() < covered;
         undecided.into_iter().rev().for_each(|sent| self.flight.push_front(sent));
         if self.flight.is_empty() {
             self.flight.shrink_to(IDLE_ROOM);
         }
-        fresh
+        has_settled
     }
 
     /// Gives up on everything in flight.

@@ -193,6 +193,7 @@ fn one_silent_link_has_all_others_probed_but_not_again_and_again() {
 fn an_acknowledgement_gives_the_round_trip_and_the_pieces_that_were_lost() {
     let mut world = one_link();
     carry(&mut world, 0);
+    world.wait(inbound::REORDERING);
     let last = carry(&mut world, 1);
     world.wait(ms(40));
     let ack = Ack { newest: last.stamp.unwrap().number, ..Ack::default() };

@@ -63,7 +63,7 @@ fn an_acknowledgement_is_held_unless_it_is_urgent_or_shows_a_loss_or_covers_much
     let ack = inbound.ack(START + TICK * 7, INTAKE).unwrap();
     assert_eq!((ack.held_ticks, ack.grant_kb_per_s, inbound.ack_due()), (7, 2, None));
     assert_eq!(receive(&mut inbound, ACK_EVERY as u16 + 2).lost, 2);
-    assert_eq!(inbound.ack_due(), Some(START));
+    assert_eq!(inbound.ack_due(), Some(START + REORDERING));
 
     let mut inbound = Inbound::default();
     inbound.receive(START, Stamp { number: 0, ticks: 0, urgent: true }, 100);

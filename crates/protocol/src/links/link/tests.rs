@@ -60,7 +60,8 @@ fn an_acknowledgement_settles_each_piece_once_and_none_that_was_never_sent() {
     let mut link = Link::new(START, PACKET_BYTES);
     let wire_bytes = (0..4).map(|_| carry(&mut link, START, 100).wire_bytes()).max().unwrap();
     assert_eq!(ack(&mut link, START, Ack { newest: 4, ..Ack::default() }).0.arrived, 0);
-    let report = Ack { newest: 3, earlier: vec![0b101], queue_ms: 9, ..Ack::default() };
+    let report =
+        Ack { newest: 3, earlier: vec![0b101], queue_ms: 9, held_ticks: 40, ..Ack::default() };
     let (sample, lost) = ack(&mut link, START, report.clone());
     assert_eq!((sample.arrived, sample.lost, lost), (3, 1, 1));
     assert_eq!((sample.bytes, sample.queue), (3 * wire_bytes, ms(9)));
@@ -180,4 +181,28 @@ fn a_new_grant_is_hurried_only_if_the_old_one_holds_the_peer_back_or_lets_it_sen
     assert!(is_hurried(0.9, step) && is_hurried(1.0, 1.0 / step));
     assert!(!is_hurried(0.9, GRANT_STEP * 0.99) && !is_hurried(1.0, 1.01 / GRANT_STEP));
     assert!(!is_hurried(0.3, 2.0) && !is_hurried(0.3, 0.5) && !is_hurried(2.0, 1.0));
+}
+
+#[test]
+fn a_new_link_takes_an_overtaken_packet_for_no_loss_and_soon_finds_a_real_one() {
+    for (is_overtaken, losses) in [(true, 0), (false, 1)] {
+        let [mut sender, mut receiver] = [(); 2].map(|()| Link::new(START, PACKET_BYTES));
+        let mut stamps = [(); 4].map(|()| carry(&mut sender, START, 100).stamp.unwrap());
+        stamps[2].urgent = true;
+        // A queue has spread the burst out. Packet 1 comes last, or never.
+        let arrivals = [(0, 0), (2, 2), (6, 3), (7, 1)];
+        let mut lost = 0;
+        for at in 0..20 {
+            let now = START + ms(at);
+            for &(_, nth) in
+                arrivals.iter().filter(|&&(t, nth)| t == at && (nth != 1 || is_overtaken))
+            {
+                receiver.receive(now, stamps[nth], 100, Vec::new());
+            }
+            if let Some(packet) = poll(&mut receiver, now) {
+                lost += ack(&mut sender, now, *packet.ack.unwrap()).1;
+            }
+        }
+        assert_eq!((lost, sender.outbound.in_flight()), (losses, 0));
+    }
 }
