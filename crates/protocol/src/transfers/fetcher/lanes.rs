@@ -13,9 +13,8 @@ use tracing::debug;
 
 use crate::blob::Label;
 use crate::cx::Cx;
-use crate::overlay::{Contacts, Overlay};
+use crate::overlay::{self, Contacts, Overlay};
 use crate::signal::{Demand, Service, Signal};
-use crate::transfers::env::Env;
 use crate::transfers::verified::Verified;
 use crate::tunable::{millis, tunable};
 use crate::wire::Message;
@@ -67,6 +66,20 @@ const MAX_SOURCES: usize = 32;
 const MEMORY: Duration = Duration::from_millis(800);
 /// A lane that has brought this share of its chunks has little more to bring, and does not lag.
 const NEARLY_DONE: f64 = 0.8;
+
+/// All that a [`LaneMonitor`] knows of other parts.
+pub(super) struct View<'a> {
+    /// The overlay of the block's epoch.
+    pub overlay: &'a Overlay,
+    pub peers: overlay::View<'a>,
+    pub is_downlink_full: bool,
+}
+
+impl View<'_> {
+    fn share(&self, lane: usize) -> f64 {
+        self.overlay.contacts().share(lane)
+    }
+}
 
 pub(super) struct LaneMonitor {
     tuning: Tuning,
@@ -145,6 +158,10 @@ impl LaneMonitor {
         }
     }
 
+    pub fn epoch(&self) -> &Epoch {
+        &self.epoch
+    }
+
     pub fn sources(&self) -> impl Iterator<Item = PeerId> {
         self.lanes.iter().filter_map(|lane| lane.source)
     }
@@ -180,19 +197,18 @@ impl LaneMonitor {
         self.history.iter().rev().find(|progress| progress.at <= time).copied().unwrap_or_default()
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, held: &Verified, env: &Env) {
-        let overlay = env.overlays.of(&self.epoch);
-        let contacts = overlay.contacts();
+    pub fn tick(&mut self, cx: &mut Cx, held: &Verified, view: &View) {
+        let contacts = view.overlay.contacts();
         let my_lane = contacts.my_lane().expect("only a member receives a block live");
         let own = self.epoch.lanes().chunks(my_lane, held.layout());
         self.note_progress(cx.now, own.intersection(held.chunks()).end(), contacts);
-        if self.has_cause_to_complain(cx.now, my_lane, &own, held, env) {
-            self.complain(cx, held, env);
+        if self.has_cause_to_complain(cx.now, my_lane, &own, held, view) {
+            self.complain(cx, held, view);
         }
         for at in (0..self.lanes.len()).filter(|&at| at != my_lane) {
-            self.lanes[at].trouble = self.diagnose(cx, at, held, env);
+            self.lanes[at].trouble = self.diagnose(cx, at, held, view);
             if self.lanes[at].trouble.is_some() && cx.now >= self.lanes[at].query_at {
-                self.query(cx, at, overlay, env);
+                self.query(cx, at, view);
             }
         }
     }
@@ -215,10 +231,11 @@ impl LaneMonitor {
     }
 
     /// Asks other contacts in a troubled lane what they hold, and looks for more if there are none.
-    fn query(&mut self, cx: &mut Cx, at: usize, overlay: &Overlay, env: &Env) {
+    fn query(&mut self, cx: &mut Cx, at: usize, view: &View) {
         let lane = &mut self.lanes[at];
-        let untried = overlay
-            .alternatives(cx.now, at, &env.peers.for_overlay())
+        let untried = view
+            .overlay
+            .alternatives(cx.now, at, &view.peers)
             .filter(|&peer| !lane.has_tried(peer));
         lane.queried = untried.take(QUERIED_MEMBERS).collect();
         for &peer in &lane.queried {
@@ -239,21 +256,21 @@ impl LaneMonitor {
         at: usize,
         own: &IndexSet,
         held: &Verified,
-        env: &Env,
+        view: &View,
     ) -> bool {
         let then = now.before(self.grace);
         let passed = own.intersection(&(0..self.progress_at(then).own_reach).into());
         let holes = f64::from(passed.difference(held.chunks()).len());
-        let (brought, owed) = self.account(at, then, env);
+        let (brought, owed) = self.account(at, then, view);
         holes > NOISE.max(self.tuning.holes * f64::from(passed.len()))
             || brought + NOISE < self.tuning.lagging * owed
     }
 
     /// Tells the proposer what we hold of our own lane, if we are linked to it and have not just done so.
-    pub fn complain(&mut self, cx: &mut Cx, held: &Verified, env: &Env) {
-        let at = env.peers.members.me().and_then(|me| self.epoch.lanes().lane_of(me));
+    pub fn complain(&mut self, cx: &mut Cx, held: &Verified, view: &View) {
+        let at = view.overlay.contacts().my_lane();
         let Some((proposer, at)) =
-            self.proposer.filter(|&peer| env.peers.links.is_live(peer)).zip(at)
+            self.proposer.filter(|&peer| view.peers.links.is_live(peer)).zip(at)
         else {
             return;
         };
@@ -266,27 +283,23 @@ impl LaneMonitor {
         }
     }
 
-    fn share(&self, at: usize, env: &Env) -> f64 {
-        env.overlays.of(&self.epoch).contacts().share(at)
-    }
-
     /// The chunks that a lane has brought, and those that it should have by `time`. They are counted
     /// over the last stretches or since its source took over, whichever looks worse.
-    fn account(&self, at: usize, time: Time, env: &Env) -> (f64, f64) {
+    fn account(&self, at: usize, time: Time, view: &View) -> (f64, f64) {
         let Lane { count, moved, marks: [recent, ..], .. } = self.lanes[at];
         let since = |mark: Mark| {
-            let owed = (self.progress_at(time).healthy - mark.healthy) * self.share(at, env);
+            let owed = (self.progress_at(time).healthy - mark.healthy) * view.share(at);
             (f64::from(count - mark.count), owed)
         };
         let shortfall = |(brought, owed): &(f64, f64)| self.tuning.lagging * owed - brought;
         max_by(since(recent), since(moved), |a, b| shortfall(a).total_cmp(&shortfall(b)))
     }
 
-    fn diagnose(&self, cx: &mut Cx, at: usize, held: &Verified, env: &Env) -> Option<Trouble> {
+    fn diagnose(&self, cx: &mut Cx, at: usize, held: &Verified, view: &View) -> Option<Trouble> {
         let now = cx.now;
         let lane = &self.lanes[at];
         let Some((source, link)) =
-            lane.source.and_then(|peer| Some((peer, env.peers.links.get(peer)?)))
+            lane.source.and_then(|peer| Some((peer, view.peers.links.get(peer)?)))
         else {
             return Some(Trouble::NoSource);
         };
@@ -295,7 +308,7 @@ impl LaneMonitor {
             return Some(Trouble::NoSource);
         }
         let (brought, owed) =
-            self.account(at, now.before(self.grace + link.rtt().unwrap_or_default() / 2), env);
+            self.account(at, now.before(self.grace + link.rtt().unwrap_or_default() / 2), view);
         let most = NEARLY_DONE * f64::from(held.layout().n()) / self.lanes.len() as f64;
         let is_lagging =
             brought + NOISE < self.tuning.lagging * owed && f64::from(lane.count) < most;
@@ -306,7 +319,7 @@ impl LaneMonitor {
         }
         let is_withheld = brought < self.tuning.withholding * owed && !is_unheard;
         // On a full downlink, what one lane gained the others would lose, and they would move in turn.
-        let could_gain = is_withheld || !env.peers.capacity.is_downlink_full();
+        let could_gain = is_withheld || !view.is_downlink_full;
         let trouble = if is_withheld { Trouble::Withheld } else { Trouble::Slow };
         (is_lagging && could_gain).then_some(trouble)
     }
@@ -318,7 +331,7 @@ impl LaneMonitor {
         peer: PeerId,
         theirs: &IndexSet,
         held: &Verified,
-        env: &Env,
+        view: &View,
     ) {
         let now = cx.now;
         let Some(at) = self.epoch.lanes().lane_of(peer) else { return };
@@ -328,7 +341,7 @@ impl LaneMonitor {
         let Some(trouble) = lane.trouble.filter(|_| was_asked) else { return };
         let missing = self.epoch.lanes().chunks(at, held.layout()).difference(held.chunks());
         let healthy = self.progress_at(now).healthy;
-        let share = self.share(at, env);
+        let share = view.share(at);
         let in_transit = (healthy - self.progress_at(now.before(self.grace)).healthy) * share;
         let ahead = f64::from(missing.intersection(theirs).len());
         if trouble != Trouble::NoSource && ahead < NOISE.max(in_transit) {
@@ -338,7 +351,7 @@ impl LaneMonitor {
         debug!(block = ?self.block, lane = at, ?trouble, from = ?lane.source, to = ?peer, "a lane moves");
         let lane = &mut self.lanes[at];
         if let Some(old) = lane.source.replace(peer) {
-            lane.left.push((old, trouble == Trouble::Withheld && env.peers.links.answers(old)));
+            lane.left.push((old, trouble == Trouble::Withheld && view.peers.links.answers(old)));
             cx.send(old, Message::Stop(self.block));
         }
         lane.moved = Mark { count: lane.count, healthy };
@@ -347,7 +360,7 @@ impl LaneMonitor {
         lane.rounds = 0;
         lane.query_at = now;
         cx.count(Incident::LaneMoved);
-        cx.raise(Signal::Keep(peer, env.peers.links.linger()));
+        cx.raise(Signal::Keep(peer, view.peers.links.linger()));
         cx.raise(Signal::Grant(
             peer,
             Demand::Request(self.tuning.catch_up_share * share, now + CATCH_UP),
@@ -356,10 +369,10 @@ impl LaneMonitor {
     }
 
     /// Once the block is in: says who delivered, and who did not though somebody else could.
-    pub fn finish(&self, cx: &mut Cx, env: &Env) {
+    pub fn finish(&self, cx: &mut Cx, view: &View) {
         let healthy = self.progress_at(cx.now.before(self.grace)).healthy;
         for (at, lane) in self.lanes.iter().enumerate() {
-            let owed = (healthy - lane.moved.healthy) * self.share(at, env);
+            let owed = (healthy - lane.moved.healthy) * view.share(at);
             let brought = f64::from(lane.count - lane.moved.count);
             if let Some(source) =
                 lane.source.filter(|_| brought >= NOISE.max(self.tuning.lagging * owed))

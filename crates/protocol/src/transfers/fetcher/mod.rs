@@ -170,7 +170,7 @@ impl Fetcher {
         env: &Env,
     ) {
         if let Some(lanes) = &mut self.lanes {
-            lanes.on_holding(cx, peer, theirs, held, env);
+            lanes.on_holding(cx, peer, theirs, held, &view_for(lanes, env));
         } else if let Some(request) = self.requests.get(&peer)
             && !request.chunks.is_subset(theirs)
         {
@@ -191,7 +191,7 @@ impl Fetcher {
     /// The goal is reached. Notes how the sources did.
     pub fn finish(&self, cx: &mut Cx, held: &Verified, env: &Env) {
         if let Some(lanes) = &self.lanes {
-            lanes.finish(cx, env);
+            lanes.finish(cx, &view_for(lanes, env));
         }
         for (&peer, _) in self.requests.iter().filter(|(_, r)| r.chunks.is_subset(held.chunks())) {
             cx.raise(Signal::Service(peer, Service::Delivered));
@@ -225,10 +225,10 @@ impl Fetcher {
             self.leave_lanes(cx);
         }
         if let Some(lanes) = &mut self.lanes {
-            return lanes.tick(cx, held, env);
+            return lanes.tick(cx, held, &view_for(lanes, env));
         }
         if let Some(stalled) = &mut self.stalled {
-            stalled.complain(cx, held, env);
+            stalled.complain(cx, held, &view_for(stalled, env));
         }
         self.check_deadlines(cx, held, window.is_yielding, env);
         let search = env.holders.get(self.id().root);
@@ -425,6 +425,14 @@ impl Fetcher {
 }
 
 type Claims<'a> = Vec<(PeerId, &'a IndexSet)>;
+
+fn view_for<'a>(monitor: &LaneMonitor, env: &Env<'a>) -> lanes::View<'a> {
+    lanes::View {
+        overlay: env.overlays.of(monitor.epoch()),
+        peers: env.peers.for_overlay(),
+        is_downlink_full: env.peers.capacity.is_downlink_full(),
+    }
+}
 
 fn peer_is_proposer(peer: PeerId, label: &Label, env: &Env) -> bool {
     let members = &env.peers.members;

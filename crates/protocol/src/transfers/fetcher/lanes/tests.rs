@@ -1,5 +1,6 @@
 use super::*;
 use crate::fixture::*;
+use crate::transfers::fetcher::view_for;
 
 const TICK: Duration = ms(25);
 /// The chunks that a healthy lane brings in a tick. Each of the four lanes has 512.
@@ -77,7 +78,8 @@ impl Rig {
                     self.world.grant(peer, 1000);
                 }
             }
-            self.world.call(|cx, env| self.monitor.tick(cx, &self.held, env));
+            self.world
+                .call(|cx, env| self.monitor.tick(cx, &self.held, &view_for(&self.monitor, env)));
         }
         self.world.effects()
     }
@@ -96,13 +98,15 @@ impl Rig {
     fn offer(&mut self, peer: PeerId, ahead: usize) -> Effects {
         let mut theirs: IndexSet = self.coming[self.lane].iter().copied().take(ahead).collect();
         theirs.add_all(self.held.chunks());
-        self.world.call(|cx, env| self.monitor.on_holding(cx, peer, &theirs, &self.held, env));
+        self.world.call(|cx, env| {
+            self.monitor.on_holding(cx, peer, &theirs, &self.held, &view_for(&self.monitor, env))
+        });
         self.world.effects()
     }
 
     /// How the members of the lane under test did.
     fn finish(&mut self) -> Vec<(PeerId, Service)> {
-        self.world.call(|cx, env| self.monitor.finish(cx, env));
+        self.world.call(|cx, env| self.monitor.finish(cx, &view_for(&self.monitor, env)));
         let mut services = self.world.effects().services();
         services.retain(|&(peer, _)| self.world.lane_of(peer) == self.lane);
         services
