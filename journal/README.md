@@ -39,5 +39,6 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
 - [An audit of the new core](audit-of-the-new-core.md), on real processes.
 - [Attackers that collude](attackers.md), and what each attack did to the first version.
+- [Searching for attacks](searching-for-attacks.md).
 - [A search that also draws chains and clients](wider-search.md).
 - [Faults on separate machines](faults-on-machines.md), and [the soak](soak.md).

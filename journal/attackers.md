@@ -66,7 +66,7 @@ Real processes agree with the simulator. We ran two scenarios at f2b7ac4 with 24
 of 1 MB, on a busy machine. With the two attackers of `false-acks`, p99 was 2.61 s under `swell testnet` and
 2.82 s simulated. With the mix of `attack-third`, 30 and 15 of 45 pairs were never delivered.
 
-The mixes in `attack-tenth` and `attack-third` were put together by hand. No search has made them worse yet.
+The mixes in `attack-tenth` and `attack-third` were put together by hand. [A search](searching-for-attacks.md) came later.
 
 ## What we got wrong
 

@@ -1,9 +1,10 @@
 //! A plan as the protocol sees it: a chain with its epochs, and each validator's settings.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use swell_node::{EpochFile, ValidatorSet};
-use swell_protocol::{ChainId, Config, Epoch, SecretKey, Slot, Validator};
+use swell_node::{EpochFile, Turns, ValidatorSet};
+use swell_protocol::{ChainId, Config, Epoch, Listed, Schedule, SecretKey, Slot, Validator};
 
 use crate::plan::{self, Plan, Slots};
 
@@ -14,6 +15,19 @@ pub struct Chain {
     pub id: ChainId,
     /// Its validators, schedules and lanes. A validator's index in the plan is its `PeerId`.
     pub epochs: Vec<Arc<Epoch>>,
+}
+
+/// A schedule that says nothing of the slots after the last that has been named.
+#[derive(Debug)]
+struct Veiled {
+    turns: Listed,
+    last_named: Arc<AtomicU64>,
+}
+
+impl Schedule for Veiled {
+    fn proposer(&self, slot: Slot) -> Option<usize> {
+        self.turns.proposer(slot).filter(|_| slot <= self.last_named.load(Relaxed))
+    }
 }
 
 impl Chain {
@@ -57,10 +71,18 @@ impl Chain {
 
     /// The chain of a simulated run, in which addresses are never used.
     pub fn of(plan: &Plan) -> Self {
+        Self::known_until(plan, &Arc::new(Slot::MAX.into()))
+    }
+
+    /// The same, as nodes see it while `last_named` is the last slot whose proposer they know.
+    pub fn known_until(plan: &Plan, last_named: &Arc<AtomicU64>) -> Self {
         let mut epochs: Vec<Arc<Epoch>> = Vec::new();
         for epoch in 0..plan.epochs.len() {
             let file = Self::epoch_file(plan, epoch, |_| "simulated:1".into());
+            let turns = Listed(file.schedule.clone().unwrap_or_default());
+            let turns = Turns::Computed(Arc::new(Veiled { turns, last_named: last_named.clone() }));
             let set = ValidatorSet::try_from(file).expect("a plan's validators are a set");
+            let set = set.taking(turns);
             epochs.push(Arc::new(set.into_epoch(epochs.last().map(|last| &**last))));
         }
         Self { id: ChainId::named(Self::NAME), epochs }

@@ -74,6 +74,9 @@ enum Command {
     /// Simulate random networks and faults, looking for a broken promise
     #[cfg(feature = "lab")]
     Search(swell_lab::search::Args),
+    /// Search for the attack that delays a scenario's blocks most
+    #[cfg(feature = "lab")]
+    Attack(swell_lab::search::attack::Args),
 }
 
 /// A block's packets are all freed at once, and as many are allocated again a few seconds later. Left
@@ -114,6 +117,8 @@ fn main() -> ExitCode {
         Command::Check(args) => swell_lab::finish::run(args),
         #[cfg(feature = "lab")]
         Command::Search(args) => swell_lab::search::run(args),
+        #[cfg(feature = "lab")]
+        Command::Attack(args) => swell_lab::search::attack::run(args),
     };
     outcome.unwrap_or_else(|error| {
         // Whoever was reading, such as `head`, has had enough.

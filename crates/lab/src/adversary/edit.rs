@@ -13,7 +13,7 @@ use swell_protocol::{BlobHeader, BlockId, Header, IndexSet, Swarm};
 
 use super::crooked::spoil;
 use crate::plan::Behaviour;
-use crate::scenario::{Field, Topic};
+use crate::scenario::{Field, Part, Topic};
 
 /// Stands in for a message that is kept back.
 pub(super) const HARMLESS: Message = Message::Keep(true);
@@ -51,6 +51,12 @@ pub(super) fn outgoing(
     let is_chunk = packet.piece.as_ref().is_some_and(|piece| matches!(piece.id, PieceId::Chunk(_)));
     match (behaviour, &mut packet.piece) {
         (Behaviour::Withhold, piece) => *piece = None,
+        (Behaviour::WithholdOnly(part), piece) => match part {
+            Part::Proofs => _ = piece.take_if(|_| !is_chunk),
+            Part::Copies => _ = piece.take_if(|piece| piece.hop == Hop::Copy),
+            Part::Relays => _ = piece.take_if(|piece| piece.hop == Hop::Relay),
+            Part::Padding => packet.padding = 0,
+        },
         (Behaviour::Drip(share), piece) if is_chunk && rng.random::<f64>() >= share => {
             *piece = None;
         }
@@ -147,6 +153,11 @@ fn lie(packet: &mut Packet, field: Field, told: impl Fn(f64) -> f64) {
             (Field::Subscribers, Message::Load(load)) => short(&mut load.subscribers),
             (Field::UplinkKbPerS, Message::Load(load)) => long(&mut load.uplink_kb_per_s),
             (Field::LaneKbPerS, Message::Load(load)) => long(&mut load.lane_kb_per_s),
+            (Field::DownlinkKbPerS, Message::Load(load)) => long(&mut load.downlink_kb_per_s),
+            (
+                Field::TrainKbPerS,
+                Message::WantTrain { kb_per_s, .. } | Message::LimitTrains(kb_per_s),
+            ) => long(kb_per_s),
             (Field::Limit, Message::Subscribe { limit, .. }) => short(limit),
             (Field::Accepted, Message::Subscribed { accepted, .. }) => flag(accepted),
             (Field::Keep, Message::Keep(keep)) => flag(keep),

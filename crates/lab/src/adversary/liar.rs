@@ -115,6 +115,9 @@ impl Liar {
         }
         for behaviour in self.role.towards(peer) {
             edit::outgoing(behaviour, packet, self.inner.swarm(), &mut self.rng);
+            if let Behaviour::Repeat(share) = behaviour {
+                self.pest.repeat(peer, packet, self.rng.random_bool(share));
+            }
             if let Behaviour::DelayMs(ms) = behaviour
                 && let Some(piece) = packet.piece.take()
                 && self.delayed.len() < MAX_DELAYED
@@ -143,6 +146,7 @@ impl Liar {
             self.pest.act(now, peer, &self.role, tap, &mut self.rng);
             self.supply.act(now, peer, &self.role, tap);
         }
+        self.hang_up();
         if self.role.is_due_to_dial() {
             self.dial();
         }
@@ -161,6 +165,30 @@ impl Liar {
                 true
             });
         }
+    }
+
+    fn hang_up(&mut self) {
+        let is_due = |&peer: &PeerId| {
+            self.role.due(peer).any(|behaviour| matches!(behaviour, Behaviour::HangUp { .. }))
+        };
+        for peer in Vec::from_iter(self.taps.keys().copied().filter(is_due)) {
+            self.forget(peer);
+            self.inner.handle(self.now, Input::Disconnected(peer));
+            self.outputs.push_back(Output::Close(peer));
+        }
+    }
+
+    /// The next packet, its own or the swarm's.
+    fn next_packet(&mut self) -> Option<(PeerId, Packet)> {
+        if let Some(added) = self.added.pop_front() {
+            return Some(added);
+        }
+        let (peer, mut packet) = self.inner.poll_transmit(self.now)?;
+        self.edit(peer, &mut packet);
+        if let Some(tap) = self.taps.get_mut(&peer) {
+            tap.pass(&mut packet);
+        }
+        Some((peer, packet))
     }
 
     /// Dials victims in turn, so that those who are down do not keep it from the others.
@@ -211,6 +239,7 @@ impl Engine for Liar {
                 self.supply.greet(*peer, self.taps.entry(*peer).or_default());
             }
             Input::Disconnected(peer) => self.forget(*peer),
+            Input::Packet(peer, _) if self.role.does(Behaviour::PlayDead, *peer) => return,
             Input::Packet(peer, packet) => self.hear(*peer, packet),
             &mut (Input::Publish(slot, _)
             | Input::Hint { slot, .. }
@@ -230,15 +259,12 @@ impl Engine for Liar {
         if now >= self.next_round && self.adds_traffic() {
             self.add_traffic();
         }
-        if let Some(added) = self.added.pop_front() {
-            return Some(added);
+        loop {
+            let (peer, packet) = self.next_packet()?;
+            if !self.role.does(Behaviour::PlayDead, peer) {
+                return Some((peer, packet));
+            }
         }
-        let (peer, mut packet) = self.inner.poll_transmit(now)?;
-        self.edit(peer, &mut packet);
-        if let Some(tap) = self.taps.get_mut(&peer) {
-            tap.pass(&mut packet);
-        }
-        Some((peer, packet))
     }
 
     fn poll_output(&mut self) -> Option<Output> {

@@ -60,6 +60,10 @@ struct Notes {
     forced: Option<Slot>,
     wanted: Option<Slot>,
     knows_decoy: bool,
+    /// The last chunk that it was really sent.
+    last_chunk: Option<Piece>,
+    /// The newest block, since when it has been that, and whether it has been refused.
+    refusing: Option<(BlockId, Time, bool)>,
 }
 
 impl Pest {
@@ -89,6 +93,16 @@ impl Pest {
             said.swap_remove(rng.random_range(0..REMEMBERED));
         }
         said.push((messages, packet.piece.clone()));
+    }
+
+    /// Puts the chunk before in place of this packet's, if it `is_repeated` and of the same block.
+    pub fn repeat(&mut self, peer: PeerId, packet: &mut Packet, is_repeated: bool) {
+        let chunk = packet.piece.as_mut().filter(|piece| matches!(piece.id, PieceId::Chunk(_)));
+        let Some(chunk) = chunk else { return };
+        match &mut self.notes(peer).last_chunk {
+            Some(last) if is_repeated && last.alias == chunk.alias => *chunk = last.clone(),
+            last => *last = Some(chunk.clone()),
+        }
     }
 
     /// Acts on a header at once, so as to be ahead of honest peers. Says whether it was news.
@@ -249,12 +263,12 @@ impl Pest {
                     let mix = [Block, Holdings, Proof, Subscription, Headers];
                     let mut request = || {
                         let kind = mix.get(rng.random_range(0..7i32) as usize);
-                        self.request(*kind.unwrap_or(&UnknownRoot), role, rng)
+                        self.request(*kind.unwrap_or(&UnknownRoot), peer, role, rng)
                     };
                     tap.say((0..Packet::MAX_MESSAGES).map(|_| request()).collect());
                 }
                 Behaviour::Flood { ask, count, .. } => {
-                    tap.say((0..count).map(|_| self.request(ask, role, rng)).collect());
+                    tap.say((0..count).map(|_| self.request(ask, peer, role, rng)).collect());
                 }
                 Behaviour::Leech => {
                     // Asking anew after a stop makes a provider that keeps no account start over.
@@ -263,6 +277,7 @@ impl Pest {
                         tap.say(vec![Message::Stop(header.id()), header.want_all()]);
                     }
                 }
+                Behaviour::RefuseAfterMs(ms) => self.refuse(now, peer, ms, tap),
                 Behaviour::Replay => self.replay(peer, tap, rng),
                 Behaviour::StaleSlots => {
                     let age = rng.random_range(2..2 * RETAINED_SLOTS);
@@ -313,6 +328,16 @@ impl Pest {
         }
     }
 
+    fn refuse(&mut self, now: Time, peer: PeerId, after_ms: f64, tap: &mut Tap) {
+        let Some(newest) = self.headers().next().map(Header::id) else { return };
+        let refusing = &mut self.notes(peer).refusing;
+        refusing.take_if(|(block, ..)| *block != newest);
+        let (_, since, is_done) = refusing.get_or_insert((newest, now, false));
+        if (now - *since).as_secs_f64() * 1e3 >= after_ms && !std::mem::replace(is_done, true) {
+            tap.say(vec![Message::Refuse(newest)]);
+        }
+    }
+
     fn replay(&self, peer: PeerId, tap: &mut Tap, rng: &mut impl Rng) {
         let said = self.notes.get(&peer).into_iter().flat_map(|notes| &notes.said);
         for (messages, piece) in said.choose_multiple(rng, REPLAYS) {
@@ -324,7 +349,7 @@ impl Pest {
     }
 
     /// A request of this kind; or one for an unknown root, if it knows no block to ask for.
-    fn request(&self, kind: Request, role: &Role, rng: &mut impl Rng) -> Message {
+    fn request(&self, kind: Request, peer: PeerId, role: &Role, rng: &mut impl Rng) -> Message {
         if let Request::Block | Request::Holdings | Request::Proof = kind
             && let Some(Known { header: blob, .. }) = self.fresh_blobs(role).choose(rng)
             && rng.random()
@@ -339,10 +364,27 @@ impl Pest {
             Request::OldChunk | Request::OldBlock => {
                 self.headers().filter(|header| header.slot + 2 <= role.slot()).choose(rng)
             }
+            Request::LiveBlock | Request::Lane | Request::Refusal => self.headers().next(),
             _ => self.headers().choose(rng),
         };
         match (kind, header) {
-            (Request::Block | Request::OldBlock, Some(header)) => want_all(header),
+            (Request::Block | Request::LiveBlock | Request::OldBlock, Some(header)) => {
+                want_all(header)
+            }
+            (Request::Lane, Some(header)) => {
+                let (lanes, layout) = (role.epoch().lanes(), header.commitment.layout());
+                let chunks = lanes.chunks(lanes.lane_of(peer).unwrap_or(0), layout);
+                let proofs = chunks.iter().map(|index| layout.group_of(index)).collect();
+                Message::Want { block: header.id(), proofs, chunks }
+            }
+            (Request::Refusal, Some(header)) => Message::Refuse(header.id()),
+            (Request::Receipt, Some(header)) => {
+                Message::WantReceipts { block: header.id(), lane: true }
+            }
+            (Request::Train, _) => {
+                Message::WantTrain { kb_per_s: u32::MAX, wait_ms: 0, span_ms: u16::MAX }
+            }
+            (Request::NoTrains, _) => Message::LimitTrains(0),
             (Request::OldChunk, Some(header)) => {
                 let index = rng.random_range(0..header.commitment.layout().n());
                 let chunks = (index..index + 1).into();

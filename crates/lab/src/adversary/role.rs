@@ -180,6 +180,10 @@ impl Role {
         order.marked[peer.index()]
             && match order.tactic.on {
                 Victims::Proposer => self.proposers.contains(&Some(peer)),
+                Victims::Mates => {
+                    let lanes = self.epoch().lanes();
+                    lanes.lane_of(peer) == lanes.lane_of(self.me)
+                }
                 Victims::Lane(lane) => {
                     let lanes = self.epoch().lanes();
                     lanes.lane_of(peer) == Some(lane % lanes.count())
@@ -219,10 +223,11 @@ fn parts(tactic: &Tactic) -> Vec<Tactic> {
 fn period(behaviour: Behaviour) -> Option<Duration> {
     use Behaviour::*;
     match behaviour {
-        RequestFlood | Give { .. } => Some(Duration::ZERO),
+        RequestFlood | Give { .. } | RefuseAfterMs(_) => Some(Duration::ZERO),
         Testify { every_ms, .. }
         | Decoys { every_ms, .. }
         | Flood { every_ms, .. }
+        | HangUp { every_ms }
         | DripSeeds { every_ms, .. } => Some(Duration::from_secs_f64(every_ms / 1e3)),
         Dial | Subscribe | Leech | Replay | StaleSlots | FutureSlots | DelayMs(_) => Some(PERIOD),
         CorruptHeader | FalseHoldings | FalseReceipts | AskMore => Some(PERIOD),
@@ -233,12 +238,15 @@ fn period(behaviour: Behaviour) -> Option<Duration> {
 fn mark(tactic: &Tactic, plan: &Plan, fellows: &[bool]) -> Vec<bool> {
     let mut victims: Vec<_> = (0..fellows.len()).filter(|&v| !fellows[v]).collect();
     match &tactic.on {
-        Victims::Slowest(share) => {
+        Victims::Slowest(share) | Victims::Fastest(share) => {
             victims.sort_by_key(|&v| plan.validators[v].link.up_bps);
+            if matches!(tactic.on, Victims::Fastest(_)) {
+                victims.reverse();
+            }
             victims.truncate((share * victims.len() as f64).round() as usize);
         }
         Victims::Group(name) => victims.retain(|v| plan.groups[name].binary_search(v).is_ok()),
-        Victims::Everybody | Victims::Proposer | Victims::Lane(_) => {}
+        Victims::Everybody | Victims::Proposer | Victims::Mates | Victims::Lane(_) => {}
     }
     if let Some(name) = &tactic.except {
         victims.retain(|v| plan.groups[name].binary_search(v).is_err());

@@ -68,7 +68,7 @@ impl Facts<'_> {
         let floors = Floors::new(self, index, &live);
 
         let dialogues = self.root_of(index).map(|root| &root.dialogues);
-        let usual_s = self.plan.expect.deadline_s;
+        let usual_s = self.plan.expect.deadline_s_in(block.slot - self.plan.first_slot);
         let counts = |&v: &usize| {
             let steady = self.lives[v].live(start_s - LIVE_BEFORE_S, until_s);
             v != block.proposer && self.honest[v] && steady

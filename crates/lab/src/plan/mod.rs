@@ -293,6 +293,7 @@ impl Plan {
             steps: Vec::new(),
             end: Duration::ZERO,
         };
+        validators::fill_lanes(scenario, &mut plan);
         plan.network.bottlenecks = links::draw_bottlenecks(&scenario.network, &plan);
         // Proposers must be live, so they are chosen after the timed events; and events that
         // repeat with every block spare its proposer, so those come last.

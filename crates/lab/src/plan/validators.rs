@@ -3,11 +3,15 @@
 //! Classes and regions are dealt by quota and then shuffled, not drawn one by one, so that "a
 //! quarter at 100 Mbps" is a quarter under every seed.
 
+use std::sync::Arc;
+
 use rand::Rng;
 use rand::seq::SliceRandom;
+use swell_protocol::{Epoch, Listed, Roster};
 
 use super::links::draw_queues;
-use super::{Link, Validator, millis, stream, zipf};
+use super::{Link, Plan, Validator, millis, stream, zipf};
+use crate::chain::Chain;
 use crate::scenario::{Amount, Declared, Region, Scenario, Stake};
 
 /// The stake of an ordinary validator: large enough for skewed shares to stay whole numbers.
@@ -97,6 +101,30 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
         }
     });
     drawn.collect()
+}
+
+/// Moves the members of each class that `fills_lanes` to its seats in the first deal. A seat follows
+/// from a key and a region, so two validators with addresses change seats by changing those.
+pub(super) fn fill_lanes(scenario: &Scenario, plan: &mut Plan) {
+    for class in &scenario.validators.classes {
+        let Some(share) = class.fills_lanes else { continue };
+        let joining: usize = scenario.epochs.iter().map(|epoch| epoch.join).sum();
+        let members = 0..plan.validators.len() - joining;
+        let roster = members.clone().map(|v| Chain::validator(plan, v, "simulated:1".into()));
+        let roster = Roster::new(roster.collect()).expect("a plan's validators are a set");
+        let epoch = Epoch::first(0, roster, Chain::lane_seed(plan), Arc::new(Listed(vec![0])));
+        let lanes = (0..epoch.lanes().count()).map(|lane| epoch.lanes().members(lane));
+        let seats = lanes.flat_map(|lane| &lane[..(share * lane.len() as f64).ceil() as usize]);
+        let seats = seats.map(|peer| peer.index()).filter(|&v| !plan.validators[v].behind_nat);
+        let own: Vec<_> = members.filter(|&v| plan.validators[v].class == class.name).collect();
+        let seats: Vec<_> = seats.take(own.len()).collect();
+        let taken = seats.iter().filter(|v| !own.contains(v));
+        for (&from, &to) in own.iter().filter(|v| !seats.contains(v)).zip(taken) {
+            let [a, b] = plan.validators.get_disjoint_mut([from, to]).expect("they differ");
+            std::mem::swap(&mut a.key_seed, &mut b.key_seed);
+            std::mem::swap(&mut a.region, &mut b.region);
+        }
+    }
 }
 
 /// `count` indexes into `shares`, each appearing in proportion to its share, in random order.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Amount;
 use super::Misleading;
-use super::tactics::{Field, Pulse, Request, Topic, Victims};
+use super::tactics::{Field, Part, Pulse, Request, Topic, Victims};
 
 /// Some validators. The filters narrow the set, then `share` or `count` picks from what is left.
 /// An empty group means everyone.
@@ -315,6 +315,19 @@ pub enum Behaviour {
     DelayRivalsS(f64),
     /// Answers all control traffic, and sends no data.
     Withhold,
+    /// Keeps back one part of its data, and so looks useful to those who see the rest.
+    WithholdOnly(Part),
+    /// Sends this share of its chunks as copies of the one before, which fill its grant all the same.
+    Repeat(f64),
+    /// Takes a block's pieces for this many milliseconds, and then says that it refuses the block.
+    RefuseAfterMs(f64),
+    /// Neither sends nor hears anything, and keeps the link open.
+    PlayDead,
+    /// Closes its link to each victim.
+    HangUp {
+        /// How often.
+        every_ms: f64,
+    },
     /// Sends data this many milliseconds late.
     DelayMs(f64),
     /// Sends only this share of its data, so as to look alive.

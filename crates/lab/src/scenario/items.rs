@@ -99,7 +99,7 @@ impl Default for Misleading {
 }
 
 /// What is wrong with a recipe.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, strum::VariantArray)]
 #[serde(rename_all = "kebab-case")]
 pub enum Forgery {
     /// Nothing.

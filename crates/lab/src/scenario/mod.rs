@@ -10,6 +10,7 @@ mod items;
 mod network;
 mod tactics;
 mod validate;
+mod write;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -26,7 +27,7 @@ pub use network::{
     Amount, Class, Declared, Loss, LossPlace, Network, QueueKind, Region, Regions, Sites, Stake,
     ThinPath, Validator,
 };
-pub use tactics::{Field, Pulse, Request, Topic, Victims};
+pub use tactics::{Field, Part, Pulse, Request, Topic, Victims};
 
 /// Why a scenario cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -275,6 +276,10 @@ pub struct NodeSettings {
     pub slot_s: f64,
     /// What tells a node that a slot has begun.
     pub slots: Slots,
+    /// A slot's proposer is named this long before the slot begins. The default is from the start.
+    /// Attackers know the whole schedule in any case.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub turn_notice_s: Option<f64>,
     /// Accepted and ignored: a node keeps every block whole.
     pub archive_mb: Option<u64>,
     /// The size of its cache of items, if that is not the node's default.
@@ -309,6 +314,7 @@ impl Default for NodeSettings {
         Self {
             slot_s: 6.0,
             slots: Slots::Clock,
+            turn_notice_s: None,
             archive_mb: None,
             cache_mb: None,
             compress: true,
@@ -334,6 +340,9 @@ pub enum Slots {
 pub struct Expect {
     /// 99% of pairs must be delivered within this, where their links allow it.
     pub deadline_s: f64,
+    /// Another deadline for the later blocks, such as those after an attack has stopped.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub later: Option<Later>,
     /// A p99 to compare with in the summary. Missing it breaks no promise.
     pub target_p99_s: Option<f64>,
     /// No pair at all may be later than its deadline by more than this.
@@ -350,10 +359,28 @@ pub struct Expect {
     pub catch_up_floors: Option<f64>,
 }
 
+/// The deadline of the blocks from some slot on.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Later {
+    /// That slot, counting from 0.
+    pub from_slot: u64,
+    /// Their deadline.
+    pub deadline_s: f64,
+}
+
+impl Expect {
+    /// The deadline of a slot's block, where its links allow it. Slots count from 0.
+    pub fn deadline_s_in(&self, slot: u64) -> f64 {
+        self.later.filter(|later| slot >= later.from_slot).map_or(self.deadline_s, |l| l.deadline_s)
+    }
+}
+
 impl Default for Expect {
     fn default() -> Self {
         Self {
             deadline_s: 2.0,
+            later: None,
             target_p99_s: None,
             max_late_s: None,
             max_offline: 0.35,

@@ -42,6 +42,9 @@ pub struct Class {
     pub region: Option<String>,
     /// Multiplies the stake of its members.
     pub stake: Option<f64>,
+    /// Seats its members so that they are this share of as few lanes as possible, the cores first. It
+    /// stands for attackers that chose their keys, or took over others', once the deal was known.
+    pub fills_lanes: Option<f64>,
     /// Its members have no address in the roster, so they can only dial out.
     pub behind_nat: bool,
 }

@@ -2,6 +2,7 @@
 //! can name. None of them depends on how the wire spells those parts.
 
 use serde::{Deserialize, Serialize};
+use strum::VariantArray;
 
 /// A tactic that is in force for only the first part of each period.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
@@ -24,6 +25,10 @@ pub enum Victims {
     Proposer,
     /// This share of the other validators, starting with the slowest true uplink.
     Slowest(f64),
+    /// The same, starting with the fastest.
+    Fastest(f64),
+    /// The attacker's own lane-mates.
+    Mates,
     /// The members of the lane with this number, modulo the number of lanes.
     Lane(usize),
     /// The members of this entry of `[groups]`.
@@ -31,7 +36,7 @@ pub enum Victims {
 }
 
 /// A number on the wire that [`Lie`](super::Behaviour::Lie) can change. A flag counts as 0 or 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, VariantArray)]
 #[serde(rename_all = "kebab-case")]
 pub enum Field {
     /// In a stamp: the time of sending, in ticks.
@@ -52,6 +57,10 @@ pub enum Field {
     UplinkKbPerS,
     /// In a report of load: the uplink of the sender's lane.
     LaneKbPerS,
+    /// In a report of load: the sender's downlink.
+    DownlinkKbPerS,
+    /// The rate of a train that is asked for, or the limit on trains.
+    TrainKbPerS,
     /// In a subscription: the load above which it is to be refused.
     Limit,
     /// In the answer to a subscription: whether it stands.
@@ -71,7 +80,7 @@ pub enum Field {
 }
 
 /// A kind of control message that [`Mute`](super::Behaviour::Mute) can keep back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, VariantArray)]
 #[serde(rename_all = "kebab-case")]
 pub enum Topic {
     /// Headers.
@@ -88,8 +97,22 @@ pub enum Topic {
     Answers,
 }
 
+/// What [`WithholdOnly`](super::Behaviour::WithholdOnly) keeps back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, VariantArray)]
+#[serde(rename_all = "kebab-case")]
+pub enum Part {
+    /// Proofs, so that its chunks fill the link and cannot be checked.
+    Proofs,
+    /// What it owes its lane-mates as an entry.
+    Copies,
+    /// What it owes its subscribers and askers.
+    Relays,
+    /// The padding of trains, so that a victim takes its downlink for slower than it is.
+    Padding,
+}
+
 /// What a [`Flood`](super::Behaviour::Flood) asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, VariantArray)]
 #[serde(rename_all = "kebab-case")]
 pub enum Request {
     /// The headers of all retained slots.
@@ -102,6 +125,18 @@ pub enum Request {
     Proof,
     /// The whole of a known block.
     Block,
+    /// The whole of the newest block.
+    LiveBlock,
+    /// The victim's own lane of the newest block, as a subscriber asks when it moves that lane.
+    Lane,
+    /// The header of the newest block again, by refusing it.
+    Refusal,
+    /// A receipt for a known block.
+    Receipt,
+    /// The fastest and longest train.
+    Train,
+    /// No trains at all, so that the victim has fewer paths to measure its uplink on.
+    NoTrains,
     /// One chunk at random, of a block that is at least two slots old.
     OldChunk,
     /// The whole of such a block.

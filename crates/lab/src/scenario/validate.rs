@@ -70,8 +70,10 @@ impl Scenario {
         if let Err(error) = self.node.protocol_tuning() {
             return Err(Error::value(format!("node.tuning.{}", error.name), error.problem));
         }
+        within("node.turn_notice_s", self.node.turn_notice_s, SECONDS)?;
         within("node.get_timeout_s", self.node.get_timeout_s, 0.1..=60.0)?;
         within("expect.deadline_s", self.expect.deadline_s, SECONDS)?;
+        within("expect.later.deadline_s", self.expect.later.map(|l| l.deadline_s), SECONDS)?;
         within("expect.target_p99_s", self.expect.target_p99_s, SECONDS)?;
         within("expect.max_late_s", self.expect.max_late_s, SECONDS)?;
         within("expect.max_offline", self.expect.max_offline, SHARE)?;
@@ -117,10 +119,11 @@ impl Scenario {
         require(&field("do"), !tactic.behaviour.attacks_transport(), problem)?;
         match &tactic.on {
             Victims::Slowest(share) => within(&field("on.slowest"), *share, SHARE)?,
+            Victims::Fastest(share) => within(&field("on.fastest"), *share, SHARE)?,
             Victims::Group(name) => {
                 one_of(&field("on.group"), &Some(name.clone()), self.groups.keys())?;
             }
-            Victims::Everybody | Victims::Proposer | Victims::Lane(_) => {}
+            Victims::Everybody | Victims::Proposer | Victims::Mates | Victims::Lane(_) => {}
         }
         one_of(&field("except"), &tactic.except, self.groups.keys())?;
         within(&field("from_s"), tactic.from_s, SIGNED_SECONDS)?;
@@ -198,6 +201,10 @@ impl Scenario {
             within(&field("max_up_mbps"), class.max_up_mbps, CEILING_MBPS)?;
             within(&field("max_down_mbps"), class.max_down_mbps, CEILING_MBPS)?;
             within(&field("stake"), class.stake, 0.0..=*FACTOR.end())?;
+            within(&field("fills_lanes"), class.fills_lanes, 0.01..=1.0)?;
+            let is_seated =
+                class.fills_lanes.is_none() || (class.region.is_none() && !class.behind_nat);
+            require(&field("fills_lanes"), is_seated, "cannot go with `region` or `behind_nat`")?;
             both_within(&field("access_ms"), class.access_ms, MILLISECONDS)?;
             both_within(&field("asymmetry"), class.asymmetry, FACTOR)?;
             within(&field("clock_drift_ppm"), f64::from(class.clock_drift_ppm), 0.0..=10_000.0)?;
@@ -366,6 +373,9 @@ fn validate_behaviour(path: &str, behaviour: Behaviour) -> Result<(), Error> {
     match behaviour {
         Behaviour::DelayMs(ms) => check("delay-ms", ms, MILLISECONDS),
         Behaviour::Drip(share) => check("drip", share, SHARE),
+        Behaviour::Repeat(share) => check("repeat", share, SHARE),
+        Behaviour::RefuseAfterMs(ms) => check("refuse-after-ms", ms, MILLISECONDS),
+        Behaviour::HangUp { every_ms } => check("hang-up.every_ms", every_ms, MILLISECONDS),
         Behaviour::ClaimLoss(share) => check("claim-loss", share, SHARE),
         Behaviour::AckEvery(nth) => check("ack-every", nth.into(), 1.0..=1_000.0),
         Behaviour::DelayRivalsS(seconds) => check("delay-rivals-s", seconds, SECONDS),

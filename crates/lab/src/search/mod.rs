@@ -1,8 +1,10 @@
 //! The search over seeds: each draws a small network, its blocks and its faults, runs them in the
 //! simulator with nothing stood in for but QUIC, and checks every promise.
 //!
-//! A seed that fails can be written out as an ordinary scenario, for `swell sim` to replay.
+//! A seed that fails can be written out as an ordinary scenario, for `swell sim` to replay. The search
+//! for attacks, which looks for slowness, is in [`attack`].
 
+pub mod attack;
 mod chain;
 mod draw;
 mod links;

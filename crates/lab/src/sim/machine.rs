@@ -141,7 +141,7 @@ impl Machine {
         if let Some(wrapper) = &stage.wrapper {
             engine = wrapper(self.me, engine);
         }
-        engine = adversary::wrap(engine, &stage.plan, self.me, &stage.chain);
+        engine = adversary::wrap(engine, &stage.plan, self.me, &stage.foreseen);
         engine = self.probe.wrap(engine);
         if stage.traced == Some(self.me) {
             engine = trace::wrap(engine, clock);

@@ -39,6 +39,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -174,8 +175,11 @@ impl Simulation {
 
     fn watch(self, watch: &mut dyn FnMut(world::Window)) -> History {
         let Self { plan, is_exact, wrapper, traced } = self;
+        let last_named = Arc::new(AtomicU64::new(0));
         let mut world = World::new(Stage {
-            chain: Chain::of(&plan),
+            chain: Chain::known_until(&plan, &last_named),
+            last_named,
+            foreseen: Chain::of(&plan),
             conditions: plan.validators.iter().map(|v| Condition::new(v.link)).collect(),
             routes: Routes::new(&plan),
             library: Library::new(!is_exact),
@@ -195,6 +199,10 @@ impl Simulation {
 struct Stage {
     plan: Arc<Plan>,
     chain: Chain,
+    /// The last slot whose proposer that chain has named.
+    last_named: Arc<AtomicU64>,
+    /// The chain with all its turns, as attackers know it.
+    foreseen: Chain,
     conditions: Vec<Condition>,
     routes: Routes,
     library: Library,
@@ -207,6 +215,14 @@ struct Stage {
 }
 
 impl Stage {
+    /// Has the chain name the proposers that are known by `now`.
+    fn name_turns(&self, now: Duration) {
+        let known_until = self.plan.node.turn_notice_s.map(|s| now + Duration::from_secs_f64(s));
+        let slot_at =
+            |time: Duration| (time.as_nanos() / self.plan.slot_length().as_nanos()) as Slot;
+        self.last_named.store(known_until.map_or(Slot::MAX, slot_at), Relaxed);
+    }
+
     /// The bottleneck that a datagram meets after the one `passed`, if any, and the delay until
     /// that or until its receiver.
     fn leg(&self, from: usize, to: usize, passed: Option<usize>) -> (Option<usize>, Duration) {

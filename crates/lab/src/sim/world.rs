@@ -67,6 +67,7 @@ pub(super) struct World {
 
 impl World {
     pub fn new(stage: Stage) -> Self {
+        stage.name_turns(Duration::ZERO);
         let plan = stage.plan.clone();
         let count = plan.validators.len();
         let start = |me| {
@@ -105,6 +106,7 @@ impl World {
         let end = tick_at(self.stage.plan.end);
         let mut tick = 0;
         while tick <= end {
+            self.stage.name_turns(time_of(tick));
             while let Some(task) = self.agenda.first_entry().filter(|task| task.key().0 <= tick) {
                 let task = task.remove();
                 self.perform(time_of(tick), task, watch);

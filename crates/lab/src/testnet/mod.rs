@@ -160,6 +160,10 @@ impl Args {
             plan.node.tuning.is_empty(),
             "only the simulator has `node.tuning`; remove it, or use `swell sim`"
         );
+        ensure!(
+            plan.node.turn_notice_s.is_none(),
+            "only the simulator has `node.turn_notice_s`; remove it, or use `swell sim`"
+        );
         if self.keep {
             plan.schedule.extend((0..plan.validators.len()).cycle().take(KEPT_SLOTS));
         }

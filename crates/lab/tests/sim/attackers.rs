@@ -5,10 +5,12 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
+use swell_lab::chain::Chain;
 use swell_lab::history::Event;
-use swell_lab::plan::Plan;
+use swell_lab::plan::{Overrides, Plan};
+use swell_lab::scenario::Scenario;
 use swell_protocol::wire::{Hop, Message, Packet, PieceId};
-use swell_protocol::{Engine, Input, Time};
+use swell_protocol::{Engine, Input, PeerId, Time};
 
 use crate::harness::{Meddler, Outcome, plan, run, run_meddled};
 
@@ -95,8 +97,15 @@ fn a_tactic_hits_its_victims_and_never_a_fellow() {
     assert_eq!(slowest.len(), 7);
     assert_eq!(slowest, (2..16).filter(|v| uplink(v) <= fastest_hit).collect());
 
+    let (_, fastest) = victims("on = { fastest = 0.5 }");
+    assert_eq!(fastest, (2..16).filter(|v| !slowest.contains(v)).collect());
+
+    let (plan, mates) = victims("on = 'mates'");
+    let lane_of = |v: usize| Chain::of(&plan).epoch(0).lanes().lane_of(PeerId(v as u32));
+    assert_eq!(mates, (2..16).filter(|&v| [0, 1].map(lane_of).contains(&lane_of(v))).collect());
+
     let (plan, lane) = victims("on = { lane = 1 }");
-    let chain = swell_lab::chain::Chain::of(&plan);
+    let chain = Chain::of(&plan);
     let members = chain.epoch(0).lanes().members(1).iter().map(|peer| peer.index());
     assert_eq!(lane, members.filter(|&v| v >= 2).collect());
 }
@@ -186,4 +195,136 @@ fn the_checker_holds_a_run_to_its_bounds_on_links() {
     assert_eq!(outcome.summary.links_max, Some(7));
     with("max_links = 6").breaks("Link");
     with("mean_links = 6.5").breaks("Link");
+}
+
+/// What honest validators hear of the attackers in two blocks.
+fn heard_under(tactics: &str) -> Vec<Heard> {
+    let (_, mut heard) = attack("count = 2", &format!("{{ do = 'false-load' }}, {tactics}"));
+    heard.retain(|heard| heard.to >= 2);
+    heard
+}
+
+#[test]
+fn an_attacker_can_withhold_just_one_part_of_its_data() {
+    let parts_heard = |tactic: &str| {
+        let heard = heard_under(tactic);
+        let pieces = || heard.iter().filter_map(|heard| heard.packet.piece.as_ref());
+        [
+            pieces().any(|piece| matches!(piece.id, PieceId::Proof(_))),
+            pieces().any(|piece| piece.hop == Hop::Copy),
+            pieces().any(|piece| piece.hop == Hop::Relay),
+            heard.iter().any(|heard| heard.packet.padding > 0),
+        ]
+    };
+    for (at, part) in ["proofs", "copies", "relays", "padding"].into_iter().enumerate() {
+        let heard = parts_heard(&format!("{{ do = {{ withhold-only = '{part}' }} }}"));
+        assert_eq!(heard, [0, 1, 2, 3].map(|other| other != at), "{part}");
+    }
+}
+
+#[test]
+fn an_attacker_can_fill_its_grant_with_one_chunk() {
+    let mut chunks = std::collections::BTreeMap::<_, Vec<_>>::new();
+    for heard in heard_under("{ do = { repeat = 1 } }") {
+        if let Some(piece) = heard.packet.piece.filter(|p| matches!(p.id, PieceId::Chunk(_))) {
+            chunks.entry((heard.from, heard.to, piece.alias)).or_default().push(piece.id);
+        }
+    }
+    assert!(chunks.values().any(|sent| sent.len() > 4));
+    assert!(chunks.values().all(|sent| sent.iter().all(|id| *id == sent[0])));
+}
+
+#[test]
+fn an_attacker_can_refuse_each_block_play_dead_or_hang_up() {
+    let heard = heard_under("{ do = { refuse-after-ms = 100 }, on = { group = 'mark' } }");
+    let refusals =
+        heard.iter().filter(|h| h.from == 0 && h.says(|m| matches!(m, Message::Refuse(_))));
+    assert_eq!(BTreeSet::from_iter(refusals.map(|h| (h.to, h.slot))), [(2, 0), (2, 1)].into());
+
+    let heard =
+        heard_under("{ do = 'play-dead', on = { group = 'mark' }, from_s = -1, until_s = 7 }");
+    let is_heard = |to, slot| heard.iter().any(|heard| (heard.to, heard.slot) == (to, slot));
+    assert_eq!([is_heard(2, 0), is_heard(3, 0), is_heard(2, 1)], [false, true, true]);
+
+    let hang_up = "{ do = { hang-up = { every_ms = 2000 } }, on = { group = 'mark' } }";
+    let heard = heard_under(&format!("{{ do = 'dial' }}, {hang_up}"));
+    let is_first = |h: &&Heard| h.from == 0 && h.packet.stamp.is_some_and(|s| s.number == 0);
+    let sessions = |to| heard.iter().filter(is_first).filter(|heard| heard.to == to).count();
+    assert!(sessions(2) > 4 && sessions(3) <= 2, "{} and {}", sessions(2), sessions(3));
+}
+
+#[test]
+fn each_request_of_a_flood_is_the_message_that_it_names() {
+    type Is = fn(&Message) -> bool;
+    let kinds: [(&str, Is); 6] = [
+        (
+            "live-block",
+            |m| matches!(m, Message::Want { chunks, .. } if chunks.len() == chunks.end()),
+        ),
+        ("lane", |m| matches!(m, Message::Want { chunks, .. } if 3 * chunks.len() < chunks.end())),
+        ("refusal", |m| matches!(m, Message::Refuse(_))),
+        ("receipt", |m| matches!(m, Message::WantReceipts { .. })),
+        ("train", |m| matches!(m, Message::WantTrain { kb_per_s: u32::MAX, .. })),
+        ("no-trains", |m| matches!(m, Message::LimitTrains(0))),
+    ];
+    for (ask, is_it) in kinds {
+        let flood =
+            format!("{{ do = {{ flood = {{ ask = '{ask}', count = 1, every_ms = 500 }} }} }}");
+        let count = heard_under(&flood).iter().filter(|h| h.to == 2 && h.says(is_it)).count();
+        assert!(count >= 20, "{ask}: {count}");
+    }
+}
+
+#[test]
+fn attackers_that_know_the_deal_fill_as_few_lanes_as_they_can() {
+    let attackers_by_lane = |share: f64| {
+        let classes = format!("{{ name = 'bad', share = 0.3, mbps = 99, fills_lanes = {share} }}");
+        let text = format!(
+            "validators = {{ count = 100, classes = [{classes}, {{ mbps = 10 }}] }}
+             network.regions = 'world'"
+        );
+        let plan = Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap();
+        let chain = Chain::of(&plan);
+        let is_bad = |peer: &&PeerId| plan.validators[peer.index()].class == "bad";
+        [0, 1, 2, 3, 4, 5]
+            .map(|lane| chain.epoch(0).lanes().members(lane).iter().filter(is_bad).count())
+    };
+    assert_eq!(attackers_by_lane(1.0), [10, 10, 10, 0, 0, 0]);
+    assert_eq!(attackers_by_lane(0.6), [6, 6, 6, 6, 6, 0]);
+}
+
+/// Notes the first slot at whose beginning the third block's proposer knew of its turn.
+struct Forewarned(Plan, Arc<Mutex<Option<u64>>>);
+
+impl Meddler for Forewarned {
+    fn input(&mut self, now: Time, input: Input, engine: &mut dyn Engine) {
+        let is_new_slot = matches!(input, Input::Slot(_));
+        engine.handle(now, input);
+        if is_new_slot && engine.swarm().is_proposer(self.0.first_slot + 2) {
+            self.1.lock().unwrap().get_or_insert(engine.swarm().slot());
+        }
+    }
+}
+
+#[test]
+fn a_chain_can_name_a_proposer_only_as_its_slot_begins() {
+    let slots_of_notice = |setting: &str| {
+        let plan = plan(8, &format!("[blocks]\ncount = 3\nsize_mb = 0.01\n[node]\n{setting}"));
+        let (known, turn) = (Arc::new(Mutex::new(None)), plan.first_slot + 2);
+        let (shared, copy) = (known.clone(), plan.clone());
+        run_meddled(plan, move |_| Forewarned(copy.clone(), shared.clone())).holds(&["P2a"]);
+        turn - known.lock().unwrap().unwrap()
+    };
+    assert_eq!(["turn_notice_s = 0", "turn_notice_s = 6"].map(slots_of_notice), [0, 1]);
+    assert!(slots_of_notice("") >= 2);
+}
+
+#[test]
+fn later_blocks_can_be_held_to_a_deadline_of_their_own() {
+    let from = |slot: u64| {
+        let expect = format!("[expect]\nlater = {{ from_slot = {slot}, deadline_s = 0.02 }}");
+        run(plan(8, &format!("[blocks]\ncount = 2\nsize_mb = 0.001\n{expect}")))
+    };
+    from(1).breaks("P2a");
+    from(2).holds(&["P2a"]);
 }

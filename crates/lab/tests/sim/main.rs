@@ -1,5 +1,6 @@
 //! Whole networks of the production protocol, run in virtual time and held to the promises.
 
+mod attack_search;
 mod attackers;
 mod attacks;
 mod certificates;
