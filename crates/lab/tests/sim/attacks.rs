@@ -32,6 +32,7 @@ fn a_dispersed_block_survives_if_the_attackers_gave_it_to_just_one_honest_valida
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn seeds_dripped_for_past_slots_leave_room_for_the_custody_of_honest_blocks() {
     let text = include_str!("../../../../scenarios/attacks/dripped-seeds.toml");
     let overrides = Overrides { seed: None, blocks: Some(4) };
@@ -41,6 +42,7 @@ fn seeds_dripped_for_past_slots_leave_room_for_the_custody_of_honest_blocks() {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn blocks_that_nobody_can_have_cost_a_bounded_number_of_links() {
     /// Half as many again as a node of this network has anyway, and a third of all that it could dial.
     const EXTRA_LINKS: f64 = 32.0;

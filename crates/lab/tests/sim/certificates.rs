@@ -127,17 +127,20 @@ fn small_networks_certify_their_blocks() {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn a_hundred_validators_certify_their_blocks() {
     certifies_in_all_conditions(100, Stakes::Equal);
     certifies_in_all_conditions(100, Stakes::Zipf);
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn a_thousand_validators_with_equal_stakes_certify_their_blocks() {
     certifies_in_all_conditions(1_000, Stakes::Equal);
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn a_thousand_validators_with_zipf_stakes_certify_their_blocks() {
     certifies_in_all_conditions(1_000, Stakes::Zipf);
 }

@@ -19,6 +19,7 @@ fn a_validator_catches_up_though_the_rounds_never_pause() {
 
 /// Each proposer was charged for the control traffic of all 48 blocks in its window.
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn proposers_do_not_fall_silent_where_slots_are_very_short() {
     let rest =
         "loss = { rate = 0.01 }\n[node]\nslot_s = 0.125\n[blocks]\ncount = 300\nsize_mb = 0.03";

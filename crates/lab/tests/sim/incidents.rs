@@ -141,6 +141,7 @@ fn request_floods_and_leeches_starve_no_block() {
 /// Search seed 1000150, cut down: answers on 150 links cost more than a small block's whole cap.
 /// The network cannot be much smaller, and the liars must pester everyone, or there are too few.
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn chattering_peers_do_not_take_a_proposer_over_its_cap() {
     let rest = "[blocks]\ncount = 1\nsize_mb = 0.016
         [[adversaries]]\nwho = { count = 53 }\ndo = ['stale-slots']";

@@ -12,6 +12,7 @@ use swell_lab::sim::Simulation;
 use crate::harness::run_on_lanes_only;
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn three_hundred_seeds_break_no_promise_and_test_them_all() {
     let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
     let findings = search(0..300, rayon::current_num_threads().min(8), report);
@@ -24,6 +25,7 @@ fn three_hundred_seeds_break_no_promise_and_test_them_all() {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn five_hundred_wide_seeds_break_no_promise_and_test_them_all() {
     let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
     let findings = search(2_000_000..2_000_500, rayon::current_num_threads().min(8), report);
@@ -35,6 +37,7 @@ fn five_hundred_wide_seeds_break_no_promise_and_test_them_all() {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn a_hundred_seeds_that_leave_nothing_but_custody_break_no_promise() {
     let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
     let findings = search(500_000..500_100, rayon::current_num_threads().min(8), report);
@@ -45,6 +48,7 @@ fn a_hundred_seeds_that_leave_nothing_but_custody_break_no_promise() {
 
 /// The same seeds, where no node has a whole block on its disk.
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn a_hundred_seeds_that_leave_nothing_but_lanes_break_no_promise() {
     let plans = (500_000..500_100).map(|seed| Plan::resolve(&scenario(seed), Overrides::default()));
     let plans: Vec<_> = plans.flatten().collect();
@@ -54,6 +58,7 @@ fn a_hundred_seeds_that_leave_nothing_but_lanes_break_no_promise() {
 
 /// A node that is told that its disk has a block lets go of it, and must then do without.
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn seeds_on_lanes_only_hold_even_if_nothing_stays_in_memory() {
     let all = (0..300).map(scenario).chain(regressions("unarchived-block-leaves-memory-10472"));
     let bare = all.filter(|s| s.node.archive_mb == Some(0));
@@ -74,6 +79,7 @@ fn regressions(prefix: &str) -> Vec<Scenario> {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn scenarios_that_once_failed_pass() {
     regressions("").par_iter().for_each(|scenario| {
         let plan = Plan::resolve(scenario, Overrides::default()).unwrap();

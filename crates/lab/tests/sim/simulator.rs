@@ -40,6 +40,7 @@ fn on_threads(threads: usize, plan: Plan) -> History {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn the_same_seed_gives_the_same_history_on_any_number_of_threads() {
     let alone = on_threads(1, eventful());
     assert!(alone.records.iter().any(|record| matches!(record.event, Event::GetEnd { .. })));
