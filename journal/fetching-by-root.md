@@ -16,7 +16,8 @@ Each is one run. Looking for more of the kind, we found two, and each now has a 
 - Chunks that were saved under different slots never added up, even on one disk. A proposer with two slots
   could leave k chunks with honest nodes and no way to get them.
 - A search keeps 64 claims. Liars that answered first filled it, and the honest claim was dropped as a copy and not
-  asked for again for 6 s or more, even after the liars had failed. Ninety liars hid the one holder for over 4 s (simulated).
+  asked for again for 6 s or more, even after the liars had failed. Now a failure makes room for it at once. With 90 liars among 100
+  validators the fetch still takes 6.4 s (simulated); of the old code we know only that it took over 4 s.
 
 A false length is not a case: the root binds it. The store's limits are for each block, and it already read by root.
 
