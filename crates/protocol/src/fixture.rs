@@ -158,7 +158,6 @@ pub struct World {
     pub catalog: Catalog,
     pub custody: Custody,
     pub holders: Holders,
-    pub is_quiet: bool,
 }
 
 impl World {
@@ -188,7 +187,6 @@ impl World {
             catalog: Catalog::new(&config),
             custody: Custody::new(config.max_block_bytes),
             holders: Holders::new(),
-            is_quiet: true,
             cx,
             config,
             epoch,
@@ -209,7 +207,6 @@ impl World {
             catalog: &self.catalog,
             custody: &self.custody,
             holders: &self.holders,
-            is_quiet: self.is_quiet,
         };
         call(&mut self.cx, &self.catalog, &env)
     }

@@ -107,35 +107,3 @@ pub(crate) enum Goal {
     /// These chunks, which this node should have in custody.
     Chunks(IndexSet),
 }
-
-/// What a piece is sent for. The uplink serves the classes in this order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Class {
-    /// This node's own block, to its entries.
-    Seed,
-    /// A live block, to lane-mates. Each of these pieces is awaited by a whole set of subscribers.
-    Copy,
-    /// A live block, to subscribers.
-    Relay,
-    /// A live block, to askers, who request chunks by name. Anybody can ask at no cost, so they
-    /// come after lane-mates and subscribers.
-    Repair,
-    /// A live block that is one of several for its slot.
-    Contested,
-    /// Items that go ahead of their block, on any hop.
-    Items,
-    /// An old block.
-    Background,
-}
-
-impl Class {
-    pub const ALL: [Self; 7] = [
-        Self::Seed,
-        Self::Copy,
-        Self::Relay,
-        Self::Repair,
-        Self::Contested,
-        Self::Items,
-        Self::Background,
-    ];
-}

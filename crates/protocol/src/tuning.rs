@@ -21,6 +21,7 @@ pub struct Tuning {
     pub(crate) fetcher: transfers::FetcherTuning,
     pub(crate) feeds: transfers::FeedTuning,
     pub(crate) limit: transfers::LimitTuning,
+    pub(crate) scheduler: transfers::SchedulerTuning,
     pub(crate) egress: egress::Tuning,
     pub(crate) capacity: capacity::Tuning,
 }
@@ -55,6 +56,7 @@ impl Tuning {
             ("fetcher", self.fetcher.values()),
             ("feeds", self.feeds.values()),
             ("limit", self.limit.values()),
+            ("scheduler", self.scheduler.values()),
             ("egress", self.egress.values()),
             ("capacity", self.capacity.values()),
         ];

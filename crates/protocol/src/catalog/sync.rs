@@ -90,11 +90,11 @@ impl Sync {
         4 * ahead > 3 * self.peer_slots.len()
     }
 
-    /// Asks as many peers as are due. Once it is synced, it asks only while the network `is_quiet`.
-    pub fn tend(&mut self, cx: &mut Cx, is_quiet: bool, catalog: &Catalog, peers: &Peers) {
+    /// Asks as many peers as are due.
+    pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, peers: &Peers) {
         self.review(cx.now, peers);
         let count = if self.is_synced {
-            usize::from(is_quiet && cx.now >= self.ask_at)
+            usize::from(cx.now >= self.ask_at)
         } else if self.answered.len() > self.informed {
             ANY_ANSWERS - self.answered.len()
         } else {

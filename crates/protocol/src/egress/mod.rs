@@ -1,7 +1,7 @@
-//! The one scheduler: what may be sent now, and who pays for it.
+//! The pacer and the ledger: when a packet may leave, and who pays for it.
 //!
-//! Control packets go first. Pieces wait until the uplink has room, and then go by [`Class`].
-//! Nothing is chosen before it can leave, so a `Stop` or a new block takes effect at once.
+//! Control packets go first. Pieces wait until the uplink has room for their [`Pace`], and the
+//! scheduler in `transfers` then chooses one. So a `Stop` or a new block takes effect at once.
 //!
 //! This part owns the pacing and every count of bytes. Each byte is charged to one account:
 //!
@@ -18,6 +18,7 @@
 mod allowance;
 mod items;
 mod overhead;
+mod scavenger;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,11 +29,12 @@ use self::allowance::Allowance;
 pub(crate) use self::allowance::WINDOW;
 use self::items::{Items, Payer};
 use self::overhead::Overhead;
+use self::scavenger::Scavenger;
 use crate::bucket::Bucket;
 use crate::catalog::Record;
 use crate::cx::Cx;
 use crate::membership::Membership;
-use crate::signal::{Alias, Class};
+use crate::signal::Alias;
 use crate::tunable::{millis, tunable};
 use crate::{IndexSet, PeerId, Purpose, Slot, Time};
 
@@ -42,21 +44,24 @@ tunable! {
     queue_ms = 12.0, at least 1.0;
     /// The same for seeds. Everybody waits for the proposer, so it is insured against longer stalls.
     seed_queue_ms = 24.0;
-    /// The same for old blocks while a live one flows, whose pieces would wait behind theirs.
-    background_queue_ms = 4.0;
-    /// Background work waits this long for a pause between live blocks, and then runs beside them.
-    max_deferral_ms = 5000.0;
+    /// The same for the scavenger, behind whose pieces those of a live block would wait.
+    scavenger_queue_ms = 6.0, at least 1.0;
 }
 
-/// A pause between live blocks takes this many times its length off the time that background work
-/// has waited. So a long pause resets that time, and a short gap does not.
-const PAUSE_WORTH: u32 = 4;
 /// The control that a piece, or a message about a block, pays for: one acknowledgement.
 const ACK_BYTES: usize = 96;
 /// Splitting a piece for a narrow path adds less than one part in this many.
 const FRAGMENT_PART: usize = 8;
 /// A block's credit on a link lapses after this long, which is a few delayed acknowledgements.
 const CREDIT_LIFE: Duration = Duration::from_secs(1);
+
+/// How hard a piece may press on the uplink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pace {
+    Seed,
+    Live,
+    Scavenger,
+}
 
 #[derive(Default)]
 struct Account {
@@ -86,6 +91,7 @@ pub(crate) struct Egress {
     /// The operator's limit on the uplink, in bytes a second.
     ceiling: Option<f64>,
     overhead: Overhead,
+    scavenger: Scavenger,
     /// One for each block and blob of the catalog at most.
     accounts: FxHashMap<Alias, Account>,
     /// Who pays for each blob.
@@ -94,10 +100,6 @@ pub(crate) struct Egress {
     items: BTreeMap<Slot, Items>,
     /// One for each link at most.
     credits: FxHashMap<PeerId, Credit>,
-    is_block_flowing: bool,
-    /// For how long live blocks have deferred background work.
-    deferred: Duration,
-    updated_at: Time,
     started_at: Time,
     /// Whether this node is known to have published a block shortly before it restarted.
     has_published: bool,
@@ -105,41 +107,28 @@ pub(crate) struct Egress {
 
 /// What may be sent.
 impl Egress {
-    /// Whether work that no client waits for may use the network. It waits for live blocks even if the
-    /// uplink has room: the room absorbs bursts, and the other end's downlink is busy too.
-    pub fn is_quiet(&self) -> bool {
-        !self.is_block_flowing || self.deferred > millis(self.tuning.max_deferral_ms)
-    }
-
-    /// The classes of piece that may go now, in order.
-    pub fn open_classes(&self, now: Time) -> &'static [Class] {
-        let queue = self.queue.free_at() - now;
-        let open = if queue >= millis(self.tuning.seed_queue_ms) {
-            0
-        } else if queue >= millis(self.tuning.queue_ms) {
-            1
-        } else {
-            Class::ALL.len() - 2 * usize::from(queue >= self.background_queue())
+    /// When the queue that this pace minds will be empty, and how long it may be.
+    fn queue_of(&self, pace: Pace) -> (Time, Duration) {
+        let (free_at, most_ms) = match pace {
+            Pace::Seed => (self.queue.free_at(), self.tuning.seed_queue_ms),
+            Pace::Live => (self.queue.free_at(), self.tuning.queue_ms),
+            Pace::Scavenger => {
+                (self.queue.free_at().max(self.scavenger.free_at()), self.tuning.scavenger_queue_ms)
+            }
         };
-        &Class::ALL[..open]
+        (free_at, millis(most_ms))
     }
 
-    fn background_queue(&self) -> Duration {
-        millis(if self.is_quiet() { self.tuning.queue_ms } else { self.tuning.background_queue_ms })
+    /// Whether a piece may go now.
+    pub fn has_room(&self, now: Time, pace: Pace) -> bool {
+        let (free_at, most) = self.queue_of(pace);
+        free_at - now < most
     }
 
-    /// When it is worth waking up for a piece of this class.
-    pub fn room_at(&self, class: Class) -> Time {
-        let queue = millis(self.tuning.queue_ms);
-        match class {
-            Class::Seed => {
-                self.queue.free_at().before(millis(self.tuning.seed_queue_ms) - queue / 2)
-            }
-            Class::Items | Class::Background => {
-                self.queue.free_at().before(self.background_queue() / 2)
-            }
-            _ => self.queue.free_at().before(queue / 2),
-        }
+    /// When it is worth waking up for a piece, since a burst of them can go.
+    pub fn room_at(&self, pace: Pace) -> Time {
+        let (free_at, most) = self.queue_of(pace);
+        free_at.before(most - most.min(millis(self.tuning.queue_ms)) / 2)
     }
 
     /// When one of this node's own blocks may next send a piece. Any other block always may.
@@ -178,7 +167,7 @@ impl Egress {
 
     /// When a packet of a train may next go.
     pub fn padding_at(&self) -> Time {
-        self.ceiling.map_or(Time::ZERO, |_| self.room_at(Class::Relay))
+        self.ceiling.map_or(Time::ZERO, |_| self.room_at(Pace::Live))
     }
 
     /// The wire bytes that have been sent for a block.
@@ -195,13 +184,11 @@ impl Egress {
             queue: Bucket::new(send_rate, Duration::ZERO),
             ceiling: None,
             overhead: Overhead::new(now),
+            scavenger: Scavenger::new(send_rate),
             accounts: FxHashMap::default(),
             payers: FxHashMap::default(),
             items: BTreeMap::new(),
             credits: FxHashMap::default(),
-            is_block_flowing: false,
-            deferred: Duration::ZERO,
-            updated_at: now,
             started_at: now,
             has_published: false,
         }
@@ -213,14 +200,8 @@ impl Egress {
 
     /// Takes in the uplink's rate, and whether a live block is on the wire.
     pub fn update(&mut self, now: Time, send_rate: f64, is_block_flowing: bool) {
-        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        self.deferred = if self.is_block_flowing {
-            (self.deferred + elapsed).min(2 * millis(self.tuning.max_deferral_ms))
-        } else {
-            self.deferred.saturating_sub(elapsed * PAUSE_WORTH)
-        };
-        self.is_block_flowing = is_block_flowing;
         self.queue.set_rate(send_rate);
+        self.scavenger.update(send_rate);
         self.overhead.update(now, send_rate, is_block_flowing);
         self.review_items(now);
     }
@@ -337,6 +318,7 @@ impl Egress {
     /// Only the operator's ceiling holds them back, and they use up its time as all else does.
     pub fn charge_padding(&mut self, cx: &mut Cx, bytes: usize) {
         cx.counters.sent_bytes.add(Purpose::Train, bytes);
+        self.scavenger.on_sent(cx.now, bytes);
         if let Some(ceiling) = self.ceiling {
             self.queue.spend_at_rate(cx.now, bytes, ceiling);
         }
@@ -391,6 +373,7 @@ impl Egress {
     fn count(&mut self, cx: &mut Cx, purpose: Purpose, bytes: usize) {
         cx.counters.sent_bytes.add(purpose, bytes);
         self.queue.spend(cx.now, bytes);
+        self.scavenger.on_sent(cx.now, bytes);
     }
 
     pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {

@@ -294,51 +294,38 @@ fn the_transports_own_packets_hold_up_control_only_under_the_cap() {
 }
 
 #[test]
-fn classes_close_as_the_queue_fills_and_are_open_again_when_the_node_wakes_for_them() {
+fn each_pace_has_room_below_its_own_queue_and_when_the_node_wakes_for_it() {
     let tuning = Tuning::default();
     let mut rig = Rig::new(RATE);
-    rig.piece(OTHER, 500_000);
-    let empty_at = START + ms(500);
-    let open = |queue: Duration| rig.egress.open_classes(empty_at.before(queue));
-    assert_eq!(open(millis(tuning.seed_queue_ms)), []);
-    assert_eq!(open(millis(tuning.seed_queue_ms) - NANO), [Class::Seed]);
-    assert_eq!(open(millis(tuning.queue_ms)), [Class::Seed]);
-    assert_eq!(open(millis(tuning.queue_ms) - NANO), Class::ALL);
-    let wakes_with = |class| empty_at - rig.egress.room_at(class);
-    assert_eq!(wakes_with(Class::Background), millis(tuning.queue_ms / 2.0));
-    assert_eq!(wakes_with(Class::Seed), millis(tuning.seed_queue_ms - tuning.queue_ms / 2.0));
+    rig.piece(OTHER, 20_000);
+    let empty_at = START + ms(20);
+    for (pace, most_ms) in [(Pace::Seed, tuning.seed_queue_ms), (Pace::Live, tuning.queue_ms)] {
+        let has_room = |queue| rig.egress.has_room(empty_at.before(queue), pace);
+        assert!(!has_room(millis(most_ms)) && has_room(millis(most_ms) - NANO));
+        assert_eq!(empty_at - rig.egress.room_at(pace), millis(most_ms - tuning.queue_ms / 2.0));
+    }
+}
+
+/// The share of the uplink that the scavenger gets in 4 s, beside live traffic of this share.
+fn scavenged(rig: &mut Rig, live_share: f64) -> f64 {
+    let mut sent = 0;
+    for _ in 0..4000 {
+        rig.wait(ms(1), false);
+        rig.piece(OTHER, (live_share * RATE / 1e3) as usize);
+        while rig.egress.has_room(rig.world.now(), Pace::Scavenger) {
+            rig.piece(OTHER, 500);
+            sent += 500;
+        }
+        assert!(rig.egress.room_at(Pace::Scavenger) > rig.world.now());
+    }
+    (f64::from(sent) / 4.0 / RATE * 100.0).round() / 100.0
 }
 
 #[test]
-fn beside_a_live_block_old_ones_go_only_while_the_queue_is_nearly_empty() {
-    let most = millis(Tuning::default().background_queue_ms);
+fn the_scavenger_fills_the_uplink_to_nine_tenths_and_is_back_at_once_after_a_block() {
     let mut rig = Rig::new(RATE);
-    rig.wait(NANO, true);
-    rig.piece(OTHER, 500_000);
-    let empty_at = rig.world.now() + ms(500);
-    let last_open = |queue: Duration| rig.egress.open_classes(empty_at.before(queue)).last();
-    assert_eq!(last_open(most), Some(&Class::Contested));
-    assert_eq!(last_open(most - NANO), Some(&Class::Background));
-    assert_eq!(empty_at - rig.egress.room_at(Class::Background), most / 2);
-}
-
-#[test]
-fn background_work_waits_for_a_live_block_but_not_for_ever() {
-    let deferral = millis(Tuning::default().max_deferral_ms);
-    let mut rig = Rig::new(RATE);
-    rig.wait(ms(60_000), true);
-    rig.wait(deferral, true);
-    assert!(!rig.egress.is_quiet());
-    rig.wait(NANO, true);
-    assert!(rig.egress.is_quiet());
-
-    let mut is_quiet_after = |pause| {
-        rig.wait(deferral * 100, false);
-        rig.wait(pause, true);
-        rig.egress.is_quiet()
-    };
-    assert!(is_quiet_after(deferral / PAUSE_WORTH / 2), "a mere gap is not a pause");
-    assert!(!is_quiet_after(deferral / PAUSE_WORTH));
+    assert_eq!([0.0, 0.5, 1.0].map(|live| scavenged(&mut rig, live)), [0.9, 0.4, 0.0]);
+    assert!(scavenged(&mut rig, 0.0) > 0.85);
 }
 
 #[test]

@@ -179,8 +179,8 @@ impl Recovery {
         let is_urgent = self.is_requested(id.root);
         let goal = reachable_goal(record, is_urgent, env);
         let attempts = self.attempts.get(&id).copied().unwrap_or_default();
-        // Custody can wait for a pause between live blocks, and for the disk.
-        let may_go = is_urgent || (env.is_quiet && !env.custody.is_busy(cx.now));
+        // Custody can wait for the disk.
+        let may_go = is_urgent || !env.custody.is_busy(cx.now);
         // After a failure the claims are in doubt, so the search goes on.
         let is_short = may_go && (goal.is_none() || attempts.count > 0);
         cx.raise(Signal::Seek(id, Seek { is_urgent, is_short }));
@@ -204,21 +204,19 @@ impl Recovery {
     pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, transfers: &Transfers, env: &Env) {
         self.requests.expire(cx.now);
         self.plan(cx, catalog, transfers, env);
-        if env.is_quiet {
-            let has_links = env.peers.links.live().next().is_some();
-            let mut coming = BTreeSet::new();
-            let mut seen = BTreeSet::new();
-            for record in catalog.iter().rev().filter(|r| self.is_requested(r.header.id().root)) {
-                let id = record.header.id();
-                let is_untried = has_links
-                    && env.holders.get(id.root).is_none_or(|search| !search.is_exhausted());
-                let has_hope = is_untried || reachable_goal(record, true, env).is_some();
-                if seen.insert(id.root) && has_hope && !self.has_failed(id) {
-                    coming.insert(id.root);
-                }
+        let has_links = env.peers.links.live().next().is_some();
+        let mut coming = BTreeSet::new();
+        let mut seen = BTreeSet::new();
+        for record in catalog.iter().rev().filter(|r| self.is_requested(r.header.id().root)) {
+            let id = record.header.id();
+            let is_untried =
+                has_links && env.holders.get(id.root).is_none_or(|search| !search.is_exhausted());
+            let has_hope = is_untried || reachable_goal(record, true, env).is_some();
+            if seen.insert(id.root) && has_hope && !self.has_failed(id) {
+                coming.insert(id.root);
             }
-            self.requests.look_further(cx, &coming, env.peers);
         }
+        self.requests.look_further(cx, &coming, env.peers);
     }
 
     fn has_failed(&self, id: BlockId) -> bool {

@@ -133,9 +133,8 @@ fn a_lane_is_rebuilt_from_the_nodes_own_disk_if_that_has_k_chunks() {
 }
 
 #[test]
-fn a_live_block_holds_up_custody_but_no_client_and_the_nodes_own_disk_goes_first() {
+fn the_nodes_own_disk_goes_first_and_then_clients_and_then_custody() {
     let mut rig = Rig::new();
-    rig.world.is_quiet = false;
     rig.request(header(OLD));
     rig.request(header(OLD + 1));
     rig.admit(header(OLD + 2));
@@ -144,10 +143,7 @@ fn a_live_block_holds_up_custody_but_no_client_and_the_nodes_own_disk_goes_first
     rig.world.custody.restore(&header(OLD + 1), set(0..64));
     rig.offer(header(OLD + 2), set(0..64));
     assert_eq!(fetches(&rig.plan()), [(OLD + 1, Goal::Block), (OLD, Goal::Block)]);
-    let effects = rig.plan();
-    assert!(fetches(&effects).is_empty());
-    assert_eq!(seeks(&effects), [(true, true), (true, true), (false, false), (false, false)]);
-    assert!(!rig.looks_further());
+    assert_eq!(pick!(fetches(&rig.plan()), (slot, _) => *slot), [OLD + 2]);
 }
 
 #[test]

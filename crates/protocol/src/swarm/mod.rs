@@ -29,7 +29,7 @@ use crate::rates::Reminder;
 use crate::recovery::{Recovery, Watchers, servable};
 use crate::scores::Scores;
 use crate::signal::Signal;
-use crate::transfers::{Env, Outgoing, Transfers};
+use crate::transfers::{Env, Outgoing, Priority, Transfers};
 use crate::wire::Packet;
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
 use crate::{Input, LinkRates, Offence, Output, PeerId, Slot, Time};
@@ -72,7 +72,6 @@ macro_rules! env {
             catalog: &$swarm.catalog,
             custody: &$swarm.custody,
             holders: &$swarm.holders,
-            is_quiet: $swarm.egress.is_quiet(),
         }
     };
 }
@@ -150,7 +149,7 @@ impl Engine for Swarm {
         let egress = &self.egress;
         let piece_at = self
             .transfers
-            .deadline(|block, class| egress.allowed_at(block).max(egress.room_at(class)));
+            .deadline(|block, pace| egress.allowed_at(block).max(egress.room_at(pace)));
         let timers = self.tick_at.min(self.housekeeping_at).min(self.recovery.deadline());
         let timers = timers.min(self.peers.capacity.tick_at());
         let padding_at = self.peers.capacity.padding_at().max(egress.padding_at());
@@ -374,7 +373,6 @@ impl Swarm {
         self.housekeeping_at = now + HOUSEKEEPING;
         self.cx.shrink();
         self.review_restart();
-        let is_quiet = self.egress.is_quiet();
         let is_seeding = self.transfers.is_flowing(now) && self.transfers.is_seeding();
         let is_used = |slot| self.catalog.signed_here(slot).is_some();
         let members = &self.peers.members;
@@ -383,7 +381,7 @@ impl Swarm {
             members.is_active(epoch).then_some(turn)
         };
         self.overlays.tend(&mut self.cx, turn, &self.peers.for_overlay());
-        self.sync.tend(&mut self.cx, is_quiet, &self.catalog, &self.peers);
+        self.sync.tend(&mut self.cx, &self.catalog, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
         self.watchers.tend(&mut self.cx, |root| {
             let record = self.transfers.source(root, &self.catalog)?;
@@ -414,10 +412,11 @@ impl Swarm {
 
     fn next_piece(&mut self) -> Option<(PeerId, Packet)> {
         let now = self.cx.now;
-        let classes = self.egress.open_classes(now);
-        let is_allowed = |block| self.egress.allowed_at(block) <= now;
+        let is_open = |block, priority: Priority| {
+            self.egress.has_room(now, priority.pace()) && self.egress.allowed_at(block) <= now
+        };
         let Outgoing { peer, piece, purpose } =
-            self.transfers.next(&mut self.cx, classes, is_allowed, env!(self))?;
+            self.transfers.next(&mut self.cx, is_open, env!(self))?;
         let block = piece.alias;
         let intake = || self.peers.capacity.intake(now, peer);
         let packet = self.peers.links.carry(&self.cx, peer, piece, intake);

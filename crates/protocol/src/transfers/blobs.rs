@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use swell_codec::Encoded;
 
-use super::memory::Use;
+use super::memory::{LIVE_FOR, Use};
+use super::scheduler::Tier;
 use super::transfer::Transfer;
-use super::{Env, Transfers, downlink};
+use super::{Env, Transfers};
 use crate::blob::Label;
 use crate::catalog::BlobRecord;
 use crate::cx::Cx;
@@ -35,23 +36,26 @@ impl Transfers {
             return;
         };
         match own {
-            Some(encoded) => transfer.publish(cx, label, encoded, overlay, self.seeder_tuning),
-            None => transfer.go_live(cx, label, overlay, self.fetcher_tuning, env),
+            Some(encoded) => transfer.publish(cx, label, encoded, overlay, self.tuning.seeder),
+            None => transfer.go_live(cx, label, overlay, self.tuning.fetcher, env),
         }
         // A recipe that needs no parity takes the place of its block, and travels as that would.
         if !matches!(header.content(), Content::Recipe { parity: 0, .. }) {
-            transfer.limit_to(header.commitment().layout().k(), self.limit_tuning);
+            transfer.limit_to(header.commitment().layout().k(), self.tuning.limit);
         }
     }
 
     /// Has a recipe's block wait for it, and take only the parity that it names.
     pub fn tie_to_block(&mut self, recipe: &BlobHeader) {
         let Content::Recipe { block, parity } = recipe.content() else { return };
-        self.memory.put_before(recipe.id(), block.id());
+        let until = self.memory.get(block.id()).and_then(Transfer::waits_until);
+        if let Some((recipe, until)) = self.memory.get_mut(recipe.id()).zip(until) {
+            recipe.wait_until(until);
+        }
         let Some(transfer) = self.memory.get_mut(block.id()) else { return };
         transfer.expect_recipe();
-        transfer.limit_to(*parity, self.limit_tuning);
-        if transfer.is_contested() {
+        transfer.limit_to(*parity, self.tuning.limit);
+        if transfer.tier() == Tier::Contested {
             self.contest(block.slot);
         }
     }
@@ -103,8 +107,10 @@ impl Transfers {
 
     /// Whether the block of a slot other than this one is coming in.
     pub fn is_other_block_arriving(&self, now: Time, slot: Slot) -> bool {
-        let is_other = |transfer: &&Transfer| transfer.id().slot != slot;
-        self.memory.iter().filter(is_other).any(|other| downlink::is_on_lanes(now, other))
+        self.memory.iter().any(|other| {
+            let is_fresh = other.tier() == Tier::Live && other.age(now) < LIVE_FOR;
+            other.id().slot != slot && is_fresh && other.inflow() > 0.0
+        })
     }
 
     /// The blobs of items that may watch their lanes now. Those of one slot do so a few at a time,

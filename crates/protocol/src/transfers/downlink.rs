@@ -1,80 +1,81 @@
-//! How the blocks that this node is receiving share its downlink.
+//! How the transfers that this node is receiving share its downlink.
 //!
-//! Live blocks take what they can, one after the other. Old blocks get what the live ones leave, as
-//! measured: a fast node that waits for a slow proposer has most of its downlink to spare, and a slow
-//! node has none. That share scales both the window of requests and the holders' grants.
+//! Their senders serve them in the [`scheduler`](super::scheduler)'s order. This module measures what
+//! each brings, and draws two conclusions. A live transfer that is slow because others go first is
+//! nobody's fault. And old blocks may have what the live ones leave: a fast node that waits for a slow
+//! proposer has most of its downlink to spare, and a slow node has none.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::FLOWING;
-use super::env::Env;
-use super::memory::{LIVE_FOR, Memory};
+use super::memory::Memory;
+use super::scheduler::Order;
 use super::transfer::Transfer;
+use super::verified::Verified;
 use crate::cx::Cx;
 use crate::signal::{Demand, Signal};
-use crate::{PeerId, Slot, Time};
+use crate::{PeerId, Time};
 
-/// Live blocks are left this many times what they use, so that they can speed up, and meet no queue.
+/// Live transfers are left this many times what they use, so that they can speed up, and meet no queue.
 const HEADROOM: f64 = 1.5;
 /// Their rate is averaged over about this long, which is the time that a grant takes to act.
-const AVERAGING: Duration = Duration::from_millis(200);
-/// Old blocks get at least this share once live ones have left no pause for too long.
-const LEAST_SHARE: f64 = 0.25;
+const AVERAGING_S: f64 = 0.2;
+/// A block needs the rate that brings it in this long.
+const DEADLINE_S: f64 = 2.0;
+/// Traffic of less than this share of that rate is too thin to hold it up.
+const TRICKLE: f64 = 0.25;
 
-/// The share of the downlink that live blocks use.
-#[derive(Default)]
-pub(super) struct LiveLoad {
-    share: f64,
+/// How fast a live transfer is coming in.
+pub(super) struct Inflow {
+    /// Bytes a second.
+    rate: f64,
     measured_at: Time,
-    /// What has come since.
-    bytes: usize,
+    /// The chunks that were held then.
+    count: u32,
+    gained_at: Time,
 }
 
-impl LiveLoad {
-    /// A new block is taken to need the whole downlink, until it is seen not to.
-    pub fn on_block_begins(&mut self, now: Time) {
-        *self = Self { share: 1.0, measured_at: now, bytes: 0 };
+impl Inflow {
+    /// A new transfer is taken to come as fast as it can, until it is seen not to.
+    pub fn new(now: Time, held: &Verified, downlink: f64) -> Self {
+        let rate = downlink.min(held.layout().block_bytes() as f64 / AVERAGING_S);
+        Self { rate, measured_at: now, count: held.count(), gained_at: now }
     }
 
-    pub fn on_piece(&mut self, bytes: usize) {
-        self.bytes += bytes;
-    }
-
-    /// Brings the measure up to date, and gives the share that old blocks may have.
-    pub fn spare_share(&mut self, now: Time, is_receiving: bool, env: &Env) -> f64 {
+    pub fn measure(&mut self, now: Time, held: &Verified) {
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);
-        let busy_s = std::mem::take(&mut self.bytes) as f64 / env.peers.capacity.downlink();
-        let averaging_s = AVERAGING.as_secs_f64();
-        self.share = (self.share * averaging_s + busy_s) / (averaging_s + elapsed.as_secs_f64());
-        let least = if env.is_quiet { LEAST_SHARE } else { 0.0 };
-        if is_receiving { (1.0 - HEADROOM * self.share).max(least) } else { 1.0 }
+        let chunks = held.count().saturating_sub(std::mem::replace(&mut self.count, held.count()));
+        let bytes = f64::from(chunks) * held.layout().chunk_bytes() as f64;
+        self.rate = (self.rate * AVERAGING_S + bytes) / (AVERAGING_S + elapsed.as_secs_f64());
+        if chunks > 0 {
+            self.gained_at = now;
+        } else if now - self.gained_at >= FLOWING {
+            self.rate = 0.0;
+        }
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.rate
     }
 }
 
-/// Whether a live block is coming in.
-pub(super) fn is_arriving(now: Time, transfer: &Transfer) -> bool {
-    transfer.is_live() && transfer.fetcher().is_some() && now - transfer.gained_at() < FLOWING
+/// Whether those that go before a live transfer bring enough to matter, to it or to the `downlink`.
+/// It must then seek no other sources, which would not know to wait.
+pub(super) fn is_held_up(
+    transfer: &Transfer,
+    memory: &Memory,
+    order: Order,
+    downlink: f64,
+) -> bool {
+    let before = memory.iter().filter(|other| order.standing(other) < order.standing(transfer));
+    let own_rate = transfer.held().layout().block_bytes() as f64 / DEADLINE_S;
+    before.map(Transfer::inflow).sum::<f64>() > TRICKLE * own_rate.min(downlink)
 }
 
-/// Whether a live block is coming in through its lanes, so that it could hold up another.
-pub(super) fn is_on_lanes(now: Time, transfer: &Transfer) -> bool {
-    is_arriving(now, transfer)
-        && transfer.fetcher().is_some_and(|fetcher| fetcher.follows_lanes())
-        && !transfer.is_contested()
-        && !transfer.label().is_items()
-        && transfer.age(now) < LIVE_FOR
-}
-
-/// The place of the block that the providers are sending first, by the [`order`](super::order).
-pub(super) fn first_to_arrive(now: Time, memory: &Memory, slot: Slot) -> Option<usize> {
-    let left = |transfer: &Transfer| {
-        transfer.held().layout().block_bytes().saturating_sub(transfer.bytes())
-    };
-    let current =
-        memory.iter().find(|transfer| transfer.id().slot == slot && is_on_lanes(now, transfer));
-    let most = current.map_or(u64::MAX, left);
-    memory.iter().position(|transfer| is_on_lanes(now, transfer) && left(transfer) <= most)
+/// The share of a `downlink` of this rate that old blocks may have.
+pub(super) fn spare_share(memory: &Memory, downlink: f64) -> f64 {
+    let used: f64 = memory.iter().map(Transfer::inflow).sum();
+    (1.0 - HEADROOM * used / downlink).max(0.0)
 }
 
 /// Divides the downlink among the holders that were asked by name, by how much each owes. Those of

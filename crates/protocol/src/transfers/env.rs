@@ -13,6 +13,4 @@ pub(crate) struct Env<'a> {
     pub catalog: &'a Catalog,
     pub custody: &'a Custody,
     pub holders: &'a Holders,
-    /// Whether the scheduler lets old blocks use the network, which it does between live blocks.
-    pub is_quiet: bool,
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use swell_codec::Layout;
 
-use super::order::Progress;
+use super::scheduler::{Need, Rank};
 use super::verified::Verified;
 use crate::links::Links;
 use crate::tunable::{millis, tunable};
@@ -31,6 +31,13 @@ tunable! {
     /// A feed keeps its rank until it has been sent, again or by name, this many times its log.
     /// Otherwise one lane-mate could take the whole uplink by asking for it.
     max_extras = 1.5;
+    /// Once a feed has sent this many times its lane's share of a block, other blocks go first. The
+    /// rest is parity that the peer has probably said stop to already.
+    overrun = 1.05;
+    /// A piece keeps later blocks off its link for this many times what it takes of the grant. So a
+    /// block that nearly fills a downlink has it alone, although its pieces come with gaps, and
+    /// grants add up to more than the link carries.
+    headroom = 2.5;
 }
 
 /// How often a feed to a silent peer looks again. Its probes are further apart than this.
@@ -40,20 +47,10 @@ const MIN_SLEEP: Duration = Duration::from_millis(1);
 /// In this long a peer is sent by name what rebuilds a block, and a quarter more for losses. Only a
 /// leech wants more.
 const QUOTA_PERIOD: Duration = Duration::from_secs(4);
+/// A feed keeps others off its link for no longer than this after its last piece.
+const MAX_HOLD: Duration = Duration::from_millis(100);
 /// One group's worth of extra pieces never costs a feed its rank.
 const FREE_EXTRAS: usize = 32;
-
-/// The order in which feeds get the uplink.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Rank {
-    Mate,
-    Subscriber,
-    Asker,
-}
-
-impl Rank {
-    pub const ALL: [Self; 3] = [Self::Mate, Self::Subscriber, Self::Asker];
-}
 
 /// A piece that is to be sent now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,9 +74,11 @@ struct Feed {
     quota_renews_at: Time,
     /// How many pieces it has been sent again or by name.
     extras: usize,
-    progress: Progress,
     /// How many chunks of the lane it has been sent, until it says More.
     unasked: Option<u32>,
+    /// How many chunks it has been sent for the first time, and until when those hold its link.
+    sent: u32,
+    holds_until: Time,
     /// No longer than the link's packets in flight.
     lost: VecDeque<(PieceId, Hop)>,
     /// Whether it is in a queue to be served, or asleep.
@@ -123,8 +122,8 @@ pub(super) struct Feeds {
     feeds: FxHashMap<PeerId, Feed>,
     /// The feeds that have asked for pieces that are not in memory.
     starved: Vec<PeerId>,
-    /// The feeds that may have something to send, by rank.
-    ready: [VecDeque<PeerId>; 3],
+    /// The feeds that may have something to send, by rank. An entry has no feed.
+    ready: [VecDeque<PeerId>; 4],
     asleep: BinaryHeap<Reverse<(Time, PeerId)>>,
     burst: u32,
     sent_in_burst: u32,
@@ -133,6 +132,8 @@ pub(super) struct Feeds {
     room: usize,
     /// How many chunks of the lane a subscriber is sent unasked.
     relay_limit: u32,
+    /// The chunks that a subscriber needs from this lane, with a margin.
+    due: u32,
 }
 
 impl Feeds {
@@ -150,12 +151,18 @@ impl Feeds {
             subscribers: 0,
             room: usize::MAX,
             relay_limit: u32::MAX,
+            due: u32::MAX,
         }
     }
 
     /// Shortens the bursts for a live block, by the [scarcity](crate::overlay::CostModel::scarcity).
     pub fn set_scarcity(&mut self, scarcity: f64) {
         self.burst = scarcity.powi(-2).min(self.tuning.max_burst) as u32;
+    }
+
+    /// Says how many of the block's chunks a subscriber expects from this lane.
+    pub fn set_share(&mut self, chunks: f64) {
+        self.due = (self.tuning.overrun * chunks).ceil() as u32;
     }
 
     pub fn set_room(&mut self, room: usize) {
@@ -186,8 +193,9 @@ impl Feeds {
             quota: 0,
             quota_renews_at: Time::ZERO,
             extras: 0,
-            progress: Progress::default(),
             unasked: Some(0),
+            sent: 0,
+            holds_until: Time::ZERO,
             lost: VecDeque::new(),
             is_scheduled: false,
             is_stopped: false,
@@ -366,16 +374,26 @@ impl Feeds {
         self.asleep.peek().map_or(Time::NEVER, |&Reverse((until, _))| until)
     }
 
-    /// How far a peer's feed has come, if it may have something to send.
-    pub fn backlog(&self, peer: PeerId) -> Option<Progress> {
-        self.feeds.get(&peer).filter(|feed| feed.is_scheduled).map(|feed| feed.progress)
+    /// What a peer needs of this block, if its feed has pieces to send or has just been using the link.
+    pub fn need(&self, now: Time, peer: PeerId) -> Option<Need> {
+        let feed = self.feeds.get(&peer).filter(|feed| !feed.is_stopped)?;
+        if feed.sent < self.due.min(self.relay_limit) {
+            (feed.is_scheduled || now < feed.holds_until).then_some(Need::Share)
+        } else {
+            feed.is_scheduled.then_some(Need::Spare)
+        }
     }
 
-    /// So many bytes of another block have gone to a peer.
-    pub fn on_overtaken(&mut self, peer: PeerId, bytes: usize) {
-        if let Some(feed) = self.feeds.get_mut(&peer).filter(|feed| feed.is_scheduled) {
-            feed.progress.yielded_bytes += bytes;
+    /// Wakes the feeds whose sleep is over, and gives the ranks that may have something to send.
+    pub fn ready_ranks(&mut self, now: Time) -> impl Iterator<Item = Rank> + use<> {
+        while let Some(&Reverse((until, peer))) = self.asleep.peek()
+            && until <= now
+        {
+            self.asleep.pop();
+            self.enqueue(peer);
         }
+        let ready = |rank| (!self.ready[rank as usize].is_empty()).then_some(rank);
+        [Rank::Mate, Rank::Subscriber, Rank::Asker].map(ready).into_iter().flatten()
     }
 
     /// The next piece for a feed of this rank, but for those that `must_wait` for another block.
@@ -385,20 +403,14 @@ impl Feeds {
         rank: Rank,
         held: &Verified,
         links: &Links,
-        must_wait: impl Fn(PeerId, Progress) -> bool,
+        must_wait: impl Fn(PeerId, Need) -> bool,
     ) -> Option<Pick> {
-        while let Some(&Reverse((until, peer))) = self.asleep.peek()
-            && until <= now
-        {
-            self.asleep.pop();
-            self.enqueue(peer);
-        }
         loop {
             let peer = *self.ready[rank as usize].front()?;
-            let pick = match links.get(peer).expect("a feed has a link").ready_at() {
-                Some(at) if at <= now && !must_wait(peer, self.feeds[&peer].progress) => {
-                    self.take(peer, held)
-                }
+            let link = links.get(peer).expect("a feed has a link");
+            let is_behind = || self.need(now, peer).is_some_and(|need| must_wait(peer, need));
+            let pick = match link.ready_at() {
+                Some(at) if at <= now && !is_behind() => self.take(peer, held),
                 not_yet => {
                     let batching = millis(self.tuning.batching_ms).max(MIN_SLEEP);
                     let until = not_yet.map_or(now + SILENT_SLEEP, |at| at.max(now) + batching);
@@ -406,6 +418,9 @@ impl Feeds {
                     None
                 }
             };
+            if let Some(pick) = pick {
+                self.count_sent(now, pick, held.layout().chunk_bytes() as f64 / link.grant());
+            }
             self.sent_in_burst += 1;
             let new_rank = pick.map(|pick| self.count_extra(pick).unwrap_or(rank));
             if new_rank != Some(rank) || self.sent_in_burst >= self.burst {
@@ -419,6 +434,15 @@ impl Feeds {
                 return pick;
             }
         }
+    }
+
+    /// Notes a piece that takes `grant_s` of its peer's grant.
+    fn count_sent(&mut self, now: Time, pick: Pick, grant_s: f64) {
+        let feed = self.feeds.get_mut(&pick.peer).expect("a served feed exists");
+        let is_new = matches!(pick.id, PieceId::Chunk(_)) && pick.purpose != Purpose::Resend;
+        feed.sent += u32::from(is_new);
+        let hold = Duration::from_secs_f64(self.tuning.headroom * grant_s);
+        feed.holds_until = (feed.holds_until.max(now) + hold).min(now + MAX_HOLD);
     }
 
     /// Counts a piece that was sent again or by name, and gives its feed's rank after that.
@@ -447,7 +471,6 @@ impl Feeds {
             }
         }
         if let Some(id) = feed.take_wanted(held) {
-            feed.progress.sent_bytes += held.layout().chunk_bytes();
             return pick(id, Hop::Relay, Purpose::Repair);
         }
         let is_at_limit = feed.unasked.is_some_and(|sent| sent >= self.relay_limit);
@@ -460,7 +483,6 @@ impl Feeds {
             if let Some(&id) = log.order.get(*place) {
                 *place += 1;
                 feed.unasked = feed.unasked.map(|n| n + u32::from(matches!(id, PieceId::Chunk(_))));
-                feed.progress.sent_bytes += held.layout().chunk_bytes();
                 return pick(id, *hop, purpose);
             }
             push_once(&mut log.idle, peer);

@@ -60,12 +60,12 @@ struct Entry {
     transfer: Box<Transfer>,
 }
 
-/// Some of the blocks, in the order of their coming.
-pub(super) struct Others<'a>(&'a [Entry]);
+/// All the transfers but one.
+pub(super) struct Others<'a>([&'a [Entry]; 2]);
 
 impl Others<'_> {
-    pub fn iter(&self) -> impl Iterator<Item = &Transfer> + Clone {
-        self.0.iter().map(|entry| &*entry.transfer)
+    pub fn iter(&self) -> impl Iterator<Item = &Transfer> {
+        self.0.into_iter().flatten().map(|entry| &*entry.transfer)
     }
 }
 
@@ -105,11 +105,11 @@ impl Memory {
         self.entries.len()
     }
 
-    /// The block at this place, between those that came earlier and those that came later.
-    pub fn split_at(&mut self, place: usize) -> (Others<'_>, &mut Transfer, Others<'_>) {
+    /// The block at this place, and the others.
+    pub fn split_at(&mut self, place: usize) -> (&mut Transfer, Others<'_>) {
         let (earlier, rest) = self.entries.split_at_mut(place);
         let (entry, later) = rest.split_first_mut().expect("there is a block at that place");
-        (Others(earlier), &mut entry.transfer, Others(later))
+        (&mut entry.transfer, Others([earlier, later]))
     }
 
     pub fn get(&self, id: BlockId) -> Option<&Transfer> {
@@ -149,14 +149,6 @@ impl Memory {
             self.entries.push(Entry { alias, is_reported_missing: false, transfer });
         }
         self.by_alias_mut(alias)
-    }
-
-    /// Moves one transfer to just before another, if it is behind it.
-    pub fn put_before(&mut self, id: BlockId, other: BlockId) {
-        let [from, to] = [id, other].map(|id| self.iter().position(|t| t.id() == id));
-        if let Some((from, to)) = from.zip(to).filter(|(from, to)| from > to) {
-            self.entries[to..=from].rotate_right(1);
-        }
     }
 
     pub fn has_room(&self, now: Time, purpose: Use) -> bool {

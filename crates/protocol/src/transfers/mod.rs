@@ -10,7 +10,7 @@
 //! | [`feeds`] | it is offered to lane-mates, subscribers and askers |
 //! | [`fetcher`] | if it does not come, it gets another source |
 //!
-//! This module also shares out what the blocks compete for: their [`order`] on each link, the
+//! This module also shares out what the blocks compete for: their order on each link, in the [`scheduler`], the
 //! [`downlink`], reads from the disk, and [`memory`]. Blocks that have the same root are [`twins`].
 
 mod blobs;
@@ -19,7 +19,7 @@ mod env;
 mod feeds;
 mod fetcher;
 mod memory;
-mod order;
+mod scheduler;
 mod seeder;
 mod storage;
 mod transfer;
@@ -32,12 +32,13 @@ use std::time::Duration;
 
 use swell_codec::{Encoded, Pieces, Root, Verdict};
 
-use self::downlink::LiveLoad;
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::Tuning as FeedTuning;
 pub(crate) use self::fetcher::Tuning as FetcherTuning;
 use self::fetcher::{Fetcher, Window};
 use self::memory::{LIVE_FOR, Memory, Use};
+use self::scheduler::{Candidate, Order, Tier};
+pub(crate) use self::scheduler::{Outgoing, Priority, Tuning as SchedulerTuning};
 pub(crate) use self::seeder::Tuning as SeederTuning;
 pub(crate) use self::transfer::LimitTuning;
 use self::transfer::Transfer;
@@ -46,10 +47,11 @@ use self::waiting::{Awaited, Waiting};
 use crate::blob::Label;
 use crate::catalog::{Catalog, Meaning, Record};
 use crate::cx::Cx;
-use crate::signal::{Alias, Class, Goal, Shipment, Signal};
+use crate::signal::{Alias, Goal, Shipment, Signal};
 use crate::tunable::millis;
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{Answer, BlockId, Config, Dropped, IndexSet, Offence, PeerId, Purpose, Slot, Time};
+use crate::{Answer, BlockId, Config, Dropped, IndexSet, Offence, PeerId, Purpose};
+use crate::{Slot, Time, Tuning};
 
 /// A block counts as flowing for this long after a piece of it came or went: once round the world.
 const FLOWING: Duration = Duration::from_millis(300);
@@ -66,25 +68,17 @@ const MAX_OPEN_REQUESTS: usize = 16;
 /// The most reads under way for askers. A client's read waits behind them.
 const MAX_READS: usize = 4;
 
-/// A piece to send now.
-pub(crate) struct Outgoing {
-    pub peer: PeerId,
-    pub piece: Piece,
-    pub purpose: Purpose,
-}
-
 pub(crate) struct Transfers {
-    seeder_tuning: SeederTuning,
-    fetcher_tuning: FetcherTuning,
-    limit_tuning: LimitTuning,
+    tuning: Tuning,
     memory: Memory,
     waiting: Waiting,
-    live_load: LiveLoad,
+    /// The scheduler's scratch list, kept so that a piece costs no allocation.
+    candidates: Vec<Candidate>,
     /// Whether the old blocks left some of the window unused at the last tick.
     has_spare_window: bool,
     /// When they last did not.
     window_full_at: Time,
-    /// Counts the ticks. Old blocks take turns by it, so that askers of one cannot starve the rest.
+    /// Counts the ticks. Old blocks take turns by it.
     ticks: usize,
 }
 
@@ -166,28 +160,17 @@ impl Transfers {
         };
         self.waiting.has_room(peer) || !must_wait()
     }
-
-    /// When a piece may next be sent. `allowed_at` gives the scheduler's word on a block and class.
-    pub fn deadline(&self, allowed_at: impl Fn(Alias, Class) -> Time) -> Time {
-        let deadlines = self.memory.iter().flat_map(|transfer| {
-            let pending = transfer.deadlines().into_iter().filter(|&(due, _)| due < Time::NEVER);
-            pending.map(|(due, class)| due.max(allowed_at(transfer.alias(), class)))
-        });
-        deadlines.min().unwrap_or(Time::NEVER)
-    }
 }
 
 /// Opening blocks.
 impl Transfers {
     pub fn new(config: &Config) -> Self {
         Self {
-            seeder_tuning: config.tuning.seeder,
-            fetcher_tuning: config.tuning.fetcher,
-            limit_tuning: config.tuning.limit,
+            tuning: config.tuning.clone(),
             memory: Memory::new(config.max_block_bytes, config.tuning.feeds)
                 .with_ceiling(config.max_memory_bytes),
             waiting: Waiting::default(),
-            live_load: LiveLoad::default(),
+            candidates: Vec::new(),
             has_spare_window: true,
             window_full_at: Time::ZERO,
             ticks: 0,
@@ -216,8 +199,8 @@ impl Transfers {
             .memory
             .open(cx, record.named(), Use::Live, env)
             .expect("a live block always has room");
-        transfer.go_live(cx, record.header.into(), overlay, self.fetcher_tuning, env);
-        self.live_load.on_block_begins(cx.now);
+        transfer.go_live(cx, record.header.into(), overlay, self.tuning.fetcher, env);
+        self.begin_turn(cx.now, id.slot);
         if catalog.blocks_of(id.slot).count() > 1 {
             self.contest(id.slot);
         }
@@ -242,7 +225,7 @@ impl Transfers {
                 record.header.into(),
                 encoded,
                 env.overlays.of(epoch),
-                self.seeder_tuning,
+                self.tuning.seeder,
             );
         }
     }
@@ -250,13 +233,14 @@ impl Transfers {
     pub fn fetch(&mut self, cx: &mut Cx, record: &Record, goal: Goal, env: &Env) {
         self.has_spare_window = false;
         if let Some(transfer) = self.memory.open(cx, record.named(), Use::Fetch, env) {
-            transfer.fetch(cx, goal, self.fetcher_tuning, env);
+            transfer.fetch(cx, goal, self.tuning.fetcher, env);
         }
     }
 
-    /// Closes the blocks that have expired, and retires those whose epoch has.
+    /// A slot has begun. Closes the blocks that have expired, and retires those whose epoch has.
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         self.memory.prune(cx, env);
+        self.begin_turn(cx.now, env.peers.members.slot());
     }
 }
 
@@ -284,9 +268,6 @@ impl Transfers {
                     return Some(if is_useful { purpose } else { Purpose::Surplus });
                 }
                 let transfer = self.memory.by_alias_mut(alias)?;
-                if transfer.is_live() {
-                    self.live_load.on_piece(piece.bytes.len());
-                }
                 accept(cx, transfer, &mut self.waiting, peer, piece, env)
             }
             Meaning::Unknown => {
@@ -433,82 +414,39 @@ impl Transfers {
     }
 }
 
-/// Sending, and timers.
+/// Timers.
 impl Transfers {
-    /// The next piece of the first of these classes that has one, from a block that `is_allowed`.
-    pub fn next(
-        &mut self,
-        cx: &mut Cx,
-        classes: &[Class],
-        is_allowed: impl Fn(Alias) -> bool,
-        env: &Env,
-    ) -> Option<Outgoing> {
-        let slot = env.peers.members.slot();
-        for &class in classes {
-            let first = if class == Class::Background { self.ticks } else { 0 };
-            for turn in 0..self.memory.len() {
-                let (earlier, transfer, later) =
-                    self.memory.split_at((first + turn) % self.memory.len());
-                let must_wait = |peer, own| {
-                    let contender = |other: &Transfer| other.contender_for(peer, slot);
-                    order::must_wait(
-                        earlier.iter().filter_map(contender),
-                        own,
-                        later.iter().filter_map(contender),
-                    )
-                };
-                if transfer.deadlines().iter().any(|&(due, _)| due <= cx.now)
-                    && is_allowed(transfer.alias())
-                    && let Some((pick, piece)) = transfer.next(cx, class, must_wait, env)
-                {
-                    if transfer.id().slot != slot {
-                        for current in self.memory.iter_mut().filter(|b| b.id().slot == slot) {
-                            current.on_overtaken(pick.peer, piece.bytes.len());
-                        }
-                    }
-                    let purpose = if matches!(pick.id, PieceId::Proof(_)) {
-                        Purpose::Proof
-                    } else {
-                        pick.purpose
-                    };
-                    return Some(Outgoing { peer: pick.peer, piece, purpose });
-                }
-            }
-        }
-        None
-    }
-
     /// Runs every block's timers, and says whether any needs them again soon.
     pub fn tick(&mut self, cx: &mut Cx, env: &Env) -> bool {
         let now = cx.now;
         self.ticks += 1;
         self.memory.tend(cx, env);
-        let first = downlink::first_to_arrive(now, &self.memory, env.peers.members.slot());
-        let is_receiving = self.memory.iter().any(|transfer| downlink::is_arriving(now, transfer));
-        let spare = self.live_load.spare_share(now, is_receiving, env);
-        let full =
-            env.peers.capacity.downlink() * millis(self.fetcher_tuning.window_ms).as_secs_f64();
+        self.memory.iter_mut().for_each(|transfer| transfer.measure_inflow(now));
+        let downlink = env.peers.capacity.downlink();
+        let order = Order { now, slot: env.peers.members.slot() };
+        let live = self.memory.iter().filter(|t| t.is_live() && t.fetcher().is_some());
+        let held_up =
+            live.filter(|transfer| downlink::is_held_up(transfer, &self.memory, order, downlink));
+        let held_up: Vec<_> = held_up.map(Transfer::alias).collect();
+        let spare = downlink::spare_share(&self.memory, downlink);
+        let full = downlink * millis(self.tuning.fetcher.window_ms).as_secs_f64();
         let fetchers = self.memory.iter().filter_map(Transfer::fetcher);
         let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();
         let mut live_window =
             Window { bytes: full as usize, is_yielding: false, may_hedge: true, slow: &slow };
         let mut old_window = Window {
             bytes: (spare * full) as usize,
-            is_yielding: !env.is_quiet,
+            is_yielding: self.is_flowing(now),
             may_hedge: now - self.window_full_at >= WINDOW_IDLE,
             slow: &slow,
         };
         let items_in_turn = self.items_in_turn(now);
-        for (place, transfer) in self.memory.iter_mut().enumerate() {
-            // It is nobody's fault if a block waits behind the first.
-            let window = match first {
-                _ if !transfer.is_live() => (spare > 0.0).then_some(&mut old_window),
-                _ if transfer.label().is_items() => {
-                    items_in_turn.contains(transfer.alias().into()).then_some(&mut live_window)
-                }
-                Some(first) if first < place || transfer.is_contested() => None,
-                Some(first) if first > place && downlink::is_on_lanes(now, transfer) => None,
-                _ => Some(&mut live_window),
+        for transfer in self.memory.iter_mut() {
+            let alias = transfer.alias();
+            let window = match transfer.tier() {
+                Tier::Old => (spare > 0.0).then_some(&mut old_window),
+                Tier::Items => items_in_turn.contains(alias.into()).then_some(&mut live_window),
+                _ => (!held_up.contains(&alias)).then_some(&mut live_window),
             };
             transfer.tick(cx, window, env);
         }

@@ -156,14 +156,14 @@ impl Rig {
         is_busy
     }
 
-    pub fn next(&mut self, classes: &[Class]) -> Option<Outgoing> {
-        self.world.call(|cx, env| self.transfers.next(cx, classes, |_| true, env))
+    pub fn next(&mut self) -> Option<Outgoing> {
+        self.world.call(|cx, env| self.transfers.next(cx, |_, _| true, env))
     }
 
-    /// The pieces of one class that can go now.
-    pub fn drain(&mut self, class: Class) -> Vec<(PeerId, PieceId)> {
-        let all = std::iter::from_fn(|| self.next(&[class])).take(9999);
-        all.map(|next| (next.peer, next.piece.id)).collect()
+    /// The pieces of one priority that can go now.
+    pub fn drain(&mut self, only: Priority) -> Vec<(PeerId, PieceId)> {
+        let next = || self.world.call(|cx, env| self.transfers.next(cx, |_, p| p == only, env));
+        std::iter::from_fn(next).take(9999).map(|next| (next.peer, next.piece.id)).collect()
     }
 
     pub fn get(&self, header: Header) -> Option<&Transfer> {
@@ -317,41 +317,6 @@ fn a_block_flows_while_pieces_move_but_a_peer_that_keeps_asking_cannot_prolong_t
 }
 
 #[test]
-fn pieces_go_by_class_and_within_one_the_earlier_block_goes_first_if_the_scheduler_allows_it() {
-    let mut rig = Rig::new();
-    let old = Sample::new(OLD, 32);
-    rig.fetch(old.header, Goal::Block);
-    rig.verdict(&old);
-    let transfers = [old, rig.complete(SLOT), rig.complete(SLOT - 1), rig.complete(SLOT + 1)];
-    assert_eq!(rig.transfers.deadline(|_, _| START), Time::NEVER);
-    for (block, peer) in transfers.iter().zip(2..) {
-        rig.want(PeerId(peer), block.header, set(0..2));
-    }
-    let allowed_at =
-        |alias, class| START + ms(if class == Class::Background { 9 } else { u64::from(alias) });
-    assert_eq!(rig.transfers.deadline(allowed_at), START + ms(2));
-    let next =
-        || rig.world.call(|cx, env| rig.transfers.next(cx, &Class::ALL, |alias| alias != 3, env));
-    let order: Vec<_> = std::iter::from_fn(next).map(|next| next.piece.alias).take(99).collect();
-    assert_eq!(order, [2, 2, 4, 4, 1, 1]);
-}
-
-#[test]
-fn old_blocks_take_turns_on_the_uplink() {
-    let mut rig = Rig::new();
-    for block in [OLD, OLD + 1].map(|slot| Sample::new(slot, 32)) {
-        rig.fetch(block.header, Goal::Block);
-        rig.verdict(&block);
-        rig.want(rig.stranger, block.header, set(0..30));
-    }
-    let served = [(); 4].map(|()| {
-        rig.tick_after(NANO);
-        rig.next(&Class::ALL).unwrap().piece.alias
-    });
-    assert_eq!(sorted(served), [1, 1, 2, 2]);
-}
-
-#[test]
 fn old_blocks_share_one_window_and_holders_share_the_downlink_by_what_they_owe() {
     let mut rig = Rig::new();
     let tuning = FetcherTuning::default();
@@ -377,82 +342,10 @@ fn old_blocks_share_one_window_and_holders_share_the_downlink_by_what_they_owe()
     assert_eq!(grants.len(), 2);
     assert!(grants.iter().all(|share| (share - 0.5).abs() < 0.02));
 
-    rig.world.is_quiet = false;
+    rig.complete(SLOT - 1);
     assert_eq!(rig.tick_after(NANO).stopped(), [], "relaying a live block takes no downlink");
-    rig.announce(header(SLOT));
+    rig.announce(header_by(PROPOSER, SLOT, 4_000_000, 0));
     assert_eq!(rig.tick_after(NANO).stopped(), [PeerId(2), PeerId(3)], "receiving one does");
-}
-
-#[test]
-fn old_blocks_get_what_a_live_one_is_seen_to_leave_and_a_little_if_there_is_never_a_pause() {
-    let spare = |used: f64, is_quiet| {
-        let mut rig = Rig::new();
-        rig.world.is_quiet = is_quiet;
-        let mut load = LiveLoad::default();
-        load.on_block_begins(START);
-        let mut shares = Vec::new();
-        for _ in 0..80 {
-            rig.world.wait(ms(25));
-            load.on_piece((used * rig.world.peers.capacity.downlink() * 0.025) as usize);
-            shares.push(rig.world.call(|cx, env| load.spare_share(cx.now, true, env)));
-        }
-        [shares[0], shares[79]].map(|share| (share * 100.0).round())
-    };
-    assert_eq!(spare(0.2, false), [0.0, 70.0]);
-    assert_eq!(spare(0.7, false), [0.0, 0.0]);
-    assert_eq!(spare(1.0, true), [25.0, 25.0]);
-}
-
-#[test]
-fn a_block_that_waits_for_a_peers_grant_is_not_overtaken_by_a_later_one() {
-    let mut rig = Rig::new();
-    for slot in [SLOT - 2, SLOT - 1] {
-        let block = rig.complete(slot);
-        rig.want(rig.stranger, block.header, set(0..2));
-    }
-    let [first, second] = [1, 2];
-    let mut next = |skipped| {
-        let is_allowed = |alias| alias != skipped;
-        let next = rig.world.call(|cx, env| rig.transfers.next(cx, &Class::ALL, is_allowed, env));
-        rig.world.wait(ms(50));
-        next.map(|next| next.piece.alias)
-    };
-    assert_eq!(next(first), None);
-    assert_eq!([0; 4].map(next), [first, first, second, second].map(Some));
-}
-
-#[test]
-fn a_large_block_is_not_taken_to_have_stalled_while_the_current_slots_overtakes_it() {
-    let mut rig = Rig::new();
-    let large = Sample::new(SLOT - 1, 512);
-    let current = Sample::new(SLOT, 256);
-    rig.announce(large.header);
-    rig.announce(current.header);
-    for step in 0..20 {
-        rig.give(PROPOSER, &current, set(step * 8..step * 8 + 8), Hop::Seed);
-        rig.tick_after(ms(100));
-    }
-    assert!(rig.get(large.header).unwrap().fetcher().unwrap().follows_lanes());
-}
-
-#[test]
-fn a_live_block_is_not_taken_to_have_stalled_while_an_earlier_one_arrives() {
-    let mut rig = Rig::new();
-    let first = Sample::new(SLOT, 256);
-    let second = header(SLOT + 1);
-    rig.announce(first.header);
-    rig.announce(second);
-    let follows_lanes =
-        |rig: &Rig, header| rig.get(header).unwrap().fetcher().unwrap().follows_lanes();
-    for step in 0..20 {
-        rig.give(PROPOSER, &first, set(step * 8..step * 8 + 8), Hop::Seed);
-        rig.tick_after(ms(100));
-    }
-    assert!(follows_lanes(&rig, first.header) && follows_lanes(&rig, second));
-    for _ in 0..20 {
-        rig.tick_after(ms(100));
-    }
-    assert!(!follows_lanes(&rig, first.header) && !follows_lanes(&rig, second));
 }
 
 #[test]

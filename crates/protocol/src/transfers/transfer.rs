@@ -26,9 +26,11 @@ use tracing::debug;
 use self::draft::Draft;
 use self::limit::Limit;
 pub(crate) use self::limit::Tuning as LimitTuning;
+use super::downlink::Inflow;
 use super::env::Env;
 use super::feeds::{self, Feeds};
 use super::fetcher::{self, Fetcher, Window};
+use super::scheduler::Tier;
 use super::seeder::{self, Seeder};
 use super::storage::Storage;
 use super::verified::{Checked, Verified};
@@ -56,6 +58,9 @@ struct Live {
     my_lane: usize,
     /// The part of the block that a subscriber expects from that lane.
     share: f64,
+    /// Until when it lets the blocks of earlier slots go first.
+    waits_until: Time,
+    inflow: Inflow,
     proposer: Option<PeerId>,
     /// Whether its proposer has signed another block for the slot.
     is_contested: bool,
@@ -113,8 +118,23 @@ impl Transfer {
         self.live.is_some()
     }
 
-    pub fn is_contested(&self) -> bool {
-        self.live.as_ref().is_some_and(|live| live.is_contested)
+    pub fn tier(&self) -> Tier {
+        match &self.live {
+            _ if self.label.is_items() => Tier::Items,
+            Some(live) if live.is_contested => Tier::Contested,
+            Some(_) => Tier::Live,
+            None => Tier::Old,
+        }
+    }
+
+    pub fn waits_until(&self) -> Option<Time> {
+        self.live.as_ref().map(|live| live.waits_until)
+    }
+
+    /// The bytes a second at which it is coming in, if it is live.
+    pub fn inflow(&self) -> f64 {
+        let live = self.live.as_ref().filter(|_| self.fetcher().is_some());
+        live.map_or(0.0, |live| live.inflow.rate())
     }
 
     pub fn fetcher(&self) -> Option<&Fetcher> {
@@ -203,7 +223,7 @@ impl Transfer {
         }
     }
 
-    fn join(&mut self, now: Time, label: Label, overlay: &Overlay) {
+    fn join(&mut self, now: Time, label: Label, overlay: &Overlay, downlink: f64) {
         let contacts = overlay.contacts();
         if let Some((storage, header)) = self.storage.as_mut().zip(label.block()) {
             storage.set_header(*header);
@@ -212,10 +232,13 @@ impl Transfer {
         self.started_at = now;
         self.feeds.set_scarcity(contacts.cost().scarcity());
         let my_lane = contacts.my_lane().expect("only a member takes part in a live block");
+        self.feeds.set_share(contacts.share(my_lane) * f64::from(self.held.layout().k()));
         self.live = Some(Live {
             epoch: contacts.epoch().clone(),
             my_lane,
             share: contacts.share(my_lane),
+            waits_until: now,
+            inflow: Inflow::new(now, &self.held, downlink),
             proposer: contacts.epoch().find(&self.label.proposer()),
             is_contested: false,
         });
@@ -231,7 +254,7 @@ impl Transfer {
         env: &Env,
     ) {
         debug!(block = ?self.id(), "a block is live");
-        self.join(cx.now, label, overlay);
+        self.join(cx.now, label, overlay, env.peers.capacity.downlink());
         // A node that was away has few providers. For a block that has passed by, asking for
         // chunks by name wastes nothing, and moving whole lanes would.
         let has_passed = self.label.block().is_some() && self.id().slot < env.peers.members.slot();
@@ -282,7 +305,7 @@ impl Transfer {
         tuning: seeder::Tuning,
     ) {
         self.stop_senders(cx, None);
-        self.join(cx.now, label, overlay);
+        self.join(cx.now, label, overlay, 0.0);
         self.held.complete(encoded);
         self.limit = None;
         let seeder = Seeder::new(cx.now, self.label.clone(), overlay.contacts(), tuning);
@@ -290,6 +313,18 @@ impl Transfer {
             cx.raise(Signal::Seeding(seeder.least_rate()));
         }
         self.state = State::Publishing(Box::new(seeder));
+    }
+
+    pub fn wait_until(&mut self, until: Time) {
+        if let Some(live) = &mut self.live {
+            live.waits_until = until;
+        }
+    }
+
+    pub fn measure_inflow(&mut self, now: Time) {
+        if let Some(live) = &mut self.live {
+            live.inflow.measure(now, &self.held);
+        }
     }
 
     pub fn contest(&mut self) {
@@ -485,10 +520,10 @@ impl Transfer {
                 return self.stop_fetching(cx, env);
             }
             (State::Fetching(fetcher), Some(window)) => {
-                if window.is_yielding {
+                fetcher.tick(cx, &self.held, window, env);
+                if window.is_yielding && fetcher.requests().next().is_some() {
                     self.gained_at = cx.now;
                 }
-                fetcher.tick(cx, &self.held, window, env);
             }
             (State::Fetching(fetcher), None) => {
                 self.gained_at = cx.now;

@@ -21,8 +21,8 @@ impl Rig {
     }
 
     fn tend(&mut self) -> Vec<(PeerId, Message)> {
-        let World { cx, is_quiet, catalog, peers, .. } = &mut self.world;
-        self.sync.tend(cx, *is_quiet, catalog, peers);
+        let World { cx, catalog, peers, .. } = &mut self.world;
+        self.sync.tend(cx, catalog, peers);
         self.sync.check_invariants(peers);
         self.world.sent()
     }
@@ -39,7 +39,6 @@ impl Rig {
 #[test]
 fn a_starting_node_asks_for_its_own_headers_and_is_cleared_by_a_few_informed_peers() {
     let mut rig = Rig::new(40);
-    rig.world.is_quiet = false;
     let asked = pick!(rig.tend(), (peer, Message::Sync { own: true, .. }) => *peer);
     assert_eq!(asked.len(), INFORMED_ANSWERS);
     for volunteer in (1..40).map(PeerId).filter(|peer| !asked.contains(peer)) {
@@ -117,9 +116,6 @@ fn a_synced_node_tells_one_peer_now_and_then_which_slots_it_has_if_no_block_flow
     rig.world.wait(SYNC_GAP - NANO);
     assert_eq!(rig.tend(), []);
     rig.world.wait(NANO);
-    rig.world.is_quiet = false;
-    assert_eq!(rig.tend(), []);
-    rig.world.is_quiet = true;
     let known = [0, 5, SPAN as u32 - 1].into_iter().collect();
     let said = pick!(rig.tend(), (_, message) => message.clone());
     assert_eq!(said, [Message::Sync { first, known, own: false }]);

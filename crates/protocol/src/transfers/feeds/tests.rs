@@ -35,6 +35,7 @@ impl Rig {
     }
 
     fn next(&mut self, rank: Rank) -> Option<Pick> {
+        _ = self.feeds.ready_ranks(self.world.now());
         let pick =
             self.feeds
                 .next(self.world.now(), rank, &self.held, &self.world.peers.links, |_, _| false);

@@ -36,12 +36,14 @@ const MIN_BATCH: u32 = 16;
 const SILENCE: Duration = Duration::from_millis(500);
 /// A holder is also late if it takes this long over a batch, which is five windows.
 const BATCH_TIME: Duration = Duration::from_secs(2);
+/// Live blocks excuse a holder for this long, which is a block's deadline. They may never pause.
+const MAX_EXCUSE: Duration = Duration::from_secs(2);
 
 /// What fetches may ask for by name. Each takes its part, and leaves the rest to the next.
 pub(super) struct Window<'a> {
     /// How much may be on its way.
     pub bytes: usize,
-    /// Whether a live block goes first at every holder, so that none can be blamed for being late.
+    /// Whether a live block goes first at every holder, which excuses it for a while.
     pub is_yielding: bool,
     /// Whether chunks that a slow holder owes may be asked for again. Otherwise there is a better use
     /// for the window.
@@ -263,7 +265,7 @@ impl Fetcher {
             }
             let rtt = env.peers.links.rtt(peer).unwrap_or_default();
             request.is_trusted &= cx.now - request.asked_at <= slow_after + rtt;
-            if is_yielding {
+            if is_yielding && cx.now - request.asked_at < MAX_EXCUSE {
                 request.heard_at = cx.now;
                 request.late_at = cx.now + BATCH_TIME;
             }

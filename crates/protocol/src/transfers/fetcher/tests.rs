@@ -176,12 +176,11 @@ fn a_holder_is_late_if_it_falls_silent_or_drips() {
 }
 
 #[test]
-fn no_holder_is_late_while_it_must_send_a_live_block_first() {
+fn a_live_block_excuses_a_holder_but_not_for_ever() {
     let mut rig = Rig { is_yielding: true, ..Rig::from(&[A]) };
     rig.tick();
-    rig.world.wait(BATCH_TIME * 2);
+    rig.world.wait(MAX_EXCUSE - NANO);
     assert_eq!(rig.tick().services(), []);
-    rig.is_yielding = false;
     rig.world.wait(SILENCE);
     assert_eq!(rig.tick().services(), []);
     rig.world.wait(NANO);

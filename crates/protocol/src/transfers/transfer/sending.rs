@@ -1,16 +1,15 @@
 //! A block's pieces going out: what peers ask of it, and which piece is sent next.
 //!
-//! Seeds come from the block's seeder. Every other piece comes from its feeds, which the uplink's
-//! classes serve by rank: lane-mates, then subscribers, then askers.
+//! Seeds come from the block's seeder, and every other piece from its feeds. The scheduler says
+//! which rank is served.
 
 use super::{Live, State, Transfer};
 use crate::cx::Cx;
-use crate::signal::Class;
 use crate::transfers::env::Env;
-use crate::transfers::feeds::{Pick, Rank};
-use crate::transfers::order::{Contender, Kind, Progress};
+use crate::transfers::feeds::Pick;
+use crate::transfers::scheduler::{Need, Priority, Rank};
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{Dropped, IndexSet, PeerId, Slot, Time};
+use crate::{Dropped, IndexSet, PeerId, Time};
 
 impl Transfer {
     pub(super) fn is_proposer(&self, peer: PeerId) -> bool {
@@ -138,20 +137,6 @@ impl Transfer {
         }
     }
 
-    /// The class of its feeds, or the highest of several.
-    fn feed_class(&self) -> Class {
-        match &self.live {
-            _ if self.label.is_items() => Class::Items,
-            Some(live) if live.is_contested => Class::Contested,
-            Some(_) => Class::Copy,
-            None => Class::Background,
-        }
-    }
-
-    fn seed_class(&self) -> Class {
-        if self.label.is_items() { Class::Items } else { Class::Seed }
-    }
-
     /// Seeds are a better use of a proposer's allowance than askers, who wait while any go out.
     pub fn askers_wait_until(&self) -> Time {
         match &self.state {
@@ -160,74 +145,46 @@ impl Transfer {
         }
     }
 
-    /// When it may next have a seed to send, and when any other piece, each with its class.
-    pub fn deadlines(&self) -> [(Time, Class); 2] {
-        let seed_at = match &self.state {
+    fn seed_at(&self) -> Time {
+        match &self.state {
             State::Publishing(seeder) => seeder.deadline(),
             _ => Time::NEVER,
-        };
-        [
-            (seed_at, self.seed_class()),
-            (self.feeds.deadline().max(self.askers_wait_until()), self.feed_class()),
-        ]
+        }
     }
 
-    /// How it stands against other blocks during this slot, on a link that has had none of it.
-    fn contender(&self, slot: Slot) -> Contender {
-        let kind = match &self.live {
-            None => Kind::Old,
-            _ if self.label.is_items() => Kind::Items,
-            Some(live) if live.is_contested => Kind::Contested,
-            Some(_) if self.id().slot == slot => Kind::Current,
-            Some(_) => Kind::Neighbour,
-        };
-        let share = self.live.as_ref().map_or(0.0, |live| live.share);
-        let due_bytes = (share * self.held.layout().block_bytes() as f64) as usize;
-        Contender { kind, due_bytes, progress: Progress::default() }
+    /// When it may next have a seed to send, and when any other piece.
+    pub fn deadlines(&self) -> [(Time, Priority); 2] {
+        let feeds_at = self.feeds.deadline().max(self.askers_wait_until());
+        [(self.seed_at(), Rank::Entry), (feeds_at, Rank::Mate)]
+            .map(|(at, rank)| (at, Priority(self.tier(), rank)))
     }
 
-    /// How it stands on a peer's link, if it has pieces for that peer. Nothing waits for the feeds of
-    /// this node's own block, which may themselves be waiting for its allowance.
-    pub fn contender_for(&self, peer: PeerId, slot: Slot) -> Option<Contender> {
-        let may_contend = self.is_live() && !self.is_own() && self.feeds.deadline() < Time::NEVER;
-        let progress = may_contend.then(|| self.feeds.backlog(peer))??;
-        Some(Contender { progress, ..self.contender(slot) })
+    /// The ranks for which it may have a piece now.
+    pub fn ready_ranks(&mut self, now: Time) -> impl Iterator<Item = Rank> + use<> {
+        let seeds = (self.seed_at() <= now).then_some(Rank::Entry);
+        let feeds = (self.askers_wait_until() <= now).then(|| self.feeds.ready_ranks(now));
+        seeds.into_iter().chain(feeds.into_iter().flatten())
     }
 
-    /// So many bytes of another block have gone to a peer.
-    pub fn on_overtaken(&mut self, peer: PeerId, bytes: usize) {
-        self.feeds.on_overtaken(peer, bytes);
+    /// What a peer needs of it, if others should wait for that. Nothing waits for the feeds of this
+    /// node's own block, which may themselves be waiting for its allowance.
+    pub fn need(&self, now: Time, peer: PeerId) -> Option<Need> {
+        (self.is_live() && !self.is_own()).then(|| self.feeds.need(now, peer))?
     }
 
-    /// Its next piece of this class, for a peer on whose link it need not wait for another block.
+    /// Its next piece for a peer of this rank, on whose link it need not wait for another transfer.
     /// The header follows at once if the peer lacks it.
     pub fn next(
         &mut self,
         cx: &mut Cx,
-        class: Class,
-        must_wait: impl Fn(PeerId, Contender) -> bool,
+        rank: Rank,
+        must_wait: impl Fn(PeerId, Need) -> bool,
         env: &Env,
     ) -> Option<(Pick, Piece)> {
-        let contender = self.contender(env.peers.members.slot());
-        let must_wait = |peer, progress| must_wait(peer, Contender { progress, ..contender });
-        let ranks: &[Rank] = match (class, self.feed_class()) {
-            _ if cx.now < self.askers_wait_until() => &[],
-            (Class::Copy, Class::Copy) => &[Rank::Mate],
-            (Class::Relay, Class::Copy) => &[Rank::Subscriber],
-            (Class::Repair, Class::Copy) => &[Rank::Asker],
-            (class, own) if class == own => &Rank::ALL,
-            _ => &[],
+        let pick = match &mut self.state {
+            State::Publishing(seeder) if rank == Rank::Entry => seeder.next(cx.now, env)?,
+            _ => self.feeds.next(cx.now, rank, &self.held, &env.peers.links, must_wait)?,
         };
-        let seed_class = self.seed_class();
-        let seed = match &mut self.state {
-            State::Publishing(seeder) if class == seed_class => seeder.next(cx.now, env),
-            _ => None,
-        };
-        let pick = seed.or_else(|| {
-            ranks.iter().find_map(|&rank| {
-                self.feeds.next(cx.now, rank, &self.held, &env.peers.links, must_wait)
-            })
-        })?;
         self.used_at = cx.now;
         self.announce(cx, pick.peer);
         let bytes = self.held.get(pick.id).expect("only what is held is picked");
