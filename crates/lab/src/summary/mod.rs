@@ -51,6 +51,8 @@ pub struct Summary {
     pub worst_block_s: Option<f64>,
     /// That block's position in `per_block`.
     pub worst_block: Option<usize>,
+    /// The p99 of the blocks of the largest size alone, if there are smaller ones.
+    pub largest_p99_s: Option<f64>,
     /// Blocks that some validator never got.
     pub lost_blocks: usize,
     /// The p99 that the scenario aims for.
@@ -229,6 +231,10 @@ impl Summary {
         let two_thirds: Sorted = per_block.iter().filter_map(|b| b.two_thirds_stake_s).collect();
         let timed = per_block.iter().enumerate().filter_map(|(i, block)| Some((i, block.p99_s?)));
         let worst_block = timed.max_by(|a, b| a.1.total_cmp(&b.1));
+        let largest = plan.max_block_bytes();
+        let of_largest =
+            pairs(facts).filter(|&(block, _)| plan.blocks[block].size_bytes == largest);
+        let of_largest: Sorted = of_largest.map(|(_, pair)| pair.latency_s).collect();
         let is_lost = |block: &&Delivery| block.pairs.iter().any(|p| p.latency_s.is_infinite());
         let worst = worst_validator(facts);
         let uses: Sorted = uplink_use(facts).into_iter().flatten().collect();
@@ -258,6 +264,9 @@ impl Summary {
             max_s: latencies.percentile(100),
             worst_block_s: worst_block.map(|(_, p99_s)| p99_s),
             worst_block: worst_block.map(|(index, _)| index),
+            largest_p99_s: of_largest
+                .percentile(99)
+                .filter(|_| of_largest.0.len() < latencies.0.len()),
             lost_blocks: facts.deliveries.iter().filter(is_lost).count(),
             target_p99_s: plan.expect.target_p99_s,
             floor_s: greatest(per_block.iter().filter_map(|block| block.floor_s)),

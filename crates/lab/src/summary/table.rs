@@ -91,6 +91,9 @@ impl Summary {
             }
             rows.push(("worst block", figures));
         }
+        if self.largest_p99_s.is_some() {
+            rows.push(("largest blocks", format!("p99 {}", seconds(self.largest_p99_s))));
+        }
         if let Some((target_s, p99_s)) = self.target_p99_s.zip(self.p99_s) {
             let result = if p99_s <= target_s { "met" } else { "MISSED" };
             rows.push(("target", format!("p99 within {target_s} s: {result}")));
