@@ -181,7 +181,7 @@ impl World {
             scores: Scores::default(),
             capacity: Capacity::new(&mut cx, &config),
         };
-        let mut overlays = Overlays::new(config.tuning.overlay);
+        let mut overlays = Overlays::new(&config);
         overlays.add(&mut cx, epoch.clone(), &peers.for_overlay());
         Self {
             catalog: Catalog::new(&config),

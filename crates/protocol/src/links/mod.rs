@@ -143,9 +143,14 @@ impl Links {
         self.dials.get(&peer).is_some_and(|dial| dial.failures > 0)
     }
 
+    /// How many more dials could go out now.
+    pub fn dial_room(&self) -> usize {
+        self.dial_limit.unwrap_or(MAX_DIALS).min(MAX_DIALS).saturating_sub(self.dials_under_way)
+    }
+
     /// Whether it is unconnected, and a dial would go out now.
     pub fn may_dial(&self, now: Time, peer: PeerId) -> bool {
-        self.dials_under_way < self.dial_limit.unwrap_or(MAX_DIALS).min(MAX_DIALS)
+        self.dial_room() > 0
             && !self.sessions.contains_key(&peer)
             && self.dials.get(&peer).is_none_or(|dial| !dial.is_under_way && now >= dial.retry_at)
     }

@@ -33,6 +33,10 @@ const SAME_DISTANCE_MS: f64 = 10.0;
 const MIN_LANE: f64 = 0.25;
 const MAX_LANE: f64 = 1.6;
 
+/// The chance that housekeeping replaces the oldest of a lane's sample: once in about two minutes.
+/// Attackers never restart, so in the end they would have every seat that only failure frees.
+const RENEWAL_CHANCE: f64 = 1.0 / 500.0;
+
 struct Contact {
     peer: PeerId,
     /// When it is dropped, unless it is used again.
@@ -241,6 +245,20 @@ impl Contacts {
         }
     }
 
+    /// The same, but beyond the standing sample, whose members are mostly too far to be providers.
+    pub(super) fn widen_beyond_sample(
+        &mut self,
+        cx: &mut Cx,
+        lane: usize,
+        enough: usize,
+        view: &View,
+    ) {
+        let sample = self.working_sample(cx.now, lane, view).count();
+        let standing =
+            if self.is_full_mesh() { 0 } else { self.cost.tuning.standing_sample as usize };
+        self.widen(cx, lane, enough + sample.min(standing), view);
+    }
+
     /// Keeps as contacts the first `count` members in this node's order of a lane, but for those that
     /// have failed.
     pub(super) fn keep_first(&mut self, cx: &mut Cx, lane: usize, count: usize, view: &View) {
@@ -255,32 +273,47 @@ impl Contacts {
         }
     }
 
-    /// Keeps a lane's panel, and draws one more member for it unless `enough` are usable.
-    pub(super) fn draw(&mut self, cx: &mut Cx, lane: usize, enough: usize, view: &View) {
+    /// The members of a lane's sample that are linked or being dialled, and have not failed.
+    fn working_sample(&self, now: Time, lane: usize, view: &View) -> impl Iterator<Item = PeerId> {
+        self.panel(now, lane).filter(move |&peer| {
+            (view.links.is_live(peer) || view.links.is_dialling(peer))
+                && !has_failed(now, peer, view)
+        })
+    }
+
+    /// Keeps the newest `size` members of a lane's sample. It draws one more if there are too few, and
+    /// now and then in any case.
+    ///
+    /// A draw takes one of the `dials` that could go out now, even if the member is linked. Otherwise,
+    /// while dials are scarce, only those who had dialled in could be drawn.
+    pub(super) fn draw(
+        &mut self,
+        cx: &mut Cx,
+        lane: usize,
+        size: usize,
+        dials: &mut usize,
+        view: &View,
+    ) {
         let now = cx.now;
-        let links = view.links;
-        let mut panel: Vec<_> = self.panel(now, lane).collect();
-        if panel.iter().filter(|&&peer| self.is_usable(now, peer, view)).count() < enough {
-            let members = self.epoch.lanes().members(lane).iter().copied();
-            let is_reachable = |peer| links.is_live(peer) || view.can_dial(now, &self.epoch, peer);
-            let eligible = members.filter(|&peer| {
+        let mut sample: Vec<_> = self.working_sample(now, lane, view).collect();
+        if *dials > 0 && (sample.len() < size || cx.rng.random_bool(RENEWAL_CHANCE)) {
+            let eligible = self.epoch.lanes().members(lane).iter().copied().filter(|&peer| {
                 self.is_core(peer)
-                    && !panel.contains(&peer)
-                    && is_reachable(peer)
-                    && (self.is_usable(now, peer, view) || !has_failed(now, peer, view))
+                    && !sample.contains(&peer)
+                    && (view.links.is_live(peer) || view.can_dial(now, &self.epoch, peer))
+                    && !has_failed(now, peer, view)
             });
-            let drawn = eligible.choose(&mut cx.rng);
-            panel.extend(drawn);
-            if let Some(peer) = drawn {
-                // It moves to the end if it was a contact, so the panel stays in the order of the draw.
+            if let Some(peer) = eligible.choose(&mut cx.rng) {
+                // It moves to the end if it was a contact, so the sample stays in the order of the draw.
                 self.by_lane[lane].retain(|contact| contact.peer != peer);
-                self.keep(cx, peer, view);
+                sample.push(peer);
+                *dials -= 1;
             }
         }
-        for &peer in panel.iter().filter(|&&peer| links.is_live(peer)) {
+        for &peer in &sample[sample.len().saturating_sub(size)..] {
             self.keep(cx, peer, view);
-        }
-        for contact in self.by_lane[lane].iter_mut().filter(|c| panel.contains(&c.peer)) {
+            let contact = self.by_lane[lane].iter_mut().find(|contact| contact.peer == peer);
+            let contact = contact.expect("it has just been kept");
             contact.drawn_until = contact.until;
         }
     }

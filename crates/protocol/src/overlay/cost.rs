@@ -25,6 +25,9 @@ tunable! {
     entries = 128.0, at least 1.0;
     /// It draws this share of them by lot. Its providers and their standbys make up the rest.
     panel_share = 0.875;
+    /// If a turn can come without warning, so many of those stand in each lane at all times. Of
+    /// fewer, attackers too often have all, or enough to outvote the rest.
+    standing_sample = 3.0;
     /// With more than this many times its fair load, a provider serves the best placed first.
     max_load = 3.0;
     /// A lane is crowded if it seems to have this many subscriptions for each validator.

@@ -23,11 +23,13 @@ use crate::membership::Turn;
 use crate::scores::Scores;
 use crate::signal::{Demand, Signal};
 use crate::wire::{Load, Message};
-use crate::{Epoch, LinkRates, PeerId, Slot, Time};
+use crate::{Config, Epoch, LinkRates, PeerId, Slot, Time};
 
 /// Of two standing contacts, the one with the lower key dials. The other tries too after this
 /// long, which is most of a handshake's timeout, in case the first cannot reach it.
 const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
+/// Two slots of this length give a proposer the time to draw its whole sample.
+const AMPLE_SLOT: Duration = Duration::from_millis(1500);
 /// A contact that was heard from this lately needs no probe before a block.
 const JUST_HEARD: Duration = Duration::from_millis(100);
 /// The links that a node keeps to the members of an epoch that it is not in.
@@ -71,7 +73,12 @@ pub(crate) struct Overlay {
 }
 
 impl Overlays {
-    pub fn new(tuning: Tuning) -> Self {
+    pub fn new(config: &Config) -> Self {
+        let mut tuning = config.tuning.overlay;
+        // A standing sample doubles a node's links, so it is kept only where a turn can be a surprise.
+        if config.slots_follow_clock && config.slot_duration >= AMPLE_SLOT {
+            tuning.standing_sample = 0.0;
+        }
         Self { tuning, overlays: Vec::new(), early_loads: BTreeMap::new() }
     }
 
@@ -257,19 +264,18 @@ impl Overlay {
         self.contacts.survey(cx.now, view);
         let room = Subscribers::room(&self.contacts, view);
         self.contacts.judge_crowd(self.subscribers().len(), room, view.links);
+        let mut dials = view.links.dial_room();
         let Some(my_lane) = self.contacts.my_lane() else {
             // A node outside the epoch gets no live blocks, but its clients may still ask for any.
-            return self.contacts.draw(cx, 0, OUTSIDER_LINKS, view);
+            return self.contacts.draw(cx, 0, OUTSIDER_LINKS, &mut dials, view);
         };
         for lane in 0..self.contacts.lane_count() {
             if lane == my_lane || self.contacts.is_full_mesh() {
                 // A dead lane-mate is always tried again. Others are tried again before our turn.
                 let retries = lane == my_lane || turn == Turn::Near;
                 self.link_standing(cx, lane, retries, view);
-            } else if turn != Turn::Far {
-                let Tuning { entries, panel_share, .. } = self.contacts.cost().tuning;
-                let count = (entries * panel_share) as usize / self.contacts.lane_count();
-                self.contacts.draw(cx, lane, count, view);
+            } else {
+                self.contacts.draw(cx, lane, self.sample_size(turn), &mut dials, view);
             }
             if lane != my_lane {
                 self.providers.tend(cx, lane, &mut self.contacts, view);
@@ -284,6 +290,13 @@ impl Overlay {
             cx.raise(Signal::Grant(mate, Demand::Standing(mate_share)));
         }
         self.subscribers.report(cx, turn == Turn::Next, &self.contacts, view);
+    }
+
+    /// How many members of each other lane are drawn by lot.
+    fn sample_size(&self, turn: Turn) -> usize {
+        let Tuning { entries, panel_share, standing_sample, .. } = self.contacts.cost().tuning;
+        let full = (entries * panel_share) as usize / self.contacts.lane_count();
+        if turn == Turn::Far { full.min(standing_sample as usize) } else { full }
     }
 
     /// Links to the contacts that the deal gives, and to those that seem down if it `retries`.

@@ -119,7 +119,7 @@ impl Providers {
             contacts.keep_first(cx, lane, contacts.cost().tuning.crowd_contacts as usize, view);
         }
         self.reconsider(cx, lane, contacts, view);
-        contacts.widen(cx, lane, wanted + usize::from(is_orphaned), view);
+        contacts.widen_beyond_sample(cx, lane, wanted + usize::from(is_orphaned), view);
         for standby in self.alternatives(now, lane, contacts, view).take(wanted - 1) {
             contacts.keep(cx, standby, view);
         }

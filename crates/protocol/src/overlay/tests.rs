@@ -51,6 +51,27 @@ impl Rig {
         self.world.effects()
     }
 
+    /// Housekeeping, after which every dial succeeds and every subscription is accepted.
+    fn tend_and_answer(&mut self, turn: Turn) {
+        let effects = self.tend(turn);
+        let mut dials = sorted(dialled(&effects));
+        dials.dedup();
+        self.world.link(dials);
+        for peer in pick!(effects.sent(), (peer, Message::Subscribe { .. }) => *peer) {
+            let World { overlays, cx, peers, .. } = &mut self.world;
+            overlays.on_subscribed(cx, peer, 0, true, &peers.for_overlay());
+        }
+    }
+
+    /// The lane's sample after so many seconds more.
+    fn sample_after(&mut self, seconds: usize, turn: Turn) -> Vec<PeerId> {
+        for _ in 0..seconds {
+            self.world.wait(ms(1000));
+            self.tend_and_answer(turn);
+        }
+        self.contacts().panel(self.world.now(), self.lane).collect()
+    }
+
     pub fn survey(&mut self) {
         self.change(|overlay, cx, peers| overlay.contacts.survey(cx.now, peers));
     }
@@ -112,34 +133,54 @@ fn a_dead_mate_is_always_dialled_again_and_other_dead_contacts_before_this_nodes
     assert_eq!(dialled(&rig.tend(Turn::Near)), sorted([mate, other]));
 }
 
+fn large_with(change: impl FnOnce(&mut Config)) -> Rig {
+    let mut config = config(ME);
+    config.tuning.overlay.entries = 63.0;
+    config.slots_follow_clock = true;
+    change(&mut config);
+    Rig::of(World::with(config, epoch(validators(0..64)), SLOT))
+}
+
 #[test]
 fn a_node_in_a_large_network_keeps_a_few_contacts_in_each_lane_and_more_for_its_turn() {
-    let mut rig = Rig::large(validators(0..64));
-    let settle = |rig: &mut Rig, turn| {
-        for _ in 0..20 {
-            rig.world.wait(LINK_LINGER / 8);
-            let effects = rig.tend(turn);
-            let mut dials = dialled(&effects);
-            dials.dedup();
-            rig.world.link(dials);
-            for peer in pick!(effects.sent(), (peer, Message::Subscribe { .. }) => *peer) {
-                let World { overlays, cx, peers, .. } = &mut rig.world;
-                overlays.on_subscribed(cx, peer, 0, true, &peers.for_overlay());
-            }
-        }
-        rig.contacts().of_lane(rig.lane).count()
-    };
-    let usual = settle(&mut rig, Turn::Far);
+    let mut rig = large_with(|_| {});
+    let contacts = |rig: &Rig| rig.contacts().of_lane(rig.lane).count();
+    assert_eq!(rig.sample_after(20, Turn::Far), []);
+    let usual = contacts(&rig);
     let wanted = Tuning::default().contacts as usize;
     assert!((wanted..=wanted + 2).contains(&usual), "{usual}");
     assert!(rig.world.mates().iter().all(|&mate| rig.world.peers.links.is_live(mate)));
-    let panel = |rig: &Rig| rig.contacts().panel(rig.world.now(), rig.lane).count();
-    assert_eq!(panel(&rig), 0);
     for turn in [Turn::Near, Turn::Next] {
-        assert!(settle(&mut rig, turn) >= 55 / 8);
-        assert_eq!(panel(&rig), 55 / 8);
+        assert_eq!(rig.sample_after(20, turn).len(), 55 / 8);
     }
-    assert!(settle(&mut rig, Turn::Far) <= usual);
+    assert_eq!(rig.sample_after(20, Turn::Far), []);
+    assert!(contacts(&rig) <= usual);
+}
+
+#[test]
+fn a_node_whose_turn_can_be_a_surprise_keeps_a_sample_at_all_times() {
+    let changes: [fn(&mut Config); 2] =
+        [|config| config.slots_follow_clock = false, |config| config.slot_duration = ms(400)];
+    for change in changes {
+        let mut rig = large_with(change);
+        let sizes = [Turn::Far, Turn::Near, Turn::Far].map(|turn| rig.sample_after(12, turn).len());
+        assert_eq!(sizes, [3, 55 / 8, 3]);
+    }
+}
+
+#[test]
+fn a_member_that_never_fails_does_not_keep_its_seat_in_the_sample_for_ever() {
+    let mut rig = large_with(|config| config.slots_follow_clock = false);
+    let first = rig.sample_after(5, Turn::Far)[0];
+    assert!((0..300).any(|_| !rig.sample_after(10, Turn::Far).contains(&first)));
+}
+
+#[test]
+fn while_no_dial_can_go_out_those_who_have_dialled_in_are_not_drawn_either() {
+    let mut rig = large_with(|_| {});
+    rig.world.link(rig.members[..3].to_vec());
+    rig.world.peers.links.limit_dials(Some(0));
+    assert_eq!(rig.sample_after(5, Turn::Next), []);
 }
 
 #[test]
@@ -155,7 +196,7 @@ fn a_member_gains_no_seat_on_the_panel_by_dialling_in_or_by_being_near() {
             let epoch = overlay.contacts.epoch().clone();
             let mut contacts = Contacts::new(epoch, overlay.contacts.cost().tuning, peers);
             contacts.keep(cx, suitor, peers);
-            contacts.draw(cx, lane, 1, peers);
+            contacts.draw(cx, lane, 1, &mut 1, peers);
             contacts.panel(cx.now, lane).filter(|&peer| peer == suitor).count()
         });
     }

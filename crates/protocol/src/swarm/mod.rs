@@ -176,7 +176,7 @@ impl Swarm {
         };
         let mut swarm = Self {
             cx,
-            overlays: Overlays::new(config.tuning.overlay),
+            overlays: Overlays::new(&config),
             catalog: Catalog::new(&config),
             announcements: Announcements::default(),
             sync: Sync::new(now),
