@@ -41,4 +41,5 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Attackers that collude](attackers.md), and what each attack did to the first version.
 - [Searching for attacks](searching-for-attacks.md).
 - [A search that also draws chains and clients](wider-search.md).
+- [Late blocks, traced](late-blocks-traced.md), and how many links a node has.
 - [Faults on separate machines](faults-on-machines.md), and [the soak](soak.md).
