@@ -31,15 +31,15 @@ pub(super) const FIND_NOTHING: Cost = Cost { fixed_us: 0, us_per_mb: 2400 };
 /// Hashing, indexing and packing the items that a proposer sends ahead.
 pub(super) const PACK: Cost = Cost { fixed_us: 50, us_per_mb: 2500 };
 /// Putting a blob of those in a receiver's cache.
-pub(super) const UNPACK: Cost = Cost { fixed_us: 20, us_per_mb: 500 };
+pub(super) const UNPACK: Cost = Cost { fixed_us: 20, us_per_mb: 250 };
 /// Compressing, and expanding again, by the length of the compressed bytes.
-pub(super) const COMPRESS: Cost = Cost { fixed_us: 0, us_per_mb: 3600 };
-pub(super) const EXPAND: Cost = Cost { fixed_us: 0, us_per_mb: 1000 };
+pub(super) const COMPRESS: Cost = Cost { fixed_us: 0, us_per_mb: 6000 };
+pub(super) const EXPAND: Cost = Cost { fixed_us: 0, us_per_mb: 550 };
 /// Reading a recipe and putting the block together; and looking its ids up, if any items are known.
 pub(super) const DRAFT: Cost = Cost { fixed_us: 100, us_per_mb: 350 };
 pub(super) const LOOK_UP: Cost = Cost { fixed_us: 0, us_per_mb: 400 };
 /// Filling a draft's holes from parity, encoding again and comparing roots.
-pub(super) const MEND: Cost = Cost { fixed_us: 100, us_per_mb: 1900 };
+pub(super) const MEND: Cost = Cost { fixed_us: 100, us_per_mb: 2000 };
 /// Hashing a piece as it arrives, on the network thread.
 pub(super) const CHECK: Cost = Cost { fixed_us: 0, us_per_mb: 1200 };
 /// Moving a block between a node and its client, over HTTP on loopback.

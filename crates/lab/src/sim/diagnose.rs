@@ -35,6 +35,9 @@ pub(super) fn print(window: &Window, in_detail: bool) {
         pairs.len(),
     );
     if in_detail {
+        if has_items_ahead(window) {
+            eprintln!("  bytes below include the items of the slots on either side");
+        }
         print_times(window, &pairs);
         print_counters(window, &pairs);
     }
@@ -47,12 +50,16 @@ fn proposer_upload(window: &Window) -> f64 {
     let last = window.machines[block.proposer].client.records.last();
     match last.map(|record| &record.event) {
         Some(&Event::ProposerBytes { root_bytes, .. })
-            if published_bytes(window) > block.size_bytes =>
+            if published_bytes(window) > block.size_bytes || has_items_ahead(window) =>
         {
             root_bytes as f64 / block.size_bytes.max(1) as f64
         }
         _ => traffic(window, block.proposer).0,
     }
+}
+
+fn has_items_ahead(window: &Window) -> bool {
+    window.stage.plan.blocks.iter().any(|block| block.opens() < block.at)
 }
 
 fn print_times(window: &Window, pairs: &[Pair]) {

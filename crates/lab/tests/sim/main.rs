@@ -9,6 +9,7 @@ mod clocks;
 mod first_hop;
 mod harness;
 mod incidents;
+mod items;
 mod links;
 mod planted;
 mod rates;

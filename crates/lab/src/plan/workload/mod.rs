@@ -124,8 +124,10 @@ impl Workload {
     /// The bytes that the proposer signs. Only a recipe that is to be false makes them differ from
     /// those that its node is given.
     pub(super) fn signed_bytes(self) -> Vec<u8> {
-        let known = self.items.iter().find(|item| item.is_public).and_then(|item| item.place);
-        let changed = known.or(self.items.iter().find_map(|item| item.place));
+        // Parity would mend a byte that is near a hole.
+        let used = self.items.iter().filter(|item| item.place.is_some());
+        let longest = used.max_by_key(|item| (item.is_public, item.bytes.len()));
+        let changed = longest.and_then(|item| Some(item.place? + item.bytes.len() / 2));
         drop(self.items);
         let mut bytes = Vec::from(self.bytes);
         match (self.block.conduct.misleading().map(|how| how.recipe), changed) {

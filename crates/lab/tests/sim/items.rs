@@ -1,0 +1,271 @@
+//! Blocks of items: what honest proposers gain, and that a crooked one harms only its own block.
+
+use swell_lab::history::{Answer, Event};
+use swell_lab::plan::{Action, DiskState, Plan};
+use swell_lab::sim::Simulation;
+use swell_protocol::wire::Packet;
+use swell_protocol::{Engine, Input, PeerId, Time};
+
+use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled};
+
+const AHEAD: &str = "ahead = true";
+const KNOWN: &str = "public = 0.7, miss = 0.02";
+const BOTH: &str = "ahead = true, public = 0.5";
+const VALIDATORS: usize = 20;
+const SIZE_BYTES: f64 = 1e6;
+
+/// Three blocks of items. `middle` adds to the second, and `rest` to the scenario.
+fn blocks(items: &str, middle: &str, rest: &str) -> Plan {
+    let text = format!(
+        "[blocks]\ncount = 3\nsize_mb = 1\nitems = {{ {items} }}
+         [[blocks.list]]\nslot = 1\n{middle}\n{rest}"
+    );
+    plan(VALIDATORS, &text)
+}
+
+fn calm(items: &str) -> Outcome {
+    run(blocks(items, "", "")).holds(&["P1a", "P2a", "P2e", "P4", "P5", "P5c"])
+}
+
+impl Outcome {
+    fn p99_s(&self) -> f64 {
+        self.summary.p99_s.unwrap()
+    }
+
+    fn block_s(&self, block: usize) -> f64 {
+        self.summary.per_block[block].p99_s.unwrap()
+    }
+
+    /// How long after its publish each honest validator that got a block had it, in order.
+    fn holders(&self, block: usize) -> Vec<(f64, usize)> {
+        let held = |&v: &usize| Some((self.held_at(v, block)? - 6.0 * block as f64, v));
+        let mut holders: Vec<_> = self.remains.keys().filter_map(held).collect();
+        holders.sort_by(|a, b| a.0.total_cmp(&b.0));
+        holders
+    }
+}
+
+#[test]
+fn each_path_beats_the_plain_block_in_time_and_all_but_ahead_in_bytes() {
+    let plain = calm("");
+    for (items, time, download) in [
+        (AHEAD, 0.6, f64::INFINITY),
+        (KNOWN, 0.85, 0.7),
+        ("ahead = true, public = 0.7, miss = 0.02", 0.6, 1.0),
+        ("compress_to = 0.55", 0.85, 0.8),
+    ] {
+        let outcome = calm(items);
+        assert!(outcome.p99_s() < time * plain.p99_s(), "{items}:\n{}", outcome.summary);
+        let downloaded = outcome.summary.download_mean.unwrap();
+        assert!(
+            downloaded < download * plain.summary.download_mean.unwrap(),
+            "{items}: {downloaded}"
+        );
+    }
+}
+
+#[test]
+fn the_download_includes_what_went_ahead_used_or_not() {
+    let download = |items| calm(items).summary.download_mean.unwrap();
+    assert!(download(AHEAD) > 1.0);
+    assert!(download("ahead = true, unused = 0.5") > 1.5);
+}
+
+#[test]
+fn empty_caches_cost_little_more_than_the_plain_block() {
+    let plain_s = calm("").p99_s();
+    for share in [0.1, 1.0] {
+        let outcome = calm(&format!("{KNOWN}, empty_caches = {share}"));
+        assert!(outcome.p99_s() <= plain_s + 0.3, "{plain_s}\n{}", outcome.summary);
+    }
+}
+
+#[test]
+fn shared_caches_give_the_history_of_real_ones() {
+    let restart = "[[events]]\ndo = 'kill'\nwho = { count = 2 }\nat_s = 2\nfor_s = 1";
+    for items in ["ahead = true, public = 0.5, miss = 0.1, empty_caches = 0.1", "compress_to = 0.5"]
+    {
+        let history = |is_exact| {
+            let records = Simulation::new(blocks(items, "", restart)).exact(is_exact).run().records;
+            let is_sampled = |event: &Event| matches!(event, Event::Probe { .. });
+            Vec::from_iter(records.into_iter().filter(|record| !is_sampled(&record.event)))
+        };
+        assert!(history(true) == history(false), "{items}");
+    }
+}
+
+#[test]
+fn a_restart_in_mid_slot_costs_only_time() {
+    for is_proposer in [false, true] {
+        let mut plan = blocks(BOTH, "", "[expect]\ndeadline_s = 3");
+        let proposer = plan.blocks[1].proposer;
+        for validator in (0..VALIDATORS).filter(|&v| (v == proposer) == is_proposer) {
+            add_step(&mut plan, 3.0, validator, Action::Kill);
+            add_step(&mut plan, 3.1, validator, Action::Restart(DiskState::Kept));
+        }
+        plan.end += std::time::Duration::from_secs(6);
+        run(plan).holds(&["P1a", "P4"]).delivers_everything();
+    }
+}
+
+#[test]
+fn an_epoch_that_is_announced_while_items_go_ahead_costs_only_time() {
+    for epoch in ["notice_s = 3", "notice_s = 3\nspread_s = 2.5\njoin = 4\nleave = { count = 2 }"] {
+        let outcome = run(blocks(BOTH, "", &format!("[[epochs]]\nslot = 1\n{epoch}")));
+        assert!(outcome.holds(&["P2a", "P4"]).summary.per_block[1].p99_s.is_some());
+    }
+}
+
+#[test]
+fn every_lie_of_a_relay_leaves_the_promises_whole() {
+    for lie in [
+        "withhold",
+        "corrupt-chunk",
+        "corrupt-header",
+        "false-holdings",
+        "leech",
+        "ask-more",
+        "future-slots",
+        "request-flood",
+    ] {
+        let liars = format!(
+            "[expect]\ndeadline_s = 2.8\n[[adversaries]]\nwho = {{ share = 0.2 }}\ndo = ['{lie}']"
+        );
+        run(blocks(BOTH, "", &liars)).holds(&["P2a", "P4", "P6"]);
+    }
+}
+
+/// Runs a crooked block between two honest ones, which must not notice it.
+fn misled(how: &str) -> Outcome {
+    let honest = run(blocks(BOTH, "", ""));
+    let conduct = format!("conduct = {how}");
+    let outcome = run(blocks(BOTH, &conduct, "")).holds(&["P1a", "P2a", "P3b", "P4", "P5c"]);
+    for block in [0, 2] {
+        let (took_s, usual_s) = (outcome.block_s(block), honest.summary.worst_block_s.unwrap());
+        assert!(took_s <= usual_s + 0.1, "{how}: block {block} took {took_s}, not {usual_s}");
+    }
+    outcome
+}
+
+#[test]
+fn a_wrong_recipe_only_delays_its_own_block() {
+    for recipe in ["false", "colliding", "garbled", "huge", "two"] {
+        let outcome = misled(&format!("{{ misleads = {{ recipe = '{recipe}' }} }}"));
+        let holders = outcome.holders(1);
+        assert_eq!(holders.len(), VALIDATORS - 1, "{recipe}");
+        assert!(holders[holders.len() - 1].0 > outcome.p99_s(), "{recipe} misled nobody");
+    }
+}
+
+#[test]
+fn a_wrong_recipe_alone_gives_no_verdict() {
+    for recipe in ["false", "colliding", "garbled", "huge"] {
+        let outcome =
+            misled(&format!("{{ misleads = {{ recipe = '{recipe}', withholds = true }} }}"));
+        let answers = outcome.remains.keys().flat_map(|&v| outcome.answers(v, 1));
+        assert!(answers.into_iter().all(|(_, answer)| answer == Answer::Missing), "{recipe}");
+    }
+}
+
+#[test]
+fn an_inconsistent_root_behind_a_recipe_is_invalid_everywhere() {
+    for flaw in ["one-bad-chunk", "bad-parity", "false-length"] {
+        let outcome = misled(&format!("{{ inconsistent = '{flaw}' }}")).holds(&["P3a", "P3c"]);
+        for &validator in outcome.remains.keys() {
+            assert_eq!(outcome.answers(validator, 1).last().unwrap().1, Answer::Invalid, "{flaw}");
+        }
+    }
+}
+
+#[test]
+fn items_or_a_recipe_for_some_only_delay_its_own_block() {
+    for few in ["items_to = 0", "items_to = 6", "recipe_to = 6"] {
+        misled(&format!("{{ misleads = {{ {few} }} }}")).delivers_everything();
+    }
+}
+
+#[test]
+fn a_block_that_one_node_can_assemble_reaches_all_within_a_proposers_cap() {
+    for one in ["items_to = 1", "recipe_to = 1", "items_to = 1, recipe_to = 1"] {
+        let outcome = misled(&format!("{{ misleads = {{ {one}, withholds = true }} }}"));
+        let holders = outcome.holders(1);
+        let (first_s, first) = *holders.first().expect("the favoured node has it");
+        assert_eq!(holders.len(), VALIDATORS - 1, "{one}");
+        assert!(holders[holders.len() - 1].0 <= first_s + 12.0, "{one}: {holders:?}");
+        let mut blocks = outcome.remains[&first].status.blocks.iter();
+        let sent = blocks.find(|block| outcome.root(1) == block.root.into()).unwrap().sent_bytes;
+        assert!(sent as f64 <= 2.4 * SIZE_BYTES + 256e3, "{one}: it sent {sent} bytes");
+    }
+}
+
+#[test]
+fn items_that_are_never_followed_by_a_block_harm_no_other() {
+    for flood in [0, 400] {
+        let outcome =
+            misled(&format!("{{ misleads = {{ never_publishes = true, flood = {flood} }} }}"));
+        assert_eq!(outcome.holders(1), []);
+    }
+}
+
+/// A proposer that sends every piece of its items so many times.
+struct RepeatsItems {
+    times: usize,
+    is_sending: bool,
+}
+
+impl Meddler for RepeatsItems {
+    fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
+        match input {
+            Input::Ahead { .. } => self.is_sending = true,
+            Input::Publishing { .. } => self.is_sending = false,
+            _ => {}
+        }
+        swarm.handle(now, input);
+    }
+
+    fn packet(&mut self, _to: PeerId, packet: Packet) -> Vec<Packet> {
+        let times = if self.is_sending && packet.piece.is_some() { self.times } else { 1 };
+        vec![packet; times]
+    }
+}
+
+#[test]
+fn a_proposer_that_wastes_its_cap_before_it_publishes_is_caught() {
+    let plan = blocks(AHEAD, "", "");
+    run_meddled(plan.clone(), |_| RepeatsItems { times: 1, is_sending: false }).holds(&["P4"]);
+    run_meddled(plan, |_| RepeatsItems { times: 3, is_sending: false }).breaks("P4");
+}
+
+/// Takes a draft that does not give the root for proof that no block does.
+#[derive(Default)]
+struct TrustsTheDraft(Option<swell_protocol::BlockId>);
+
+impl Meddler for TrustsTheDraft {
+    fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
+        if let Input::Assembled(id, None) = input {
+            self.0 = Some(id);
+        }
+        swarm.handle(now, input);
+    }
+
+    fn output(
+        &mut self,
+        _: Time,
+        output: swell_protocol::Output,
+        _: &mut dyn Engine,
+    ) -> Option<swell_protocol::Output> {
+        use swell_protocol::{Answer, Output};
+        match (output, self.0) {
+            (Output::Answer(root, _), Some(id)) if id.root == root => {
+                Some(Output::Answer(root, Answer::Invalid(None)))
+            }
+            (output, _) => Some(output),
+        }
+    }
+}
+
+#[test]
+fn calling_a_block_invalid_for_its_failed_draft_is_caught() {
+    let plan = blocks(BOTH, "conduct = { misleads = { recipe = 'colliding' } }", "");
+    run_meddled(plan, |_| TrustsTheDraft::default()).breaks("P3b");
+}
