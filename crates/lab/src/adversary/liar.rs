@@ -225,6 +225,8 @@ impl Liar {
                 return true;
             }
         }
+        // What it adds must be ahead of what its swarm sends.
+        self.next_round = *now;
         let means = Means { now: *now, role, supply, taps, rng };
         self.misleader.get_or_insert_default().intercept(block, input, means)
     }

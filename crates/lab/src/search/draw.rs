@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::parts::{SLOT_S, event, some};
-use super::{chain, links};
+use super::{chain, items, links};
 use crate::plan::{Epoch, Overrides, Plan};
 use crate::scenario::{
     Adversary, Amount, Behaviour, Block, Class, Conduct, Declared, Direction, DiskState, Effect,
@@ -31,6 +31,9 @@ const FIRST_LARGE_SEED: u64 = 1_000_000;
 const FIRST_WIDE_SEED: u64 = 2_000_000;
 /// Seeds from here on are like the first, but draw every kind of [`links`].
 const FIRST_REAL_LINKS_SEED: u64 = 4_000_000;
+/// Seeds from here on are like the first, but most of their blocks are made of [`items`]. Every second
+/// one has links of every kind too.
+const FIRST_ITEMS_SEED: u64 = 5_000_000;
 /// How often the roles of one scenario are dealt before it does without liars.
 const DEALS: u64 = 16;
 
@@ -43,8 +46,11 @@ pub fn scenario(seed: u64) -> Scenario {
     if is_wide {
         chain::widen(&mut scenario, is_calm, rng);
     }
-    if seed >= FIRST_REAL_LINKS_SEED {
+    if seed >= FIRST_REAL_LINKS_SEED && (seed < FIRST_ITEMS_SEED || seed % 2 == 1) {
         links::vary(&mut scenario, is_calm);
+    }
+    if seed >= FIRST_ITEMS_SEED {
+        items::vary(&mut scenario);
     }
     // Stakes, liars and proposers are dealt by the scenario's own seed, so another may suit it.
     for deal in 0..DEALS {

@@ -90,7 +90,9 @@ fn scenarios_that_once_failed_pass() {
 
 #[test]
 fn a_dumped_seed_is_the_same_scenario() {
-    for seed in (0..200).chain(2_000_000..2_000_200).chain(4_000_000..4_000_200) {
+    for seed in
+        (0..200).chain(2_000_000..2_000_200).chain(4_000_000..4_000_200).chain(5_000_000..5_000_200)
+    {
         let dumped = toml::to_string(&scenario(seed)).unwrap();
         assert_eq!(Scenario::parse(&dumped).unwrap(), scenario(seed), "seed {seed}");
     }
