@@ -49,12 +49,12 @@ pub(crate) struct Facts<'a> {
 pub(crate) struct Publish {
     /// When it began; if it never did, when it should have.
     pub start_s: f64,
-    /// When its traffic is counted: from its first items if any are due to go ahead, or from then.
+    /// When its traffic is counted: from its first items, or from then.
     pub window: Range<f64>,
     pub dispersed_s: Option<f64>,
-    /// The length of the items that its proposer's node took to send ahead.
-    pub ahead_bytes: u64,
-    /// The part of that which is not in the block.
+    /// When its proposer's node first took items to send ahead.
+    pub ahead_s: Option<f64>,
+    /// The length of those that it took, and that are not in the block.
     pub unused_bytes: u64,
     pub error: Option<String>,
     /// The root of its first variant.
@@ -168,9 +168,8 @@ impl<'a> Facts<'a> {
             roots: BTreeMap::new(),
         };
         history.records.iter().for_each(|record| facts.add(record));
-        for (block, publish) in plan.blocks.iter().zip(&mut facts.publishes) {
-            let ahead = Some(block.opens()).filter(|&opens| opens < block.at);
-            let opens_s = ahead.map_or(publish.start_s, |opens| opens.as_secs_f64());
+        for publish in &mut facts.publishes {
+            let opens_s = publish.ahead_s.unwrap_or(publish.start_s).min(publish.start_s);
             publish.window = opens_s..publish.start_s + TRAFFIC_WINDOW_S;
         }
         facts.deliveries = (0..plan.blocks.len()).map(|block| facts.delivery(block)).collect();
@@ -180,8 +179,8 @@ impl<'a> Facts<'a> {
     fn add(&mut self, record: &'a Record) {
         let &Record { t_s, node, .. } = record;
         match record.event {
-            Event::Ahead { block, item_bytes, unused_bytes, error: None } => {
-                self.publishes[block].ahead_bytes += item_bytes;
+            Event::Ahead { block, unused_bytes, error: None, .. } => {
+                self.publishes[block].ahead_s.get_or_insert(t_s);
                 self.publishes[block].unused_bytes += unused_bytes;
             }
             Event::PubStart { block } => self.publishes[block].start_s = t_s,

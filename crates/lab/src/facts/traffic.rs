@@ -40,7 +40,7 @@ impl Facts<'_> {
         let is_sent = |&other: &usize| {
             let (publish, proposer) = (&self.publishes[other], self.plan.blocks[other].proposer);
             let is_up = self.lives[proposer].live(publish.start_s, publish.start_s);
-            publish.ahead_bytes > 0 || (publish.root.is_some() && is_up)
+            publish.ahead_s.is_some() || (publish.root.is_some() && is_up)
         };
         let later = (0..self.publishes.len()).filter(|&other| order(other) > order(block));
         later.filter(is_sent).min_by(|&a, &b| order(a).0.total_cmp(&order(b).0))

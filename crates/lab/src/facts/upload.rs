@@ -38,7 +38,8 @@ impl Facts<'_> {
         let recent = publish.window.start - RESTORE_S..publish.window.end;
         let mut returns = self.lives.iter().flat_map(|life| life.spans(can_keep_custody));
         let restoring = returns.any(|live| recent.contains(&live.start));
-        let has_liars = self.plan.validators.iter().any(|v| v.adversary.is_some());
+        let has_liars = self.plan.validators.iter().any(|v| v.adversary.is_some())
+            || self.plan.blocks.iter().any(|block| block.conduct.misleading().is_some());
         // So do nodes whose clients have given up, and a block that is published again is sent again.
         let mut steps =
             self.plan.steps.iter().filter(|step| recent.contains(&step.at.as_secs_f64()));
@@ -79,7 +80,7 @@ fn has_equivocated(facts: &Facts, block: usize) -> bool {
 fn overlaps_items(facts: &Facts, block: usize) -> bool {
     let items_of = |block: usize| {
         let publish = &facts.publishes[block];
-        (publish.ahead_bytes > 0).then_some(publish.window.start..publish.start_s)
+        publish.ahead_s.map(|first_s| first_s..publish.start_s)
     };
     let meet = |sender: usize, other: usize| {
         let window = &facts.publishes[other].window;

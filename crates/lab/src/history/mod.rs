@@ -132,8 +132,8 @@ pub enum Event {
     Applied { action: Action },
     /// The node's process ended, or its code panicked, and the harness had not asked for it.
     Crashed { detail: String },
-    /// What the node's shaper passed, from when a block [opens](crate::plan::Block::opens) until
-    /// [`TRAFFIC_WINDOW_S`] after the start of its publish.
+    /// What the node's shaper passed, from the first items that a block's proposer took to send
+    /// ahead, or else from the start of its publish, until [`TRAFFIC_WINDOW_S`] after that start.
     /// `before` is its total egress and ingress when the window opened, which tells how far the
     /// windows of two blocks overlap.
     Traffic { block: usize, egress_bytes: u64, ingress_bytes: u64, before: Option<(u64, u64)> },

@@ -59,7 +59,7 @@ fn proposer_upload(window: &Window) -> f64 {
 }
 
 fn has_items_ahead(window: &Window) -> bool {
-    window.stage.plan.blocks.iter().any(|block| block.opens() < block.at)
+    window.stage.plan.blocks.iter().any(|block| block.goes_ahead())
 }
 
 fn print_times(window: &Window, pairs: &[Pair]) {

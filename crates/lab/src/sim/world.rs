@@ -23,8 +23,6 @@ const KEEP_RECIPES: Duration = Duration::from_secs(18);
 
 enum Task {
     Apply(Step),
-    /// A block's traffic window begins.
-    Open(usize),
     /// Clients tell their nodes of the items that have arrived in one of a block's rounds.
     Round(usize, usize),
     /// A client begins its publish call.
@@ -61,6 +59,8 @@ pub(super) struct World {
     live_since: Vec<Option<Duration>>,
     /// The roots of each block's variants, once they are signed.
     roots: Vec<Vec<Root>>,
+    /// For each block, whether its traffic window has begun.
+    is_open: Vec<bool>,
     agenda: BTreeMap<(u64, usize), Task>,
     tasks_added: usize,
 }
@@ -82,6 +82,7 @@ impl World {
             honest: plan.honest(),
             live_since: vec![Some(Duration::ZERO); count],
             roots: vec![Vec::new(); plan.blocks.len()],
+            is_open: vec![false; plan.blocks.len()],
             agenda: BTreeMap::new(),
             tasks_added: 0,
             stage,
@@ -90,9 +91,6 @@ impl World {
             world.schedule(step.at, Task::Apply(step));
         }
         for (index, block) in plan.blocks.iter().enumerate() {
-            if block.opens() < block.at {
-                world.schedule(block.opens(), Task::Open(index));
-            }
             for (round, at) in block.rounds().into_iter().enumerate() {
                 world.schedule(at, Task::Round(index, round));
             }
@@ -153,7 +151,6 @@ impl World {
     fn perform(&mut self, now: Duration, task: Task, watch: &mut dyn FnMut(Window)) {
         match task {
             Task::Apply(Step { validator, action, .. }) => self.apply(now, validator, action),
-            Task::Open(block) => self.open(block),
             Task::Round(block, round) => self.round(now, block, round),
             Task::Begin(block) => self.begin(now, block),
             Task::Publish(block, variants, hint) => self.publish(now, block, variants, hint),
@@ -198,7 +195,11 @@ impl World {
         machine.client.record(now, Event::ExtraPublish { block, other_bytes, accepted });
     }
 
+    /// Begins a block's traffic window, unless it has begun.
     fn open(&mut self, block: usize) {
+        if std::mem::replace(&mut self.is_open[block], true) {
+            return;
+        }
         let read =
             |machine: &Machine| Reading { traffic: machine.wire.traffic, totals: machine.totals() };
         let before = self.machines.iter().map(read).collect();
@@ -221,7 +222,11 @@ impl World {
         if !batch.items.is_empty() {
             let node = proposer.call(stage, now, post);
             let outcome = node.and_then(|mut node| node.send_ahead(planned.slot, &batch.items));
+            let is_taken = outcome.is_ok();
             proposer.client.record(now, batch.event(block, outcome));
+            if is_taken {
+                self.open(block);
+            }
         }
     }
 
@@ -238,9 +243,7 @@ impl World {
         let given = block.decoy().unwrap_or_else(|| variants[0].0.block());
         let prepared = node.map(|mut node| node.prepare(block.slot, &given));
         let (hint, recipe_takes) = prepared.unwrap_or_default();
-        if block.opens() == block.at {
-            self.open(index);
-        }
+        self.open(index);
         let takes = cost::HAND_OVER.of(block.size_bytes) + cost::ENCODE.of(block.size_bytes);
         self.schedule(now + takes + recipe_takes, Task::Publish(index, variants, hint));
     }

@@ -8,7 +8,8 @@ use anyhow::Result;
 
 use super::harness::Harness;
 use super::publication::off_thread;
-use crate::plan::Workload;
+use super::window::Counts;
+use crate::plan::{Batch, Workload};
 
 /// How long before its first round a block's items are made.
 const PREPARE_AHEAD: Duration = Duration::from_millis(1500);
@@ -25,11 +26,11 @@ impl Harness {
         let workload = Arc::new(workload.expect("only a block of items has rounds"));
         for (round, &at) in rounds.iter().enumerate() {
             self.clock.until(at).await;
-            if round == 0 && planned.opens() < planned.at {
-                self.open_window(block)?;
-            }
             // A node that is paused holds up no other, and no later round.
-            tokio::spawn(self.clone().send_ahead(block, workload.clone(), round));
+            let batch = workload.ahead(round);
+            if !batch.items.is_empty() {
+                tokio::spawn(self.clone().send_ahead(block, batch, self.counts_at(block, at)?));
+            }
             for node in self.nodes().filter(|node| node.condition.borrow().is_up()) {
                 tokio::spawn(self.clone().tell_known(node.index, workload.clone(), round));
             }
@@ -37,12 +38,16 @@ impl Harness {
         Ok(())
     }
 
-    async fn send_ahead(self: Arc<Self>, block: usize, workload: Arc<Workload>, round: usize) {
-        let (planned, batch) = (&self.setup.plan.blocks[block], workload.ahead(round));
-        let Some(node) = self.node(planned.proposer).filter(|_| !batch.items.is_empty()) else {
-            return;
+    async fn send_ahead(self: Arc<Self>, block: usize, batch: Batch, before: Counts) {
+        let planned = &self.setup.plan.blocks[block];
+        // Another machine cannot know whether the proposer takes them.
+        let Some(node) = self.node(planned.proposer) else {
+            return self.open_window(block, before);
         };
         let outcome = node.api.ahead(planned.slot, &batch.items).await;
+        if outcome.is_ok() && self.clock.now() < planned.at {
+            self.open_window(block, before);
+        }
         if let Some(error) = outcome.as_ref().err().filter(|_| node.condition.borrow().is_up()) {
             eprintln!("Sending items ahead of block {} failed: {error:#}", block + 1);
         }

@@ -56,17 +56,23 @@ impl Harness {
         })
     }
 
-    /// Starts counting for a block. Windows that have ended are closed first, even if their own
-    /// timers are late, so that none of this block's bytes fall into them.
-    pub fn open_window(&self, block: usize) -> Result<()> {
-        let (blocks, mut windows) = (&self.setup.plan.blocks, locked(&self.windows));
-        for window in windows.iter_mut().filter(|window| window.closed.is_none()) {
-            if window_end(&blocks[window.block]) <= blocks[block].opens() {
+    /// Reads the meters for a block that may begin to send at this time. Windows that have ended are
+    /// closed first, even if their own timers are late, so that none of its bytes fall into them.
+    pub fn counts_at(&self, block: usize, at: Duration) -> Result<Counts> {
+        for window in locked(&self.windows).iter_mut().filter(|window| window.closed.is_none()) {
+            if window_end(&self.setup.plan.blocks[window.block]) <= at {
                 window.closed = Some(self.counts(window.block)?);
             }
         }
-        windows.push(Window { block, opened: self.counts(block)?, closed: None });
-        Ok(())
+        self.counts(block)
+    }
+
+    /// Counts for a block from these readings on, unless its window is open.
+    pub fn open_window(&self, block: usize, opened: Counts) {
+        let mut windows = locked(&self.windows);
+        if windows.iter().all(|window| window.block != block) {
+            windows.push(Window { block, opened, closed: None });
+        }
     }
 
     /// Waits for the end of a block's window, and records what each link carried in it.

@@ -41,9 +41,7 @@ impl Harness {
         let (honest, given) = (plan.honest(), planned.decoy().unwrap_or(held[0].bytes.clone()));
 
         self.clock.until(planned.at).await;
-        if planned.opens() == planned.at {
-            self.open_window(block)?;
-        }
+        self.open_window(block, self.counts_at(block, planned.at)?);
         let publish = async {
             let Some(proposer) = self.node(planned.proposer) else { return Ok(()) };
             self.publish(proposer, block, given).await

@@ -38,7 +38,7 @@ fn p4_takes_a_plain_proposers_counters_only_if_other_items_went_ahead_in_its_win
     ] {
         let next = format!("[[blocks.list]]\nslot = {slot}\nproposer = 1\nitems.ahead = true");
         let mut script = Script::published(&next);
-        let (opens, other_bytes) = (script.run.plan.blocks[1].opens(), 1_000_000 - root_bytes);
+        let (opens, other_bytes) = (script.run.plan.blocks[1].rounds()[0], 1_000_000 - root_bytes);
         assert_eq!(script.run.plan.blocks[0].at.as_secs_f64(), T0);
         script.add(opens.as_secs_f64(), 1, ahead(1, 0, error)).traffic(0, 1_000_000);
         script.add(T0 + 6.0, 0, Event::ProposerBytes { block: 0, root_bytes, other_bytes });

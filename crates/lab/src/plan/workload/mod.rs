@@ -62,15 +62,9 @@ impl Block {
         leads.filter(|lead| !lead.is_zero()).map(|lead| self.at.saturating_sub(lead)).collect()
     }
 
-    /// Whether the proposer sends items ahead in a round at this time.
-    pub fn sends_ahead_at(&self, at: Duration) -> bool {
-        let in_time = |spec: &Items| at + super::millis(spec.cut_off_ms) <= self.at;
-        self.items.as_ref().is_some_and(|spec| spec.ahead && in_time(spec))
-    }
-
-    /// When its traffic begins: with the first items that go ahead, or else with the publish.
-    pub fn opens(&self) -> Duration {
-        self.rounds().first().copied().filter(|&at| self.sends_ahead_at(at)).unwrap_or(self.at)
+    /// Whether its proposer sends items ahead.
+    pub fn goes_ahead(&self) -> bool {
+        self.items.as_ref().is_some_and(|spec| spec.ahead)
     }
 
     /// Whether its bytes are other than random.
@@ -157,7 +151,8 @@ impl Workload {
 
     /// What the proposer's client calls `ahead` with in a round.
     pub fn ahead(&self, round: usize) -> Batch {
-        let sends = self.block.sends_ahead_at(self.block.rounds()[round]);
+        let lead = self.block.at - self.block.rounds()[round];
+        let sends = self.spec.ahead && lead >= super::millis(self.spec.cut_off_ms);
         let arrived = self.items[self.of_rounds(round..round + 1)].iter();
         let sent = arrived.filter(|item| sends && !item.is_public);
         let unused = sent.clone().filter(|item| item.place.is_none());

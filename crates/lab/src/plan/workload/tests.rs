@@ -47,7 +47,6 @@ fn all_goes_ahead_evenly_but_for_the_last_round_and_in_another_order() {
     let (rounds, workload) = (block.rounds(), block.workload(0).unwrap());
     let leads_ms: Vec<_> = rounds.iter().map(|&at| (block.at - at).as_millis()).collect();
     assert_eq!((leads_ms.len(), leads_ms[0], leads_ms[22]), (23, 5750, 250));
-    assert_eq!(block.opens(), rounds[0]);
     let batches: Vec<_> = (0..23).map(|round| workload.ahead(round)).collect();
     batches.iter().for_each(|batch| assert_near(megabytes(&batch.items), 0.15, 0.02));
     let unused_bytes: u64 = batches.iter().map(|batch| batch.unused_bytes).sum();
@@ -91,7 +90,7 @@ fn zstd_leaves_the_share_that_was_asked_for() {
 #[test]
 fn plain_blocks_may_alternate_with_them() {
     let plan = plan(0.1, "one_in = 2, ahead = true");
-    let ahead: Vec<_> = plan.blocks.iter().map(|block| block.opens() < block.at).collect();
+    let ahead: Vec<_> = plan.blocks.iter().map(Block::goes_ahead).collect();
     assert_eq!(ahead, [true, false, true, false]);
 }
 
