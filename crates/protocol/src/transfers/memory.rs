@@ -71,6 +71,7 @@ impl Others<'_> {
 
 pub(super) struct Memory {
     max_bytes: u64,
+    max_count: usize,
     tuning: feeds::Tuning,
     /// In the order of their coming.
     entries: Vec<Entry>,
@@ -79,11 +80,14 @@ pub(super) struct Memory {
 impl Memory {
     pub fn new(max_block_bytes: u64, tuning: feeds::Tuning) -> Self {
         let max_bytes = max_block_bytes.saturating_mul(BLOCKS_OF_MEMORY).max(MIN_BYTES);
-        Self { max_bytes, tuning, entries: Vec::new() }
+        Self { max_bytes, max_count: MAX_BLOCKS, tuning, entries: Vec::new() }
     }
 
+    /// A ceiling below [`MIN_BYTES`] lowers the count in proportion, so that tests meet both limits.
     pub fn with_ceiling(self, bytes: Option<NonZeroU64>) -> Self {
-        Self { max_bytes: bytes.map_or(self.max_bytes, |b| b.get().min(self.max_bytes)), ..self }
+        let max_bytes = bytes.map_or(self.max_bytes, |bytes| bytes.get().min(self.max_bytes));
+        let max_count = (max_bytes.min(MIN_BYTES) * MAX_BLOCKS as u64).div_ceil(MIN_BYTES);
+        Self { max_bytes, max_count: max_count as usize, ..self }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Transfer> {
@@ -157,7 +161,7 @@ impl Memory {
 
     fn is_full(&self, purpose: Use) -> bool {
         let same = || self.iter().filter(|transfer| use_of(transfer) == purpose);
-        same().count() >= MAX_BLOCKS
+        same().count() >= self.max_count
             || match purpose {
                 Use::Serve => false,
                 Use::Fetch => same().map(Transfer::bytes).sum::<u64>() >= self.max_bytes / 2,

@@ -339,7 +339,7 @@ impl Transfer {
             self.stop_senders(cx, None);
         }
         match &mut self.state {
-            State::Fetching(fetcher) => fetcher.leave_lanes(cx),
+            State::Fetching(fetcher) => fetcher.retire(cx),
             State::Publishing(_) => self.state = State::Complete,
             _ => {}
         }

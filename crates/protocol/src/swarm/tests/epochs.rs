@@ -104,3 +104,14 @@ fn a_late_epoch_that_gives_this_node_more_to_keep_makes_it_look_for_that() {
     let seen = node.during(ms(2000), |node| node.add_epoch(SLOT - 20, 4, PROPOSER));
     assert_ne!(seen.told(is_watch), []);
 }
+
+#[test]
+fn an_unfinished_block_lets_go_of_its_epoch_when_that_is_forgotten() {
+    let mut node = trusting(16);
+    node.announce(PROPOSER, &Sample::new(SLOT + 1, 32));
+    node.add_epoch(SLOT - 10, 16, PROPOSER);
+    node.handle(Input::Slot(SLOT + RETAINED_SLOTS));
+    assert!(!node.swarm().peers.members.has_epoch(0));
+    node.run(ms(100));
+    assert_eq!(node.status().blocks.len(), 1);
+}

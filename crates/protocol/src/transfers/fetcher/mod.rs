@@ -220,6 +220,12 @@ impl Fetcher {
         }
     }
 
+    /// The block is no longer live, so nothing of its epoch may be kept: that can now be forgotten.
+    pub fn retire(&mut self, cx: &mut Cx) {
+        self.leave_lanes(cx);
+        self.stalled = None;
+    }
+
     /// Checks the deadlines, and asks for more. The `window` is lowered by what is on its way.
     pub fn tick(&mut self, cx: &mut Cx, held: &Verified, window: &mut Window, env: &Env) {
         // A blob stays on its lanes. If they fail it, the block's own chunks take its place.
