@@ -1,6 +1,7 @@
 //! What the fuzz targets share. A fuzzer cannot guess a signature or a hash, so it is given a
 //! small network with genuine blocks, and ways to spoil them.
 
+use std::cell::Cell;
 use std::sync::{Arc, LazyLock};
 
 use arbitrary::Arbitrary;
@@ -136,18 +137,28 @@ fn inconsistent(seed: u8, len: usize) -> Encoded {
     Encoded::commit_unchecked(len as u64, chunks.collect()).unwrap()
 }
 
-/// One of [`BLOCKS`]. Half of all values name the same one, so that steps tend to build on each other.
+/// One of [`BLOCKS`]. Most values name one of three favourites, so that steps build on each other.
 #[derive(Arbitrary, Clone, Copy, Debug)]
 pub struct Which(u8);
 
+thread_local! {
+    static FAVOURITES: Cell<[u8; 3]> = const { Cell::new([1; 3]) };
+}
+
 impl Which {
+    /// Chooses the favourites of this run.
+    pub fn favour(blocks: [u8; 3]) {
+        FAVOURITES.set(blocks);
+    }
+
     pub fn block(self) -> &'static Block {
-        &BLOCKS[if self.0 >= 128 { 1 } else { usize::from(self.0) % BLOCKS.len() }]
+        let nth = if self.0 >= 32 { FAVOURITES.get()[usize::from(self.0) % 3] } else { self.0 };
+        &BLOCKS[usize::from(nth) % BLOCKS.len()]
     }
 }
 
 /// A change to genuine bytes. Between them these can make any bytes at all.
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub enum Edit {
     Flip { at: u32, bit: u8 },
     Overwrite { at: u32, with: Vec<u8> },

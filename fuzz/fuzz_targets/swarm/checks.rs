@@ -5,7 +5,9 @@
 
 use swell_fuzz::{BLOCKS, Block, CHAIN, KEYS};
 use swell_protocol::wire::{Message, Packet};
-use swell_protocol::{Answer, BlockId, Engine, Event, Header, IndexSet, Output, PeerId, ToSave};
+use swell_protocol::{
+    Answer, BlockId, Content, Engine, Event, Header, IndexSet, Output, PeerId, ToSave,
+};
 
 use crate::peers::piece_bytes;
 use crate::{Job, World, genuine};
@@ -44,14 +46,22 @@ impl World {
         let decoded = Packet::decode(bytes.into());
         assert_eq!(decoded.as_ref(), Ok(&packet), "a peer would blame it for this");
         for (_, message) in &packet.messages {
+            if let Message::AnnounceBlob(_, header) = message {
+                self.blobs.insert(header.id(), header.commitment().root());
+            }
             self.check_message(message);
         }
         let link = self.links.get_mut(&peer).expect("it sends where it has no connection");
         link.newest_heard = packet.stamp.map(|stamp| stamp.number).or(link.newest_heard);
         for (_, message) in packet.messages {
-            if let Message::Announce(alias, header) = &message {
-                let earlier = link.aliases.insert(*alias, header.id());
-                assert!(earlier.is_none_or(|id| id == header.id()), "an alias has two meanings");
+            let named = match &message {
+                Message::Announce(alias, header) => Some((alias, header.id(), header.commitment)),
+                Message::AnnounceBlob(alias, blob) => Some((alias, blob.id(), blob.commitment())),
+                _ => None,
+            };
+            if let Some((&alias, id, commitment)) = named {
+                let earlier = link.aliases.insert(alias, (id, commitment.root()));
+                assert!(earlier.is_none_or(|(was, _)| was == id), "an alias has two meanings");
             }
             link.unanswered.push(message);
         }
@@ -62,7 +72,7 @@ impl World {
             let is_of = |block: &Block| piece_bytes(block, piece.id).as_ref() == Some(&piece.bytes);
             let named = link.aliases.get(&piece.alias);
             let is_genuine = match named {
-                Some(&id) => is_of(genuine(id)),
+                Some(&(id, root)) => is_of(genuine(BlockId { root, ..id })),
                 None => BLOCKS.iter().any(|block| block.genuine && is_of(block)),
             };
             assert!(is_genuine, "it sent a piece that is not genuine: {piece:?}");
@@ -71,9 +81,15 @@ impl World {
     }
 
     fn check_message(&self, message: &Message) {
-        let layout = |id: &BlockId| genuine(*id).header.commitment.layout();
+        let layout = |id: &BlockId| self.bytes_of(*id).header.commitment.layout();
         match message {
             Message::Announce(_, header) | Message::Watch(header) => check_header(header),
+            Message::AnnounceBlob(_, header) => {
+                assert!(header.is_signed(&CHAIN), "it passes on a forged blob");
+                if let Content::Recipe { block, .. } = header.content() {
+                    check_header(block);
+                }
+            }
             Message::Headers(headers) => headers.iter().for_each(check_header),
             Message::Want { block, proofs, chunks } => {
                 assert!(
@@ -103,9 +119,19 @@ impl World {
         match &output {
             Output::Close(peer) => drop(self.links.remove(peer)),
             Output::Rebuild(id, commitment, pieces) => {
-                let ours = pieces.chunks.iter().filter(|chunk| chunk.proof().root() == id.root);
+                assert_eq!(*commitment, self.bytes_of(*id).header.commitment);
+                let ours = pieces.chunks.iter().filter(|c| c.proof().root() == commitment.root());
                 let indexes: IndexSet = ours.map(|chunk| chunk.index()).collect();
                 assert!(indexes.len() >= commitment.layout().k());
+            }
+            Output::Items(_, bytes) | Output::Recipe(_, bytes) => {
+                assert!(
+                    BLOCKS.iter().any(|block| block.is_good() && block.encoded.block() == bytes)
+                );
+            }
+            Output::Mend(id, pieces) => {
+                assert!(self.drafts.contains(id), "it mends a draft that was never made");
+                assert!(pieces.chunks.iter().all(|chunk| chunk.proof().root() == id.root));
             }
             Output::Save(header, chunks) => {
                 check_header(header);
@@ -130,8 +156,8 @@ impl World {
             Output::Event(event) => self.check_event(event),
             _ => {}
         }
-        if let Output::Dial(_) | Output::Rebuild(..) | Output::Save(..) | Output::Load(..) = output
-        {
+        use Output::{Dial, Load, Mend, Rebuild, Recipe, Save};
+        if let Dial(_) | Rebuild(..) | Save(..) | Load(..) | Recipe(..) | Mend(..) = output {
             self.jobs.push(Job::Asked(output));
         }
     }
@@ -144,7 +170,9 @@ impl World {
             Event::Missing(_) => {}
             Event::Custody(id, receipt) => self.check_saved(*id, &receipt.chunks),
             Event::Dispersed(certificate) => {
-                assert!(self.epochs.iter().any(|epoch| certificate.verify(&CHAIN, epoch).is_ok()));
+                let slot = certificate.header.slot;
+                let epoch = self.epochs.iter().rfind(|epoch| epoch.first_slot() <= slot).unwrap();
+                assert_eq!(certificate.verify(&CHAIN, epoch), Ok(()));
             }
             Event::Equivocation(headers) => {
                 let [first, second] = &**headers;

@@ -2,23 +2,27 @@
 //!
 //! This file is the driver and its disk. [`peers`] is the other end of each connection, [`script`] is
 //! what the fuzzer chooses from, and [`checks`] says what the swarm must never do.
+//! [`subjects`] adds blobs to the blocks that all the targets share.
 #![no_main]
 
 mod checks;
 mod peers;
 mod script;
+mod subjects;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
 use peers::Link;
-use script::{Say, Start, Step};
+use script::{Say, Script, Start, Step};
+use subjects::Subject;
 use swell_codec::Root;
-use swell_fuzz::{Block, CHAIN, EPOCH, KEYS, VALIDATORS, roster};
+use swell_fuzz::{Block, CHAIN, EPOCH, KEYS, VALIDATORS, Which, roster};
 use swell_protocol::{
-    BlockId, Config, DiskError, Engine, Epoch, IndexSet, Input, Listed, Output, PeerId, Slot,
-    Swarm, Time,
+    BlockId, Config, DiskError, Engine, Epoch, IndexSet, Input, Listed, Output, PeerId, Recipe,
+    Slot, Swarm, Time,
 };
 
 /// More epochs in one run would only make it slower.
@@ -27,7 +31,7 @@ const MAX_EPOCHS: usize = 6;
 /// Slow work that the driver has yet to finish.
 enum Job {
     Asked(Output),
-    Encode(Slot, &'static Block),
+    Encode(Slot, &'static Block, Option<Recipe>),
 }
 
 struct World {
@@ -45,6 +49,11 @@ struct World {
     intact: BTreeMap<BlockId, IndexSet>,
     /// The driver's guard against signing twice.
     published: BTreeMap<Slot, Root>,
+    /// The root of the bytes of each blob that the swarm has announced.
+    blobs: BTreeMap<BlockId, Root>,
+    /// The blocks whose recipes the driver has been given, and what each new draft needs.
+    drafts: BTreeSet<BlockId>,
+    need: Option<u32>,
 }
 
 fn genuine(id: BlockId) -> &'static Block {
@@ -59,6 +68,7 @@ impl World {
         if start.short_slots {
             config.slot_duration = Duration::from_millis(400);
         }
+        config.max_memory_bytes = start.memory_bits.and_then(|bits| NonZero::new(1 << (bits % 21)));
         if start.picks_contacts {
             config.tuning = swell_protocol::Tuning::with([("overlay.entries", 4.0)]).unwrap();
         }
@@ -73,11 +83,15 @@ impl World {
             saved: BTreeMap::new(),
             intact: BTreeMap::new(),
             published: BTreeMap::new(),
+            blobs: BTreeMap::new(),
+            drafts: BTreeSet::new(),
+            need: Some(3),
         };
-        for (which, count) in start.restored.into_iter().flatten() {
+        for (which, share) in start.restored.into_iter().flatten() {
             let header = which.block().header;
             if !world.saved.contains_key(&header.id()) {
-                let chunks = IndexSet::from(0..header.commitment.layout().n().min(count.into()));
+                let chunks =
+                    IndexSet::from(0..header.commitment.layout().n() * u32::from(share) / 255);
                 world.store(header.id(), &chunks);
                 world.give(Input::Restored { header: Box::new(header), chunks });
             }
@@ -89,6 +103,12 @@ impl World {
         self.swarm.handle(self.now, input);
         // The transport acts on `Close` before it reads again.
         self.take_outputs();
+    }
+
+    /// The block with this name, or the one whose bytes the blob with this name has.
+    fn bytes_of(&self, id: BlockId) -> &'static Block {
+        let root = self.blobs.get(&id).copied().unwrap_or(id.root);
+        Subject::with_id(id).map_or_else(|| genuine(BlockId { root, ..id }), |known| known.bytes)
     }
 
     fn store(&mut self, id: BlockId, chunks: &IndexSet) {
@@ -114,8 +134,28 @@ impl World {
                 absent,
                 rotation,
             ),
-            Step::Publish(which, offset) => self
-                .begin_publishing(slot.saturating_add_signed((offset / 32).into()), which.block()),
+            Step::Publish(which, offset, recipe) => {
+                let recipe = recipe.map(|(bytes, parity)| Recipe {
+                    blob: bytes.block().encoded.clone(),
+                    parity: parity.into(),
+                });
+                let slot = slot.saturating_add_signed((offset / 32).into());
+                self.begin_publishing(slot, which.block(), recipe);
+            }
+            Step::Ahead(which, offset, kilobytes) => {
+                let slot = slot.saturating_add_signed((offset / 32).into());
+                let (blob, item_bytes) =
+                    (which.block().encoded.clone(), u64::from(kilobytes) * 1000);
+                if which.block().genuine && self.swarm.may_send_ahead(slot, item_bytes).is_ok() {
+                    self.give(Input::Ahead { slot, blob, item_bytes });
+                }
+            }
+            Step::Need(need) => self.need = need.map(u32::from),
+            Step::Redraft(which, is_finished) => match which.block().header.id() {
+                id if !self.drafts.contains(&id) => {}
+                id if is_finished => self.assemble(id, true),
+                id => self.give(Input::Drafted(id, self.need)),
+            },
             Step::Fetch(which, ms) => {
                 let until = self.now + Duration::from_millis(ms.into());
                 self.give(Input::Fetch(which.block().header.id().root, until));
@@ -134,7 +174,7 @@ impl World {
                 self.finish(job, succeeds);
             }
             Step::FinishAll => self.finish_all(),
-            Step::Finish { .. } | Step::Batch => {}
+            Step::Finish { .. } | Step::Batch | Step::Again(_) => {}
             other => self.peer_step(other),
         }
     }
@@ -173,17 +213,25 @@ impl World {
         self.give(Input::Epoch(epoch));
     }
 
-    fn begin_publishing(&mut self, slot: Slot, block: &'static Block) {
+    fn begin_publishing(&mut self, slot: Slot, block: &'static Block, recipe: Option<Recipe>) {
         let root = block.header.commitment.root();
         let block_bytes = block.header.commitment.layout().block_bytes();
         if block.is_good()
             && block.genuine
+            && recipe
+                .as_ref()
+                .is_none_or(|r| Block::with_root(r.blob.commitment().root()).is_some())
             && self.swarm.may_publish(slot, block_bytes, Some(root)).is_ok()
             && *self.published.entry(slot).or_insert(root) == root
         {
             self.give(Input::Publishing { block_bytes });
-            self.jobs.push(Job::Encode(slot, block));
+            self.jobs.push(Job::Encode(slot, block, recipe));
         }
+    }
+
+    fn assemble(&mut self, id: BlockId, succeeds: bool) {
+        let block = Some(genuine(id)).filter(|block| succeeds && block.is_good());
+        self.give(Input::Assembled(id, block.map(|block| block.encoded.clone())));
     }
 
     fn finish_all(&mut self) {
@@ -194,7 +242,11 @@ impl World {
 
     fn finish(&mut self, job: Job, succeeds: bool) {
         let output = match job {
-            Job::Encode(slot, block) => {
+            Job::Encode(slot, block, recipe) => {
+                if recipe.is_some() {
+                    let root = block.header.commitment.root();
+                    self.give(Input::Hint { slot, root, recipe, unused_bytes: 0 });
+                }
                 return self.give(Input::Publish(slot, block.encoded.clone()));
             }
             Job::Asked(output) => output,
@@ -204,7 +256,14 @@ impl World {
             Output::Dial(peer) if !self.links.contains_key(&peer) => {
                 self.give(Input::Disconnected(peer))
             }
-            Output::Rebuild(id, ..) => self.give(Input::Rebuilt(id, genuine(id).verdict.clone())),
+            Output::Rebuild(id, ..) => {
+                self.give(Input::Rebuilt(id, self.bytes_of(id).verdict.clone()))
+            }
+            Output::Recipe(header, _) => {
+                self.drafts.insert(header.id());
+                self.give(Input::Drafted(header.id(), self.need.filter(|_| succeeds)));
+            }
+            Output::Mend(id, _) => self.assemble(id, succeeds),
             Output::Save(header, chunks) if succeeds => {
                 self.store(header.id(), &chunks.indexes());
                 self.give(Input::Saved(header.id(), Ok(())));
@@ -221,8 +280,9 @@ impl World {
     }
 }
 
-libfuzzer_sys::fuzz_target!(|input: (Start, Vec<Step>)| {
-    let (start, steps) = input;
+libfuzzer_sys::fuzz_target!(|script: Script| {
+    let Script { start, steps } = script;
+    Which::favour(start.favourites);
     let mut world = World::new(&start);
     world.step(Step::ConnectAll);
     if start.is_warm {

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use swell_fuzz::{BLOCKS, Block, KEYS, edited};
+use swell_codec::Root;
+use swell_fuzz::{Block, KEYS, edited};
 use swell_protocol::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp, VERSIONS};
 use swell_protocol::{BlockId, Dropped, IndexSet, Input, PeerId, SecretKey};
 
 use crate::World;
 use crate::script::{Say, Step, receipt};
+use crate::subjects::Subject;
 
 #[derive(Default)]
 pub struct Link {
@@ -17,8 +19,8 @@ pub struct Link {
     pub newest_heard: Option<u16>,
     /// The messages that have come and are yet to be answered.
     pub unanswered: Vec<Message>,
-    /// The aliases that the swarm has announced here.
-    pub aliases: BTreeMap<u16, BlockId>,
+    /// The aliases that the swarm has announced here, each with the root of its bytes.
+    pub aliases: BTreeMap<u16, (BlockId, Root)>,
     /// Pieces that came before their alias.
     pub unnamed: Vec<Piece>,
 }
@@ -62,20 +64,26 @@ impl World {
         }
     }
 
-    /// Delivers a packet with the right numbers. A message that is declined is not sent again, and
-    /// the next one takes its number.
-    fn send(&mut self, peer: PeerId, message: Option<Message>, piece: Option<Piece>) {
+    /// Delivers a packet with the right numbers. Messages that are declined are not sent again, and
+    /// the next ones take their numbers.
+    fn send(
+        &mut self,
+        peer: PeerId,
+        messages: impl IntoIterator<Item = Message>,
+        piece: Option<Piece>,
+    ) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let ticks = (self.now.as_nanos() >> 18) as u16;
-        let urgent = message.is_some();
-        let stamp = Some(Stamp { number: link.next_stamp, ticks, urgent });
-        let messages = Vec::from_iter(message.map(|message| (link.next_message, message)));
+        let numbers = (0..).map(|nth| link.next_message.wrapping_add(nth));
+        let messages = Vec::from_iter(numbers.zip(messages));
+        let count = messages.len() as u16;
+        let stamp = Some(Stamp { number: link.next_stamp, ticks, urgent: count > 0 });
         link.next_stamp = link.next_stamp.wrapping_add(1);
         let declined = self.swarm.counters().dropped.get(Dropped::FloodMessage);
         self.deliver(peer, Packet { stamp, ack: None, messages, piece, padding: 0 });
         let is_taken = self.swarm.counters().dropped.get(Dropped::FloodMessage) == declined;
-        if let Some(link) = self.links.get_mut(&peer).filter(|_| urgent && is_taken) {
-            link.next_message = link.next_message.wrapping_add(1);
+        if let Some(link) = self.links.get_mut(&peer).filter(|_| is_taken) {
+            link.next_message = link.next_message.wrapping_add(count);
         }
     }
 
@@ -101,16 +109,16 @@ impl World {
     fn stream(
         &mut self,
         peer: PeerId,
-        block: &Block,
+        subject: &Subject,
         proofs: &IndexSet,
         chunks: &IndexSet,
         hop: Hop,
     ) {
-        if !block.genuine {
+        if !subject.genuine {
             self.offenders.insert(peer);
         }
-        let alias = BLOCKS.iter().position(|other| std::ptr::eq(other, block)).unwrap() as u16;
-        self.send(peer, Some(Message::Announce(alias, Box::new(block.header))), None);
+        let (alias, block) = (subject.alias, subject.bytes);
+        self.send(peer, Some(subject.announce(alias)), None);
         let proofs = proofs.iter().map(|group| PieceId::Proof(group as u16));
         for id in proofs.chain(chunks.iter().map(|index| PieceId::Chunk(index as u16))) {
             if let Some(bytes) = piece_bytes(block, id) {
@@ -121,12 +129,18 @@ impl World {
 
     /// Answers as a peer would that holds every block.
     fn answer(&mut self, peer: PeerId, question: Message) {
-        let layout = |id| crate::genuine(id).header.commitment.layout();
+        let layout = |id| self.bytes_of(id).header.commitment.layout();
         let holding = |id| Message::Holding(id, (0..layout(id).n()).into());
         let answer = match question {
             Message::Subscribe { epoch, .. } => Message::Subscribed { epoch, accepted: true },
             Message::Sync { .. } => Message::Synced { slot: self.swarm.slot(), has_blocks: true },
-            Message::Query(id) => holding(id),
+            // A blob of its own that found no room in memory is asked about, and never announced.
+            Message::Query(id)
+                if Block::with_root(id.root).is_some() || self.blobs.contains_key(&id) =>
+            {
+                holding(id)
+            }
+            Message::Query(id) if Subject::with_id(id).is_some() => holding(id),
             Message::Watch(header) => holding(header.id()),
             Message::Find(root) => {
                 Message::Headers(Vec::from_iter(Block::with_root(root).map(|block| block.header)))
@@ -135,8 +149,8 @@ impl World {
                 Message::Receipts(block, vec![receipt(self.key(peer), block, layout(block).k())])
             }
             Message::Want { block, proofs, chunks } => {
-                if let Some(block) = BLOCKS.iter().find(|known| known.header.id() == block) {
-                    self.stream(peer, block, &proofs, &chunks, Hop::Relay);
+                if let Some(subject) = Subject::with_id(block) {
+                    self.stream(peer, subject, &proofs, &chunks, Hop::Relay);
                 }
                 return;
             }
@@ -161,6 +175,11 @@ impl World {
                 self.give(Input::Malformed(self.peer(peer)));
             }
             Step::Say(peer, say) => self.say(self.peer(peer), &say),
+            Step::SayAll(peer, says) => {
+                let peer = self.peer(peer);
+                let messages = Vec::from_iter(says.iter().map(|say| self.message(peer, say)));
+                self.send(peer, messages, None);
+            }
             Step::Chorus(say) => self.peers().for_each(|peer| self.say(peer, &say)),
             Step::Blurt { peer, stamp, ticks, number, say } => {
                 let peer = self.peer(peer);
@@ -177,17 +196,18 @@ impl World {
                     }
                 }
             }
-            Step::Stream { peer, which, first, count, hop: nth, with_proofs } => {
-                let layout = which.block().header.commitment.layout();
-                let end = layout.n().min(u32::from(first) + u32::from(count));
-                let chunks = IndexSet::from(first.into()..end);
+            Step::Stream { peer, what, first, count, hop: nth, with_proofs } => {
+                let layout = what.subject().layout();
+                let first = u32::from(first) % layout.n();
+                let chunks = IndexSet::from(first..layout.n().min(first + u32::from(count)));
                 let groups = chunks.iter().map(|index| layout.group_of(index));
                 let proofs = groups.filter(|_| with_proofs).collect();
-                self.stream(self.peer(peer), which.block(), &proofs, &chunks, hop(nth));
+                self.stream(self.peer(peer), what.subject(), &proofs, &chunks, hop(nth));
             }
-            Step::Piece { peer, which, alias, proof, index, hop: nth, edits } => {
+            Step::Piece { peer, what, alias, proof, index, hop: nth, edits } => {
                 let id = if proof { PieceId::Proof(index) } else { PieceId::Chunk(index) };
-                let bytes = edited(&piece_bytes(which.block(), id).unwrap_or_default(), &edits);
+                let bytes =
+                    edited(&piece_bytes(what.subject().bytes, id).unwrap_or_default(), &edits);
                 let piece = Piece { alias: alias.into(), id, hop: hop(nth), bytes: bytes.into() };
                 self.offenders.insert(self.peer(peer));
                 self.send(self.peer(peer), None, Some(piece));

@@ -1,12 +1,38 @@
 //! What the fuzzer may have peers say and the driver do.
 
-use arbitrary::Arbitrary;
+use arbitrary::{Arbitrary, Unstructured};
 use swell_fuzz::{CHAIN, Edit, KEYS, Which};
 use swell_protocol::wire::{Load, Message};
 use swell_protocol::{BlockId, IndexSet, PublicKey, Receipt, SecretKey, Signature, Slot};
 
+use crate::subjects::What;
+
+/// One run. Unlike a derived list, whose items each end it by the toss of a coin, its steps go on to
+/// the end of the input.
+#[derive(Debug)]
+pub struct Script {
+    pub start: Start,
+    pub steps: Vec<Step>,
+}
+
+impl Arbitrary<'_> for Script {
+    fn arbitrary(input: &mut Unstructured) -> arbitrary::Result<Self> {
+        let (start, mut steps) = (input.arbitrary()?, Vec::<Step>::new());
+        while !input.is_empty() {
+            match input.arbitrary()? {
+                Step::Again(picks) if !steps.is_empty() => {
+                    let earlier = |pick| steps[usize::from(pick) % steps.len()].clone();
+                    steps.extend(picks.map(earlier));
+                }
+                step => steps.push(step),
+            }
+        }
+        Ok(Self { start, steps })
+    }
+}
+
 /// How the node starts.
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub struct Start {
     pub short_slots: bool,
     pub slots_follow_clock: bool,
@@ -14,11 +40,15 @@ pub struct Start {
     pub picks_contacts: bool,
     /// Before the first step, every peer subscribes and answers for a while.
     pub is_warm: bool,
-    /// A block of which the disk holds so many chunks.
+    /// Blocks may take 2 to this power bytes of memory, up to 1 MiB, so that they push each other out.
+    pub memory_bits: Option<u8>,
+    /// The blocks that most steps are about.
+    pub favourites: [u8; 3],
+    /// A block of which the disk holds so many 255ths.
     pub restored: [Option<(Which, u8)>; 2],
 }
 
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub enum Step {
     Connect {
         peer: u8,
@@ -31,6 +61,8 @@ pub enum Step {
     Overhead(Option<u8>, u16),
     /// A message, correctly numbered.
     Say(u8, Say),
+    /// Several messages in one packet.
+    SayAll(u8, [Say; 4]),
     /// Everybody says the same.
     Chorus(Say),
     /// A message with any numbers.
@@ -46,7 +78,7 @@ pub enum Step {
     /// An announcement, and then a run of genuine chunks.
     Stream {
         peer: u8,
-        which: Which,
+        what: What,
         first: u8,
         count: u8,
         hop: u8,
@@ -54,7 +86,7 @@ pub enum Step {
     },
     Piece {
         peer: u8,
-        which: Which,
+        what: What,
         alias: u8,
         proof: bool,
         index: u16,
@@ -98,7 +130,14 @@ pub enum Step {
         rotation: u8,
     },
     /// A client begins to publish these bytes in a slot near the current one. The rest is a job.
-    Publish(Which, i8),
+    /// It may have a recipe, with the bytes of some block, that leaves so much parity to send.
+    Publish(Which, i8, Option<(Which, u8)>),
+    /// A client sends these bytes ahead, and says that they are items of so many kilobytes.
+    Ahead(Which, i8, u16),
+    /// What the driver's drafts need from now on, if they are of use.
+    Need(Option<u8>),
+    /// The driver speaks of a draft unasked: it needs less than it did, or it is finished.
+    Redraft(Which, bool),
     Fetch(Which, u16),
     /// Chunks turn out to be damaged, and some reader of the disk may report that.
     Damage {
@@ -114,33 +153,36 @@ pub enum Step {
     FinishAll,
     /// The next step comes before the driver has polled.
     Batch,
+    /// Earlier steps, in any order.
+    Again([u8; 8]),
 }
 
 /// Every message.
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub enum Say {
     Keep(bool),
     Load(Epoch, u16, u32, u32),
     Subscribe(Epoch, u16),
     Subscribed(Epoch, bool),
     Unsubscribe(Epoch),
-    Announce(u8, Which),
-    Stop(Which),
-    Want(Which, Set, Set),
+    Announce(u8, What),
+    Stop(What),
+    Want(What, Set, Set),
     /// Asks for those of these chunks that the block has, and for every proof.
-    WantValid(Which, Set),
-    NeedProof(Which, u16),
-    Refuse(Which),
+    WantValid(What, Set),
+    NeedProof(What, u16),
+    Refuse(What),
+    More(What),
     LimitTrains(u32),
     WantTrain(u32, u16, u16),
     Find(Which),
-    Query(Which),
+    Query(What),
     Watch(Which),
-    Holding(Which, Set),
+    Holding(What, Set),
     Sync(Epoch, Set, bool),
-    Headers(Vec<Which>),
+    Headers([Which; Message::MAX_BATCH], u8),
     Synced(Epoch, bool),
-    WantReceipts(Which, bool),
+    WantReceipts(What, bool),
     /// The speaker's own receipt, and those of the other keys whose bits are set.
     Receipts {
         which: Which,
@@ -151,14 +193,14 @@ pub enum Say {
 }
 
 /// A slot, which may be the first of an epoch.
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub enum Epoch {
     Known(u8),
     Recent(u8),
     Any(Slot),
 }
 
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub enum Set {
     Bits(u64),
     Run(u8, u8),
@@ -191,12 +233,12 @@ impl Say {
         match self {
             // An alias that is given to another block makes genuine pieces corrupt.
             Self::Announce(..) => true,
-            Self::Want(which, proofs, chunks) => {
-                let layout = which.block().header.commitment.layout();
+            Self::Want(what, proofs, chunks) => {
+                let layout = what.subject().layout();
                 proofs.indexes().end() > layout.groups() || chunks.indexes().end() > layout.n()
             }
             Self::Watch(which) => !which.block().genuine,
-            Self::Headers(all) => all.iter().any(|which| !which.block().genuine),
+            Self::Headers(all, count) => first(all, *count).any(|which| !which.block().genuine),
             Self::Receipts { genuine, .. } => !genuine,
             _ => false,
         }
@@ -206,6 +248,7 @@ impl Say {
     pub fn message(&self, speaker: &SecretKey, epochs: &[Slot]) -> Message {
         let header = |which: &Which| which.block().header;
         let id = |which: &Which| header(which).id();
+        let name = |what: &What| what.subject().id();
         match self {
             Self::Keep(keep) => Message::Keep(*keep),
             &Self::Load(ref epoch, subscribers, uplink_kb_per_s, lane_kb_per_s) => {
@@ -225,41 +268,38 @@ impl Say {
                 Message::Subscribed { epoch: epoch.slot(epochs), accepted: *accepted }
             }
             Self::Unsubscribe(epoch) => Message::Unsubscribe(epoch.slot(epochs)),
-            Self::Announce(alias, which) => {
-                Message::Announce((*alias).into(), header(which).into())
-            }
-            Self::Stop(which) => Message::Stop(id(which)),
-            Self::Want(which, proofs, chunks) => Message::Want {
-                block: id(which),
+            Self::Announce(alias, what) => what.subject().announce((*alias).into()),
+            Self::Stop(what) => Message::Stop(name(what)),
+            Self::More(what) => Message::More(name(what)),
+            Self::Want(what, proofs, chunks) => Message::Want {
+                block: name(what),
                 proofs: proofs.indexes(),
                 chunks: chunks.indexes(),
             },
-            Self::WantValid(which, chunks) => {
-                let layout = header(which).commitment.layout();
+            Self::WantValid(what, chunks) => {
+                let layout = what.subject().layout();
                 let chunks = chunks.indexes().intersection(&(0..layout.n()).into());
-                Message::Want { block: id(which), proofs: (0..layout.groups()).into(), chunks }
+                Message::Want { block: name(what), proofs: (0..layout.groups()).into(), chunks }
             }
-            Self::NeedProof(which, group) => Message::NeedProof(id(which), *group),
+            Self::NeedProof(what, group) => Message::NeedProof(name(what), *group),
             &Self::WantTrain(kb_per_s, wait_ms, span_ms) => {
                 Message::WantTrain { kb_per_s, wait_ms, span_ms }
             }
             &Self::LimitTrains(kb_per_s) => Message::LimitTrains(kb_per_s),
-            Self::Refuse(which) => Message::Refuse(id(which)),
+            Self::Refuse(what) => Message::Refuse(name(what)),
             Self::Find(which) => Message::Find(id(which).root),
-            Self::Query(which) => Message::Query(id(which)),
+            Self::Query(what) => Message::Query(name(what)),
             Self::Watch(which) => Message::Watch(header(which).into()),
-            Self::Holding(which, chunks) => Message::Holding(id(which), chunks.indexes()),
+            Self::Holding(what, chunks) => Message::Holding(name(what), chunks.indexes()),
             Self::Sync(first, known, own) => {
                 Message::Sync { first: first.slot(epochs), known: known.indexes(), own: *own }
             }
-            Self::Headers(all) => {
-                Message::Headers(all.iter().take(Message::MAX_BATCH).map(header).collect())
-            }
+            Self::Headers(all, count) => Message::Headers(first(all, *count).map(header).collect()),
             Self::Synced(slot, has_blocks) => {
                 Message::Synced { slot: slot.slot(epochs), has_blocks: *has_blocks }
             }
-            Self::WantReceipts(which, lane) => {
-                Message::WantReceipts { block: id(which), lane: *lane }
+            Self::WantReceipts(what, lane) => {
+                Message::WantReceipts { block: name(what), lane: *lane }
             }
             Self::Receipts { which, others, genuine } => {
                 let others = others.unwrap_or(0);
@@ -276,6 +316,10 @@ impl Say {
             Self::Optional(tag, bytes) => Message::Optional(tag | 128, bytes.clone().into()),
         }
     }
+}
+
+fn first<T>(all: &[T], count: u8) -> impl Iterator<Item = &T> {
+    all.iter().take(usize::from(count) % (all.len() + 1))
 }
 
 /// A receipt for the first `k` chunks, as it goes on the wire.

@@ -1,0 +1,84 @@
+//! What a message or a piece can be about: a block, or a blob that the block's signer has made.
+//!
+//! The swarm never looks inside a blob, so a blob has the bytes of one of the blocks.
+
+use std::sync::{Arc, LazyLock};
+
+use arbitrary::Arbitrary;
+use swell_codec::Layout;
+use swell_fuzz::{BLOCKS, Block, CHAIN, KEYS, Which};
+use swell_protocol::wire::Message;
+use swell_protocol::{BlobHeader, BlockId, ChainId, Content};
+
+pub struct Subject {
+    /// Its peers' name for it.
+    pub alias: u16,
+    /// The block itself, or the one whose chunks the blob has.
+    pub bytes: &'static Block,
+    pub blob: Option<Arc<BlobHeader>>,
+    /// Whether all of its signatures are good.
+    pub genuine: bool,
+}
+
+/// For each block: the block, and then its blobs.
+pub static SUBJECTS: LazyLock<Vec<Vec<Subject>>> = LazyLock::new(|| {
+    let [short, long, inconsistent] = [0, 1, 2].map(|nth| &BLOCKS[nth]);
+    let mut aliases = 0..;
+    let subjects_of = |block: &'static Block| {
+        let signer = KEYS.iter().find(|key| key.public() == block.header.proposer).unwrap();
+        let recipe = |parity| Content::Recipe { block: block.header, parity };
+        let mut all = vec![(block, None, block.genuine)];
+        for (bytes, content, chain) in [
+            (short, Content::Items, *CHAIN),
+            (long, Content::Items, *CHAIN),
+            (inconsistent, Content::Items, *CHAIN),
+            (short, Content::Items, ChainId::named("another")),
+            (short, recipe(0), *CHAIN),
+            (short, recipe(5), *CHAIN),
+            (inconsistent, recipe(u32::MAX), *CHAIN),
+        ] {
+            let (slot, commitment) = (block.header.slot, bytes.header.commitment);
+            let blob = BlobHeader::sign(&chain, signer, slot, commitment, content);
+            let genuine = chain == *CHAIN && (content == Content::Items || block.genuine);
+            all.push((bytes, Some(Arc::new(blob)), genuine));
+        }
+        let named = all.into_iter().zip(&mut aliases);
+        named
+            .map(|((bytes, blob, genuine), alias)| Subject { alias, bytes, blob, genuine })
+            .collect()
+    };
+    BLOCKS.iter().map(subjects_of).collect()
+});
+
+impl Subject {
+    pub fn with_id(id: BlockId) -> Option<&'static Self> {
+        SUBJECTS.iter().flatten().find(|subject| subject.genuine && subject.id() == id)
+    }
+
+    pub fn id(&self) -> BlockId {
+        self.blob.as_ref().map_or(self.bytes.header.id(), |blob| blob.id())
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.bytes.header.commitment.layout()
+    }
+
+    pub fn announce(&self, alias: u16) -> Message {
+        match &self.blob {
+            Some(blob) => Message::AnnounceBlob(alias, blob.clone()),
+            None => Message::Announce(alias, Box::new(self.bytes.header)),
+        }
+    }
+}
+
+/// One of [`SUBJECTS`]. Half of all values name a block.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub struct What(Which, u8);
+
+impl What {
+    pub fn subject(self) -> &'static Subject {
+        let Self(which, kind) = self;
+        let all = SUBJECTS.iter().find(|all| std::ptr::eq(all[0].bytes, which.block())).unwrap();
+        &all[if kind >= 128 { usize::from(kind) % all.len() } else { 0 }]
+    }
+}
