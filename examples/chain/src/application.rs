@@ -19,13 +19,14 @@ use commonware_consensus::types::{Epoch, Round, View};
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
 use commonware_cryptography::blake3::Digest;
 use commonware_cryptography::ed25519::PublicKey;
-use swell_node::{Answer, Error, Node, Root, Schedule, Slot};
+use swell_node::{Answer, Error, Node, Root, Schedule, Slot, unix_ms};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 
-use crate::block::Place;
+use crate::block::{self, Place};
 use crate::crooked;
 use crate::ledger::{Entry, Log, Tip};
+use crate::mempool::Mempool;
 
 /// Simplex's choice of leaders, as Swell's schedule. The roster is in the order of its participants.
 #[derive(Debug)]
@@ -40,7 +41,7 @@ impl Schedule for Leaders {
 #[derive(Clone)]
 pub struct Application {
     pub node: Node,
-    pub filler_bytes: usize,
+    pub mempool: Mempool,
     /// The least time between two proposals, and when the last one was seen.
     pub block_time: Duration,
     pub proposed_at: watch::Sender<Instant>,
@@ -54,9 +55,10 @@ impl Application {
     async fn publish(self, place: Place) -> Result<Digest, Error> {
         self.node.advance_slot(place.view).await?;
         self.node.ready().await?;
-        let block = place.fill(self.filler_bytes);
         let due = *self.proposed_at.borrow() + self.block_time;
         tokio::time::sleep_until(due).await;
+        let block = place.fill(&self.mempool.take());
+        self.log.write(&Entry::Proposed { view: place.view, unix_ms: unix_ms() });
         // The root is known as soon as the block is encoded, so the proposal travels beside it.
         let mut root = self.node.publish(place.view, block.clone()).await?.root();
         if self.is_crooked {
@@ -69,8 +71,16 @@ impl Application {
     async fn vote(self, place: Place, root: Root) -> Result<bool, Error> {
         self.proposed_at.send_replace(Instant::now());
         self.node.advance_slot(place.view).await?;
+        if self.node.status().await?.next_turn == Some(place.view + 1) {
+            self.mempool.expect_turn(place.view + 1).await;
+        }
         Ok(match self.node.verdict(root).await? {
-            Answer::Available(block) => Place::of(&block) == Some(place),
+            Answer::Available(block) => {
+                self.log.write(&Entry::Received { view: place.view, unix_ms: unix_ms() });
+                let transactions = block::transactions(&block);
+                transactions.as_ref().inspect(|transactions| self.mempool.remove(transactions));
+                transactions.is_some() && Place::of(&block) == Some(place)
+            }
             Answer::Invalid(_) => {
                 self.log.write(&Entry::Rejected { view: place.view, root });
                 false

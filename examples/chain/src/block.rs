@@ -1,10 +1,10 @@
-//! A block: its view, its parent's root, and filler where a real chain has transactions.
+//! A block: its view, its parent's root, and its transactions, each after its length.
 //!
 //! A root names bytes and nothing else. So the bytes must say which view and which parent they are
 //! for, or a leader could propose an old block again.
 
-use bytes::{Buf, Bytes};
-use swell_node::{Root, config};
+use bytes::{Buf, BufMut, Bytes};
+use swell_node::Root;
 
 /// The parent of the first block.
 pub const GENESIS: Root = Root::from_bytes([0; 32]);
@@ -17,13 +17,9 @@ pub struct Place {
 }
 
 impl Place {
-    /// A fresh block for this place, with so many random bytes in it.
-    pub fn fill(self, filler_bytes: usize) -> Bytes {
-        let mut block = [&self.view.to_be_bytes()[..], self.parent.as_bytes()].concat();
-        let start = block.len();
-        block.resize(start + filler_bytes, 0);
-        blake3::Hasher::new_keyed(&config::random_bytes()).finalize_xof().fill(&mut block[start..]);
-        block.into()
+    /// The block for this place.
+    pub fn fill(self, transactions: &[Bytes]) -> Bytes {
+        [&self.view.to_be_bytes()[..], self.parent.as_bytes(), &join(transactions)].concat().into()
     }
 
     /// The place that a block claims.
@@ -31,4 +27,27 @@ impl Place {
         let view = block.try_get_u64().ok()?;
         Some(Self { view, parent: Root::from_bytes(*block.first_chunk()?) })
     }
+}
+
+/// A block's transactions, if it is well formed.
+pub fn transactions(block: &Bytes) -> Option<Vec<Bytes>> {
+    split(block.slice_ref(block.get(size_of::<u64>() + size_of::<Root>()..)?))
+}
+
+pub fn join(transactions: &[Bytes]) -> Bytes {
+    let mut list = Vec::new();
+    for transaction in transactions {
+        list.put_u32(transaction.len() as u32);
+        list.put_slice(transaction);
+    }
+    list.into()
+}
+
+pub fn split(mut list: Bytes) -> Option<Vec<Bytes>> {
+    let mut transactions = Vec::new();
+    while list.has_remaining() {
+        let length = list.try_get_u32().ok().filter(|&length| length as usize <= list.len())?;
+        transactions.push(list.split_to(length as usize));
+    }
+    Some(transactions)
 }

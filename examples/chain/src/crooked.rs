@@ -1,7 +1,8 @@
 //! A validator that commits to chunks which encode no block.
 //!
 //! Only one parity chunk is wrong. The data chunks are a perfectly good block with the right
-//! parent, so a node that decoded them and looked no further would vote for it.
+//! parent, so a node that decoded them and looked no further would vote for it. Its recipe is that of
+//! the good block too, so the same goes for a node that only assembled it.
 
 use std::sync::Arc;
 
@@ -21,30 +22,47 @@ pub fn encode(block: Bytes) -> Encoded {
 }
 
 /// An honest swarm, whose blocks are swapped on their way in.
-pub struct Crooked(pub Swarm);
+pub struct Crooked {
+    swarm: Swarm,
+    /// It waits for its block, since it must name the crooked root.
+    hint: Option<Input>,
+}
+
+impl Crooked {
+    pub fn new(swarm: Swarm) -> Self {
+        Self { swarm, hint: None }
+    }
+}
 
 impl Engine for Crooked {
     fn handle(&mut self, now: Time, input: Input) {
-        let input = match input {
-            Input::Publish(slot, honest) => Input::Publish(slot, Arc::new(encode(honest.block()))),
-            input => input,
-        };
-        self.0.handle(now, input);
+        match input {
+            Input::Hint { .. } => self.hint = Some(input),
+            Input::Publish(slot, honest) => {
+                let block = Arc::new(encode(honest.block()));
+                if let Some(Input::Hint { recipe, unused_bytes, .. }) = self.hint.take() {
+                    let root = block.commitment().root();
+                    self.swarm.handle(now, Input::Hint { slot, root, recipe, unused_bytes });
+                }
+                self.swarm.handle(now, Input::Publish(slot, block));
+            }
+            input => self.swarm.handle(now, input),
+        }
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
-        self.0.poll_transmit(now)
+        self.swarm.poll_transmit(now)
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.0.poll_output()
+        self.swarm.poll_output()
     }
 
     fn deadline(&self) -> Time {
-        self.0.deadline()
+        self.swarm.deadline()
     }
 
     fn swarm(&self) -> &Swarm {
-        &self.0
+        &self.swarm
     }
 }

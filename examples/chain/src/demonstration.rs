@@ -4,6 +4,7 @@
 //! It ends when the validator that was killed has caught up and led a block of its own, and a
 //! crooked block has been put to the vote.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -38,6 +39,9 @@ pub struct Args {
     /// Go on until at least this many blocks are finalised.
     #[arg(long, value_name = "N", default_value_t = 20)]
     blocks: usize,
+    /// Tell Swell nothing of the mempool, to see what that is worth.
+    #[arg(long)]
+    plain: bool,
     /// Leave the validators' logs and data in this new directory.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -54,6 +58,7 @@ impl Drop for Process {
 
 struct Network {
     dir: PathBuf,
+    is_plain: bool,
     /// By view, modulo their number.
     leaders: Vec<usize>,
     /// By validator. One that has been killed has none.
@@ -76,7 +81,14 @@ pub fn run(args: Args) -> Result<()> {
     fs::create_dir(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let wiring = Wiring::create(plan, &dir)?;
     let (leaders, processes) = (in_turn(&wiring), (0..count).map(|_| None).collect());
-    let mut network = Network { dir, leaders, processes, chain: vec![], grew_at: Instant::now() };
+    let mut network = Network {
+        dir,
+        is_plain: args.plain,
+        leaders,
+        processes,
+        chain: vec![],
+        grew_at: Instant::now(),
+    };
     let (victim, crooked) = (network.leader(VICTIM_VIEW), network.leader(CROOKED_VIEW));
 
     println!("Starting {count} validators. Validator {crooked} is crooked.");
@@ -104,6 +116,8 @@ pub fn run(args: Args) -> Result<()> {
 
 fn view_of(entry: &Entry) -> usize {
     let (Entry::Finalised { view, .. }
+    | Entry::Proposed { view, .. }
+    | Entry::Received { view, .. }
     | Entry::Rejected { view, .. }
     | Entry::Poisoned { view, .. }) = entry;
     *view as usize
@@ -127,6 +141,7 @@ impl Network {
         command.arg("validator").arg(&self.dir).arg(index.to_string());
         command.arg(std::process::id().to_string());
         command.args((index == self.leader(CROOKED_VIEW)).then_some("--crooked"));
+        command.args(self.is_plain.then_some("--plain"));
         command.stderr(File::options().create(true).append(true).open(home.join("stderr"))?);
         self.processes[index] = Some(Process(command.spawn()?));
         Ok(())
@@ -194,6 +209,33 @@ impl Network {
             self.chain.len(),
             received as f64 / count as f64 / 1e6,
         );
+        let times = delivery_times(&entries);
+        let within = |percent: usize| times[(times.len() * percent).div_ceil(100) - 1];
+        println!(
+            "From publishing to a vote took {:.2} s at the median, and {:.2} s for nine in ten. {}",
+            within(50),
+            within(90),
+            match self.is_plain {
+                true => "Swell was told nothing of the mempool.",
+                false => "Compare --plain.",
+            },
+        );
         Ok(())
     }
+}
+
+/// The seconds that each block took to each validator that voted on it, shortest first.
+fn delivery_times(entries: &[Entry]) -> Vec<f64> {
+    let proposals = entries.iter().filter_map(|entry| match *entry {
+        Entry::Proposed { view, unix_ms } => Some((view, unix_ms)),
+        _ => None,
+    });
+    let proposed_at = BTreeMap::from_iter(proposals);
+    let times = entries.iter().filter_map(|entry| match entry {
+        Entry::Received { view, unix_ms } => unix_ms.checked_sub(*proposed_at.get(view)?),
+        _ => None,
+    });
+    let mut times = Vec::from_iter(times.map(|ms| ms as f64 / 1e3));
+    times.sort_by(f64::total_cmp);
+    times
 }

@@ -39,11 +39,31 @@ impl Tip {
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Entry {
     /// The next block of the chain, with the length and the hash of the bytes that were read.
-    Finalised { view: u64, root: Root, bytes: usize, blake3: String },
+    Finalised {
+        view: u64,
+        root: Root,
+        bytes: usize,
+        blake3: String,
+    },
+    /// This validator began to publish a block, or got one to vote on, at this time.
+    Proposed {
+        view: u64,
+        unix_ms: u64,
+    },
+    Received {
+        view: u64,
+        unix_ms: u64,
+    },
     /// This validator found a proposal invalid, and voted against it.
-    Rejected { view: u64, root: Root },
+    Rejected {
+        view: u64,
+        root: Root,
+    },
     /// This validator is crooked, and has proposed an inconsistent encoding.
-    Poisoned { view: u64, root: Root },
+    Poisoned {
+        view: u64,
+        root: Root,
+    },
 }
 
 /// A file of entries, in JSON. Each is one write, so a kill tears none.

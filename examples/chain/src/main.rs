@@ -3,6 +3,7 @@
 //! | module | its part |
 //! |---|---|
 //! | `application` | **start here**: proposing and voting, on a Swell node |
+//! | `mempool` | gossiping transactions, and telling Swell of them so that they need not travel twice |
 //! | `ledger` | following finalised roots back through their blocks, and writing them down |
 //! | `validator` | one process: it starts a node and a consensus engine |
 //! | `block` | what a block is |
@@ -13,6 +14,7 @@ mod block;
 mod crooked;
 mod demonstration;
 mod ledger;
+mod mempool;
 mod validator;
 
 use clap::Parser;

@@ -1,7 +1,8 @@
 //! One validator's process: a Swell node, a Simplex engine, and the application between them.
 //!
 //! Both know a validator by the same Ed25519 key. Blocks cross the emulated links. Votes, of some
-//! 150 bytes, go over the engine's own TCP connections, which are not capped or delayed.
+//! 150 bytes, and the mempool's gossip go over the engine's own TCP connections, which are not capped
+//! or delayed.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -36,6 +37,7 @@ use crate::application::{Application, Leaders};
 use crate::block::GENESIS;
 use crate::crooked::Crooked;
 use crate::ledger::{self, Log};
+use crate::mempool::Mempool;
 
 const CHAIN: &str = "swell example chain";
 
@@ -53,6 +55,8 @@ pub struct Args {
     parent: i32,
     #[arg(long)]
     crooked: bool,
+    #[arg(long)]
+    plain: bool,
 }
 
 /// Where a validator keeps everything.
@@ -93,7 +97,7 @@ pub fn run(args: Args) -> Result<()> {
     let (log, (tip, tips)) = (Log::open(&log_file)?, watch::channel(last));
     let application = Application {
         node: node.clone(),
-        filler_bytes: wiring.plan().max_block_bytes(),
+        mempool: Mempool::new((!args.plain).then(|| node.clone()), wiring.plan().max_block_bytes()),
         block_time: wiring.plan().slot_length(),
         proposed_at: watch::Sender::new(Instant::now()),
         is_crooked: args.crooked,
@@ -126,7 +130,7 @@ fn start_swell(args: &Args, wiring: &Wiring, participants: &Set<PublicKey>) -> R
         .slot_duration(plan.slot_length())
         .socket(wiring.socket(index)?);
     if args.crooked {
-        builder = builder.wrap_engine(|swarm| Box::new(Crooked(swarm)));
+        builder = builder.wrap_engine(|swarm| Box::new(Crooked::new(swarm)));
     }
     Ok(builder.start()?)
 }
@@ -158,9 +162,10 @@ fn start_simplex(
     let (mut network, mut oracle) = lookup::Network::new(context.child("network"), p2p);
     let peer = |v| (signer(wiring, v).public_key(), Address::from(wiring.address(v)));
     oracle.track(0, Map::from_iter_dedup((0..participants.len()).map(peer)));
-    let [votes, certificates, repairs] =
-        [0, 1, 2].map(|channel| network.register(channel, Quota::per_second(NZU32!(128))));
+    let [votes, certificates, repairs, gossip] =
+        [0, 1, 2, 3].map(|channel| network.register(channel, Quota::per_second(NZU32!(128))));
     network.start();
+    tokio::spawn(application.mempool.clone().gossip(gossip, participants.len(), block_time));
 
     let config = simplex::Config {
         scheme: Scheme::signer(CHAIN.as_bytes(), participants, me).context("not a validator")?,
