@@ -14,6 +14,7 @@ CUSTODY_SLOTS = 100
 NO_VERDICT = (404, 429, 503)
 ROUTES = {
     "publish": r"/v1/slots/(?P<slot>\d+)/block",
+    "ahead": r"/v1/slots/(?P<slot>\d+)/ahead",
     "get": r"/v1/blocks/(?P<root>\w{64})",
     "custody": r"/v1/blocks/(?P<root>\w{64})/custody",
     "chunk": r"/v1/blocks/(?P<root>\w{64})/chunks/(?P<index>\d+)",

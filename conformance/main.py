@@ -37,6 +37,8 @@ FULL_ONLY = (
     "partitions",
     "epochs",
     "overload",
+    "timed_items",
+    "chaos_with_items",
 )
 
 
@@ -151,8 +153,9 @@ def main():
         if not options.check:
             print(f"Seed {options.seed}. Recording in {options.out}", flush=True)
             chosen = options.trials or [t for t in TRIALS if not (options.quick and t in FULL_ONLY)]
-            # The timed trial has the machine to itself. The others are each other's load.
-            for batch in ([t for t in chosen if t == "timed"], [t for t in chosen if t != "timed"]):
+            # Each timed trial has the machine to itself. The others are each other's load.
+            timed = [t for t in chosen if t.startswith("timed")]
+            for batch in (*([t] for t in timed), [t for t in chosen if t not in timed]):
                 list(pool.map(run_trial, batch, [options] * len(batch)))
         passed = report(pool, options.out, names)
     if passed and options.quick and not options.check:

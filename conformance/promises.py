@@ -356,6 +356,41 @@ def upload_is_bounded_across_a_restart(h):
             )
 
 
+def _counted(h, node, before, after):
+    """A node's counters at the last look before one time, and at the first after another."""
+    looks = [s for s in h.ok("status") if s["node"] == node]
+    first = [s for s in looks if s["t"] <= before][-1:]
+    return [s["json"]["counters"] for s in first + [s for s in looks if s["began"] >= after][:1]]
+
+
+@promise("4c", timing=True)
+def upload_includes_what_went_ahead(h):
+    """It keeps to that with all that it sent ahead of the block, if the block has it all."""
+    for e in h.ok("publish"):
+        calls = [a for a in h.all("ahead") if a["slot"] == e["slot"] and a["status"] == 204]
+        if "saves" in e and calls:
+            first, waiting = _counted(h, e["node"], calls[0]["began"], calls[-1]["t"])
+            _, last = _counted(h, e["node"], e["began"], e["t"])
+            # Measuring the link before a turn is no part of a block's cost.
+            trains = waiting["sent_bytes"]["train"] - first["sent_bytes"]["train"]
+            sent = last["transport"]["sent_bytes"] - first["transport"]["sent_bytes"] - trains
+            yield sent <= 2.4 * e["json"]["block_bytes"], {**e, "sent_bytes": sent}
+
+
+@promise("4d", timing=True)
+def less_travels(h):
+    """If a block's items are there already, or it compresses, less than its length comes after it."""
+    for e in h.ok("publish"):
+        if "saves" in e:
+            nodes = [n for n in h.nodes if n != e["node"] and h.live(n, e["began"], e["t"] + 6)]
+            received = 0
+            for first, last in (_counted(h, node, e["began"], e["t"]) for node in nodes):
+                for purpose in set(last["received_bytes"]) - {"train"}:
+                    received += last["received_bytes"][purpose] - first["received_bytes"][purpose]
+            mean = received / len(nodes)
+            yield mean < e["json"]["block_bytes"], {**e, "mean_received_bytes": mean}
+
+
 @promise("5a")
 def custody_is_served(h):
     """An acknowledged chunk is served for 100 slots, across kills."""

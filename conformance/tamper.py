@@ -61,9 +61,12 @@ def _wrong_verdict(_, e):
 
 
 def _inflate(h, case):
+    """The proposer's count ends just over the bound, however far under it was."""
+    length = case["json"]["block_bytes"]
+    more = 2.4 * length + 256_000 * (length < 2_000_000) + 1 - case["sent_bytes"]
     for e in h.ok("status"):
         if e["t"] > case["t"]:
-            e["json"]["counters"]["transport"]["sent_bytes"] += case["json"]["block_bytes"]
+            e["json"]["counters"]["transport"]["sent_bytes"] += more
 
 
 def _inflate_twice(h, case):
@@ -73,6 +76,13 @@ def _inflate_twice(h, case):
             e["json"]["counters"]["transport"]["sent_bytes"] += (
                 case["json"]["block_bytes"] + 128_000
             )
+
+
+def _got_again(h, case):
+    """Every node gets the whole block once more."""
+    for e in h.ok("status"):
+        if e["t"] > case["t"]:
+            e["json"]["counters"]["received_bytes"]["relay"] += case["json"]["block_bytes"]
 
 
 def _second_root(h, case):
@@ -121,6 +131,8 @@ FORGERIES = {
     "3c": _other_body,
     "4": _inflate,
     "4b": _inflate_twice,
+    "4c": _inflate,
+    "4d": _got_again,
     "5a": lambda h, e: e.update(status=404),
     "5b": lambda h, e: _find(h, e)["json"].update(chunks=[]),
     "5c": lambda h, e: e["json"].update(chunks=[0], slot=0),

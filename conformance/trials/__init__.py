@@ -9,6 +9,7 @@ from .crooked import crooked
 from .delivery import chaos, disks, live_damage, outages, survivors, timed
 from .edges import clock_leap, last_copy, restarted_proposer
 from .interface import interface
+from .items import chaos_with_items, items, timed_items
 from .overload import overload
 from .signing import signing, signing_by_clock
 from .stake import uneven_stake, whale
@@ -35,5 +36,8 @@ TRIALS = {
         partitions,
         epochs,
         overload,
+        timed_items,
+        items,
+        chaos_with_items,
     )
 }

@@ -38,7 +38,7 @@ async def timed(net, quick):
     await net.statuses()
 
 
-async def chaos(net, quick):
+async def chaos(net, quick, contents=None):
     """Uneven blocks in every short slot, past the end of custody, while nodes fail without pause."""
     await net.create(12 if quick else 20, slot_ms=300 if quick else 600)
     slots, published, busy, rng = 135 if quick else 200, {}, set(), net.random
@@ -49,6 +49,8 @@ async def chaos(net, quick):
     async def publish(slot, proposer):
         size = min(int(20_000 * rng.paretovariate(0.7)), 1_000_000 if quick else 5_000_000)
         block = os.urandom(rng.choice([size, size, size, rng.randrange(3000)]))
+        if contents:
+            block = await contents(slot, len(block))
         fate = rng.choice(["lives"] * 14 + ["dies dispersed", "dies part-way"])
         if proposer in busy:
             fate = "lives"
