@@ -34,6 +34,9 @@ const FIRST_REAL_LINKS_SEED: u64 = 4_000_000;
 /// Seeds from here on are like the first, but most of their blocks are made of [`items`]. Every second
 /// one has links of every kind too.
 const FIRST_ITEMS_SEED: u64 = 5_000_000;
+/// Seeds from here on, instead, have links of every kind, false estimates, and links that change just
+/// before a turn.
+const FIRST_WRONG_RATES_SEED: u64 = 6_000_000;
 /// How often the roles of one scenario are dealt before it does without liars.
 const DEALS: u64 = 16;
 
@@ -46,11 +49,15 @@ pub fn scenario(seed: u64) -> Scenario {
     if is_wide {
         chain::widen(&mut scenario, is_calm, rng);
     }
-    if seed >= FIRST_REAL_LINKS_SEED && (seed < FIRST_ITEMS_SEED || seed % 2 == 1) {
+    let has_items = (FIRST_ITEMS_SEED..FIRST_WRONG_RATES_SEED).contains(&seed);
+    if seed >= FIRST_REAL_LINKS_SEED && (!has_items || seed % 2 == 1) {
         links::vary(&mut scenario, is_calm);
     }
-    if seed >= FIRST_ITEMS_SEED {
+    if has_items {
         items::vary(&mut scenario);
+    }
+    if seed >= FIRST_WRONG_RATES_SEED {
+        links::mislead(&mut scenario, is_calm);
     }
     // Stakes, liars and proposers are dealt by the scenario's own seed, so another may suit it.
     for deal in 0..DEALS {

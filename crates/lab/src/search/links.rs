@@ -6,9 +6,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::parts::{SLOT_S, event, some};
+use crate::plan::{Overrides, Plan};
 use crate::scenario::{
-    Amount, Class, Declared, Direction, Effect, Event, Loss, QueueKind, Regions, Scenario, Sites,
-    ThinPath,
+    Amount, Class, Declared, Direction, Effect, Event, Group, Loss, QueueKind, Regions, Scenario,
+    Sites, ThinPath,
 };
 
 /// Varies the links of a scenario that has been drawn. One that `is_calm` is held to 2 s, so it
@@ -41,6 +42,39 @@ pub(super) fn vary(scenario: &mut Scenario, is_calm: bool) {
         let shift = event(Effect::ShiftLink(2.0), who, rng.random_range(0.0..SLOT_S));
         let every_s = Some(rng.random_range(SLOT_S..3.0 * SLOT_S));
         scenario.events.push(Event { every_s, ..shift });
+    }
+}
+
+/// Makes proposers wrong about their uplinks, with blocks that are large enough for that to matter.
+/// Unless the scenario `is_calm`, other nodes are wrong about their links too.
+pub(super) fn mislead(scenario: &mut Scenario, is_calm: bool) {
+    let rng = &mut ChaCha8Rng::seed_from_u64(scenario.seed);
+    rng.set_stream(2);
+    let Ok(plan) = Plan::resolve(scenario, Overrides::default()) else { return };
+    let rates = plan.validators.iter().map(|it| it.link.up_bps.min(it.link.down_bps));
+    let slowest_mb_per_s = rates.min().unwrap_or(0) as f64 / 8e6;
+    for block in &mut scenario.blocks.list {
+        // A fault may leave a link a fifth of its rate, and custody is due within 5 s.
+        let size_mb = slowest_mb_per_s * rng.random_range(0.0..0.4);
+        block.size_mb = block.size_mb.map(|drawn| drawn.max(size_mb));
+    }
+    let wrong = Amount::Between([1.0 / 30.0, 30.0]);
+    let before_turn = |effect, jitter_s: f64, rng: &mut ChaCha8Rng| Event {
+        every_proposer: Some(rng.random_range(1..=2)),
+        jitter_s,
+        ..event(effect, Group::default(), -jitter_s)
+    };
+    if rng.random_bool(0.7) {
+        scenario.events.push(before_turn(Effect::FalsifyUplink(wrong), 0.0, rng));
+    }
+    if rng.random() {
+        scenario.events.push(before_turn(Effect::RedrawLink(10.0), SLOT_S, rng));
+    }
+    for effect in [Effect::FalsifyUplink(wrong), Effect::FalsifyDownlink(wrong)] {
+        if !is_calm && rng.random_bool(0.3) {
+            let who = some(rng.random_range(1..=scenario.validators.count.div_ceil(3)));
+            scenario.events.push(event(effect, who, rng.random_range(-SLOT_S..SLOT_S)));
+        }
     }
 }
 

@@ -38,6 +38,15 @@ fn five_hundred_wide_seeds_break_no_promise_and_test_them_all() {
 
 #[test]
 #[ignore = "long: .ci/run runs it"]
+fn a_hundred_seeds_with_false_estimates_break_no_promise() {
+    let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
+    let findings = search(6_000_000..6_000_100, rayon::current_num_threads().min(8), report);
+    assert_eq!(findings.failed, [0; 0]);
+    assert!(findings.ran >= 90, "only {} seeds could be run", findings.ran);
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
 fn a_hundred_seeds_that_leave_nothing_but_custody_break_no_promise() {
     let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
     let findings = search(500_000..500_100, rayon::current_num_threads().min(8), report);
@@ -90,8 +99,11 @@ fn scenarios_that_once_failed_pass() {
 
 #[test]
 fn a_dumped_seed_is_the_same_scenario() {
-    for seed in
-        (0..200).chain(2_000_000..2_000_200).chain(4_000_000..4_000_200).chain(5_000_000..5_000_200)
+    for seed in (0..200)
+        .chain(2_000_000..2_000_200)
+        .chain(4_000_000..4_000_200)
+        .chain(5_000_000..5_000_200)
+        .chain(6_000_000..6_000_100)
     {
         let dumped = toml::to_string(&scenario(seed)).unwrap();
         assert_eq!(Scenario::parse(&dumped).unwrap(), scenario(seed), "seed {seed}");

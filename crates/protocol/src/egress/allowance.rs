@@ -30,7 +30,15 @@ pub(super) fn overhead_rate(block_bytes: u64) -> f64 {
     21_000.0 + block_bytes as f64 / 200.0
 }
 
-/// What a block may spend on pieces in each window.
+/// The wire bytes that a block of this length may spend on pieces in each window.
+pub(crate) fn allowance_bytes(block_bytes: u64) -> usize {
+    let fixed = if block_bytes < SMALL_BLOCK_BYTES { FIXED_COSTS_BYTES } else { 0.0 };
+    let cap = CAP_IN_BLOCKS * block_bytes as f64 + fixed;
+    let overhead = OVERHEAD_BURST + overhead_rate(block_bytes) * WINDOW.as_secs_f64();
+    (cap - overhead - SLACK_BYTES - block_bytes as f64 / SLACK_PART) as usize
+}
+
+/// What a block has left of that.
 pub(super) struct Allowance {
     bytes: usize,
     spent: usize,
@@ -43,10 +51,7 @@ pub(super) struct Allowance {
 impl Allowance {
     /// An allowance whose first window begins at `start`. Until then nothing may be sent.
     pub fn new(start: Time, block_bytes: u64) -> Self {
-        let fixed = if block_bytes < SMALL_BLOCK_BYTES { FIXED_COSTS_BYTES } else { 0.0 };
-        let cap = CAP_IN_BLOCKS * block_bytes as f64 + fixed;
-        let overhead = OVERHEAD_BURST + overhead_rate(block_bytes) * WINDOW.as_secs_f64();
-        let bytes = (cap - overhead - SLACK_BYTES - block_bytes as f64 / SLACK_PART) as usize;
+        let bytes = allowance_bytes(block_bytes);
         Self { bytes, spent: bytes, renew_at: start, has_begun: false, taken: 0 }
     }
 

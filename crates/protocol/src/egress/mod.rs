@@ -26,7 +26,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use self::allowance::Allowance;
-pub(crate) use self::allowance::WINDOW;
+pub(crate) use self::allowance::{WINDOW, allowance_bytes};
 use self::items::{Items, Payer};
 use self::overhead::Overhead;
 use self::scavenger::Scavenger;

@@ -1,55 +1,93 @@
 //! How much of its allowance a proposer may put at risk.
 //!
-//! There is one rule: never risk what is needed to finish. Spreading seeds evenly over entries of
-//! which a third lie takes 1.5 times the chunks that a receiver needs, and the allowance is 2.1 times
-//! those. The difference is the *stake*, and it bounds both places in which seeds can be wasted.
+//! There is one rule: never risk what is needed to finish. The safest route spreads seeds evenly over
+//! entries of which a third lie, and costs 1.65 times a large block. The allowance is about 2.3 times
+//! the block. The difference is the *stake*, and it bounds both places in which seeds can be wasted.
 //!
-//! - **The uplink**, if its estimate is too high. The stake goes out unacknowledged, and each seed
-//!   that is delivered frees what it would have cost by the safest route.
+//! - **The uplink**, if its estimate is too high. The stake may go unacknowledged, and seeds that are
+//!   delivered free the rest. What is free leaves at a pace in proportion to it. So once seeds are
+//!   being lost, acknowledgements set the rate, and the estimate does not.
 //! - **The entries**, which may lose or withhold seeds. No third of them may have more than the stake
 //!   at risk. So a proposer that is fast, or in doubt, spreads its seeds evenly and need not wait.
 //!
-//! Time frees the rest, evenly over the allowance's window, so a proposer slows down and never stops.
-//! Amounts are in chunks, and rates in chunks a second.
+//! Time frees the rest too, evenly over the allowance's window, so a proposer slows down and does not
+//! stop. Amounts are wire bytes, and rates are bytes a second.
 
 use std::time::Duration;
 
+use swell_codec::Layout;
+
 use super::Tuning;
 use crate::Time;
-use crate::egress::WINDOW;
+use crate::bucket::Bucket;
+use crate::egress::{WINDOW, allowance_bytes};
 use crate::tunable::millis;
+use crate::wire::{FRAMING_BYTES, PieceId};
 
-/// The allowance of a 2 MB block, which has the least, as a multiple of the need.
-const ALLOWANCE: f64 = 2.1;
 /// One entry in this many may lie.
 pub(super) const ONE_LIAR_IN: f64 = 3.0;
-/// What the safest route costs, as a multiple of the need.
+/// What the safest route costs, as a multiple of what a receiver needs.
 const SAFEST: f64 = ONE_LIAR_IN / (ONE_LIAR_IN - 1.0);
-/// With this many times the need placed, stragglers on the way hold nobody up.
+/// With this many times the need on their way, stragglers hold nobody up.
 const ENOUGH: f64 = 1.2;
+/// The whole allowance is free once this many times the need are delivered. Some are lost further on.
+const GOAL: f64 = 1.1;
 /// By this time the first acknowledgements have come from anywhere in the world.
 const ROUND_TRIP: Duration = Duration::from_millis(300);
 /// The stake may leave this many times faster than the slowest receivers take it.
 const MAX_LEAD: f64 = 2.0;
-/// The first seeds may fill the pacer's queue at once.
-const HEAD_START: Duration = Duration::from_millis(24);
+/// What is free is reckoned again this often. The pace may be saved up for twice as long.
+const STEP: Duration = Duration::from_millis(4);
+/// What a packet has beside its piece's bytes and its framing.
+const PIECE_FIELDS_BYTES: usize = 12;
 
 pub(super) struct Budget {
     tuning: Tuning,
+    layout: Layout,
     started_at: Time,
-    need: f64,
     pace: f64,
+    allowance: f64,
     stake: f64,
+    spent: f64,
+    /// What may have been spent, and when that is next reckoned.
+    limit: f64,
+    review_at: Time,
+    bucket: Bucket,
+}
+
+fn piece_bytes(layout: Layout, id: PieceId) -> usize {
+    let is_proof = matches!(id, PieceId::Proof(_));
+    FRAMING_BYTES
+        + PIECE_FIELDS_BYTES
+        + if is_proof { layout.proof_bytes() } else { layout.chunk_bytes() }
+}
+
+/// What a chunk costs, with its share of a proof.
+fn chunk_cost(layout: Layout) -> f64 {
+    let proof = piece_bytes(layout, PieceId::Proof(0)) as f64 / f64::from(layout.group_size());
+    piece_bytes(layout, PieceId::Chunk(0)) as f64 + proof
 }
 
 impl Budget {
-    /// For receivers that `need` so many chunks, of which the slowest say that they take `pace`.
-    pub fn new(now: Time, need: u32, pace: f64, tuning: Tuning) -> Self {
-        let need = f64::from(need);
+    /// For a block whose slowest receivers say that they take it at this `pace`.
+    pub fn new(now: Time, layout: Layout, pace: f64, tuning: Tuning) -> Self {
+        let need = f64::from(layout.k()) * chunk_cost(layout);
+        let allowance = allowance_bytes(layout.block_bytes()) as f64;
         // A healthy block must not wait for news. If it is so short that it would, more is at stake.
         let before_news = pace * millis(tuning.witness_ms).as_secs_f64();
-        let stake = before_news.clamp((ALLOWANCE - SAFEST) * need, ENOUGH * need);
-        Self { tuning, started_at: now, need, pace, stake }
+        let stake = (allowance - SAFEST * need).max(before_news.min(ENOUGH * need));
+        Self {
+            tuning,
+            layout,
+            started_at: now,
+            pace,
+            allowance,
+            stake,
+            spent: 0.0,
+            limit: 0.0,
+            review_at: now,
+            bucket: Bucket::new(pace, 2 * STEP),
+        }
     }
 
     /// The rate at which the stake lasts until the first acknowledgements.
@@ -60,8 +98,8 @@ impl Budget {
     /// The least rate at which to try the uplink. A slower proposer would hold up every receiver.
     /// Liars can lower the pace, so it is never less than would use the allowance within its window.
     pub fn least_rate(&self) -> f64 {
-        let slowest = ALLOWANCE * self.need / WINDOW.as_secs_f64();
-        (self.tuning.least_pace * self.pace).clamp(slowest, self.affordable_rate())
+        let slowest = self.allowance / WINDOW.as_secs_f64();
+        (self.tuning.least_pace * self.pace).min(self.affordable_rate()).max(slowest)
     }
 
     /// The seeds that have been given since this time are too young for any complaint.
@@ -73,18 +111,35 @@ impl Budget {
         (now - self.started_at).div_duration_f64(WINDOW)
     }
 
-    /// How many chunks may have been sent by now, if so many can be counted on as `delivered`.
-    pub fn limit(&self, now: Time, delivered: f64) -> f64 {
-        // A stake that left in one burst would overflow the router, and leave the link idle after it.
-        let rate = self.affordable_rate().max(MAX_LEAD * self.pace);
-        let staked = self.stake.min(rate * (now - self.started_at + HEAD_START).as_secs_f64());
-        let reserve = ALLOWANCE * self.need - self.stake;
-        staked + reserve * (delivered / self.need + self.windows(now))
+    /// When to ask again, unless the next piece may go now. `delivered` gives the number of chunks that
+    /// can be counted on.
+    pub fn ready_at(&mut self, now: Time, delivered: impl FnOnce() -> f64) -> Time {
+        if now >= self.review_at {
+            self.review_at = now + STEP;
+            let to_deliver = 1.0 - delivered() / (GOAL * f64::from(self.layout.k()));
+            let to_wait = 1.0 - self.windows(now);
+            // Once either is below zero, only the allowance itself holds the seeds back.
+            let least = to_deliver.min(to_wait);
+            let reserved = if least > 0.0 { to_deliver * to_wait } else { least };
+            self.limit = self.allowance - reserved * (self.allowance - self.stake);
+            // Bursts would overflow the router, and leave the link idle in between.
+            let free = (self.limit - self.spent).max(chunk_cost(self.layout));
+            let usual = self.affordable_rate().max(MAX_LEAD * self.pace);
+            self.bucket.correct_rate(now, usual * free / self.stake);
+        }
+        let paced_at = if self.spent < self.limit { self.bucket.free_at() } else { Time::NEVER };
+        paced_at.min(self.review_at)
+    }
+
+    pub fn spend(&mut self, now: Time, id: PieceId) {
+        let bytes = piece_bytes(self.layout, id);
+        self.spent += bytes as f64;
+        self.bucket.spend(now, bytes);
     }
 
     /// How many chunks may be at risk at one of so many `entries`, in a lane with this `share`.
     pub fn entry_limit(&self, now: Time, share: f64, entries: usize) -> f64 {
         let part = (ONE_LIAR_IN * share / entries.max(1) as f64).min(1.0);
-        part * self.stake * (1.0 + self.windows(now))
+        part * self.stake * (1.0 + self.windows(now)) / chunk_cost(self.layout)
     }
 }

@@ -145,9 +145,11 @@ impl Seeder {
         } else {
             self.tuning.concentration_ms
         };
+        let is_unvouched = self.lanes[lane].has_liar && !self.entries.is_vouched(peer);
         contacts.one_way_ms(peer, &peers.links)
             + cost.load_ms(relayed + copied, uplink)
             + concentration_ms * part
+            + if is_unvouched { self.tuning.unvouched_ms } else { 0.0 }
             + self.tuning.loss_ms * self.entries.loss(peer).powi(2)
     }
 }

@@ -20,6 +20,8 @@ use crate::{IndexSet, PeerId, Time};
 const COPY_TIME: Duration = Duration::from_millis(70);
 /// A witness accuses an entry if it holds less than this share of what it should have had from it.
 const ACCUSE_BELOW: f64 = 0.5;
+/// The share is of what the witness has from the best entry, which is taken to be this much at least.
+const LEAST_BEST: f64 = 0.25;
 /// An accusation takes this many missing chunks, since one may simply have been lost.
 const MIN_MISSING: usize = 2;
 
@@ -37,10 +39,13 @@ struct Entry {
     proofs: BTreeMap<u32, Time>,
     /// The witnesses whose latest word is that they lack this entry's chunks.
     accusers: BTreeSet<PeerId>,
+    /// Those whose latest word is that they hold them.
+    vouchers: BTreeSet<PeerId>,
     /// How many of its chunks did not arrive, and how many more it was accused of withholding.
     lost: u32,
     withheld: u32,
     is_accused: bool,
+    is_vouched: bool,
     has_refused: bool,
 }
 
@@ -49,6 +54,41 @@ struct Seed {
     given_at: Time,
     /// Whether it went back into its lane's queue, on the witnesses' word.
     is_taken_back: bool,
+}
+
+/// The seeds of one entry that a witness should have had.
+#[derive(Default)]
+struct Due {
+    arrived: usize,
+    /// Places in the entry's list.
+    missing: Vec<usize>,
+}
+
+impl Due {
+    fn len(&self) -> f64 {
+        (self.arrived + self.missing.len()) as f64
+    }
+}
+
+impl Entry {
+    /// Its seeds from before a time, beside what a witness holds.
+    fn due(&self, before: Time, held: &IndexSet, layout: Layout) -> Due {
+        let mut due = Due::default();
+        for (place, seed) in self.seeds.iter().enumerate().filter(|(_, s)| s.given_at <= before) {
+            let group = layout.group_of(seed.index.into());
+            // An entry cannot pass on a chunk while another sits on its proof.
+            let had_proof = match self.proofs.get(&group) {
+                Some(&proof_at) => proof_at <= before,
+                None => layout.chunks_of(group).any(|index| held.contains(index)),
+            };
+            match (had_proof, held.contains(seed.index.into())) {
+                (false, _) => {}
+                (true, true) => due.arrived += 1,
+                (true, false) => due.missing.push(place),
+            }
+        }
+        due
+    }
 }
 
 /// What one of a lane's witnesses says that it holds.
@@ -117,6 +157,11 @@ impl Entries {
         self.entries.get(&peer).is_some_and(|entry| entry.is_accused)
     }
 
+    /// Whether half of all the witnesses hold its chunks.
+    pub fn is_vouched(&self, peer: PeerId) -> bool {
+        self.entries.get(&peer).is_some_and(|entry| entry.is_vouched)
+    }
+
     /// Whether it has been heard from since it was given chunks that it then withheld. If not, it may
     /// only have crashed.
     pub fn is_liar(&self, peer: PeerId, links: &Links) -> bool {
@@ -174,39 +219,42 @@ impl Entries {
         layout: Layout,
         links: &Links,
     ) -> Vec<u16> {
-        let mut withheld = Vec::new();
-        for peer in contacts.filter(|&peer| peer != witness) {
-            let Some(entry) = self.entries.get_mut(&peer) else { continue };
+        let due = contacts.filter(|&peer| peer != witness).filter_map(|peer| {
             // The way from entry to witness is no longer than the way through here.
             let rtts = [peer, witness].into_iter().filter_map(|p| links.get(p)?.recent_rtt());
             let due_before = now.before(rtts.sum::<Duration>() + COPY_TIME);
-            // An entry cannot pass on a chunk while another sits on its proof.
-            let is_due =
-                |seed: &&mut Seed| match entry.proofs.get(&layout.group_of(seed.index.into())) {
-                    Some(&proof_at) => proof_at.max(seed.given_at) <= due_before,
-                    None => {
-                        let mut group = layout.chunks_of(layout.group_of(seed.index.into()));
-                        seed.given_at <= due_before && group.any(|index| held.contains(index))
-                    }
-                };
-            let (arrived, missing): (Vec<_>, Vec<_>) = entry
-                .seeds
-                .iter_mut()
-                .filter(is_due)
-                .partition(|seed| held.contains(seed.index.into()));
-            let is_lacking = missing.len() >= MIN_MISSING
-                && (arrived.len() as f64) < ACCUSE_BELOW * (arrived.len() + missing.len()) as f64;
+            Some((peer, self.entries.get(&peer)?.due(due_before, held, layout)))
+        });
+        let due: Vec<_> = due.collect();
+        // A witness that is behind with every entry shows only that its own link is slow.
+        let judged = due.iter().filter(|(_, due)| due.len() >= MIN_MISSING as f64);
+        let shares: Vec<_> = judged.map(|(_, due)| due.arrived as f64 / due.len()).collect();
+        let best = shares.iter().copied().reduce(f64::max).filter(|_| shares.len() > 1);
+        let expected = ACCUSE_BELOW * best.unwrap_or(1.0).max(LEAST_BEST);
+        let mut withheld = Vec::new();
+        for (peer, due) in due {
+            let entry = self.entries.get_mut(&peer).expect("it has been given seeds");
+            let is_lacking =
+                due.missing.len() >= MIN_MISSING && (due.arrived as f64) < expected * due.len();
             if is_lacking {
                 entry.accusers.insert(witness);
             } else {
                 entry.accusers.remove(&witness);
             }
+            if due.arrived > 0 && !is_lacking {
+                entry.vouchers.insert(witness);
+            } else {
+                entry.vouchers.remove(&witness);
+            }
+            entry.is_vouched = 2 * entry.vouchers.len() >= panel.len();
             entry.is_accused = 2 * entry.accusers.len() >= panel.len();
             if entry.is_accused && is_lacking {
-                for seed in missing.into_iter().filter(|seed| !seed.is_taken_back) {
-                    seed.is_taken_back = true;
-                    entry.withheld += 1;
-                    withheld.push(seed.index);
+                for place in due.missing {
+                    let seed = &mut entry.seeds[place];
+                    if !std::mem::replace(&mut seed.is_taken_back, true) {
+                        entry.withheld += 1;
+                        withheld.push(seed.index);
+                    }
                 }
             }
         }

@@ -27,12 +27,11 @@ use super::env::Env;
 use super::feeds::Pick;
 use crate::blob::Label;
 use crate::cx::Cx;
-use crate::links::Links;
 use crate::overlay::Contacts;
 use crate::peers::Peers;
 use crate::signal::{Service, Signal};
 use crate::tunable::tunable;
-use crate::wire::{FRAMING_BYTES, Hop, PieceId};
+use crate::wire::{Hop, PieceId};
 use crate::{BlockId, Epoch, Incident, IndexSet, PeerId, Purpose, Time};
 
 tunable! {
@@ -56,6 +55,8 @@ tunable! {
     max_uplink = 1.5, at least 0.1;
     /// The witnesses take this long to speak. Until then a seed is at risk.
     witness_ms = 600.0;
+    /// In a lane with a liar, what an entry costs until half of the witnesses hold its chunks.
+    unvouched_ms = 3000.0;
     /// What an entry costs that loses all of its seeds. A share of them counts by its square.
     loss_ms = 2000.0;
     /// The uplink is tried at this share of the slowest receivers' pace, whatever its estimate. It is
@@ -90,8 +91,6 @@ pub(super) struct Seeder {
     /// They go out in about so many rounds of the lanes.
     rounds: u32,
     budget: Budget,
-    /// The chunks that may be sent before the budget is asked again.
-    credit: f64,
     burst_chunks: u32,
     /// Whether a burst is a group with its proof. Where lanes are few, copies from different entries
     /// fall far out of step, and a chunk would wait long for a proof that took another way.
@@ -130,7 +129,6 @@ impl Seeder {
         let label = label.into();
         let layout = label.commitment().layout();
         let lanes = contacts.lane_count() as u32;
-        let pace = contacts.cost().pace / wire_bytes(layout);
         let rounds = (tuning.scarce_rounds * contacts.cost().scarcity()).max(tuning.min_rounds);
         let mut seeder = Self {
             tuning,
@@ -144,8 +142,7 @@ impl Seeder {
             lanes: (0..lanes).map(|_| Lane::default()).collect(),
             is_by_group: layout.groups() >= tuning.whole_groups as u32 * lanes * lanes,
             entries: Entries::default(),
-            budget: Budget::new(now, layout.k(), pace, tuning),
-            credit: 0.0,
+            budget: Budget::new(now, layout, contacts.cost().pace, tuning),
             burst: None,
 
             owed_proofs: VecDeque::new(),
@@ -204,7 +201,7 @@ impl Seeder {
 
     /// The least rate at which to try the uplink, in bytes a second.
     pub fn least_rate(&self) -> f64 {
-        self.budget.least_rate() * wire_bytes(self.layout)
+        self.budget.least_rate()
     }
 
     /// Whether there are pieces still to be placed.
@@ -252,8 +249,9 @@ impl Seeder {
         if self.is_at_limit() {
             return None;
         }
-        if !self.has_credit(now, links) {
-            self.blocked_until = now + RETRY;
+        let since = self.budget.at_risk_since(now);
+        self.blocked_until = self.budget.ready_at(now, || self.entries.delivered(since, links));
+        if now < self.blocked_until {
             return None;
         }
         let contacts = env.overlays.of(&self.epoch).contacts();
@@ -272,15 +270,6 @@ impl Seeder {
         Some(pick)
     }
 
-    fn has_credit(&mut self, now: Time, links: &Links) -> bool {
-        if self.credit <= 0.0 {
-            let spent: u32 = self.lanes.iter().map(|lane| lane.spent).sum();
-            let delivered = self.entries.delivered(self.budget.at_risk_since(now), links);
-            self.credit = self.budget.limit(now, delivered) - f64::from(spent);
-        }
-        self.credit > 0.0
-    }
-
     /// The next piece of a burst.
     fn take(&mut self, now: Time, burst: &mut Burst, contacts: &Contacts, peers: &Peers) -> Pick {
         let peer = burst.entry;
@@ -295,11 +284,11 @@ impl Seeder {
             let lane = &mut self.lanes[burst.lane];
             lane.lost.pop_front().or_else(|| lane.queue.pop_front());
         }
+        self.budget.spend(now, id);
         match id {
             PieceId::Proof(group) => self.entries.give_proof(now, peer, group),
             PieceId::Chunk(index) => {
                 self.entries.give_chunk(now, peer, index);
-                self.credit -= 1.0;
                 let lane = &mut self.lanes[burst.lane];
                 lane.sent += 1;
                 lane.spent += 1;
@@ -314,7 +303,7 @@ impl Seeder {
     }
 
     /// Whether an entry has a group's proof, or can count on a lane-mate for it. In a lane with a
-    /// liar it cannot: by the time that it asked, the allowance could be gone.
+    /// liar that takes the witnesses' word: by the time that it asked, the allowance could be gone.
     fn will_have_proof(
         &self,
         burst: &Burst,
@@ -322,11 +311,14 @@ impl Seeder {
         contacts: &Contacts,
         peers: &Peers,
     ) -> bool {
-        let will_copy =
-            |mate| self.entries.has_proof(mate, group) && !self.entries.is_accused(mate);
+        let has_liar = self.lanes[burst.lane].has_liar;
+        let will_copy = |mate| {
+            self.entries.has_proof(mate, group)
+                && !self.entries.is_accused(mate)
+                && (!has_liar || self.entries.is_vouched(mate))
+        };
         self.entries.has_proof(burst.entry, group)
-            || (!self.lanes[burst.lane].has_liar
-                && contacts.live(burst.lane, &peers.links).any(will_copy))
+            || contacts.live(burst.lane, &peers.links).any(will_copy)
     }
 
     fn group_of(&self, id: PieceId) -> u32 {
@@ -450,11 +442,6 @@ impl Seeder {
             "a chunk has vanished"
         );
     }
-}
-
-/// About what a chunk takes on a link.
-fn wire_bytes(layout: Layout) -> f64 {
-    (layout.chunk_bytes() + FRAMING_BYTES) as f64
 }
 
 impl Lane {

@@ -142,13 +142,13 @@ fn unacknowledged_seeds_stop_at_the_stake_and_then_go_slowly_until_acknowledgeme
     assert!(packets[0].stamp.unwrap().urgent, "a seed asks for a prompt acknowledgement");
     let mut share_within =
         |span| chunks(&rig.send_within(usize::MAX, span)).len() as f64 / LARGE_K as f64;
-    assert!((0.2..0.3).contains(&share_within(ms(100))), "the stake does not leave in one burst");
-    assert!((0.4..0.5).contains(&share_within(ms(300))));
-    assert!((0.2..0.3).contains(&share_within(ms(1000))));
+    assert!((0.15..0.25).contains(&share_within(ms(100))), "the stake does not leave in one burst");
+    assert!((0.5..0.65).contains(&share_within(ms(900))));
+    assert!((0.2..0.3).contains(&share_within(ms(1000))), "time frees a little");
     for (&peer, packet) in peers.iter().zip(&packets) {
         rig.world.acknowledge(peer, packet);
     }
-    assert!(chunks(&rig.send_within(usize::MAX, ms(10))).len() > LARGE_K / 2);
+    assert!(chunks(&rig.send_within(usize::MAX, ms(300))).len() > LARGE_K / 2);
 }
 
 /// A large block, and a member of the lane that costs far less than the others.
@@ -165,11 +165,11 @@ fn with_cheap_entry() -> (Rig, PeerId) {
 #[test]
 fn an_entry_gets_only_its_part_of_the_stake_until_its_lane_has_had_time_to_complain() {
     // It is one of 16 entries, of which five may lie.
-    let part = 0.6 * LARGE_K as f64 * 3.0 / 16.0;
+    let part = 0.63 * LARGE_K as f64 * 3.0 / 16.0;
     for is_disputed in [false, true] {
         let (mut rig, cheap) = with_cheap_entry();
-        rig.send(LARGE_K * 2 / 3);
-        assert!((part..1.1 * part).contains(&(count(&rig.log, cheap) as f64)));
+        rig.send_within(usize::MAX, ms(500));
+        assert!((part..1.15 * part).contains(&(count(&rig.log, cheap) as f64)));
         rig.world.wait(ms(1100));
         if is_disputed {
             rig.testify(rig.members[1], &[cheap]);
@@ -336,7 +336,9 @@ fn a_dead_lanes_chunks_go_to_anybody_but_only_last_and_after_time_for_a_handshak
     let mut rig = Rig::with(K, Tuning::default(), |world, members| {
         members.iter().for_each(|&peer| world.peers.links.end_session(&mut world.cx, peer));
     });
-    assert_eq!(chunks(&rig.send_within(usize::MAX, ORPHAN_AFTER - NANO)).len(), 2 * K * 3 / 4);
+    let mut early = rig.send_within(usize::MAX, ORPHAN_AFTER - NANO);
+    early.extend(rig.send(2 * K * 3 / 4 - chunks(&early).len()));
+    assert!(early.iter().all(|pick| rig.lane_of(pick.id) != rig.lane));
     assert!(rig.seeder.has_work() && rig.seeder.busy_until() > START + ORPHAN_AFTER);
     let orphans = rig.send(usize::MAX);
     assert_eq!(chunks(&orphans).len(), 2 * K / 4);
@@ -375,11 +377,23 @@ fn an_accused_entry_gets_no_more_and_its_chunks_go_again_last() {
 }
 
 #[test]
-fn in_a_lane_with_a_liar_every_entry_gets_its_own_proofs() {
-    let mut rig = with_liar();
-    for pick in rig.send(usize::MAX) {
-        let has_proof = rig.seeder.entries.has_proof(pick.peer, rig.seeder.group_of(pick.id));
-        assert!(has_proof || rig.lane_of(pick.id) != rig.lane);
+fn in_a_lane_with_a_liar_entries_that_witnesses_vouch_for_get_the_seeds_and_pass_on_proofs() {
+    for are_all_vouched in [false, true] {
+        let mut rig = Rig::new();
+        rig.send(K / 2 + 24);
+        rig.world.wait(ms(100));
+        let [liar, first, second, third] = rig.members[..] else { panic!() };
+        rig.world.measure(liar, ms(2));
+        // It takes the word of two others, so at first only the third has it.
+        for &witness in &[first, second, third][..if are_all_vouched { 3 } else { 2 }] {
+            rig.testify(witness, &[liar]);
+        }
+        let mut picks = rig.send(K / 4);
+        picks.retain(|pick| rig.lane_of(pick.id) == rig.lane);
+        let has_proof =
+            |pick: &Pick| rig.seeder.entries.has_proof(pick.peer, rig.seeder.group_of(pick.id));
+        assert_eq!(picks.iter().all(has_proof), !are_all_vouched);
+        assert_eq!(picks.iter().all(|pick| pick.peer == third), !are_all_vouched);
     }
 }
 

@@ -61,6 +61,20 @@ fn a_witness_accuses_an_entry_if_it_has_less_than_half_of_its_chunks() {
 }
 
 #[test]
+fn a_witness_that_is_behind_with_every_entry_accuses_only_those_from_which_it_has_far_less() {
+    for (held, is_accused) in [(0, true), (1, true), (2, false), (4, false)] {
+        let mut rig = Rig::given(10);
+        rig.witnesses.truncate(2);
+        let other = rig.witnesses[1];
+        rig.entries.give_proof(START, other, 1);
+        (16..26).for_each(|index| rig.entries.give_chunk(START, other, index));
+        rig.hear(0, set(0..held).iter().chain(16..20).collect());
+        assert_eq!(!rig.entries.entries[&rig.entry].accusers.is_empty(), is_accused);
+        assert!(rig.entries.entries[&other].accusers.is_empty());
+    }
+}
+
+#[test]
 fn one_missing_chunk_or_the_word_of_the_entry_proves_nothing() {
     for count in 0..=2 {
         let mut rig = Rig::given(count);
