@@ -1,48 +1,51 @@
 //! This node's own items, from the driver's hands until the network has confirmed them.
 //!
-//! A blob waits here until the slot's budget affords it. When it goes, a few validators are drawn by
-//! lot and asked to say when they have it. If most of them do, it is *confirmed*: its seeding ends, and
-//! the budget that was kept for sending its bytes again is released. Raises [`Signal::Confirmed`].
+//! The items wait in the driver. This part asks for a blob of them when the slot's budget affords one,
+//! so a backlog makes larger blobs, and what never left simply goes into the recipe. For each blob a few
+//! validators are drawn by lot and asked to say when they have it. If most of them do, it is *confirmed*:
+//! its seeding ends, and the budget that was kept for sending its bytes again is released.
+//! It raises [`Signal::Confirmed`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use swell_codec::Encoded;
 
+use crate::blob::{AHEAD_SLOTS, MAX_ITEM_BLOBS};
 use crate::cx::Cx;
 use crate::signal::Signal;
-use crate::{BlockId, IndexSet, MAX_ITEM_BLOBS, MAX_ITEMS_BLOB_BYTES, PeerId, Slot, Time};
+use crate::{BlockId, IndexSet, Output, PeerId, Slot, Time};
 
 /// So many are asked to confirm a blob. With a third lying, liars are most of them once in 11 times,
 /// which costs the proposer some of its cap or the block some time.
 const CONFIRMERS: usize = 15;
 /// Blobs begin at least this far apart, which is half as fast as receivers take them.
 const MIN_GAP: Duration = Duration::from_millis(80);
-/// A blob has this part of its slot's items so far at most, so that the rest can pay for it.
-const BLOB_PART: u64 = 3;
-/// A smaller blob would be mostly proofs and headers.
+/// With this limit the first blob of a backlog is confirmed while the others are sent.
+const MAX_BLOB_BYTES: u64 = 2 << 20;
+/// A smaller blob has so few chunks in each lane that withholding is hard to see, and a proof for each.
+const GOOD_BLOB_BYTES: u64 = 256 << 10;
+/// From this long before its slot, blobs as small as [`MIN_BLOB_BYTES`] are worth that.
+const LAST_CALL: Duration = Duration::from_secs(1);
 const MIN_BLOB_BYTES: u64 = 64 << 10;
+/// A driver that has not answered in this time has lost the items, or is far too busy. It is asked again.
+const DRIVER_TIME: Duration = Duration::from_secs(1);
 
-pub(crate) struct Queued {
-    pub blob: Arc<Encoded>,
-    pub item_bytes: u64,
-}
-
-impl Queued {
-    fn bytes(&self) -> u64 {
-        self.blob.commitment().layout().block_bytes()
-    }
-}
-
-#[derive(Default)]
+/// One slot's items.
 struct Items {
-    /// With those that have gone.
-    blobs: usize,
-    item_bytes: u64,
-    queue: VecDeque<Queued>,
+    /// When the slot is expected to begin.
+    begins_at: Time,
+    /// The length of all that the driver has taken, and of those that have gone.
+    taken_bytes: u64,
+    sent_bytes: u64,
+    ask_at: Time,
+}
+
+impl Items {
+    fn waiting_bytes(&self) -> u64 {
+        self.taken_bytes.saturating_sub(self.sent_bytes)
+    }
 }
 
 struct Unconfirmed {
@@ -52,58 +55,47 @@ struct Unconfirmed {
     lacking: usize,
 }
 
-#[derive(Default)]
 pub(crate) struct Ahead {
+    /// With blobs this far apart, the slots in which they may go have room for them all.
+    gap: Duration,
     /// One for each of this node's live slots at most.
     slots: BTreeMap<Slot, Items>,
     /// One for each blob of the catalog at most.
     unconfirmed: BTreeMap<BlockId, Unconfirmed>,
-    next_at: Time,
 }
 
 impl Ahead {
-    fn item_bytes(&self, slot: Slot) -> u64 {
-        self.slots.get(&slot).map_or(0, |items| items.item_bytes)
+    pub fn new(slot_duration: Duration) -> Self {
+        let gap = slot_duration * (AHEAD_SLOTS as u32 + 1) / MAX_ITEM_BLOBS as u32;
+        Self { gap: gap.max(MIN_GAP), slots: BTreeMap::new(), unconfirmed: BTreeMap::new() }
     }
 
-    /// Whether one more blob, with items of this length, stays within a slot's limits.
-    pub fn has_room(&self, slot: Slot, item_bytes: u64, max_bytes: u64) -> bool {
-        self.item_bytes(slot).saturating_add(item_bytes) <= max_bytes
-            && self.slots.get(&slot).is_none_or(|items| items.blobs < MAX_ITEM_BLOBS)
-    }
-
-    /// The longest blob into which a batch of items should be split.
-    pub fn blob_bytes(&self, slot: Slot, batch_bytes: u64) -> usize {
-        let part = self.item_bytes(slot).saturating_add(batch_bytes).div_ceil(BLOB_PART);
-        part.clamp(MIN_BLOB_BYTES, MAX_ITEMS_BLOB_BYTES as u64) as usize
+    pub fn taken_bytes(&self, slot: Slot) -> u64 {
+        self.slots.get(&slot).map_or(0, |items| items.taken_bytes)
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.slots.values().any(|items| !items.queue.is_empty())
+        self.slots.values().any(|items| items.waiting_bytes() >= MIN_BLOB_BYTES)
     }
 
-    pub fn add(&mut self, slot: Slot, queued: Queued) {
-        let items = self.slots.entry(slot).or_default();
-        items.blobs += 1;
-        items.item_bytes += queued.item_bytes;
-        items.queue.push_back(queued);
+    pub fn on_taken(&mut self, slot: Slot, item_bytes: u64, begins_at: Time) {
+        let new = Items { begins_at, taken_bytes: 0, sent_bytes: 0, ask_at: Time::ZERO };
+        self.slots.entry(slot).or_insert(new).taken_bytes += item_bytes;
     }
 
-    /// The next blob of the first slot that `may_begin` one of that length.
-    pub fn next(
-        &mut self,
-        now: Time,
-        mut may_begin: impl FnMut(Slot, u64) -> bool,
-    ) -> Option<(Slot, Queued)> {
-        let mut slots = self.slots.iter_mut().filter(|_| now >= self.next_at);
-        let next = slots.find_map(|(&slot, items)| {
-            Some((slot, items.queue.pop_front_if(|first| may_begin(slot, first.bytes()))?))
-        })?;
-        self.next_at = now + MIN_GAP;
-        Some(next)
+    /// Asks the driver for each blob that is due. `room` gives the longest that a slot can have now.
+    pub fn tick(&mut self, cx: &mut Cx, room: impl Fn(Slot) -> u64) {
+        for (&slot, items) in &mut self.slots {
+            let is_last_call = cx.now + LAST_CALL >= items.begins_at;
+            let least = if is_last_call { MIN_BLOB_BYTES } else { GOOD_BLOB_BYTES };
+            if cx.now >= items.ask_at && items.waiting_bytes() >= least && room(slot) >= least {
+                items.ask_at = cx.now + DRIVER_TIME;
+                cx.output(Output::Pack(slot, room(slot).min(MAX_BLOB_BYTES) as usize));
+            }
+        }
     }
 
-    /// Draws those that are to confirm a blob, from a `sample` that only chance has picked.
+    /// A blob has begun. Draws those that are to confirm it, from a `sample` that only chance has picked.
     pub fn on_sent(
         &mut self,
         cx: &mut Cx,
@@ -111,6 +103,10 @@ impl Ahead {
         item_bytes: u64,
         sample: impl Iterator<Item = PeerId>,
     ) -> Vec<PeerId> {
+        if let Some(items) = self.slots.get_mut(&id.slot) {
+            items.sent_bytes += item_bytes;
+            items.ask_at = cx.now + self.gap;
+        }
         let drawn = sample.choose_multiple(&mut cx.rng, CONFIRMERS);
         let awaited = drawn.iter().map(|peer| peer.0).collect();
         let lacking = drawn.len() / 2 + 1;
@@ -128,10 +124,9 @@ impl Ahead {
         }
     }
 
-    /// The slot has its block, so what has not begun never will. Gives the length of those items.
-    pub fn on_publish(&mut self, slot: Slot) -> u64 {
-        let queue = self.slots.remove(&slot).into_iter().flat_map(|items| items.queue);
-        queue.map(|queued| queued.item_bytes).sum()
+    /// The slot has its block, so what has not gone never will.
+    pub fn on_publish(&mut self, slot: Slot) {
+        self.slots.remove(&slot);
     }
 
     /// Forgets all but the `live` slots.
@@ -141,7 +136,6 @@ impl Ahead {
     }
 
     pub fn check_invariants(&self) {
-        assert!(self.slots.values().all(|items| items.blobs <= MAX_ITEM_BLOBS));
         assert!(self.unconfirmed.values().all(|blob| blob.lacking > 0));
     }
 }

@@ -14,8 +14,6 @@ use crate::{BlockId, ChainId, Header, PublicKey, SecretKey, Signature, Slot};
 
 /// The most blobs of items for one slot.
 pub const MAX_ITEM_BLOBS: usize = 160;
-/// A driver splits larger batches of items, so that the first is confirmed while the last is sent.
-pub const MAX_ITEMS_BLOB_BYTES: usize = 2 << 20;
 /// Items are taken for the current slot and for this many after it.
 pub const AHEAD_SLOTS: Slot = 2;
 

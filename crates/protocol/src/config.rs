@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use crate::{AHEAD_SLOTS, ChainId, LinkRates, MAX_ITEM_BLOBS, SecretKey, Tuning};
+use crate::{ChainId, LinkRates, SecretKey, Tuning};
 
 /// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended.
 pub const RETAINED_SLOTS: u64 = 100;
@@ -11,8 +11,6 @@ pub const RETAINED_SLOTS: u64 = 100;
 const LEEWAY_MS: u64 = 3000;
 /// Shorter slots get no more leeway than these, which bounds the number of live blocks.
 const SHORTEST_SLOT_MS: u128 = 100;
-/// Batches of items are never closer than this, however short the slots.
-const MIN_AHEAD_GAP: Duration = Duration::from_millis(100);
 
 /// One node's settings.
 #[derive(Clone, Debug)]
@@ -59,13 +57,6 @@ impl Config {
             seed,
             tuning: Tuning::default(),
         }
-    }
-
-    /// A driver sends one batch of items ahead in this time at most, and gathers calls meanwhile. So
-    /// the slots in which it may send them do not take more than [`MAX_ITEM_BLOBS`].
-    pub fn ahead_gap(&self) -> Duration {
-        let even = self.slot_duration * (AHEAD_SLOTS as u32 + 1) / (MAX_ITEM_BLOBS as u32 * 4 / 5);
-        even.max(MIN_AHEAD_GAP)
     }
 
     /// How many slots a block may be early or late and still be relayed as live: two, or more where

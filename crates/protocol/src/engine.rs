@@ -95,13 +95,21 @@ pub enum Input {
         /// The length of the items that went ahead and are not in it. They count into its cap.
         unused_bytes: u64,
     },
-    /// Send these items to everybody. The driver has had [`Swarm::may_send_ahead`] agree.
+    /// The driver has taken items of this length for a slot, and none of them before. It has had
+    /// [`Swarm::may_send_ahead`] agree, and keeps them until it is asked to [pack](Output::Pack) them.
+    Waiting {
+        /// The slot whose block may have them.
+        slot: Slot,
+        /// Their length.
+        item_bytes: u64,
+    },
+    /// The answer to [`Output::Pack`]. Only these items may be named in the slot's recipe.
     Ahead {
         /// The slot whose block may have them.
         slot: Slot,
         /// The items, packed and encoded.
         blob: Arc<Encoded>,
-        /// Their own length. None of them has gone ahead for this slot before.
+        /// Their own length.
         item_bytes: u64,
     },
     /// The answer to [`Output::Recipe`]: how many parity chunks the draft needs, or `None` if the
@@ -177,6 +185,8 @@ pub enum Output {
     /// Run [`swell_codec::rebuild`] on these k chunks, and answer with [`Input::Rebuilt`]. They are
     /// of a block or of a blob.
     Rebuild(BlockId, Commitment, Pieces),
+    /// Make a blob of at most this length from the slot's waiting items, and answer with [`Input::Ahead`].
+    Pack(Slot, usize),
     /// The proposer of this slot has sent these packed items ahead. They are unchecked.
     Items(Slot, Bytes),
     /// This block's proposer has sent its recipe, which is unchecked. Make a draft from it, and

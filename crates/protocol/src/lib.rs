@@ -59,7 +59,7 @@ mod tunable;
 mod tuning;
 pub mod wire;
 
-pub use blob::{AHEAD_SLOTS, BlobHeader, Content, MAX_ITEM_BLOBS, MAX_ITEMS_BLOB_BYTES, Recipe};
+pub use blob::{AHEAD_SLOTS, BlobHeader, Content, MAX_ITEM_BLOBS, Recipe};
 pub use config::{Config, RETAINED_SLOTS};
 pub use counters::{Counters, Dropped, Incident, Offence, Purpose, Tally};
 pub use engine::{

@@ -12,8 +12,7 @@ use rand::seq::IteratorRandom;
 use swell_codec::{Commitment, Root};
 use swell_protocol::wire::{Hop, Message, Packet, Piece, PieceId};
 use swell_protocol::{
-    BlobHeader, BlockId, Header, IndexSet, MAX_ITEMS_BLOB_BYTES, PeerId, RETAINED_SLOTS, Receipt,
-    Slot, Swarm, Time,
+    BlobHeader, BlockId, Header, IndexSet, PeerId, RETAINED_SLOTS, Receipt, Slot, Swarm, Time,
 };
 
 use super::edit::{HARMLESS, forge, forge_blob};
@@ -482,10 +481,9 @@ fn announce(header: Header) -> Message {
     Message::Announce(FIRST_OWN_ALIAS | u16::from_be_bytes([high, low]), Box::new(header))
 }
 
-/// The header of a largest blob of items that does not exist.
+/// The header of a large blob of items that does not exist.
 fn sign_no_items(slot: Slot, tree: [u8; 32], role: &Role) -> Arc<BlobHeader> {
-    let commitment =
-        Commitment::new(MAX_ITEMS_BLOB_BYTES as u64, tree).expect("it is not too large");
+    let commitment = Commitment::new(2 << 20, tree).expect("it is not too large");
     let content = swell_protocol::Content::Items;
     Arc::new(BlobHeader::sign(&role.chain.id, &role.key, slot, commitment, content))
 }

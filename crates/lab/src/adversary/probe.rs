@@ -206,7 +206,7 @@ impl Engine for Probed {
             Input::Connected { peer, .. } | Input::Disconnected(peer) => {
                 self.aliases.remove(peer);
             }
-            Input::Ahead { slot, .. } | Input::Hint { slot, .. }
+            Input::Waiting { slot, .. } | Input::Hint { slot, .. }
                 if !self.own_slots.contains(slot) =>
             {
                 self.own_slots.truncate(RECENT - 1);

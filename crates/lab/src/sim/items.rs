@@ -136,9 +136,9 @@ fn cost_of(stage: &Stage, work: &Work<Draft>, knows_any: bool) -> Duration {
     let draft = |bytes| cost::DRAFT.of(bytes) + cost::LOOK_UP.of(bytes) * u32::from(knows_any);
     let expand = |slot, bytes: &Bytes| stage.if_packed(slot, cost::EXPAND.of(bytes.len()));
     match work {
-        Work::Pack(_, batches) => cost::PACK.of(batches.iter().map(Batch::bytes).sum()),
+        Work::Queue(_, batches) => cost::PACK.of(batches.iter().map(Batch::bytes).sum()),
         Work::Unpack(slot, blob) => cost::UNPACK.of(blob.len()) + expand(*slot, blob),
-        Work::Forget(_) => Duration::ZERO,
+        Work::Pack(..) | Work::Forget(_) => Duration::ZERO,
         Work::Draft(header, recipe) => draft(length(header)) + expand(header.slot, recipe),
         Work::Refill(header, _) => draft(length(header)),
         Work::Mend(header, _, parity) if parity.chunks.is_empty() => {
@@ -154,7 +154,8 @@ fn unwrap(work: Work<Draft>) -> Work<items::Draft> {
         Draft::Shared(_) => unreachable!("a node with a cache of its own makes its own drafts"),
     };
     match work {
-        Work::Pack(slot, batches) => Work::Pack(slot, batches),
+        Work::Queue(slot, batches) => Work::Queue(slot, batches),
+        Work::Pack(slot, bytes) => Work::Pack(slot, bytes),
         Work::Unpack(slot, blob) => Work::Unpack(slot, blob),
         Work::Forget(slot) => Work::Forget(slot),
         Work::Draft(header, recipe) => Work::Draft(header, recipe),
@@ -166,6 +167,7 @@ fn unwrap(work: Work<Draft>) -> Work<items::Draft> {
 fn wrap(done: Done<items::Draft>) -> Done<Draft> {
     match done {
         Done::Packed(slot, packed) => Done::Packed(slot, packed),
+        Done::Queued(slot, bytes) => Done::Queued(slot, bytes),
         Done::Stored => Done::Stored,
         Done::Drafted(id, made) => {
             Done::Drafted(id, made.map(|(draft, need)| (Draft::Own(Box::new(draft)), need)))

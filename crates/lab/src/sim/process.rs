@@ -144,7 +144,7 @@ impl Process {
             parts.wire.next_arrival(),
             parts.client.deadline(),
         ];
-        let engine = self.clock.when(self.engine.deadline().min(self.items.planner.deadline()));
+        let engine = self.clock.when(self.engine.deadline());
         others.into_iter().flatten().fold(engine, Duration::min).max(self.network_free)
     }
 
@@ -167,7 +167,7 @@ impl Process {
             Output::Load(block, chunks) => {
                 self.use_disk(now, Duration::ZERO, Job::Load(block, chunks));
             }
-            Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => {}
+            Output::Pack(..) | Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => {}
             Output::Expire(before) => parts.disk.expire(before),
             Output::Prune(before) => self.use_disk(now, Duration::ZERO, Job::Prune(before)),
             Output::Remember(rates) => parts.disk.remember(rates),
@@ -287,7 +287,7 @@ impl Process {
 
     /// Starts the work that the planner has. Drafts borrow the coder, and the rest has a thread.
     fn start_work(&mut self, now: Duration, stage: &Stage) {
-        while let Some(work) = self.items.planner.poll(self.clock.read(now), self.engine.swarm()) {
+        while let Some(work) = self.items.planner.poll(self.engine.swarm()) {
             let is_coding = matches!(work, Work::Draft(..) | Work::Refill(..) | Work::Mend(..));
             let (done, takes) = self.items.work(stage, work);
             if is_coding {

@@ -104,7 +104,7 @@ impl Recipes {
         work: Work<Draft>,
     ) -> Done<Draft> {
         match work {
-            Work::Pack(..) => unreachable!("a proposer has a cache of its own"),
+            Work::Queue(..) | Work::Pack(..) => unreachable!("a proposer has a cache of its own"),
             Work::Unpack(slot, blob) => {
                 let batches = self.batches.read().expect(UNPOISONED);
                 let batch = batches.get(&(slot, blob.as_ptr().addr()));

@@ -102,7 +102,7 @@ impl Driver {
     }
 
     pub(super) fn start_work(&mut self) {
-        while let Some(work) = self.items.planner.poll(self.now.time, self.engine.swarm()) {
+        while let Some(work) = self.items.planner.poll(self.engine.swarm()) {
             self.items.start(work);
         }
     }

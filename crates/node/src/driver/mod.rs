@@ -159,7 +159,6 @@ impl Driver {
             real + self.tick
         } else {
             let deadline = self.engine.deadline().min(self.transport.deadline());
-            let deadline = deadline.min(self.items.planner.deadline());
             let timer = real + self.clock.real((deadline - time).min(CHORE_INTERVAL));
             let held = self.transport.socket().next_due();
             held.unwrap_or(timer).min(timer).min(self.next_chores)
@@ -220,7 +219,9 @@ impl Host for Driver {
                 let swarm = self.engine.swarm();
                 self.workers.rebuild(block, commitment, pieces, |id| swarm.is_rebuilding(id));
             }
-            Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => self.start_work(),
+            Output::Pack(..) | Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => {
+                self.start_work()
+            }
             Output::Save(header, chunks) => return self.workers.save(header, chunks),
             Output::Load(block, chunks) => return self.workers.load(block, chunks),
             Output::Expire(before) => {

@@ -83,18 +83,6 @@ impl Batch {
         })
     }
 
-    /// Takes items off its front until they come to `enough` bytes, or the next would pass `most`.
-    pub(super) fn split_to(&mut self, enough: usize, most: usize) -> Self {
-        let mut end = 0;
-        for next in self.items().map(|item| LENGTH_BYTES + item.len()) {
-            if end >= enough || end + next > most {
-                break;
-            }
-            end += next;
-        }
-        Self(self.0.split_to(end))
-    }
-
     /// The length of its items, and of their lengths.
     pub fn bytes(&self) -> usize {
         self.0.len()

@@ -11,15 +11,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swell_codec::{Encoded, Pieces};
-use swell_protocol::{
-    AheadError, BlockId, Config, Event, Header, Input, Output, Slot, Swarm, Time,
-};
-use swell_protocol::{MAX_ITEM_BLOBS, MAX_ITEMS_BLOB_BYTES};
+use swell_protocol::MAX_ITEM_BLOBS;
+use swell_protocol::{AheadError, BlockId, Config, Event, Header, Input, Output, Slot, Swarm};
 
 use super::Batch;
 
@@ -27,14 +24,16 @@ use super::Batch;
 const MAX_DRAFTS: usize = 4;
 /// How often a draft is looked at again for late items. A proposer could drip them.
 const MAX_REFILLS: u32 = 4;
-/// What packing may add to a blob's items.
-const PACKING_BYTES: usize = 4096;
+/// A client's items are hashed this much at a time, which takes a few milliseconds.
+const MAX_QUEUE_BYTES: usize = 2 << 20;
 
 /// Something for a worker to do. `D` is a draft.
 #[derive(Debug)]
 pub enum Work<D> {
-    /// Make a blob of those of these items that have not gone ahead for the slot.
-    Pack(Slot, Vec<Batch>),
+    /// Queue those of these items that are new to the slot.
+    Queue(Slot, Vec<Batch>),
+    /// Make a blob of at most this length from the slot's queue.
+    Pack(Slot, usize),
     /// Put the items of a proposer's blob in the cache.
     Unpack(Slot, Bytes),
     /// Drop the items that went ahead for this slot.
@@ -50,7 +49,9 @@ pub enum Work<D> {
 /// What came of some [`Work`].
 #[derive(Debug)]
 pub enum Done<D> {
-    /// The blob and the length of its items, unless none of them was new.
+    /// The length of the items that were new.
+    Queued(Slot, u64),
+    /// The blob and the length of its items, unless the queue was empty.
     Packed(Slot, Option<(Arc<Encoded>, u64)>),
     /// Items were put in the cache, or dropped from it.
     Stored,
@@ -82,10 +83,12 @@ pub struct Tally {
 struct Outgoing {
     gathered: VecDeque<Batch>,
     gathered_bytes: u64,
-    /// How much of that is due to go now.
-    due_bytes: u64,
-    sent_bytes: u64,
-    blobs: usize,
+    /// The length of those that are in the cache, and of the part of them that is still to go.
+    queued_bytes: u64,
+    waiting_bytes: u64,
+    /// The length of the blob that the engine has asked for.
+    pack_bytes: Option<usize>,
+    is_published: bool,
 }
 
 /// A proposer's blobs that wait to be read.
@@ -115,12 +118,10 @@ struct Assembly<D> {
 
 /// One node's plans. After each call, [`poll`](Self::poll) it until it gives nothing.
 pub struct Planner<D> {
-    gap: Duration,
     leeway: Slot,
     max_block_bytes: u64,
     max_ahead_bytes: u64,
     outgoing: BTreeMap<Slot, Outgoing>,
-    send_at: Time,
     incoming: BTreeMap<Slot, Incoming>,
     /// The slots for which the cache has items, and those of them whose block has come.
     stocked: BTreeSet<Slot>,
@@ -134,12 +135,10 @@ impl<D> Planner<D> {
     /// For a node with these settings.
     pub fn new(config: &Config) -> Self {
         Self {
-            gap: config.ahead_gap(),
             leeway: config.leeway(),
             max_block_bytes: config.max_block_bytes,
             max_ahead_bytes: config.max_block_bytes,
             outgoing: BTreeMap::new(),
-            send_at: Time::ZERO,
             incoming: BTreeMap::new(),
             stocked: BTreeSet::new(),
             finished: BTreeSet::new(),
@@ -159,12 +158,6 @@ impl<D> Planner<D> {
         self.tally
     }
 
-    /// When to poll again if nothing happens.
-    pub fn deadline(&self) -> Time {
-        let is_waiting = self.outgoing.values().any(|own| own.gathered_bytes > own.due_bytes);
-        if is_waiting { self.send_at } else { Time::NEVER }
-    }
-
     /// Takes a client's items for one of this node's slots, all of them or none.
     pub fn ahead(
         &mut self,
@@ -175,9 +168,7 @@ impl<D> Planner<D> {
         swarm.may_send_ahead(slot, 0)?;
         let bytes: u64 = items.iter().map(|batch| batch.bytes() as u64).sum();
         let own = self.outgoing.entry(slot).or_default();
-        if own.sent_bytes + own.gathered_bytes + bytes > self.max_ahead_bytes
-            || own.blobs >= MAX_ITEM_BLOBS
-        {
+        if own.queued_bytes + own.gathered_bytes + bytes > self.max_ahead_bytes {
             return Err(AheadError::TooMuch { max: self.max_ahead_bytes });
         }
         own.gathered.extend(items);
@@ -188,14 +179,14 @@ impl<D> Planner<D> {
     /// The slot's block is being made, so items that have not left would only be in its way.
     pub fn on_publishing(&mut self, slot: Slot) {
         if let Some(own) = self.outgoing.get_mut(&slot) {
-            self.tally.unsent_bytes += std::mem::take(&mut own.gathered_bytes);
-            (own.gathered, own.due_bytes) = (VecDeque::new(), 0);
+            own.is_published = true;
         }
     }
 
     /// Takes note of any output of the engine. It may have an answer for the engine at once.
     pub fn on_output(&mut self, swarm: &Swarm, output: &Output) -> Option<Input> {
         match output {
+            Output::Pack(slot, bytes) => self.outgoing.get_mut(slot)?.pack_bytes = Some(*bytes),
             Output::Items(slot, blob) => self.on_items(*slot, blob.clone()),
             Output::Recipe(header, recipe) => {
                 return self.on_recipe(swarm.slot(), header.clone(), recipe.clone());
@@ -239,16 +230,18 @@ impl<D> Planner<D> {
     pub fn on_done(&mut self, swarm: &Swarm, done: Done<D>) -> Option<Input> {
         self.is_cache_in_use &= matches!(done, Done::Mended(..));
         match done {
+            Done::Queued(slot, item_bytes) => {
+                let own = self.outgoing.get_mut(&slot)?;
+                own.queued_bytes += item_bytes;
+                own.waiting_bytes += item_bytes;
+                Some(Input::Waiting { slot, item_bytes })
+            }
             Done::Packed(slot, packed) => {
                 let (blob, item_bytes) = packed?;
-                let own = self.outgoing.get_mut(&slot);
-                let Some(own) = own.filter(|_| swarm.may_send_ahead(slot, item_bytes).is_ok())
-                else {
-                    self.tally.unsent_bytes += item_bytes;
-                    return None;
-                };
-                own.blobs += 1;
-                own.sent_bytes += item_bytes;
+                let own = self.outgoing.get_mut(&slot)?;
+                swarm.may_send_ahead(slot, 0).ok()?;
+                // They go even if the block has begun meanwhile, since its recipe names them.
+                own.waiting_bytes = own.waiting_bytes.saturating_sub(item_bytes);
                 self.tally.sent_bytes += item_bytes;
                 Some(Input::Ahead { slot, blob, item_bytes })
             }
@@ -279,21 +272,16 @@ impl<D> Planner<D> {
     }
 
     /// The next work to start. Its result must come back through [`on_done`](Self::on_done).
-    pub fn poll(&mut self, now: Time, swarm: &Swarm) -> Option<Work<D>> {
+    pub fn poll(&mut self, swarm: &Swarm) -> Option<Work<D>> {
         let current = swarm.slot();
         self.expire(current);
-        if now >= self.deadline() {
-            self.send_at = now + self.gap;
-            self.outgoing.values_mut().for_each(|own| own.due_bytes = own.gathered_bytes);
-        }
         if let Some(mend) = self.assemblies.values_mut().find_map(Assembly::mend) {
             return Some(mend);
         }
         if self.is_cache_in_use {
             return None;
         }
-        let work =
-            self.draft(current).or_else(|| self.forget(current)).or_else(|| self.pack(swarm));
+        let work = self.draft(current).or_else(|| self.forget(current)).or_else(|| self.send());
         let work = work.or_else(|| {
             let nearest = self.incoming.keys().min_by_key(|&&slot| distance(current, slot))?;
             self.unpack(*nearest)
@@ -308,7 +296,7 @@ impl<D> Planner<D> {
         self.assemblies.retain(|id, _| is_live(id.slot));
         self.incoming.retain(|&slot, _| is_live(slot));
         for (_, own) in self.outgoing.extract_if(.., |&slot, _| slot < current || !is_live(slot)) {
-            self.tally.unsent_bytes += own.gathered_bytes;
+            self.tally.unsent_bytes += own.gathered_bytes + own.waiting_bytes;
         }
     }
 
@@ -340,24 +328,21 @@ impl<D> Planner<D> {
         Some(Work::Forget(slot))
     }
 
-    fn pack(&mut self, swarm: &Swarm) -> Option<Work<D>> {
-        let mut open = self.outgoing.iter_mut().filter(|(_, own)| own.blobs < MAX_ITEM_BLOBS);
-        let (&slot, own) = open.find(|(_, own)| own.due_bytes > 0)?;
-        let enough = swarm.items_blob_bytes(slot, own.due_bytes);
-        let most = (own.due_bytes as usize).min(MAX_ITEMS_BLOB_BYTES - PACKING_BYTES);
+    fn send(&mut self) -> Option<Work<D>> {
+        let mut open = self.outgoing.iter_mut().filter(|(_, own)| !own.is_published);
+        let (&slot, own) =
+            open.find(|(_, own)| own.pack_bytes.is_some() || !own.gathered.is_empty())?;
+        if let Some(bytes) = own.pack_bytes.take() {
+            return Some(Work::Pack(slot, bytes));
+        }
         let (mut batches, mut bytes) = (Vec::new(), 0);
-        while let Some(first) = own.gathered.front_mut() {
-            let part = first.split_to(enough.saturating_sub(bytes), most - bytes);
-            bytes += part.bytes();
-            batches.push(part);
-            if own.gathered.pop_front_if(|first| first.bytes() == 0).is_none() {
-                break;
-            }
+        while let Some(batch) = own.gathered.pop_front_if(|_| bytes < MAX_QUEUE_BYTES) {
+            bytes += batch.bytes();
+            batches.push(batch);
         }
         own.gathered_bytes -= bytes as u64;
-        own.due_bytes -= bytes as u64;
         self.stocked.insert(slot);
-        Some(Work::Pack(slot, batches))
+        Some(Work::Queue(slot, batches))
     }
 
     fn unpack(&mut self, slot: Slot) -> Option<Work<D>> {

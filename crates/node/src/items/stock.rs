@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swell_codec::{Encoded, Pieces};
-use swell_protocol::{BlockId, Header, Input, MAX_ITEMS_BLOB_BYTES, Slot};
+use swell_protocol::{BlockId, Header, Input, Slot};
 use swell_recipe::{Assembly, Cache, DEFAULT_CACHE_BYTES, Item, Limits, Options, Recipe, Salt};
 
 use super::{Batch, Done, Work};
@@ -145,7 +145,11 @@ impl Stock {
     /// Does what the planner has asked for.
     pub fn work(&mut self, work: Work<Draft>) -> Done<Draft> {
         match work {
-            Work::Pack(slot, batches) => Done::Packed(slot, self.pack(slot, &batches)),
+            Work::Queue(slot, batches) => Done::Queued(slot, self.queue(slot, &batches)),
+            Work::Pack(slot, bytes) => {
+                let packed = self.cache.pack_ahead(slot, bytes);
+                Done::Packed(slot, packed.map(|packed| (encode(packed.blob), packed.item_bytes)))
+            }
             Work::Unpack(slot, blob) => {
                 match swell_recipe::Batch::unpack(&blob, self.cache.limits().ahead_bytes) {
                     Ok(items) => _ = self.cache.add_batch(slot, items),
@@ -183,11 +187,12 @@ impl Stock {
         self.cache.record(used);
     }
 
-    fn pack(&mut self, slot: Slot, batches: &[Batch]) -> Option<(Arc<Encoded>, u64)> {
+    /// Gives the length of the items that are new.
+    fn queue(&mut self, slot: Slot, batches: &[Batch]) -> u64 {
         let items = Vec::from_iter(batches.iter().flat_map(Self::hash));
+        let before = self.cache.queued_bytes(slot);
         self.refused_blobs += u64::from(self.cache.queue_ahead(slot, &items).is_err());
-        let packed = self.cache.pack_ahead(slot, MAX_ITEMS_BLOB_BYTES)?;
-        Some((encode(packed.blob), packed.item_bytes))
+        self.cache.queued_bytes(slot) - before
     }
 
     fn draft(&self, slot: Slot, recipe: Recipe) -> Option<Draft> {

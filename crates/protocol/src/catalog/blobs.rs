@@ -45,12 +45,12 @@ impl Catalog {
         headers.find(|header| *header.content() != Content::Items)
     }
 
-    /// Whether a slot has room for one more blob of items, of this length.
-    pub fn has_room_for_items(&self, slot: Slot, bytes: u64) -> bool {
+    /// The length of the longest blob of items that a slot has room for.
+    pub fn room_for_items(&self, slot: Slot) -> u64 {
         let items = || self.blobs_of(slot).filter(|blob| *blob.header.content() == Content::Items);
         let held: u64 = items().map(|blob| blob.header.commitment().layout().block_bytes()).sum();
-        items().count() < MAX_ITEM_BLOBS
-            && held + bytes <= self.max_block_bytes + self.max_block_bytes / PACKING_PART
+        let most = self.max_block_bytes + self.max_block_bytes / PACKING_PART;
+        if items().count() < MAX_ITEM_BLOBS { most.saturating_sub(held) } else { 0 }
     }
 
     /// Checks the header of a blob that is not known. The signature is checked last.
@@ -69,7 +69,7 @@ impl Catalog {
                 (
                     slot > members.slot().saturating_add(AHEAD_SLOTS)
                         || recent.count() >= MAX_BLOBS_PER_S,
-                    self.has_room_for_items(slot, bytes),
+                    bytes < self.room_for_items(slot),
                 )
             }
             Content::Recipe { block, .. } => (

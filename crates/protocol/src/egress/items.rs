@@ -1,8 +1,8 @@
 //! What a proposer may spend on the items that it sends ahead.
 //!
 //! They are part of its block's cap, of 2.4 times the block and the items that it does not use. So
-//! each byte of an item brings at least 2.4, whatever the block turns out to be. Half of that is kept
-//! back, to send the byte again in the block if nobody has kept it. Most of that half is released when
+//! each byte of an item brings at least 2.4, whatever the block turns out to be. Most of that is kept
+//! back, to send the byte in the block by the safest route if nobody has kept it. It is released when
 //! its blob is confirmed. The cap's time begins with the first item, so overhead is paid from it too.
 
 use super::Egress;
@@ -10,10 +10,12 @@ use super::allowance::{Allowance, WINDOW, overhead_rate};
 use crate::signal::Alias;
 use crate::{Slot, Time};
 
-/// What a byte of an item brings at once. It also pays for sending that byte once, in a blob.
-const AT_ONCE: f64 = 1.2;
+/// What a byte of an item brings at once. The rest sends it through entries of which a third lie.
+const AT_ONCE: f64 = 0.7;
 /// What it brings when it is confirmed. The rest is for the recipe, and for nodes that missed it.
-const WHEN_CONFIRMED: f64 = 0.9;
+const WHEN_CONFIRMED: f64 = 1.4;
+/// What a byte of a blob usually costs, with its margin, proofs and headers.
+const BLOB_COST: f64 = 1.25;
 
 /// The account that a transfer's bytes go into.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,6 +42,12 @@ struct Budget {
     overhead_before: u64,
     /// When the slot is expected to end.
     ends_at: Time,
+}
+
+impl Budget {
+    fn used(&self) -> f64 {
+        self.promised.max(self.allowance.spent() as f64)
+    }
 }
 
 impl Items {
@@ -107,15 +115,18 @@ impl Egress {
         self.overhead.set_has_items(now, last_end.is_some_and(|end| now < end + WINDOW));
     }
 
-    /// Sets the cost of a blob aside if its slot has that much, and says whether it had.
+    /// The length of the longest blob that a slot can afford.
+    pub fn room_for_items(&self, slot: Slot) -> u64 {
+        let budget = self.items.get(&slot).and_then(|items| items.budget.as_ref());
+        budget.map_or(0.0, |budget| (budget.allowance.bytes() as f64 - budget.used()) / BLOB_COST)
+            as u64
+    }
+
+    /// Sets the cost of a blob aside, and says whether its slot has a budget.
     pub fn begin_items(&mut self, slot: Slot, blob_bytes: u64) -> bool {
-        let Some(Budget { allowance, promised, .. }) = self.budget(slot) else { return false };
-        let total = promised.max(allowance.spent() as f64) + AT_ONCE * blob_bytes as f64;
-        let is_affordable = total <= allowance.bytes() as f64;
-        if is_affordable {
-            *promised = total;
-        }
-        is_affordable
+        let begin =
+            |budget: &mut Budget| budget.promised = budget.used() + BLOB_COST * blob_bytes as f64;
+        self.budget(slot).map(begin).is_some()
     }
 
     /// The slot's block has its allowance. That loses what the items have cost, if any really went,

@@ -5,15 +5,11 @@ use std::sync::Arc;
 use swell_codec::{Encoded, Root, Verdict};
 
 use super::Swarm;
-use crate::ahead::Queued;
 use crate::catalog::Refusal;
 use crate::signal::Alias;
 use crate::transfers::Env;
 use crate::wire::Message;
 use crate::{BlobHeader, BlockId, Content, Dropped, Header, Output, Recipe, Slot};
-
-/// Holes are spread unevenly over a draft's columns, so they need this many times their length in parity.
-const PARITY_PER_HOLE: f64 = 1.25;
 
 /// What the driver has said of the block that it is about to publish.
 pub(super) struct Hint {
@@ -25,30 +21,37 @@ pub(super) struct Hint {
 
 /// This node's own blobs.
 impl Swarm {
-    pub(super) fn on_ahead(&mut self, slot: Slot, blob: Arc<Encoded>, item_bytes: u64) {
-        if self.may_send_ahead(slot, item_bytes).is_err() {
-            return self.cx.count_drop(Dropped::ExtraBlob);
+    pub(super) fn on_waiting(&mut self, slot: Slot, item_bytes: u64) {
+        if self.may_send_ahead(slot, item_bytes).is_ok() {
+            let members = &self.peers.members;
+            let ends_at = members.end_of(slot);
+            self.ahead.on_taken(slot, item_bytes, ends_at.before(members.slot_duration()));
+            self.egress.on_items(self.cx.now, slot, item_bytes, ends_at);
+            self.ask_for_blobs();
+            self.wake();
         }
-        self.ahead.add(slot, Queued { blob, item_bytes });
-        let ends_at = self.peers.members.end_of(slot);
-        self.egress.on_items(self.cx.now, slot, item_bytes, ends_at);
-        self.send_ahead();
-        self.wake();
     }
 
-    /// Begins the next blob of items, if its slot can afford it and no other slot's block would suffer.
-    pub(super) fn send_ahead(&mut self) {
+    /// A slot has room for the blob that it can afford, unless another slot's block would suffer.
+    pub(super) fn ask_for_blobs(&mut self) {
         let now = self.cx.now;
-        let members = &self.peers.members;
-        let may_begin = |slot, bytes| {
-            members.is_my_slot(slot)
-                && !self.transfers.is_other_block_arriving(now, slot)
-                && self.catalog.has_room_for_items(slot, bytes)
-                && self.egress.begin_items(slot, bytes)
-        };
-        let Some((slot, Queued { blob, item_bytes })) = self.ahead.next(now, may_begin) else {
-            return;
-        };
+        self.ahead.tick(&mut self.cx, |slot| {
+            let may_go = self.peers.members.is_my_slot(slot)
+                && !self.transfers.is_other_block_arriving(now, slot);
+            let room = self.egress.room_for_items(slot).min(self.catalog.room_for_items(slot));
+            if may_go { room } else { 0 }
+        });
+    }
+
+    pub(super) fn on_ahead(&mut self, slot: Slot, blob: Arc<Encoded>, item_bytes: u64) {
+        let (now, bytes) = (self.cx.now, blob.commitment().layout().block_bytes());
+        if self.may_send_ahead(slot, 0).is_err()
+            || bytes >= self.catalog.room_for_items(slot)
+            || !self.egress.begin_items(slot, bytes)
+        {
+            return self.cx.count_drop(Dropped::ExtraBlob);
+        }
+        self.wake();
         let Some(id) = self.seed_blob(slot, blob, Content::Items).map(|header| header.id()) else {
             return;
         };
@@ -79,11 +82,8 @@ impl Swarm {
     }
 
     /// Seeds the recipe of a block that has just been published, unless its slot has had one.
-    /// `unsent_bytes` of the items that it names never left, and are holes for everybody.
-    pub(super) fn seed_recipe(&mut self, block: Header, recipe: Recipe, unsent_bytes: u64) {
-        let layout = block.commitment.layout();
-        let holes = PARITY_PER_HOLE * unsent_bytes as f64 / layout.chunk_bytes() as f64;
-        let parity = recipe.parity.saturating_add(holes.ceil() as u32);
+    pub(super) fn seed_recipe(&mut self, block: Header, recipe: Recipe) {
+        let (layout, parity) = (block.commitment.layout(), recipe.parity);
         let bytes = recipe.blob.commitment().layout().block_bytes();
         let total = bytes + u64::from(parity) * layout.chunk_bytes() as u64;
         if total < layout.block_bytes() && self.catalog.recipe_of(block.slot).is_none() {

@@ -108,6 +108,7 @@ impl Engine for Swarm {
             Input::Hint { slot, root, recipe, unused_bytes } => {
                 self.hint = Some(blobs::Hint { slot, root, recipe, unused_bytes })
             }
+            Input::Waiting { slot, item_bytes } => self.on_waiting(slot, item_bytes),
             Input::Ahead { slot, blob, item_bytes } => self.on_ahead(slot, blob, item_bytes),
             Input::Drafted(block, need) => self.transfers.on_drafted(cx, block, need, env!(self)),
             Input::Assembled(id, block) => self.on_assembled(id, block),
@@ -184,7 +185,7 @@ impl Swarm {
             transfers: Transfers::new(&config),
             custody: Custody::new(config.max_block_bytes),
             dispersal: Dispersal::default(),
-            ahead: Ahead::default(),
+            ahead: Ahead::new(config.slot_duration),
             hint: None,
             recovery: Recovery::new(),
             holders: Holders::new(),
@@ -278,14 +279,16 @@ impl Swarm {
         let hint =
             self.hint.take().filter(|hint| (hint.slot, hint.root) == (slot, header.id().root));
         let unused_bytes = hint.as_ref().map_or(0, |hint| hint.unused_bytes);
-        self.egress.open_allowance(record.alias, block_bytes + unused_bytes, cx.now);
+        // Items that never left are either in the block or unused, and have paid for others.
+        let capped_bytes = (block_bytes + unused_bytes).max(self.ahead.taken_bytes(slot));
+        self.egress.open_allowance(record.alias, capped_bytes, cx.now);
         self.egress.take_over_items(cx.now, slot, record.alias);
         self.peers.capacity.on_publishing(cx.now, block_bytes);
         self.transfers.publish(cx, record, block.clone(), env!(self));
         self.dispersal.on_publish(cx, header, &self.peers);
-        let unsent_bytes = self.ahead.on_publish(slot);
+        self.ahead.on_publish(slot);
         if let Some(recipe) = hint.and_then(|hint| hint.recipe) {
-            self.seed_recipe(header, recipe, unsent_bytes);
+            self.seed_recipe(header, recipe);
         }
         self.on_verdict(header.id(), &Verdict::Available(block));
     }
@@ -360,7 +363,7 @@ impl Swarm {
         self.peers.links.limit_dials(self.egress.affordable_dials(now));
         self.retry_announcements();
         self.route();
-        self.send_ahead();
+        self.ask_for_blobs();
         let is_busy = self.transfers.tick(&mut self.cx, env!(self)) || self.ahead.is_waiting();
         let is_busy = is_busy || is_flowing || self.announcements.held().next().is_some();
         self.tick_at = if is_busy { now + TICK } else { Time::NEVER };

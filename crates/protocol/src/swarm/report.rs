@@ -67,17 +67,11 @@ impl Swarm {
             Err(AheadError::WrongTime { slot, current })
         } else if self.catalog.signed_here(slot).is_some() {
             Err(AheadError::Published(slot))
-        } else if !self.ahead.has_room(slot, item_bytes, max) {
+        } else if self.ahead.taken_bytes(slot).saturating_add(item_bytes) > max {
             Err(AheadError::TooMuch { max })
         } else {
             Ok(())
         }
-    }
-
-    /// How long a blob may be, when the driver splits a new batch of items of this length. The first
-    /// of a slot are short, because the items that wait behind a blob are what pays for it.
-    pub fn items_blob_bytes(&self, slot: Slot, batch_bytes: u64) -> usize {
-        self.ahead.blob_bytes(slot, batch_bytes)
     }
 
     /// The header of the latest retained block with this root whose signer still has the slot.

@@ -1,6 +1,8 @@
+use std::time::Duration;
+
 use swell_codec::{Commitment, Root};
 use swell_protocol::{
-    Answer, ChainId, Engine, Epoch, Listed, Roster, SecretKey, Timing, Validator,
+    Answer, ChainId, Engine, Epoch, Listed, Roster, SecretKey, Time, Timing, Validator,
 };
 
 use super::*;
@@ -59,13 +61,16 @@ impl Rig {
     }
 
     fn poll(&mut self) -> Option<Work<u8>> {
-        self.planner.poll(self.now, &self.swarm)
+        self.planner.poll(&self.swarm)
     }
 
     fn done(&mut self, done: Done<u8>) -> Option<Input> {
         let told = self.planner.on_done(&self.swarm, done);
-        if let Some(ahead @ Input::Ahead { .. }) = &told {
-            self.swarm.handle(self.now, ahead.clone());
+        if let Some(input @ (Input::Waiting { .. } | Input::Ahead { .. })) = &told {
+            self.swarm.handle(self.now, input.clone());
+        }
+        while let Some(output) = self.swarm.poll_output() {
+            self.hear(output);
         }
         told
     }
@@ -76,9 +81,11 @@ impl Rig {
         while let Some(work) = self.poll() {
             let drafted = |header: &Header| Done::Drafted(header.id(), Some((0, need)));
             let (name, slot, done) = match work {
-                Work::Pack(slot, batches) => {
+                Work::Queue(slot, batches) => {
                     let bytes = batches.iter().map(Batch::bytes).sum::<usize>();
-                    assert!(bytes < MAX_ITEMS_BLOB_BYTES);
+                    ("queue", slot, Done::Queued(slot, bytes as u64))
+                }
+                Work::Pack(slot, bytes) => {
                     ("pack", slot, Done::Packed(slot, Some((blob(), bytes as u64))))
                 }
                 Work::Unpack(slot, _) => ("unpack", slot, Done::Stored),
@@ -99,20 +106,12 @@ impl Rig {
 }
 
 #[test]
-fn the_first_items_go_at_once_and_later_calls_are_gathered_for_a_gap() {
+fn calls_are_queued_together_and_packed_only_when_the_engine_asks() {
     let mut rig = Rig::new();
-    assert_eq!(rig.planner.deadline(), Time::NEVER);
-    rig.ahead(SLOT + 2, items(3, 100)).unwrap();
-    assert!(matches!(rig.poll(), Some(Work::Pack(52, _))));
-    let told = rig.done(Done::Packed(SLOT + 2, Some((blob(), 300))));
-    assert!(matches!(told, Some(Input::Ahead { slot: 52, item_bytes: 300, .. })));
-
     (0..5).for_each(|_| rig.ahead(SLOT + 2, items(1, 100)).unwrap());
-    assert!(rig.poll().is_none());
-    assert_eq!(rig.planner.deadline(), rig.now + rig.planner.gap);
-    rig.now = rig.planner.deadline();
-    assert_eq!(rig.work(0), ["pack 52"]);
-    assert_eq!(rig.planner.deadline(), Time::NEVER);
+    assert_eq!(rig.work(0), ["queue 52"]);
+    rig.ahead(SLOT + 2, items(2, 1_000_000)).unwrap();
+    assert_eq!(rig.work(0), ["queue 52", "pack 52"]);
 }
 
 #[test]
@@ -121,7 +120,7 @@ fn a_large_call_is_split_and_no_more_than_a_block_goes_ahead() {
     let too_much = Err(AheadError::TooMuch { max: MAX_BLOCK_BYTES });
     rig.ahead(SLOT, items(4, 1_000_000)).unwrap();
     assert_eq!(rig.ahead(SLOT, items(1, 1_000_000)), too_much);
-    assert_eq!(rig.work(0), ["pack 50"; 2]);
+    assert_eq!(rig.work(0), ["queue 50", "pack 50", "queue 50"]);
     assert_eq!(rig.ahead(SLOT, items(1, 1_000_000)), too_much);
     assert_eq!(rig.ahead(SLOT + 1, items(1, 1)), Err(AheadError::OutOfTurn(SLOT + 1)));
     assert!(matches!(rig.ahead(SLOT + 4, items(1, 1)), Err(AheadError::WrongTime { .. })));
@@ -129,39 +128,17 @@ fn a_large_call_is_split_and_no_more_than_a_block_goes_ahead() {
 }
 
 #[test]
-fn a_slots_first_call_is_cut_into_blobs_that_the_rest_of_it_can_pay_for() {
-    let mut rig = Rig::new();
-    rig.ahead(SLOT, items(1000, 596)).unwrap();
-    assert_eq!(rig.work(0), ["pack 50"; 3]);
-    rig.now += rig.planner.gap;
-    rig.ahead(SLOT, items(500, 596)).unwrap();
-    assert_eq!(rig.work(0), ["pack 50"]);
-    assert_eq!(rig.planner.tally().sent_bytes, 900_000);
-}
-
-#[test]
-fn a_slot_that_lasts_too_long_gets_no_more_blobs_than_peers_take() {
-    let mut rig = Rig::new();
-    for _ in 0..MAX_ITEM_BLOBS {
-        rig.ahead(SLOT, items(1, 1)).unwrap();
-        rig.now += rig.planner.gap;
-        assert_eq!(rig.work(0), ["pack 50"]);
-    }
-    assert!(matches!(rig.ahead(SLOT, items(1, 1)), Err(AheadError::TooMuch { .. })));
-}
-
-#[test]
 fn items_that_have_not_left_when_the_block_is_published_never_do() {
     let mut rig = Rig::new();
-    rig.ahead(SLOT, items(1, 96)).unwrap();
+    rig.ahead(SLOT, items(1, 999_996)).unwrap();
     assert!(rig.poll().is_some());
     rig.ahead(SLOT, items(1, 196)).unwrap();
     rig.planner.on_publishing(SLOT);
-    rig.swarm.handle(rig.now, Input::Publish(SLOT, blob()));
-    assert!(rig.done(Done::Packed(SLOT, Some((blob(), 100)))).is_none());
-    rig.now += rig.planner.gap;
+    rig.done(Done::Queued(SLOT, 1_000_000));
     assert!(rig.poll().is_none());
-    assert_eq!((rig.planner.tally().sent_bytes, rig.planner.tally().unsent_bytes), (0, 300));
+    rig.swarm.handle(rig.now, Input::Slot(SLOT + 1));
+    rig.work(0);
+    assert_eq!((rig.planner.tally().sent_bytes, rig.planner.tally().unsent_bytes), (0, 1_000_200));
 }
 
 #[test]
@@ -174,7 +151,7 @@ fn the_nearest_slots_draft_comes_first_and_waits_only_for_its_own_items() {
     rig.hear(Output::Recipe(header(SLOT + 1), Bytes::new()));
     rig.ahead(SLOT + 2, items(1, 1)).unwrap();
     let drafts = ["unpack 51", "draft 51, needs 9", "draft 48, needs 9"];
-    assert_eq!(rig.work(9), [drafts, ["pack 52", "unpack 50", "unpack 52"]].concat());
+    assert_eq!(rig.work(9), [drafts, ["queue 52", "unpack 50", "unpack 52"]].concat());
 }
 
 #[test]

@@ -22,8 +22,8 @@ fn blob(tag: Slot, k: usize) -> Sample {
 }
 
 fn send_ahead(network: &mut Network, slot: Slot, items: &Sample) {
-    let (blob, item_bytes) = (items.encoded.clone(), items.layout().block_bytes());
-    network.handle(P, Input::Ahead { slot, blob, item_bytes });
+    network.waiting.push_back(items.encoded.clone());
+    network.handle(P, Input::Waiting { slot, item_bytes: items.layout().block_bytes() });
 }
 
 fn publish_with_recipe(network: &mut Network, block: &Sample, parity: u32) {
@@ -77,8 +77,11 @@ fn a_client_that_asks_for_a_blobs_name_gets_nothing() {
     let mut network = Network::ready(SIZE);
     let items = blob(1, K);
     (0..3).for_each(|_| send_ahead(&mut network, SLOT, &items));
-    network.run(ms(500));
-    assert_eq!(network.items[2].len(), 1);
+    let has_come = (0..40).any(|_| {
+        network.run(ms(100));
+        !network.items[2].is_empty()
+    });
+    assert!(has_come);
     let config = config(PROPOSER);
     let header =
         BlobHeader::sign(&config.chain, &config.key, SLOT, items.header.commitment, Content::Items);
@@ -95,7 +98,7 @@ fn items_that_nobody_confirms_leave_enough_of_the_cap_to_send_their_block() {
     (0..8).for_each(|tag| send_ahead(&mut network, SLOT + 1, &blob(tag, K)));
     network.run(ms(6000));
     let block = Sample::new(SLOT + 1, 8 * K);
-    assert!(in_blocks(sent_ahead(&network), &block) > 1.0, "it goes on trying");
+    assert!((0.5..0.7).contains(&in_blocks(sent_ahead(&network), &block)));
     network.begin_slot(SLOT + 1);
     network.publish(P, &block);
     network.run(ms(5900));
@@ -116,7 +119,8 @@ fn items_that_could_not_pay_for_their_time_never_leave() {
 fn unused_items_add_to_the_cap_of_a_block_that_shares_nothing_with_them() {
     let mut network = Network::ready(SIZE);
     (0..8).for_each(|tag| send_ahead(&mut network, SLOT, &blob(tag, K)));
-    network.run(ms(3000));
+    network.run(ms(5000));
+    assert!(network.waiting.is_empty());
     let block = Sample::new(SLOT, 4 * K);
     let unused_bytes = 8 * blob(0, K).layout().block_bytes();
     let (slot, root) = (SLOT, block.id().root);

@@ -3,7 +3,7 @@
 //! Node `i` has validator `i`'s key. The lab's simulator is the real thing; this one is small enough
 //! to run for every mutant.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +41,8 @@ pub struct Network {
     pub drafts: Vec<(Option<u32>, Option<Arc<Encoded>>)>,
     /// Whether proposers never hear that a peer has their blob.
     pub loses_confirmations: bool,
+    /// The blobs that wait to be asked for, at whichever node.
+    pub waiting: VecDeque<Arc<Encoded>>,
     pub items: Vec<Vec<(Slot, Bytes)>>,
     pub events: Vec<Vec<Event>>,
     pub sent_bytes: Vec<u64>,
@@ -73,6 +75,7 @@ impl Network {
             withholders: BTreeSet::new(),
             drafts: vec![(None, None); size],
             loses_confirmations: false,
+            waiting: VecDeque::new(),
             items: vec![Vec::new(); size],
             events: vec![Vec::new(); size],
             sent_bytes: vec![0; size],
@@ -246,6 +249,12 @@ impl Network {
             Output::Rebuild(id, commitment, pieces) => {
                 let verdict = rebuild(&commitment, pieces).unwrap();
                 self.post(self.work_time, node, Input::Rebuilt(id, verdict));
+            }
+            Output::Pack(slot, most) => {
+                if let Some(blob) = self.waiting.pop_front_if(|blob| blob.block().len() <= most) {
+                    let item_bytes = blob.block().len() as u64;
+                    self.post(self.work_time, node, Input::Ahead { slot, blob, item_bytes });
+                }
             }
             Output::Items(slot, bytes) => self.items[node].push((slot, bytes)),
             Output::Recipe(header, _) => {
