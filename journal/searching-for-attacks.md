@@ -37,6 +37,14 @@ about a queue only once in 500 tactics. A useless tactic seldom spoils a good on
 remove the idle ones. We made that change after seeing the planted weakness missed. It names no field, but it does favour attacks that
 begin by asking for a role, as nearly all known ones do.
 
+## Its first run on the real code
+
+Six minutes on four busy cores, on `attack-third-100` with three blocks a run, made only 46 runs. One of the first strategies that it drew
+had a block take **12.5 s**, where the hand-made mix took 4.35 s at worst on the same four seeds. It is `attacks/found-live-block-flood`.
+
+The fresh seeds earned their cost at once. That strategy led the race with a harm of 5.9 s over four seeds, and on three fresh ones its worst
+block took 4.6 s. So the collapse is real, and rare.
+
 ## What it cannot find
 
 - An attack that needs a tactic which the lab lacks. Attackers follow fixed rules and times, and do not react to what they see.

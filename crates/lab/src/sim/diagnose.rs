@@ -27,11 +27,13 @@ pub(super) fn print(window: &Window, in_detail: bool) {
     pairs.sort_by(|a, b| a.delivered_s.total_cmp(&b.delivered_s));
     let delivered = quantiles(pairs.iter().map(|pair| pair.delivered_s));
     let egress = proposer_upload(window);
+    let plan = &window.stage.plan;
+    let deadline_s = plan.expect.deadline_s_in(block.slot - plan.first_slot);
     eprintln!(
         "block {:>2}  from {}  {delivered}  late {}/{}  upload {egress:.2} B",
         window.block,
         describe(window, block.proposer),
-        pairs.iter().filter(|pair| pair.delivered_s > window.stage.plan.expect.deadline_s).count(),
+        pairs.iter().filter(|pair| pair.delivered_s > deadline_s).count(),
         pairs.len(),
     );
     if in_detail {
