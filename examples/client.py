@@ -67,7 +67,7 @@ class Swell:
         try:
             return self.call(f"/v1/blocks/{root}?timeout_ms={timeout_ms}").read()
         except Refused as refusal:
-            if refusal.error != "missing":
+            if refusal.error not in ("missing", "expired"):
                 raise
             return None
 

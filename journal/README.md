@@ -22,6 +22,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Upgrading one node at a time](upgrades.md).
 - [Clients that take too much](clients-that-take-too-much.md).
 - [What a certificate proves](certificates.md), and why every node keeps the whole block.
+- [Rounds, named proposers and old blocks](rounds-and-history.md).
 - [What a real chain needed](chain-api.md), and [NAT, IPv6 and small MTUs](awkward-networks.md).
 
 **Speed**

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use swell_node::{EpochFile, Turns, ValidatorSet};
-use swell_protocol::{ChainId, Config, Epoch, Listed, Schedule, SecretKey, Slot, Validator};
+use swell_protocol::{
+    ChainId, Config, Epoch, Listed, PublicKey, RETAINED_SLOTS, Schedule, SecretKey, Slot, Validator,
+};
 
 use crate::plan::{self, Plan, Slots};
 
@@ -54,6 +56,12 @@ impl Chain {
 
     /// One of a plan's validator sets, as a node is told it.
     pub fn epoch_file(plan: &Plan, epoch: usize, address: impl Fn(usize) -> String) -> EpochFile {
+        let file = Self::scheduled(plan, epoch, address);
+        let told_proposers = plan.node.slots == Slots::Rounds;
+        EpochFile { schedule: file.schedule.filter(|_| !told_proposers), told_proposers, ..file }
+    }
+
+    fn scheduled(plan: &Plan, epoch: usize, address: impl Fn(usize) -> String) -> EpochFile {
         let plan::Epoch { first_slot, members, .. } = &plan.epochs[epoch];
         let position = |slot| {
             let proposer = plan.proposer_under(epoch, slot);
@@ -65,22 +73,32 @@ impl Chain {
             first_slot: *first_slot,
             seed,
             schedule: Some((0..plan.schedule.len() as Slot).map(position).collect()),
+            told_proposers: false,
             validators: members.iter().map(|&v| Self::validator(plan, v, address(v))).collect(),
         }
     }
 
     /// The chain of a simulated run, in which addresses are never used.
     pub fn of(plan: &Plan) -> Self {
-        Self::known_until(plan, &Arc::new(Slot::MAX.into()))
+        Self::taking(plan, Turns::Listed)
     }
 
     /// The same, as nodes see it while `last_named` is the last slot whose proposer they know.
     pub fn known_until(plan: &Plan, last_named: &Arc<AtomicU64>) -> Self {
+        Self::taking(plan, |turns| {
+            let veiled = Veiled { turns: Listed(turns), last_named: last_named.clone() };
+            match plan.node.slots {
+                Slots::Rounds => Turns::Told,
+                Slots::Clock | Slots::Chain => Turns::Computed(Arc::new(veiled)),
+            }
+        })
+    }
+
+    fn taking(plan: &Plan, turns: impl Fn(Vec<usize>) -> Turns) -> Self {
         let mut epochs: Vec<Arc<Epoch>> = Vec::new();
         for epoch in 0..plan.epochs.len() {
-            let file = Self::epoch_file(plan, epoch, |_| "simulated:1".into());
-            let turns = Listed(file.schedule.clone().unwrap_or_default());
-            let turns = Turns::Computed(Arc::new(Veiled { turns, last_named: last_named.clone() }));
+            let file = Self::scheduled(plan, epoch, |_| "simulated:1".into());
+            let turns = turns(file.schedule.clone().unwrap_or_default());
             let set = ValidatorSet::try_from(file).expect("a plan's validators are a set");
             let set = set.taking(turns);
             epochs.push(Arc::new(set.into_epoch(epochs.last().map(|last| &**last))));
@@ -93,6 +111,13 @@ impl Chain {
         &self.epochs[self.epochs.partition_point(|epoch| epoch.first_slot() <= slot) - 1]
     }
 
+    /// The proposer that the chain names as it begins a slot, if that is not known before.
+    pub fn told_proposer(plan: &Plan, slot: Slot) -> Option<PublicKey> {
+        let proposer =
+            plan.schedule.get(slot as usize).filter(|_| plan.node.slots == Slots::Rounds)?;
+        Some(SecretKey::from_bytes(plan.validators[*proposer].key_seed).public())
+    }
+
     /// One validator's settings.
     pub fn config(&self, plan: &Plan, validator: usize, seed: [u8; 32]) -> Config {
         let key = SecretKey::from_bytes(plan.validators[validator].key_seed);
@@ -100,7 +125,9 @@ impl Chain {
         Config {
             tuning: plan.node.protocol_tuning().expect("a plan's scenario has been validated"),
             max_block_bytes: defaults.max_block_bytes.max(plan.max_block_bytes() as u64),
-            slot_duration: plan.slot_length(),
+            slot_duration: plan.height_length(),
+            rounds_per_height: plan.node.rounds_per_height.unwrap_or(defaults.rounds_per_height),
+            retained_slots: plan.node.retained_slots.or(Some(RETAINED_SLOTS)),
             slots_follow_clock: plan.node.slots == Slots::Clock,
             max_up: plan.validators[validator].max_up_bps.map(|bps| bps as f64 / 8.0),
             max_down: plan.validators[validator].max_down_bps.map(|bps| bps as f64 / 8.0),

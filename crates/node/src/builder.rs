@@ -2,14 +2,15 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use swell_protocol::{
-    BYTES_PER_MBIT, ChainId, Config, Engine, Epoch, Input, LinkRates, RETAINED_SLOTS, SecretKey,
-    Slot, Swarm,
+    BYTES_PER_MBIT, Calendar, ChainId, Config, Engine, Epoch, Input, LinkRates, SecretKey, Slot,
+    Swarm,
 };
 use swell_store::{Disk, OpenError, Options, Store};
 use tokio::sync::watch;
@@ -32,6 +33,9 @@ const DEFAULT_CODING_THREADS: usize = 4;
 /// Slots are counted in milliseconds, and no chain waits over a day for a block.
 const SLOT_DURATIONS: RangeInclusive<Duration> =
     Duration::from_millis(1)..=Duration::from_hours(24);
+
+/// Far more rounds than any height takes. Slot numbers then last for 2^39 heights.
+const ROUNDS: RangeInclusive<u64> = 1..=1 << 24;
 
 /// With a longer tick, no block could be on time.
 const TICKS: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_secs(1);
@@ -56,6 +60,9 @@ pub enum StartError {
         /// The values that it may have.
         range: String,
     },
+    /// Rounds were asked for where slots follow the clock.
+    #[error("a clock cannot begin rounds; remove the genesis time, or rounds_per_height")]
+    RoundsByClock,
     /// A socket could not be bound.
     #[error(
         "cannot listen on {address} ({cause}); {}, or change `{setting}` in the config",
@@ -160,6 +167,8 @@ impl Builder {
             .max_block_bytes(roster.max_block_bytes);
         builder.later = sets.collect();
         builder.genesis_unix_ms = roster.genesis_unix_ms;
+        builder.config.rounds_per_height = roster.rounds_per_height.unwrap_or(NonZeroU64::MIN);
+        builder.config.retained_slots = roster.retained_slots;
         for setting in file.ignored_settings() {
             tracing::warn!(setting, "this setting no longer has any effect; remove it");
         }
@@ -174,7 +183,7 @@ impl Builder {
         Ok(builder)
     }
 
-    /// Adds the validator set that follows. A node needs all those of the last 100 slots, and itself
+    /// Adds the validator set that follows. A node needs all those of the retained slots, and itself
     /// remembers those that came through [`Node::set_validators`] and follow the last one here.
     pub fn then(mut self, validators: ValidatorSet) -> Self {
         self.later.push(validators);
@@ -197,6 +206,21 @@ impl Builder {
     /// How long a slot lasts, or usually lasts. The default is 6 s.
     pub fn slot_duration(mut self, slot_duration: Duration) -> Self {
         self.config.slot_duration = slot_duration;
+        self
+    }
+
+    /// For a chain that numbers its blocks by height and round. Round `r` of height `h` is then slot
+    /// `h * rounds + r`, so give more than a height can take. A slot's duration, the retention and
+    /// every other count of slots are then of heights. The sets' turns must be told or computed.
+    pub fn rounds_per_height(mut self, rounds: NonZeroU64) -> Self {
+        self.config.rounds_per_height = rounds;
+        self
+    }
+
+    /// For how many slots every block is kept and served, on which all validators must agree. It is
+    /// 100 at least, and 20,000 at most. The default is as many as last ten minutes.
+    pub fn retained_slots(mut self, slots: u64) -> Self {
+        self.config.retained_slots = Some(slots);
         self
     }
 
@@ -284,6 +308,13 @@ impl Builder {
         check_ceiling("max_up_mbps", self.config.max_up)?;
         check_ceiling("max_down_mbps", self.config.max_down)?;
         let Self { mut config, clock, .. } = self;
+        let (calendar, rounds) = (config.calendar(), config.rounds_per_height.get());
+        let retained = config.retained_slots.unwrap_or(calendar.retained());
+        check_range("number of retained slots", retained, Config::RETENTIONS)?;
+        check_range("number of rounds in a height", rounds, ROUNDS)?;
+        if rounds > 1 && self.genesis_unix_ms.is_some() {
+            return Err(StartError::RoundsByClock);
+        }
         config.slots_follow_clock = self.genesis_unix_ms.is_some();
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
             .map_err(|cause| StartError::Store { path: self.data_dir, cause })?;
@@ -291,9 +322,9 @@ impl Builder {
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
         let slot_ms = config.slot_duration.as_millis() as u64;
-        let settings_print =
-            settings_print(&config.chain, self.genesis_unix_ms, slot_ms, max_block_bytes);
-        let clients = Clients::new(config.leeway());
+        let numbers = [slot_ms, rounds, retained, max_block_bytes];
+        let settings_print = settings_print(&config.chain, self.genesis_unix_ms, numbers);
+        let clients = Clients::new(calendar);
 
         let held = store.inventory();
         let timetable = self
@@ -301,7 +332,7 @@ impl Builder {
             .map(|genesis| Timetable::new(clock.clone(), genesis, config.slot_duration));
         // The newest block may have come before its slot, by the leeway at most.
         let newest = held.iter().map(|held| held.header.slot).max().unwrap_or(0);
-        let chain_slot = given_slot.max(newest.saturating_sub(config.leeway()));
+        let chain_slot = given_slot.max(*calendar.live(newest).start());
         let slot = match &timetable {
             Some(timetable) => timetable.slot(),
             None if self.slot.is_some() => chain_slot,
@@ -310,7 +341,7 @@ impl Builder {
 
         let (mailer, inbox) = inbox::channel()?;
         let later = with_kept_sets(&self.first, self.later, &store)?;
-        let addresses = list_epochs(self.first, later, slot, mailer.clone())?;
+        let addresses = list_epochs(self.first, later, slot, calendar, mailer.clone())?;
         let epochs = addresses.epochs();
         check_place(&config, epochs);
         let mut transport = Transport::new(&config.chain, &config.key, socket);
@@ -389,14 +420,16 @@ fn list_epochs(
     first: ValidatorSet,
     later: Vec<ValidatorSet>,
     slot: Slot,
+    calendar: Calendar,
     mailer: inbox::Mailer,
 ) -> Result<AddressBook, crate::Error> {
     first.check()?;
+    later.iter().chain([&first]).try_for_each(|set| set.check_rounds(calendar))?;
     let mut addresses = AddressBook::new(first, mailer);
     for set in later {
         addresses.push(slot, set)?;
     }
-    addresses.expire(slot.saturating_sub(RETAINED_SLOTS));
+    addresses.expire(calendar.before(slot, calendar.retained()));
     Ok(addresses)
 }
 
@@ -436,7 +469,9 @@ fn open_store(
     mut options: Options,
 ) -> Result<Store, OpenError> {
     // The next slot that is asked for may be as late as a signed one was early.
-    options.doubted_slots = options.doubted_slots.max(2 * (config.leeway() - 1));
+    let calendar = config.calendar();
+    options.doubted_slots = calendar.span(options.doubted_slots.max(2 * (config.leeway() - 1)));
+    options.retained_slots = calendar.span(calendar.retained());
     let disk = match disk {
         Some(disk) => disk,
         None => Arc::new(swell_store::Directory::new(path)?),

@@ -6,13 +6,15 @@
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use swell_codec::MAX_BLOCK_BYTES;
-use swell_protocol::{Epoch, SecretKey, Slot};
+use swell_protocol::{Config, Epoch, SecretKey, Slot};
 
 use crate::{EpochFile, ValidatorSet};
 
@@ -136,6 +138,12 @@ pub struct RosterFile {
     pub genesis_unix_ms: Option<u64>,
     /// How long a slot lasts, or usually lasts.
     pub slot_ms: u64,
+    /// See [`Builder::rounds_per_height`](crate::Builder::rounds_per_height).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rounds_per_height: Option<NonZeroU64>,
+    /// See [`Builder::retained_slots`](crate::Builder::retained_slots).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retained_slots: Option<u64>,
     /// The longest block that is published or relayed.
     pub max_block_bytes: u64,
     /// The validator sets, oldest first. More can be given to a running node.
@@ -171,7 +179,15 @@ impl RosterFile {
         Some(ValidatorSet::try_from(epoch.clone()).ok()?.into_epoch(None))
     }
 
+    /// For how many slots a block is kept, whether that is given or not.
+    pub fn retention(&self) -> u64 {
+        Config::retention(Duration::from_millis(self.slot_ms), self.retained_slots)
+    }
+
     fn check(&self) -> Result<(), String> {
+        if self.retained_slots.is_some_and(|slots| !Config::RETENTIONS.contains(&slots)) {
+            return Err(format!("retained_slots is out of range; give {:?}", Config::RETENTIONS));
+        }
         if self.slot_ms == 0 {
             return Err("slot_ms is 0; give the length of a slot, such as 6000".into());
         }

@@ -81,6 +81,13 @@ pub enum Event {
         #[schema(value_type = Vec<Object>)]
         headers: Box<[Header; 2]>,
     },
+    /// A peer looks for a root that this node does not know. If the chain has its block, it can
+    /// [supply](crate::Node::supply) it. There are 16 of these in a second at most.
+    Wanted {
+        /// The root, which may be made up.
+        #[schema(value_type = String)]
+        root: Root,
+    },
     /// This reader was too slow. The node's status lists the blocks that it may have missed.
     Lagged {
         /// How many events it lost.
@@ -112,6 +119,7 @@ impl Event {
                 Self::Dispersed { slot, root }
             }
             News::Equivocation(headers) => Self::Equivocation { slot: headers[0].slot, headers },
+            News::Wanted(root) => Self::Wanted { root },
             News::Banned(..) => return None,
         })
     }
@@ -126,6 +134,7 @@ impl Event {
             Self::Custody { .. } => "custody",
             Self::Dispersed { .. } => "dispersed",
             Self::Equivocation { .. } => "equivocation",
+            Self::Wanted { .. } => "wanted",
             Self::Lagged { .. } => "lagged",
         }
     }

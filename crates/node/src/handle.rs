@@ -3,6 +3,7 @@
 //! A call that is dropped soon costs nothing: a get renews its own lease on the search, and nothing
 //! else does. Work that blocks runs on the caller's runtime, a few jobs of each kind at a time.
 
+mod chain;
 mod items;
 
 use std::net::SocketAddr;
@@ -13,7 +14,8 @@ use bytes::Bytes;
 use rayon::ThreadPool;
 use swell_codec::{Chunk, Commitment, Encoded, Evidence, Root, TooLarge};
 use swell_protocol::{
-    AheadError, Answer, Certificate, Epoch, Header, IndexSet, PublishError, Slot,
+    AheadError, Answer, Certificate, Epoch, Header, IndexSet, ProposerError, PublicKey,
+    PublishError, Slot,
 };
 use swell_store::{GuardError, Store};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
@@ -24,7 +26,7 @@ use crate::driver::{Driver, FETCH_LEASE, Holding, SLOW_DISK, SharedStock};
 use crate::items::{BadItems, Hint};
 use crate::metrics::SocketId;
 use crate::shed::{Shed, ShedCounts};
-use crate::{BadEpoch, Event, Events, MAX_FUTURE_EPOCHS, MAX_SLOT, Status, ValidatorSet};
+use crate::{BadEpoch, Event, Events, MAX_FUTURE_EPOCHS, Status};
 
 /// After a get's timeout, the network thread has this long to confirm that the block is missing, and
 /// the disk this long to give back one that it holds. A get is promised to end within 0.5 s.
@@ -54,9 +56,9 @@ const MAX_PUBLISHING: usize = 2;
 /// Reads of single chunks, at once. They are short, and more would compete with custody for the disk.
 const MAX_READING: usize = 4;
 
-/// All blocking jobs at once: those above, and one each to take in known items, to save a validator
-/// set and to gather metrics.
-pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_READING + 3;
+/// All blocking jobs at once: those above, and one each to take in known items, to supply a block,
+/// to save a validator set and to gather metrics.
+pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_READING + 4;
 
 /// Permits for each kind of blocking job, so that no kind waits for threads that another has taken.
 /// A job cannot be cancelled, so it keeps its permit even if its caller has gone.
@@ -64,6 +66,7 @@ pub(crate) struct BlockingJobs {
     publishing: Arc<Semaphore>,
     reading: Arc<Semaphore>,
     caching: Arc<Semaphore>,
+    supplying: Arc<Semaphore>,
     saving_epoch: Arc<Semaphore>,
     gathering_metrics: Arc<Semaphore>,
 }
@@ -75,6 +78,7 @@ impl Default for BlockingJobs {
             publishing: permits(MAX_PUBLISHING),
             reading: permits(MAX_READING),
             caching: permits(1),
+            supplying: permits(1),
             saving_epoch: permits(1),
             gathering_metrics: permits(1),
         }
@@ -96,6 +100,15 @@ pub enum Error {
     /// The protocol would not send the items ahead.
     #[error(transparent)]
     NotAhead(#[from] AheadError),
+    /// The protocol would not take the chain's word on a proposer.
+    #[error(transparent)]
+    NotProposer(#[from] ProposerError),
+    /// The chain has handed over too many blocks that are still retained.
+    #[error("this node holds as many supplied blocks as it takes; let other nodes supply the rest")]
+    TooManySupplied,
+    /// A block that the chain handed over is not on disk.
+    #[error(transparent)]
+    NotSaved(#[from] swell_store::Fault),
     /// A list of items is wrong in itself.
     #[error(transparent)]
     BadItems(#[from] BadItems),
@@ -140,7 +153,7 @@ pub enum Error {
     /// The validator sets since the start have named tens of thousands of different keys.
     #[error("this node has been given too many different keys; restart it to forget the old ones")]
     TooManyKeys,
-    /// A slot is above [`MAX_SLOT`].
+    /// A slot is above [`MAX_SLOT`](crate::MAX_SLOT).
     #[error("that slot is too large; give one below 2^63")]
     SlotTooLarge,
     /// A validator set is wrong in itself.
@@ -187,6 +200,9 @@ pub enum Outcome {
     /// There was no verdict in time. There may be one later. This is never said of a block that
     /// the node holds.
     Missing,
+    /// The same, and the block is known to be past retention. It will come only if some validator's
+    /// chain [supplies](Node::supply) it.
+    Expired,
 }
 
 /// A block on its way out. Dropping this does not stop it.
@@ -197,7 +213,7 @@ pub struct Publication {
     /// The validator set of its slot, against which its certificate is checked. A set that is given
     /// later, and begins no later than that slot, takes its place.
     pub epoch: Arc<Epoch>,
-    pub(crate) slot: Slot,
+    pub(crate) proposer: PublicKey,
     pub(crate) certificate: oneshot::Receiver<Arc<Certificate>>,
 }
 
@@ -210,7 +226,7 @@ impl Publication {
     /// Waits until the others can rebuild the block without this node, and gives the proof. That
     /// takes over a third of the stake, so it fails at once if the others do not have so much.
     pub async fn dispersed(self, timeout: Duration) -> Result<Arc<Certificate>, Error> {
-        if let Some(me) = self.epoch.proposer(self.slot)
+        if let Some(me) = self.epoch.find(&self.proposer)
             && !Certificate::is_obtainable(&self.epoch, me)
         {
             let total = self.epoch.total_stake();
@@ -288,10 +304,30 @@ impl Node {
 
     /// Waits for the verdict on `root`, and fetches the block if it is not on its way.
     ///
-    /// The root need not have been announced yet. Any block of the last 100 slots can be fetched.
+    /// The root need not have been announced yet. Any block of the retained slots can be fetched.
     /// A node that cannot tell in time gives a [transient](Error::is_transient) error instead of
     /// [`Outcome::Missing`]. Either comes at most 0.3 s after the timeout.
     pub async fn get(&self, root: Root, timeout: Duration) -> Result<Outcome, Error> {
+        self.look_for(root, None, timeout).await
+    }
+
+    /// The same as [`get`](Self::get), where the chain knows the block's slot. The node can then tell
+    /// that a block has [expired](Outcome::Expired), even if it has never seen it.
+    pub async fn get_of_slot(
+        &self,
+        root: Root,
+        slot: Slot,
+        timeout: Duration,
+    ) -> Result<Outcome, Error> {
+        self.look_for(root, Some(slot), timeout).await
+    }
+
+    pub(crate) async fn look_for(
+        &self,
+        root: Root,
+        slot: Option<Slot>,
+        timeout: Duration,
+    ) -> Result<Outcome, Error> {
         let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
         let last_moment = (deadline + GRACE).into();
         let begin = self.ask(move |driver| {
@@ -304,11 +340,14 @@ impl Node {
         let mut is_held = false;
         let give_up = async {
             let was_sought = self.renew_lease(root, deadline).await || was_sought;
-            match self.ask(move |driver| driver.holding(root)).await? {
-                Holding::Block => {
+            let look =
+                move |at: &mut Driver| (at.holding(root), at.swarm().has_expired(root, slot));
+            match self.ask(look).await? {
+                (Holding::Block, _) => {
                     is_held = true;
                     std::future::pending().await
                 }
+                (_, true) if was_sought => Ok(Outcome::Expired),
                 _ if was_sought => Ok(Outcome::Missing),
                 _ => Err(self.shed(Shed::Search, Error::Busy)),
             }
@@ -354,7 +393,7 @@ impl Node {
             match self.get(root, MAX_TIMEOUT).await {
                 Ok(Outcome::Available(bytes)) => return Ok(Answer::Available(bytes)),
                 Ok(Outcome::Invalid(evidence)) => return Ok(Answer::Invalid(evidence)),
-                Ok(Outcome::Missing) => {}
+                Ok(Outcome::Missing | Outcome::Expired) => {}
                 Err(error) if error.is_transient() => tokio::time::sleep(RETRY_PAUSE).await,
                 Err(error) => return Err(error),
             }
@@ -414,34 +453,6 @@ impl Node {
         let reading = async { self.on_disk(&permit(&self.0.jobs.reading).await, read).await? };
         let chunk = tokio::time::timeout(READ_PATIENCE, reading).await;
         chunk.map_err(|_| self.shed(Shed::Unreadable, Error::Unreadable))?
-    }
-
-    /// Announces the next validator set, best a few slots ahead so that its links are up in time.
-    ///
-    /// When this returns the set is on disk, unless its turns are [computed](crate::Turns::Computed).
-    /// Giving the same set again is harmless.
-    pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
-        let permit = permit(&self.0.jobs.saving_epoch).await;
-        let written = set.written();
-        let oldest = self.ask(move |driver| driver.set_validators(set)).await??;
-        let Some(written) = written else { return Ok(()) };
-        let keep = move |store: &Store| {
-            store.epochs().keep(written.first_slot, &serde_json::to_vec(&written)?, oldest)
-        };
-        self.on_disk(&permit, keep).await?.map_err(Error::EpochNotKept)
-    }
-
-    /// Begins `slot`, on a node with no genesis time. Slots may be skipped; going back is ignored.
-    pub async fn advance_slot(&self, slot: Slot) -> Result<(), Error> {
-        self.ask(move |driver| match driver.timetable {
-            Some(_) => Err(Error::SlotsFollowClock),
-            None if slot > MAX_SLOT => Err(Error::SlotTooLarge),
-            None => {
-                driver.advance_slot(slot);
-                Ok(())
-            }
-        })
-        .await?
     }
 
     /// What the node knows and is doing.

@@ -69,8 +69,8 @@ pub use socket::{Burst, Route, SOCKET_BUFFER_BYTES, Socket, UdpSocket};
 pub use status::{Counters, Counts, ItemsStatus, Status, StoreStatus};
 pub use swell_codec::{Evidence, Root};
 pub use swell_protocol::{
-    AheadError, Answer, Certificate, Confidence, Header, PublicKey, PublishError, Roster, Schedule,
-    SecretKey, Slot, Validator,
+    AheadError, Answer, Certificate, Confidence, Header, ProposerError, PublicKey, PublishError,
+    Roster, Schedule, SecretKey, Slot, Validator,
 };
 pub use transport::{Probed, QuicSettings, TransportCounters, TransportDrops, probe};
 pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, MAX_SLOT, Turns, ValidatorSet};

@@ -11,7 +11,7 @@ use prometheus::{
 };
 use serde::Serialize;
 use swell_protocol::wire::VERSIONS;
-use swell_protocol::{BYTES_PER_MBIT, BlockId, Confidence, Event as News, Slot};
+use swell_protocol::{BYTES_PER_MBIT, BlockId, Calendar, Confidence, Event as News, Slot};
 use swell_store::FORMAT_VERSION;
 
 use crate::status::Counts;
@@ -31,12 +31,11 @@ const WELL_FORMED: &str = "metrics have valid names, each its own";
 pub struct Metrics {
     delivery_seconds: Histogram,
     blocks: IntCounterVec,
-    /// A block that is more slots old than this was fetched, not delivered, and its time means nothing.
-    live_slots: Slot,
+    calendar: Calendar,
 }
 
 impl Metrics {
-    pub fn new(live_slots: Slot) -> Self {
+    pub fn new(calendar: Calendar) -> Self {
         let help = "Time from the first sight of a live block's header to its bytes";
         let delivery = HistogramOpts::from(options("delivery_seconds", help));
         let delivery = delivery.buckets(DELIVERY_BUCKETS_S.into());
@@ -44,13 +43,14 @@ impl Metrics {
         Self {
             delivery_seconds: Histogram::with_opts(delivery).expect(WELL_FORMED),
             blocks: family("blocks", "Blocks, by what became of them here", "event", counts),
-            live_slots,
+            calendar,
         }
     }
 
     /// Counts something that happened during `slot`.
     pub fn observe(&self, slot: Slot, news: &News) {
-        let is_live = |block: &BlockId| slot.saturating_sub(block.slot) <= self.live_slots;
+        // An older block was fetched, not delivered, and its time means nothing.
+        let is_live = |block: &BlockId| block.slot >= *self.calendar.live(slot).start();
         let event = match news {
             News::Announced(..) => "announced",
             News::Available(_, timing) if timing.verdict.is_zero() => "published",

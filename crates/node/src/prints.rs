@@ -13,7 +13,7 @@ use crate::{RosterFile, ValidatorSet};
 /// Fingerprints of all that a node must agree on with its peers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RosterPrints {
-    /// Of the chain's name, the genesis time, the length of a slot and the longest block.
+    /// Of the chain's name, the genesis time, the slots' length, rounds and retention, and the longest block.
     pub settings: String,
     /// Of each validator set that it holds, oldest first.
     pub epochs: Vec<EpochPrint>,
@@ -33,8 +33,8 @@ pub struct EpochPrint {
 pub enum Mismatch {
     /// They differ in something that only a start reads.
     #[error(
-        "the node runs with another chain, genesis_unix_ms, slot_ms or max_block_bytes than the \
-         roster's; restart it, or put the old roster back"
+        "the node runs with another chain, genesis_unix_ms, slot_ms, rounds_per_height, \
+         retained_slots or max_block_bytes than the roster's; restart it, or put the old roster back"
     )]
     Settings,
     /// Only the file has an epoch that begins here.
@@ -62,9 +62,10 @@ impl EpochPrint {
 impl RosterPrints {
     /// Finds the first way in which they differ from `roster`. Either may have dropped old epochs.
     pub fn compare(&self, roster: &RosterFile) -> Result<(), Mismatch> {
-        let RosterFile { chain, genesis_unix_ms, slot_ms, max_block_bytes, epochs } = roster;
-        let chain = ChainId::named(chain);
-        if self.settings != settings_print(&chain, *genesis_unix_ms, *slot_ms, *max_block_bytes) {
+        let RosterFile { chain, genesis_unix_ms, slot_ms, max_block_bytes, epochs, .. } = roster;
+        let rounds = roster.rounds_per_height.map_or(1, u64::from);
+        let numbers = [*slot_ms, rounds, roster.retention(), *max_block_bytes];
+        if self.settings != settings_print(&ChainId::named(chain), *genesis_unix_ms, numbers) {
             return Err(Mismatch::Settings);
         }
         let oldest_held = self.epochs.first().map_or(0, |held| held.first_slot);
@@ -83,13 +84,13 @@ impl RosterPrints {
     }
 }
 
+/// The `numbers` are a slot's milliseconds, the rounds, the retained slots and the longest block.
 pub(crate) fn settings_print(
     chain: &ChainId,
     genesis_unix_ms: Option<u64>,
-    slot_ms: u64,
-    max_block_bytes: u64,
+    numbers: [u64; 4],
 ) -> String {
-    fingerprint(&(chain.0, genesis_unix_ms, slot_ms, max_block_bytes))
+    fingerprint(&(chain.0, genesis_unix_ms, numbers))
 }
 
 /// Few enough digits to read aloud. They show mistakes, and are no proof against an enemy.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use swell_protocol::{
-    Epoch, Listed, Roster, RosterError, Schedule, Slot, StakeWeighted, Validator,
+    Calendar, Epoch, Listed, Roster, RosterError, Schedule, Slot, StakeWeighted, Told, Validator,
 };
 
 /// A node takes so many sets ahead of their time. A chain knows its next, or perhaps the next few.
@@ -45,6 +45,8 @@ pub enum Turns {
     /// By the chain's own code. That cannot be written to disk, so a restarted node must be given
     /// such a set again.
     Computed(Arc<dyn Schedule>),
+    /// By the chain's word to each node, for each slot: [`set_proposer`](crate::Node::set_proposer).
+    Told,
 }
 
 impl ValidatorSet {
@@ -79,15 +81,23 @@ impl ValidatorSet {
         }
     }
 
+    /// Checks that the rounds which never begin have no proposer. One could fill the disks with them.
+    pub(crate) fn check_rounds(&self, calendar: Calendar) -> Result<(), BadEpoch> {
+        let has_every_slot = matches!(self.turns, Turns::ByStake | Turns::Listed(_));
+        if has_every_slot && calendar.span(1) > 1 { Err(BadEpoch::Rounds) } else { Ok(()) }
+    }
+
     /// How it is written, if it can be.
     pub(crate) fn written(&self) -> Option<EpochFile> {
         let schedule = match &self.turns {
-            Turns::ByStake => None,
+            Turns::ByStake | Turns::Told => None,
             Turns::Listed(turns) => Some(turns.clone()),
             Turns::Computed(_) => return None,
         };
         let validators = self.roster.validators().to_vec();
-        Some(EpochFile { first_slot: self.first_slot, seed: self.seed, schedule, validators })
+        let Self { first_slot, seed, .. } = *self;
+        let told_proposers = matches!(self.turns, Turns::Told);
+        Some(EpochFile { first_slot, seed, schedule, told_proposers, validators })
     }
 
     /// Whether the two are the same, as far as can be told: code cannot be compared.
@@ -103,6 +113,7 @@ impl ValidatorSet {
             Turns::ByStake => Arc::new(StakeWeighted::new(&roster, seed)),
             Turns::Listed(turns) => Arc::new(Listed(turns)),
             Turns::Computed(schedule) => schedule,
+            Turns::Told => Arc::new(Told),
         };
         match previous {
             Some(previous) => previous.next(first_slot, roster, seed, schedule),
@@ -125,6 +136,9 @@ pub struct EpochFile {
     /// repeats. Without it, proposers are drawn by stake.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<Vec<usize>>,
+    /// There is no schedule at all: the chain names each slot's proposer to each node.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub told_proposers: bool,
     /// Each with `key`, `address` and `stake`, and perhaps `region`. Link rates are not needed.
     #[schema(value_type = Vec<Object>)]
     pub validators: Vec<Validator>,
@@ -139,6 +153,12 @@ pub enum BadEpoch {
     /// The schedule names nobody, or somebody who is not listed.
     #[error("the schedule is empty or names no validator; list positions from 0 to {0}")]
     Schedule(usize),
+    /// It says both that proposers are listed, and that they are told.
+    #[error("the set has both a schedule and told_proposers; remove one")]
+    TwoSchedules,
+    /// It would give a proposer to rounds that never begin.
+    #[error("with rounds_per_height, the chain must name the proposers; set told_proposers")]
+    Rounds,
     /// Some part of it is beyond what a node takes.
     #[error(
         "the set is too large; give a first slot below 2^63, and at most {MAX_VALIDATORS} \
@@ -151,7 +171,12 @@ impl TryFrom<EpochFile> for ValidatorSet {
     type Error = BadEpoch;
 
     fn try_from(file: EpochFile) -> Result<Self, BadEpoch> {
-        let turns = file.schedule.map_or(Turns::ByStake, Turns::Listed);
+        let turns = match (file.schedule, file.told_proposers) {
+            (None, false) => Turns::ByStake,
+            (None, true) => Turns::Told,
+            (Some(turns), false) => Turns::Listed(turns),
+            (Some(_), true) => return Err(BadEpoch::TwoSchedules),
+        };
         let set =
             Self::new(file.first_slot, Roster::new(file.validators)?, file.seed).taking(turns);
         set.check()?;

@@ -53,8 +53,11 @@ async fn a_dispersed_block_outlives_its_proposer_and_a_restart_of_everyone_else(
         chain: "test".into(),
         genesis_unix_ms: None,
         slot_ms: 6000,
+        rounds_per_height: None,
+        retained_slots: None,
         max_block_bytes: MAX_BLOCK_BYTES,
         epochs: vec![swell_node::EpochFile {
+            told_proposers: false,
             first_slot: 0,
             seed: [1; 32],
             schedule: Some(vec![0, 1, 2, 3, 4]),

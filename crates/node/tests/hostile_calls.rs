@@ -209,8 +209,13 @@ impl Network {
             ..validator.clone()
         };
         let validators = members.map(entry).collect();
-        let mut epoch =
-            EpochFile { first_slot: 0, seed: [2; 32], schedule: set.schedule, validators };
+        let mut epoch = EpochFile {
+            first_slot: 0,
+            seed: [2; 32],
+            schedule: set.schedule,
+            told_proposers: false,
+            validators,
+        };
         for step in 0..count {
             epoch.first_slot = self.slot(set.when).saturating_add(step);
             if self.give(0, &epoch, over_http && step < 20).await {

@@ -1,12 +1,15 @@
 //! What a driver must decide before it starts a [`Swarm`](crate::Swarm).
 
 use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::{ChainId, LinkRates, SecretKey, Tuning};
+use crate::{Calendar, ChainId, LinkRates, SecretKey, Tuning};
 
-/// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended.
+/// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended, at least.
 pub const RETAINED_SLOTS: u64 = 100;
+/// By default it is also kept for this long: time for a validator to reboot, and to catch up.
+const RETAINED_FOR: Duration = Duration::from_secs(600);
 /// Nodes may disagree by about this long over when a slot begins.
 const LEEWAY_MS: u64 = 3000;
 /// Shorter slots get no more leeway than these, which bounds the number of live blocks.
@@ -23,6 +26,12 @@ pub struct Config {
     pub max_block_bytes: u64,
     /// How long a slot usually lasts. A chain that drives slots itself gives an estimate.
     pub slot_duration: Duration,
+    /// With more than one, round `r` of height `h` is slot `h * rounds_per_height + r`. Every length
+    /// and count of slots is then one of heights. All validators must agree on it.
+    pub rounds_per_height: NonZeroU64,
+    /// For how many slots a block is kept, within [`RETENTIONS`](Self::RETENTIONS). All validators
+    /// must agree on it. The default is ten minutes' worth.
+    pub retained_slots: Option<u64>,
     /// Whether slots are read off a wall clock, which may be wrong. A chain's own word is trusted.
     pub slots_follow_clock: bool,
     /// The most that this node sends, in bytes a second on the wire, whatever its uplink carries.
@@ -42,6 +51,9 @@ pub struct Config {
 }
 
 impl Config {
+    /// How many slots can be retained. Every retained block needs one of 65,536 aliases.
+    pub const RETENTIONS: RangeInclusive<u64> = RETAINED_SLOTS..=20_000;
+
     /// The defaults: 6 s slots, and room for twice a block of 16 MB.
     pub fn new(chain: ChainId, key: SecretKey, seed: [u8; 32]) -> Self {
         Self {
@@ -49,6 +61,8 @@ impl Config {
             key,
             max_block_bytes: 32_000_000,
             slot_duration: Duration::from_secs(6),
+            rounds_per_height: NonZeroU64::MIN,
+            retained_slots: None,
             slots_follow_clock: true,
             max_up: None,
             max_down: None,
@@ -57,6 +71,18 @@ impl Config {
             seed,
             tuning: Tuning::default(),
         }
+    }
+
+    /// How many slots are retained where they last so long, unless that is `given`.
+    pub fn retention(slot_duration: Duration, given: Option<u64>) -> u64 {
+        let default = RETAINED_FOR.as_nanos().div_ceil(slot_duration.as_nanos().max(1)) as u64;
+        given.unwrap_or(default).clamp(*Self::RETENTIONS.start(), *Self::RETENTIONS.end())
+    }
+
+    /// What measures the distance between slots.
+    pub fn calendar(&self) -> Calendar {
+        let retained = Self::retention(self.slot_duration, self.retained_slots);
+        Calendar { rounds: self.rounds_per_height, leeway: self.leeway(), retained }
     }
 
     /// How many slots a block may be early or late and still be relayed as live: two, or more where

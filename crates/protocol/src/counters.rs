@@ -44,6 +44,10 @@ pub enum Dropped {
     OversizedHeader,
     /// A third or later root for one slot.
     ExtraRoot,
+    /// A header that a peer signed only to keep a block under it.
+    StandIn,
+    /// A peer's question for an unknown root that made way for its next, before the chain heard of it.
+    Wanted,
     /// A blob beyond what its slot has room for: a second recipe, or too many items.
     ExtraBlob,
     /// A piece that waited too long, or found no room, while its header or proof was missing.

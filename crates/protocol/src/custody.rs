@@ -12,6 +12,7 @@
 //! same under whichever slots they were saved.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use swell_codec::{Pieces, Root};
@@ -55,7 +56,8 @@ struct Stored {
 }
 
 pub(crate) struct Custody {
-    blocks: BTreeMap<BlockId, Stored>,
+    /// By root first, since there may be thousands, and reads are for a root.
+    blocks: BTreeMap<(Root, Slot), Stored>,
     /// The saves under way, and the memory that each holds. Pruning a block does not end its save.
     queue: Vec<(BlockId, u64)>,
     max_queued_bytes: u64,
@@ -67,7 +69,7 @@ pub(crate) struct Custody {
 impl Custody {
     /// The chunks that are synced to disk.
     pub fn held(&self, id: BlockId) -> &IndexSet {
-        self.blocks.get(&id).map_or(&NOTHING, |stored| &stored.held)
+        self.blocks.get(&key(id)).map_or(&NOTHING, |stored| &stored.held)
     }
 
     /// The chunks of a root that are synced to disk, under any slot.
@@ -82,19 +84,19 @@ impl Custody {
 
     /// Whether enough is on disk to reach the block's verdict without peers.
     pub fn can_rebuild(&self, id: BlockId) -> bool {
-        self.blocks.get(&id).is_some_and(|stored| stored.held.len() >= stored.k)
+        self.blocks.get(&key(id)).is_some_and(|stored| stored.held.len() >= stored.k)
     }
 
     /// Whether the first k chunks are on disk, which is what a certificate's receipt says.
     pub fn has_first_k(&self, id: BlockId) -> bool {
-        let stored = self.blocks.get(&id);
+        let stored = self.blocks.get(&key(id));
         stored.is_some_and(|stored| IndexSet::from(0..stored.k).is_subset(&stored.held))
     }
 
     /// Whether a save may start now. One that `is_partial` leaves some of this node's lane unsaved.
     pub fn may_save(&self, now: Time, id: BlockId, is_partial: bool) -> bool {
         self.has_room()
-            && self.blocks.get(&id).is_none_or(|stored| {
+            && self.blocks.get(&key(id)).is_none_or(|stored| {
                 stored.saving.is_none()
                     && now >= stored.retry_at
                     && (!is_partial || stored.saves < MAX_PARTIAL_SAVES)
@@ -125,7 +127,7 @@ impl Custody {
     }
 
     fn of_root(&self, root: Root) -> impl Iterator<Item = &Stored> {
-        self.blocks.iter().filter(move |(id, _)| id.root == root).map(|(_, stored)| stored)
+        self.blocks.range(slots_of(root)).map(|(_, stored)| stored)
     }
 }
 
@@ -141,11 +143,11 @@ impl Custody {
 
     fn stored_mut(&mut self, header: &Header) -> &mut Stored {
         let k = header.commitment.layout().k();
-        self.blocks.entry(header.id()).or_insert_with(|| Stored { k, ..Stored::default() })
+        self.blocks.entry(key(header.id())).or_insert_with(|| Stored { k, ..Stored::default() })
     }
 
     pub fn restore(&mut self, header: &Header, chunks: IndexSet) {
-        self.stored_mut(header).held = chunks;
+        self.stored_mut(header).held.add_all(&chunks);
     }
 
     /// Starts a save, unless the block has one under way or the queue is full. What is left unsaved
@@ -173,7 +175,7 @@ impl Custody {
             self.queue.remove(place);
         }
         // The block may have been pruned meanwhile.
-        let Some(stored) = self.blocks.get_mut(&id) else { return };
+        let Some(stored) = self.blocks.get_mut(&key(id)) else { return };
         let Some(chunks) = stored.saving.take() else { return };
         if result.is_err() {
             debug!(block = ?id, "a save failed");
@@ -202,15 +204,14 @@ impl Custody {
         if self.is_loading(id.root) {
             return;
         }
-        let mut sources: Vec<_> =
-            self.blocks.iter_mut().filter(|(s, _)| s.root == id.root).collect();
-        sources.sort_by_key(|(source, _)| **source != id);
-        for (&source, stored) in sources {
+        let mut sources: Vec<_> = self.blocks.range_mut(slots_of(id.root)).collect();
+        sources.sort_by_key(|(source, _)| **source != key(id));
+        for (&(root, slot), stored) in sources {
             let elsewhere = chunks.difference(&stored.held).difference(&stored.doubtful);
             let here = chunks.difference(&elsewhere);
             if !here.is_empty() {
                 stored.loading = Some(here.clone());
-                cx.output(Output::Load(source, here));
+                cx.output(Output::Load(BlockId { slot, root }, here));
             }
             chunks = elsewhere;
         }
@@ -218,7 +219,7 @@ impl Custody {
 
     /// What a successful read leaves out is damaged. A read that fails proves nothing.
     pub fn on_loaded(&mut self, cx: &mut Cx, id: BlockId, result: &Result<Pieces, DiskError>) {
-        let Some(stored) = self.blocks.get_mut(&id) else { return };
+        let Some(stored) = self.blocks.get_mut(&key(id)) else { return };
         let Some(asked) = stored.loading.take() else { return };
         let Ok(pieces) = result else { return cx.count(Incident::LoadFailed) };
         let intact = indexes_of(pieces).intersection(&asked);
@@ -235,7 +236,9 @@ impl Custody {
 
     /// Stops claiming chunks that some reader of the disk has failed to get.
     pub fn on_lost(&mut self, cx: &mut Cx, id: BlockId, chunks: &IndexSet) {
-        let Some(stored) = self.blocks.get_mut(&id).filter(|_| !chunks.is_empty()) else { return };
+        let Some(stored) = self.blocks.get_mut(&key(id)).filter(|_| !chunks.is_empty()) else {
+            return;
+        };
         debug!(block = ?id, chunks = chunks.len(), "custody is in doubt");
         stored.doubtful.add_all(&stored.held.intersection(chunks));
         stored.held = stored.held.difference(chunks);
@@ -246,18 +249,29 @@ impl Custody {
 
     /// Forgets the slots before `slot`, and has the disk delete them.
     pub fn prune(&mut self, cx: &mut Cx, slot: Slot) {
-        self.blocks.retain(|id, _| id.slot >= slot);
+        self.blocks.retain(|&(_, saved), _| saved >= slot);
         if slot > 0 {
             cx.output(Output::Prune(slot));
         }
     }
 
     pub fn check_invariants(&self, is_known: impl Fn(BlockId) -> bool) {
-        for (&id, stored) in &self.blocks {
-            assert!(is_known(id), "custody of a block that is not in the catalog");
+        for (&(root, slot), stored) in &self.blocks {
+            assert!(
+                is_known(BlockId { slot, root }),
+                "custody of a block that is not in the catalog"
+            );
             assert!(stored.held.end() <= 2 * stored.k);
         }
     }
+}
+
+fn key(id: BlockId) -> (Root, Slot) {
+    (id.root, id.slot)
+}
+
+fn slots_of(root: Root) -> RangeInclusive<(Root, Slot)> {
+    (root, 0)..=(root, Slot::MAX)
 }
 
 /// A save from a whole block keeps all of that in memory, however little of it is written.

@@ -70,6 +70,9 @@ pub enum Input {
     /// A slot has begun. Slots may be skipped. Going back means that a wrong clock or guess was put
     /// right. A clock's step back is ignored if it is so small that blocks would still be taken.
     Slot(Slot),
+    /// The chain names a slot's proposer, where there is no schedule. It may come before the slot
+    /// or after it. It is ignored unless [`Swarm::may_name_proposer`] agrees.
+    Proposer(Slot, PublicKey),
     /// The validator set will change. It must come from [`Epoch::next`] of the newest epoch, and
     /// should be given a few slots ahead, so that its links are up in time.
     Epoch(Arc<Epoch>),
@@ -130,6 +133,9 @@ pub enum Input {
     Loaded(BlockId, Result<Pieces, DiskError>),
     /// These chunks were in custody, and have been found damaged or gone. They will be fetched again.
     Lost(BlockId, IndexSet),
+    /// The driver has synced these chunks of a block that the chain handed it, under the header that
+    /// [`Swarm::stand_in`] gave. Peers can now fetch it by its root.
+    Supplied(Box<Header>, IndexSet),
     /// For tests: multiplies the estimates of the link, as if it had been measured that wrongly.
     Falsify {
         /// The uplink's factor, which is above zero.
@@ -248,6 +254,8 @@ pub enum Event {
     Dispersed(Arc<Certificate>),
     /// A proposer signed both of these for one slot.
     Equivocation(Box<[Header; 2]>),
+    /// A peer looks for this root, of which this node knows nothing. The chain may have its block.
+    Wanted(Root),
     /// A peer is dropped for a time.
     Banned(PeerId, Offence),
 }
@@ -291,6 +299,23 @@ pub enum PublishError {
     /// It may have signed for this slot before it lost its disk, and has not yet heard from peers.
     #[error("this node has not yet caught up with any peer; start some, or run `swell doctor`")]
     CatchingUp,
+}
+
+/// Why this node will not take the chain's word on a slot's proposer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposerError {
+    /// Its epoch has a schedule, which says otherwise.
+    #[error("slot {0} has its proposer from a schedule; give a set whose proposers are told")]
+    Scheduled(Slot),
+    /// The key is not in its epoch's roster.
+    #[error("that key is no validator in slot {0}; give the slot's validator set first")]
+    Stranger(Slot),
+    /// The chain has named another.
+    #[error("slot {0} already has another proposer; use a later slot for another round")]
+    Taken(Slot),
+    /// The chain has named tens of thousands that have not expired.
+    #[error("too many proposers are named; name only those of slots that are near")]
+    TooMany,
 }
 
 /// Why this node will not send items ahead.

@@ -53,13 +53,35 @@ pub struct Header {
 }
 
 const KIND: &[u8] = b"swell header";
+const STAND_IN_KIND: &[u8] = b"swell stand-in";
 
 impl Header {
     /// Signs a header. Signing two for one slot is equivocation.
     pub fn sign(chain: &ChainId, key: &SecretKey, slot: Slot, commitment: Commitment) -> Self {
+        Self::sign_as(KIND, chain, key, BlockId { slot, root: commitment.root() }, commitment)
+    }
+
+    /// Signs a stand-in: the header under which a node keeps a block whose own header it lacks, or
+    /// cannot judge. It claims no turn, and its slot says only how long that node keeps the block.
+    pub fn stand_in(chain: &ChainId, key: &SecretKey, slot: Slot, commitment: Commitment) -> Self {
         let block = BlockId { slot, root: commitment.root() };
-        let signature = key.sign(&chain.statement(KIND, block));
-        Self { slot, commitment, proposer: key.public(), signature }
+        Self::sign_as(STAND_IN_KIND, chain, key, block, commitment)
+    }
+
+    fn sign_as(
+        kind: &[u8],
+        chain: &ChainId,
+        key: &SecretKey,
+        block: BlockId,
+        commitment: Commitment,
+    ) -> Self {
+        let signature = key.sign(&chain.statement(kind, block));
+        Self { slot: block.slot, commitment, proposer: key.public(), signature }
+    }
+
+    /// Whether the key that it names signed it as a stand-in.
+    pub fn is_stand_in(&self, chain: &ChainId) -> bool {
+        self.proposer.signed(&chain.statement(STAND_IN_KIND, self.id()), &self.signature)
     }
 
     /// Whether `proposer` signed this header for `chain`.

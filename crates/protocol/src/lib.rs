@@ -63,12 +63,14 @@ pub use blob::{AHEAD_SLOTS, BlobHeader, Content, MAX_ITEM_BLOBS, Recipe};
 pub use config::{Config, RETAINED_SLOTS};
 pub use counters::{Counters, Dropped, Incident, Offence, Purpose, Tally};
 pub use engine::{
-    AheadError, Answer, DiskError, Engine, Event, Input, Output, PublishError, Timing, ToSave,
+    AheadError, Answer, DiskError, Engine, Event, Input, Output, ProposerError, PublishError,
+    Timing, ToSave,
 };
 pub use header::{BlockId, ChainId, Header, Slot};
+pub use membership::Calendar;
 pub use network::{
     BYTES_PER_MBIT, Epoch, Lanes, Listed, PeerId, PublicKey, Roster, RosterError, Schedule,
-    SecretKey, Signature, StakeWeighted, Validator,
+    SecretKey, Signature, StakeWeighted, Told, Validator,
 };
 pub use rates::{Confidence, LinkRates};
 pub use receipt::{BadCertificate, Certificate, Receipt};

@@ -1,20 +1,24 @@
 //! Who is a validator, whose turn it is, and what time it is in slots.
 //!
-//! This part owns the epochs and the current slot. An epoch may be announced at any time, even
-//! after its first slot, so the answers here can change. Whoever must not see them change, such as
-//! a block in flight, keeps its own reference to an [`Epoch`].
+//! This part owns the epochs, the current slot, and the proposers that the chain has named. An epoch
+//! may be announced at any time, even after its first slot, so the answers here can change. Whoever
+//! must not see them change, such as a block in flight, keeps its own reference to an [`Epoch`].
+
+mod calendar;
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::Layout;
 
-use crate::{Config, Epoch, IndexSet, PeerId, PublicKey, RETAINED_SLOTS, Slot, Time, Validator};
+pub use self::calendar::Calendar;
+use crate::{Config, Epoch, IndexSet, PeerId, ProposerError, PublicKey, Slot, Time, Validator};
 
-/// Slots are kept for a few more than is promised, because clocks differ.
-pub(crate) const KEPT_SLOTS: Slot = RETAINED_SLOTS + 4;
+/// The most proposers that the chain may name: ten rounds for each of 100 ms heights in ten minutes.
+const MAX_TOLD: usize = 1 << 16;
 /// A chain may decide the proposers of this many slots, from the current one on, at any moment.
 const NEAR_SLOTS: Slot = 3;
 /// How far ahead the next turn is looked for. One of 1,000 equal validators has no turn in so many
@@ -38,10 +42,12 @@ pub(crate) struct Membership {
     me: Option<PeerId>,
     /// The epochs that have retained or future slots, oldest first. There is at least one.
     epochs: Vec<Arc<Epoch>>,
+    /// The proposers of the epochs that have no schedule.
+    told: BTreeMap<Slot, PublicKey>,
     slot: Slot,
     slot_began_at: Time,
     slot_duration: Duration,
-    leeway: Slot,
+    calendar: Calendar,
     least_step_back: Slot,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceCell<Option<Slot>>,
@@ -54,10 +60,11 @@ impl Membership {
             key,
             me: epoch.find(&key),
             epochs: vec![epoch],
+            told: BTreeMap::new(),
             slot,
             slot_began_at: now,
             slot_duration: config.slot_duration,
-            leeway: config.leeway(),
+            calendar: config.calendar(),
             least_step_back: if config.slots_follow_clock { config.leeway() } else { 1 },
             far_turn: OnceCell::new(),
         }
@@ -85,8 +92,36 @@ impl Membership {
         is_new
     }
 
-    /// Forgets the epochs that have no slot from `oldest` on.
+    /// Whether the chain may name this proposer. It cannot take a name back.
+    pub fn may_name(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
+        let epoch = self.epoch_of(slot);
+        match self.proposer(slot) {
+            _ if slot < self.oldest_slot() => Ok(()),
+            Some(known) if known == key => Ok(()),
+            _ if epoch.is_some_and(|epoch| !epoch.is_told()) => Err(ProposerError::Scheduled(slot)),
+            Some(_) => Err(ProposerError::Taken(slot)),
+            None if epoch.is_none_or(|epoch| epoch.find(&key).is_none()) => {
+                Err(ProposerError::Stranger(slot))
+            }
+            None if self.told.len() >= MAX_TOLD => Err(ProposerError::TooMany),
+            None => Ok(()),
+        }
+    }
+
+    /// Takes the chain's word on a proposer, and says whether that is news.
+    pub fn name(&mut self, slot: Slot, key: PublicKey) -> bool {
+        let is_news =
+            slot >= self.oldest_slot() && self.is_untold(slot) && self.may_name(slot, key).is_ok();
+        if is_news {
+            self.told.insert(slot, key);
+            self.far_turn.take();
+        }
+        is_news
+    }
+
+    /// Forgets the epochs that have no slot from `oldest` on, and the proposers before it.
     pub fn prune(&mut self, oldest: Slot) {
+        self.told = self.told.split_off(&oldest);
         self.epochs.drain(..self.position(oldest).unwrap_or(0));
     }
 
@@ -112,18 +147,32 @@ impl Membership {
         self.slot_duration
     }
 
-    pub fn leeway(&self) -> Slot {
-        self.leeway
+    pub fn leeway(&self) -> u64 {
+        self.calendar.leeway
+    }
+
+    pub fn calendar(&self) -> Calendar {
+        self.calendar
     }
 
     /// The first slot that has not expired.
     pub fn oldest_slot(&self) -> Slot {
-        self.slot.saturating_sub(KEPT_SLOTS)
+        self.calendar.oldest(self.slot)
     }
 
     /// The slots whose blocks are relayed as they come.
     pub fn live_slots(&self) -> RangeInclusive<Slot> {
-        self.slot.saturating_sub(self.leeway)..=self.slot.saturating_add(self.leeway)
+        self.calendar.live(self.slot)
+    }
+
+    /// The slots for which items may be sent ahead.
+    pub fn ahead_slots(&self) -> RangeInclusive<Slot> {
+        self.calendar.until(self.slot, crate::AHEAD_SLOTS)
+    }
+
+    /// Whether a block that is published now for `slot` is live at peers that are a slot apart.
+    pub fn is_time_for(&self, slot: Slot) -> bool {
+        self.calendar.distance(slot, self.slot) < self.leeway()
     }
 
     fn position(&self, slot: Slot) -> Option<usize> {
@@ -169,7 +218,22 @@ impl Membership {
 
     /// The key that may publish in `slot`, if one is known.
     pub fn proposer(&self, slot: Slot) -> Option<PublicKey> {
-        self.epoch_of(slot)?.proposer_key(slot)
+        let epoch = self.epoch_of(slot)?;
+        let told = || self.told.get(&slot).filter(|key| epoch.may_propose(slot, key)).copied();
+        epoch.proposer_key(slot).or_else(told)
+    }
+
+    /// Whether only the chain can say who has `slot`, and has not.
+    pub fn is_untold(&self, slot: Slot) -> bool {
+        self.epoch_of(slot).is_some_and(|epoch| epoch.is_told()) && self.proposer(slot).is_none()
+    }
+
+    /// The slot of a height that probably has its block: the last round that has begun, as far as
+    /// this node knows. There is none if the chain has named no proposer for that height.
+    pub fn last_round(&self, height: u64) -> Option<Slot> {
+        let rounds = self.calendar.until(self.calendar.span(height), 0);
+        let first = Some(*rounds.start()).filter(|&slot| !self.is_untold(slot));
+        self.told.range(rounds).next_back().map(|(&slot, _)| slot).or(first)
     }
 
     /// Whether `key` had `slot` by the schedule of any epoch that began no later. It may have
@@ -177,6 +241,7 @@ impl Membership {
     pub fn was_proposer(&self, slot: Slot, key: PublicKey) -> bool {
         let mut begun = self.epochs.iter().filter(|epoch| epoch.first_slot() <= slot);
         begun.any(|epoch| epoch.proposer_key(slot) == Some(key))
+            || self.told.get(&slot) == Some(&key)
     }
 
     pub fn is_my_slot(&self, slot: Slot) -> bool {
@@ -192,7 +257,8 @@ impl Membership {
 
     /// When a slot that is not over is expected to end.
     pub fn end_of(&self, slot: Slot) -> Time {
-        let slots = slot.saturating_sub(self.slot).min(LOOKAHEAD) as u32 + 1;
+        let slots =
+            self.calendar.distance(slot.max(self.slot), self.slot).min(LOOKAHEAD) as u32 + 1;
         self.slot_began_at + self.slot_duration * slots
     }
 
@@ -212,9 +278,10 @@ impl Membership {
             is_in_epoch && self.is_my_slot(slot) && !used(slot)
         };
         let is_half_over = now - self.slot_began_at >= self.slot_duration / 2;
-        if is_mine(self.slot.saturating_add(is_half_over.into())) {
+        let has_turn = |steps| self.calendar.following(self.slot, steps).into_iter().any(is_mine);
+        if has_turn(is_half_over.into()) {
             Turn::Next
-        } else if (self.slot..self.slot.saturating_add(NEAR_SLOTS)).any(is_mine) {
+        } else if (0..NEAR_SLOTS).any(has_turn) {
             Turn::Near
         } else {
             Turn::Far
@@ -235,17 +302,18 @@ impl Membership {
 
     /// Whether this node has a slot in which it could have published within the last `span`.
     pub fn could_have_published(&self, span: Duration) -> bool {
-        let mut slots = self.first_slot_within(span)..self.slot.saturating_add(self.leeway);
-        slots.any(|slot| self.was_proposer(slot, self.key))
+        let mut slots = self.first_slot_within(span)..self.calendar.after(self.slot, self.leeway());
+        slots.any(|slot| self.was_proposer(slot, self.key) || self.is_untold(slot))
     }
 
     /// The first slot for which a block can have been published within the last `span`.
     pub fn first_slot_within(&self, span: Duration) -> Slot {
         let slots = span.div_duration_f64(self.slot_duration).ceil().min(LOOKAHEAD as f64) as Slot;
-        self.slot.saturating_sub(slots + self.leeway - 1)
+        self.calendar.before(self.slot, slots + self.leeway() - 1)
     }
 
     pub fn check_invariants(&self) {
+        assert!(self.told.len() <= MAX_TOLD);
         assert!(self.epochs.is_sorted_by(|a, b| a.first_slot() < b.first_slot()));
         assert!(self.epochs.iter().filter_map(|e| e.find(&self.key)).all(|me| Some(me) == self.me));
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BlockId, ChainId, Epoch, Header, IndexSet, PeerId, PublicKey, SecretKey, Signature};
 
-/// A validator's word that these chunks are synced to its disk, and will be served for 100 slots.
+/// A validator's word that these chunks are synced to its disk, and will be served for the retention.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// Who keeps them.
@@ -102,12 +102,11 @@ impl Certificate {
 
     /// Checks every signature, that the signers have enough stake, and the stated margin.
     pub fn verify(&self, chain: &ChainId, epoch: &Epoch) -> Result<(), BadCertificate> {
-        let proposer = epoch
-            .proposer(self.header.slot)
-            .and_then(|peer| epoch.validator(peer))
-            .filter(|proposer| self.header.is_signed_by(chain, &proposer.key))
-            .ok_or(BadCertificate::Header)?;
-        let mut seen = BTreeSet::from([proposer.key]);
+        let Header { slot, proposer, .. } = self.header;
+        if !epoch.may_propose(slot, &proposer) || !self.header.is_signed_by(chain, &proposer) {
+            return Err(BadCertificate::Header);
+        }
+        let mut seen = BTreeSet::from([proposer]);
         for receipt in &self.receipts {
             let counts = epoch.find(&receipt.signer).is_some() && seen.insert(receipt.signer);
             if !counts || !receipt.is_valid(chain, &self.header) {

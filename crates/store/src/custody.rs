@@ -24,12 +24,9 @@ use crate::frame::Seal;
 use crate::index::{Entry, Index};
 use crate::locked;
 
-/// A new segment costs a second sync, for its name. This many slots share that cost, and are also
-/// about how long data can outstay its retention.
+/// A new segment costs a second sync, for its name. This many of every hundred retained slots share
+/// that cost, and are also about how long data can outstay its retention.
 pub const SEGMENT_SLOTS: u64 = 16;
-/// No restored block is this much older than its segment. The clock has gone back, and a block of the
-/// false future must not keep today's on the disk until its own slot is over.
-const WENT_BACK_SLOTS: u64 = 2 * RETAINED_SLOTS;
 /// A node that restores its custody writes a hundred slots at once; they should not go as one.
 const SEGMENT_BYTES: u64 = 256 << 20;
 /// So much of the newest custody is checked at the start, so that the node neither signs for damage
@@ -39,6 +36,7 @@ const CHECKED_AT_OPEN_BYTES: u64 = 128 << 20;
 pub(crate) struct Custody {
     disk: Arc<dyn Disk>,
     seal: Seal,
+    retained_slots: u64,
     writer: Mutex<Writer>,
     index: Mutex<Index>,
 }
@@ -57,15 +55,23 @@ struct Tail {
 }
 
 impl Tail {
-    fn has_room(&self, slot: Slot) -> bool {
+    /// No restored block is older than its segment by twice the retention. Then the clock has gone
+    /// back, and a block of the false future must not keep today's until its own slot is over.
+    fn has_room(&self, slot: Slot, retained_slots: u64) -> bool {
         self.bytes < SEGMENT_BYTES
-            && slot.saturating_sub(self.first_slot) < SEGMENT_SLOTS
-            && self.first_slot.saturating_sub(slot) < WENT_BACK_SLOTS
+            && slot.saturating_sub(self.first_slot)
+                < retained_slots / RETAINED_SLOTS * SEGMENT_SLOTS
+            && self.first_slot.saturating_sub(slot) / 2 < retained_slots
     }
 }
 
 impl Custody {
-    pub fn open(disk: Arc<dyn Disk>, seal: Seal, names: &[String]) -> io::Result<Self> {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        seal: Seal,
+        names: &[String],
+        retained_slots: u64,
+    ) -> io::Result<Self> {
         let mut numbers: Vec<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
         numbers.sort_unstable();
         let mut index = Index::default();
@@ -97,7 +103,13 @@ impl Custody {
             tracing::warn!(chunks = lost, "some custody is torn or damaged");
         }
         let writer = Writer { next_segment: numbers.last().map_or(0, |last| last + 1), tail: None };
-        Ok(Self { disk, seal, writer: Mutex::new(writer), index: Mutex::new(index) })
+        Ok(Self {
+            disk,
+            seal,
+            retained_slots,
+            writer: Mutex::new(writer),
+            index: Mutex::new(index),
+        })
     }
 
     /// The index. It must not be held across any I/O.
@@ -109,7 +121,7 @@ impl Custody {
     pub fn save(&self, header: &Header, chunks: &ToSave) -> io::Result<()> {
         let mut writer = locked(&self.writer);
         let mut tail = match writer.tail.take() {
-            Some(tail) if tail.has_room(header.slot) => tail,
+            Some(tail) if tail.has_room(header.slot, self.retained_slots) => tail,
             full => match self.start_segment(&mut writer, header.slot) {
                 Ok(tail) => tail,
                 Err(error) => full.ok_or(error)?,

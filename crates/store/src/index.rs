@@ -23,6 +23,8 @@ const MAX_OPEN_SEGMENTS: usize = 32;
 #[derive(Default)]
 pub(crate) struct Index {
     blocks: BTreeMap<BlockId, Vec<Entry>>,
+    /// Their keys, by root. There may be thousands, and the network thread asks by root.
+    roots: BTreeSet<(Root, Slot)>,
     segments: BTreeMap<u64, Segment>,
     /// Earlier slots are not found by root.
     oldest: Slot,
@@ -93,7 +95,9 @@ impl Index {
             damaged: IndexSet::default(),
             unreadable: IndexSet::default(),
         };
-        self.blocks.entry(entry.batch.header.id()).or_default().push(entry.clone());
+        let block = entry.batch.header.id();
+        self.roots.insert((block.root, block.slot));
+        self.blocks.entry(block).or_default().push(entry.clone());
         entry
     }
 
@@ -128,8 +132,8 @@ impl Index {
 
     /// The batches of every slot that has this root, and has not expired.
     pub fn of_root(&self, root: Root) -> impl Iterator<Item = &Entry> {
-        let listed = self.blocks.iter().filter(|(block, _)| block.slot >= self.oldest);
-        listed.filter(move |(block, _)| block.root == root).flat_map(|(_, all)| all)
+        let slots = self.roots.range((root, self.oldest)..=(root, Slot::MAX));
+        slots.flat_map(|&(root, slot)| self.of_block(BlockId { slot, root }))
     }
 
     pub fn header(&self, root: Root) -> Option<Header> {
@@ -155,6 +159,7 @@ impl Index {
     /// Forgets the slots before this one, and gives the segments that hold no other.
     pub fn prune(&mut self, before: Slot) -> Vec<u64> {
         self.blocks.retain(|block, _| block.slot >= before);
+        self.roots.retain(|&(_, slot)| slot >= before);
         self.lost.retain(|block, _| block.slot >= before);
         let expired = self.segments.iter().filter(|(_, of)| of.last_slot < Some(before));
         expired.map(|(&number, _)| number).collect()

@@ -45,11 +45,13 @@ pub struct Options {
     /// If the signing guard is lost, the next slot asked for and so many after it are refused. They
     /// must span all that the node may publish for at one moment.
     pub doubted_slots: u64,
+    /// How many slot numbers the retention spans. It only sizes the files.
+    pub retained_slots: u64,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { doubted_slots: 8 }
+        Self { doubted_slots: 8, retained_slots: swell_protocol::RETAINED_SLOTS }
     }
 }
 
@@ -203,7 +205,7 @@ impl Store {
         } else {
             identity::write(&*disk, chain, &key.public())?;
         }
-        let custody = Custody::open(disk.clone(), seal.clone(), &names)?;
+        let custody = Custody::open(disk.clone(), seal.clone(), &names, options.retained_slots)?;
         let epochs = Epochs::new(disk.clone(), seal.clone());
         let (owner, lock) = ((*chain, key.public()), Mutex::new(Some(lock)));
         Ok(Self { custody, guard, epochs, seal, health: Mutex::default(), disk, owner, lock })

@@ -14,7 +14,9 @@ const MISSING: u8 = 3;
 const INVALID: u8 = 4;
 
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 3 if the block is missing, and with 4 if it is invalid.")]
+#[command(
+    after_help = "Exits with 3 if the block is missing or has expired, and with 4 if it is invalid."
+)]
 pub struct Args {
     /// The block's root, as `swell publish` printed it
     root: Root,
@@ -39,7 +41,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Ok(bytes) => bytes,
         Err(problem) => {
             let code = match problem.error.as_str() {
-                "missing" => MISSING,
+                "missing" | "expired" => MISSING,
                 "invalid" => INVALID,
                 _ => return Err(refusal(problem)),
             };

@@ -3,13 +3,14 @@
 //! A change never touches an epoch that exists, since nodes may have acted on it. It adds one.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use swell_node::config::random_bytes;
 use swell_node::{EpochFile, Error, MAX_FUTURE_EPOCHS, RosterFile, ValidatorSet, unix_ms};
-use swell_protocol::{Slot, Validator};
+use swell_protocol::{Config, Slot, Validator};
 
 /// Ten minutes of 6 s slots, for the new file to reach every validator.
 const NOTICE_SLOTS: Slot = 100;
@@ -54,6 +55,18 @@ pub struct Chain {
     /// How long a slot lasts
     #[arg(long, default_value_t = 6000, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
     slot_ms: u64,
+    /// The chain begins each slot, and not the clock; --slot-ms is then an estimate
+    #[arg(long)]
+    told_slots: bool,
+    /// The chain names each slot's proposer, and there is no schedule
+    #[arg(long)]
+    told_proposers: bool,
+    /// Round R of height H is slot H*N+R; the chain then tells both slots and proposers
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1 << 24))]
+    rounds_per_height: Option<u64>,
+    /// For how many slots a block is kept [default: ten minutes' worth, and 100 at least]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(Config::RETENTIONS))]
+    retained_slots: Option<u64>,
     /// The longest block
     #[arg(long, default_value_t = 32_000_000, value_name = "BYTES", value_parser = clap::value_parser!(u64).range(..=swell_codec::MAX_BLOCK_BYTES))]
     max_block_bytes: u64,
@@ -62,12 +75,15 @@ pub struct Chain {
 impl Chain {
     /// The roster of a network that begins now.
     pub fn roster(&self, validators: Vec<Validator>) -> Result<RosterFile> {
+        let has_rounds = self.rounds_per_height.is_some();
         Ok(RosterFile {
             chain: self.chain.clone(),
-            genesis_unix_ms: Some(unix_ms()),
+            genesis_unix_ms: (!self.told_slots && !has_rounds).then(unix_ms),
             slot_ms: self.slot_ms,
+            rounds_per_height: self.rounds_per_height.and_then(NonZeroU64::new),
+            retained_slots: self.retained_slots,
             max_block_bytes: self.max_block_bytes,
-            epochs: vec![epoch(0, validators)?],
+            epochs: vec![epoch(0, self.told_proposers || has_rounds, validators)?],
         })
     }
 }
@@ -127,7 +143,7 @@ fn next_epoch(
             "The new epoch draws proposers by stake. To list them, give it a `schedule` too."
         );
     }
-    epoch(first_slot, validators)
+    epoch(first_slot, last.told_proposers, validators)
 }
 
 fn changed(current: &[Validator], add: &[PathBuf], remove: &[String]) -> Result<Vec<Validator>> {
@@ -184,8 +200,9 @@ fn check_address(entry: &Validator, validators: &[Validator]) -> Result<()> {
     Ok(())
 }
 
-fn epoch(first_slot: Slot, validators: Vec<Validator>) -> Result<EpochFile> {
-    let epoch = EpochFile { first_slot, seed: random_bytes(), schedule: None, validators };
+fn epoch(first_slot: Slot, told_proposers: bool, validators: Vec<Validator>) -> Result<EpochFile> {
+    let epoch =
+        EpochFile { first_slot, seed: random_bytes(), schedule: None, told_proposers, validators };
     ValidatorSet::try_from(epoch.clone())?;
     Ok(epoch)
 }

@@ -65,8 +65,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 "these headers do not conflict: they must give one slot two roots"
             );
             let (chain, epoch) = network_at(&roster, slot)?;
-            let proposer = (epoch.proposer(slot).and_then(|peer| epoch.validator(peer)))
-                .map(|validator| validator.key)
+            let proposer = Some(one.proposer)
+                .filter(|key| epoch.may_propose(slot, key))
                 .filter(|key| one.is_signed_by(&chain, key) && other.is_signed_by(&chain, key))
                 .context("the slot's proposer did not sign both; is this the right roster?")?;
             println!(

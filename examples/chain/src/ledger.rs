@@ -2,7 +2,7 @@
 //!
 //! Simplex reports only some finalisations, and each is final for its ancestors too. So the ledger
 //! walks back from the newest root until it meets its own last block. The same walk is all that a
-//! restarted validator does to catch up: Swell fetches whatever it has missed of the last 100 slots.
+//! restarted validator does to catch up: Swell fetches whatever it has missed of the retained slots.
 
 use std::fs::{self, File};
 use std::io::Write;

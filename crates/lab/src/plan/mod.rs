@@ -307,7 +307,7 @@ impl Plan {
         events.conclude(&mut plan);
         blocks::fill_schedule(&mut plan);
         blocks::drop_lawful_publishes(&mut plan);
-        if plan.node.slots == Slots::Chain {
+        if plan.node.slots != Slots::Clock {
             slots::drive(&mut plan);
         }
         Ok(plan)

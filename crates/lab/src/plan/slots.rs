@@ -17,6 +17,11 @@ impl Plan {
             || self.blocks.iter().all(|block| block.slot < slot)
     }
 
+    /// How long a height would last if it took all its rounds.
+    pub fn height_length(&self) -> Duration {
+        self.slot_length() * self.node.rounds_per_height.map_or(1, |rounds| rounds.get() as u32)
+    }
+
     /// The slot that the timetable shows.
     pub fn slot_at(&self, at: Duration) -> u64 {
         (at.as_nanos() / self.slot_length().as_nanos()) as u64

@@ -13,6 +13,7 @@ mod validate;
 mod write;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -280,6 +281,12 @@ pub struct NodeSettings {
     /// Attackers know the whole schedule in any case.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub turn_notice_s: Option<f64>,
+    /// With `slots = "rounds"`, how many slots make a height, which lasts so many times `slot_s`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rounds_per_height: Option<NonZeroU64>,
+    /// For how many slots a node keeps a block, if more than the 100 that runs are checked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retained_slots: Option<u64>,
     /// Accepted and ignored: a node keeps every block whole.
     pub archive_mb: Option<u64>,
     /// The size of its cache of items, if that is not the node's default.
@@ -315,6 +322,8 @@ impl Default for NodeSettings {
             slot_s: 6.0,
             slots: Slots::Clock,
             turn_notice_s: None,
+            rounds_per_height: None,
+            retained_slots: None,
             archive_mb: None,
             cache_mb: None,
             compress: true,
@@ -332,6 +341,8 @@ pub enum Slots {
     Clock,
     /// Its chain, which may skip slots or lag.
     Chain,
+    /// The same, and nobody knows a slot's proposer until the chain begins that slot there.
+    Rounds,
 }
 
 /// The limits that a run is held to.

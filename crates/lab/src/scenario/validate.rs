@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use swell_protocol::RETAINED_SLOTS;
 use swell_protocol::wire::Packet;
+use swell_protocol::{Config, RETAINED_SLOTS};
 
 use super::{
     Amount, Behaviour, Conduct, Content, Declared, DiskState, Effect, Error, Event, Group, Items,
@@ -67,6 +67,16 @@ impl Scenario {
         within("warm_up_s", self.warm_up_s, SECONDS)?;
         within("tail_s", self.tail_s, SECONDS)?;
         within("node.slot_s", self.node.slot_s, 0.1..=3_600.0)?;
+        let (rounds, retentions) = (self.node.rounds_per_height, Config::RETENTIONS);
+        within("node.rounds_per_height", rounds.map(|rounds| rounds.get() as f64), 1.0..=1_000.0)?;
+        let has_rounds = rounds.is_none() || self.node.slots == Slots::Rounds;
+        require("node.rounds_per_height", has_rounds, "needs `node.slots = \"rounds\"`")?;
+        let retained = self.node.retained_slots.map(|slots| slots as f64);
+        within(
+            "node.retained_slots",
+            retained,
+            *retentions.start() as f64..=*retentions.end() as f64,
+        )?;
         if let Err(error) = self.node.protocol_tuning() {
             return Err(Error::value(format!("node.tuning.{}", error.name), error.problem));
         }
@@ -92,7 +102,7 @@ impl Scenario {
             validate_event(&field, event)?;
             let lags = matches!(event.effect, Effect::Lag | Effect::CatchUp);
             let problem = "needs `node.slots = \"chain\"`; to make a clock lag, skew it";
-            require(&format!("{field}.do"), !lags || self.node.slots == Slots::Chain, problem)?;
+            require(&format!("{field}.do"), !lags || self.node.slots != Slots::Clock, problem)?;
         }
         for (index, adversary) in self.adversaries.iter().enumerate() {
             let field = |name| format!("adversaries[{index}].{name}");

@@ -133,7 +133,7 @@ impl Machine {
         // A node whose chain drives the slots starts from its disk's last, until it is told better.
         let slot = match stage.plan.node.slots {
             Slots::Clock => stage.slot_at(self.me, now),
-            Slots::Chain => restored.iter().filter_map(slot_of).max().unwrap_or(0),
+            Slots::Chain | Slots::Rounds => restored.iter().filter_map(slot_of).max().unwrap_or(0),
         };
         let items = Items::new(stage, self.me, &config);
         let mut engine: Box<dyn Engine> =

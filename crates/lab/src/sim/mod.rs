@@ -232,7 +232,7 @@ impl Stage {
 
     /// The slot that a validator's clock shows, or that its chain has begun.
     fn slot_at(&self, validator: usize, now: Duration) -> Slot {
-        if self.plan.node.slots == Slots::Chain {
+        if self.plan.node.slots != Slots::Clock {
             return self.conditions[validator].chain_slot;
         }
         let ahead_ns = i128::from(self.conditions[validator].clock_ahead_ms) * 1_000_000;
@@ -242,7 +242,7 @@ impl Stage {
 
     /// When a validator's clock will show this slot. A chain's slots come as steps of the plan.
     fn slot_start(&self, validator: usize, slot: Slot) -> Duration {
-        if self.plan.node.slots == Slots::Chain {
+        if self.plan.node.slots != Slots::Clock {
             return Duration::MAX;
         }
         let ahead_ms = self.conditions[validator].clock_ahead_ms;

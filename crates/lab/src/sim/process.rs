@@ -26,6 +26,7 @@ use super::post::Post;
 use super::transport::{NOISE_BYTES, Transport};
 use super::wire::{TICK, Wire};
 use super::{Stage, cost};
+use crate::chain::Chain;
 use crate::history;
 use crate::plan::{Behaviour, Conduct, DiskFault, Slots};
 
@@ -66,6 +67,8 @@ pub(super) struct Process {
     pub items: Items,
     clock: Clock,
     slot: Slot,
+    /// The last slot whose proposer it has been told, if proposers are told.
+    told: Option<Slot>,
     jobs: BTreeMap<(Duration, u64), Job>,
     jobs_begun: u64,
     turns: u32,
@@ -98,6 +101,7 @@ impl Process {
             items,
             clock,
             slot,
+            told: None,
             jobs: BTreeMap::new(),
             jobs_begun: 0,
             turns: 0,
@@ -226,7 +230,7 @@ impl Process {
                 let (peer, offence) = (peer.index(), <&str>::from(offence).to_owned());
                 parts.client.record(now, history::Event::Banned { peer, offence });
             }
-            Event::Invalid(_) | Event::Missing(_) | Event::Equivocation(_) => {}
+            Event::Invalid(_) | Event::Missing(_) | Event::Equivocation(_) | Event::Wanted(_) => {}
         }
     }
 
@@ -331,6 +335,11 @@ impl Running<'_> {
         if slot > was || (slot < was && stage.plan.node.slots == Slots::Clock) {
             self.process.slot = slot;
             turn::handle(self, Input::Slot(slot));
+        }
+        if self.process.told.replace(slot) != Some(slot)
+            && let Some(key) = Chain::told_proposer(&stage.plan, slot)
+        {
+            turn::handle(self, Input::Proposer(slot, key));
         }
         while let Some(job) = self.process.jobs.first_entry().filter(|job| job.key().0 <= now) {
             let job = job.remove();

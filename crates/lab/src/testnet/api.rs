@@ -14,10 +14,12 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use serde::de::DeserializeOwned;
 use swell_codec::{Commitment, Root};
-use swell_node::http::model::{ProvenChunk, Published};
+use swell_node::http::model::{Proposer, ProvenChunk, Published};
 use swell_node::{EpochFile, Event, Status};
 
+use crate::chain::Chain;
 use crate::history::{Answer, Digest, Found};
+use crate::plan::Plan;
 
 /// Large enough that a block takes few reads, and small enough to stay in a core's cache between
 /// the read and the comparison.
@@ -55,8 +57,11 @@ impl Api {
     }
 
     async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Incoming>> {
-        let content_type =
-            if path == EPOCHS { "application/json" } else { "application/octet-stream" };
+        let content_type = if path == EPOCHS || path.ends_with("/proposer") {
+            "application/json"
+        } else {
+            "application/octet-stream"
+        };
         let request = Request::builder()
             .method(method)
             .uri(format!("http://{}{path}", self.address))
@@ -112,8 +117,11 @@ impl Api {
     }
 
     /// Begins a slot, on a node whose chain drives them.
-    pub async fn begin_slot(&self, slot: u64) -> Result<()> {
-        self.post(&format!("/v1/slots/{slot}"), Bytes::new()).await
+    pub async fn begin_slot(&self, plan: &Plan, slot: u64) -> Result<()> {
+        self.post(&format!("/v1/slots/{slot}"), Bytes::new()).await?;
+        let Some(key) = Chain::told_proposer(plan, slot) else { return Ok(()) };
+        let proposer = serde_json::to_vec(&Proposer { key })?;
+        self.post(&format!("/v1/slots/{slot}/proposer"), proposer.into()).await
     }
 
     /// Announces the next validator set.

@@ -147,9 +147,9 @@ impl Harness {
     async fn announce_slot(self: Arc<Self>, index: usize) {
         let Some(node) = self.node(index) else { return };
         let condition = *node.condition.borrow();
-        if self.setup.plan.node.slots == Slots::Chain
+        if self.setup.plan.node.slots != Slots::Clock
             && condition.running
-            && let Err(error) = node.api.begin_slot(condition.chain_slot).await
+            && let Err(error) = node.api.begin_slot(&self.setup.plan, condition.chain_slot).await
         {
             eprintln!("Validator {index} did not begin a slot: {error:#}");
         }

@@ -76,8 +76,8 @@ impl Harness {
         let call = async {
             let plan = &self.setup.plan;
             // The step that begins this slot is due at the same moment, and might come second.
-            if plan.node.slots == Slots::Chain && !node.condition.borrow().lagging {
-                node.api.begin_slot(plan.slot_at(planned.at)).await?;
+            if plan.node.slots != Slots::Clock && !node.condition.borrow().lagging {
+                node.api.begin_slot(plan, plan.slot_at(planned.at)).await?;
             }
             node.api.publish(planned.slot, bytes, self.clock.real(DISPERSE_WITHIN)).await
         };

@@ -113,7 +113,9 @@ impl Setup {
         RosterFile {
             chain: Chain::NAME.into(),
             genesis_unix_ms: (plan.node.slots == Slots::Clock).then_some(GENESIS_UNIX_MS),
-            slot_ms: plan.slot_length().as_millis() as u64,
+            slot_ms: plan.height_length().as_millis() as u64,
+            rounds_per_height: plan.node.rounds_per_height,
+            retained_slots: plan.node.retained_slots.or(Some(swell_protocol::RETAINED_SLOTS)),
             max_block_bytes: LEAST_MAX_BLOCK_BYTES.max(plan.max_block_bytes() as u64),
             epochs: vec![self.epoch(0)],
         }

@@ -1,7 +1,9 @@
 //! What a chain does that the standard scenarios do not show: short rounds, and changes of the set.
 
+use std::time::Duration;
+
 use swell_lab::history::Event;
-use swell_lab::plan::{Overrides, Plan};
+use swell_lab::plan::{Action, Overrides, Plan, Step};
 use swell_lab::scenario::Scenario;
 use swell_protocol::Purpose;
 
@@ -98,4 +100,48 @@ fn an_epoch_may_be_announced_after_it_has_begun() {
 fn a_member_that_lags_holds_nobody_up_and_catches_up() {
     let plan = shipped(include_str!("../../../../scenarios/faults/lagging-member.toml"));
     run(plan).holds(&["P2a", "P2c", "P5c"]).delivers_everything();
+}
+
+#[test]
+fn rounds_whose_proposers_are_named_as_they_begin_are_on_time() {
+    let plan = shipped(include_str!("../../../../scenarios/faults/rounds.toml"));
+    let outcome = run(plan).holds(&["P2a", "P2c", "P4"]).delivers_everything();
+    assert_eq!(outcome.summary.late, 0);
+}
+
+/// The mean over a few seeds of when a block is held, by the first `late` receivers and by the rest.
+fn held_when_told(late: usize, node: &str, lag_s: f64) -> [f64; 2] {
+    const SEEDS: u64 = 6;
+    let mut sums = [0.0; 2];
+    for seed in 0..SEEDS {
+        // In one region, the first chunks come long before a late node is told.
+        let mut plan = shipped(&format!(
+            "seed = {seed}
+             validators = {{ count = 24, classes = [{{ mbps = [10, 40] }}] }}
+             blocks = {{ size_mb = 1, list = [{{ slot = 0, proposer = 0 }}] }}
+             node = {{ {node} }}"
+        ));
+        let start = plan.slot_start(plan.first_slot);
+        let is_late = |step: &&mut Step| step.at == start && (1..=late).contains(&step.validator);
+        for step in plan.steps.iter_mut().filter(is_late) {
+            assert!(matches!(step.action, Action::BeginSlot(_)));
+            step.at += Duration::from_secs_f64(lag_s);
+        }
+        plan.steps.sort_by_key(|step| step.at);
+        let outcome = run(plan).holds(&["P2a"]);
+        for (sum, group) in sums.iter_mut().zip([1..late + 1, late + 1..24]) {
+            let count = group.len() as f64;
+            *sum += group.map(|node| outcome.held_at(node, 0).unwrap()).sum::<f64>() / count;
+        }
+    }
+    sums.map(|sum| sum / SEEDS as f64)
+}
+
+#[test]
+fn a_proposer_that_is_named_late_costs_little_and_only_where_it_is_late() {
+    let scheduled = held_when_told(6, "slots = 'chain'", 0.0);
+    let on_time = held_when_told(6, "slots = 'rounds'", 0.0);
+    let late = held_when_told(6, "slots = 'rounds'", 0.05);
+    assert!(on_time[1] < scheduled[1] + 0.02);
+    assert!(late[0] < on_time[0] + 0.1 && late[1] < on_time[1] + 0.02);
 }

@@ -21,8 +21,8 @@ const LOOKUP_THREADS: usize = 4;
 /// A lookup cannot be cancelled, but after this long its dial goes on without it.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 
-/// A running node holds at most this many of the sets that it is given. Even a chain that has a
-/// new one in every slot needs only those of the retained slots and the future ones.
+/// A running node holds at most this many of the sets that it is given. A chain needs only those of
+/// the retained slots and the future ones, so with 100 retained it may have a new one in every slot.
 const MAX_GIVEN_EPOCHS: usize = 256;
 
 /// Every epoch has a table of all the keys that came before it, so their number has a limit: several

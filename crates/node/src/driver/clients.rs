@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use swell_codec::Root;
-use swell_protocol::{Answer, BlockId, Certificate, Event as News, Slot};
+use swell_protocol::{Answer, BlockId, Calendar, Certificate, Event as News, Slot};
 use tokio::sync::{broadcast, oneshot};
 
 use crate::metrics::Metrics;
@@ -23,7 +23,7 @@ pub const MAX_WAITING: usize = 4096;
 /// the time in which a block is due, so a client that keeps asking leaves no gap.
 pub const FETCH_LEASE: Duration = Duration::from_secs(2);
 
-/// The most unannounced roots that are searched for at once: over twice the retained slots.
+/// The most unannounced roots that are searched for at once: over twice a backlog of 100 slots.
 const MAX_SEARCHES: usize = 256;
 
 /// How much this node has of a root.
@@ -106,12 +106,12 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(live_slots: Slot) -> Self {
+    pub fn new(calendar: Calendar) -> Self {
         Self {
             verdicts: Waiting::new(),
             certificates: Waiting::new(),
             events: broadcast::Sender::new(EVENT_CAPACITY),
-            metrics: Metrics::new(live_slots),
+            metrics: Metrics::new(calendar),
             shed: ShedCounts::default(),
             searches: HashMap::new(),
         }

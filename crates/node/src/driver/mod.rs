@@ -19,7 +19,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use swell_codec::{Encoded, Root};
 use swell_protocol::wire::Packet;
 use swell_protocol::{
-    Answer, BlockId, Engine, Epoch, Event, Input, Output, PeerId, PublishError, Slot, Swarm, Time,
+    Answer, BlockId, Engine, Epoch, Event, Input, Output, PeerId, PublicKey, PublishError, Slot,
+    Swarm, Time,
 };
 use tokio::sync::oneshot;
 
@@ -266,6 +267,12 @@ impl Driver {
         }
     }
 
+    pub fn set_proposer(&mut self, slot: Slot, key: PublicKey) -> Result<(), Error> {
+        self.swarm().may_name_proposer(slot, key)?;
+        self.handle(Input::Proposer(slot, key));
+        Ok(())
+    }
+
     fn begin_slot(&mut self, slot: Slot) {
         if slot != self.swarm().slot() {
             self.handle(Input::Slot(slot));
@@ -275,6 +282,7 @@ impl Driver {
 
     /// Gives the first slot of the oldest epoch that is still needed.
     pub fn set_validators(&mut self, set: ValidatorSet) -> Result<Slot, Error> {
+        set.check_rounds(self.swarm().calendar())?;
         if let Some(epoch) = self.addresses.push_within_limits(self.engine.swarm().slot(), set)? {
             self.addresses.brief(&mut self.transport);
             self.handle(Input::Epoch(epoch));
@@ -311,7 +319,7 @@ impl Driver {
             self.handle(hint);
         }
         self.handle(Input::Publish(slot, encoded));
-        Ok(Publication { commitment, slot, epoch, certificate })
+        Ok(Publication { commitment, proposer: self.swarm().key(), epoch, certificate })
     }
 
     pub fn epoch_of(&self, slot: Slot) -> Option<Arc<Epoch>> {

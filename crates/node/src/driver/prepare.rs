@@ -32,10 +32,11 @@ impl Driver {
     /// first chunks are awaited downstream, and not at the same moment as other nodes on this host.
     pub(super) fn expect(&mut self, header: &Header) {
         let (swarm, layout) = (self.swarm(), header.commitment.layout());
-        if header.slot.saturating_add(1) < swarm.slot() || swarm.is_proposer(header.slot) {
+        if header.slot < swarm.calendar().before(swarm.slot(), 1) || swarm.is_proposer(header.slot)
+        {
             return;
         }
-        let least_s = layout.block_bytes() as f64 / (swarm.status().down_mbps * BYTES_PER_MBIT);
+        let least_s = layout.block_bytes() as f64 / swarm.downlink();
         let part = 0.2 + 0.6 * f64::from(crate::config::random_bytes()[0]) / 255.0;
         let wait = Duration::from_secs_f64(least_s * part);
         let at = self.now.real + self.clock.real(wait);
@@ -57,7 +58,7 @@ impl Driver {
     /// Before this node's turn, gets memory ready for a block like the last, or else for the largest
     /// that it could send on time.
     fn prepare_for_turn(&mut self) {
-        let next = self.swarm().slot().saturating_add(1);
+        let next = self.swarm().calendar().after(self.swarm().slot(), 1);
         if self.preparation.turn < next && self.swarm().may_publish(next, 0, None).is_ok() {
             self.preparation.turn = next;
             let status = self.swarm().status();

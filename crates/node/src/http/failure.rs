@@ -26,6 +26,13 @@ impl Failure {
         Error::Busy.into()
     }
 
+    /// It is not 410, because that is for ever, and a chain may yet supply the block.
+    pub fn expired() -> Self {
+        let advice =
+            "the block is past retention; get it from a chain's store, or have one supply it";
+        Self::new(StatusCode::NOT_FOUND, "expired", advice)
+    }
+
     pub fn missing(message: &str) -> Self {
         Self::new(StatusCode::NOT_FOUND, "missing", message)
     }
@@ -67,9 +74,11 @@ impl From<Error> for Failure {
             | Error::Guard(GuardError::AlreadySigned(..) | GuardError::MayHaveSigned(_)) => {
                 (StatusCode::CONFLICT, "already_signed")
             }
-            Error::Guard(_) | Error::EpochNotKept(_) => {
+            Error::Guard(_) | Error::EpochNotKept(_) | Error::NotSaved(_) => {
                 (StatusCode::INSUFFICIENT_STORAGE, "disk_failed")
             }
+            Error::NotProposer(_) => (StatusCode::CONFLICT, "wrong_proposer"),
+            Error::TooManySupplied => (StatusCode::CONFLICT, "too_many_supplied"),
             Error::NotDispersed => (StatusCode::GATEWAY_TIMEOUT, "not_dispersed"),
             Error::CannotDisperse { .. } => (StatusCode::CONFLICT, "cannot_disperse"),
             Error::ReadFailed(_) => (StatusCode::SERVICE_UNAVAILABLE, "read_failed"),

@@ -72,7 +72,9 @@ impl FromRef<Shared> for Node {
         routes::known,
         routes::ahead,
         routes::advance_slot,
+        routes::set_proposer,
         routes::set_validators,
+        routes::supply,
         routes::block,
         routes::header,
         routes::custody,
@@ -187,6 +189,8 @@ fn router(token: blake3::Hash) -> Router<Shared> {
         .route("/v1/slots/{slot}", post(routes::advance_slot))
         .route("/v1/slots/{slot}/block", post(routes::publish))
         .route("/v1/slots/{slot}/ahead", post(routes::ahead))
+        .route("/v1/slots/{slot}/proposer", post(routes::set_proposer))
+        .route("/v1/blocks", post(routes::supply))
         .route("/v1/known", post(routes::known))
         .route("/v1/epochs", post(routes::set_validators))
         .route("/v1/blocks/{root}", get(routes::block))

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
-use swell_protocol::Certificate;
+use swell_protocol::{Certificate, PublicKey};
 use utoipa::ToSchema;
 
 /// A block that is on its way out.
@@ -29,6 +29,23 @@ pub struct Published {
     /// With `wait=dispersed`: the stake of all validators of the slot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub total_stake: Option<u128>,
+}
+
+/// Whose turn a slot is.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Proposer {
+    /// The validator's key, as the roster has it.
+    #[schema(value_type = String)]
+    pub key: PublicKey,
+}
+
+/// An old block that peers can now fetch.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Supplied {
+    /// Its root.
+    #[schema(value_type = String)]
+    pub root: Root,
 }
 
 /// What a node has acknowledged of one root.
@@ -72,7 +89,7 @@ pub struct ProvenChunk {
 /// The body of every answer that is not a success.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
-    /// A word for programs, such as `missing`, `invalid` or `out_of_turn`.
+    /// A word for programs, such as `missing`, `expired`, `invalid` or `out_of_turn`.
     pub error: String,
     /// What went wrong and what to do, for people.
     pub message: String,

@@ -13,6 +13,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::stream;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use swell_codec::Root;
 use swell_protocol::{Header, PublishError};
 use utoipa::{IntoParams, ToSchema};
@@ -21,7 +22,7 @@ use super::Shared;
 use super::connections::Connection;
 use super::failure::Failure;
 use super::memory::Hold;
-use super::model::{Custody, Problem, ProvenChunk, Published};
+use super::model::{Custody, Problem, Proposer, ProvenChunk, Published, Supplied};
 use crate::items::Batch;
 use crate::shed::Shed;
 use crate::{EpochFile, Error, Event, Node, Outcome, Status, ValidatorSet};
@@ -66,11 +67,14 @@ pub struct Wait {
 pub struct Patience {
     /// How long to wait for a verdict. The default is 2,000.
     timeout_ms: Option<u64>,
+    /// The block's slot, if that is known. It lets the node tell `expired` from `missing`.
+    slot: Option<u64>,
 }
 
 impl Patience {
-    fn timeout(&self) -> Duration {
-        Duration::from_millis(self.timeout_ms.unwrap_or(DEFAULT_GET_TIMEOUT_MS))
+    async fn get(&self, node: &Node, root: Root) -> Result<Outcome, Error> {
+        let timeout = Duration::from_millis(self.timeout_ms.unwrap_or(DEFAULT_GET_TIMEOUT_MS));
+        node.look_for(root, self.slot, timeout).await
     }
 }
 
@@ -210,6 +214,57 @@ pub async fn advance_slot(State(node): State<Node>, slot: InPath<u64>) -> Reply<
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// Name a slot's proposer
+///
+/// For a validator set with `told_proposers`. Tell every node as soon as it is known, before the slot
+/// or as it begins. Saying the same again is harmless.
+#[utoipa::path(
+    post,
+    path = "/v1/slots/{slot}/proposer",
+    params(("slot" = u64, Path)),
+    request_body = Proposer,
+    responses(
+        (status = 204),
+        (status = 409, body = Problem, description = "The slot has another, or the key is no validator"),
+    )
+)]
+pub async fn set_proposer(
+    State(shared): State<Shared>,
+    Extension(client): Client,
+    slot: InPath<u64>,
+    request: Request,
+) -> Reply<StatusCode> {
+    let (Proposer { key }, _hold) = receive_json(&shared, client, request).await?;
+    shared.node.set_proposer(slot?.0, key).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Supply an old block
+///
+/// The chain hands over a block from its own store, as after a `wanted` event. Peers can then fetch
+/// it by its root, for as long as a new block is retained.
+#[utoipa::path(
+    post,
+    path = "/v1/blocks",
+    request_body(content = [u8], content_type = "application/octet-stream"),
+    responses(
+        (status = 200, body = Supplied),
+        (status = 409, body = Problem, description = "The node holds too many supplied blocks"),
+        (status = 413, body = Problem, description = "The block is too large"),
+        (status = 507, body = Problem, description = "It could not be saved"),
+    )
+)]
+pub async fn supply(
+    State(Shared { node, uploads, .. }): State<Shared>,
+    Extension(client): Client,
+    body: Body,
+) -> Reply<Json<Supplied>> {
+    let max = node.max_block_bytes();
+    let too_large = |bytes| Error::from(PublishError::TooLarge { bytes, max }).into();
+    let (block, _hold) = uploads.receive(body, client, max, too_large).await?;
+    Ok(Json(Supplied { root: node.supply(block).await? }))
+}
+
 /// Announce the next validator set
 ///
 /// Give it a few slots ahead. The node keeps it across restarts. Giving it again is harmless.
@@ -225,17 +280,26 @@ pub async fn advance_slot(State(node): State<Node>, slot: InPath<u64>) -> Reply<
     )
 )]
 pub async fn set_validators(
-    State(Shared { node, uploads, .. }): State<Shared>,
+    State(shared): State<Shared>,
     Extension(client): Client,
     request: Request,
 ) -> Reply<StatusCode> {
+    let (epoch, _hold) = receive_json::<EpochFile>(&shared, client, request).await?;
+    let set = ValidatorSet::try_from(epoch).map_err(Failure::bad_request)?;
+    shared.node.set_validators(set).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn receive_json<T: DeserializeOwned>(
+    shared: &Shared,
+    client: Arc<Connection>,
+    request: Request,
+) -> Reply<(T, Hold)> {
     let (head, body) = request.into_parts();
     let too_large = |_| Failure::bad_request(format!("send {MAX_JSON_BYTES} bytes at most"));
-    let (json, _hold) = uploads.receive(body, client, MAX_JSON_BYTES, too_large).await?;
-    let Json::<EpochFile>(epoch) =
-        Json::from_request(Request::from_parts(head, json.into()), &()).await?;
-    node.set_validators(ValidatorSet::try_from(epoch).map_err(Failure::bad_request)?).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let (json, hold) = shared.uploads.receive(body, client, MAX_JSON_BYTES, too_large).await?;
+    let Json(value) = Json::from_request(Request::from_parts(head, json.into()), &()).await?;
+    Ok((value, hold))
 }
 
 /// Get a block
@@ -248,7 +312,7 @@ pub async fn set_validators(
     params(("root" = String, Path), Patience),
     responses(
         (status = 200, body = [u8], content_type = "application/octet-stream"),
-        (status = 404, body = Problem, description = "Missing: no verdict in time"),
+        (status = 404, body = Problem, description = "`missing`: no verdict in time; or `expired`: past retention"),
         (status = 422, body = Problem, description = "Invalid: no block has this root"),
         (status = 429, body = Problem, description = "Too many requests are waiting"),
         (status = 503, body = Problem, description = "The node or its disk did not answer in time"),
@@ -260,7 +324,7 @@ pub async fn block(
     root: InPath<Root>,
     query: InQuery<Patience>,
 ) -> Reply<Bytes> {
-    match node.get(root?.0, query?.timeout()).await? {
+    match query?.get(&node, root?.0).await? {
         Outcome::Available(bytes) => downloads.send(bytes, client),
         Outcome::Invalid(_) => Err(Failure::new(
             StatusCode::UNPROCESSABLE_ENTITY,
@@ -270,6 +334,7 @@ pub async fn block(
         Outcome::Missing => {
             Err(Failure::missing("the block has not arrived; check the root, or ask again later"))
         }
+        Outcome::Expired => Err(Failure::expired()),
     }
 }
 
@@ -346,11 +411,12 @@ pub async fn evidence(
     root: InPath<Root>,
     query: InQuery<Patience>,
 ) -> Reply<Bytes> {
-    match node.get(root?.0, query?.timeout()).await? {
+    match query?.get(&node, root?.0).await? {
         Outcome::Invalid(Some(evidence)) => downloads.send(evidence.to_bytes(), client),
         Outcome::Invalid(None) => Err(Failure::missing("the evidence is gone; ask another node")),
         Outcome::Available(_) => Err(Failure::missing("there is no evidence: the block is valid")),
         Outcome::Missing => Err(Failure::missing("there is no verdict yet; ask again later")),
+        Outcome::Expired => Err(Failure::expired()),
     }
 }
 

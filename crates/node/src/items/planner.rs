@@ -16,7 +16,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swell_codec::{Encoded, Pieces};
 use swell_protocol::MAX_ITEM_BLOBS;
-use swell_protocol::{AheadError, BlockId, Config, Event, Header, Input, Output, Slot, Swarm};
+use swell_protocol::{
+    AheadError, BlockId, Calendar, Config, Event, Header, Input, Output, Slot, Swarm,
+};
 
 use super::Batch;
 
@@ -118,7 +120,7 @@ struct Assembly<D> {
 
 /// One node's plans. After each call, [`poll`](Self::poll) it until it gives nothing.
 pub struct Planner<D> {
-    leeway: Slot,
+    calendar: Calendar,
     max_block_bytes: u64,
     max_ahead_bytes: u64,
     outgoing: BTreeMap<Slot, Outgoing>,
@@ -135,7 +137,7 @@ impl<D> Planner<D> {
     /// For a node with these settings.
     pub fn new(config: &Config) -> Self {
         Self {
-            leeway: config.leeway(),
+            calendar: config.calendar(),
             max_block_bytes: config.max_block_bytes,
             max_ahead_bytes: config.max_block_bytes,
             outgoing: BTreeMap::new(),
@@ -292,7 +294,7 @@ impl<D> Planner<D> {
 
     /// Drops what is of slots whose blocks no longer travel the lanes.
     fn expire(&mut self, current: Slot) {
-        let is_live = |slot: Slot| slot.abs_diff(current) <= self.leeway;
+        let is_live = |slot: Slot| self.calendar.live(current).contains(&slot);
         self.assemblies.retain(|id, _| is_live(id.slot));
         self.incoming.retain(|&slot, _| is_live(slot));
         for (_, own) in self.outgoing.extract_if(.., |&slot, _| slot < current || !is_live(slot)) {
@@ -321,7 +323,7 @@ impl<D> Planner<D> {
     }
 
     fn forget(&mut self, current: Slot) -> Option<Work<D>> {
-        let is_over = |slot: &&Slot| slot.abs_diff(current) > self.leeway;
+        let is_over = |slot: &&Slot| !self.calendar.live(current).contains(*slot);
         let slot = *self.finished.first().or(self.stocked.iter().find(is_over))?;
         self.finished.remove(&slot);
         self.stocked.remove(&slot);

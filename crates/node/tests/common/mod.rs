@@ -65,9 +65,13 @@ impl Cluster {
     }
 
     pub fn builder_for(&self, index: usize, validators: &[Validator]) -> Builder {
+        self.builder_in(index, Self::set(0, validators))
+    }
+
+    pub fn builder_in(&self, index: usize, set: ValidatorSet) -> Builder {
         let socket = self.sockets[index].try_clone().unwrap();
         let listen: SocketAddr = socket.local_addr().unwrap();
-        Builder::new("test", key(index), Self::set(0, validators), listen, self.data_dir(index))
+        Builder::new("test", key(index), set, listen, self.data_dir(index))
             .socket(Box::new(swell_node::UdpSocket::adopt(socket).unwrap()))
             .max_block_bytes(MAX_BLOCK_BYTES)
             .coding_threads(2)

@@ -23,6 +23,9 @@ const PATIENCE: Duration = Duration::from_millis(150);
 const HOLD: Duration = Duration::from_secs(4);
 /// The most early headers of one peer. A further one pushes out that peer's oldest.
 const MAX_HELD: usize = 4;
+/// So many of a peer's aliases are remembered: several times the blocks and blobs that it can have in
+/// memory. It announces a block again when it reads that back.
+const MAX_ALIASES: usize = 1024;
 
 /// What an alias on a peer's piece stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +98,7 @@ impl Announcements {
         let since = since.unwrap_or(cx.now);
         let refusal = match judged {
             Ok(ours) => {
+                names.aliases.drain(..(names.aliases.len() + 1).saturating_sub(MAX_ALIASES));
                 names.aliases.push((theirs, ours));
                 None
             }

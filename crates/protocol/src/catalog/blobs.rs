@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Catalog, Refusal, first_in};
-use crate::blob::{AHEAD_SLOTS, MAX_ITEM_BLOBS};
+use crate::blob::MAX_ITEM_BLOBS;
 use crate::membership::Membership;
 use crate::signal::Alias;
 use crate::{BlobHeader, BlockId, Content, Dropped, IndexSet, Slot, Time};
@@ -67,8 +67,7 @@ impl Catalog {
                 let recent =
                     self.blobs_of(slot).filter(|b| now - b.seen_at < Duration::from_secs(1));
                 (
-                    slot > members.slot().saturating_add(AHEAD_SLOTS)
-                        || recent.count() >= MAX_BLOBS_PER_S,
+                    slot > *members.ahead_slots().end() || recent.count() >= MAX_BLOBS_PER_S,
                     bytes < self.room_for_items(slot),
                 )
             }
@@ -90,7 +89,7 @@ impl Catalog {
 
     /// Adds a blob that has been checked.
     pub fn add_blob(&mut self, now: Time, header: Arc<BlobHeader>) -> Alias {
-        let alias = self.next_alias();
+        let alias = self.take_alias(header.id());
         let earlier = self.blobs.insert(header.id(), BlobRecord { header, alias, seen_at: now });
         assert!(earlier.is_none(), "a blob is added twice");
         alias
@@ -99,6 +98,7 @@ impl Catalog {
     /// Forgets the blobs of all but the `live` slots, and returns the aliases that they had.
     pub fn prune_blobs(&mut self, live: RangeInclusive<Slot>) -> IndexSet {
         let old = self.blobs.extract_if(.., |id, _| !live.contains(&id.slot));
-        old.map(|(_, record)| u32::from(record.alias)).collect()
+        let aliases = old.map(|(_, record)| record.alias);
+        aliases.inspect(|alias| _ = self.ids.remove(alias)).map(u32::from).collect()
     }
 }

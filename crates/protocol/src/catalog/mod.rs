@@ -10,11 +10,13 @@
 mod announcements;
 mod blobs;
 mod retention;
+mod stand_ins;
 mod sync;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
+use rustc_hash::FxHashMap;
 use swell_codec::{Root, Verdict};
 use tracing::debug;
 
@@ -34,9 +36,13 @@ use crate::{
 
 /// Two roots prove equivocation. A further one is taken only if a client asks for it.
 const UNASKED_ROOTS: usize = 2;
-/// With this many records no further root is taken, even if a client asks for it. Only clients can
-/// bring that about, by asking for hundreds of further roots within the retained slots.
-const MAX_RECORDS: usize = 4096;
+/// No more than this many records are taken only because a client asked, beyond one for each retained
+/// slot. Only clients can bring that about, by asking for thousands of further roots.
+const MAX_FOR_CLIENTS: usize = 4096;
+/// With this many records no peer's header is taken. The other aliases are for blobs, and for our own.
+const MAX_RECORDS: usize = 54_000;
+/// So many roots are remembered after their blocks are deleted: a megabyte, and two days of 6 s slots.
+const MAX_DELETED: usize = 1 << 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -64,6 +70,8 @@ pub(crate) struct Record {
     pub is_scheduled: bool,
     /// It was admitted only because a client asked for its root. Nobody else is owed anything of it.
     pub is_for_client: bool,
+    /// Its header is this node's [stand-in](Header::stand_in). It is then for a client too.
+    pub is_stand_in: bool,
     pub seen_at: Time,
     pub outcome: Option<Outcome>,
     pub timing: Timing,
@@ -85,6 +93,12 @@ pub(crate) struct Catalog {
     chain: ChainId,
     max_block_bytes: u64,
     records: BTreeMap<BlockId, Record>,
+    /// The keys of the records, by root. There may be thousands, and peers ask by root.
+    roots: BTreeSet<(Root, Slot)>,
+    /// The block or blob of each alias.
+    ids: FxHashMap<Alias, BlockId>,
+    /// The roots of the last blocks that were deleted, oldest first.
+    deleted: VecDeque<Root>,
     blobs: blobs::Blobs,
     /// What this node's key has signed, as far as is known. It includes slots that are not admitted.
     own: BTreeMap<Slot, Root>,
@@ -115,9 +129,12 @@ impl Catalog {
     }
 
     /// The records of these slots, expired or not.
-    pub fn in_slots(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = &Record> {
-        let from_first = self.records.range(first_in(*slots.start())..).map(|(_, record)| record);
-        from_first.take_while(move |record| record.header.slot <= *slots.end())
+    pub fn in_slots(
+        &self,
+        slots: RangeInclusive<Slot>,
+    ) -> impl DoubleEndedIterator<Item = &Record> {
+        let last = BlockId { slot: *slots.end(), root: Root::from_bytes([u8::MAX; 32]) };
+        self.records.range(first_in(*slots.start())..=last).map(|(_, record)| record)
     }
 
     /// The blocks that a slot's proposer has signed for it.
@@ -127,14 +144,19 @@ impl Catalog {
 
     /// The blocks with this root, newest first. There are several if its bytes were published again.
     pub fn with_root(&self, root: Root) -> impl Iterator<Item = &Record> {
-        self.iter().rev().filter(move |record| record.header.commitment.root() == root)
+        let slots = self.roots.range((root, self.oldest)..=(root, Slot::MAX)).rev();
+        slots.map(|&(root, slot)| &self.records[&BlockId { slot, root }])
+    }
+
+    /// Whether this node remembers a block with this root, and all that it has had have expired.
+    pub fn has_expired(&self, root: Root) -> bool {
+        let newest = self.roots.range((root, 0)..=(root, Slot::MAX)).next_back();
+        newest.map_or_else(|| self.deleted.contains(&root), |&(_, slot)| slot < self.oldest)
     }
 
     /// The block or blob that has this alias.
     pub fn id_of(&self, alias: Alias) -> Option<BlockId> {
-        let blocks = self.records.iter().rev().map(|(id, record)| (id, record.alias));
-        let blobs = self.blobs.iter().map(|(id, record)| (id, record.alias));
-        blobs.chain(blocks).find(|&(_, other)| other == alias).map(|(&id, _)| id)
+        self.ids.get(&alias).copied()
     }
 
     /// The root that this node is known to have signed for a slot.
@@ -149,6 +171,9 @@ impl Catalog {
             chain: config.chain,
             max_block_bytes: config.max_block_bytes,
             records: BTreeMap::new(),
+            roots: BTreeSet::new(),
+            ids: FxHashMap::default(),
+            deleted: VecDeque::new(),
             blobs: BTreeMap::new(),
             own: BTreeMap::new(),
             last_alias: 0,
@@ -182,7 +207,9 @@ impl Catalog {
         }
         self.check_timely(&header, is_scheduled, is_requested, members)?;
         let is_for_client = !is_scheduled || self.blocks_of(header.slot).count() >= UNASKED_ROOTS;
-        if is_for_client && !(is_requested && self.has_use_for(&header, members)) {
+        if self.records.len() >= MAX_RECORDS
+            || (is_for_client && !(is_requested && self.has_use_for(&header, members)))
+        {
             return Err(Refusal::Unwanted(Dropped::ExtraRoot));
         }
         self.verify(&header)?;
@@ -192,7 +219,13 @@ impl Catalog {
     }
 
     fn verify(&self, header: &Header) -> Result<(), Refusal> {
-        header.is_signed_by(&self.chain, &header.proposer).then_some(()).ok_or(Refusal::Forged)
+        if header.is_signed_by(&self.chain, &header.proposer) {
+            Ok(())
+        } else if header.is_stand_in(&self.chain) {
+            Err(Refusal::Unwanted(Dropped::StandIn))
+        } else {
+            Err(Refusal::Forged)
+        }
     }
 
     fn check_timely(
@@ -218,10 +251,16 @@ impl Catalog {
     /// Whether a client that waits for a root gains by this header. One is enough for a fetch, so
     /// another must have twice as long to live. A root thus gets few, however often it is signed.
     fn has_use_for(&self, header: &Header, members: &Membership) -> bool {
-        let life = |header: &Header| header.slot.saturating_sub(members.oldest_slot()) + 1;
+        let life = |of: &Header| members.calendar().distance(members.oldest_slot(), of.slot) + 1;
         let newest = self.with_root(header.id().root).next();
-        self.records.len() < MAX_RECORDS
-            && newest.is_none_or(|known| life(header) / 2 >= life(&known.header))
+        newest.is_none_or(|known| life(header) / 2 >= life(&known.header))
+            && self.has_room_for_client(members)
+    }
+
+    fn has_room_for_client(&self, members: &Membership) -> bool {
+        let max = MAX_FOR_CLIENTS + members.calendar().retained() as usize;
+        let taken = self.records.values().filter(|record| record.is_for_client).count();
+        taken < max && self.records.len() < MAX_RECORDS
     }
 
     /// Adds a header that this node has just signed.
@@ -234,36 +273,44 @@ impl Catalog {
 
     /// Adds a header from the disk, unless its signature fails: peers would ban us for passing it on.
     pub fn restore(&mut self, now: Time, header: Header, members: &Membership) -> Option<&Record> {
-        self.verify(&header).ok()?;
+        match self.verify(&header) {
+            Ok(()) => {}
+            Err(Refusal::Forged) => return None,
+            Err(_) => return Some(self.add_stand_in(now, header)),
+        }
         if header.proposer == members.key() {
             self.own.insert(header.slot, header.id().root);
         }
-        Some(self.record(now, header, still_stands(&header, members)))
+        Some(self.record(now, header, still_stands(&header, members).unwrap_or(true)))
     }
 
-    fn record(&mut self, now: Time, header: Header, is_scheduled: bool) -> &Record {
+    fn record(&mut self, now: Time, header: Header, is_scheduled: bool) -> &mut Record {
         let known = self.get(header.id()).map(|record| record.alias);
-        let alias = known.unwrap_or_else(|| self.next_alias());
+        let alias = known.unwrap_or_else(|| self.take_alias(header.id()));
+        self.roots.insert((header.id().root, header.slot));
         let record = self.records.entry(header.id()).or_insert(Record {
             header,
             alias,
             is_scheduled,
             is_for_client: false,
+            is_stand_in: false,
             seen_at: now,
             outcome: None,
             timing: Timing::default(),
         });
         record.header = header;
         record.is_scheduled = is_scheduled;
+        record.is_for_client &= !std::mem::take(&mut record.is_stand_in);
         record
     }
 
     /// The next alias that no record has. When the counter wraps, an old alias can still be in use:
     /// a clock that leapt may have admitted a block of a slot far ahead, which does not expire.
-    fn next_alias(&mut self) -> Alias {
+    fn take_alias(&mut self, id: BlockId) -> Alias {
         let mut in_turn = (1..=Alias::MAX).map(|step| self.last_alias.wrapping_add(step));
         let free = in_turn.find(|&alias| self.id_of(alias).is_none());
-        self.last_alias = free.expect("there are far fewer records than aliases");
+        self.last_alias = free.expect("there are fewer records than aliases");
+        self.ids.insert(self.last_alias, id);
         self.last_alias
     }
 
@@ -288,10 +335,11 @@ impl Catalog {
         alias
     }
 
-    /// Looks again at whose slot each block has, after an epoch was announced.
-    pub fn reschedule(&mut self, members: &Membership) {
-        for record in self.records.values_mut() {
-            let stands = still_stands(&record.header, members);
+    /// Looks again at whose slot each block has, from `first` on, after an epoch or a proposer was told.
+    pub fn reschedule(&mut self, first: Slot, members: &Membership) {
+        let records = self.records.range_mut(first_in(first)..).map(|(_, record)| record);
+        for record in records.filter(|record| !record.is_stand_in) {
+            let stands = still_stands(&record.header, members).unwrap_or(record.is_scheduled);
             record.is_for_client &= record.is_scheduled || !stands;
             record.is_scheduled = stands;
         }
@@ -316,7 +364,10 @@ impl Catalog {
         };
         debug!(block = ?id, ?outcome, timing = ?record.timing, "a block has its verdict");
         record.outcome = Some(outcome);
-        cx.report(event);
+        // A stand-in's slot is not its block's.
+        if !record.is_stand_in {
+            cx.report(event);
+        }
     }
 
     /// Lists only the slots from `oldest` on.
@@ -328,26 +379,40 @@ impl Catalog {
     pub fn prune(&mut self, slot: Slot) -> IndexSet {
         self.own.retain(|&signed, _| signed >= slot);
         let old = self.records.extract_if(..first_in(slot), |_, _| true);
-        old.map(|(_, record)| u32::from(record.alias)).collect()
+        let mut aliases = IndexSet::EMPTY;
+        for (id, record) in old {
+            self.roots.remove(&(id.root, id.slot));
+            self.ids.remove(&record.alias);
+            self.deleted.drain(..(self.deleted.len() + 1).saturating_sub(MAX_DELETED));
+            self.deleted.push_back(id.root);
+            aliases.insert(record.alias.into());
+        }
+        aliases
     }
 
     pub fn check_invariants(&self) {
-        let mut aliases = IndexSet::default();
+        assert_eq!(self.ids.len(), self.records.len() + self.blobs.len());
+        assert_eq!(self.roots.len(), self.records.len());
         for (id, record) in &self.records {
             assert_eq!(*id, record.header.id());
-            assert!(aliases.insert(record.alias.into()), "two blocks share an alias");
+            assert_eq!(self.id_of(record.alias), Some(*id), "two blocks share an alias");
+            assert!(!record.is_stand_in || (record.is_for_client && !record.is_scheduled));
         }
         for (id, record) in &self.blobs {
             assert_eq!(*id, record.header.id());
-            assert!(aliases.insert(record.alias.into()), "a blob's alias is in use");
+            assert_eq!(self.id_of(record.alias), Some(*id), "a blob's alias is in use");
         }
     }
 }
 
-/// Whether the signer of a header that was once admitted is still its slot's proposer. If the slot's
-/// epoch has been forgotten, the answer is yes.
-fn still_stands(header: &Header, members: &Membership) -> bool {
-    members.proposer(header.slot).is_none_or(|proposer| proposer == header.proposer)
+/// Whether the signer of a header that was once admitted is still its slot's proposer. There is no
+/// answer if the slot's epoch has been forgotten, or if a restarted node has not been told again.
+fn still_stands(header: &Header, members: &Membership) -> Option<bool> {
+    let Some(proposer) = members.proposer(header.slot) else {
+        let epoch = members.epoch_of(header.slot)?;
+        return epoch.find(&header.proposer).is_none().then_some(false);
+    };
+    Some(proposer == header.proposer)
 }
 
 #[cfg(test)]

@@ -10,12 +10,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Catalog;
-use crate::membership::{KEPT_SLOTS, Membership};
+use crate::membership::{Calendar, Membership};
 use crate::{Slot, Time};
-
-/// A slot is deleted only when the wall clock has been past it for this many slots' time. That is
-/// one fewer than are kept, so that a late reading of a correct clock does not delay the deletion.
-const CONFIRMED_SLOTS: u32 = KEPT_SLOTS as u32 - 1;
 
 /// What the wall clock has shown, and when by the monotonic one: two readings a slot at most.
 struct Readings(VecDeque<(Time, Slot)>);
@@ -25,14 +21,14 @@ impl Readings {
         Self([(now, slot)].into())
     }
 
-    /// Takes a reading, and gives the slot that had begun [`CONFIRMED_SLOTS`] ago according to every
+    /// Takes a reading, and gives the slot that had begun `age` slots' time ago according to every
     /// reading since. There is none if this process had not started by then.
-    fn take(&mut self, now: Time, slot: Slot, slot_duration: Duration) -> Option<Slot> {
+    fn take(&mut self, now: Time, slot: Slot, slot_duration: Duration, age: u32) -> Option<Slot> {
         match self.0.back_mut() {
             Some((at, last)) if now - *at < slot_duration / 2 => *last = slot.min(*last),
             _ => self.0.push_back((now, slot)),
         }
-        let span = slot_duration * CONFIRMED_SLOTS;
+        let span = slot_duration * age;
         while self.0.get(1).is_some_and(|&(at, _)| now - at >= span) {
             self.0.pop_front();
         }
@@ -57,19 +53,22 @@ impl Retention {
     /// Notes that a slot has begun, and gives the first slot that may not be deleted yet.
     pub fn first_kept(&mut self, now: Time, members: &Membership, catalog: &Catalog) -> Slot {
         let Some(readings) = &mut self.readings else { return members.oldest_slot() };
-        let confirmed = readings.take(now, members.slot(), members.slot_duration());
-        let first = confirmed.unwrap_or_else(|| first_of_last_blocks(members.slot(), catalog));
+        let (slot, calendar) = (members.slot(), members.calendar());
+        // One fewer than are kept, so that a late reading of a right clock does not delay a deletion.
+        let age = calendar.kept() as u32 - 1;
+        let confirmed = readings.take(now, slot, members.slot_duration(), age);
+        let first = confirmed.unwrap_or_else(|| first_of_last_blocks(slot, calendar, catalog));
         first.min(members.oldest_slot())
     }
 }
 
-/// The first of the last [`KEPT_SLOTS`] slots that have a block, up to the `current` one. It bounds
-/// the disk of a node that is restarted too often for the monotonic clock to confirm anything.
-fn first_of_last_blocks(current: Slot, catalog: &Catalog) -> Slot {
-    let mut slots: Vec<_> =
-        catalog.in_slots(0..=current).map(|record| record.header.slot).collect();
+/// Of the slots that have a block, up to the `current` one, the first of as many as are kept. It
+/// bounds the disk of a node that is restarted too often for the monotonic clock to confirm anything.
+fn first_of_last_blocks(current: Slot, calendar: Calendar, catalog: &Catalog) -> Slot {
+    let blocks = catalog.in_slots(0..=current).filter(|record| !record.is_stand_in);
+    let mut slots: Vec<_> = blocks.map(|record| record.header.slot).collect();
     slots.dedup();
-    slots.into_iter().nth_back(KEPT_SLOTS as usize - 1).unwrap_or(0)
+    slots.into_iter().nth_back(calendar.kept() as usize - 1).unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -77,13 +76,15 @@ mod tests {
     use super::*;
 
     const SLOT: Duration = Duration::from_secs(6);
+    const AGE: u32 = 103;
 
     /// What is confirmed at the last of these readings, each a time in slots and what the clock shows.
     fn confirmed(shown: impl IntoIterator<Item = (u32, Slot)>) -> Option<Slot> {
         let mut readings = Readings::new(Time::ZERO, 1000);
-        let taken = shown.into_iter().map(|(t, s)| readings.take(Time::ZERO + SLOT * t, s, SLOT));
+        let taken =
+            shown.into_iter().map(|(t, s)| readings.take(Time::ZERO + SLOT * t, s, SLOT, AGE));
         let last = taken.fold(None, |_, last| last);
-        assert!(readings.0.len() <= 2 * KEPT_SLOTS as usize);
+        assert!(readings.0.len() <= 2 * (AGE as usize + 1));
         last
     }
 

@@ -11,14 +11,18 @@ use rand::seq::IteratorRandom;
 
 use super::Catalog;
 use crate::cx::Cx;
+use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::wire::Message;
 use crate::{Config, Header, IndexSet, PeerId, Slot, Time};
 
 /// How often a peer is asked: four times in a slot of 6 s.
 const SYNC_GAP: Duration = Duration::from_millis(1500);
-/// One question covers this many slots, which is over twice what is retained.
-const SPAN: Slot = 256;
+/// One question covers this many heights. Where more are retained, every second question is for the
+/// newest, and the others go through the rest.
+const SPAN: u64 = 256;
+/// A starting node is sent this many of its own headers, the newest. It can sign for no older slot.
+const MAX_OWN: usize = 256;
 /// A starting node may sign once this many peers that know of blocks have answered, since one may lie.
 const INFORMED_ANSWERS: usize = 3;
 /// It may also sign after this many answers of any kind. Peers that know of no block may have lost
@@ -46,6 +50,8 @@ pub(crate) struct Sync {
     is_synced: bool,
     asked_at: Time,
     ask_at: Time,
+    /// How many questions there have been since it was synced.
+    questions: u64,
     /// The current slots of the last peers that answered.
     peer_slots: VecDeque<(PeerId, Slot)>,
 }
@@ -61,6 +67,7 @@ impl Sync {
             is_synced: false,
             asked_at: now,
             ask_at: now,
+            questions: 0,
             peer_slots: VecDeque::new(),
         }
     }
@@ -103,10 +110,9 @@ impl Sync {
         if count == 0 {
             return;
         }
-        let first = peers.members.oldest_slot();
-        let records = catalog.in_slots(first..=first.saturating_add(SPAN - 1));
-        let scheduled = records.filter(|record| record.is_scheduled);
-        let known: IndexSet = scheduled.map(|record| (record.header.slot - first) as u32).collect();
+        self.questions += u64::from(self.is_synced);
+        let first = self.first_to_ask(&peers.members);
+        let known = known_from(first, catalog, &peers.members);
         let is_new = |peer: &PeerId| !self.asked.contains(peer) && !self.answered.contains(peer);
         for peer in peers.links.live().filter(is_new).choose_multiple(&mut cx.rng, count) {
             self.asked.insert(peer);
@@ -114,6 +120,21 @@ impl Sync {
             self.ask_at = cx.now + SYNC_GAP;
             cx.send(peer, Message::Sync { first, known: known.clone(), own: !self.is_synced });
         }
+    }
+
+    fn first_to_ask(&self, members: &Membership) -> Slot {
+        let (calendar, last) = (members.calendar(), *members.live_slots().end());
+        let older_spans = calendar.distance(members.oldest_slot(), last) / SPAN;
+        let turn =
+            (self.questions / 2).checked_rem(older_spans).filter(|_| self.questions % 2 == 1);
+        let spans = 1 + turn.map_or(0, |turn| turn + 1);
+        calendar.before(last, spans * SPAN - 1).max(members.oldest_slot())
+    }
+
+    /// Whether most peers have let `slot` expire. They may lie, so this is only for a client's advice.
+    pub fn has_expired(&self, slot: Slot, members: &Membership) -> bool {
+        let is_past = |&&(_, theirs): &&(_, Slot)| slot < members.calendar().oldest(theirs);
+        4 * self.peer_slots.iter().filter(is_past).count() > 3 * self.peer_slots.len()
     }
 
     pub fn on_synced(
@@ -173,15 +194,18 @@ impl Sync {
         catalog: &Catalog,
         peers: &Peers,
     ) {
-        let key = peers.members.key_of(peer).filter(|_| own);
-        let is_lacked = |header: &Header| {
-            let offset = header.slot.checked_sub(first).filter(|&offset| offset < SPAN);
-            offset.is_some_and(|offset| !known.contains(offset as u32))
-        };
-        let headers: Vec<Header> = (catalog.in_slots(0..=Slot::MAX))
-            .filter(|r| Some(r.header.proposer) == key || (r.is_for_all() && is_lacked(&r.header)))
-            .map(|record| record.header)
-            .collect();
+        let calendar = peers.members.calendar();
+        let is_lacked =
+            |header: &Header| !known.contains(calendar.distance(first, header.slot) as u32);
+        let asked = catalog.in_slots(calendar.until(first, SPAN - 1));
+        let lacked = asked.filter(|record| record.is_for_all() && is_lacked(&record.header));
+        let mut headers: Vec<Header> = lacked.map(|record| record.header).collect();
+        if let Some(key) = peers.members.key_of(peer).filter(|_| own) {
+            let all = catalog.in_slots(0..=Slot::MAX).map(|record| record.header);
+            headers.extend(all.rev().filter(|header| header.proposer == key).take(MAX_OWN));
+            headers.sort_by_key(Header::id);
+            headers.dedup();
+        }
         for batch in headers.chunks(Message::MAX_BATCH) {
             cx.send(peer, Message::Headers(batch.to_vec()));
         }
@@ -193,6 +217,17 @@ impl Sync {
         assert!(self.asked.iter().all(|&peer| peers.links.get(peer).is_some()));
         assert!(self.answered.len() < ANY_ANSWERS && self.peer_slots.len() <= SLOT_SAMPLE);
     }
+}
+
+/// The heights, counted from that of `first`, for which this node wants no header: it has one, or
+/// could not judge one.
+fn known_from(first: Slot, catalog: &Catalog, members: &Membership) -> IndexSet {
+    let calendar = members.calendar();
+    let is_known = |&offset: &u64| {
+        let round = members.last_round(calendar.height(first).saturating_add(offset));
+        round.is_none_or(|slot| catalog.blocks_of(slot).next().is_some())
+    };
+    (0..SPAN).filter(is_known).map(|offset| offset as u32).collect()
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ fn slots<'a>(records: impl Iterator<Item = &'a Record>) -> Vec<Slot> {
 
 fn give_slots_to_other(world: &mut World) {
     world.add_epoch(SLOT, validators(0..4), OTHER.index());
-    world.catalog.reschedule(&world.peers.members);
+    world.catalog.reschedule(0, &world.peers.members);
 }
 
 #[test]
@@ -88,7 +88,8 @@ fn a_second_root_is_equivocation_which_every_link_hears_of_once() {
 
 #[test]
 fn a_slot_gets_few_roots_unasked_and_for_clients_as_many_as_the_catalog_holds() {
-    for (is_requested, most) in [(false, UNASKED_ROOTS), (true, MAX_RECORDS)] {
+    let for_clients = MAX_FOR_CLIENTS + config(ME).calendar().retained() as usize;
+    for (is_requested, most) in [(false, UNASKED_ROOTS), (true, UNASKED_ROOTS + for_clients)] {
         let mut world = World::new(4);
         for number in 0..=most {
             let refusal = (number == most).then_some(Refusal::Unwanted(Dropped::ExtraRoot));
@@ -208,7 +209,7 @@ fn a_slot_is_deleted_on_the_chains_word_but_not_on_that_of_a_clock_that_has_leap
         let mut retention = Retention::new(START, SLOT, follows_clock);
         retention.first_kept(world.now(), &world.peers.members, &world.catalog)
     };
-    let kept = crate::membership::KEPT_SLOTS;
+    let kept = world.peers.members.calendar().kept();
     world.begin_slot(SLOT + 5000);
     assert_eq!(first_kept(&world, false), SLOT + 5000 - kept);
     assert_eq!(first_kept(&world, true), 0);

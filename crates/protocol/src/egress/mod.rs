@@ -225,7 +225,7 @@ impl Egress {
     /// have spent a whole one. So a recent block waits for the next window.
     pub fn on_header(&mut self, now: Time, record: &Record, members: &Membership) {
         let header = &record.header;
-        if header.proposer != members.key() || self.is_own(record.alias) {
+        if header.proposer != members.key() || record.is_stand_in || self.is_own(record.alias) {
             return;
         }
         let is_recent = header.slot >= members.first_slot_within(WINDOW);

@@ -1,4 +1,5 @@
 use super::*;
+use crate::RETAINED_SLOTS;
 use crate::fixture::*;
 
 fn in_slot(slot: Slot) -> World {
@@ -57,11 +58,11 @@ fn an_epoch_is_taken_only_if_it_is_later_than_all_others() {
 fn a_validator_that_has_left_may_connect_until_its_last_slot_expires() {
     let mut world = World::new(6);
     world.add_epoch(SLOT + 1, validators(0..4), 1);
-    world.begin_slot(SLOT + KEPT_SLOTS);
+    world.begin_slot(SLOT + config(ME).calendar().kept());
     assert!(world.peers.members.admits(PeerId(5)));
     assert!(!world.peers.members.admits(ME) && !world.peers.members.admits(PeerId(6)));
 
-    world.begin_slot(SLOT + KEPT_SLOTS + 1);
+    world.begin_slot(SLOT + config(ME).calendar().kept() + 1);
     assert_eq!(first_slots(&world), [SLOT + 1]);
     let members = &mut world.peers.members;
     assert!(!members.admits(PeerId(5)) && members.admits(PeerId(3)));
@@ -151,4 +152,23 @@ fn a_node_could_have_published_for_any_slot_that_it_would_have_taken_in_that_tim
     let could = |&slot: &Slot| in_slot(slot).peers.members.could_have_published(slot_duration * 3);
     let slots = sorted((MY_SLOT - 10..MY_SLOT + 10).filter(could));
     assert_eq!(slots, sorted(MY_SLOT - off_by..=MY_SLOT + off_by + 3));
+}
+
+#[test]
+fn by_default_blocks_are_retained_for_ten_minutes_and_for_a_hundred_slots_at_least() {
+    let retained = |millis, given| Config::retention(ms(millis), given);
+    assert_eq!(
+        [100, 700, 6000, 12_000].map(|millis| retained(millis, None)),
+        [6000, 858, 100, 100]
+    );
+    assert_eq!([retained(100, Some(150)), retained(1, None)], [150, *Config::RETENTIONS.end()]);
+}
+
+#[test]
+fn distance_is_counted_in_heights_and_nothing_overflows() {
+    let calendar = Config { rounds_per_height: 10.try_into().unwrap(), ..config(ME) }.calendar();
+    assert_eq!([59, 60, 39].map(|slot| calendar.distance(50, slot)), [0, 1, 2]);
+    assert_eq!((calendar.live(57), calendar.until(57, 1)), (30..=79, 57..=69));
+    assert_eq!((calendar.oldest(2007), calendar.following(57, 1)), (960, [58, 60]));
+    assert_eq!((*calendar.live(0).start(), *calendar.live(Slot::MAX).end()), (0, Slot::MAX));
 }

@@ -112,12 +112,22 @@ impl Epoch {
         self.total_stake
     }
 
-    /// Who may publish in `slot`.
+    /// Whether it has no schedule, since the chain names each proposer.
+    pub fn is_told(&self) -> bool {
+        self.schedule.is_told()
+    }
+
+    /// Whether `key` has `slot`, as far as the roster shows. Without a schedule, any validator may.
+    pub fn may_propose(&self, slot: Slot, key: &PublicKey) -> bool {
+        self.proposer_key(slot) == Some(*key) || (self.is_told() && self.find(key).is_some())
+    }
+
+    /// Who may publish in `slot`, by the schedule.
     pub fn proposer(&self, slot: Slot) -> Option<PeerId> {
         self.find(&self.proposer_key(slot)?)
     }
 
-    /// The key that may publish in `slot`.
+    /// The key that may publish in `slot`, by the schedule.
     pub fn proposer_key(&self, slot: Slot) -> Option<PublicKey> {
         Some(self.roster.validators().get(self.schedule.proposer(slot)?)?.key)
     }

@@ -11,7 +11,7 @@ pub use keys::{PublicKey, SecretKey, Signature};
 pub use lanes::Lanes;
 pub(crate) use lanes::Seat;
 pub use roster::{BYTES_PER_MBIT, Roster, RosterError, Validator};
-pub use schedule::{Listed, Schedule, StakeWeighted};
+pub use schedule::{Listed, Schedule, StakeWeighted, Told};
 
 #[cfg(test)]
 mod tests;

@@ -12,6 +12,11 @@ use crate::Slot;
 pub trait Schedule: Debug + Send + Sync {
     /// The proposer's position in the roster, or `None` if the slot has none, or none yet.
     fn proposer(&self, slot: Slot) -> Option<usize>;
+
+    /// Whether the chain names each proposer instead, by [`Input::Proposer`](crate::Input::Proposer).
+    fn is_told(&self) -> bool {
+        false
+    }
 }
 
 /// The default schedule: an independent draw for each slot, in proportion to stake.
@@ -49,5 +54,19 @@ pub struct Listed(pub Vec<usize>);
 impl Schedule for Listed {
     fn proposer(&self, slot: Slot) -> Option<usize> {
         Some(self.0[slot.checked_rem(self.0.len() as u64)? as usize])
+    }
+}
+
+/// No schedule: the chain tells each node of each slot's proposer.
+#[derive(Clone, Copy, Debug)]
+pub struct Told;
+
+impl Schedule for Told {
+    fn proposer(&self, _: Slot) -> Option<usize> {
+        None
+    }
+
+    fn is_told(&self) -> bool {
+        true
     }
 }

@@ -8,7 +8,9 @@
 //! A root is fetched once, under the latest slot that it was signed for. Its other slots' custody
 //! then comes from this node's own disk.
 
+mod gaps;
 mod requests;
+mod wanted;
 mod watchers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +19,9 @@ use std::time::Duration;
 use swell_codec::Root;
 use tracing::debug;
 
+use self::gaps::Gaps;
 use self::requests::Requests;
+pub(crate) use self::wanted::Wanted;
 pub(crate) use self::watchers::{Watchers, servable};
 use crate::catalog::{Catalog, Outcome, Record};
 use crate::cx::Cx;
@@ -44,7 +48,7 @@ struct Attempts {
 pub(crate) struct Recovery {
     requests: Requests,
     /// The blocks of which this node may lack some of its lane.
-    gaps: BTreeSet<BlockId>,
+    gaps: Gaps,
     /// The fetches so far of each block that is still wanted.
     attempts: BTreeMap<BlockId, Attempts>,
     is_waiting_for_room: bool,
@@ -56,7 +60,7 @@ impl Recovery {
     pub fn new() -> Self {
         Self {
             requests: Requests::new(),
-            gaps: BTreeSet::new(),
+            gaps: Gaps::default(),
             attempts: BTreeMap::new(),
             is_waiting_for_room: false,
             planned_at: Time::ZERO,
@@ -121,11 +125,15 @@ impl Recovery {
         self.planned_at = cx.now;
         self.plan_at = Time::NEVER;
         self.is_waiting_for_room = false;
-        self.gaps.retain(|&id| catalog.get(id).is_some_and(|record| gap(record, env).is_some()));
+        let gaps =
+            self.gaps.in_view(cx.now, |id| catalog.get(id).and_then(|r| gap(r, env)).is_some());
         let requests = &self.requests;
-        self.attempts.retain(|id, _| self.gaps.contains(id) || requests.since(id.root).is_some());
+        self.attempts.retain(|&id, _| self.gaps.contains(id) || requests.since(id.root).is_some());
 
-        let records = || catalog.iter().rev().map(|record| (record.header.id(), record));
+        let roots = gaps.iter().map(|id| id.root).chain(requests.roots());
+        let records: BTreeMap<BlockId, &Record> =
+            roots.flat_map(|root| catalog.with_root(root)).map(|r| (r.header.id(), r)).collect();
+        let records = || records.iter().rev().map(|(&id, &record)| (id, record));
         // A live block gets its time. After that it may be a twin that nobody is sending.
         let is_relied_on =
             |id: BlockId| transfers.live_alias(id).is_none() || !self.is_missed(cx.now, id.root);
@@ -138,7 +146,7 @@ impl Recovery {
         let mut wanted = Vec::new();
         for (id, record) in records() {
             let since = self.requests.since(id.root);
-            let is_wanted = since.is_some() || self.gaps.contains(&id);
+            let is_wanted = since.is_some() || self.gaps.contains(id);
             if is_wanted
                 && !transfers.is_under_way(id, since.is_some())
                 && !taken.contains(&id.root)
@@ -206,13 +214,12 @@ impl Recovery {
         self.plan(cx, catalog, transfers, env);
         let has_links = env.peers.links.live().next().is_some();
         let mut coming = BTreeSet::new();
-        let mut seen = BTreeSet::new();
-        for record in catalog.iter().rev().filter(|r| self.is_requested(r.header.id().root)) {
+        for record in self.requests.roots().filter_map(|root| catalog.with_root(root).next()) {
             let id = record.header.id();
             let is_untried =
                 has_links && env.holders.get(id.root).is_none_or(|search| !search.is_exhausted());
             let has_hope = is_untried || reachable_goal(record, true, env).is_some();
-            if seen.insert(id.root) && has_hope && !self.has_failed(id) {
+            if has_hope && !self.has_failed(id) {
                 coming.insert(id.root);
             }
         }

@@ -54,6 +54,10 @@ impl Requests {
         self.0.get(&root).map(|request| request.since)
     }
 
+    pub fn roots(&self) -> impl Iterator<Item = Root> {
+        self.0.keys().copied()
+    }
+
     /// Adds or renews a request, and says whether it is new.
     pub fn add(&mut self, cx: &mut Cx, root: Root, until: Time) -> bool {
         let until = until + LINGER;

@@ -100,7 +100,7 @@ fn custody_fetches_just_the_missing_chunks_of_its_lane_and_then_no_more() {
     rig.offer(header(OLD), set(0..64));
     assert_eq!(fetches(&rig.plan()), [(OLD, Goal::Chunks(rig.duty().difference(&set(0..20))))]);
     rig.world.custody.restore(&header(OLD), rig.duty());
-    assert!(rig.plan().is_empty() && rig.recovery.gaps.is_empty());
+    assert!(rig.plan().is_empty() && rig.recovery.gaps.in_view(START, |_| true).is_empty());
     assert!(rig.recovery.attempts.is_empty());
 }
 

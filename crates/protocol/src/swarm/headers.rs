@@ -2,7 +2,7 @@
 
 use super::Swarm;
 use crate::blob::Label;
-use crate::catalog::Refusal;
+use crate::catalog::{Catalog, Refusal};
 use crate::signal::{Alias, Signal};
 use crate::transfers::Env;
 use crate::{Dropped, Header, Offence, PeerId};
@@ -21,9 +21,19 @@ impl Swarm {
     /// A header has come with no alias: in a list of headers, or from a peer that looks for its block.
     pub(super) fn on_header(&mut self, peer: PeerId, header: Header) {
         let is_missed = self.recovery.is_missed(self.cx.now, header.id().root);
-        match self.admit(header, !is_missed) {
+        let judged = self.admit(header, !is_missed);
+        let members = &self.peers.members;
+        match judged {
             Ok(_) => {}
             Err(Refusal::Forged) => self.cx.raise(Signal::Offence(peer, Offence::BadHeader)),
+            Err(_)
+                if self.recovery.is_requested(header.id().root)
+                    && self.catalog.needs_stand_in(&header, members) =>
+            {
+                let own = Catalog::sign_stand_in(header.commitment, &self.config, members);
+                self.catalog.add_stand_in(self.cx.now, own);
+                self.cx.raise(Signal::Admitted(own.id()));
+            }
             Err(Refusal::Early) => self.cx.count_drop(Dropped::FutureHeader),
             Err(Refusal::Unwanted(reason)) => self.cx.count_drop(reason),
         }
@@ -32,11 +42,15 @@ impl Swarm {
     /// A peer is about to send pieces of this block or blob, under the alias `theirs`.
     pub(super) fn on_announce(&mut self, peer: PeerId, theirs: Alias, label: Label) {
         let id = label.id();
+        let may_go_live = |swarm: &Self| {
+            id.slot >= swarm.peers.members.slot()
+                && !swarm.catalog.with_root(id.root).any(|record| record.is_stand_in)
+        };
         let judged = match &label {
             Label::Blob(header) => self.admit_blob(header),
             Label::Block(header) => self.admit(**header, true).or_else(|refusal| match refusal {
                 Refusal::Forged => Err(refusal),
-                Refusal::Early if id.slot >= self.peers.members.slot() => Err(refusal),
+                Refusal::Early if may_go_live(self) => Err(refusal),
                 // Chunks that were asked for by name are taken under any header that has their root.
                 _ => self.transfers.asker_of(id.root).ok_or(refusal),
             }),

@@ -26,13 +26,13 @@ use crate::membership::{Membership, Turn};
 use crate::overlay::Overlays;
 use crate::peers::Peers;
 use crate::rates::Reminder;
-use crate::recovery::{Recovery, Watchers, servable};
+use crate::recovery::{Recovery, Wanted, Watchers, servable};
 use crate::scores::Scores;
 use crate::signal::Signal;
 use crate::transfers::{Env, Outgoing, Priority, Transfers};
 use crate::wire::Packet;
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
-use crate::{Input, LinkRates, Offence, Output, PeerId, Slot, Time};
+use crate::{Input, LinkRates, Offence, Output, PeerId, PublicKey, Slot, Time};
 
 /// The timers of moving blocks run this often, and only while there are any.
 const TICK: Duration = Duration::from_millis(25);
@@ -57,6 +57,7 @@ pub struct Swarm {
     recovery: Recovery,
     holders: Holders,
     watchers: Watchers,
+    wanted: Wanted,
     egress: Egress,
     reminder: Reminder,
     tick_at: Time,
@@ -98,6 +99,7 @@ impl Engine for Swarm {
                 self.egress.charge_transport(cx, peer, wire_bytes)
             }
             Input::Slot(slot) => self.on_slot(slot),
+            Input::Proposer(slot, key) => self.on_proposer(slot, key),
             Input::Epoch(epoch) => self.on_epoch(epoch),
             Input::Publishing { block_bytes } => {
                 self.egress.on_publishing(now, block_bytes);
@@ -130,6 +132,12 @@ impl Engine for Swarm {
                 self.wake();
             }
             Input::Lost(block, chunks) => self.custody.on_lost(cx, block, &chunks),
+            Input::Supplied(header, chunks) => {
+                self.catalog.add_stand_in(now, *header);
+                self.custody.restore(&header, chunks);
+                self.wanted.on_supplied(cx, *header);
+                self.recovery.wake();
+            }
             Input::Falsify { up, down } => self.peers.capacity.falsify(up, down),
             Input::Restored { header, chunks } => self.on_restored(*header, chunks),
         }
@@ -190,6 +198,7 @@ impl Swarm {
             recovery: Recovery::new(),
             holders: Holders::new(),
             watchers: Watchers::default(),
+            wanted: Wanted::default(),
             egress: Egress::new(now, config.tuning.egress, peers.capacity.send_rate())
                 .with_ceiling(config.max_up),
             reminder: Reminder::new(now, config.remembered),
@@ -242,12 +251,23 @@ impl Swarm {
         self.on_schedule_changed();
     }
 
+    fn on_proposer(&mut self, slot: Slot, key: PublicKey) {
+        if !self.peers.members.name(slot, key) {
+            return;
+        }
+        self.catalog.reschedule(slot, &self.peers.members);
+        if self.peers.members.is_my_slot(slot) {
+            self.housekeeping_at = self.cx.now;
+        }
+        self.retry_announcements();
+    }
+
     fn on_epoch(&mut self, epoch: Arc<Epoch>) {
         if !self.peers.members.add_epoch(&epoch) {
             return;
         }
         self.overlays.add(&mut self.cx, epoch.clone(), &self.peers.for_overlay());
-        self.catalog.reschedule(&self.peers.members);
+        self.catalog.reschedule(0, &self.peers.members);
         self.dispersal.on_epoch(self.cx.now, epoch.first_slot(), &self.peers);
         for record in self.catalog.in_slots(epoch.first_slot()..=Slot::MAX) {
             self.recovery.review_custody(record.header.id());
@@ -390,6 +410,7 @@ impl Swarm {
             let record = self.transfers.source(root, &self.catalog)?;
             Some((record, servable(now, record, &self.transfers, &self.custody, &self.egress)))
         });
+        self.wanted.tend(&mut self.cx, |root| self.catalog.with_root(root).next().is_none());
         self.holders.tend(now);
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));
         self.route();

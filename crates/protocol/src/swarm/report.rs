@@ -3,16 +3,57 @@
 use swell_codec::{Commitment, Root};
 
 use super::Swarm;
-use crate::catalog::{Outcome, Record};
+use crate::catalog::{Catalog, Outcome, Record};
 use crate::{
-    AHEAD_SLOTS, AheadError, AheadStatus, BlockId, PeerStatus, PublishError, Slot, Status,
+    AheadError, AheadStatus, BlockId, Calendar, PeerStatus, ProposerError, PublicKey, PublishError,
+    Slot, Status,
 };
 use crate::{BYTES_PER_MBIT, BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId};
+
+/// A status lists the newest blocks, so many at most. It is made on the network thread.
+const LISTED_BLOCKS: usize = 512;
 
 impl Swarm {
     /// The current slot.
     pub fn slot(&self) -> Slot {
         self.peers.members.slot()
+    }
+
+    /// What measures the distance between slots.
+    pub fn calendar(&self) -> Calendar {
+        self.peers.members.calendar()
+    }
+
+    /// This node's key.
+    pub fn key(&self) -> PublicKey {
+        self.peers.members.key()
+    }
+
+    /// The estimate of its downlink, in bytes a second.
+    pub fn downlink(&self) -> f64 {
+        self.peers.capacity.downlink()
+    }
+
+    /// Whether this node would take the chain's word that `key` has `slot`.
+    pub fn may_name_proposer(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
+        self.peers.members.may_name(slot, key)
+    }
+
+    /// Whether a root's block is known to be past retention: this node has let it go, or has no
+    /// record of it and either it or most of its peers have let the block's `slot` expire.
+    pub fn has_expired(&self, root: Root, slot: Option<Slot>) -> bool {
+        let members = &self.peers.members;
+        let is_past = |slot| slot < members.oldest_slot() || self.sync.has_expired(slot, members);
+        slot.map_or_else(|| self.catalog.has_expired(root), is_past)
+            && self.commitment(root).is_none()
+    }
+
+    /// The header under which the driver may save a block that the chain hands over. There is none if
+    /// too many such blocks are retained.
+    pub fn stand_in(&self, commitment: Commitment) -> Option<Header> {
+        let members = &self.peers.members;
+        let has_room = self.catalog.has_room_for_supplied(members);
+        has_room.then(|| Catalog::sign_stand_in(commitment, &self.config, members))
     }
 
     /// Whether `slot` is this node's.
@@ -43,7 +84,7 @@ impl Swarm {
             Err(PublishError::OutOfTurn(slot))
         } else if let Some(other) = other {
             Err(PublishError::AlreadySigned(slot, other))
-        } else if slot.abs_diff(self.slot()) >= self.peers.members.leeway() {
+        } else if !self.peers.members.is_time_for(slot) {
             Err(PublishError::WrongTime { slot, current: self.slot() })
         } else if !self.sync.is_synced() {
             Err(PublishError::CatchingUp)
@@ -63,7 +104,7 @@ impl Swarm {
         let (current, max) = (self.slot(), self.config.max_block_bytes);
         if !self.is_proposer(slot) {
             Err(AheadError::OutOfTurn(slot))
-        } else if slot.checked_sub(current).is_none_or(|ahead| ahead > AHEAD_SLOTS) {
+        } else if !self.peers.members.ahead_slots().contains(&slot) {
             Err(AheadError::WrongTime { slot, current })
         } else if self.catalog.signed_here(slot).is_some() {
             Err(AheadError::Published(slot))
@@ -151,6 +192,7 @@ impl Swarm {
             })
         };
         let ahead_status = |(slot, sent_bytes)| AheadStatus { slot, sent_bytes };
+        let unlisted = self.catalog.iter().count().saturating_sub(LISTED_BLOCKS);
         Status {
             key: members.key(),
             slot: members.slot(),
@@ -165,7 +207,12 @@ impl Swarm {
             down_confidence: self.peers.capacity.down_confidence(),
             lanes: (0..epoch.lanes().count()).map(lane_status).collect(),
             peers: links.linked().iter().filter_map(peer_status).collect(),
-            blocks: self.catalog.iter().map(|record| self.block_status(record)).collect(),
+            blocks: self
+                .catalog
+                .iter()
+                .skip(unlisted)
+                .map(|record| self.block_status(record))
+                .collect(),
             ahead: self.egress.sent_ahead().map(ahead_status).collect(),
         }
     }

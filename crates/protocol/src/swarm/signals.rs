@@ -120,6 +120,7 @@ impl Swarm {
         self.dispersal.on_link_down(peer);
         self.holders.on_link_down(peer);
         self.watchers.on_link_down(peer);
+        self.wanted.on_link_down(peer);
         self.egress.on_link_down(peer);
     }
 }

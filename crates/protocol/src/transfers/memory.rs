@@ -243,7 +243,7 @@ impl Memory {
             .map(|transfer| transfer.id().slot)
             .max();
         // A node that lags would otherwise share its downlink among ever more blocks, and finish none.
-        let first_live = newest.unwrap_or(0).min(members.slot()).saturating_sub(members.leeway());
+        let first_live = *members.calendar().live(newest.unwrap_or(0).min(members.slot())).start();
         self.entries.retain(|Entry { transfer, .. }| {
             let is_busy =
                 transfer.fetcher().is_some() || transfer.is_decoding() || transfer.is_spreading();

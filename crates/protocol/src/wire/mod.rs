@@ -172,9 +172,9 @@ pub enum Message {
     Sync {
         /// The oldest slot of interest.
         first: Slot,
-        /// The slots for which I have a header, counted from `first`.
+        /// The heights for which I want no header, counted from that of `first`.
         known: IndexSet,
-        /// Also send every header that I signed myself, whatever its slot.
+        /// Also send the last headers that I signed myself, whatever their slots.
         own: bool,
     },
     /// The answer to `Find` or `Sync`: [`MAX_BATCH`](Self::MAX_BATCH) headers at most.

@@ -108,11 +108,12 @@ pub fn check_disk(
 }
 
 /// Every block on disk, if all are of the greatest size. A node keeps the block itself and its
-/// lane's share of the parity, and proofs add 6%. Files are deleted up to 16 slots late.
+/// lane's share of the parity, and proofs add 6%. Files are deleted up to 16% late.
 fn custody_bytes(roster: &RosterFile) -> u64 {
     let lanes = roster.epoch_at(Slot::MAX).map_or(1, |epoch| epoch.lanes().count());
     let chunk_bytes = roster.max_block_bytes + roster.max_block_bytes / lanes as u64;
-    (RETAINED_SLOTS + 1 + SEGMENT_SLOTS) * chunk_bytes * 106 / 100
+    let slots = roster.retention() * (RETAINED_SLOTS + SEGMENT_SLOTS) / RETAINED_SLOTS + 1;
+    slots * chunk_bytes * 106 / 100
 }
 
 /// The free space, and the time for a synced write to a file that has no name.

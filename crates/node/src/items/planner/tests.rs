@@ -232,8 +232,8 @@ fn a_slots_items_are_forgotten_when_its_block_has_come_or_its_time_is_over() {
     let timing = Timing { verdict: Duration::from_millis(1), ..Timing::default() };
     rig.hear(Output::Event(Event::Available(id, timing)));
     assert_eq!(rig.work(0), ["forget 51"]);
-    rig.swarm.handle(rig.now, Input::Slot(SLOT + rig.planner.leeway));
+    rig.swarm.handle(rig.now, Input::Slot(SLOT + rig.planner.calendar.live(0).end()));
     assert!(rig.poll().is_none());
-    rig.swarm.handle(rig.now, Input::Slot(SLOT + rig.planner.leeway + 1));
+    rig.swarm.handle(rig.now, Input::Slot(SLOT + rig.planner.calendar.live(0).end() + 1));
     assert_eq!(rig.work(0), ["forget 50"]);
 }

@@ -191,3 +191,60 @@ fn a_header_from_beyond_the_live_slots_counts_as_its_senders_slot_and_hurries_th
     rig.sync.on_announce(PROPOSER, last_live + 1, &rig.world.peers);
     assert_eq!(rig.ask(), []);
 }
+
+/// A node that retains 6,000 slots of 100 ms, and is synced.
+fn with_long_retention() -> Rig {
+    let config = Config { slot_duration: ms(100), ..config(ME) };
+    let mut world = World::with(config, epoch(validators(0..2)), 9000);
+    world.link([PROPOSER]);
+    let mut rig = Rig { world, sync: Sync::new(START) };
+    rig.ask();
+    rig.hear(PROPOSER, 9000, true);
+    rig
+}
+
+#[test]
+fn a_long_retention_is_asked_for_in_parts_and_the_newest_every_second_time() {
+    let mut rig = with_long_retention();
+    let mut covered = IndexSet::EMPTY;
+    for question in 1..=48 {
+        rig.world.wait(SYNC_GAP);
+        let [(_, Message::Sync { first, .. })] = rig.tend()[..] else { panic!("it did not ask") };
+        rig.hear(PROPOSER, 9000, true);
+        assert_eq!((first..first + SPAN).contains(&9030), question % 2 == 0);
+        covered.add_all(&set(first as u32..(first + SPAN) as u32));
+    }
+    assert_eq!(covered, set(9000 - 6004..9031));
+}
+
+#[test]
+fn an_answer_has_one_part_and_the_last_of_the_askers_own_headers_however_many_are_retained() {
+    let World { mut cx, mut catalog, peers, .. } = with_long_retention().world;
+    for slot in 8000..9000 {
+        catalog.restore(START, header_by(PROPOSER, slot, 9, 0), &peers.members);
+    }
+    Sync::answer(&mut cx, PROPOSER, (8001, &set(1..SPAN as u32), true), &catalog, &peers);
+    let mut slots = Vec::new();
+    while let Some(signal) = cx.next_signal() {
+        if let crate::signal::Signal::Send(_, Message::Headers(headers)) = signal {
+            slots.extend(headers.iter().map(|header| header.slot));
+        }
+    }
+    assert_eq!(slots, Vec::from_iter([8001].into_iter().chain(9000 - MAX_OWN as Slot..9000)));
+}
+
+#[test]
+fn only_heights_whose_last_named_round_has_no_header_are_asked_for() {
+    let roster = crate::Roster::new(validators(0..2)).unwrap();
+    let epoch = crate::Epoch::first(0, roster, [1; 32], std::sync::Arc::new(crate::Told));
+    let config = Config { rounds_per_height: 10.try_into().unwrap(), ..config(ME) };
+    let mut world = World::with(config, epoch.into(), 50);
+    for slot in [10, 11, 20, 22, 30] {
+        world.peers.members.name(slot, key(PROPOSER).public());
+    }
+    for slot in [10, 22] {
+        world.know(header(slot));
+    }
+    let known = known_from(0, &world.catalog, &world.peers.members);
+    assert_eq!(Vec::from_iter(set(0..SPAN as u32).difference(&known).iter()), [1, 3]);
+}

@@ -1,0 +1,90 @@
+//! What a chain tells its node: validator sets, slots, proposers, and blocks of its own history.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use swell_codec::Root;
+use swell_protocol::{IndexSet, Input, PublicKey, PublishError, Slot, ToSave};
+use swell_store::Store;
+
+use super::{Error, Node, permit, run_blocking};
+use crate::driver::Holding;
+use crate::{MAX_SLOT, ValidatorSet};
+
+impl Node {
+    /// Announces the next validator set, best a few slots ahead so that its links are up in time.
+    ///
+    /// When this returns the set is on disk, unless its turns are [computed](crate::Turns::Computed).
+    /// Giving the same set again is harmless.
+    pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
+        let permit = permit(&self.0.jobs.saving_epoch).await;
+        let written = set.written();
+        let oldest = self.ask(move |driver| driver.set_validators(set)).await??;
+        let Some(written) = written else { return Ok(()) };
+        let keep = move |store: &Store| {
+            store.epochs().keep(written.first_slot, &serde_json::to_vec(&written)?, oldest)
+        };
+        self.on_disk(&permit, keep).await?.map_err(Error::EpochNotKept)
+    }
+
+    /// Begins `slot`, on a node with no genesis time. Slots may be skipped; going back is ignored.
+    pub async fn advance_slot(&self, slot: Slot) -> Result<(), Error> {
+        self.ask(move |driver| match driver.timetable {
+            Some(_) => Err(Error::SlotsFollowClock),
+            None if slot > MAX_SLOT => Err(Error::SlotTooLarge),
+            None => {
+                driver.advance_slot(slot);
+                Ok(())
+            }
+        })
+        .await?
+    }
+
+    /// Names the proposer of `slot`, in a set whose turns are [told](crate::Turns::Told).
+    ///
+    /// Tell every node, as soon as it is known: before the slot, or as it begins. Saying the same
+    /// again is harmless. A restarted node has forgotten it.
+    pub async fn set_proposer(&self, slot: Slot, key: PublicKey) -> Result<(), Error> {
+        if slot > MAX_SLOT {
+            return Err(Error::SlotTooLarge);
+        }
+        self.ask(move |driver| driver.set_proposer(slot, key)).await?
+    }
+
+    /// Takes an old block from the chain's own store, so that peers can fetch it, and gives its root.
+    ///
+    /// Nothing is sent unasked, and peers check it as they check any block. When this returns it is
+    /// on disk, and is retained as if it had been published now. Call it on [`Event::Wanted`].
+    ///
+    /// [`Event::Wanted`]: crate::Event::Wanted
+    pub async fn supply(&self, block: impl Into<Bytes>) -> Result<Root, Error> {
+        let block = block.into();
+        let (bytes, max) = (block.len() as u64, self.max_block_bytes());
+        if bytes > max {
+            return Err(PublishError::TooLarge { bytes, max }.into());
+        }
+        let permit = permit(&self.0.jobs.supplying).await;
+        // It stays off the coding pool, which live blocks wait for.
+        let encode = move || {
+            let alone = rayon::ThreadPoolBuilder::new().num_threads(1).build();
+            Ok::<_, Error>(alone.map_err(|_| Error::Busy)?.install(|| swell_codec::encode(block))?)
+        };
+        let encoded = Arc::new(run_blocking(&permit, encode).await??);
+        let (commitment, root) = (encoded.commitment(), encoded.commitment().root());
+        let sign = self.ask(move |driver| match driver.holding(root) {
+            Holding::Block => Ok(None),
+            _ => driver.swarm().stand_in(commitment).map(Some).ok_or(Error::TooManySupplied),
+        });
+        let Some(header) = sign.await?? else { return Ok(root) };
+        let mailer = self.0.mailer.clone();
+        // The job itself reports the save, since its caller may have gone by then.
+        let save = move |store: &Store| {
+            let chunks = IndexSet::from(0..commitment.layout().k());
+            store.save(&header, ToSave::FromBlock(encoded, chunks.clone()))?;
+            mailer
+                .send_blocking(move |driver| driver.handle(Input::Supplied(header.into(), chunks)));
+            Ok(root)
+        };
+        self.on_disk(&permit, save).await?
+    }
+}

@@ -1,0 +1,102 @@
+//! Real nodes under a chain that has rounds, names its proposers, and keeps its own history.
+
+mod common;
+
+use std::time::Duration;
+
+use common::*;
+use swell_node::{
+    BadEpoch, Builder, Error, Event, Node, Outcome, ProposerError, StartError, Turns, ValidatorSet,
+};
+use swell_protocol::ChainId;
+
+const ROUNDS: u64 = 1000;
+
+fn told(cluster: &Cluster) -> ValidatorSet {
+    Cluster::set(0, &cluster.validators).taking(Turns::Told)
+}
+
+fn with_rounds(cluster: &Cluster, index: usize) -> Builder {
+    cluster.builder_in(index, told(cluster)).rounds_per_height(ROUNDS.try_into().unwrap())
+}
+
+async fn begin(nodes: &[Node], slot: u64, proposer: usize) {
+    for node in nodes {
+        node.advance_slot(slot).await.unwrap();
+        node.set_proposer(slot, key(proposer).public()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn rounds_are_delivered_and_certified_and_a_validator_that_was_away_gets_them() {
+    let cluster = Cluster::new(5);
+    let start = |index| with_rounds(&cluster, index).start().unwrap();
+    let nodes: Vec<_> = (0..4).map(start).collect();
+    ready(&nodes).await;
+    let mut blocks = Vec::new();
+    for (turn, (height, round)) in [(1, 0), (1, 1), (1, 9), (2, 3), (90, 0)].into_iter().enumerate()
+    {
+        let (slot, proposer) = (height * ROUNDS + round, turn % 4);
+        let bytes = block(turn as u8, 200_000);
+        begin(&nodes[proposer..=proposer], slot, proposer).await;
+        let publication = nodes[proposer].publish(slot, bytes.clone()).await.unwrap();
+        let (root, epoch) = (publication.root(), publication.epoch.clone());
+        begin(&nodes, slot, proposer).await;
+        let certificate = publication.dispersed(PATIENCE).await.unwrap();
+        assert_eq!(certificate.verify(&ChainId::named("test"), &epoch), Ok(()));
+        assert_everywhere(&nodes, root, &bytes).await;
+        blocks.push((root, bytes));
+    }
+    let other = nodes[0].set_proposer(90 * ROUNDS, key(1).public()).await;
+    assert!(matches!(other, Err(Error::NotProposer(ProposerError::Taken(_)))));
+
+    // Its chain is still at the first height, and knows of none of those rounds.
+    let late = [start(4)];
+    for (root, bytes) in &blocks {
+        assert_everywhere(&late, *root, bytes).await;
+    }
+}
+
+#[tokio::test]
+async fn an_expired_block_is_called_so_and_comes_back_when_a_chain_supplies_it() {
+    let cluster = Cluster::new(4);
+    let start = |index| cluster.builder(index).retained_slots(300).start().unwrap();
+    let mut nodes: Vec<_> = (0..3).map(start).collect();
+    ready(&nodes).await;
+    let (bytes, soon) = (block(1, 500_000), Duration::from_millis(50));
+    let root = nodes[0].publish(0, bytes.clone()).await.unwrap().root();
+    assert_everywhere(&nodes, root, &bytes).await;
+    advance(&nodes, 300).await;
+    eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
+    advance(&nodes, 305).await;
+    assert!(nodes[1].custody(root).unwrap().is_empty());
+    eventually(async || matches!(nodes[1].get(root, soon).await, Ok(Outcome::Expired))).await;
+
+    // This one has been away since before the block, and is still at slot 0.
+    let late = start(3);
+    eventually(async || matches!(late.get_of_slot(root, 0, soon).await, Ok(Outcome::Expired)))
+        .await;
+    let mut events = nodes[2].events();
+    let chain = async {
+        assert_eq!(next_named(&mut events, "wanted").await, Event::Wanted { root });
+        assert_eq!(nodes[2].supply(bytes.clone()).await.unwrap(), root);
+    };
+    tokio::join!(chain, assert_everywhere(std::slice::from_ref(&late), root, &bytes));
+
+    late.shutdown().await;
+    nodes[2].shutdown().await;
+    nodes[2] = start(2);
+    assert_everywhere(&nodes[2..], root, &bytes).await;
+    assert_eq!(nodes[2].header(root).await.unwrap(), None);
+}
+
+#[test]
+fn settings_that_cannot_work_together_are_refused() {
+    let cluster = Cluster::new(1);
+    let scheduled = cluster.builder(0).rounds_per_height(ROUNDS.try_into().unwrap()).start();
+    assert!(matches!(scheduled, Err(StartError::Epochs(Error::BadEpoch(BadEpoch::Rounds)))));
+    let by_clock = with_rounds(&cluster, 0).genesis_unix_ms(0).start();
+    assert!(matches!(by_clock, Err(StartError::RoundsByClock)));
+    let brief = cluster.builder(0).retained_slots(99).start();
+    assert!(matches!(brief, Err(StartError::OutOfRange { .. })));
+}

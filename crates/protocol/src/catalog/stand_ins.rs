@@ -1,0 +1,49 @@
+//! Blocks that this node keeps under a header of its own, since it has no other that it can judge.
+//!
+//! That happens when the chain hands over a block that has expired, and when a client asks for a
+//! block whose proposer this node was never told. A root binds its commitment, so neither needs
+//! anybody's word. The stand-in gives the block a place in the catalog and on disk, at this node's
+//! current slot. It is never live, and no peer is owed anything of it.
+
+use swell_codec::Commitment;
+
+use super::{Catalog, MAX_RECORDS, Record};
+use crate::membership::Membership;
+use crate::{Config, Header, Time};
+
+/// The chain may hand over this many blocks for each retained slot. A peer that has only this node
+/// to ask then catches up so many times faster than the chain grows, and the disk has a bound.
+const SUPPLIED_PER_SLOT: u64 = 4;
+/// The clients' other records keep their room, however long the retention.
+const MAX_SUPPLIED: u64 = 4096;
+
+impl Catalog {
+    /// Whether to take the commitment of a header that was refused, for a client that waits for its
+    /// root. A header that the schedule speaks against is not taken.
+    pub fn needs_stand_in(&self, refused: &Header, members: &Membership) -> bool {
+        self.with_root(refused.id().root).next().is_none()
+            && refused.commitment.layout().block_bytes() <= self.max_block_bytes
+            && (members.is_untold(refused.slot) || refused.is_stand_in(&self.chain))
+            && self.has_room_for_client(members)
+    }
+
+    /// Whether the chain may hand over one more block.
+    pub fn has_room_for_supplied(&self, members: &Membership) -> bool {
+        let max = (SUPPLIED_PER_SLOT * members.calendar().retained()).min(MAX_SUPPLIED);
+        let held = self.iter().filter(|record| record.is_stand_in).count();
+        held < max as usize && self.records.len() < MAX_RECORDS
+    }
+
+    pub fn sign_stand_in(commitment: Commitment, config: &Config, members: &Membership) -> Header {
+        Header::stand_in(&config.chain, &config.key, members.slot(), commitment)
+    }
+
+    /// Adds a stand-in of this node's own, unless its slot has a header with that root.
+    pub fn add_stand_in(&mut self, now: Time, header: Header) -> &Record {
+        if self.get(header.id()).is_none() {
+            let record = self.record(now, header, false);
+            (record.is_stand_in, record.is_for_client) = (true, true);
+        }
+        &self.records[&header.id()]
+    }
+}

@@ -1,0 +1,221 @@
+//! What a chain tells its node: rounds, proposers, the retention, and blocks of its own history.
+
+use std::num::NonZeroU64;
+
+use super::scripted::{Scripted, at_any_time};
+use super::*;
+use crate::{ProposerError, Roster, Told};
+
+const ROUNDS: Slot = 1000;
+/// Round 0 of height 500.
+const HEIGHT: Slot = 500 * ROUNDS;
+const PEER: PeerId = PeerId(2);
+
+/// A node among four, on a chain that has rounds and names its proposers.
+fn with_rounds() -> Scripted {
+    let rounds_per_height = NonZeroU64::new(ROUNDS).unwrap();
+    let config = Config { rounds_per_height, slots_follow_clock: false, ..config(ME) };
+    let roster = Roster::new(validators(0..4)).unwrap();
+    Scripted::with(config, Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Told))), HEIGHT)
+        .settled()
+}
+
+fn begin(node: &mut Scripted, slot: Slot, proposer: PeerId) {
+    node.handle(Input::Slot(slot));
+    node.handle(Input::Proposer(slot, key(proposer).public()));
+}
+
+fn seed(node: &mut Scripted, block: &Sample) {
+    node.announce(PROPOSER, block);
+    node.send_chunks(PROPOSER, block, &set(0..block.layout().k()), Hop::Seed);
+}
+
+fn stand_in(signer: PeerId, slot: Slot, block: &Sample) -> Header {
+    Header::stand_in(&config(signer).chain, &key(signer), slot, block.header.commitment)
+}
+
+fn ask_for(node: &mut Scripted, block: &Sample) {
+    node.handle(Input::Fetch(block.id().root, node.now + ms(10_000)));
+}
+
+/// A peer has all of the block under `header`, and serves it. Says whether the client then gets it.
+fn fetches_under(node: &mut Scripted, header: Header, block: &Sample) -> bool {
+    let (id, chunks) = (header.id(), set(0..block.layout().k()));
+    ask_for(node, block);
+    node.say(PEER, Message::Headers(vec![header]));
+    node.run(ms(50));
+    node.say(PEER, Message::Holding(id, chunks.clone()));
+    node.run(ms(50));
+    let seen = node.during(ms(50), |node| {
+        node.say(PEER, Message::Announce(scripted::ALIAS, Box::new(header)));
+        node.send_chunks(PEER, block, &chunks, Hop::Relay);
+    });
+    assert!(!seen.has(block) && seen.closed().is_empty(), "it is no slot's block, and no forgery");
+    pick!(seen.outputs, Output::Answer(root, Answer::Available(_)) => *root) == [id.root]
+}
+
+#[test]
+fn a_block_that_comes_before_its_proposer_is_named_is_complete_at_that_moment() {
+    at_any_time(|wait| {
+        let (mut node, block) = (with_rounds(), Sample::new(HEIGHT + ROUNDS + 1, 32));
+        node.run(wait);
+        let seen = node.during(ms(50), |node| {
+            ask_for(node, &block);
+            seed(node, &block);
+        });
+        assert!(!seen.has(&block) && seen.told(|m| matches!(m, Message::Refuse(_))).is_empty());
+        assert!(node.during(ms(0), |node| begin(node, block.header.slot, PROPOSER)).has(&block));
+    });
+}
+
+#[test]
+fn any_round_of_a_near_height_is_live_and_only_its_named_proposer_has_it() {
+    let mut node = with_rounds();
+    for (slot, k) in [(HEIGHT + 7, 32), (HEIGHT + ROUNDS + 40, 33), (HEIGHT - ROUNDS + 3, 34)] {
+        let block = Sample::new(slot, k);
+        node.handle(Input::Proposer(slot, key(PROPOSER).public()));
+        assert!(node.during(ms(20), |node| seed(node, &block)).has(&block));
+    }
+    for (slot, named) in [(HEIGHT + 8, PEER), (HEIGHT + 3 * ROUNDS, PROPOSER)] {
+        let block = Sample::new(slot, 35);
+        node.handle(Input::Proposer(slot, key(named).public()));
+        assert!(!node.during(ms(500), |node| seed(node, &block)).has(&block));
+    }
+}
+
+#[test]
+fn a_node_may_publish_and_send_ahead_once_it_is_named_and_a_name_stands() {
+    let (mut node, slot) = (with_rounds(), HEIGHT + ROUNDS + 5);
+    assert_eq!(node.swarm().may_publish(slot, 1, None), Err(PublishError::OutOfTurn(slot)));
+    node.handle(Input::Proposer(slot, key(ME).public()));
+    node.handle(Input::Proposer(slot, key(PEER).public()));
+    let swarm = node.swarm();
+    assert_eq!((swarm.may_publish(slot, 1, None), swarm.may_send_ahead(slot, 1)), (Ok(()), Ok(())));
+    assert_eq!(swarm.next_turn(), Some(slot));
+    let may_name = |slot, peer| swarm.may_name_proposer(slot, key(peer).public());
+    assert_eq!(may_name(slot, ME), Ok(()));
+    assert_eq!(may_name(slot, PEER), Err(ProposerError::Taken(slot)));
+    assert_eq!(may_name(HEIGHT, PeerId(9)), Err(ProposerError::Stranger(HEIGHT)));
+    let scheduled = Scripted::new(4, SLOT).swarm().may_name_proposer(SLOT, key(PEER).public());
+    assert_eq!(scheduled, Err(ProposerError::Scheduled(SLOT)));
+}
+
+#[test]
+fn a_block_is_kept_for_a_hundred_heights_and_is_then_known_to_have_expired() {
+    let (mut node, block) = (with_rounds(), Sample::new(HEIGHT + 2, 32));
+    let root = block.id().root;
+    begin(&mut node, HEIGHT + 2, PROPOSER);
+    node.during(ms(20), |node| seed(node, &block));
+    node.handle(Input::Slot(HEIGHT + 101 * ROUNDS - 1));
+    assert!(node.swarm().header(root).is_some() && !node.swarm().has_expired(root, None));
+    node.handle(Input::Slot(HEIGHT + 105 * ROUNDS));
+    let swarm = node.swarm();
+    assert!(swarm.header(root).is_none() && swarm.has_expired(root, None));
+    let unseen = crate::fixture::root(1);
+    let told =
+        [None, Some(HEIGHT), Some(HEIGHT + 5 * ROUNDS)].map(|s| swarm.has_expired(unseen, s));
+    assert_eq!(told, [false, true, false]);
+}
+
+#[test]
+fn a_node_that_is_far_behind_learns_from_its_peers_that_a_slot_has_expired() {
+    let mut node = Scripted::new(4, SLOT);
+    node.answers_sync = false;
+    (1..4).for_each(|peer| node.connect(PeerId(peer)));
+    node.run(ms(600));
+    for peer in (1..4).map(PeerId) {
+        node.say(peer, Message::Synced { slot: SLOT + 200, has_blocks: true });
+    }
+    let told = [SLOT, SLOT + 150].map(|slot| node.swarm().has_expired(root(1), Some(slot)));
+    assert_eq!(told, [true, false]);
+}
+
+#[test]
+fn a_client_gets_a_block_whose_proposer_was_never_named_however_far_behind_the_node_is() {
+    for slot in [HEIGHT - 9 * ROUNDS, HEIGHT + 70 * ROUNDS] {
+        let block = Sample::new(slot, 32);
+        assert!(fetches_under(&mut with_rounds(), block.header, &block));
+    }
+}
+
+#[test]
+fn a_client_gets_a_supplied_block_but_not_one_that_was_signed_out_of_turn() {
+    let block = Sample::new(SLOT, 32);
+    for slot in [0, SLOT, Slot::MAX] {
+        let mut node = Scripted::ready(4, SLOT);
+        assert!(fetches_under(&mut node, stand_in(PEER, slot, &block), &block));
+        assert_eq!(pick!(node.status().blocks, block => block.slot), [SLOT]);
+    }
+    let usurped = Header::sign(&config(PEER).chain, &key(PEER), SLOT, block.header.commitment);
+    assert!(!fetches_under(&mut Scripted::ready(4, SLOT), usurped, &block));
+}
+
+#[test]
+fn a_stand_in_is_not_its_signers_block_even_in_that_signers_slot() {
+    let mut node = Scripted::ready(4, SLOT);
+    let [block, old] = [32, 33].map(|k| Sample::new(SLOT, k));
+    let seen = node.during(ms(20), |node| {
+        node.say(PROPOSER, Message::Headers(vec![stand_in(PROPOSER, SLOT, &old)]));
+        seed(node, &block);
+    });
+    assert!(seen.has(&block) && seen.closed().is_empty());
+    assert_eq!(node.status().blocks.len(), 1);
+}
+
+#[test]
+fn the_chain_hears_what_a_peer_wants_and_what_it_supplies_is_offered_and_takes_no_turn() {
+    let (mut node, old) = (Scripted::ready(4, MY_SLOT), Sample::new(3, 32));
+    let (root, chunks) = (old.id().root, set(0..32));
+    let seen = node.during(ms(300), |node| node.say(PEER, Message::Find(root)));
+    assert_eq!(pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root), [root]);
+
+    let header = node.swarm().stand_in(old.header.commitment).unwrap();
+    let supplied = Input::Supplied(header.into(), chunks.clone());
+    let seen = node.during(ms(50), |node| node.handle(supplied));
+    assert_eq!(seen.told(|message| *message == Message::Headers(vec![header])), [PEER]);
+
+    let mut restarted = Scripted::new(4, MY_SLOT);
+    restarted.handle(Input::Restored { header: header.into(), chunks: chunks.clone() });
+    for mut node in [node, restarted.settled()] {
+        let watch = Message::Watch(stand_in(PEER, 3, &old).into());
+        let seen = node.during(ms(50), |node| node.say(PEER, watch));
+        assert!(seen.messages(PEER).contains(&Message::Holding(header.id(), chunks.clone())));
+        assert_eq!(node.swarm().may_publish(MY_SLOT, 1, Some(crate::fixture::root(1))), Ok(()));
+        assert!(node.swarm().header(root).is_none());
+    }
+}
+
+#[test]
+fn a_peer_that_makes_up_roots_cannot_flood_the_chain_or_crowd_out_another_peer() {
+    let mut node = Scripted::ready(4, SLOT);
+    let seen = node.during(ms(1000), |node| {
+        (1..100).for_each(|number| node.say(PROPOSER, Message::Find(root(number))));
+        node.say(PEER, Message::Find(root(0)));
+        node.say(PeerId(3), Message::Find(root(100)));
+        node.disconnect(PeerId(3));
+    });
+    let wanted = pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root);
+    assert!(wanted.len() <= 16 && wanted[..4].contains(&root(0)) && !wanted.contains(&root(100)));
+}
+
+#[test]
+fn the_chain_may_supply_a_few_blocks_for_each_retained_slot() {
+    let mut node = Scripted::ready(4, SLOT);
+    let mut supplied = 0;
+    while let Some(header) = node.swarm().stand_in(header_by(ME, 0, supplied, 0).commitment) {
+        node.handle(Input::Supplied(header.into(), IndexSet::EMPTY));
+        supplied += 1;
+    }
+    assert_eq!(supplied, 400);
+    node.handle(Input::Slot(SLOT + 105));
+    assert!(node.swarm().stand_in(header(0).commitment).is_some());
+}
+
+#[test]
+fn a_block_whose_slot_turns_out_to_be_anothers_is_no_longer_that_slots_block() {
+    let (mut node, header) = (with_rounds(), header(HEIGHT));
+    node.handle(Input::Restored { header: header.into(), chunks: IndexSet::EMPTY });
+    assert_eq!(node.swarm().header(header.id().root), Some(header));
+    begin(&mut node, HEIGHT, PEER);
+    assert_eq!(node.swarm().header(header.id().root), None);
+}
