@@ -173,8 +173,10 @@ impl World {
         world
     }
 
-    pub fn with(config: Config, epoch: Arc<Epoch>, slot: Slot) -> Self {
+    pub fn with(mut config: Config, epoch: Arc<Epoch>, slot: Slot) -> Self {
         let mut cx = Cx::new(START, config.seed);
+        // A slow link, on which small blocks take as long as real ones.
+        config.remembered.get_or_insert(crate::LinkRates { up: 1e6, down: 1e6 });
         let peers = Peers {
             members: Membership::new(START, &config, epoch.clone(), slot),
             links: Links::new(config.slot_duration),

@@ -17,7 +17,7 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn for_overlay(&self) -> overlay::View<'_> {
-        let (me, rates) = (self.members.me(), self.capacity.rates());
+        let (me, rates) = (self.members.me(), self.capacity.advertised());
         overlay::View { me, rates, links: &self.links, scores: &self.scores }
     }
 

@@ -8,9 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::Bucket;
-use crate::capacity::Capacity;
-use crate::cx::Cx;
-use crate::{BYTES_PER_MBIT, Output, Time};
+use crate::{BYTES_PER_MBIT, Time};
 
 /// An estimate moves with every block. Once in this long is often enough for a restart.
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
@@ -111,24 +109,16 @@ impl Reminder {
         Self { kept, next_at: now }
     }
 
-    pub fn tend(&mut self, cx: &mut Cx, capacity: &Capacity) {
-        let rates = capacity.rates();
-        let confidences = [capacity.up_confidence(), capacity.down_confidence()];
-        if let Some(rates) = self.review(cx.now, rates, confidences) {
-            cx.output(Output::Remember(rates));
-        }
-    }
-
     /// The rates, if this process has learnt something that the disk does not know.
-    fn review(
+    pub fn review(
         &mut self,
         now: Time,
         rates: LinkRates,
         confidences: [Confidence; 2],
     ) -> Option<LinkRates> {
-        let is_learnt = confidences
-            .iter()
-            .any(|confidence| !matches!(confidence, Confidence::Guess | Confidence::Remembered));
+        // A guess that was kept would pass for a measurement.
+        let is_learnt =
+            !confidences.contains(&Confidence::Guess) && confidences != [Confidence::Remembered; 2];
         let is_news = self.kept.is_none_or(|kept| kept.differs_from(&rates));
         if now < self.next_at || !is_learnt || !is_news {
             return None;
@@ -149,8 +139,9 @@ mod tests {
         let rates = |up| LinkRates { up, down: 1e7 };
         let learnt = [Confidence::Measured, Confidence::Remembered];
         let mut reminder = Reminder::new(at(0), Some(rates(1e6)));
-        let unsure = [Confidence::Guess, Confidence::Remembered];
-        assert_eq!(reminder.review(at(1), rates(2e6), unsure), None);
+        for unsure in [[Confidence::Guess, Confidence::Measured], [Confidence::Remembered; 2]] {
+            assert_eq!(reminder.review(at(1), rates(2e6), unsure), None);
+        }
         assert_eq!(reminder.review(at(1), rates(1.05e6), learnt), None);
         assert_eq!(reminder.review(at(1), rates(2e6), learnt), Some(rates(2e6)));
         assert_eq!(reminder.review(at(2), rates(1e6), learnt), None);

@@ -69,8 +69,9 @@ impl Facts<'_> {
 
         let dialogues = self.root_of(index).map(|root| &root.dialogues);
         let usual_s = self.plan.expect.deadline_s_in(block.slot - self.plan.first_slot);
+        let before_s = self.plan.expect.live_before_s.unwrap_or(LIVE_BEFORE_S);
         let counts = |&v: &usize| {
-            let steady = self.lives[v].live(start_s - LIVE_BEFORE_S, until_s);
+            let steady = self.lives[v].live(start_s - before_s, until_s);
             v != block.proposer && self.honest[v] && steady
         };
         let pair = |validator| {

@@ -368,6 +368,9 @@ pub struct Expect {
     /// Catching up on old blocks may take this many times its floor, and one second more.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub catch_up_floors: Option<f64>,
+    /// A validator is timed once it has been live for this long, in place of 6 s.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub live_before_s: Option<f64>,
 }
 
 /// The deadline of the blocks from some slot on.
@@ -398,6 +401,7 @@ impl Default for Expect {
             max_links: None,
             mean_links: None,
             catch_up_floors: None,
+            live_before_s: None,
         }
     }
 }

@@ -86,6 +86,7 @@ impl Scenario {
         within("expect.later.deadline_s", self.expect.later.map(|l| l.deadline_s), SECONDS)?;
         within("expect.target_p99_s", self.expect.target_p99_s, SECONDS)?;
         within("expect.max_late_s", self.expect.max_late_s, SECONDS)?;
+        within("expect.live_before_s", self.expect.live_before_s, 0.0..=6.0)?;
         within("expect.max_offline", self.expect.max_offline, SHARE)?;
         within("expect.catch_up_floors", self.expect.catch_up_floors, 0.0..=1000.0)?;
         within("expect.mean_links", self.expect.mean_links, 0.0..=65_535.0)?;

@@ -4,9 +4,9 @@
 //! bytes, and the two packets left the link as far apart as that took. So one path alone gives the
 //! link's rate, however little it carries itself.
 //!
-//! A full link spares no path. So the *witnesses* are the paths that have fared best lately, and a
-//! slow peer, a thin path or a peer that lies about loss is soon not among them. Only peers that
-//! this node or the seed picked can be witnesses. There is one entry for each link at most.
+//! A full link spares no path. So only the *reference paths*, which have fared best lately, can show
+//! that it is full. A slow peer, a thin path or a peer that lies about loss is soon not among them.
+//! Only peers that this node or the seed picked have a say. There is one entry for each link at most.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,55 +19,57 @@ use crate::{PeerId, Time};
 const MAX_GAP: Duration = Duration::from_millis(500);
 /// A path has a say once it spans this long. Delays are known to a millisecond or two.
 const MIN_SPAN: Duration = Duration::from_millis(15);
-/// The part of a path's record that outlives a reading. One bad reading counts for several.
-const RECORD_KEPT: f64 = 0.85;
-/// A path with a worse record has no say until it has fared as well as the others for a while.
+/// The part of a path's score that outlives a reading. One bad reading counts for several.
+const SCORE_KEPT: f64 = 0.85;
+/// A path with a worse score has no say until it has fared as well as the others for a while.
 /// Otherwise liars would decide whenever the honest are quiet. It takes two very bad readings.
 const DISCREDITED: f64 = -0.8;
-/// No witness has a record this far below the second best. Luck seldom makes such a gap, and a path
+/// No reference path has a score this far below the second best. Luck seldom makes such a gap, and a path
 /// that loses half of its packets makes it in one reading.
-const WITNESS_GAP: f64 = 0.4;
+const REFERENCE_GAP: f64 = 0.4;
 /// A path is judged on its own once it has had this many packets.
 const MIN_PATH_PACKETS: u32 = 12;
 
 /// What the link did in one period.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Reading {
-    /// How fast the counted bytes passed the link, in bytes a second.
+    /// How fast the counted bytes passed the link by the word of the reference paths, in bytes a second.
     pub rate: f64,
     /// The same by the word of all the picked paths.
-    pub plain_rate: f64,
+    pub median_rate: f64,
     /// The loss on the median of the picked paths.
-    pub plain_loss: f64,
+    pub median_loss: f64,
     /// How many times further apart packets arrived than they were sent. Above 1, a queue grows.
-    pub stretch: f64,
-    /// The queue that the witnesses met last.
+    pub dispersion: f64,
+    /// The queue that the reference paths met last.
     pub queue: Duration,
-    pub witnessed: Fates,
+    /// The loss on the reference paths.
+    pub reference: LossCounts,
     /// The same for all the picked paths.
-    pub all: Fates,
+    pub all: LossCounts,
     /// How many picked paths had a say.
     pub paths: usize,
 }
 
 impl Reading {
-    /// The fates of all the packets, with no more loss than the witnesses' luck can explain.
-    pub fn fair(&self) -> Fates {
+    /// The loss on all the paths, as far as it is believed. The reference paths understate it, since
+    /// some were picked by chance, but by no more than a standard deviation.
+    pub fn fair(&self) -> LossCounts {
         let loss = self.all.loss();
         let deviation = (loss * (1.0 - loss) * self.paths as f64 / self.all.sent.max(1.0)).sqrt();
-        let fair = loss.min(self.witnessed.loss() + deviation);
-        Fates { sent: self.all.sent, lost: fair * self.all.sent }
+        let fair = loss.min(self.reference.loss() + deviation);
+        LossCounts { sent: self.all.sent, lost: fair * self.all.sent }
     }
 }
 
 /// What became of some packets. The counts are fractions once they have been aged.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Fates {
+pub(super) struct LossCounts {
     pub sent: f64,
     pub lost: f64,
 }
 
-impl Fates {
+impl LossCounts {
     pub fn loss(&self) -> f64 {
         self.lost / self.sent.max(1.0)
     }
@@ -81,7 +83,7 @@ impl Fates {
 /// What one path did in one period.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Tally {
-    fates: Fates,
+    counts: LossCounts,
     /// Its own bytes that arrived.
     bytes: usize,
     /// What the whole link moved meanwhile.
@@ -91,13 +93,13 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    fn stretch(&self) -> f64 {
+    fn dispersion(&self) -> f64 {
         self.arriving_s / self.sending_s
     }
 
     /// The share of the rate that it was offered which the path delivered.
     pub fn yielded(&self) -> f64 {
-        (1.0 - self.fates.loss()) / self.stretch().max(1.0)
+        (1.0 - self.counts.loss()) / self.dispersion().max(1.0)
     }
 
     /// The rate that it delivered, in bytes a second.
@@ -119,7 +121,7 @@ struct Path {
     last: Option<Sample>,
     tally: Tally,
     /// How much better than the median path it has fared lately.
-    record: f64,
+    score: f64,
 }
 
 pub(super) struct Meter {
@@ -154,8 +156,8 @@ impl Meter {
         let seconds = |time: Time| (time - Time::ZERO).as_secs_f64();
         let sending_s = seconds(sample.sent_at) - seconds(last.sent_at);
         let tally = &mut path.tally;
-        let lost = f64::from(sample.lost).max(-tally.fates.lost);
-        tally.fates.add(Fates { sent: f64::from(sample.arrived) + lost, lost });
+        let lost = f64::from(sample.lost).max(-tally.counts.lost);
+        tally.counts.add(LossCounts { sent: f64::from(sample.arrived) + lost, lost });
         tally.bytes += sample.bytes;
         tally.link_bytes += sample.link_bytes.saturating_sub(last.link_bytes);
         tally.sending_s += sending_s;
@@ -169,13 +171,13 @@ impl Meter {
     /// The paths that have carried enough in this period to be judged on their own.
     pub fn busy_paths(&self) -> impl Iterator<Item = (PeerId, Tally)> {
         let tallies = self.paths.iter().map(|(&peer, path)| (peer, path.tally));
-        tallies.filter(|(_, t)| t.has_say() && t.fates.sent >= f64::from(MIN_PATH_PACKETS))
+        tallies.filter(|(_, t)| t.has_say() && t.counts.sent >= f64::from(MIN_PATH_PACKETS))
     }
 
-    /// Ends the period. `witness_share` is the most of the picked paths that can be witnesses.
+    /// Ends the period. `reference_share` is the most of the picked paths that can be references.
     pub fn read(
         &mut self,
-        witness_share: f64,
+        reference_share: f64,
         is_picked: impl Fn(PeerId) -> bool,
     ) -> Option<Reading> {
         let mut heard = Vec::new();
@@ -185,32 +187,40 @@ impl Meter {
                 heard.push((path, tally));
             }
         }
-        let trusted = heard.iter().filter(|(path, _)| path.record > DISCREDITED);
+        let trusted = heard.iter().filter(|(path, _)| path.score > DISCREDITED);
         let usual = median(trusted.map(|(_, tally)| tally.yielded()))?;
         heard.retain_mut(|(path, tally)| {
-            let was_trusted = path.record > DISCREDITED;
-            path.record = RECORD_KEPT * path.record + tally.yielded() - usual;
+            let was_trusted = path.score > DISCREDITED;
+            path.score = SCORE_KEPT * path.score + tally.yielded() - usual;
             was_trusted
         });
         let mut reading = Reading { paths: heard.len(), ..Reading::default() };
         for (_, tally) in &heard {
-            reading.all.add(tally.fates);
+            reading.all.add(tally.counts);
         }
-        reading.plain_rate = median(heard.iter().map(|(_, tally)| tally.link_rate()))?;
-        reading.plain_loss = median(heard.iter().map(|(_, tally)| tally.fates.loss()))?;
-        heard.sort_by(|(a, _), (b, _)| b.record.total_cmp(&a.record));
-        heard.truncate((witness_share * heard.len() as f64).ceil() as usize);
+        reading.median_rate = median(heard.iter().map(|(_, tally)| tally.link_rate()))?;
+        reading.median_loss = median(heard.iter().map(|(_, tally)| tally.counts.loss()))?;
+        heard.sort_by(|(a, _), (b, _)| b.score.total_cmp(&a.score));
+        heard.truncate((reference_share * heard.len() as f64).ceil() as usize);
         // Liars can attract the load and be most of the paths, but they cannot hide the honest few.
-        let runner_up = heard.iter().take(2).next_back()?.0.record;
-        heard.retain(|(path, _)| path.record > runner_up - WITNESS_GAP);
+        let runner_up = heard.iter().take(2).next_back()?.0.score;
+        heard.retain(|(path, _)| path.score > runner_up - REFERENCE_GAP);
         for (_, tally) in &heard {
-            reading.witnessed.add(tally.fates);
+            reading.reference.add(tally.counts);
         }
         let queues = heard.iter().filter_map(|(path, _)| Some(path.last?.queue.as_secs_f64()));
         reading.queue = Duration::from_secs_f64(median(queues)?);
-        reading.stretch = median(heard.iter().map(|(_, tally)| tally.stretch()))?;
+        reading.dispersion = median(heard.iter().map(|(_, tally)| tally.dispersion()))?;
         reading.rate = median(heard.iter().map(|(_, tally)| tally.link_rate()))?;
         Some(reading)
+    }
+
+    /// The queue that most paths have met of late, whoever is at their other end.
+    pub fn recent_queue(&self, now: Time) -> Duration {
+        let samples = self.paths.values().filter_map(|path| path.last);
+        let recent = samples.filter(|last| now - last.sent_at < last.queue + MAX_GAP);
+        median(recent.map(|last| last.queue.as_secs_f64()))
+            .map_or(Duration::ZERO, Duration::from_secs_f64)
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {

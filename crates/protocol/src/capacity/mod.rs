@@ -1,41 +1,38 @@
 //! What the access link carries in each direction, and each peer's share of the downlink.
 //!
-//! The idea is BBR's: a link's rate is what it delivers while it is known to be full. Between blocks
-//! a node fills each direction on purpose, with trains of padding that are spread over many peers.
-//! During blocks it paces and grants a little above the estimate, and reads the link in the same
-//! way, so the estimate follows a link that changes.
+//! The idea is BBR's: a link's rate is what it delivers while it is known to be full. Both directions
+//! are read from whatever traffic they carry. Where that does not fill them, a node adds trains of
+//! padding that are spread over many peers.
 //!
 //! | file | what it decides |
 //! |---|---|
 //! | `meter` | what the link did, from the paths that can be believed |
-//! | `estimate` | whether the link was full, and what its rate is |
-//! | `search`, `prober` | which trains to try, and when |
+//! | `judge` | whether it was full |
+//! | `controller` | its rate, and what it is offered next |
+//! | `prober` | when trains run, and with whose help |
 //! | `trains` | the padding that goes out, and what peers may ask for |
 //! | `grants` | each peer's share of the downlink |
 //!
-//! This part owns both estimates and all grants. Nothing else knows how they are made.
+//! This part owns both estimates and all grants. It knows other parts only by a [`View`].
 
-mod estimate;
+mod controller;
 mod grants;
+mod judge;
 mod meter;
 mod prober;
-mod search;
 #[cfg(test)]
 mod tests;
 mod trains;
 
 use std::time::Duration;
 
-use self::estimate::{Direction, Estimate, STANDING_QUEUE};
+use self::controller::{Controller, State};
 use self::grants::Grants;
-use self::meter::Meter;
-use self::prober::{HELPER_RATE, MAX_HELPERS, Prober};
+use self::meter::{Meter, Reading, median};
+use self::prober::{MAX_HELPERS, Prober};
 pub(crate) use self::trains::PADDED_BYTES;
 use self::trains::Trains;
 use crate::cx::Cx;
-use crate::links::Links;
-use crate::membership::Membership;
-use crate::overlay::Contacts;
 use crate::rates::DownlinkCeiling;
 use crate::signal::Demand;
 use crate::tunable::{millis, tunable};
@@ -43,68 +40,60 @@ use crate::wire::Message;
 use crate::{Confidence, Config, Dropped, IndexSet, LinkRates, PeerId, Time};
 
 tunable! {
+    /// The rate of a link about which nothing is known. Too high a guess costs less than too low a one.
+    first_guess_mbps = 100.0, at least 0.1;
     /// The share of the picked paths, those that have fared best, that say whether the link is full.
-    witness_share = 0.5;
-    /// A link is full if packets leave it this many times further apart than they came.
-    full_stretch = 1.05;
-    /// It is also full if it loses this much more than usual, beyond what chance explains.
-    full_loss = 0.02;
-    /// During a block, the link is read this often.
-    period_ms = 200.0;
-    /// A block lowers an estimate only if the link is offered this many times what it delivers. Less
-    /// may be another flow, which will yield.
-    near_overload = 1.1;
-    /// To lower it by much, the link must be offered this many times what it delivers.
-    far_overload = 1.25;
+    reference_share = 0.5;
     /// A link that shows no strain at its estimate is offered this many times more.
-    calm_gain = 1.12;
+    probe_gain = 1.12;
     /// The uplink is offered enough for a queue of this length, so that it is full and can show more room.
     up_queue_ms = 15.0;
-    /// A queue that appears, or grows, by this much in one period is more than a small error in the
-    /// estimate makes. A proposer takes it for other flows', and presses against them.
-    press_from_ms = 30.0;
-    /// It then offers this many times its estimate.
-    press_gain = 1.2;
-    /// The gain is less where the queue would grow longer than this.
-    press_queue_ms = 250.0;
+    /// A link that other flows keep full is offered this many times its estimate, since a shared queue
+    /// serves each flow by what it offers.
+    compete_gain = 1.5, at least 1.0;
     /// The queue that grants aim at. It keeps the downlink full, if the router has room for it.
     down_queue_ms = 55.0;
     /// Grants add up to this many times the downlink when a block starts.
     first_level = 1.2;
     /// A path that delivers less than this share of what the others do has a bottleneck of its own.
     thin_path = 0.7;
-    /// The length of a train while a search doubles.
+    /// The length of a short train.
     train_ms = 100.0;
     /// The length of a confirming train.
     confirm_ms = 400.0;
     /// A confirming train is this many times faster than the rate that it tests.
     confirm_gain = 1.15;
-    /// The first part of a train, which fills queues and empties policers, is not read.
-    unread = 0.35;
-    /// A later search begins at this many times the estimate.
-    again_from = 1.4;
-    /// A block wins this many times as much from a flow of TCP as a train, which ends before it yields.
-    rival_gain = 1.6;
-    /// Nodes begin their first searches at random times within this span.
+    /// An estimate that falls below this share of what the last probe found is probed again.
+    doubtful_fall = 0.5;
+    /// Nodes begin their first probes at random times within this span.
     start_spread_ms = 2000.0;
-    /// A proposer that has only a guess opens at this many blocks a second. If that is too fast, it
-    /// learns so before it has spent its allowance.
-    opening_blocks_per_s = 2.0;
 }
 
+/// Real traffic is read this often.
+const PERIOD: Duration = Duration::from_millis(200);
+/// A reading of it needs this many paths, or all the contacts if there are fewer.
+const MIN_PATHS: usize = 6;
+/// A queue this long is no accident of timing.
+const STANDING_QUEUE: Duration = Duration::from_millis(25);
 /// A queue in front of the uplink that is too long is drained in this time.
 const DRAINING_TIME: Duration = Duration::from_millis(800);
 /// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
 const MIN_GAIN: f64 = 0.85;
-/// While traffic flows the timers run far more often than this. If not, the host stalled, and the
-/// queues and losses that this caused say nothing about the link.
-const STALL: Duration = Duration::from_millis(150);
-/// A block's reading needs this many paths, or all the contacts if there are fewer.
-const MIN_PATHS: usize = 6;
-/// However small its block, a proposer may open at 25 Mbit/s, in bytes a second.
-const MIN_OPENING: f64 = 3.125e6;
-/// A peer's allowance is meant for a node that has this many peers or more.
+/// This many of a flow's first pieces say whether a queue was there before them.
+const FIRST_PIECES: usize = 5;
+/// A proposer that competes with other flows yields only to a queue that is longer than this.
+const COMPETING_QUEUE: Duration = Duration::from_millis(90);
+/// If a timer runs this late, the host stalled, and the queues and losses that this caused say
+/// nothing about the link.
+const STALL: Duration = Duration::from_millis(125);
+/// A peer's allowance of trains is meant for a node that has this many peers or more.
 const USUAL_PEERS: f64 = 16.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Direction {
+    Up,
+    Down,
+}
 
 /// What one packet, or one acknowledgement, shows of its path.
 #[derive(Clone, Copy, Debug, Default)]
@@ -112,6 +101,8 @@ pub(crate) struct Sample {
     /// The wire bytes of the packets that arrived.
     pub bytes: usize,
     pub arrived: u32,
+    /// Whether an acknowledgement tells of any piece of a block.
+    pub has_pieces: bool,
     /// Below zero if a packet that was taken for lost has only been overtaken.
     pub lost: i32,
     /// When the newest packet would have passed this node's link, had it met no queue.
@@ -131,27 +122,87 @@ pub(crate) struct Intake {
     pub own_queue: Duration,
 }
 
+/// A peer that this node or the epoch's seed picked. No other has a say on the link.
+#[derive(Clone, Copy)]
+pub(crate) struct Contact {
+    pub peer: PeerId,
+    /// The least round trip, if the peer answers at present.
+    pub rtt: Option<Duration>,
+}
+
 /// What this part needs to know of the others.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct View<'a> {
-    pub members: &'a Membership,
-    pub links: &'a Links,
-    pub contacts: &'a Contacts,
-    pub is_block_flowing: bool,
-    /// Whether pieces of any block are arriving. An old block can be read as a live one is.
-    pub is_fetching: bool,
-    /// Whether the proposer's cap is in force.
-    pub is_capped: bool,
-    /// Whether this node proposes the next block.
-    pub is_next: bool,
+    /// The contacts that have a link.
+    pub contacts: &'a [Contact],
+    /// The length of the largest live block that is on the wire, or zero.
+    pub live_block_bytes: u64,
+    /// Whether this node has just published, or is about to.
+    pub is_proposing: bool,
+    /// How long after it was due the timer ran.
+    pub lateness: Duration,
+}
+
+impl View<'_> {
+    fn is_contact(&self, peer: PeerId) -> bool {
+        self.contacts.iter().any(|contact| contact.peer == peer)
+    }
 }
 
 /// One direction of the link.
 struct Gauge {
     meter: Meter,
-    estimate: Estimate,
-    /// What the last period of a block showed: the queue, and the share of packets dropped.
+    controller: Controller,
+    /// The bytes that have arrived, or been acknowledged, since the period began.
+    delivered_bytes: usize,
+    began_at: Time,
+    /// The peers whose paths have carried pieces since then. Others carry too little to be read, or
+    /// trains that are meant to fill the link at their far end.
+    carriers: IndexSet,
+    /// When the first pieces of a flow passed the link, and the queue that they met. It is `None` from
+    /// the flow's first reading until it ends.
+    first_pieces: Option<Vec<(Time, Duration)>>,
+    /// What the last period showed: the queue, and the share of packets dropped.
     queue: Duration,
-    overflow: f64,
+    dropped: f64,
+}
+
+impl Gauge {
+    fn observe(&mut self, peer: PeerId, sample: Sample) {
+        self.delivered_bytes += sample.bytes;
+        self.meter.observe(peer, sample);
+    }
+
+    fn on_pieces(&mut self, peer: PeerId, sample: Sample) {
+        self.carriers.insert(peer.0);
+        if let Some(first) = &mut self.first_pieces {
+            first.push((sample.sent_at, sample.queue));
+            first.sort_unstable();
+            first.truncate(FIRST_PIECES);
+        }
+    }
+
+    /// Forgets what has been counted.
+    fn restart(&mut self, now: Time) {
+        self.meter.restart(now..Time::NEVER);
+        (self.delivered_bytes, self.began_at) = (0, now);
+    }
+
+    fn end_period(&mut self, now: Time, reading: Option<Reading>, may_compete: bool) {
+        let span = (now - std::mem::replace(&mut self.began_at, now)).max(PERIOD);
+        let delivered = std::mem::take(&mut self.delivered_bytes) as f64 / span.as_secs_f64();
+        let finding = self.controller.on_traffic(reading, delivered);
+        // A queue that even the first pieces met is another flow's.
+        if let Some(first) = self.first_pieces.take_if(|_| reading.is_some())
+            && median(first.iter().map(|(_, queue)| queue.as_secs_f64()))
+                > Some(STANDING_QUEUE.as_secs_f64())
+            && may_compete
+        {
+            self.controller.begin_competing();
+        }
+        self.queue = reading.map_or(Duration::ZERO, |reading| reading.queue);
+        self.dropped = finding.map_or(0.0, |finding| finding.dropped);
+    }
 }
 
 pub(crate) struct Capacity {
@@ -163,15 +214,9 @@ pub(crate) struct Capacity {
     prober: Prober,
     trains: Trains,
     received_bytes: u64,
-    /// The peers that have sent a useful piece in this period.
-    suppliers: IndexSet,
-    /// Whether this node proposes, and has met other flows. A shared queue serves each flow by what
-    /// it offers, so a proposer that yielded would hand its part to TCP, or to its neighbours' relaying.
-    is_pressing: bool,
-    /// Whether peers are refused trains.
-    is_busy: bool,
-    was_flowing: bool,
-    ticked_at: Time,
+    /// Whether a block needs the link, so that no train may run.
+    is_reserved: bool,
+    uplink_delay: Duration,
     read_at: Time,
 }
 
@@ -187,53 +232,58 @@ impl Capacity {
 
     /// What the uplink is believed to carry.
     pub fn uplink(&self) -> f64 {
-        self.up().estimate.rate()
+        self.up().controller.rate()
     }
 
     /// What the downlink is believed to carry.
     pub fn downlink(&self) -> f64 {
-        self.down().estimate.rate()
+        self.down().controller.rate()
+    }
+
+    /// The queue in front of the uplink, by the word of whoever is being sent to. They may lie, so
+    /// only work that can wait should yield to it.
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub fn uplink_delay(&self) -> Duration {
+        self.uplink_delay
     }
 
     /// Whether the downlink holds a block back, so that no sender could bring it sooner.
     pub fn is_downlink_full(&self) -> bool {
-        self.down().queue > STANDING_QUEUE || self.down().overflow > 0.0
+        self.down().queue > STANDING_QUEUE || self.down().dropped > 0.0
     }
 
     pub fn up_confidence(&self) -> Confidence {
-        self.up().estimate.confidence()
+        self.up().controller.confidence()
     }
 
     pub fn down_confidence(&self) -> Confidence {
-        self.down().estimate.confidence()
+        self.down().controller.confidence()
     }
 
     pub fn rates(&self) -> LinkRates {
         LinkRates { up: self.uplink(), down: self.downlink() }
     }
 
-    /// The rate at which to send now.
-    pub fn send_rate(&self) -> f64 {
-        let Gauge { estimate, queue, .. } = self.up();
-        let tuning = &self.tuning;
-        let gain = |aim_ms, most| {
-            let room_s = millis(aim_ms).as_secs_f64() - queue.as_secs_f64();
-            (1.0 + room_s / DRAINING_TIME.as_secs_f64()).clamp(MIN_GAIN, most)
-        };
-        let usual = estimate.boldness() * gain(tuning.up_queue_ms, f64::INFINITY);
-        let pressing = gain(tuning.press_queue_ms, tuning.press_gain);
-        let gain = if self.is_pressing { usual.max(pressing) } else { usual };
-        (estimate.rate() * gain).min(estimate.ceiling())
+    /// The rates to tell peers. A guess at the downlink is left out: proposers size what they risk by
+    /// their receivers' downlinks, and ours may be far slower.
+    pub fn advertised(&self) -> LinkRates {
+        let is_guess = self.down_confidence() == Confidence::Guess;
+        LinkRates { up: self.uplink(), down: if is_guess { 0.0 } else { self.downlink() } }
     }
 
-    /// The rate that grants are shares of.
-    fn granted_rate(&self) -> f64 {
-        let estimate = &self.down().estimate;
-        (estimate.rate() * estimate.boldness()).min(estimate.ceiling())
+    /// The rate at which to send now: the controller's offer, corrected to keep the queue short.
+    pub fn send_rate(&self) -> f64 {
+        let Gauge { controller, queue, .. } = self.up();
+        let is_competing = controller.state() == State::Compete;
+        let aim = if is_competing { COMPETING_QUEUE } else { millis(self.tuning.up_queue_ms) };
+        let gain = 1.0 + (aim.as_secs_f64() - queue.as_secs_f64()) / DRAINING_TIME.as_secs_f64();
+        let gain = if is_competing { gain.min(1.0) } else { gain };
+        (controller.offer() * gain).max(controller.rate() * MIN_GAIN).min(controller.ceiling())
     }
 
     pub fn intake(&self, now: Time, peer: PeerId) -> Intake {
-        let grant = self.grants.grant(now, peer, self.granted_rate()) * self.ceiling.scale(now);
+        let grant =
+            self.grants.grant(now, peer, self.down().controller.offer()) * self.ceiling.scale(now);
         Intake { grant, own_queue: self.grants.queue() }
     }
 
@@ -253,9 +303,13 @@ impl Capacity {
         let tuning = config.tuning.capacity;
         let gauge = |direction, remembered, ceiling| Gauge {
             meter: Meter::new(),
-            estimate: Estimate::new(tuning, direction, remembered, ceiling),
+            controller: Controller::new(tuning, direction, remembered, ceiling),
+            delivered_bytes: 0,
+            began_at: cx.now,
+            carriers: IndexSet::default(),
+            first_pieces: None,
             queue: Duration::ZERO,
-            overflow: 0.0,
+            dropped: 0.0,
         };
         Self {
             tuning,
@@ -268,11 +322,8 @@ impl Capacity {
             prober: Prober::new(cx, tuning),
             trains: Trains::new(),
             received_bytes: 0,
-            suppliers: IndexSet::default(),
-            is_pressing: false,
-            is_busy: false,
-            was_flowing: false,
-            ticked_at: cx.now,
+            is_reserved: false,
+            uplink_delay: Duration::ZERO,
             read_at: cx.now,
         }
     }
@@ -281,7 +332,7 @@ impl Capacity {
     pub fn guess(&mut self, up: Option<f64>, down: Option<f64>) {
         for (gauge, rate) in self.gauges.iter_mut().zip([up, down]) {
             if let Some(rate) = rate {
-                gauge.estimate.guess(rate);
+                gauge.controller.guess(rate);
             }
         }
     }
@@ -290,7 +341,7 @@ impl Capacity {
     pub fn falsify(&mut self, up: f64, down: f64) {
         for (gauge, factor) in self.gauges.iter_mut().zip([up, down]) {
             if factor != 1.0 {
-                gauge.estimate.set(factor * gauge.estimate.rate());
+                gauge.controller.falsify(factor);
             }
         }
     }
@@ -301,7 +352,7 @@ impl Capacity {
 
     /// A node with a ceiling on its downlink tells each peer its part of it, since trains need no grant.
     pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId) {
-        let part = self.down().estimate.ceiling() / MAX_HELPERS as f64;
+        let part = self.down().controller.ceiling() / MAX_HELPERS as f64;
         if part.is_finite() {
             cx.send(peer, Message::LimitTrains((part / 1e3) as u32));
         }
@@ -322,7 +373,11 @@ impl Capacity {
 
     /// An acknowledgement has told of packets that this node sent.
     pub fn on_delivered(&mut self, peer: PeerId, sample: Sample) {
-        self.gauges[Direction::Up as usize].meter.observe(peer, sample);
+        let gauge = &mut self.gauges[Direction::Up as usize];
+        gauge.observe(peer, sample);
+        if sample.has_pieces {
+            gauge.on_pieces(peer, sample);
+        }
     }
 
     /// A packet of any kind has crossed the downlink.
@@ -334,31 +389,29 @@ impl Capacity {
     /// The packet that has just arrived was stamped.
     pub fn on_received(&mut self, peer: PeerId, sample: Sample) {
         let sample = Sample { link_bytes: self.received_bytes, ..sample };
-        self.gauges[Direction::Down as usize].meter.observe(peer, sample);
+        self.gauges[Direction::Down as usize].observe(peer, sample);
     }
 
     /// That packet had a piece that was of use, which earns its sender a say on the downlink.
     pub fn on_useful_piece(&mut self, peer: PeerId, sample: Sample) {
-        self.suppliers.insert(peer.0);
+        self.gauges[Direction::Down as usize].on_pieces(peer, sample);
         self.grants.on_piece(peer, sample.queue);
     }
 
-    /// A peer asks for a train of this rate, after this wait and for this long.
+    /// A peer asks for a train of this rate, after this wait and for this long. This node has
+    /// so many `links`.
     pub fn on_want_train(
         &mut self,
         cx: &mut Cx,
         peer: PeerId,
         train: (f64, Duration, Duration),
-        links: &Links,
+        links: usize,
     ) {
-        if self.is_busy {
+        if self.is_reserved {
             return cx.count_drop(Dropped::Train);
         }
-        let estimate = &self.up().estimate;
-        let uplink = if estimate.is_measured() { estimate.rate() } else { HELPER_RATE };
-        let uplink = uplink.min(estimate.ceiling());
-        let weight = (USUAL_PEERS / links.linked().len() as f64).max(1.0);
-        self.trains.start_asked(cx, peer, train, uplink, weight);
+        let weight = (USUAL_PEERS / links as f64).max(1.0);
+        self.trains.start_asked(cx, peer, train, self.uplink(), weight);
     }
 
     /// The peer that is due a packet of padding, and whether it should acknowledge that at once.
@@ -367,87 +420,78 @@ impl Capacity {
     }
 
     /// This node is about to send a block of its own.
-    pub fn on_publishing(&mut self, now: Time, block_bytes: u64) {
-        self.make_way(now);
-        let opening = MIN_OPENING.max(self.tuning.opening_blocks_per_s * block_bytes as f64);
-        self.gauges[Direction::Up as usize].estimate.doubt(opening);
+    pub fn on_publishing(&mut self, now: Time) {
+        self.reserve(now);
     }
 
     /// Offers the uplink this rate at least, until it is seen to be full.
     pub fn open_at(&mut self, rate: f64) {
-        self.gauges[Direction::Up as usize].estimate.open_at(rate);
+        self.gauges[Direction::Up as usize].controller.open_at(rate);
     }
 
-    /// A block has begun, or is about to, so all trains end.
-    fn make_way(&mut self, now: Time) {
-        self.is_busy = true;
+    /// A block needs the link, so all trains end.
+    fn reserve(&mut self, now: Time) {
+        self.is_reserved = true;
         self.trains.stop();
         self.prober.interrupt(now, &mut self.gauges);
     }
 
     pub fn tick(&mut self, cx: &mut Cx, view: &View) {
         let now = cx.now;
-        // A train that is asked for may be too fast, and still be queued when our own block begins.
-        self.is_busy = view.is_next;
-        if view.is_block_flowing || view.is_capped {
-            self.make_way(now);
+        // Live blocks that are longer than a train, or that load the link, are probe enough, and a
+        // train would delay them. Others may never pause, so trains do not wait for them.
+        let is_needed = |Gauge { controller, .. }: &Gauge| {
+            view.live_block_bytes as f64 > controller.rate() * self.tuning.train_ms / 1e3
+                || (view.live_block_bytes > 0 && controller.load() > controller.rate() / 2.0)
+        };
+        self.is_reserved = false;
+        if view.is_proposing || self.gauges.iter().any(is_needed) {
+            self.reserve(now);
+        } else {
+            self.prober.tick(cx, view.contacts, &mut self.gauges, &mut self.trains);
         }
-        self.prober.tick(cx, view, &mut self.gauges, &mut self.trains);
 
-        let queue_before = self.up().queue;
-        let has_stalled = self.was_flowing && now - self.ticked_at > STALL;
-        self.was_flowing = view.is_block_flowing || view.is_fetching;
-        self.ticked_at = now;
-        if has_stalled || now >= self.read_at {
-            self.read_at = now + millis(self.tuning.period_ms);
-            self.end_period(now, view, has_stalled);
+        if view.lateness > STALL || now >= self.read_at {
+            self.read_at = now + PERIOD;
+            self.end_period(now, view);
         }
-        let is_contested = self.up().queue > queue_before + millis(self.tuning.press_from_ms);
-        self.is_pressing = view.is_capped && (self.is_pressing || is_contested);
-        let is_picked = |peer| view.contacts.contains(peer);
-        self.grants.tick(
-            now,
-            self.received_bytes,
-            self.granted_rate(),
-            self.down().overflow,
-            is_picked,
-        );
+
+        let (offer, dropped) = (self.down().controller.offer(), self.down().dropped);
+        self.grants.tick(now, self.received_bytes, offer, dropped, |peer| view.is_contact(peer));
     }
 
     /// Reads both directions of the link, unless a train has their meter.
-    fn end_period(&mut self, now: Time, view: &View, has_stalled: bool) {
-        if view.is_block_flowing && !has_stalled {
-            self.grants.review_paths(now, &self.gauges[Direction::Down as usize].meter);
-        }
-        let suppliers = std::mem::take(&mut self.suppliers);
-        let quorum = view.contacts.all_live(view.links).take(MIN_PATHS).count();
+    fn end_period(&mut self, now: Time, view: &View) {
+        self.uplink_delay = self.up().meter.recent_queue(now);
         for direction in [Direction::Up, Direction::Down] {
+            let gauge = &mut self.gauges[direction as usize];
+            let carriers = std::mem::take(&mut gauge.carriers);
+            if carriers.is_empty() {
+                gauge.first_pieces = Some(Vec::new());
+                gauge.controller.end_competing();
+            }
             if self.prober.is_trying(direction) {
                 continue;
             }
-            let gauge = &mut self.gauges[direction as usize];
-            let is_used =
-                view.is_block_flowing || (direction == Direction::Down && view.is_fetching);
-            if has_stalled || !is_used {
-                gauge.meter.restart(now..Time::NEVER);
+            if view.lateness > STALL {
+                gauge.restart(now);
             }
-            let is_picked = |peer: PeerId| {
-                (direction == Direction::Up || suppliers.contains(peer.0))
-                    && view.contacts.contains(peer)
-            };
-            let reading = gauge.meter.read(self.tuning.witness_share, is_picked);
+            if direction == Direction::Down && view.live_block_bytes > 0 {
+                self.grants.review_paths(now, &gauge.meter);
+            }
+            let is_picked = |peer: PeerId| carriers.contains(peer.0) && view.is_contact(peer);
+            let reading = gauge.meter.read(self.tuning.reference_share, is_picked);
+            let quorum = view.contacts.len().min(MIN_PATHS);
             let reading = reading.filter(|reading| reading.paths >= quorum);
-            gauge.queue = reading.map_or(Duration::ZERO, |reading| reading.queue);
-            gauge.overflow = reading.map_or(0.0, |reading| gauge.estimate.overflow(&reading));
-            gauge.estimate.follow(reading, self.is_pressing);
+            gauge.end_period(now, reading, direction == Direction::Down || view.is_proposing);
         }
     }
 
     pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {
-        for Gauge { meter, estimate, .. } in &self.gauges {
-            assert!(estimate.rate() > 0.0 && estimate.rate().is_finite());
+        for Gauge { meter, controller, .. } in &self.gauges {
+            assert!(controller.rate() > 0.0 && controller.rate().is_finite());
             assert!(meter.peers().all(&is_linked), "a path without a link");
         }
-        assert!(self.send_rate() <= self.up().estimate.ceiling());
+        assert!(self.send_rate() <= self.up().controller.ceiling());
     }
 }

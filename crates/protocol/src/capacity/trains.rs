@@ -1,4 +1,4 @@
-//! Sending trains: padding at a steady rate, for this node's own search or because a peer asked.
+//! Sending trains: padding at a steady rate, for this node's own probe or because a peer asked.
 //!
 //! What peers ask for is paid from two allowances, the peer's own and one for all peers. Both are
 //! counted in seconds of the uplink. There is one train, and one allowance, for each link at most,
@@ -10,13 +10,14 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::search::LONGEST_TRAIN;
 use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::{Dropped, PeerId, Time};
 
 /// What a packet of a train takes on the wire, about. It fits every path that QUIC runs on.
 pub(crate) const PADDED_BYTES: usize = 1200;
+/// No train is longer than a block would wait.
+pub(super) const LONGEST_TRAIN: Duration = Duration::from_millis(500);
 /// A train that is further behind than this, because the host stalled, skips what it missed.
 const MAX_LAG: Duration = Duration::from_millis(10);
 /// Acknowledgements of this node's own train are asked for this many times, since each has one delay.
@@ -25,7 +26,7 @@ const ACKS_PER_TRAIN: u32 = 10;
 const ALL_SHARE: f64 = 0.005;
 const PEER_SHARE: f64 = ALL_SHARE / 16.0;
 /// Both allowances save up for this long. That makes 10 s of the uplink, which is what a slow node
-/// needs to serve its fast peers' first searches.
+/// needs to serve its fast peers' first probes.
 const SAVED_FOR: Duration = Duration::from_secs(2000);
 
 struct Train {

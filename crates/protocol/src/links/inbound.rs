@@ -82,7 +82,7 @@ impl Inbound {
             lost: if ahead < -1 { -1 } else { ahead.max(0).into() },
             sent_at: now.before(self.queue),
             queue: self.queue,
-            link_bytes: 0,
+            ..Sample::default()
         }
     }
 

@@ -248,6 +248,7 @@ impl Link {
             } else {
                 settled.lost += 1;
             }
+            settled.has_pieces |= matches!(sent.cargo, Cargo::Piece(_));
             match sent.cargo {
                 Cargo::Messages => self.control.settle(sent.number, arrived),
                 Cargo::Piece(shipment) if !arrived => lost.push(shipment),

@@ -14,7 +14,7 @@ use swell_codec::{Encoded, Verdict};
 use tracing::debug;
 
 use crate::ahead::Ahead;
-use crate::capacity::{Capacity, View};
+use crate::capacity::{Capacity, Contact, View};
 use crate::catalog::{Announcements, Catalog, Retention, Sync};
 use crate::custody::Custody;
 use crate::cx::Cx;
@@ -38,6 +38,8 @@ use crate::{Input, LinkRates, Offence, Output, PeerId, PublicKey, Slot, Time};
 const TICK: Duration = Duration::from_millis(25);
 /// Links, subscriptions and searches are looked after this often: about once round the world.
 const HOUSEKEEPING: Duration = Duration::from_millis(250);
+/// Trains end this long before this node's slot, so that the queue that they leave has drained.
+const TURN_NOTICE: Duration = Duration::from_millis(1200);
 
 /// One validator's part in the swarm. It is driven through [`Engine`].
 pub struct Swarm {
@@ -103,7 +105,7 @@ impl Engine for Swarm {
             Input::Epoch(epoch) => self.on_epoch(epoch),
             Input::Publishing { block_bytes } => {
                 self.egress.on_publishing(now, block_bytes);
-                self.peers.capacity.on_publishing(now, block_bytes);
+                self.peers.capacity.on_publishing(now);
                 self.overlays.on_publishing(cx, &self.peers.links);
             }
             Input::Publish(slot, block) => self.on_publish(slot, block),
@@ -303,7 +305,7 @@ impl Swarm {
         let capped_bytes = (block_bytes + unused_bytes).max(self.ahead.taken_bytes(slot));
         self.egress.open_allowance(record.alias, capped_bytes, cx.now);
         self.egress.take_over_items(cx.now, slot, record.alias);
-        self.peers.capacity.on_publishing(cx.now, block_bytes);
+        self.peers.capacity.on_publishing(cx.now);
         self.transfers.publish(cx, record, block.clone(), env!(self));
         self.dispersal.on_publish(cx, header, &self.peers);
         self.ahead.on_publish(slot);
@@ -366,19 +368,7 @@ impl Swarm {
     fn tick(&mut self) {
         let now = self.cx.now;
         let is_flowing = self.transfers.is_flowing(now);
-        let members = &self.peers.members;
-        let epoch = members.current_epoch();
-        let is_used = |slot| self.catalog.signed_here(slot).is_some();
-        let view = View {
-            members,
-            links: &self.peers.links,
-            contacts: self.overlays.of(epoch).contacts(),
-            is_block_flowing: is_flowing,
-            is_fetching: self.transfers.is_gaining(now),
-            is_capped: self.egress.is_capped(),
-            is_next: members.turn(now, epoch.first_slot(), is_used) == Turn::Next,
-        };
-        self.peers.capacity.tick(&mut self.cx, &view);
+        self.tick_capacity();
         self.egress.update(now, self.peers.capacity.send_rate(), is_flowing);
         self.peers.links.limit_dials(self.egress.affordable_dials(now));
         self.retry_announcements();
@@ -389,6 +379,24 @@ impl Swarm {
         self.tick_at = if is_busy { now + TICK } else { Time::NEVER };
         self.route();
         self.recovery.on_tick(now, &self.transfers);
+    }
+
+    fn tick_capacity(&mut self) {
+        let now = self.cx.now;
+        let Peers { members, links, capacity, .. } = &mut self.peers;
+        let epoch = members.current_epoch();
+        let contact = |peer| Contact { peer, rtt: links.rtt(peer).filter(|_| links.answers(peer)) };
+        let contacts = self.overlays.of(epoch).contacts().all_live(links);
+        let is_used = |slot| self.catalog.signed_here(slot).is_some();
+        let is_next = members.turn(now, epoch.first_slot(), is_used) == Turn::Next;
+        let view = View {
+            contacts: &contacts.map(contact).collect::<Vec<_>>(),
+            live_block_bytes: self.transfers.flowing_bytes(now),
+            is_proposing: self.egress.is_capped()
+                || (is_next && !members.is_between_blocks(now, TURN_NOTICE)),
+            lateness: now - self.tick_at.min(self.housekeeping_at),
+        };
+        capacity.tick(&mut self.cx, &view);
     }
 
     fn housekeeping(&mut self) {
@@ -415,7 +423,11 @@ impl Swarm {
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));
         self.route();
         self.peers.links.tend(&mut self.cx);
-        self.reminder.tend(&mut self.cx, &self.peers.capacity);
+        let capacity = &self.peers.capacity;
+        let confidences = [capacity.up_confidence(), capacity.down_confidence()];
+        if let Some(rates) = self.reminder.review(now, capacity.rates(), confidences) {
+            self.cx.output(Output::Remember(rates));
+        }
         self.route();
         if now >= self.tick_at {
             self.tick();

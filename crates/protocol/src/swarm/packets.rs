@@ -182,7 +182,7 @@ impl Swarm {
             Message::WantTrain { kb_per_s, wait_ms, span_ms } => {
                 let [wait, span] = [wait_ms, span_ms].map(|ms| Duration::from_millis(ms.into()));
                 let train = (f64::from(kb_per_s) * 1e3, wait, span);
-                self.peers.capacity.on_want_train(cx, peer, train, &self.peers.links);
+                self.peers.capacity.on_want_train(cx, peer, train, self.peers.links.linked().len());
             }
             Message::LimitTrains(kb_per_s) => {
                 self.peers.capacity.on_limit_trains(peer, f64::from(kb_per_s) * 1e3)

@@ -86,17 +86,17 @@ pub(crate) struct Transfers {
 impl Transfers {
     /// Whether a live block is on the wire here.
     pub fn is_flowing(&self, now: Time) -> bool {
-        self.memory.iter().any(|transfer| {
+        self.flowing_bytes(now) > 0
+    }
+
+    /// The length of the largest such block, or zero.
+    pub fn flowing_bytes(&self, now: Time) -> u64 {
+        let flowing = self.memory.iter().filter(|transfer| {
             let is_recent = transfer.is_seeding() || now - transfer.gained_at() < STRAGGLERS;
             let is_block = transfer.is_live() && !transfer.label().is_items();
             is_block && is_recent && now - transfer.used_at() < FLOWING
-        })
-    }
-
-    /// Whether pieces of any block, live or old, have just been gained.
-    pub fn is_gaining(&self, now: Time) -> bool {
-        let mut fetched = self.memory.iter().filter(|transfer| transfer.fetcher().is_some());
-        fetched.any(|transfer| now - transfer.gained_at() < FLOWING)
+        });
+        flowing.map(|transfer| transfer.held().layout().block_bytes().max(1)).max().unwrap_or(0)
     }
 
     pub fn is_seeding(&self) -> bool {

@@ -31,15 +31,15 @@ fn lose(meter: &mut Meter, losses: &[u32]) {
     }
 }
 
-fn read(meter: &mut Meter, witness_share: f64, losses: &[u32]) -> Reading {
+fn read(meter: &mut Meter, reference_share: f64, losses: &[u32]) -> Reading {
     lose(meter, losses);
-    meter.read(witness_share, |_| true).unwrap()
+    meter.read(reference_share, |_| true).unwrap()
 }
 
 #[track_caller]
-fn assert_fates(fates: Fates, sent: f64, lost: f64) {
-    assert_near(fates.sent, sent);
-    assert_near(fates.lost, lost);
+fn assert_fates(counts: LossCounts, sent: f64, lost: f64) {
+    assert_near(counts.sent, sent);
+    assert_near(counts.lost, lost);
 }
 
 #[test]
@@ -53,20 +53,20 @@ fn the_median_is_the_middle_value_or_the_lower_of_two() {
 
 #[test]
 fn fates_add_up_and_no_packets_are_no_loss() {
-    assert_near(Fates::default().loss(), 0.0);
-    let mut fates = Fates { sent: 30.0, lost: 3.0 };
-    fates.add(Fates { sent: 10.0, lost: 7.0 });
-    assert_fates(fates, 40.0, 10.0);
-    assert_near(fates.loss(), 0.25);
+    assert_near(LossCounts::default().loss(), 0.0);
+    let mut counts = LossCounts { sent: 30.0, lost: 3.0 };
+    counts.add(LossCounts { sent: 10.0, lost: 7.0 });
+    assert_fates(counts, 40.0, 10.0);
+    assert_near(counts.loss(), 0.25);
 }
 
 #[test]
-fn loss_is_believed_only_as_far_as_the_witnesses_luck_explains_it() {
+fn loss_is_believed_only_as_far_as_the_chance_explains_it() {
     // A path of 100 packets that loses a fifth has a standard deviation of 4%.
-    let all = Fates { sent: 400.0, lost: 80.0 };
+    let all = LossCounts { sent: 400.0, lost: 80.0 };
     for (seen, believed) in [(5.0, 36.0), (19.0, 80.0)] {
-        let witnessed = Fates { sent: 100.0, lost: seen };
-        let reading = Reading { all, witnessed, paths: 4, ..Reading::default() };
+        let reference = LossCounts { sent: 100.0, lost: seen };
+        let reading = Reading { all, reference, paths: 4, ..Reading::default() };
         assert_fates(reading.fair(), 400.0, believed);
     }
 }
@@ -83,7 +83,7 @@ fn one_path_shows_the_rate_of_the_whole_link() {
     assert_near(tally.yielded(), 0.8 / 1.25);
     let reading = meter.read(0.5, |_| true).unwrap();
     assert_near(reading.rate, 100_000.0 / 0.25);
-    assert_near(reading.stretch, 1.25);
+    assert_near(reading.dispersion, 1.25);
     assert_eq!(reading.queue, ms(60));
     assert_fates(reading.all, 50.0, 10.0);
 }
@@ -152,16 +152,16 @@ fn a_forgotten_path_is_gone() {
 }
 
 #[test]
-fn the_witnesses_are_the_better_share_of_the_paths_rounded_up() {
+fn the_reference_paths_are_the_better_share_of_the_paths_rounded_up() {
     let reading = read(&mut Meter::new(), 0.5, &[16, 1, 8, 2, 4]);
     assert_eq!(reading.paths, 5);
     assert_fates(reading.all, 500.0, 31.0);
-    assert_fates(reading.witnessed, 300.0, 7.0);
-    assert_near(reading.plain_loss, 0.04);
+    assert_fates(reading.reference, 300.0, 7.0);
+    assert_near(reading.median_loss, 0.04);
 }
 
 #[test]
-fn the_rate_the_stretch_and_the_queue_are_the_witnesses_medians() {
+fn the_rate_the_dispersion_and_the_queue_are_the_reference_paths_medians() {
     let mut meter = Meter::new();
     for (peer, queue_ms) in (0..).map(PeerId).zip([50, 10, 40, 20, 30]) {
         meter.observe(peer, sample(ms(0)));
@@ -169,35 +169,35 @@ fn the_rate_the_stretch_and_the_queue_are_the_witnesses_medians() {
     }
     let reading = meter.read(0.5, |_| true).unwrap();
     assert_eq!(reading.queue, ms(20));
-    assert_near(reading.stretch, 1.2);
+    assert_near(reading.dispersion, 1.2);
     assert_near(reading.rate, 60_000.0 / 0.12);
-    assert_near(reading.plain_rate, 60_000.0 / 0.13);
+    assert_near(reading.median_rate, 60_000.0 / 0.13);
 }
 
 #[test]
 fn two_honest_paths_outvote_any_number_that_claim_heavy_loss() {
-    let gap = (100.0 * WITNESS_GAP) as u32;
-    for (lost, witnesses) in [(gap - 1, 5.0), (gap + 1, 2.0)] {
+    let gap = (100.0 * REFERENCE_GAP) as u32;
+    for (lost, reference_paths) in [(gap - 1, 5.0), (gap + 1, 2.0)] {
         let mut losses = [lost; 10];
         losses[..2].fill(0);
-        assert_near(read(&mut Meter::new(), 0.5, &losses).witnessed.sent, 100.0 * witnesses);
+        assert_near(read(&mut Meter::new(), 0.5, &losses).reference.sent, 100.0 * reference_paths);
     }
 }
 
 #[test]
 fn one_path_that_claims_no_loss_outvotes_nobody() {
     let reading = read(&mut Meter::new(), 0.5, &[0, 60, 60, 60, 60, 60]);
-    assert_fates(reading.witnessed, 300.0, 120.0);
+    assert_fates(reading.reference, 300.0, 120.0);
 }
 
 #[test]
 fn a_bad_reading_counts_against_a_path_in_the_next_but_for_less() {
-    let remembered = (20.0 * RECORD_KEPT).round() as u32;
-    for (rivals_loss, witnessed) in [(remembered + 1, 0), (remembered - 1, remembered - 1)] {
+    let remembered = (20.0 * SCORE_KEPT).round() as u32;
+    for (rivals_loss, reference) in [(remembered + 1, 0), (remembered - 1, remembered - 1)] {
         let mut meter = Meter::new();
         read(&mut meter, 0.5, &[20, 0]);
         let reading = read(&mut meter, 0.5, &[0, rivals_loss]);
-        assert_fates(reading.witnessed, 100.0, witnessed.into());
+        assert_fates(reading.reference, 100.0, reference.into());
     }
 }
 

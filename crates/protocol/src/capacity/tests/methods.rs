@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use crate::capacity::estimate::{Direction, STANDING_QUEUE};
+use crate::capacity::controller::State;
 use crate::capacity::prober::{HELPER_RATE, MAX_HELPERS};
-use crate::capacity::{Capacity, Sample, Tuning, View};
-use crate::capacity::{DRAINING_TIME, MIN_GAIN, MIN_OPENING, MIN_PATHS, STALL};
+use crate::capacity::{Capacity, Contact, Direction, Sample, Tuning, View};
+use crate::capacity::{DRAINING_TIME, MIN_GAIN, MIN_PATHS, PERIOD, STALL, STANDING_QUEUE};
 use crate::fixture::{ME, NANO, PROPOSER, World, assert_near, config, ms};
 use crate::signal::Demand;
 use crate::tunable::millis;
@@ -14,6 +14,7 @@ use crate::{Confidence, Config, Dropped, LinkRates, PeerId, Time};
 
 const UP: f64 = 2e6;
 const DOWN: f64 = 5e6;
+const CONTACTS: std::ops::Range<u32> = 1..16;
 
 fn tuning() -> Tuning {
     Tuning::default()
@@ -23,12 +24,10 @@ fn tuning() -> Tuning {
 struct Node {
     world: World,
     capacity: Capacity,
+    /// The peers whose paths carry traffic.
     contacts: Vec<PeerId>,
     sent_bytes: u64,
-    is_block_flowing: bool,
-    is_fetching: bool,
-    is_capped: bool,
-    is_next: bool,
+    view: View<'static>,
     are_pieces_useful: bool,
 }
 
@@ -42,21 +41,12 @@ impl Node {
         config.remembered = Some(LinkRates { up: UP, down: DOWN });
         change(&mut config);
         let mut world = World::linked(16);
-        world.subscribe();
         Self {
             capacity: Capacity::new(&mut world.cx, &config),
-            contacts: world
-                .overlays
-                .of(&world.epoch)
-                .contacts()
-                .all_live(&world.peers.links)
-                .collect(),
+            contacts: CONTACTS.map(PeerId).collect(),
             world,
             sent_bytes: 0,
-            is_block_flowing: false,
-            is_fetching: false,
-            is_capped: false,
-            is_next: false,
+            view: View::default(),
             are_pieces_useful: true,
         }
     }
@@ -64,7 +54,7 @@ impl Node {
     /// A node whose first period of a block has just begun.
     fn in_block() -> Self {
         let mut node = Self::new();
-        node.is_block_flowing = true;
+        node.view.live_block_bytes = u64::MAX;
         node.begin();
         node
     }
@@ -76,16 +66,9 @@ impl Node {
 
     fn tick(&mut self, after: Duration) {
         self.world.wait(after);
-        let view = View {
-            members: &self.world.peers.members,
-            links: &self.world.peers.links,
-            contacts: self.world.overlays.of(&self.world.epoch).contacts(),
-            is_block_flowing: self.is_block_flowing,
-            is_fetching: self.is_fetching,
-            is_capped: self.is_capped,
-            is_next: self.is_next,
-        };
-        self.capacity.tick(&mut self.world.cx, &view);
+        let contact = |peer| Contact { peer: PeerId(peer), rtt: Some(ms(20 + u64::from(peer))) };
+        let contacts: Vec<_> = CONTACTS.map(contact).collect();
+        self.capacity.tick(&mut self.world.cx, &View { contacts: &contacts, ..self.view });
     }
 
     /// The link moves `bytes` each way, and each contact's path meets `queue` and loses `lost`
@@ -100,10 +83,11 @@ impl Node {
             lost: lost as i32,
             sent_at,
             queue,
-            link_bytes: 0,
+            ..Sample::default()
         };
         for &peer in &self.contacts {
-            self.capacity.on_delivered(peer, Sample { link_bytes: self.sent_bytes, ..sample });
+            let (link_bytes, has_pieces) = (self.sent_bytes, self.are_pieces_useful);
+            self.capacity.on_delivered(peer, Sample { link_bytes, has_pieces, ..sample });
             self.capacity.on_received(peer, sample);
             if self.are_pieces_useful {
                 self.capacity.on_useful_piece(peer, sample);
@@ -113,10 +97,9 @@ impl Node {
 
     /// One period at this rate, and the tick that reads it.
     fn period(&mut self, rate: f64, queue: Duration, lost: u32) {
-        let period = millis(tuning().period_ms);
-        self.tick(period / 2);
-        self.world.wait(period / 2);
-        self.carry(rate * period.as_secs_f64(), queue, lost);
+        self.tick(PERIOD / 2);
+        self.world.wait(PERIOD / 2);
+        self.carry(rate * PERIOD.as_secs_f64(), queue, lost);
         self.tick(Duration::ZERO);
     }
 
@@ -138,7 +121,7 @@ impl Node {
 
     fn ask_for_train(&mut self) {
         let train = (HELPER_RATE / 10.0, ms(10), ms(100));
-        self.capacity.on_want_train(&mut self.world.cx, PROPOSER, train, &self.world.peers.links);
+        self.capacity.on_want_train(&mut self.world.cx, PROPOSER, train, 16);
     }
 
     #[track_caller]
@@ -172,40 +155,8 @@ fn a_node_sends_a_little_above_its_estimate_and_slower_to_drain_a_queue() {
 }
 
 #[test]
-fn a_pressing_proposer_sends_faster_and_bears_a_longer_queue() {
-    let mut node = Node::new();
-    node.capacity.is_pressing = true;
-    let aim = millis(tuning().press_queue_ms);
-    assert_near(node.gain_at(Duration::ZERO), tuning().press_gain);
-    assert_near(node.gain_at(aim - DRAINING_TIME / 10), 1.1);
-    assert_near(node.gain_at(aim + DRAINING_TIME), MIN_GAIN);
-}
-
-#[test]
-fn a_link_that_was_never_full_is_offered_twice_its_estimate_each_way() {
-    let mut node = Node::with(|config| config.remembered = None);
-    assert_near(node.gain_at(millis(tuning().up_queue_ms)), 2.0);
-    node.capacity.on_demand(PROPOSER, Demand::Standing(0.1));
-    assert_near(node.grant(PROPOSER), 2.0 * node.capacity.downlink() * 0.1 * tuning().first_level);
-}
-
-#[test]
-fn a_proposer_with_only_a_guess_opens_by_the_size_of_its_block() {
-    for (block_bytes, opening) in
-        [(1000, MIN_OPENING), (10_000_000, tuning().opening_blocks_per_s * 1e7)]
-    {
-        let mut node = Node::with(|config| config.remembered = None);
-        node.capacity.guess(Some(1e9), None);
-        node.capacity.on_publishing(node.world.now(), block_bytes);
-        node.gain_at(millis(tuning().up_queue_ms));
-        assert_near(node.capacity.send_rate(), opening);
-    }
-}
-
-#[test]
 fn the_ceiling_on_the_uplink_holds_whatever_the_gain() {
-    let mut node = Node::with(|config| config.max_up = Some(UP / 2.0));
-    node.capacity.is_pressing = true;
+    let node = Node::with(|config| config.max_up = Some(UP / 2.0));
     assert_near(node.capacity.send_rate(), UP / 2.0);
     assert_eq!(node.capacity.up_confidence(), Confidence::Ceiling);
     assert_eq!(node.capacity.down_confidence(), Confidence::Remembered);
@@ -265,7 +216,7 @@ fn the_downlink_is_full_while_a_queue_stands_or_it_drops_packets() {
 #[test]
 fn the_link_is_read_once_in_a_period() {
     let mut node = Node::in_block();
-    let half = millis(tuning().period_ms) / 2;
+    let half = PERIOD / 2;
     node.tick(half);
     node.carry(1e5, 2 * STANDING_QUEUE, 0);
     node.tick(half - NANO);
@@ -275,32 +226,25 @@ fn the_link_is_read_once_in_a_period() {
 }
 
 #[test]
-fn a_live_block_is_read_both_ways_an_old_one_on_the_downlink_and_other_traffic_not_at_all() {
-    let fast = 2.0 * DOWN;
-    let cases = [(true, false, fast, fast), (false, true, UP, fast), (false, false, UP, DOWN)];
-    for (is_block_flowing, is_fetching, up, down) in cases {
-        let mut node = Node { is_block_flowing, is_fetching, ..Node::new() };
-        node.begin();
-        node.surge();
-        node.assert_rates(up, down);
-    }
-}
-
-#[test]
-fn only_a_peer_that_sent_something_useful_in_the_period_has_a_say_on_the_downlink() {
+fn only_a_path_that_carried_pieces_in_the_period_has_a_say() {
     let mut node = Node::in_block();
     node.are_pieces_useful = false;
     node.surge();
-    node.assert_rates(2.0 * DOWN, DOWN);
+    node.assert_rates(UP, DOWN);
 }
 
 #[test]
-fn peers_that_are_no_contacts_have_no_say() {
-    let mut node = Node { is_block_flowing: true, ..Node::new() };
+fn peers_that_are_no_contacts_have_a_say_only_on_the_delay_that_background_work_yields_to() {
+    let mut node = Node::new();
     node.contacts = (100..120).map(PeerId).collect();
     node.begin();
     node.surge();
     node.assert_rates(UP, DOWN);
+    node.period(UP, ms(70), 0);
+    assert_eq!(node.capacity.uplink_delay(), ms(70));
+    assert!(node.capacity.send_rate() > UP);
+    node.tick(ms(1000));
+    assert_eq!(node.capacity.uplink_delay(), Duration::ZERO);
 }
 
 #[test]
@@ -314,73 +258,6 @@ fn a_reading_needs_enough_paths() {
 }
 
 #[test]
-fn a_reading_across_a_stall_of_the_host_is_thrown_away() {
-    for (pause, is_read) in [(STALL, true), (STALL + NANO, false)] {
-        for is_block_flowing in [true, false] {
-            let mut node = Node { is_block_flowing, is_fetching: !is_block_flowing, ..Node::new() };
-            node.begin();
-            node.tick(millis(tuning().period_ms) / 2);
-            node.carry(1e5, 2 * STANDING_QUEUE, 0);
-            node.tick(pause);
-            assert_eq!(node.capacity.is_downlink_full(), is_read);
-        }
-    }
-}
-
-#[test]
-fn a_long_wait_before_a_block_is_no_stall() {
-    let mut node = Node::new();
-    node.begin();
-    node.world.wait(STALL + millis(tuning().period_ms));
-    node.carry(1e5, 2 * STANDING_QUEUE, 0);
-    node.is_block_flowing = true;
-    node.tick(Duration::ZERO);
-    assert!(node.capacity.is_downlink_full());
-}
-
-#[test]
-fn a_thin_path_is_held_back_only_during_a_live_block_with_no_stall() {
-    let half = millis(tuning().period_ms) / 2;
-    let cases = [(true, half, true), (false, half, false), (true, STALL + NANO, false)];
-    for (is_block_flowing, pause, is_held) in cases {
-        let mut node = Node { is_block_flowing, is_fetching: true, ..Node::new() };
-        node.begin();
-        node.tick(half);
-        let thin = node.contacts.pop().unwrap();
-        node.carry(1e5, Duration::ZERO, 0);
-        let others = std::mem::replace(&mut node.contacts, vec![thin]);
-        node.carry(0.0, Duration::ZERO, 90);
-        node.tick(pause);
-        assert_eq!(node.grant(thin) < node.grant(others[0]), is_held);
-    }
-}
-
-#[test]
-fn only_a_proposer_whose_queue_leaps_presses() {
-    let leap = millis(tuning().press_from_ms);
-    let cases = [(true, leap, false), (true, leap + ms(1), true), (false, leap + ms(1), false)];
-    for (is_capped, growth, is_pressing) in cases {
-        let mut node = Node { is_capped, ..Node::in_block() };
-        node.period(UP, ms(5), 0);
-        node.period(UP, ms(5) + growth, 0);
-        assert_eq!(node.capacity.send_rate() > node.capacity.uplink(), is_pressing);
-    }
-}
-
-#[test]
-fn a_proposer_presses_until_its_block_is_out() {
-    let mut node = Node { is_capped: true, ..Node::in_block() };
-    let queue = millis(tuning().press_from_ms) + ms(1);
-    for _ in 0..2 {
-        node.period(UP, queue, 0);
-        assert_near(node.capacity.send_rate(), tuning().press_gain * node.capacity.uplink());
-    }
-    node.is_capped = false;
-    node.tick(NANO);
-    assert!(node.capacity.send_rate() < node.capacity.uplink());
-}
-
-#[test]
 fn an_idle_node_sends_the_train_that_a_peer_asks_for_until_it_publishes() {
     let mut node = Node::new();
     assert_eq!(node.capacity.tick_at(), Time::NEVER);
@@ -388,36 +265,8 @@ fn an_idle_node_sends_the_train_that_a_peer_asks_for_until_it_publishes() {
     assert_eq!(node.capacity.padding_at(), node.world.now() + ms(10));
     node.tick(ms(10));
     assert_eq!(node.capacity.next_padding(&mut node.world.cx), Some((PROPOSER, false)));
-    node.capacity.on_publishing(node.world.now(), 1000);
+    node.capacity.on_publishing(node.world.now());
     assert_eq!(node.capacity.padding_at(), Time::NEVER);
-}
-
-#[test]
-fn a_block_or_the_cap_ends_the_trains_that_are_running() {
-    for is_capped in [false, true] {
-        let mut node = Node { is_capped, is_block_flowing: !is_capped, ..Node::new() };
-        node.ask_for_train();
-        node.tick(NANO);
-        assert_eq!(node.capacity.padding_at(), Time::NEVER);
-    }
-}
-
-#[test]
-fn trains_are_refused_during_a_block_under_the_cap_and_before_the_nodes_turn() {
-    let nodes = [
-        Node { is_block_flowing: true, ..Node::new() },
-        Node { is_capped: true, ..Node::new() },
-        Node { is_next: true, ..Node::new() },
-    ];
-    for mut node in nodes {
-        node.tick(NANO);
-        node.ask_for_train();
-        assert_eq!(node.world.dropped(Dropped::Train), 1);
-        let mut node = Node { is_block_flowing: false, is_capped: false, is_next: false, ..node };
-        node.tick(NANO);
-        node.ask_for_train();
-        assert_eq!(node.capacity.padding_at(), node.world.now() + ms(10));
-    }
 }
 
 #[test]
@@ -426,4 +275,170 @@ fn a_train_is_charged_as_a_share_of_the_ceiling_where_that_is_all_the_uplink() {
     (0..100).for_each(|_| node.ask_for_train());
     // The peer has saved about 625 ms of the uplink, and each train takes 100 ms.
     assert_eq!(100 - node.world.dropped(Dropped::Train), 7);
+}
+
+#[test]
+fn both_directions_are_read_with_no_live_block() {
+    let mut node = Node::new();
+    node.begin();
+    node.surge();
+    node.assert_rates(2.0 * DOWN, 2.0 * DOWN);
+}
+
+#[test]
+fn a_reading_across_a_stall_of_the_host_is_thrown_away() {
+    for (lateness, is_read) in [(STALL, true), (STALL + NANO, false)] {
+        let mut node = Node::in_block();
+        node.tick(PERIOD / 2);
+        node.carry(1e5, 2 * STANDING_QUEUE, 0);
+        node.view.lateness = lateness;
+        node.tick(lateness);
+        assert_eq!(node.capacity.is_downlink_full(), is_read);
+    }
+}
+
+#[test]
+fn a_thin_path_is_held_back_only_during_a_live_block() {
+    for live_block_bytes in [0, 1] {
+        let mut node = Node::new();
+        node.view.live_block_bytes = live_block_bytes;
+        node.begin();
+        node.tick(PERIOD / 2);
+        let thin = node.contacts.pop().unwrap();
+        node.carry(1e5, Duration::ZERO, 0);
+        let others = std::mem::replace(&mut node.contacts, vec![thin]);
+        node.carry(0.0, Duration::ZERO, 90);
+        node.tick(PERIOD / 2);
+        assert_eq!(node.grant(thin) < node.grant(others[0]), live_block_bytes > 0);
+    }
+}
+
+#[test]
+fn trains_give_way_to_a_proposer_and_to_a_block_that_is_longer_than_they_are() {
+    let train_bytes = (UP * tuning().train_ms / 1e3) as u64;
+    let cases = [(true, 0, true), (false, train_bytes + 1, true), (false, train_bytes, false)];
+    for (is_proposing, live_block_bytes, gives_way) in cases {
+        let mut node = Node::new();
+        node.ask_for_train();
+        node.view = View { is_proposing, live_block_bytes, ..node.view };
+        node.tick(NANO);
+        assert_eq!(node.capacity.padding_at() == Time::NEVER, gives_way);
+        node.ask_for_train();
+        assert_eq!(node.world.dropped(Dropped::Train) == 1, gives_way);
+        node.view = View::default();
+        node.tick(NANO);
+        node.ask_for_train();
+        assert_eq!(node.capacity.padding_at(), node.world.now() + ms(10));
+    }
+}
+
+/// A node whose first train, of the uplink, has just begun.
+fn probing(prepare: impl FnOnce(&mut Capacity)) -> Node {
+    let mut node = Node::new();
+    prepare(&mut node.capacity);
+    node.tick(ms(1000) + millis(tuning().start_spread_ms));
+    node
+}
+
+#[test]
+fn a_few_peers_that_take_only_slow_trains_are_left_out_of_the_uplinks() {
+    let mut node = probing(|node| (1..6).for_each(|peer| node.on_limit_trains(PeerId(peer), 1.0)));
+    let mut helpers = std::collections::BTreeSet::new();
+    while node.capacity.padding_at() != Time::NEVER {
+        node.world.wait(ms(1));
+        helpers.extend(node.capacity.next_padding(&mut node.world.cx).map(|(peer, _)| peer.0));
+    }
+    assert_eq!(Vec::from_iter(helpers), Vec::from_iter(6..CONTACTS.end));
+}
+
+#[test]
+fn only_the_helpers_have_a_say_on_a_train() {
+    for (peers, is_heard) in [(CONTACTS, true), (100..120, false)] {
+        let mut node = probing(|_| {});
+        node.contacts = peers.map(PeerId).collect();
+        for _ in 0..2 {
+            node.tick(ms(45));
+            node.carry(0.045 * 2.0 * UP, Duration::ZERO, 0);
+        }
+        node.tick(node.capacity.tick_at() - node.world.now());
+        assert_near(node.capacity.uplink(), if is_heard { 2.0 * UP } else { UP });
+    }
+}
+
+#[test]
+fn helpers_are_asked_for_equal_parts_that_arrive_together() {
+    let mut node = probing(|_| {});
+    for _ in 0..2 {
+        node.tick(node.capacity.tick_at() - node.world.now());
+    }
+    let asked = node.world.sent();
+    assert_eq!(asked.len(), CONTACTS.len());
+    for (peer, message) in asked {
+        let kb_per_s = (2.0 * DOWN / CONTACTS.len() as f64 / 1e3).ceil() as u32;
+        let wait_ms = (CONTACTS.end - 1 - peer.0) as u16;
+        assert_eq!(message, Message::WantTrain { kb_per_s, wait_ms, span_ms: 100 });
+    }
+}
+
+#[test]
+fn an_interrupted_train_is_sent_again() {
+    let mut node = probing(|_| {});
+    for is_proposing in [true, false] {
+        node.view.is_proposing = is_proposing;
+        node.tick(NANO);
+        assert_eq!(node.capacity.padding_at() == Time::NEVER, is_proposing);
+    }
+}
+
+#[test]
+fn a_train_that_few_of_its_helpers_answer_shows_nothing() {
+    let mut node = probing(|_| {});
+    node.contacts.truncate(CONTACTS.len() / 2);
+    for _ in 0..2 {
+        node.tick(ms(45));
+        node.carry(0.045 * 2.0 * UP, Duration::ZERO, 0);
+    }
+    node.tick(node.capacity.tick_at() - node.world.now());
+    assert_near(node.capacity.uplink(), UP);
+}
+
+#[test]
+fn a_proposer_or_a_receiver_whose_first_pieces_meet_a_queue_competes_until_they_end() {
+    let queue = 2 * STANDING_QUEUE;
+    let cases =
+        [(true, queue, [true, true]), (false, queue, [false, true]), (true, ms(0), [false; 2])];
+    for (is_proposing, first_queue, competes) in cases {
+        let mut node = Node::new();
+        node.view.is_proposing = is_proposing;
+        let competing = |node: &Node| {
+            node.capacity.gauges.each_ref().map(|gauge| gauge.controller.state() == State::Compete)
+        };
+        node.tick(Duration::ZERO);
+        node.carry(0.0, first_queue, 0);
+        for _ in 0..2 {
+            node.period(UP, queue, 0);
+            assert_eq!(competing(&node), competes);
+            assert_eq!(node.capacity.send_rate() > 1.4 * UP, competes[0]);
+        }
+        node.tick(PERIOD);
+        assert_eq!(competing(&node), [false; 2]);
+    }
+}
+
+#[test]
+fn peers_are_not_told_a_guess_at_the_downlink() {
+    assert_eq!(Node::new().capacity.advertised(), LinkRates { up: UP, down: DOWN });
+    let mut node = Node::with(|config| config.remembered = None);
+    node.capacity.guess(Some(UP), Some(DOWN));
+    assert_eq!(node.capacity.advertised(), LinkRates { up: UP, down: 0.0 });
+}
+
+#[test]
+fn a_proposer_opens_at_the_rate_that_it_is_given_unless_it_knows_a_higher_one() {
+    for (rate, offered) in [(UP / 2.0, UP), (3.0 * UP, 3.0 * UP)] {
+        let mut node = Node::new();
+        node.capacity.open_at(rate);
+        node.gain_at(millis(tuning().up_queue_ms));
+        assert_near(node.capacity.send_rate(), offered);
+    }
 }

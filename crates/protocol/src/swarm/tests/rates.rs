@@ -42,7 +42,8 @@ fn a_block_opens_at_a_useful_rate_however_low_the_estimate_is() {
 
 #[test]
 fn an_idle_node_measures_its_uplink_and_has_the_driver_remember_it() {
-    let mut node = Scripted::ready(16, SLOT);
+    // These peers send no trains, and a mere guess at the downlink is not worth remembering.
+    let mut node = with_downlink_ceiling(16, 10.0).settled();
     node.run(ms(6000));
     let status = node.status();
     assert!(is_near(status.up_mbps, UPLINK_MBPS), "{}", status.up_mbps);

@@ -1,0 +1,392 @@
+//! The estimate of one direction of the link, as a state machine.
+//!
+//! It follows the table in section 10 of `docs/protocol.md`. A state says what the link is offered,
+//! by real traffic and by trains. A reading of either is an event, and [`Controller::step`] is the
+//! table.
+//!
+//! Evidence only adds up. A train never takes the estimate below what was measured before it, and
+//! real traffic never takes it below what peers have just acknowledged.
+
+use std::time::Duration;
+
+use tracing::debug;
+
+use super::judge::{Finding, Judge};
+use super::meter::{LossCounts, Reading};
+use super::{Direction, Tuning};
+use crate::tunable::millis;
+use crate::{BYTES_PER_MBIT, Confidence, LinkRates};
+
+/// A link that has not been full is offered this many times what it has carried, as in slow start.
+const STARTUP_GAIN: f64 = 2.0;
+/// A train that delivers this many times the best so far has found more room, as in BBR.
+const GROWTH: f64 = 1.25;
+/// Two rates within this factor of each other agree.
+const AGREEMENT: f64 = 1.1;
+/// The first train is this share of a guess, which may be a port's speed, and 3 Mbit/s at least.
+const GUESS_SHARE: f64 = 1.0 / 32.0;
+const FIRST_TRAIN: f64 = 3.0 * BYTES_PER_MBIT;
+/// A probe ends after this many trains, not counting those of a startup that found more room.
+const MAX_TRIES: u32 = 6;
+/// A train that must empty a policer is confirmed from this share of the fastest that passed.
+const DRAINING_SHARE: f64 = 0.65;
+/// A link that is offered less than this share of its rate is lightly loaded.
+const LIGHT_LOAD: f64 = 0.6;
+/// A link that carries this share of its estimate for this many readings, with no queue, may have
+/// more room. By then the pacer's own gain would have shown a queue.
+const WELL_USED: f64 = 0.9;
+const CALM_READINGS: u32 = 3;
+/// An estimate does not fall below what the link has delivered within this many periods. As a block
+/// ends, only the paths to busy receivers are left, and they all seem to be full.
+const RECENT_PERIODS: usize = 5;
+/// If a third of the peers acknowledge nothing, the link delivers this many times what is acknowledged.
+const MAX_HIDDEN: f64 = 1.5;
+/// A reading of this many packets can stand alone. In one of four, a single loss looks like overload.
+const AMPLE_PACKETS: f64 = 100.0;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum State {
+    /// The link's rate is not known. It has carried `best`, and is offered twice that.
+    Startup { best: f64 },
+    /// A short train has filled the link. A long one, at this rate, is to check what it found.
+    Confirm { train: f64 },
+    /// The link is offered its estimate. It has carried that with no queue for `calm` readings.
+    Steady { calm: u32 },
+    /// Real traffic is offered more than the estimate, and ever more as that grows past `from`.
+    ProbeUp { from: f64 },
+    /// A block shares the link's queue with other flows, and does not yield to them.
+    Compete,
+}
+
+const STEADY: State = State::Steady { calm: 0 };
+
+/// What moves the state. Rates are what the link delivered, in bytes a second.
+#[derive(Clone, Copy, Debug)]
+enum Event {
+    /// A train did not fill the link.
+    TrainPassed(f64),
+    /// A train filled it. If it dropped packets with no queue, it may have a policer.
+    TrainFilled { rate: f64, is_policer: bool },
+    /// Real traffic passed with no queue.
+    Carried(f64),
+    /// Real traffic met a queue or loss, and the link kept up with it.
+    Queued(f64),
+    /// Real traffic was clearly more than the link carried.
+    Overloaded(f64),
+}
+
+/// A series of trains.
+#[derive(Default)]
+struct Probe {
+    /// The measured rate as it began, which it cannot lower.
+    floor: f64,
+    tries: u32,
+    /// Whether the last train delivered no more than those before it.
+    has_stalled: bool,
+    /// What the last train delivered and lost, if it met no queue. Once a faster train has delivered
+    /// more, that loss is known to be random.
+    last: Option<(f64, LossCounts)>,
+}
+
+pub(super) struct Controller {
+    tuning: Tuning,
+    direction: Direction,
+    state: State,
+    rate: f64,
+    confidence: Confidence,
+    /// The operator's limit.
+    ceiling: f64,
+    judge: Judge,
+    /// Whether a short train has shown far more than a long one, as behind a policer.
+    is_policed: bool,
+    probe: Option<Probe>,
+    /// The reading of real traffic before this one.
+    last: Option<Finding>,
+    /// What the link delivered in each of the last periods.
+    recent: [f64; RECENT_PERIODS],
+}
+
+/// What is believed, and what the link is offered. Rates are in bytes a second.
+impl Controller {
+    pub fn state(&self) -> State {
+        self.state
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.rate.min(self.ceiling)
+    }
+
+    pub fn ceiling(&self) -> f64 {
+        self.ceiling
+    }
+
+    pub fn confidence(&self) -> Confidence {
+        if self.rate >= self.ceiling { Confidence::Ceiling } else { self.confidence }
+    }
+
+    /// The most that real traffic has had of the link in the last second.
+    pub fn load(&self) -> f64 {
+        self.recent.into_iter().fold(0.0, f64::max)
+    }
+
+    pub fn is_policed(&self) -> bool {
+        self.is_policed
+    }
+
+    /// What real traffic may offer the link.
+    pub fn offer(&self) -> f64 {
+        let offer = match self.state {
+            // A guess may well be right.
+            State::Startup { .. } if self.confidence == Confidence::Guess => {
+                self.rate * self.tuning.probe_gain
+            }
+            State::Startup { .. } => self.rate * STARTUP_GAIN,
+            State::Confirm { .. } | State::Steady { .. } => self.rate,
+            State::ProbeUp { from } => self.rate * (self.rate / from).max(self.tuning.probe_gain),
+            State::Compete => self.rate * self.tuning.compete_gain,
+        };
+        offer.min(self.ceiling)
+    }
+
+    /// The rate and the length of the next train, while a probe is under way.
+    pub fn train(&self) -> Option<(f64, Duration)> {
+        self.probe.as_ref()?;
+        let (short, long) = (millis(self.tuning.train_ms), millis(self.tuning.confirm_ms));
+        Some(match self.state {
+            State::Startup { best } => {
+                ((STARTUP_GAIN * best).max(GUESS_SHARE * self.rate).max(FIRST_TRAIN), short)
+            }
+            State::Confirm { train } => (train, long),
+            // That overfills the link even if a third of the helpers send nothing.
+            _ => (STARTUP_GAIN * self.rate, short),
+        })
+    }
+}
+
+impl Controller {
+    pub fn new(
+        tuning: Tuning,
+        direction: Direction,
+        remembered: Option<f64>,
+        ceiling: Option<f64>,
+    ) -> Self {
+        Self {
+            tuning,
+            direction,
+            state: remembered.map_or(State::Startup { best: 0.0 }, |_| STEADY),
+            rate: remembered.unwrap_or(tuning.first_guess_mbps * BYTES_PER_MBIT),
+            confidence: remembered.map_or(Confidence::Guess, |_| Confidence::Remembered),
+            ceiling: ceiling.unwrap_or(f64::INFINITY),
+            judge: Judge::new(direction),
+            is_policed: false,
+            probe: None,
+            last: None,
+            recent: [0.0; RECENT_PERIODS],
+        }
+    }
+
+    /// Takes the roster's word, if there is nothing better.
+    pub fn guess(&mut self, rate: f64) {
+        if self.confidence == Confidence::Guess {
+            self.rate = rate;
+        }
+    }
+
+    /// Begins a startup that offers this rate, if the estimate is lower.
+    pub fn open_at(&mut self, rate: f64) {
+        if self.rate < rate.min(self.ceiling) {
+            self.rate = rate / STARTUP_GAIN;
+            (self.state, self.confidence) = (State::Startup { best: 0.0 }, Confidence::AtLeast);
+        }
+    }
+
+    /// Makes the estimate wrong, as if the link had been measured so.
+    pub fn falsify(&mut self, factor: f64) {
+        self.rate = plausible(factor * self.rate());
+        (self.state, self.confidence, self.probe) = (STEADY, Confidence::Measured, None);
+    }
+
+    pub fn begin_probe(&mut self) {
+        let floor = if self.confidence == Confidence::Measured { self.rate } else { 0.0 };
+        self.probe = Some(Probe { floor, ..Probe::default() });
+    }
+
+    /// A block has met another flow's queue.
+    pub fn begin_competing(&mut self) {
+        self.rate = self.rate.max(self.offer() / self.tuning.compete_gain);
+        (self.state, self.probe) = (State::Compete, None);
+    }
+
+    pub fn end_competing(&mut self) {
+        if self.state == State::Compete {
+            self.state = STEADY;
+        }
+    }
+
+    /// Takes in what a train showed. `is_fastest` says that the helpers allow no faster one.
+    pub fn on_train(&mut self, reading: Option<Reading>, is_fastest: bool) {
+        let Some(probe) = &mut self.probe else { return };
+        let Some(reading) = reading else {
+            probe.tries += MAX_TRIES / 2;
+            return if probe.tries >= MAX_TRIES {
+                self.end_probe()
+            };
+        };
+        let first = self.judge.judge(&reading);
+        let this = (!first.has_queue).then_some((first.least, reading.fair()));
+        if let Some((delivered, counts)) = std::mem::replace(&mut probe.last, this)
+            && first.least > GROWTH * delivered
+        {
+            self.judge.learn_loss(counts);
+        }
+        let finding = self.judge.judge(&reading);
+        // Loss may be random. Until slower trains have shown the usual loss, only a queue is clear.
+        let overload = if self.judge.knows_loss() { finding.overload } else { reading.dispersion };
+        let (before, growth) = match self.state {
+            State::Startup { best } => (best, GROWTH),
+            State::Confirm { .. } => (self.rate, AGREEMENT),
+            _ => (self.rate, GROWTH),
+        };
+        let has_grown = finding.least > growth * before;
+        let is_clear = overload > self.tuning.confirm_gain || is_fastest;
+        let is_full = finding.is_full && (is_clear || !has_grown);
+        let is_startup = matches!(self.state, State::Startup { .. });
+        let has_stalled = is_startup && !has_grown && !is_fastest && probe.has_stalled;
+        probe.has_stalled = !has_grown;
+        probe.tries += u32::from(!is_startup || !has_grown);
+        let is_over = probe.tries >= MAX_TRIES || (is_fastest && !is_full);
+        self.step(if is_full {
+            let is_policer = finding.dropped > 0.0 && !finding.has_queue;
+            Event::TrainFilled { rate: finding.most.min(AGREEMENT * finding.median), is_policer }
+        } else if has_stalled {
+            // Peers that acknowledge what never came can hide that the link is full, but not its rate.
+            Event::TrainFilled { rate: before.max(finding.least), is_policer: false }
+        } else {
+            Event::TrainPassed(finding.least)
+        });
+        if is_over || matches!(self.state, State::Steady { .. }) {
+            self.end_probe();
+        }
+    }
+
+    fn end_probe(&mut self) {
+        self.probe = None;
+        if matches!(self.state, State::Confirm { .. }) {
+            self.state = STEADY;
+        }
+    }
+
+    /// Takes in a period of real traffic, in which all peers together were `delivered` this rate.
+    /// It takes two readings in a row to move the estimate, so that one burst of loss does not. In
+    /// startup the second alone counts, if it is ample.
+    pub fn on_traffic(&mut self, reading: Option<Reading>, delivered: f64) -> Option<Finding> {
+        let last = self.last.take();
+        self.recent.rotate_right(1);
+        self.recent[0] = delivered / AGREEMENT;
+        let reading = reading?;
+        let finding = self.judge.judge(&reading);
+        let is_ample = reading.all.sent >= AMPLE_PACKETS;
+        let is_near = |rate: f64| rate > LIGHT_LOAD * self.rate;
+        if !finding.is_full && !is_near(reading.rate) {
+            self.judge.learn_loss(reading.fair());
+        }
+        self.recent[0] = self.recent[0].max(finding.least);
+        self.last = Some(finding);
+        // The first reading of a flow covers some time before it began.
+        let last = match (self.state, last) {
+            (State::Startup { .. }, Some(_)) if is_ample => finding,
+            _ => last.unwrap_or_default(),
+        };
+        let least = finding.least.min(last.least);
+        // Heavy loss comes in bursts, which spare some paths. What a third can hide bounds that error.
+        let most = finding.most.max(last.most).min(MAX_HIDDEN * delivered).max(self.load());
+        // A link that seems to be just full, far below its rate, more likely has busy peers.
+        let needed = if is_near(most) { AGREEMENT } else { GROWTH };
+        let is_overloaded = |finding: Finding| finding.is_full && finding.overload > needed;
+        self.step(if is_overloaded(finding) && is_overloaded(last) {
+            Event::Overloaded(most)
+        } else if finding.has_queue || finding.is_full {
+            Event::Queued(least)
+        } else {
+            Event::Carried(least)
+        });
+        Some(finding)
+    }
+
+    /// The table of states, events and actions. It alone moves an estimate on evidence.
+    fn step(&mut self, event: Event) {
+        use {Event::*, State::*};
+        let old = self.rate;
+        let floor = self.probe.as_ref().map_or(0.0, |probe| probe.floor);
+        let confirm_gain = self.tuning.confirm_gain;
+        let confirm = |rate: f64| Confirm { train: confirm_gain * rate };
+        let (state, rate) = match (self.state, event) {
+            (Startup { .. }, Overloaded(rate)) => (STEADY, rate.min(self.offer())),
+            (Compete, Overloaded(rate)) => (Compete, rate.min(old)),
+            (_, Overloaded(rate)) => (STEADY, rate.min(old)),
+
+            (Startup { best }, TrainPassed(rate) | Carried(rate) | Queued(rate)) => {
+                (Startup { best: best.max(rate) }, old.max(rate))
+            }
+            // A policer's burst has let the faster trains pass, and must be used up again.
+            (Startup { best }, TrainFilled { rate, is_policer: true }) => {
+                (confirm(rate.max(DRAINING_SHARE * best)), rate.max(floor))
+            }
+
+            (Confirm { train }, TrainFilled { rate, .. }) => {
+                self.is_policed = train > GROWTH * confirm_gain * rate;
+                (STEADY, rate.max(floor))
+            }
+            (_, TrainFilled { rate, .. }) if rate < AGREEMENT * floor => (STEADY, floor),
+            (_, TrainFilled { rate, .. }) if agree(rate, old) => (STEADY, rate.midpoint(old)),
+            (_, TrainFilled { rate, .. }) => (confirm(rate), rate),
+            (_, TrainPassed(rate)) if rate > AGREEMENT * old => (Startup { best: rate }, rate),
+            (_, TrainPassed(_)) => (STEADY, old),
+
+            (Steady { calm }, Carried(rate)) if rate > WELL_USED * old => {
+                let is_due = calm + 1 >= CALM_READINGS;
+                (
+                    if is_due { ProbeUp { from: old } } else { Steady { calm: calm + 1 } },
+                    old.max(rate),
+                )
+            }
+            (ProbeUp { from }, Carried(rate)) if rate > STARTUP_GAIN * from => {
+                (Startup { best: rate }, old.max(rate))
+            }
+            (ProbeUp { .. }, Carried(rate)) if rate > WELL_USED * old => {
+                (self.state, old.max(rate))
+            }
+            (Compete | Confirm { .. }, Carried(rate) | Queued(rate)) => (self.state, old.max(rate)),
+            // Grants keep a queue on purpose. One in front of the uplink is a sign of excess.
+            (_, Queued(rate)) if self.direction == Direction::Down => (STEADY, old.max(rate)),
+            (_, Carried(_) | Queued(_)) => (STEADY, old),
+        };
+        self.confidence = match (state, event) {
+            (_, Overloaded(_) | TrainFilled { .. }) => Confidence::Measured,
+            (Startup { .. }, TrainPassed(passed)) if passed > WELL_USED * old => {
+                Confidence::AtLeast
+            }
+            (Startup { .. }, _) if rate > AGREEMENT * old => Confidence::AtLeast,
+            _ => self.confidence,
+        };
+        if matches!(event, Overloaded(_)) {
+            self.probe = None;
+        }
+        self.state = state;
+        self.rate = plausible(rate);
+        if self.rate != old {
+            debug!(direction = ?self.direction, ?event, ?state, old, rate, "an estimate moves");
+        }
+    }
+}
+
+pub(super) fn agree(a: f64, b: f64) -> bool {
+    a.max(b) < AGREEMENT * a.min(b)
+}
+
+fn plausible(rate: f64) -> f64 {
+    rate.clamp(*LinkRates::PLAUSIBLE.start(), *LinkRates::PLAUSIBLE.end())
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,128 @@
+//! The rows of the table, one by one. `capacity/tests.rs` runs them together.
+
+use super::Event::*;
+use super::State::*;
+use super::*;
+use crate::fixture::assert_near;
+
+const RATE: f64 = 1e6;
+
+/// A measured link in this state, with a probe under way.
+fn controller(direction: Direction, state: State) -> Controller {
+    let mut controller = Controller::new(Tuning::default(), direction, Some(RATE), None);
+    controller.begin_probe();
+    Controller { state, confidence: Confidence::Measured, ..controller }
+}
+
+fn filled(share: f64) -> Event {
+    TrainFilled { rate: share * RATE, is_policer: false }
+}
+
+fn reading(rate: f64, packets: f64, loss: f64) -> Option<Reading> {
+    let all = LossCounts { sent: packets, lost: packets * loss };
+    let reading = Reading { rate, median_rate: rate, dispersion: 1.0, ..Reading::default() };
+    Some(Reading { reference: all, all, paths: 8, ..reading })
+}
+
+#[test]
+fn each_event_leads_to_the_state_and_the_rate_of_the_specification() {
+    let startup = |share| Startup { best: share * RATE };
+    let confirm = |share| Confirm { train: Tuning::default().confirm_gain * (share * RATE) };
+    let probe_up = ProbeUp { from: RATE };
+    let rows = [
+        (startup(0.1), TrainPassed(0.2 * RATE), startup(0.2), 1.0),
+        (startup(1.0), Carried(2.0 * RATE), startup(2.0), 2.0),
+        (startup(0.4), filled(0.5), confirm(0.5), 0.5),
+        (startup(0.8), filled(1.04), STEADY, 1.02),
+        (startup(0.4), Overloaded(0.5 * RATE), STEADY, 0.5),
+        (startup(1.0), Overloaded(1.5 * RATE), STEADY, 1.5),
+        (confirm(1.0), filled(0.7), STEADY, 0.7),
+        (confirm(1.0), TrainPassed(1.15 * RATE), startup(1.15), 1.15),
+        (confirm(1.0), TrainPassed(0.9 * RATE), STEADY, 1.0),
+        (STEADY, TrainPassed(1.4 * RATE), startup(1.4), 1.4),
+        (STEADY, filled(1.25), confirm(1.25), 1.25),
+        (STEADY, Carried(0.5 * RATE), STEADY, 1.0),
+        (STEADY, Carried(1.01 * RATE), Steady { calm: 1 }, 1.01),
+        (Steady { calm: CALM_READINGS - 1 }, Carried(RATE), probe_up, 1.0),
+        (STEADY, Queued(1.05 * RATE), STEADY, 1.0),
+        (STEADY, Overloaded(0.5 * RATE), STEADY, 0.5),
+        (STEADY, Overloaded(1.5 * RATE), STEADY, 1.0),
+        (probe_up, Carried(1.5 * RATE), probe_up, 1.5),
+        (probe_up, Carried(2.5 * RATE), startup(2.5), 2.5),
+        (probe_up, Carried(0.5 * RATE), STEADY, 1.0),
+        (probe_up, Queued(RATE), STEADY, 1.0),
+    ];
+    for (state, event, next, share) in rows {
+        let mut controller = controller(Direction::Up, state);
+        controller.step(event);
+        assert_eq!(controller.state, next, "{state:?} on {event:?}");
+        assert_near(controller.rate(), share * RATE);
+    }
+}
+
+#[test]
+fn a_queue_does_not_stop_a_downlinks_estimate_from_rising() {
+    let mut controller = controller(Direction::Down, STEADY);
+    controller.step(Queued(1.05 * RATE));
+    assert_near(controller.rate(), 1.05 * RATE);
+}
+
+#[test]
+fn no_train_lowers_a_rate_that_this_process_has_measured() {
+    for state in [STEADY, Startup { best: RATE }, Confirm { train: RATE }] {
+        for is_policer in [false, true] {
+            let mut controller = controller(Direction::Up, state);
+            controller.begin_probe();
+            controller.step(TrainFilled { rate: RATE / 10.0, is_policer });
+            assert_near(controller.rate(), RATE);
+        }
+    }
+}
+
+#[test]
+fn a_probe_ends_if_its_trains_show_nothing() {
+    for reading in [None, reading(0.0, 100.0, 1.0), reading(1e4, 100.0, 0.0)] {
+        let mut controller = Controller::new(Tuning::default(), Direction::Up, None, None);
+        controller.begin_probe();
+        (0..MAX_TRIES).for_each(|_| controller.on_train(reading, false));
+        assert_eq!(controller.train(), None);
+    }
+}
+
+#[test]
+fn it_takes_two_readings_in_a_row_to_move_an_estimate() {
+    for (reading, rate) in
+        [(reading(RATE, 200.0, 0.5), 0.5), (reading(2.0 * RATE, 200.0, 0.0), 2.0)]
+    {
+        let mut controller = controller(Direction::Up, STEADY);
+        for reading in [reading, None, reading] {
+            controller.on_traffic(reading, 0.0);
+            assert_near(controller.rate(), RATE);
+        }
+        controller.on_traffic(reading, 0.0);
+        assert_near(controller.rate(), rate * RATE);
+    }
+}
+
+#[test]
+fn one_ample_reading_overturns_a_guess_and_one_lost_packet_does_not() {
+    for (packets, rate) in [(4.0, RATE), (AMPLE_PACKETS, RATE / 2.0)] {
+        let mut controller = Controller::new(Tuning::default(), Direction::Up, None, None);
+        controller.guess(RATE);
+        controller.on_traffic(reading(RATE / 4.0, packets, 0.0), RATE / 2.0);
+        controller.on_traffic(reading(RATE, packets, 0.5), RATE / 2.0);
+        assert_near(controller.rate(), rate);
+    }
+}
+
+#[test]
+fn an_estimate_does_not_fall_below_what_the_link_has_just_delivered() {
+    let mut controller = controller(Direction::Up, STEADY);
+    controller.on_traffic(reading(0.9 * RATE, 200.0, 0.0), 0.0);
+    for _ in 1..RECENT_PERIODS {
+        controller.on_traffic(reading(0.2 * RATE, 200.0, 0.5), 0.0);
+    }
+    assert_near(controller.rate(), 0.9 * RATE);
+    controller.on_traffic(reading(0.2 * RATE, 200.0, 0.5), AGREEMENT * 0.6 * RATE);
+    assert_near(controller.rate(), 0.6 * RATE);
+}

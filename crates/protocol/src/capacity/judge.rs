@@ -1,0 +1,100 @@
+//! Says whether a [`Reading`] shows the link to be full, and what the link delivered.
+//!
+//! The model of a link is a rate and a usual share of random loss. A link that is offered more than
+//! its rate is *full*: its queue grows, or it loses more than usual. What it delivers then is its
+//! rate. What it delivers at any other time is a lower bound.
+
+use std::time::Duration;
+
+use super::meter::{LossCounts, Reading};
+use super::{Direction, STANDING_QUEUE};
+
+/// A link is full if packets leave it this many times further apart than they came.
+const FULL_DISPERSION: f64 = 1.05;
+/// It is also full if it loses this much more than usual, beyond what chance explains.
+const FULL_LOSS: f64 = 0.02;
+/// Excess loss of this share is far beyond any error in the usual loss.
+const HEAVY_LOSS: f64 = 0.13;
+/// The usual loss is taken over about this many packets, which gives 5% to within a seventh.
+const LOSS_PACKETS: f64 = 1000.0;
+/// It is roughly known after this many.
+const KNOWN_PACKETS: f64 = 100.0;
+/// Beyond this share, loss is never taken to be usual.
+const MAX_USUAL_LOSS: f64 = 0.35;
+/// A queue that is shorter than this may be the senders' own bursts.
+const MIN_QUEUE: Duration = Duration::from_millis(10);
+
+/// What a reading says about the link. Rates are in bytes a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Finding {
+    /// What the link delivered by the word of all the paths. Only this counts as carried.
+    pub least: f64,
+    /// What it delivered by the word of the median path.
+    pub median: f64,
+    /// What it delivered by the word of the reference paths.
+    pub most: f64,
+    /// How many times more it was offered than it delivered, by their word.
+    pub overload: f64,
+    /// The share of packets that the link itself dropped, or zero if chance could explain them.
+    pub dropped: f64,
+    pub is_full: bool,
+    pub has_queue: bool,
+}
+
+pub(super) struct Judge {
+    direction: Direction,
+    usual: LossCounts,
+}
+
+impl Judge {
+    pub fn new(direction: Direction) -> Self {
+        Self { direction, usual: LossCounts::default() }
+    }
+
+    /// Takes in the loss of packets that passed while the link was not full.
+    pub fn learn_loss(&mut self, counts: LossCounts) {
+        self.usual.add(counts);
+        let kept = (LOSS_PACKETS / self.usual.sent).min(1.0);
+        self.usual = LossCounts { sent: self.usual.sent * kept, lost: self.usual.lost * kept };
+    }
+
+    /// Whether enough packets have shown what the usual loss is.
+    pub fn knows_loss(&self) -> bool {
+        self.usual.sent >= KNOWN_PACKETS
+    }
+
+    pub fn judge(&self, reading: &Reading) -> Finding {
+        let usual = self.usual.loss().min(MAX_USUAL_LOSS);
+        let excess = |loss: f64| ((loss - usual) / (1.0 - usual)).max(0.0);
+        let beyond_chance = |counts: LossCounts| {
+            // Both this loss and the usual one are only samples.
+            let pooled = usual.midpoint(counts.loss()).max(FULL_LOSS);
+            let weight = counts.sent.max(1.0).recip() + self.usual.sent.max(KNOWN_PACKETS).recip();
+            let deviation = (pooled * weight).sqrt();
+            Some(excess(counts.loss())).filter(|&excess| excess > FULL_LOSS + 2.0 * deviation)
+        };
+        // A standing queue on the reference paths bears out heavy loss on the others.
+        let is_heavy = reading.queue > STANDING_QUEUE && excess(reading.fair().loss()) > HEAVY_LOSS;
+        let dropped = beyond_chance(if is_heavy { reading.fair() } else { reading.reference });
+        let has_queue = reading.queue > MIN_QUEUE;
+        let is_full = dropped.is_some() || (has_queue && reading.dispersion > FULL_DISPERSION);
+        // Once the link is known to be full, all the paths say how much it dropped.
+        let lost = beyond_chance(reading.fair()).filter(|_| is_full).or(dropped).unwrap_or(0.0);
+        let dropped = dropped.unwrap_or(0.0);
+        // A sender counts bytes before the link drops any, and a receiver counts them after.
+        let delivered = |rate: f64, lost: f64| match self.direction {
+            Direction::Up => rate * (1.0 - lost),
+            Direction::Down => rate,
+        };
+        let most_lost = excess(reading.all.loss().max(reading.median_loss)).max(lost);
+        Finding {
+            least: delivered(reading.median_rate.min(reading.rate), most_lost),
+            median: delivered(reading.median_rate, excess(reading.median_loss)),
+            most: delivered(reading.rate, lost),
+            overload: reading.dispersion / (1.0 - dropped),
+            dropped,
+            is_full,
+            has_queue,
+        }
+    }
+}

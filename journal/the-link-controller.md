@@ -1,0 +1,65 @@
+# The link controller
+
+**Decision.** Each direction of the link has one state machine, which [a table in the specification](../docs/protocol.md#the-controller)
+describes. Trains and real traffic are two sources of events for it. It replaces the rules of [the first version](estimator-a.md).
+
+## The problem
+
+That version had grown a rule for each seed that failed: 1,885 lines, 22 tuning values, eleven booleans for its modes, and
+ten places that set the estimate. Nobody could say what it would do next. A review then found what its rules assumed.
+
+- **That links are idle between blocks.** With small blocks 250 ms apart no train ever ran. Old blocks were not read at all. A train that
+  met their queue took it for TCP's, and believed 1.6 times what it found.
+- **That a first block can wait.** The first guess was 8 Mbit/s, and a block after a cold start took 3 s.
+- **That the last reading is the truth.** One train, or two readings of a few paths, could cut a measured rate to a tenth.
+
+## What changed
+
+| before | now |
+|---|---|
+| trains wait for a pause, and for the second half of a slot | they run beside all traffic, and give way only to a block that is longer than they are |
+| five reasons to search, two earlier peaks, a budget | one timer: a probe is paid for by waiting |
+| any train can lower the estimate | no train lowers a measured rate |
+| a fall is to the better of two readings | a fall is to the most that the link delivered in the last second, or that all peers acknowledged |
+| a train that meets a queue multiplies its result by 1.6, which made one downlink in 40 wrong by that factor | a block whose first pieces meet a queue competes, and the estimate stays true |
+| a proposer doubts a guess, and goes back to earlier peaks | gone: its first hop corrects itself |
+| the first guess is 8 Mbit/s | 100 Mbit/s |
+
+## What went wrong on the way
+
+All simulated, with 120 validators, 3 blocks and 4 to 8 seeds.
+
+| what we tried | what happened | the change |
+|---|---|---|
+| Reading every path, at all times | An idle node helped six peers to fill their downlinks, saw loss on every path, and cut its uplink to a fifth | Only paths that carried pieces have a say on real traffic |
+| Confirming until two trains agree | Behind a policer the next train always passed, and the probe began again: links were believed 3 to 4 times too fast | A confirming train that fills the link is the last |
+| Beginning at a sixteenth of the new guess | A 10 Mbit/s link was full at the second train, before its usual loss of 5% was known. That loss was taken for overflow, and `brief-storm` lost 6% of some uplinks | Begin at a 32nd, and count the error of the usual loss as chance |
+| Learning the usual loss from a train that the next one beat | A downlink's rate is counted after its loss, so 40% of overflow was learnt as usual, and the link never seemed full | The next train must deliver 1.25 times as much |
+| Two readings in a row lower the estimate | As a block ends, only paths to busy receivers are left. The worst uplink of a run was believed at a third to a sixth | The most of the last second |
+| Keeping the guess when no train shows a full link | A third that acknowledge everything are the reference paths, so no train ever does (in the model link) | Two trains that carry no more also show it, as in BBR |
+| Keeping the best word of the last second | Behind a short queue one lucky reading kept a proposer 30% too fast for a second, and it spent its allowance | Keep only what all paths confirmed |
+| Believing the reference paths under heavy overload | Loss comes in bursts, so some paths are spared: they lost 18% where all lost 50%. In `wrong-estimate` a block took 6.7 s | A link delivers at most 1.5 times what is acknowledged |
+| Telling peers the new guess | A proposer took its receivers for eight times as fast, and risked twice as much: 4.9 s in a scaled `cold-start` | A guess at the downlink is not told |
+| Trains beside any small block | On a link that 100 kB blocks loaded to 70%, they made 1% of pairs late | They also give way to blocks that take half of the link |
+
+**Telling TCP's queue from our own** took four tries. p99 of `links/beside-tcp`, 12 seeds of 3 blocks; the old rules gave 2.56 s.
+
+| a block competes if | p99, s | |
+|---|--:|---|
+| its proposer's queue jumps by 30 ms, at a gain of 1.2 | 3.29 | it is often in Startup then. `brief-storm` competed against its own error |
+| the queue is longer than its growth explains, at a gain of 1.5 | 2.89 | a first reading understates growth, so a wrong estimate competed with itself |
+| no piece has met a short queue | 2.96 | one receiver with a queue of its own, which it subtracts, ends that |
+| **its first five pieces met a queue, in either direction** | 2.59 | receivers beside TCP gain too |
+
+**A wrong guess.** We expected that padding would have to be topped up to a total rate, so that a train on a busy link meant the same as one on an
+idle link. It need not be. The meter already counted all bytes; only the rule for rivals took the queue for somebody else's.
+
+**The first guess.** p99 of `cold-start`, in ms, over 8 seeds of 2 blocks. The scaled copy has an eighth of the rates and of the block.
+
+| first guess, Mbit/s | 100 to 500 Mbit/s | 12.5 to 62.5 Mbit/s |
+|--:|--:|--:|
+| 50 | 2,109 | 1,730 |
+| **100** | 1,755 | 1,740 |
+| 200 | 1,748 | 1,959 |
+
+A guess that is eight times too high costs nothing, and one that is half of the truth costs 350 ms: a link that is offered too much is at least full.
