@@ -17,6 +17,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Measuring links](measuring-links.md): [with trains](estimator-a.md), which won, or [with a closed loop](estimator-closed-loop.md).
 - [The link controller](the-link-controller.md): a table of states, read from all traffic, on evidence that only adds up.
 - [Liars that withhold](withholding.md), and [keeping the proposer under its cap](the-upload-cap.md).
+- [A first hop that corrects itself](the-first-hop.md), whatever the estimate or the entries do, and networks of four.
 - [A third that colludes](colluders.md): panels, places, and staying with the lanes.
 - [Fetching by root](fetching-by-root.md), whatever else has been signed.
 - [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).

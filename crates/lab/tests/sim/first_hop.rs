@@ -42,6 +42,14 @@ fn a_proposer_whose_uplink_has_just_fallen_does_not_spend_its_allowance_on_its_o
     run_slow(24, rest).holds(&["P2a", "P4"]);
 }
 
+/// Where every link is fast, more goes out before the first acknowledgement.
+#[test]
+fn nor_does_one_that_has_fallen_far_below_all_others() {
+    let text = include_str!("../../../../scenarios/links/uplink-falls.toml");
+    let text = text.replace("mbps = 400", "mbps = 50").replace("size_mb = 16", "size_mb = 2");
+    run_seed(&text, 1).holds(&["P2a", "P4"]);
+}
+
 #[test]
 fn a_proposer_whose_uplink_has_recovered_is_not_believed_slow() {
     let rest = "blocks.list = [{ slot = 0, proposer = 1 }]

@@ -60,6 +60,8 @@ pub(crate) struct CostModel {
     pub mean_uplink: f64,
     /// The rate at which a block must flow for the slowest validators not to wait.
     pub pace: f64,
+    /// What the slowest validators say of their downlinks. Liars can lower it, but hardly raise it.
+    pub slow_downlink: f64,
 }
 
 impl CostModel {
@@ -74,8 +76,9 @@ impl CostModel {
         let max_uplink = MAX_CLAIM * quantile(&mut uplinks, 0.5);
         let total: f64 = uplinks.iter().map(|uplink| uplink.min(max_uplink)).sum();
         let mean_uplink = total / uplinks.len() as f64;
-        let pace = quantile(&mut downlinks, SLOW_SHARE).clamp(MIN_PACE * mean_uplink, mean_uplink);
-        Self { tuning, max_uplink, mean_uplink, pace }
+        let slow_downlink = quantile(&mut downlinks, SLOW_SHARE);
+        let pace = slow_downlink.clamp(MIN_PACE * mean_uplink, mean_uplink);
+        Self { tuning, max_uplink, mean_uplink, pace, slow_downlink }
     }
 
     /// The blocks that a member uploads as a provider, if it `claims` so many.

@@ -2,39 +2,41 @@
 //!
 //! There is one rule: never risk what is needed to finish. The safest route spreads seeds evenly over
 //! entries of which a third lie, and costs 1.65 times a large block. The allowance is about 2.3 times
-//! the block. The difference is the *stake*, and it bounds both places in which seeds can be wasted.
+//! the block. The difference is the *margin*, and it bounds both places in which seeds can be wasted.
 //!
-//! - **The uplink**, if its estimate is too high. The stake may go unacknowledged, and seeds that are
-//!   delivered free the rest. What is free leaves at a pace in proportion to it. So once seeds are
-//!   being lost, acknowledgements set the rate, and the estimate does not.
-//! - **The entries**, which may lose or withhold seeds. No third of them may have more than the stake
+//! - **The uplink**, if its estimate is too high. Seeds that are lost or unacknowledged use up the
+//!   margin, and what is left of it sets the pace. So once seeds are being lost, acknowledgements set
+//!   the rate, and the estimate does not.
+//! - **The entries**, which may lose or withhold seeds. No third of them may have more than the margin
 //!   at risk. So a proposer that is fast, or in doubt, spreads its seeds evenly and need not wait.
 //!
-//! Time frees the rest too, evenly over the allowance's window, so a proposer slows down and does not
-//! stop. Amounts are wire bytes, and rates are bytes a second.
+//! The margin grows with time, so a proposer slows down and does not stop. Amounts are wire bytes, and
+//! rates are bytes a second.
 
 use std::time::Duration;
 
 use swell_codec::Layout;
 
 use super::Tuning;
+use super::entries::loss_share;
 use crate::Time;
 use crate::bucket::Bucket;
 use crate::egress::{WINDOW, allowance_bytes};
+use crate::overlay::CostModel;
 use crate::tunable::millis;
 use crate::wire::{FRAMING_BYTES, PieceId};
 
 /// One entry in this many may lie.
-pub(super) const ONE_LIAR_IN: f64 = 3.0;
+const ONE_LIAR_IN: f64 = 3.0;
 /// What the safest route costs, as a multiple of what a receiver needs.
 const SAFEST: f64 = ONE_LIAR_IN / (ONE_LIAR_IN - 1.0);
 /// With this many times the need on their way, stragglers hold nobody up.
 const ENOUGH: f64 = 1.2;
-/// The whole allowance is free once this many times the need are delivered. Some are lost further on.
-const GOAL: f64 = 1.1;
+/// A block that loses this share of its seeds is not healthy.
+const HEAVY_LOSS: f64 = 0.25;
 /// By this time the first acknowledgements have come from anywhere in the world.
 const ROUND_TRIP: Duration = Duration::from_millis(300);
-/// The stake may leave this many times faster than the slowest receivers take it.
+/// The margin may leave this many times faster than the slowest receivers take it.
 const MAX_LEAD: f64 = 2.0;
 /// What is free is reckoned again this often. The pace may be saved up for twice as long.
 const STEP: Duration = Duration::from_millis(4);
@@ -46,8 +48,13 @@ pub(super) struct Budget {
     layout: Layout,
     started_at: Time,
     pace: f64,
+    slow_downlink: f64,
     allowance: f64,
-    stake: f64,
+    margin: f64,
+    /// A healthy block must not wait for news. If it is so short that it would, this much more is risked.
+    extra: f64,
+    /// The share of seeds that have been lost, of those whose fate is known.
+    loss: f64,
     spent: f64,
     /// What may have been spent, and when that is next reckoned.
     limit: f64,
@@ -69,20 +76,22 @@ fn chunk_cost(layout: Layout) -> f64 {
 }
 
 impl Budget {
-    /// For a block whose slowest receivers say that they take it at this `pace`.
-    pub fn new(now: Time, layout: Layout, pace: f64, tuning: Tuning) -> Self {
+    pub fn new(now: Time, layout: Layout, network: &CostModel, tuning: Tuning) -> Self {
+        let CostModel { pace, slow_downlink, .. } = *network;
         let need = f64::from(layout.k()) * chunk_cost(layout);
         let allowance = allowance_bytes(layout.block_bytes()) as f64;
-        // A healthy block must not wait for news. If it is so short that it would, more is at stake.
         let before_news = pace * millis(tuning.witness_ms).as_secs_f64();
-        let stake = (allowance - SAFEST * need).max(before_news.min(ENOUGH * need));
+        let margin = allowance - SAFEST * need;
         Self {
             tuning,
             layout,
             started_at: now,
             pace,
+            slow_downlink,
             allowance,
-            stake,
+            margin,
+            extra: (before_news.min(ENOUGH * need) - margin).max(0.0),
+            loss: 0.0,
             spent: 0.0,
             limit: 0.0,
             review_at: now,
@@ -90,16 +99,12 @@ impl Budget {
         }
     }
 
-    /// The rate at which the stake lasts until the first acknowledgements.
-    fn affordable_rate(&self) -> f64 {
-        self.stake / ROUND_TRIP.as_secs_f64()
-    }
-
     /// The least rate at which to try the uplink. A slower proposer would hold up every receiver.
-    /// Liars can lower the pace, so it is never less than would use the allowance within its window.
+    /// Liars can talk it down, so it is never less than would use the allowance within its window.
     pub fn least_rate(&self) -> f64 {
         let slowest = self.allowance / WINDOW.as_secs_f64();
-        (self.tuning.least_pace * self.pace).min(self.affordable_rate()).max(slowest)
+        let affordable = self.margin / millis(self.tuning.witness_ms).as_secs_f64();
+        (self.tuning.least_pace * self.slow_downlink.min(self.pace)).min(affordable).max(slowest)
     }
 
     /// The seeds that have been given since this time are too young for any complaint.
@@ -107,25 +112,26 @@ impl Budget {
         now.before(millis(self.tuning.witness_ms))
     }
 
-    fn windows(&self, now: Time) -> f64 {
-        (now - self.started_at).div_duration_f64(WINDOW)
+    /// Each window of time brings a new allowance, and so a new margin.
+    fn margin_at(&self, now: Time) -> f64 {
+        let extra = self.extra * (1.0 - self.loss / HEAVY_LOSS).max(0.0);
+        self.margin * (1.0 + (now - self.started_at).div_duration_f64(WINDOW)) + extra
     }
 
-    /// When to ask again, unless the next piece may go now. `delivered` gives the number of chunks that
-    /// can be counted on.
-    pub fn ready_at(&mut self, now: Time, delivered: impl FnOnce() -> f64) -> Time {
+    /// When to ask again, unless the next piece may go now. `fates` counts the chunks that have
+    /// arrived, and those that were lost.
+    pub fn ready_at(&mut self, now: Time, fates: impl FnOnce() -> (f64, f64)) -> Time {
         if now >= self.review_at {
             self.review_at = now + STEP;
-            let to_deliver = 1.0 - delivered() / (GOAL * f64::from(self.layout.k()));
-            let to_wait = 1.0 - self.windows(now);
-            // Once either is below zero, only the allowance itself holds the seeds back.
-            let least = to_deliver.min(to_wait);
-            let reserved = if least > 0.0 { to_deliver * to_wait } else { least };
-            self.limit = self.allowance - reserved * (self.allowance - self.stake);
+            let (arrived, lost) = fates();
+            self.loss = loss_share(arrived, lost);
+            self.limit =
+                self.margin_at(now) + self.tuning.ack_gain * arrived * chunk_cost(self.layout);
             // Bursts would overflow the router, and leave the link idle in between.
             let free = (self.limit - self.spent).max(chunk_cost(self.layout));
-            let usual = self.affordable_rate().max(MAX_LEAD * self.pace);
-            self.bucket.correct_rate(now, usual * free / self.stake);
+            let per_s = (1.0 / ROUND_TRIP.as_secs_f64())
+                .max(MAX_LEAD * self.pace / (self.margin + self.extra));
+            self.bucket.correct_rate(now, per_s * free);
         }
         let paced_at = if self.spent < self.limit { self.bucket.free_at() } else { Time::NEVER };
         paced_at.min(self.review_at)
@@ -140,6 +146,6 @@ impl Budget {
     /// How many chunks may be at risk at one of so many `entries`, in a lane with this `share`.
     pub fn entry_limit(&self, now: Time, share: f64, entries: usize) -> f64 {
         let part = (ONE_LIAR_IN * share / entries.max(1) as f64).min(1.0);
-        part * self.stake * (1.0 + self.windows(now)) / chunk_cost(self.layout)
+        part * self.margin_at(now) / chunk_cost(self.layout)
     }
 }

@@ -90,7 +90,7 @@ impl Seeder {
             .map(|peer| (self.tier(now, peer, lane, contacts, peers), peer))
             .collect();
         let has_hope = tiers.iter().any(|&(tier, _)| tier < Tier::Accused);
-        let fit = tiers.iter().filter(|&&(tier, _)| tier < Tier::Poor).count();
+        let fit = tiers.iter().filter(|&&(tier, _)| tier != Tier::Poor).count();
         let limit = self.budget.entry_limit(now, self.share(lane, contacts), fit);
         let recent = self.budget.at_risk_since(now);
         (tiers.into_iter())

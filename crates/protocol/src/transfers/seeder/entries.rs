@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use swell_codec::Layout;
 
-use super::budget::ONE_LIAR_IN;
 use crate::links::{Link, Links};
 use crate::{IndexSet, PeerId, Time};
 
@@ -100,6 +99,12 @@ pub(super) struct Testimony<'a> {
     pub panel: &'a [PeerId],
 }
 
+/// The share of some chunks that were lost. A few losses among a few chunks count for little.
+pub(super) fn loss_share(arrived: f64, lost: f64) -> f64 {
+    const FEW: f64 = 16.0;
+    lost / (arrived + lost + FEW)
+}
+
 impl Entries {
     fn seeds(&self, peer: PeerId) -> &[Seed] {
         self.entries.get(&peer).map_or(&[], |entry| &entry.seeds)
@@ -117,24 +122,19 @@ impl Entries {
         entry.lost + if entry.accusers.is_empty() { recent } else { self.count(peer) }
     }
 
-    /// The share of its chunks that did not arrive. A few losses among a few chunks mean little.
+    /// The share of its chunks that did not arrive.
     pub fn loss(&self, peer: PeerId) -> f64 {
         let lost = self.entries.get(&peer).map_or(0, |entry| entry.lost);
-        f64::from(lost) / f64::from(lost + self.count(peer) + 16)
+        loss_share(self.count(peer).into(), lost.into())
     }
 
-    /// How many chunks can be counted on. Those must have been acknowledged and not withheld, and a
-    /// third of those that are still at risk are written off.
-    pub fn delivered(&self, since: Time, links: &Links) -> f64 {
-        let of_entry = |(&peer, entry): (&PeerId, &Entry)| {
-            let unacknowledged = links.get(peer).and_then(Link::unacknowledged_since);
-            let on_the_way = unacknowledged.map_or(0, |since| self.count_since(peer, since));
-            let arrived = (self.count(peer) - on_the_way).saturating_sub(entry.withheld);
-            let recent = self.count_since(peer, since).saturating_sub(on_the_way).min(arrived);
-            let at_risk = if entry.accusers.is_empty() { recent } else { arrived };
-            f64::from(arrived) - f64::from(at_risk) / ONE_LIAR_IN
-        };
-        self.entries.iter().map(of_entry).sum()
+    /// How many chunks have been acknowledged, and how many were lost.
+    pub fn fates(&self, links: &Links) -> (f64, f64) {
+        self.entries.iter().fold((0.0, 0.0), |(arrived, lost), (&peer, entry)| {
+            let since = links.get(peer).and_then(Link::unacknowledged_since);
+            let on_the_way = since.map_or(0, |since| self.count_since(peer, since));
+            (arrived + f64::from(self.count(peer) - on_the_way), lost + f64::from(entry.lost))
+        })
     }
 
     fn count_since(&self, peer: PeerId, since: Time) -> u32 {

@@ -57,6 +57,8 @@ tunable! {
     witness_ms = 600.0;
     /// In a lane with a liar, what an entry costs until half of the witnesses hold its chunks.
     unvouched_ms = 3000.0;
+    /// Each seed that arrives frees this many, which pays for random loss and for proofs that go twice.
+    ack_gain = 1.2;
     /// What an entry costs that loses all of its seeds. A share of them counts by its square.
     loss_ms = 2000.0;
     /// The uplink is tried at this share of the slowest receivers' pace, whatever its estimate. It is
@@ -142,7 +144,7 @@ impl Seeder {
             lanes: (0..lanes).map(|_| Lane::default()).collect(),
             is_by_group: layout.groups() >= tuning.whole_groups as u32 * lanes * lanes,
             entries: Entries::default(),
-            budget: Budget::new(now, layout, contacts.cost().pace, tuning),
+            budget: Budget::new(now, layout, contacts.cost(), tuning),
             burst: None,
 
             owed_proofs: VecDeque::new(),
@@ -249,8 +251,7 @@ impl Seeder {
         if self.is_at_limit() {
             return None;
         }
-        let since = self.budget.at_risk_since(now);
-        self.blocked_until = self.budget.ready_at(now, || self.entries.delivered(since, links));
+        self.blocked_until = self.budget.ready_at(now, || self.entries.fates(links));
         if now < self.blocked_until {
             return None;
         }

@@ -134,7 +134,7 @@ fn bursts_grow_with_the_block_up_to_a_limit_and_a_small_group_is_not_split() {
 }
 
 #[test]
-fn unacknowledged_seeds_stop_at_the_stake_and_then_go_slowly_until_acknowledgements_come() {
+fn unacknowledged_seeds_stop_at_the_margin_and_then_go_slowly_until_acknowledgements_come() {
     let mut rig = Rig::with(LARGE_K, Tuning::default(), |_, _| {});
     let piece = Sample::new(SLOT, 32).piece(Chunk(0), Hop::Seed);
     let peers: Vec<_> = (1..16).map(PeerId).collect();
@@ -142,9 +142,12 @@ fn unacknowledged_seeds_stop_at_the_stake_and_then_go_slowly_until_acknowledgeme
     assert!(packets[0].stamp.unwrap().urgent, "a seed asks for a prompt acknowledgement");
     let mut share_within =
         |span| chunks(&rig.send_within(usize::MAX, span)).len() as f64 / LARGE_K as f64;
-    assert!((0.15..0.25).contains(&share_within(ms(100))), "the stake does not leave in one burst");
-    assert!((0.5..0.65).contains(&share_within(ms(900))));
-    assert!((0.2..0.3).contains(&share_within(ms(1000))), "time frees a little");
+    assert!(
+        (0.15..0.25).contains(&share_within(ms(100))),
+        "the margin does not leave in one burst"
+    );
+    assert!((0.4..0.6).contains(&share_within(ms(900))));
+    assert!((0.05..0.2).contains(&share_within(ms(1000))), "time frees a little");
     for (&peer, packet) in peers.iter().zip(&packets) {
         rig.world.acknowledge(peer, packet);
     }
@@ -163,7 +166,7 @@ fn with_cheap_entry() -> (Rig, PeerId) {
 }
 
 #[test]
-fn an_entry_gets_only_its_part_of_the_stake_until_its_lane_has_had_time_to_complain() {
+fn an_entry_gets_only_its_part_of_the_margin_until_its_lane_has_had_time_to_complain() {
     // It is one of 16 entries, of which five may lie.
     let part = 0.63 * LARGE_K as f64 * 3.0 / 16.0;
     for is_disputed in [false, true] {
@@ -180,7 +183,7 @@ fn an_entry_gets_only_its_part_of_the_stake_until_its_lane_has_had_time_to_compl
 }
 
 #[test]
-fn an_entry_that_loses_its_seeds_costs_more_and_can_waste_only_its_part_of_the_stake() {
+fn an_entry_that_loses_its_seeds_costs_more_and_can_waste_only_its_part_of_the_margin() {
     let (mut rig, cheap) = with_cheap_entry();
     rig.seeder.tuning.loss_ms = Tuning::default().loss_ms;
     while let [.., pick] = rig.send(1)[..] {
