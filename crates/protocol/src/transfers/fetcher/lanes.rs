@@ -54,6 +54,10 @@ const NOISE: f64 = 2.0;
 const QUERY_GAP: Duration = Duration::from_millis(150);
 /// So many contacts are asked at once. With a third lying, all three lie once in 27 times.
 const QUERIED_MEMBERS: usize = 3;
+/// A lane that brings nothing dials this many members if it has fewer to ask. The next may fail too.
+const SPARES: usize = 2;
+/// A new source that has claimed chunks begins to send them within a round trip and this long.
+const ANSWER_TIME: Duration = Duration::from_millis(50);
 /// A new source's larger grant lasts for a block's time.
 const CATCH_UP: Duration = Duration::from_secs(2);
 /// A lane is judged on what it brought in the last two or three of these, so a lie that begins late shows.
@@ -108,6 +112,8 @@ struct Lane {
     source: Option<PeerId>,
     /// Whether any source has sent anything.
     is_delivering: bool,
+    /// When the source was asked for chunks that it had claimed, until it sends any.
+    awaited_since: Option<Time>,
     count: u32,
     /// When the present source took over.
     moved: Mark,
@@ -177,6 +183,7 @@ impl LaneMonitor {
             lane.count = 0;
             lane.moved = Mark::default();
             lane.marks = Default::default();
+            lane.awaited_since = None;
             lane.trouble = None;
         }
     }
@@ -187,6 +194,7 @@ impl LaneMonitor {
         let lane = &mut self.lanes[lane];
         if lane.source == Some(peer) {
             lane.is_delivering = true;
+            lane.awaited_since = None;
         } else if lane.is_delivering && !lane.has_tried(peer) && lane.left.len() < MAX_SOURCES {
             lane.left.push((peer, false));
             cx.send(peer, Message::Stop(self.block));
@@ -207,8 +215,8 @@ impl LaneMonitor {
         }
         for at in (0..self.lanes.len()).filter(|&at| at != my_lane) {
             self.lanes[at].trouble = self.diagnose(cx, at, held, view);
-            if self.lanes[at].trouble.is_some() && cx.now >= self.lanes[at].query_at {
-                self.query(cx, at, view);
+            if let Some(trouble) = self.lanes[at].trouble {
+                self.query(cx, at, trouble, view);
             }
         }
     }
@@ -230,19 +238,33 @@ impl LaneMonitor {
         }
     }
 
-    /// Asks other contacts in a troubled lane what they hold, and looks for more if there are none.
-    fn query(&mut self, cx: &mut Cx, at: usize, view: &View) {
+    /// Asks other contacts in a troubled lane what they hold: all of them now and then, and a new one
+    /// at once. It looks for more if there are too few.
+    fn query(&mut self, cx: &mut Cx, at: usize, trouble: Trouble, view: &View) {
         let lane = &mut self.lanes[at];
-        let untried = view
-            .overlay
-            .alternatives(cx.now, at, &view.peers)
-            .filter(|&peer| !lane.has_tried(peer));
-        lane.queried = untried.take(QUERIED_MEMBERS).collect();
-        for &peer in &lane.queried {
-            cx.send(peer, Message::Query(self.block));
+        let is_due = cx.now >= lane.query_at;
+        if is_due {
+            lane.queried.clear();
         }
-        if lane.queried.is_empty() || (lane.rounds > 0 && lane.trouble == Some(Trouble::NoSource)) {
-            let count = lane.left.len() + 2 + QUERIED_MEMBERS;
+        let alternatives = view.overlay.alternatives(cx.now, at, &view.peers);
+        let best: Vec<_> =
+            alternatives.filter(|&peer| !lane.has_tried(peer)).take(QUERIED_MEMBERS).collect();
+        for peer in best {
+            if !lane.queried.contains(&peer) {
+                lane.queried.push(peer);
+                cx.send(peer, Message::Query(self.block));
+            }
+        }
+        if !is_due {
+            return;
+        }
+        let is_short = match trouble {
+            Trouble::Slow => lane.queried.is_empty(),
+            Trouble::Withheld => lane.queried.len() < SPARES,
+            Trouble::NoSource => lane.queried.len() < SPARES || lane.rounds > 0,
+        };
+        let count = lane.left.len() + 2 + QUERIED_MEMBERS;
+        for _ in (0..SPARES).filter(|_| is_short) {
             cx.raise(Signal::NeedContacts { epoch: self.epoch.first_slot(), lane: at, count });
         }
         lane.rounds += 1;
@@ -307,6 +329,10 @@ impl LaneMonitor {
         if link.unanswered_probes() >= if is_unheard { 2 } else { 3 } {
             return Some(Trouble::NoSource);
         }
+        let patience = link.recent_rtt().unwrap_or_default() + ANSWER_TIME;
+        if lane.awaited_since.is_some_and(|since| now - since > patience) {
+            return Some(Trouble::Withheld);
+        }
         let (brought, owed) =
             self.account(at, now.before(self.grace + link.rtt().unwrap_or_default() / 2), view);
         let most = NEARLY_DONE * f64::from(held.layout().n()) / self.lanes.len() as f64;
@@ -356,6 +382,7 @@ impl LaneMonitor {
         }
         lane.moved = Mark { count: lane.count, healthy };
         lane.marks = [lane.moved; 3];
+        lane.awaited_since = (ahead >= NOISE).then_some(now);
         lane.trouble = None;
         lane.rounds = 0;
         lane.query_at = now;

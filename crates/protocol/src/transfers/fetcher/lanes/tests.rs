@@ -216,6 +216,7 @@ fn a_lane_moves_only_to_a_member_that_was_asked_and_is_further_on_than_the_path_
     assert_eq!(pick!(effects.signals, Signal::Grant(peer, d) => (*peer, *d)), [(member, grant)]);
     assert_eq!(rig.world.incidents(Incident::LaneMoved), 1);
     assert!(rig.offer(member, 500).is_empty());
+    rig.monitor.on_relayed(&mut rig.world.cx, member, rig.lane);
     assert!(rig.run(20, FULL).is_empty(), "the new source is not blamed for the old one's lag");
 }
 
@@ -229,7 +230,7 @@ fn a_lane_that_has_tried_every_contact_asks_for_more() {
     let signals = rig.run(1, 0).signals;
     let counts =
         pick!(signals, Signal::NeedContacts { lane, count, .. } if *lane == rig.lane => *count);
-    assert_eq!(counts, [rig.others.len() + 2 + QUERIED_MEMBERS]);
+    assert_eq!(counts, [rig.others.len() + 2 + QUERIED_MEMBERS; SPARES]);
 }
 
 #[test]
@@ -281,7 +282,10 @@ fn a_lane_without_a_source_takes_any_member_that_answers_and_looks_for_more_if_n
     rig.world.peers.links.end_session(&mut rig.world.cx, rig.source);
     let needs = |effects: Effects| pick!(effects.signals, Signal::NeedContacts { .. } => ()).len();
     assert_eq!(needs(rig.run_with(1, |_| 0)), 0);
-    assert_eq!(needs(rig.run_with(QUERY_GAP.div_duration_f64(TICK).ceil() as usize, |_| 0)), 1);
+    assert_eq!(
+        needs(rig.run_with(QUERY_GAP.div_duration_f64(TICK).ceil() as usize, |_| 0)),
+        SPARES
+    );
     assert!(!rig.offer(rig.others[0], 0).is_empty());
 }
 
@@ -342,5 +346,36 @@ fn the_proposer_is_told_if_this_nodes_own_lane_has_enough_holes() {
         let told = complaints(&rig.run(1, FULL));
         let own = rig.world.epoch.lanes().chunks(mine, rig.block.layout());
         assert_eq!(told, Vec::from_iter(is_told.then(|| own.intersection(rig.held.chunks()))));
+    }
+}
+
+#[test]
+fn a_lane_that_is_dry_dials_ahead_and_asks_a_new_contact_at_once() {
+    for (rate, dials) in [(0, SPARES), (FULL / 2, 0)] {
+        let mut rig = Rig::new(strict());
+        for &peer in &rig.others {
+            rig.world.peers.links.end_session(&mut rig.world.cx, peer);
+        }
+        rig.world.link([rig.others[0]]);
+        let signals =
+            (0..9).map(|_| rig.run(1, rate)).find(|e| !queried(e).is_empty()).unwrap().signals;
+        assert_eq!(pick!(signals, Signal::NeedContacts { .. } => ()).len(), dials);
+        rig.world.link([rig.others[1]]);
+        assert_eq!([(); 2].map(|()| queried(&rig.run(1, rate))), [vec![rig.others[1]], vec![]]);
+    }
+}
+
+#[test]
+fn a_new_source_that_claimed_chunks_and_sends_none_is_left_without_the_usual_grace() {
+    for sends in [false, true] {
+        let mut rig = Rig::new(graced(200.0));
+        rig.run(12, 0);
+        let (member, lane) = (rig.others[0], rig.lane);
+        assert!(!rig.offer(member, 500).is_empty());
+        if sends {
+            rig.monitor.on_relayed(&mut rig.world.cx, member, lane);
+        }
+        rig.run(1 + ANSWER_TIME.div_duration_f64(TICK) as usize, 0);
+        assert_eq!(rig.trouble(), (!sends).then_some(Trouble::Withheld));
     }
 }
