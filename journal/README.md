@@ -30,6 +30,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 **Speed**
 
 - [First light](first-light.md), which later versions are measured against.
+- [Winning back what the rewrite lost](winning-back.md): probes, proofs, reordering and a standing sample.
 - [Catching up beside live blocks](catching-up.md), and [overlapping blocks](overlapping-blocks.md).
 - [Where the CPU goes](cpu.md).
 - [The full size, on 125 machines](full-size.md).
