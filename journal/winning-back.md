@@ -20,6 +20,7 @@ proposer's `--trace`, where each 100 ms of seeds went: to honest entries, to the
 | Each link learnt of reordering by itself, and an entry's link carries ten packets. The proposer resent 0.09 B that had arrived | every link allows 8 ms | 64 ± 36 with jitter, and 102 ± 17 in the median; -9 ± 10 in a storm | 16 |
 | If a provider and its standby both failed, dialling and asking took turns of 150 ms | dial two at once, ask each as it connects, and leave a source that claims and sends nothing | 37 ± 15 with liars, 28 ± 12 in a crash | 24, small |
 
+The last row also gained under attack, over 16 seeds of two blocks: 122 ± 60 ms in `subscribe-and-withhold`, 34 ± 25 in `empty-promises`, and 8 ± 16 in `attack-tenth`.
 The first row has too few seeds by itself. It agrees with the review's three, and its test shows the fault directly.
 
 ## Reordering
