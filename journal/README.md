@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, what was tried, the numbers, and what we got wrong. Figures
-are those of their day; the latest are in [docs/performance.md](../docs/performance.md). Designs that
+and [words](../docs/glossary.md#earlier-words) are those of their day; the latest figures are in [docs/performance.md](../docs/performance.md). Designs that
 lost can be run from [bench/experiments/](../bench/experiments).
 
 **The design**
@@ -18,7 +18,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [The link controller](the-link-controller.md): a table of states, read from all traffic, on evidence that only adds up.
 - [Liars that withhold](withholding.md), and [keeping the proposer under its cap](the-upload-cap.md).
 - [A first hop that corrects itself](the-first-hop.md), whatever the estimate or the entries do, and networks of four.
-- [A third that colludes](colluders.md): panels, places, and staying with the lanes.
+- [A third that colludes](colluders.md): random samples, priorities, and staying with the lanes.
 - [Fetching by root](fetching-by-root.md), whatever else has been signed.
 - [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).
 - [Upgrading one node at a time](upgrades.md).

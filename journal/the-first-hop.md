@@ -56,7 +56,7 @@ Liars can talk that down, so the floor is at least the allowance over its window
 
 An entry's loss adds to its cost, by the square, so random loss adds next to nothing. That and the margin replaced a trial with two thresholds, for shunning and for dropping.
 
-An entry whose chunks any witness lacks has all of them counted as at risk. So a dispute needs no majority to bound the damage, and under dispute seeding becomes even.
+An entry whose chunks any monitor lacks has all of them counted as at risk. So a dispute needs no majority to bound the damage, and under dispute seeding becomes even.
 
 ## Four to seven validators
 
@@ -73,7 +73,7 @@ They were slower than a hundred, and we blamed the grants: with one lane, each l
   With 12 validators or more, whole groups changed p99 by no more than 21 ms either way.
 - Without sharing, honest networks were no slower once the first was mended. With a withholder they were: 8 late blocks of 36 against 3.
 
-A slow witness lacks chunks from every entry, and with one liar it was a majority against the honest. Now an entry is judged against the best entry at the same witness.
+A slow monitor lacks chunks from every entry, and with one liar it was a majority against the honest. Now an entry is judged against the best entry at the same monitor.
 
 ## Lone liars
 
@@ -82,17 +82,17 @@ A slow witness lacks chunks from every entry, and with one liar it was a majorit
 | | p99 |
 |---|--:|
 | before | 2,261 |
-| **prefer entries that half of the witnesses vouch for, and rely on them for proofs** | −136 ± 23 |
-| the same, and ask the other witnesses as soon as one complains | −134 ± 29 |
+| **prefer entries that half of the monitors vouch for, and rely on them for proofs** | −136 ± 23 |
+| the same, and ask the other monitors as soon as one complains | −134 ± 29 |
 | both, without the preference | −77 ± 17 |
 | both, and never ignore claims | −170 ± 30 |
 
-Asking gains nothing, since witnesses complain at about the same time anyway. The last row costs 608 ± 451 ms in `captured-seeds` (16 seeds), so that rule stays.
+Asking gains nothing, since monitors complain at about the same time anyway. The last row costs 608 ± 451 ms in `captured-seeds` (16 seeds), so that rule stays.
 
 What is left is the first half second, in which a third of the seeds go to liars before anybody can know.
 
 ## Never listening
 
-The proposer could spread its seeds evenly over a random sample, always, and hear no witnesses. That deletes 322 lines, and at `9e27627` it was 165 ± 62 ms faster
+The proposer could spread its seeds evenly over a random sample, always, and hear no monitors. That deletes 322 lines, and at `9e27627` it was 165 ± 62 ms faster
 against a tenth that collude. It was 20 to 45 ms slower among honest nodes, and 280 ms slower among lone liars, who then get a third of the whole block.
 It can be run from [bench/experiments/oblivious-seeding](../bench/experiments/oblivious-seeding).

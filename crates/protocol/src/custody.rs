@@ -171,8 +171,8 @@ impl Custody {
         result: Result<(), DiskError>,
         config: &Config,
     ) {
-        if let Some(place) = self.queue.iter().position(|&(queued, _)| queued == id) {
-            self.queue.remove(place);
+        if let Some(position) = self.queue.iter().position(|&(queued, _)| queued == id) {
+            self.queue.remove(position);
         }
         // The block may have been pruned meanwhile.
         let Some(stored) = self.blocks.get_mut(&key(id)) else { return };

@@ -1,6 +1,6 @@
 //! Which peers claim to hold which chunks, of the roots that this node is looking for.
 //!
-//! This part owns one search for each such root, however many slots it was signed for. A peer is asked once, with [`Message::Watch`],
+//! This part owns one lookup for each such root, however many slots it was signed for. A peer is asked once, with [`Message::Watch`],
 //! and reports again by itself whenever it holds more. So a block that nobody has costs one message
 //! on each link and then nothing, and one that turns up anywhere spreads by itself: every node looks
 //! for its own lane, and is linked to its lane-mates and to members of every other lane.
@@ -22,13 +22,13 @@ use crate::signal::Seek;
 use crate::wire::Message;
 use crate::{Dropped, Header, IndexSet, PeerId, Time};
 
-/// A search that is short of holders asks more peers this often: once round the world.
-const ROUND_GAP: Duration = Duration::from_millis(300);
-/// Its first round asks one peer in each lane and at least this many. Each further round doubles it.
-const FIRST_ROUND_PEERS: usize = 8;
+/// A lookup that is short of holders asks more peers this often: once round the world.
+const WAVE_GAP: Duration = Duration::from_millis(300);
+/// Its first wave asks one peer in each lane and at least this many. Each further wave doubles it.
+const FIRST_WAVE_PEERS: usize = 8;
 /// A peer that did not answer, or whose claim failed, is asked again after this long.
 const ASK_AGAIN: Duration = Duration::from_millis(1500);
-/// A search ends when nobody has been interested for this long, which spans a block's time.
+/// A lookup ends when nobody has been interested for this long, which spans a block's time.
 const LINGER: Duration = Duration::from_secs(6);
 /// The questions each second for whole blocks, and for custody. Each costs about 250 bytes.
 const URGENT_QUESTIONS_PER_S: f64 = 200.0;
@@ -36,7 +36,7 @@ const CUSTODY_QUESTIONS_PER_S: f64 = 100.0;
 /// The most claims for one block: two for each of 32 lanes. A further one pushes out the smallest.
 const MAX_CLAIMS: usize = 64;
 
-pub(crate) struct Search {
+pub(crate) struct HolderLookup {
     header: Header,
     claims: BTreeMap<PeerId, IndexSet>,
     /// Every chunk that anybody claims.
@@ -47,12 +47,12 @@ pub(crate) struct Search {
     unheard: IndexSet,
     /// Whether every link has been asked.
     is_exhausted: bool,
-    rounds: u32,
-    round_at: Time,
+    waves: u32,
+    wave_at: Time,
     ends_at: Time,
 }
 
-impl Search {
+impl HolderLookup {
     fn new(now: Time, header: &Header) -> Self {
         Self {
             header: *header,
@@ -61,8 +61,8 @@ impl Search {
             asked: BTreeMap::new(),
             unheard: IndexSet::EMPTY,
             is_exhausted: false,
-            rounds: 0,
-            round_at: now,
+            waves: 0,
+            wave_at: now,
             ends_at: now + LINGER,
         }
     }
@@ -75,7 +75,7 @@ impl Search {
         &self.offered
     }
 
-    /// Whether every link has been asked, and has had a round's time to answer.
+    /// Whether every link has been asked, and has had a wave's time to answer.
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted
     }
@@ -101,11 +101,14 @@ impl Search {
         let mut seen: BTreeMap<Option<usize>, usize> = BTreeMap::new();
         let mut ranked = Vec::new();
         for peer in unasked {
-            let place = seen.entry(lane_of(peer)).or_default();
-            *place += 1;
+            let position = seen.entry(lane_of(peer)).or_default();
+            *position += 1;
             let is_far = !is_urgent && lane_of(peer) != my_lane;
             let was_asked = self.asked.contains_key(&peer);
-            ranked.push(((was_asked, peers.scores.is_avoided(cx.now, peer), is_far, *place), peer));
+            ranked.push((
+                (was_asked, peers.scores.is_avoided(cx.now, peer), is_far, *position),
+                peer,
+            ));
         }
         ranked.sort_by_key(|&(rank, _)| rank);
         ranked.into_iter().map(|(_, peer)| peer).collect()
@@ -114,7 +117,7 @@ impl Search {
 
 pub(crate) struct Holders {
     /// One for each root of the catalog at most.
-    searches: BTreeMap<Root, Search>,
+    lookups: BTreeMap<Root, HolderLookup>,
     urgent_budget: Bucket,
     custody_budget: Bucket,
 }
@@ -123,41 +126,41 @@ impl Holders {
     pub fn new() -> Self {
         let burst = Duration::from_secs(1);
         Self {
-            searches: BTreeMap::new(),
+            lookups: BTreeMap::new(),
             urgent_budget: Bucket::new(URGENT_QUESTIONS_PER_S, burst),
             custody_budget: Bucket::new(CUSTODY_QUESTIONS_PER_S, burst),
         }
     }
 
-    pub fn get(&self, root: Root) -> Option<&Search> {
-        self.searches.get(&root)
+    pub fn get(&self, root: Root) -> Option<&HolderLookup> {
+        self.lookups.get(&root)
     }
 
-    /// Keeps up the search for a block, and widens it if it is short of holders.
+    /// Keeps up the lookup of a block, and widens it if it is short of holders.
     pub fn seek(&mut self, cx: &mut Cx, header: &Header, seek: Seek, peers: &Peers) {
         let now = cx.now;
-        let search =
-            self.searches.entry(header.id().root).or_insert_with(|| Search::new(now, header));
-        search.ends_at = now + LINGER;
+        let lookup =
+            self.lookups.entry(header.id().root).or_insert_with(|| HolderLookup::new(now, header));
+        lookup.ends_at = now + LINGER;
         let budget =
             if seek.is_urgent { &mut self.urgent_budget } else { &mut self.custody_budget };
-        if !seek.is_short || now < search.round_at.max(budget.free_at()) {
+        if !seek.is_short || now < lookup.wave_at.max(budget.free_at()) {
             return;
         }
         let lanes = peers.members.epoch_of(header.slot).map_or(0, |epoch| epoch.lanes().count());
-        let first_round =
-            if seek.is_urgent { lanes.max(FIRST_ROUND_PEERS) } else { FIRST_ROUND_PEERS };
-        let mut unasked = search.unasked(cx, seek.is_urgent, peers);
-        search.is_exhausted |=
-            search.rounds > 0 && unasked.iter().all(|p| search.asked.contains_key(p));
-        unasked.truncate(first_round << search.rounds.min(2));
+        let first_wave =
+            if seek.is_urgent { lanes.max(FIRST_WAVE_PEERS) } else { FIRST_WAVE_PEERS };
+        let mut unasked = lookup.unasked(cx, seek.is_urgent, peers);
+        lookup.is_exhausted |=
+            lookup.waves > 0 && unasked.iter().all(|p| lookup.asked.contains_key(p));
+        unasked.truncate(first_wave << lookup.waves.min(2));
         budget.spend(now, unasked.len());
-        // A peer that was asked as a lead has had the first round.
-        let is_round = !unasked.is_empty() || (search.rounds == 0 && !search.asked.is_empty());
-        search.rounds += u32::from(is_round);
-        search.round_at = now + ROUND_GAP;
+        // A peer that was asked as a lead has had the first wave.
+        let is_wave = !unasked.is_empty() || (lookup.waves == 0 && !lookup.asked.is_empty());
+        lookup.waves += u32::from(is_wave);
+        lookup.wave_at = now + WAVE_GAP;
         for peer in unasked {
-            search.asked.insert(peer, now + ASK_AGAIN * search.rounds.div_ceil(4));
+            lookup.asked.insert(peer, now + ASK_AGAIN * lookup.waves.div_ceil(4));
             cx.send(peer, Message::Watch(Box::new(*header)));
         }
     }
@@ -165,8 +168,8 @@ impl Holders {
     /// A peer has sent the header of a block that a client waits for, so it is likely to hold it.
     pub fn on_lead(&mut self, cx: &mut Cx, peer: PeerId, root: Root, catalog: &Catalog) {
         let Some(header) = catalog.with_root(root).next().map(|r| &r.header) else { return };
-        let search = self.searches.entry(root).or_insert_with(|| Search::new(cx.now, header));
-        if let Entry::Vacant(unasked) = search.asked.entry(peer) {
+        let lookup = self.lookups.entry(root).or_insert_with(|| HolderLookup::new(cx.now, header));
+        if let Entry::Vacant(unasked) = lookup.asked.entry(peer) {
             unasked.insert(cx.now + ASK_AGAIN);
             cx.send(peer, Message::Watch(Box::new(*header)));
         }
@@ -181,20 +184,20 @@ impl Holders {
         chunks: &IndexSet,
         peers: &Peers,
     ) -> bool {
-        let Some(search) = self.searches.get_mut(&root) else { return false };
-        let Some(ask_again_at) = search.asked.get_mut(&peer) else { return false };
+        let Some(lookup) = self.lookups.get_mut(&root) else { return false };
+        let Some(ask_again_at) = lookup.asked.get_mut(&peer) else { return false };
         *ask_again_at = Time::NEVER;
-        let chunks = chunks.intersection(&(0..search.header.commitment.layout().n()).into());
-        if search.claims.get(&peer).is_some_and(|old| !old.is_subset(&chunks)) {
-            search.forget(peer);
+        let chunks = chunks.intersection(&(0..lookup.header.commitment.layout().n()).into());
+        if lookup.claims.get(&peer).is_some_and(|old| !old.is_subset(&chunks)) {
+            lookup.forget(peer);
         }
         if chunks.is_empty() {
             return false;
         }
-        let is_news = !chunks.is_subset(&search.offered);
-        search.offered.add_all(&chunks);
-        search.claims.insert(peer, chunks);
-        if search.claims.len() > MAX_CLAIMS {
+        let is_news = !chunks.is_subset(&lookup.offered);
+        lookup.offered.add_all(&chunks);
+        lookup.claims.insert(peer, chunks);
+        if lookup.claims.len() > MAX_CLAIMS {
             cx.count_drop(Dropped::Claim);
             // A peer that has failed goes first. Otherwise a claim that adds nothing goes itself, so
             // that copies do not push out rare chunks.
@@ -202,11 +205,11 @@ impl Holders {
                 let is_trusted = !peers.scores.is_avoided(cx.now, other);
                 (is_trusted, (other == peer) == is_news, chunks.len())
             };
-            let (dropped, _) = search.claims().min_by_key(worth).expect("there are claims");
-            search.forget(dropped);
-            search.unheard.insert(dropped.0);
+            let (dropped, _) = lookup.claims().min_by_key(worth).expect("there are claims");
+            lookup.forget(dropped);
+            lookup.unheard.insert(dropped.0);
             // It is asked ever more seldom, or a block that nobody can rebuild would never come to rest.
-            search.asked.insert(dropped, cx.now + LINGER * search.rounds.max(1));
+            lookup.asked.insert(dropped, cx.now + LINGER * lookup.waves.max(1));
         }
         is_news
     }
@@ -214,33 +217,33 @@ impl Holders {
     /// Forgets a claim that proved false. The peer may only have been busy, and is asked again. So
     /// are those whose claims had no room, since the false one may have kept out a true one.
     pub fn on_claim_failed(&mut self, now: Time, root: Root, peer: PeerId) {
-        let Some(search) = self.searches.get_mut(&root) else { return };
-        search.forget(peer);
-        search.unheard.insert(peer.0);
-        for peer in std::mem::take(&mut search.unheard).iter().map(PeerId) {
-            if !search.claims.contains_key(&peer) {
-                search.asked.entry(peer).and_modify(|at| *at = now + ROUND_GAP);
+        let Some(lookup) = self.lookups.get_mut(&root) else { return };
+        lookup.forget(peer);
+        lookup.unheard.insert(peer.0);
+        for peer in std::mem::take(&mut lookup.unheard).iter().map(PeerId) {
+            if !lookup.claims.contains_key(&peer) {
+                lookup.asked.entry(peer).and_modify(|at| *at = now + WAVE_GAP);
             }
         }
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
-        for search in self.searches.values_mut() {
-            search.forget(peer);
-            search.asked.remove(&peer);
+        for lookup in self.lookups.values_mut() {
+            lookup.forget(peer);
+            lookup.asked.remove(&peer);
         }
     }
 
-    /// Ends the searches that nobody is interested in.
+    /// Ends the lookups that nobody is interested in.
     pub fn tend(&mut self, now: Time) {
-        self.searches.retain(|_, search| now < search.ends_at);
+        self.lookups.retain(|_, lookup| now < lookup.ends_at);
     }
 
     pub fn check_invariants(&self, peers: &Peers) {
-        for search in self.searches.values() {
-            assert!(search.claims.len() <= MAX_CLAIMS);
-            assert!(search.asked.keys().all(|&peer| peers.links.get(peer).is_some()));
-            assert!(search.claims().all(|(_, chunks)| chunks.is_subset(&search.offered)));
+        for lookup in self.lookups.values() {
+            assert!(lookup.claims.len() <= MAX_CLAIMS);
+            assert!(lookup.asked.keys().all(|&peer| peers.links.get(peer).is_some()));
+            assert!(lookup.claims().all(|(_, chunks)| chunks.is_subset(&lookup.offered)));
         }
     }
 }

@@ -3,6 +3,17 @@
 use crate::tunable::{MAX_VALUE, Value};
 use crate::{capacity, egress, overlay, transfers};
 
+/// Earlier names, which scenarios may still use, and the present ones.
+const RENAMED: [(&str, &str); 7] = [
+    ("overlay.panel_share", "overlay.sample_share"),
+    ("overlay.crowded", "overlay.flooded"),
+    ("overlay.crowd_contacts", "overlay.flood_contacts"),
+    ("overlay.crowd_uplink", "overlay.flood_uplink"),
+    ("seeder.wary_concentration_ms", "seeder.even_concentration_ms"),
+    ("seeder.wary_share", "seeder.liar_share"),
+    ("seeder.witness_ms", "seeder.monitor_ms"),
+];
+
 /// Why a change to a tuning value was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{name} {problem}")]
@@ -68,6 +79,7 @@ impl Tuning {
 
     /// Changes one value, or says what is wrong with the change.
     fn set(&mut self, name: &str, new: f64) -> Result<(), String> {
+        let name = RENAMED.iter().find(|(old, _)| *old == name).map_or(name, |(_, new)| new);
         let found = self.values().into_iter().find(|(known, _)| known == name);
         let Some((_, Value { value, least })) = found else {
             return Err("is not a tuning value; `swell sim --tune list` names them".into());

@@ -37,7 +37,7 @@ struct Requests {
     /// The lane-mates that this node, as a collector, has asked and not heard from.
     awaited: IndexSet,
     is_collecting: bool,
-    /// Their receipts, until the next round passes them on.
+    /// Their receipts, until housekeeping passes them on.
     collected: Vec<(PublicKey, Signature)>,
 }
 

@@ -27,27 +27,27 @@ fn claim(world: &mut World, peer: u32, chunks: IndexSet) -> bool {
     is_news
 }
 
-fn search(world: &World) -> &Search {
+fn lookup(world: &World) -> &HolderLookup {
     world.holders.get(sought()).unwrap()
 }
 
 #[test]
-fn a_search_starts_with_one_peer_in_each_lane_and_widens_while_it_is_short() {
+fn a_lookup_starts_with_one_peer_in_each_lane_and_widens_while_it_is_short() {
     let mut world = World::linked(100);
     let lanes = world.epoch.lanes().count();
     assert_eq!(seek_slot(&mut world, SLOT, Seek { is_short: false, ..URGENT }), []);
     let mut asked = seek_after(&mut world, NANO);
     assert_eq!(sorted(asked.iter().map(|&peer| world.lane_of(peer))), sorted(0..lanes));
-    assert_eq!(seek_after(&mut world, ROUND_GAP - NANO), []);
+    assert_eq!(seek_after(&mut world, WAVE_GAP - NANO), []);
     for count in [2 * lanes, 4 * lanes, 99 - 7 * lanes] {
-        let round = seek_after(&mut world, ROUND_GAP);
-        assert_eq!(round.len(), count);
-        assert!(!search(&world).is_exhausted());
-        asked.extend(round);
+        let wave = seek_after(&mut world, WAVE_GAP);
+        assert_eq!(wave.len(), count);
+        assert!(!lookup(&world).is_exhausted());
+        asked.extend(wave);
     }
     assert_eq!(sorted(asked), sorted((1..100).map(PeerId)));
-    seek_after(&mut world, ROUND_GAP);
-    assert!(search(&world).is_exhausted());
+    seek_after(&mut world, WAVE_GAP);
+    assert!(lookup(&world).is_exhausted());
 }
 
 #[test]
@@ -63,22 +63,22 @@ fn a_peer_that_supplies_a_header_is_asked_at_once_and_only_once() {
 }
 
 #[test]
-fn a_search_whose_only_link_was_asked_as_a_lead_is_exhausted_after_a_round() {
+fn a_lookup_whose_only_link_was_asked_as_a_lead_is_exhausted_after_a_wave() {
     let mut world = World::linked(2);
     world.know(header(SLOT));
     world.holders.on_lead(&mut world.cx, PeerId(1), sought(), &world.catalog);
     for is_exhausted in [false, true] {
-        seek_after(&mut world, ROUND_GAP);
-        assert_eq!(search(&world).is_exhausted(), is_exhausted);
+        seek_after(&mut world, WAVE_GAP);
+        assert_eq!(lookup(&world).is_exhausted(), is_exhausted);
     }
 }
 
 #[test]
-fn a_search_with_nobody_to_ask_is_not_exhausted() {
+fn a_lookup_with_nobody_to_ask_is_not_exhausted() {
     let mut world = World::new(4);
-    seek_after(&mut world, ROUND_GAP);
-    seek_after(&mut world, ROUND_GAP);
-    assert!(!search(&world).is_exhausted());
+    seek_after(&mut world, WAVE_GAP);
+    seek_after(&mut world, WAVE_GAP);
+    assert!(!lookup(&world).is_exhausted());
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn custody_is_first_sought_among_lane_mates_and_last_among_peers_that_have_faile
     let failed = world.mates()[0];
     world.distrust(failed);
     let asked = seek_slot(&mut world, SLOT, CUSTODY);
-    assert_eq!(asked.len(), FIRST_ROUND_PEERS);
+    assert_eq!(asked.len(), FIRST_WAVE_PEERS);
     assert!(asked.iter().all(|&peer| world.lane_of(peer) == world.lane_of(ME) && peer != failed));
 }
 
@@ -100,13 +100,13 @@ fn a_peer_is_asked_again_only_if_it_did_not_answer_or_its_claim_failed_or_it_has
     claim(&mut world, 3, set(5..20));
     world.wait(ASK_AGAIN - NANO);
     assert_eq!(seek_after(&mut world, Duration::ZERO), []);
-    assert_eq!(seek_after(&mut world, ROUND_GAP), [PeerId(4)]);
+    assert_eq!(seek_after(&mut world, WAVE_GAP), [PeerId(4)]);
     world.holders.on_claim_failed(world.cx.now, sought(), PeerId(2));
-    assert_eq!(*search(&world).offered(), set(5..20));
-    assert_eq!(seek_after(&mut world, ROUND_GAP), [PeerId(2)]);
+    assert_eq!(*lookup(&world).offered(), set(5..20));
+    assert_eq!(seek_after(&mut world, WAVE_GAP), [PeerId(2)]);
     world.holders.on_link_down(PeerId(3));
-    assert_eq!(search(&world).claims().count(), 0);
-    assert_eq!(seek_after(&mut world, ROUND_GAP), [PeerId(3)]);
+    assert_eq!(lookup(&world).claims().count(), 0);
+    assert_eq!(seek_after(&mut world, WAVE_GAP), [PeerId(3)]);
 }
 
 #[test]
@@ -115,23 +115,23 @@ fn a_claim_counts_only_from_a_peer_that_was_asked_and_for_chunks_that_exist() {
     assert!(!claim(&mut world, 1, set(0..9)));
     seek_after(&mut world, NANO);
     assert!(!claim(&mut world, 7, set(0..9)) && !claim(&mut world, 1, set(64..99)));
-    assert_eq!(search(&world).claims().count(), 0);
+    assert_eq!(lookup(&world).claims().count(), 0);
     assert!(claim(&mut world, 1, set(60..99)) && claim(&mut world, 1, set(50..99)));
     assert!(!claim(&mut world, 2, set(55..60)), "it adds nothing");
-    let claims: Vec<_> = search(&world).claims().map(|(_, chunks)| chunks.clone()).collect();
+    let claims: Vec<_> = lookup(&world).claims().map(|(_, chunks)| chunks.clone()).collect();
     assert_eq!(claims, [set(50..64), set(55..60)]);
     claim(&mut world, 1, IndexSet::EMPTY);
-    assert_eq!(*search(&world).offered(), set(55..60), "a claim can be taken back");
+    assert_eq!(*lookup(&world).offered(), set(55..60), "a claim can be taken back");
 }
 
 #[test]
 fn when_claims_are_too_many_a_copy_is_dropped_and_a_rare_chunk_pushes_out_the_smallest() {
     let most = MAX_CLAIMS as u32;
     let mut world = World::linked(most + 3);
-    while !world.holders.get(sought()).is_some_and(Search::is_exhausted)
+    while !world.holders.get(sought()).is_some_and(HolderLookup::is_exhausted)
         && world.now() < START + LINGER
     {
-        seek_after(&mut world, ROUND_GAP);
+        seek_after(&mut world, WAVE_GAP);
     }
     for peer in 1..=most {
         claim(&mut world, peer, set(0..if peer == 9 { 2 } else { 30 }));
@@ -139,48 +139,48 @@ fn when_claims_are_too_many_a_copy_is_dropped_and_a_rare_chunk_pushes_out_the_sm
     assert_eq!(world.dropped(Dropped::Claim), 0);
     claim(&mut world, most + 1, set(0..20));
     claim(&mut world, most + 2, set(40..41));
-    let has_claim = |peer| search(&world).claims().any(|(other, _)| other == PeerId(peer));
+    let has_claim = |peer| lookup(&world).claims().any(|(other, _)| other == PeerId(peer));
     assert_eq!([9, most + 1, most + 2].map(has_claim), [false, false, true]);
     assert_eq!(world.dropped(Dropped::Claim), 2);
-    let rounds = search(&world).rounds;
-    assert_eq!(seek_after(&mut world, LINGER * rounds - ROUND_GAP), []);
-    assert_eq!(seek_after(&mut world, ROUND_GAP).len(), 2);
+    let waves = lookup(&world).waves;
+    assert_eq!(seek_after(&mut world, LINGER * waves - WAVE_GAP), []);
+    assert_eq!(seek_after(&mut world, WAVE_GAP).len(), 2);
 }
 
 #[test]
-fn false_claims_that_fill_a_search_make_way_for_the_one_that_they_kept_out() {
+fn false_claims_that_fill_a_lookup_make_way_for_the_one_that_they_kept_out() {
     let honest = MAX_CLAIMS as u32 + 1;
     let mut world = World::linked(honest + 1);
-    while !world.holders.get(sought()).is_some_and(Search::is_exhausted) {
-        seek_after(&mut world, ROUND_GAP);
+    while !world.holders.get(sought()).is_some_and(HolderLookup::is_exhausted) {
+        seek_after(&mut world, WAVE_GAP);
     }
     (1..honest).for_each(|liar| _ = claim(&mut world, liar, set(0..64)));
     let is_kept = |world: &mut World| {
         claim(world, honest, set(0..32));
-        search(world).claims().any(|(peer, _)| peer == PeerId(honest))
+        lookup(world).claims().any(|(peer, _)| peer == PeerId(honest))
     };
     assert!(!is_kept(&mut world));
     world.distrust(PeerId(1));
     world.holders.on_claim_failed(world.cx.now, sought(), PeerId(1));
-    assert_eq!(sorted(seek_after(&mut world, ROUND_GAP)), [PeerId(1), PeerId(honest)]);
+    assert_eq!(sorted(seek_after(&mut world, WAVE_GAP)), [PeerId(1), PeerId(honest)]);
     claim(&mut world, 1, set(0..64));
     assert!(is_kept(&mut world));
 }
 
 #[test]
-fn many_searches_share_one_budget_and_custody_cannot_spend_that_of_clients() {
+fn many_lookups_share_one_budget_and_custody_cannot_spend_that_of_clients() {
     let mut world = World::linked(16);
     for (seek, rate, first) in
         [(CUSTODY, CUSTODY_QUESTIONS_PER_S, 100), (URGENT, URGENT_QUESTIONS_PER_S, 200)]
     {
         let slots = first..first + 50;
         let questions: usize = slots.map(|slot| seek_slot(&mut world, slot, seek).len()).sum();
-        assert!((rate as usize..=rate as usize + FIRST_ROUND_PEERS).contains(&questions));
+        assert!((rate as usize..=rate as usize + FIRST_WAVE_PEERS).contains(&questions));
     }
 }
 
 #[test]
-fn a_search_ends_when_nobody_has_been_interested_for_a_while() {
+fn a_lookup_ends_when_nobody_has_been_interested_for_a_while() {
     let mut world = World::linked(2);
     seek_after(&mut world, NANO);
     seek_after(&mut world, LINGER);

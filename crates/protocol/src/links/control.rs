@@ -86,13 +86,13 @@ impl Control {
 
     /// Whether all these are within the window, or repeats.
     pub fn has_room_for(&self, messages: &[(u16, Message)]) -> bool {
-        messages.iter().all(|(number, _)| self.place(*number).is_none_or(|at| at < WINDOW))
+        messages.iter().all(|(number, _)| self.position(*number).is_none_or(|at| at < WINDOW))
     }
 
     /// Takes messages that it [has room for](Self::has_room_for), and returns those whose turn it is.
     pub fn receive(&mut self, messages: Vec<(u16, Message)>) -> Vec<Message> {
         for (number, message) in messages {
-            if let Some(at) = self.place(number) {
+            if let Some(at) = self.position(number) {
                 if self.incoming.len() <= at {
                     self.incoming.resize(at + 1, None);
                 }
@@ -105,7 +105,7 @@ impl Control {
         ready
     }
 
-    fn place(&self, number: u16) -> Option<usize> {
+    fn position(&self, number: u16) -> Option<usize> {
         (number.wrapping_sub(self.expected) as i16).try_into().ok()
     }
 }

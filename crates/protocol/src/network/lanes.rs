@@ -63,9 +63,9 @@ impl Lanes {
         for lane in 0..count {
             let mut members: Vec<_> = order.iter().skip(lane).step_by(count).collect();
             members.sort_unstable_by_key(|&&(is_hidden, _, key, _)| (is_hidden, key));
-            for (place, &(is_hidden, region, key, peer)) in members.into_iter().enumerate() {
+            for (position, &(is_hidden, region, key, peer)) in members.into_iter().enumerate() {
                 // Two validators with no address can never link.
-                let core = place < MAX_CORE && !is_hidden;
+                let core = position < MAX_CORE && !is_hidden;
                 let region = regions.partition_point(|&other| other < region);
                 // The first bytes have ordered the deal, so these are the last.
                 let lot = u64::from_le_bytes(*key.last_chunk().expect("a hash is longer")) | 1;
@@ -123,9 +123,9 @@ impl Lanes {
         members
     }
 
-    /// How many members come before a provider in a subscriber's [order](Self::order). Each validator
-    /// is well placed at only a few providers, however many it subscribes to.
-    pub(crate) fn place(&self, subscriber: PeerId, provider: PeerId) -> usize {
+    /// How many members come before a provider in a subscriber's [order](Self::order), so zero is
+    /// the highest. Each validator has a high priority at only a few providers, however many it subscribes to.
+    pub(crate) fn priority(&self, subscriber: PeerId, provider: PeerId) -> usize {
         let Some((_, lane)) = self.seat(subscriber).zip(self.lane_of(provider)) else {
             return usize::MAX;
         };

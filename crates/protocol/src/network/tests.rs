@@ -76,10 +76,10 @@ fn each_subscriber_has_its_own_order_of_a_lane_and_every_member_is_first_for_its
     let lanes = epoch.lanes();
     let orders: Vec<_> = (0..256).map(|peer| lanes.order(PeerId(peer), 0)).collect();
     for (order, subscriber) in orders.iter().zip((0..).map(PeerId)) {
-        assert!(order.iter().map(|&member| lanes.place(subscriber, member)).eq(0..16));
+        assert!(order.iter().map(|&member| lanes.priority(subscriber, member)).eq(0..16));
     }
     for member in lanes.members(0) {
         assert!((4..32).contains(&orders.iter().filter(|order| order[0] == *member).count()));
     }
-    assert_eq!(lanes.place(PeerId(999), PeerId(0)), usize::MAX);
+    assert_eq!(lanes.priority(PeerId(999), PeerId(0)), usize::MAX);
 }

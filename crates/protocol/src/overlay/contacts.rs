@@ -1,11 +1,11 @@
 //! The members of each lane that this node relies on, in one epoch.
 //!
-//! A *contact* is a peer that the epoch's seed or this node picked. Providers, entries and witnesses
+//! A *contact* is a peer that the epoch's seed or this node picked. Providers, entries and monitors
 //! are contacts, so a peer gains none of those roles by dialling in. In a small network everybody
 //! is a contact.
 //!
 //! Most contacts are picked for being near or idle, which an attacker can arrange to seem. The
-//! proposer's *panel* is drawn by lot instead, so attackers have only their share of it.
+//! proposer's *random sample* is drawn by lot instead, so attackers have only their share of it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,7 +41,7 @@ struct Contact {
     peer: PeerId,
     /// When it is dropped, unless it is used again.
     until: Time,
-    /// Until when it is on the panel.
+    /// Until when it is in the sample.
     drawn_until: Time,
 }
 
@@ -58,7 +58,7 @@ pub(crate) struct Contacts {
     shares: Vec<f64>,
     /// The mean one-way delay to each region, over the contacts there.
     region_ms: BTreeMap<usize, f64>,
-    is_crowded: bool,
+    is_flooded: bool,
 }
 
 /// Questions that other parts ask.
@@ -97,19 +97,19 @@ impl Contacts {
     }
 
     /// Whether some validators subscribe to far more providers than they need. Honest members then
-    /// all look overloaded, and serve by place, so providers are chosen by place too.
-    pub fn is_crowded(&self) -> bool {
-        self.is_crowded
+    /// all look overloaded, and serve by priority, so providers are chosen by priority too.
+    pub fn is_flooded(&self) -> bool {
+        self.is_flooded
     }
 
-    /// This node's place in a subscriber's order of our lane.
-    pub fn place_of(&self, subscriber: PeerId) -> usize {
-        self.me.map_or(0, |me| self.epoch.lanes().place(subscriber, me))
+    /// A subscriber's priority at this node. Zero is the highest.
+    pub fn priority_of(&self, subscriber: PeerId) -> usize {
+        self.me.map_or(0, |me| self.epoch.lanes().priority(subscriber, me))
     }
 
-    /// A member's place in this node's order of its lane.
-    pub fn place_at(&self, provider: PeerId) -> usize {
-        self.me.map_or(0, |me| self.epoch.lanes().place(me, provider))
+    /// This node's priority at a provider.
+    pub fn priority_at(&self, provider: PeerId) -> usize {
+        self.me.map_or(0, |me| self.epoch.lanes().priority(me, provider))
     }
 
     /// The contacts in a lane, connected or not.
@@ -118,7 +118,7 @@ impl Contacts {
     }
 
     /// The contacts in a lane that only chance has picked, connected or not.
-    pub fn panel(&self, now: Time, lane: usize) -> impl Iterator<Item = PeerId> {
+    pub fn sample(&self, now: Time, lane: usize) -> impl Iterator<Item = PeerId> {
         let drawn = self.by_lane[lane].iter().filter(move |contact| now < contact.drawn_until);
         drawn.map(|contact| contact.peer)
     }
@@ -181,7 +181,7 @@ impl Contacts {
             uplinks: vec![0.0; count],
             shares: vec![1.0 / count as f64; count],
             region_ms: BTreeMap::new(),
-            is_crowded: false,
+            is_flooded: false,
             epoch,
             me: view.me,
         };
@@ -275,7 +275,7 @@ impl Contacts {
 
     /// The members of a lane's sample that are linked or being dialled, and have not failed.
     fn working_sample(&self, now: Time, lane: usize, view: &View) -> impl Iterator<Item = PeerId> {
-        self.panel(now, lane).filter(move |&peer| {
+        self.sample(now, lane).filter(move |&peer| {
             (view.links.is_live(peer) || view.links.is_dialling(peer))
                 && !has_failed(now, peer, view)
         })
@@ -319,7 +319,7 @@ impl Contacts {
     }
 
     /// A member of the lane that could become a live contact now. Those that have not failed come
-    /// first, and among them the near ones, with some chance; in a crowd, the best placed. The core has
+    /// first, and among them the near ones, with some chance; in a flood, by priority. The core has
     /// no preference, or the uplinks of all other members would go unused.
     pub(super) fn stranger(&self, cx: &mut Cx, lane: usize, view: &View) -> Option<PeerId> {
         let now = cx.now;
@@ -330,8 +330,8 @@ impl Contacts {
         });
         let ranked = strangers.map(|peer| {
             let has_failed = has_failed(now, peer, view);
-            if self.is_crowded {
-                return (has_failed, self.place_at(peer) as f64, peer);
+            if self.is_flooded {
+                return (has_failed, self.priority_at(peer) as f64, peer);
             }
             let draw = (-cx.rng.random::<f64>().ln()).ln() * SAME_DISTANCE_MS;
             (has_failed, self.one_way_ms(peer, view.links) + draw, peer)
@@ -367,12 +367,12 @@ impl Contacts {
         self.region_ms.extend(sums.into_iter().map(|(region, (sum, count))| (region, sum / count)));
     }
 
-    /// Judges whether the network is crowded. Most of our lane may be liars, so it is enough that this
+    /// Judges whether the network is flooded. Most of our lane may be liars, so it is enough that this
     /// node itself has more `subscribers` than `room`, and more than its part of the network.
-    pub(super) fn judge_crowd(&mut self, subscribers: usize, room: usize, links: &Links) {
+    pub(super) fn judge_flood(&mut self, subscribers: usize, room: usize, links: &Links) {
         let own =
             if subscribers > room { subscribers as f64 / self.lane_count() as f64 } else { 0.0 };
-        self.is_crowded = own.max(self.subscriptions_for_each(links)) > self.cost.tuning.crowded;
+        self.is_flooded = own.max(self.subscriptions_for_each(links)) > self.cost.tuning.flooded;
     }
 
     /// About how many subscriptions our lane has for each validator, by the median of its claims.

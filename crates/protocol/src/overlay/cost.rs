@@ -24,19 +24,19 @@ tunable! {
     /// A proposer links to about this many entries. In a smaller network everybody links to everybody.
     entries = 128.0, at least 1.0;
     /// It draws this share of them by lot. Its providers and their standbys make up the rest.
-    panel_share = 0.875;
+    sample_share = 0.875;
     /// If a turn can come without warning, so many of those stand in each lane at all times. Of
     /// fewer, attackers too often have all, or enough to outvote the rest.
     standing_sample = 3.0;
-    /// With more than this many times its fair load, a provider serves the best placed first.
+    /// With more than this many times its fair load, a provider serves by priority.
     max_load = 3.0;
-    /// A lane is crowded if it seems to have this many subscriptions for each validator.
-    crowded = 1.6;
-    /// In a crowd, this many of the first members in our order of each lane are kept as contacts.
-    crowd_contacts = 3.0;
-    /// In a crowd, a member whose uplink is less than this many times the pace is taken to have
-    /// room only for the best placed.
-    crowd_uplink = 3.0;
+    /// A lane is flooded if it seems to have this many subscriptions for each validator.
+    flooded = 1.6;
+    /// In a subscription flood, this many of the first members in our order of each lane are kept as contacts.
+    flood_contacts = 3.0;
+    /// In a subscription flood, a member whose uplink is less than this many times the pace is taken to have
+    /// room only for the highest priority.
+    flood_uplink = 3.0;
     /// A lane-mate is granted this many times its lane's share, since it may be the only entry.
     mate_share = 1.25;
     /// All the lane-mates that may be entries together are granted no more than this many downlinks.

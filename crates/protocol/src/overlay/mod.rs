@@ -250,20 +250,20 @@ impl Overlay {
         self.subscribers.all()
     }
 
-    /// This node's place in a subscriber's order of our lane.
-    pub fn place_of(&self, subscriber: PeerId) -> usize {
-        self.contacts.place_of(subscriber)
+    /// A subscriber's priority at this node. Zero is the highest.
+    pub fn priority_of(&self, subscriber: PeerId) -> usize {
+        self.contacts.priority_of(subscriber)
     }
 
-    /// How many subscribers can be served side by side. In a crowd, all are served by place.
+    /// How many subscribers can be served side by side. In a subscription flood, all are served by priority.
     pub fn room(&self, view: &View) -> usize {
-        if self.contacts.is_crowded() { 0 } else { Subscribers::room(&self.contacts, view) }
+        if self.contacts.is_flooded() { 0 } else { Subscribers::room(&self.contacts, view) }
     }
 
     fn tend(&mut self, cx: &mut Cx, turn: Turn, view: &View) {
         self.contacts.survey(cx.now, view);
         let room = Subscribers::room(&self.contacts, view);
-        self.contacts.judge_crowd(self.subscribers().len(), room, view.links);
+        self.contacts.judge_flood(self.subscribers().len(), room, view.links);
         let mut dials = view.links.dial_room();
         let Some(my_lane) = self.contacts.my_lane() else {
             // A node outside the epoch gets no live blocks, but its clients may still ask for any.
@@ -294,8 +294,8 @@ impl Overlay {
 
     /// How many members of each other lane are drawn by lot.
     fn sample_size(&self, turn: Turn) -> usize {
-        let Tuning { entries, panel_share, standing_sample, .. } = self.contacts.cost().tuning;
-        let full = (entries * panel_share) as usize / self.contacts.lane_count();
+        let Tuning { entries, sample_share, standing_sample, .. } = self.contacts.cost().tuning;
+        let full = (entries * sample_share) as usize / self.contacts.lane_count();
         if turn == Turn::Far { full.min(standing_sample as usize) } else { full }
     }
 

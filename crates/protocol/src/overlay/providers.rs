@@ -1,11 +1,11 @@
 //! This node's own subscriptions: one provider in each other lane.
 //!
 //! Nobody coordinates them. Each subscriber moves to a cheaper provider when it sees one. A move is
-//! conditional ("take me unless you have more than so many already"), so a crowd that acts on the
+//! conditional ("take me unless you have more than so many already"), so many that act on the
 //! same old news cannot overshoot. The old subscription is kept until the new one stands.
 //!
-//! In a [crowd](Contacts::is_crowded) only attackers would look cheap. Claims of load then count for
-//! nothing, and the cheapest provider is the one at which this node is best placed.
+//! In a [flood](Contacts::is_flooded) only attackers would look cheap. Claims of load then count for
+//! nothing, and the cheapest provider is the one at which this node has the highest priority.
 
 use std::time::Duration;
 
@@ -23,8 +23,8 @@ use crate::{Incident, PeerId, Time};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this many refusals in a row, a lane without a provider insists.
 const MAX_REFUSALS: u32 = 4;
-/// In a crowd, what each place in this node's order costs. It is well worth moving for.
-const PLACE_MS: f64 = 100.0;
+/// In a subscription flood, what each step down this node's order costs. It is well worth moving for.
+const PRIORITY_STEP_MS: f64 = 100.0;
 /// The limit of a `Subscribe` that insists.
 pub(super) const INSIST: u16 = u16::MAX;
 
@@ -115,8 +115,8 @@ impl Providers {
             cx.raise(Signal::Service(peer, Service::Late));
         }
         let wanted = contacts.cost().tuning.contacts as usize;
-        if contacts.is_crowded() {
-            contacts.keep_first(cx, lane, contacts.cost().tuning.crowd_contacts as usize, view);
+        if contacts.is_flooded() {
+            contacts.keep_first(cx, lane, contacts.cost().tuning.flood_contacts as usize, view);
         }
         self.reconsider(cx, lane, contacts, view);
         contacts.widen_beyond_sample(cx, lane, wanted + usize::from(is_orphaned), view);
@@ -191,7 +191,7 @@ impl Providers {
                 // A provider's subscribers all see the same load. Only a few should act on it.
                 let gain = current.ms - offer.ms;
                 let chance =
-                    if contacts.is_crowded() { 1.0 } else { (gain / current.ms / 2.0).max(0.05) };
+                    if contacts.is_flooded() { 1.0 } else { (gain / current.ms / 2.0).max(0.05) };
                 if gain < worth_moving_ms || !cx.rng.random_bool(chance) {
                     return;
                 }
@@ -202,7 +202,7 @@ impl Providers {
         let next_best = alternatives.get(pick + 1).filter(|(next, _)| !next.is_suspect);
         let bar_ms =
             next_best.map_or(f64::INFINITY, |(next, _)| next.ms).min(current_ms - worth_moving_ms);
-        let limit = if contacts.is_crowded()
+        let limit = if contacts.is_flooded()
             || (current_ms.is_infinite() && (bar_ms.is_infinite() || refusals >= MAX_REFUSALS))
         {
             INSIST
@@ -239,9 +239,9 @@ fn price(
 ) -> Price {
     let cost = contacts.cost();
     let uplink = contacts.uplink(peer);
-    let ms = if contacts.is_crowded() {
-        let slowness = (cost.tuning.crowd_uplink * cost.pace / uplink.max(1.0)).max(1.0);
-        PLACE_MS * (contacts.place_at(peer) + 1) as f64 * slowness
+    let ms = if contacts.is_flooded() {
+        let slowness = (cost.tuning.flood_uplink * cost.pace / uplink.max(1.0)).max(1.0);
+        PRIORITY_STEP_MS * (contacts.priority_at(peer) + 1) as f64 * slowness
     } else {
         let blocks = cost.relayed(f64::from(subscribers) * contacts.share(lane), uplink);
         contacts.one_way_ms(peer, view.links) + cost.load_ms(blocks, uplink)

@@ -69,7 +69,7 @@ impl Rig {
             self.world.wait(ms(1000));
             self.tend_and_answer(turn);
         }
-        self.contacts().panel(self.world.now(), self.lane).collect()
+        self.contacts().sample(self.world.now(), self.lane).collect()
     }
 
     pub fn survey(&mut self) {
@@ -184,7 +184,7 @@ fn while_no_dial_can_go_out_those_who_have_dialled_in_are_not_drawn_either() {
 }
 
 #[test]
-fn a_member_gains_no_seat_on_the_panel_by_dialling_in_or_by_being_near() {
+fn a_member_gains_no_seat_in_the_sample_by_dialling_in_or_by_being_near() {
     let mut rig = Rig::large(validators(0..64));
     let suitor = rig.members[0];
     rig.world.link([suitor]);
@@ -197,7 +197,7 @@ fn a_member_gains_no_seat_on_the_panel_by_dialling_in_or_by_being_near() {
             let mut contacts = Contacts::new(epoch, overlay.contacts.cost().tuning, peers);
             contacts.keep(cx, suitor, peers);
             contacts.draw(cx, lane, 1, &mut 1, peers);
-            contacts.panel(cx.now, lane).filter(|&peer| peer == suitor).count()
+            contacts.sample(cx.now, lane).filter(|&peer| peer == suitor).count()
         });
     }
     assert!((25..75).contains(&seats), "it is one of 8, and had {seats} seats of 400");

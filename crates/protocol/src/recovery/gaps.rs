@@ -12,7 +12,7 @@ use crate::{BlockId, Time};
 
 /// So many of the newest gaps are in view, and so many in the window.
 const IN_VIEW: usize = 128;
-/// The window stays for this long, in which a search reaches every link.
+/// The window stays for this long, in which a lookup reaches every link.
 const STAY: Duration = Duration::from_secs(6);
 
 #[derive(Default)]

@@ -77,7 +77,7 @@ impl Recovery {
         self.requests.since(root).is_some_and(|since| now - since > MISSED_AFTER)
     }
 
-    /// When [`plan`](Self::plan) is next due, apart from each round.
+    /// When [`plan`](Self::plan) is next due, apart from housekeeping.
     pub fn deadline(&self) -> Time {
         self.plan_at
     }
@@ -189,7 +189,7 @@ impl Recovery {
         let attempts = self.attempts.get(&id).copied().unwrap_or_default();
         // Custody can wait for the disk.
         let may_go = is_urgent || !env.custody.is_busy(cx.now);
-        // After a failure the claims are in doubt, so the search goes on.
+        // After a failure the claims are in doubt, so the lookup goes on.
         let is_short = may_go && (goal.is_none() || attempts.count > 0);
         cx.raise(Signal::Seek(id, Seek { is_urgent, is_short }));
         let doublings = if is_urgent { CLIENT_DOUBLINGS } else { CUSTODY_DOUBLINGS };
@@ -208,7 +208,7 @@ impl Recovery {
         self.wake();
     }
 
-    /// One round: ends old requests, and looks further for the roots that are getting nowhere.
+    /// Housekeeping: ends old requests, and looks further for the roots that are getting nowhere.
     pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, transfers: &Transfers, env: &Env) {
         self.requests.expire(cx.now);
         self.plan(cx, catalog, transfers, env);
@@ -217,7 +217,7 @@ impl Recovery {
         for record in self.requests.roots().filter_map(|root| catalog.with_root(root).next()) {
             let id = record.header.id();
             let is_untried =
-                has_links && env.holders.get(id.root).is_none_or(|search| !search.is_exhausted());
+                has_links && env.holders.get(id.root).is_none_or(|lookup| !lookup.is_exhausted());
             let has_hope = is_untried || reachable_goal(record, true, env).is_some();
             if has_hope && !self.has_failed(id) {
                 coming.insert(id.root);
@@ -255,22 +255,22 @@ fn reachable_goal(record: &Record, is_urgent: bool, env: &Env) -> Option<Goal> {
     let root = record.header.id().root;
     let k = k_of(record);
     let is_local = env.custody.readable(root).len() >= k;
-    let Some(search) = env.holders.get(root) else { return is_local.then_some(Goal::Block) };
+    let Some(lookup) = env.holders.get(root) else { return is_local.then_some(Goal::Block) };
     let held = env.custody.held_of(root);
-    let reachable = held.len() + search.offered().difference(&held).len();
+    let reachable = held.len() + lookup.offered().difference(&held).len();
     let has_block = is_local || reachable >= k;
     if is_urgent || is_local {
         return has_block.then_some(Goal::Block);
     }
     let missing = gap(record, env)?;
-    if missing.is_subset(search.offered()) {
+    if missing.is_subset(lookup.offered()) {
         Some(Goal::Chunks(missing))
-    } else if !search.is_exhausted() {
+    } else if !lookup.is_exhausted() {
         None
     } else if has_block {
         Some(Goal::Block)
     } else {
-        let offered = missing.intersection(search.offered());
+        let offered = missing.intersection(lookup.offered());
         (!offered.is_empty()).then_some(Goal::Chunks(offered))
     }
 }

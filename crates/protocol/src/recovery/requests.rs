@@ -25,12 +25,12 @@ const LINGER: Duration = Duration::from_secs(1);
 /// after twice as long each time, up to 4 s.
 const FIRST_FIND: Duration = Duration::from_millis(250);
 const MAX_FIND_DOUBLINGS: u32 = 4;
-/// Each round asks for this many roots, each of this many peers: about 16 kB a second.
-const FINDS_PER_ROUND: usize = 4;
+/// Each pass of housekeeping asks for this many roots, each of this many peers: about 16 kB a second.
+const FINDS_PER_PASS: usize = 4;
 const FIND_PEERS: usize = 8;
 /// A new link is asked for this many roots, which fit in one packet.
 const NEWCOMER_FINDS: usize = 16;
-/// Once a root has been asked for this often, each round also dials one stranger.
+/// Once a root has been asked for this often, each pass also dials one stranger.
 const FINDS_BEFORE_DIALLING: u32 = 2;
 /// That link is kept for this long, unless it is of use. So a node has a dozen such at most.
 const STRANGER_LINGER: Duration = Duration::from_secs(3);
@@ -84,7 +84,7 @@ impl Requests {
         self.0.retain(|_, request| now < request.until);
     }
 
-    /// One round of looking for the roots that are not `coming`. The newest requests go first, so
+    /// Housekeeping: looks for the roots that are not `coming`. The newest requests go first, so
     /// that a pile of hopeless ones does not hold them up.
     pub fn look_further(&mut self, cx: &mut Cx, coming: &BTreeSet<Root>, peers: &Peers) {
         let now = cx.now;
@@ -95,7 +95,7 @@ impl Requests {
         }
         stuck.retain(|(_, request)| now >= request.find_at);
         stuck.sort_by_key(|(_, request)| Reverse(request.since));
-        for (&root, request) in stuck.into_iter().take(FINDS_PER_ROUND) {
+        for (&root, request) in stuck.into_iter().take(FINDS_PER_PASS) {
             request.finds += 1;
             request.find_at = now + FIRST_FIND * (1 << request.finds.min(MAX_FIND_DOUBLINGS));
             for peer in peers.links.live().choose_multiple(&mut cx.rng, FIND_PEERS) {

@@ -16,7 +16,7 @@ fn fetches(effects: &Effects) -> Vec<(Slot, Goal)> {
     pick!(effects.signals, Signal::Fetch(id, goal) => (id.slot, goal.clone()))
 }
 
-/// Whether each search is urgent, and whether it is short of holders.
+/// Whether each lookup is urgent, and whether it is short of holders.
 fn seeks(effects: &Effects) -> Vec<(bool, bool)> {
     pick!(effects.signals, Signal::Seek(_, seek) => (seek.is_urgent, seek.is_short))
 }
@@ -58,7 +58,7 @@ impl Rig {
         world.effects()
     }
 
-    /// Whether a round asks peers for a root's headers.
+    /// Whether housekeeping asks peers for a root's headers.
     fn looks_further(&mut self) -> bool {
         let Self { world, recovery, transfers } = self;
         world.wait(ms(5000));
@@ -121,11 +121,11 @@ fn when_nobody_has_the_whole_lane_custody_takes_the_block_or_else_what_there_is(
 
 #[test]
 fn a_lane_is_rebuilt_from_the_nodes_own_disk_if_that_has_k_chunks() {
-    for has_search in [false, true] {
+    for has_lookup in [false, true] {
         let mut rig = Rig::new();
         rig.admit(header(OLD));
         rig.world.custody.restore(&header(OLD), set(0..32));
-        if has_search {
+        if has_lookup {
             rig.offer(header(OLD), set(0..64));
         }
         assert_eq!(fetches(&rig.plan()), [(OLD, Goal::Block)]);

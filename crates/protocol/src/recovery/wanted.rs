@@ -11,8 +11,8 @@ use crate::cx::Cx;
 use crate::wire::Message;
 use crate::{Dropped, Event, Header, PeerId};
 
-/// The chain hears of so many roots in a round, which is as many as one peer asks for.
-const ROOTS_PER_ROUND: usize = 4;
+/// The chain hears of so many roots in a pass, which is as many as one peer asks for.
+const ROOTS_PER_PASS: usize = 4;
 /// So many askers are remembered, to be told when the block is here: 16 s of them at least.
 const MAX_REPORTED: usize = 256;
 
@@ -31,15 +31,15 @@ impl Wanted {
         if !roots.contains(&root) {
             roots.push_back(root);
         }
-        if roots.len() > ROOTS_PER_ROUND {
+        if roots.len() > ROOTS_PER_PASS {
             cx.count_drop(Dropped::Wanted);
             roots.pop_front();
         }
     }
 
-    /// One round: tells the chain of the next roots that are still `is_unknown`.
+    /// Housekeeping: tells the chain of the next roots that are still `is_unknown`.
     pub fn tend(&mut self, cx: &mut Cx, is_unknown: impl Fn(Root) -> bool) {
-        for _ in 0..ROOTS_PER_ROUND {
+        for _ in 0..ROOTS_PER_PASS {
             let Some((peer, mut roots)) = self.asked.pop_front() else { return };
             if let Some(root) = roots.pop_front().filter(|&root| is_unknown(root)) {
                 self.reported.truncate(MAX_REPORTED - 1);

@@ -1,4 +1,4 @@
-//! The other side of a search: answering peers that look for a block, and telling them of more.
+//! The other side of a lookup: answering peers that look for a block, and telling them of more.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -13,8 +13,8 @@ use crate::transfers::Transfers;
 use crate::wire::Message;
 use crate::{IndexSet, PeerId, Time};
 
-/// The most watchers of one block that are told in a round. A list can take a few kilobytes.
-const REPORTS_PER_ROUND: usize = 16;
+/// The most watchers of one block that are told in a pass. A list can take a few kilobytes.
+const REPORTS_PER_PASS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Watchers {
@@ -57,7 +57,7 @@ impl Watchers {
         self.roots.retain(|&root, watchers| {
             let Some((record, held)) = held(root) else { return false };
             let count = held.len();
-            for _ in 0..REPORTS_PER_ROUND {
+            for _ in 0..REPORTS_PER_PASS {
                 let due = watchers.iter().position(|&(_, told)| told < count);
                 let Some((peer, _)) = due.and_then(|at| watchers.remove(at)) else { break };
                 cx.send(peer, Message::Holding(record.header.id(), held.clone()));

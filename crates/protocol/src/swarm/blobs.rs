@@ -57,7 +57,7 @@ impl Swarm {
         };
         let epoch = self.peers.members.epoch_of(slot).expect("a proposer has an epoch");
         let contacts = self.overlays.of(epoch).contacts();
-        let sample = (0..contacts.lane_count()).flat_map(|lane| contacts.panel(now, lane));
+        let sample = (0..contacts.lane_count()).flat_map(|lane| contacts.sample(now, lane));
         let sample = sample.filter(|&peer| self.peers.links.is_live(peer));
         for peer in self.ahead.on_sent(&mut self.cx, id, item_bytes, sample) {
             self.transfers.announce(&mut self.cx, peer, id);

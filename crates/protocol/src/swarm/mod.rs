@@ -36,7 +36,7 @@ use crate::{Input, LinkRates, Offence, Output, PeerId, PublicKey, Slot, Time};
 
 /// The timers of moving blocks run this often, and only while there are any.
 const TICK: Duration = Duration::from_millis(25);
-/// Links, subscriptions and searches are looked after this often: about once round the world.
+/// Links, subscriptions and lookups are looked after this often: about once round the world.
 const HOUSEKEEPING: Duration = Duration::from_millis(250);
 /// Trains end this long before this node's slot, so that the queue that they leave has drained.
 const TURN_NOTICE: Duration = Duration::from_millis(1200);

@@ -73,7 +73,7 @@ fn a_block_reaches_everybody_and_their_disks_and_is_certified_within_the_propose
 }
 
 #[test]
-fn an_idle_node_sleeps_between_rounds() {
+fn an_idle_node_sleeps_until_housekeeping() {
     let mut network = Network::ready(4);
     network.publish(1, &Sample::new(SLOT, 32));
     network.run(ms(8000));

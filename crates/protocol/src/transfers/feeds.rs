@@ -6,7 +6,7 @@
 //! for each link at most.
 //!
 //! Feeds of one rank take turns. But if there are more subscribers than room, they are served by their
-//! [place](crate::Lanes::place), which nobody can choose. Coming first or asking everybody wins nothing.
+//! [priority](crate::Lanes::priority), which nobody can choose. Coming first or asking everybody wins nothing.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -64,8 +64,8 @@ pub(super) struct Pick {
 struct Feed {
     rank: Rank,
     /// Among too many subscribers, the lowest goes first.
-    place: usize,
-    /// The log that it follows and its place there, if it is a standing feed.
+    priority: usize,
+    /// The log that it follows and its position there, if it is a standing feed.
     cursor: Option<(Hop, usize)>,
     wanted_proofs: IndexSet,
     wanted_chunks: IndexSet,
@@ -133,7 +133,7 @@ pub(super) struct Feeds {
     /// How many chunks of the lane a subscriber is sent unasked.
     relay_limit: u32,
     /// The chunks that a subscriber needs from this lane, with a margin.
-    due: u32,
+    expected: u32,
 }
 
 impl Feeds {
@@ -151,7 +151,7 @@ impl Feeds {
             subscribers: 0,
             room: usize::MAX,
             relay_limit: u32::MAX,
-            due: u32::MAX,
+            expected: u32::MAX,
         }
     }
 
@@ -162,7 +162,7 @@ impl Feeds {
 
     /// Says how many of the block's chunks a subscriber expects from this lane.
     pub fn set_share(&mut self, chunks: f64) {
-        self.due = (self.tuning.overrun * chunks).ceil() as u32;
+        self.expected = (self.tuning.overrun * chunks).ceil() as u32;
     }
 
     pub fn set_room(&mut self, room: usize) {
@@ -179,14 +179,14 @@ impl Feeds {
         self.wake([peer]);
     }
 
-    pub fn is_crowded(&self) -> bool {
+    pub fn is_oversubscribed(&self) -> bool {
         self.subscribers > self.room
     }
 
     fn feed(&mut self, peer: PeerId, rank: Rank) -> &mut Feed {
         self.feeds.entry(peer).or_insert_with(|| Feed {
             rank,
-            place: 0,
+            priority: 0,
             cursor: None,
             wanted_proofs: IndexSet::EMPTY,
             wanted_chunks: IndexSet::EMPTY,
@@ -214,8 +214,8 @@ impl Feeds {
     }
 
     /// Likewise opens a standing feed of the lane.
-    pub fn open_relay(&mut self, peer: PeerId, place: usize) -> bool {
-        let is_new = self.promote(peer, place);
+    pub fn open_relay(&mut self, peer: PeerId, priority: usize) -> bool {
+        let is_new = self.promote(peer, priority);
         if is_new {
             self.feed(peer, Rank::Subscriber).cursor = Some((Hop::Relay, 0));
             self.wake([peer]);
@@ -224,14 +224,14 @@ impl Feeds {
     }
 
     /// Ranks a peer with the subscribers, unless it has a feed or has said stop. Says whether it did.
-    pub fn promote(&mut self, peer: PeerId, place: usize) -> bool {
+    pub fn promote(&mut self, peer: PeerId, priority: usize) -> bool {
         let is_new = !self.feeds.contains_key(&peer);
         if is_new {
             self.subscribers += 1;
-            self.feed(peer, Rank::Subscriber).place = place;
+            self.feed(peer, Rank::Subscriber).priority = priority;
             if self.subscribers - 1 == self.room {
                 let queue = self.ready[Rank::Subscriber as usize].make_contiguous();
-                queue.sort_by_key(|peer| self.feeds[peer].place);
+                queue.sort_by_key(|peer| self.feeds[peer].priority);
             }
         }
         is_new
@@ -356,13 +356,14 @@ impl Feeds {
         }
     }
 
-    /// Puts a feed behind the others of its rank, but in a crowd before those that are placed worse.
+    /// Puts a feed behind the others of its rank, but if oversubscribed before those of lower priority.
     fn enqueue(&mut self, peer: PeerId) {
-        let Feed { rank, place, .. } = self.feeds[&peer];
-        let is_crowded = self.is_crowded();
+        let Feed { rank, priority, .. } = self.feeds[&peer];
+        let is_oversubscribed = self.is_oversubscribed();
         let queue = &mut self.ready[rank as usize];
-        let last_ahead =
-            queue.iter().rposition(|other| !is_crowded || self.feeds[other].place <= place);
+        let last_ahead = queue
+            .iter()
+            .rposition(|other| !is_oversubscribed || self.feeds[other].priority <= priority);
         queue.insert(last_ahead.map_or(0, |at| at + 1), peer);
     }
 
@@ -377,7 +378,7 @@ impl Feeds {
     /// What a peer needs of this block, if its feed has pieces to send or has just been using the link.
     pub fn need(&self, now: Time, peer: PeerId) -> Option<Need> {
         let feed = self.feeds.get(&peer).filter(|feed| !feed.is_stopped)?;
-        if feed.sent < self.due.min(self.relay_limit) {
+        if feed.sent < self.expected.min(self.relay_limit) {
             (feed.is_scheduled || now < feed.holds_until).then_some(Need::Share)
         } else {
             feed.is_scheduled.then_some(Need::Spare)
@@ -475,13 +476,13 @@ impl Feeds {
         }
         let is_at_limit = feed.unasked.is_some_and(|sent| sent >= self.relay_limit);
         let may_go_on = |(hop, _): &&mut (Hop, usize)| *hop == Hop::Copy || !is_at_limit;
-        if let Some((hop, place)) = feed.cursor.as_mut().filter(may_go_on) {
+        if let Some((hop, position)) = feed.cursor.as_mut().filter(may_go_on) {
             let (log, purpose) = match hop {
                 Hop::Copy => (&mut self.seeds, Purpose::Copy),
                 _ => (&mut self.lane, Purpose::Relay),
             };
-            if let Some(&id) = log.order.get(*place) {
-                *place += 1;
+            if let Some(&id) = log.order.get(*position) {
+                *position += 1;
                 feed.unasked = feed.unasked.map(|n| n + u32::from(matches!(id, PieceId::Chunk(_))));
                 return pick(id, *hop, purpose);
             }

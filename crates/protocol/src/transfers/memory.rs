@@ -98,7 +98,7 @@ impl Memory {
         self.iter_mut_from(0)
     }
 
-    /// Every block, beginning at place `first` and going round.
+    /// Every block, beginning at position `first` and going round.
     pub fn iter_mut_from(&mut self, first: usize) -> impl Iterator<Item = &mut Transfer> {
         let first = first % self.entries.len().max(1);
         let (early, late) = self.entries.split_at_mut(first);
@@ -109,10 +109,10 @@ impl Memory {
         self.entries.len()
     }
 
-    /// The block at this place, and the others.
-    pub fn split_at(&mut self, place: usize) -> (&mut Transfer, Others<'_>) {
-        let (earlier, rest) = self.entries.split_at_mut(place);
-        let (entry, later) = rest.split_first_mut().expect("there is a block at that place");
+    /// The block at this position, and the others.
+    pub fn split_at(&mut self, position: usize) -> (&mut Transfer, Others<'_>) {
+        let (earlier, rest) = self.entries.split_at_mut(position);
+        let (entry, later) = rest.split_first_mut().expect("there is a block at that position");
         (&mut entry.transfer, Others([earlier, later]))
     }
 
@@ -146,8 +146,8 @@ impl Memory {
     ) -> Option<&mut Transfer> {
         if self.by_alias(alias).is_none() {
             while self.is_full(purpose) {
-                let place = self.least_useful(cx.now, purpose)?;
-                self.close(cx, place, env);
+                let position = self.least_useful(cx.now, purpose)?;
+                self.close(cx, position, env);
             }
             let transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
             self.entries.push(Entry { alias, is_reported_missing: false, transfer });
@@ -170,7 +170,7 @@ impl Memory {
             }
     }
 
-    /// The place of the block that should make way for one of this `purpose`, if any should. Being
+    /// The position of the block that should make way for one of this `purpose`, if any should. Being
     /// in use is no excuse for ever, or a leech could keep the room, and so could a dripping holder.
     fn least_useful(&self, now: Time, purpose: Use) -> Option<usize> {
         let may_go = |transfer: &Transfer| match purpose {
@@ -192,12 +192,12 @@ impl Memory {
             let fellows = Reverse(fellows.count());
             (use_of(transfer), is_awaited, transfer.is_unsaved(), fellows, transfer.used_at())
         };
-        let places = self.iter().enumerate().filter(|(_, transfer)| may_go(transfer));
-        places.min_by_key(|(_, transfer)| worth(transfer)).map(|(place, _)| place)
+        let positions = self.iter().enumerate().filter(|(_, transfer)| may_go(transfer));
+        positions.min_by_key(|(_, transfer)| worth(transfer)).map(|(position, _)| position)
     }
 
-    fn close(&mut self, cx: &mut Cx, place: usize, env: &Env) {
-        let mut transfer = self.entries.remove(place).transfer;
+    fn close(&mut self, cx: &mut Cx, position: usize, env: &Env) {
+        let mut transfer = self.entries.remove(position).transfer;
         if transfer.fetcher().is_some() {
             debug!(block = ?transfer.id(), "an unfinished block leaves memory");
             cx.count_drop(Dropped::Transfer);

@@ -73,7 +73,7 @@ impl Priority {
     }
 }
 
-/// A transfer's place among those of its tier.
+/// A transfer's position among those of its tier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
     /// It has waited as long as it may. The latest slot goes first.
@@ -125,7 +125,7 @@ impl Order {
         Standing(transfer.tier(), turn)
     }
 
-    /// A transfer's place on one peer's link. Once its slot is over, it gives way when that peer has
+    /// A transfer's position on one peer's link. Once its slot is over, it gives way when that peer has
     /// had its share.
     fn on_link(self, Standing(tier, turn): Standing, slot: Slot, need: Need) -> (Tier, Need, Turn) {
         (tier, if slot < self.slot { need } else { Need::Share }, turn)
@@ -184,20 +184,21 @@ impl Transfers {
         let order = Order { now: cx.now, slot: env.peers.members.slot() };
         let count = self.memory.len();
         self.candidates.clear();
-        for (place, transfer) in self.memory.iter_mut().enumerate() {
+        for (position, transfer) in self.memory.iter_mut().enumerate() {
             for rank in transfer.ready_ranks(cx.now) {
                 let Standing(tier, turn) = order.standing(transfer);
                 let priority = Priority(tier, rank);
                 if is_open(transfer.alias(), priority) {
-                    let tie = if tier == Tier::Old { (place + self.ticks) % count } else { place };
-                    self.candidates.push(Candidate { priority, turn, tie, place });
+                    let tie =
+                        if tier == Tier::Old { (position + self.ticks) % count } else { position };
+                    self.candidates.push(Candidate { priority, turn, tie, position });
                 }
             }
         }
         self.candidates.sort_unstable();
-        self.candidates.iter().find_map(|&Candidate { priority, turn, place, .. }| {
+        self.candidates.iter().find_map(|&Candidate { priority, turn, position, .. }| {
             let Priority(tier, rank) = priority;
-            let (transfer, others) = self.memory.split_at(place);
+            let (transfer, others) = self.memory.split_at(position);
             let (now, slot, standing) = (cx.now, transfer.id().slot, Standing(tier, turn));
             let must_wait = |peer, need| {
                 let own = order.on_link(standing, slot, need);
@@ -220,8 +221,8 @@ pub(super) struct Candidate {
     priority: Priority,
     turn: Turn,
     tie: usize,
-    /// The transfer's place in memory.
-    place: usize,
+    /// The transfer's position in memory.
+    position: usize,
 }
 
 #[cfg(test)]

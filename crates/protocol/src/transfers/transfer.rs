@@ -266,7 +266,7 @@ impl Transfer {
         self.begin_fetch(cx, fetcher, env);
         self.feeds.set_room(overlay.room(&env.peers.for_overlay()));
         for &peer in overlay.subscribers() {
-            if !self.is_proposer(peer) && self.feeds.open_relay(peer, overlay.place_of(peer)) {
+            if !self.is_proposer(peer) && self.feeds.open_relay(peer, overlay.priority_of(peer)) {
                 self.announce(cx, peer);
             }
         }

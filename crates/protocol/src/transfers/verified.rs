@@ -18,11 +18,11 @@ pub(super) struct Verified {
 }
 
 enum Content {
-    /// Chunks are in order of arrival; `places` gives each index's position among them.
+    /// Chunks are in order of arrival; `positions` gives each index's position among them.
     Partial {
         proofs: Vec<Option<Proof>>,
         chunks: Vec<Chunk>,
-        places: Vec<u16>,
+        positions: Vec<u16>,
     },
     Whole(Arc<Encoded>),
 }
@@ -42,7 +42,7 @@ impl Verified {
         let content = Content::Partial {
             proofs: vec![None; layout.groups() as usize],
             chunks: Vec::new(),
-            places: vec![0; layout.n() as usize],
+            positions: vec![0; layout.n() as usize],
         };
         Self {
             commitment,
@@ -122,10 +122,10 @@ impl Verified {
     }
 
     fn add_chunk(&mut self, chunk: Chunk) {
-        if let Content::Partial { chunks, places, .. } = &mut self.content
+        if let Content::Partial { chunks, positions, .. } = &mut self.content
             && self.chunks.insert(chunk.index())
         {
-            places[chunk.index() as usize] = chunks.len() as u16;
+            positions[chunk.index() as usize] = chunks.len() as u16;
             chunks.push(chunk);
             self.count += 1;
         }
@@ -192,8 +192,8 @@ impl Verified {
             PieceId::Chunk(index) if self.chunks.contains(index.into()) => {
                 Some(match &self.content {
                     Content::Whole(encoded) => encoded.chunk_bytes(index.into()),
-                    Content::Partial { chunks, places, .. } => {
-                        chunks[usize::from(places[usize::from(index)])].bytes().clone()
+                    Content::Partial { chunks, positions, .. } => {
+                        chunks[usize::from(positions[usize::from(index)])].bytes().clone()
                     }
                 })
             }
@@ -220,8 +220,8 @@ impl Verified {
         assert!(self.chunks.contains(index), "a chunk that is not held");
         match &self.content {
             Content::Whole(encoded) => encoded.chunk(index),
-            Content::Partial { chunks, places, .. } => {
-                chunks[usize::from(places[index as usize])].clone()
+            Content::Partial { chunks, positions, .. } => {
+                chunks[usize::from(positions[index as usize])].clone()
             }
         }
     }

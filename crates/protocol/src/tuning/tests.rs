@@ -12,6 +12,13 @@ fn each_name_sets_one_value_and_each_default_is_allowed() {
 }
 
 #[test]
+fn an_earlier_name_still_sets_its_value() {
+    for (old, new) in RENAMED {
+        assert_eq!(Tuning::with([(old, 7.0)]).unwrap(), Tuning::with([(new, 7.0)]).unwrap());
+    }
+}
+
+#[test]
 fn a_senseless_change_is_refused_with_its_reason() {
     let refusal = |name, value| Tuning::with([(name, value)]).unwrap_err().to_string();
     assert!(refusal("no.such_value", 1.0).starts_with("no.such_value is not a tuning value"));

@@ -37,7 +37,7 @@ fn read(meter: &mut Meter, reference_share: f64, losses: &[u32]) -> Reading {
 }
 
 #[track_caller]
-fn assert_fates(counts: LossCounts, sent: f64, lost: f64) {
+fn assert_counts(counts: LossCounts, sent: f64, lost: f64) {
     assert_near(counts.sent, sent);
     assert_near(counts.lost, lost);
 }
@@ -52,11 +52,11 @@ fn the_median_is_the_middle_value_or_the_lower_of_two() {
 }
 
 #[test]
-fn fates_add_up_and_no_packets_are_no_loss() {
+fn counts_add_up_and_no_packets_are_no_loss() {
     assert_near(LossCounts::default().loss(), 0.0);
     let mut counts = LossCounts { sent: 30.0, lost: 3.0 };
     counts.add(LossCounts { sent: 10.0, lost: 7.0 });
-    assert_fates(counts, 40.0, 10.0);
+    assert_counts(counts, 40.0, 10.0);
     assert_near(counts.loss(), 0.25);
 }
 
@@ -67,7 +67,7 @@ fn loss_is_believed_only_as_far_as_the_chance_explains_it() {
     for (seen, believed) in [(5.0, 36.0), (19.0, 80.0)] {
         let reference = LossCounts { sent: 100.0, lost: seen };
         let reading = Reading { all, reference, paths: 4, ..Reading::default() };
-        assert_fates(reading.fair(), 400.0, believed);
+        assert_counts(reading.fair(), 400.0, believed);
     }
 }
 
@@ -85,7 +85,7 @@ fn one_path_shows_the_rate_of_the_whole_link() {
     assert_near(reading.rate, 100_000.0 / 0.25);
     assert_near(reading.dispersion, 1.25);
     assert_eq!(reading.queue, ms(60));
-    assert_fates(reading.all, 50.0, 10.0);
+    assert_counts(reading.all, 50.0, 10.0);
 }
 
 #[test]
@@ -123,7 +123,7 @@ fn after_a_restart_only_what_is_sent_in_the_window_counts() {
     for after_ms in [99, 100, 199, 200] {
         meter.observe(PEER, sample(ms(after_ms)));
     }
-    assert_fates(meter.read(1.0, |_| true).unwrap().all, 20.0, 0.0);
+    assert_counts(meter.read(1.0, |_| true).unwrap().all, 20.0, 0.0);
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn a_reading_uses_up_what_was_counted_but_for_a_path_that_had_no_say_yet() {
     let mut meter = meter_of([sample(ms(0)), sample(MIN_SPAN * 2 / 3)]);
     assert!(meter.read(1.0, |_| true).is_none());
     meter.observe(PEER, sample(MIN_SPAN * 4 / 3));
-    assert_fates(meter.read(1.0, |_| true).unwrap().all, 40.0, 0.0);
+    assert_counts(meter.read(1.0, |_| true).unwrap().all, 40.0, 0.0);
     assert!(meter.read(1.0, |_| true).is_none());
 }
 
@@ -139,7 +139,7 @@ fn a_reading_uses_up_what_was_counted_but_for_a_path_that_had_no_say_yet() {
 fn a_path_that_was_not_picked_has_no_say_then_or_later() {
     let mut meter = Meter::new();
     lose(&mut meter, &[50, 10]);
-    assert_fates(meter.read(1.0, |peer| peer != PEER).unwrap().all, 100.0, 10.0);
+    assert_counts(meter.read(1.0, |peer| peer != PEER).unwrap().all, 100.0, 10.0);
     assert!(meter.read(1.0, |_| true).is_none());
 }
 
@@ -155,8 +155,8 @@ fn a_forgotten_path_is_gone() {
 fn the_reference_paths_are_the_better_share_of_the_paths_rounded_up() {
     let reading = read(&mut Meter::new(), 0.5, &[16, 1, 8, 2, 4]);
     assert_eq!(reading.paths, 5);
-    assert_fates(reading.all, 500.0, 31.0);
-    assert_fates(reading.reference, 300.0, 7.0);
+    assert_counts(reading.all, 500.0, 31.0);
+    assert_counts(reading.reference, 300.0, 7.0);
     assert_near(reading.median_loss, 0.04);
 }
 
@@ -187,7 +187,7 @@ fn two_honest_paths_outvote_any_number_that_claim_heavy_loss() {
 #[test]
 fn one_path_that_claims_no_loss_outvotes_nobody() {
     let reading = read(&mut Meter::new(), 0.5, &[0, 60, 60, 60, 60, 60]);
-    assert_fates(reading.reference, 300.0, 120.0);
+    assert_counts(reading.reference, 300.0, 120.0);
 }
 
 #[test]
@@ -197,7 +197,7 @@ fn a_bad_reading_counts_against_a_path_in_the_next_but_for_less() {
         let mut meter = Meter::new();
         read(&mut meter, 0.5, &[20, 0]);
         let reading = read(&mut meter, 0.5, &[0, rivals_loss]);
-        assert_fates(reading.reference, 100.0, reference.into());
+        assert_counts(reading.reference, 100.0, reference.into());
     }
 }
 

@@ -11,7 +11,7 @@ fn at(rtts: [u64; 4]) -> Rig {
     rig
 }
 
-/// The place in the lane of the member that is asked, and the limit that it is given.
+/// The position in the lane of the member that is asked, and the limit that it is given.
 fn question(rig: &Rig, effects: &Effects) -> Option<(usize, u16)> {
     let (peer, limit) =
         pick!(effects.sent(), (peer, Message::Subscribe { limit, .. }) => (*peer, *limit)).pop()?;
@@ -110,7 +110,7 @@ fn a_subscription_moves_only_for_a_clear_gain_and_the_old_one_ends_last() {
     assert_eq!(moves_to(&mut subscribed([10 + worth - 2, 10, 900, 900])), None);
     let mut rig = subscribed([10 + worth + 2, 10, 900, 900]);
     let (nth, limit) = (0..300).find_map(|_| ask(&mut rig)).unwrap();
-    assert!(nth == 1 && limit <= 2, "a crowd must not follow it");
+    assert!(nth == 1 && limit <= 2, "others must not all follow it");
     assert_eq!(rig.overlay().provider(rig.lane), Some(rig.members[0]));
     assert_eq!(answer(&mut rig, 1, false).sent(), []);
     moves_to(&mut rig);
@@ -199,16 +199,16 @@ fn a_member_that_does_not_answer_in_time_is_called_off_and_counts_as_late() {
 }
 
 #[test]
-fn in_a_crowd_a_node_insists_on_the_member_at_which_it_is_best_placed_whatever_others_claim() {
-    for (own, mates, is_crowded) in [(0, 4, false), (0, 12, true), (99, 0, true)] {
+fn in_a_flood_a_node_insists_on_the_member_where_its_priority_is_highest_whatever_others_claim() {
+    for (own, mates, is_flooded) in [(0, 4, false), (0, 12, true), (99, 0, true)] {
         let mut rig = at([10; 4]);
         let order = rig.world.epoch.lanes().order(ME, rig.lane);
         rig.report(order[0], |load| load.subscribers = 12);
         for mate in rig.world.mates() {
             rig.report(mate, |load| load.subscribers = mates);
         }
-        rig.change(|overlay, _, peers| overlay.contacts.judge_crowd(own, 16, peers.links));
+        rig.change(|overlay, _, peers| overlay.contacts.judge_flood(own, 16, peers.links));
         let (asked, limit) = ask(&mut rig).unwrap();
-        assert_eq!([rig.members[asked] == order[0], limit == INSIST], [is_crowded; 2]);
+        assert_eq!([rig.members[asked] == order[0], limit == INSIST], [is_flooded; 2]);
     }
 }

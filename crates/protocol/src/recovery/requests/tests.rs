@@ -1,7 +1,7 @@
 use super::*;
 use crate::fixture::*;
 
-/// The roots that one round asks for, once for each peer, and how many strangers it dials.
+/// The roots that one pass asks for, once for each peer, and how many strangers it dials.
 fn look(world: &mut World, requests: &mut Requests) -> (Vec<Root>, usize) {
     requests.look_further(&mut world.cx, &[root(999)].into(), &world.peers);
     let effects = world.effects();
@@ -54,13 +54,13 @@ fn a_root_that_is_not_coming_is_asked_for_ever_less_often_and_then_among_strange
 }
 
 #[test]
-fn a_round_asks_for_a_few_roots_however_many_there_are_newest_first() {
+fn a_pass_asks_for_a_few_roots_however_many_there_are_newest_first() {
     let mut world = World::linked(2);
     let mut requests = Requests::new();
     for nth in 0..100 {
         requests.add(&mut world.cx, root(nth), Time::NEVER);
         world.wait(FIRST_FIND);
     }
-    let newest: Vec<_> = (0..100).rev().take(FINDS_PER_ROUND).map(root).collect();
+    let newest: Vec<_> = (0..100).rev().take(FINDS_PER_PASS).map(root).collect();
     assert_eq!(look(&mut world, &mut requests).0, newest);
 }

@@ -1,7 +1,7 @@
 use super::*;
 use crate::fixture::*;
 
-/// The peers that are told in one round, if so many chunks are held.
+/// The peers that are told in one pass, if so many chunks are held.
 fn told(world: &mut World, watchers: &mut Watchers, count: u32) -> Vec<u32> {
     watchers
         .tend(&mut world.cx, |root| Some((world.catalog.with_root(root).next()?, set(0..count))));
@@ -32,7 +32,7 @@ fn a_watcher_is_told_once_of_each_gain_until_it_knows_of_k_chunks_or_leaves() {
 fn many_watchers_take_turns_and_are_forgotten_with_their_block() {
     let mut world = World::new(2);
     let mut watchers = Watchers::default();
-    let most = REPORTS_PER_ROUND as u32;
+    let most = REPORTS_PER_PASS as u32;
     (0..2 * most).for_each(|peer| watch(&mut world, &mut watchers, peer, 0));
     assert_eq!(told(&mut world, &mut watchers, 1), sorted(0..most));
     assert_eq!(told(&mut world, &mut watchers, 2), sorted(most..2 * most));

@@ -367,8 +367,8 @@ fn intake() -> Intake {
     Intake { grant: 100.0 * UPLINK_MBPS * BYTES_PER_MBIT, own_queue: Duration::ZERO }
 }
 
-/// Runs a test at several points between two rounds of housekeeping. It is for an effect that must
-/// come at once, and that the next round would otherwise bring about.
+/// Runs a test at several points between two passes of housekeeping. It is for an effect that must
+/// come at once, and that the next pass would otherwise bring about.
 pub fn at_any_time(test: impl Fn(Duration)) {
     [30, 110, 190].map(ms).into_iter().for_each(test);
 }

@@ -186,7 +186,7 @@ fn a_feed_that_takes_too_much_beyond_its_own_log_is_served_last() {
 }
 
 #[test]
-fn subscribers_take_turns_while_there_is_room_and_in_a_crowd_the_best_placed_go_first() {
+fn subscribers_take_turns_while_there_is_room_and_otherwise_go_by_priority() {
     const C: PeerId = PeerId(4);
     for (room, expected) in [(3, [A, B, C, A, B, C]), (2, [B, C, B, C, A, A])] {
         let mut rig = Rig::new();

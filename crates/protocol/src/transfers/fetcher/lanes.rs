@@ -61,7 +61,7 @@ const ANSWER_TIME: Duration = Duration::from_millis(50);
 /// A new source's larger grant lasts for a block's time.
 const CATCH_UP: Duration = Duration::from_secs(2);
 /// A lane is judged on what it brought in the last two or three of these, so a lie that begins late shows.
-const STRETCH: Duration = Duration::from_millis(200);
+const INTERVAL: Duration = Duration::from_millis(200);
 /// The most complaints about one block. The proposer must acknowledge each.
 const MAX_COMPLAINTS: u32 = 10;
 /// The most earlier sources that a lane keeps track of.
@@ -92,7 +92,7 @@ pub(super) struct LaneMonitor {
     proposer: Option<PeerId>,
     started_at: Time,
     grace: Duration,
-    stretch_ends_at: Time,
+    interval_ends_at: Time,
     lanes: Vec<Lane>,
     history: VecDeque<Progress>,
 }
@@ -117,13 +117,13 @@ struct Lane {
     count: u32,
     /// When the present source took over.
     moved: Mark,
-    /// At the ends of the last stretches, oldest first.
+    /// At the ends of the last intervals, oldest first.
     marks: [Mark; 3],
     trouble: Option<Trouble>,
     query_at: Time,
     /// The members that were last asked. A volunteer is most likely a liar.
     queried: Vec<PeerId>,
-    rounds: u32,
+    attempts: u32,
     /// Earlier sources, and whether each seemed to withhold.
     left: Vec<(PeerId, bool)>,
 }
@@ -158,7 +158,7 @@ impl LaneMonitor {
             proposer,
             started_at: now,
             grace: millis(tuning.grace_ms + tuning.scarce_grace_ms * contacts.cost().scarcity()),
-            stretch_ends_at: now + STRETCH,
+            interval_ends_at: now + INTERVAL,
             lanes: (0..contacts.lane_count()).map(lane).collect(),
             history: VecDeque::new(),
         }
@@ -230,8 +230,8 @@ impl LaneMonitor {
         let healthy = scaled[scaled.len() * 2 / 3].max(scaled[scaled.len() - 1] / 2.0);
         while self.history.pop_front_if(|progress| now - progress.at > MEMORY).is_some() {}
         self.history.push_back(Progress { at: now, healthy, own_reach });
-        if now >= self.stretch_ends_at {
-            self.stretch_ends_at = now + STRETCH;
+        if now >= self.interval_ends_at {
+            self.interval_ends_at = now + INTERVAL;
             for lane in &mut self.lanes {
                 lane.marks = [lane.marks[1], lane.marks[2], Mark { count: lane.count, healthy }];
             }
@@ -261,14 +261,14 @@ impl LaneMonitor {
         let is_short = match trouble {
             Trouble::Slow => lane.queried.is_empty(),
             Trouble::Withheld => lane.queried.len() < SPARES,
-            Trouble::NoSource => lane.queried.len() < SPARES || lane.rounds > 0,
+            Trouble::NoSource => lane.queried.len() < SPARES || lane.attempts > 0,
         };
         let count = lane.left.len() + 2 + QUERIED_MEMBERS;
         for _ in (0..SPARES).filter(|_| is_short) {
             cx.raise(Signal::NeedContacts { epoch: self.epoch.first_slot(), lane: at, count });
         }
-        lane.rounds += 1;
-        lane.query_at = cx.now + QUERY_GAP * lane.rounds.div_ceil(3);
+        lane.attempts += 1;
+        lane.query_at = cx.now + QUERY_GAP * lane.attempts.div_ceil(3);
     }
 
     /// Whether our `own` lane has holes or lags.
@@ -297,16 +297,16 @@ impl LaneMonitor {
             return;
         };
         let lane = &mut self.lanes[at];
-        if lane.rounds < MAX_COMPLAINTS && cx.now >= lane.query_at {
-            lane.rounds += 1;
-            lane.query_at = cx.now + QUERY_GAP * lane.rounds.div_ceil(3);
+        if lane.attempts < MAX_COMPLAINTS && cx.now >= lane.query_at {
+            lane.attempts += 1;
+            lane.query_at = cx.now + QUERY_GAP * lane.attempts.div_ceil(3);
             let own = self.epoch.lanes().chunks(at, held.layout());
             cx.send(proposer, Message::Holding(self.block, own.intersection(held.chunks())));
         }
     }
 
     /// The chunks that a lane has brought, and those that it should have by `time`. They are counted
-    /// over the last stretches or since its source took over, whichever looks worse.
+    /// over the last intervals or since its source took over, whichever looks worse.
     fn account(&self, at: usize, time: Time, view: &View) -> (f64, f64) {
         let Lane { count, moved, marks: [recent, ..], .. } = self.lanes[at];
         let since = |mark: Mark| {
@@ -384,7 +384,7 @@ impl LaneMonitor {
         lane.marks = [lane.moved; 3];
         lane.awaited_since = (ahead >= NOISE).then_some(now);
         lane.trouble = None;
-        lane.rounds = 0;
+        lane.attempts = 0;
         lane.query_at = now;
         cx.count(Incident::LaneMoved);
         cx.raise(Signal::Keep(peer, view.peers.links.linger()));

@@ -21,7 +21,7 @@ use super::env::Env;
 use super::verified::Verified;
 use crate::blob::Label;
 use crate::cx::Cx;
-use crate::holders::Search;
+use crate::holders::HolderLookup;
 use crate::overlay::Overlay;
 use crate::signal::{Goal, Seek, Service, Signal};
 use crate::tunable::millis;
@@ -69,7 +69,7 @@ pub(super) struct Fetcher {
     goal: Goal,
     /// Present while the subscriptions are the sources.
     lanes: Option<LaneMonitor>,
-    /// The same after the lanes have stalled, which is when the proposer most needs its witnesses.
+    /// The same after the lanes have stalled, which is when the proposer most needs its monitors.
     stalled: Option<LaneMonitor>,
     /// When the next check for a stall is due, and the count of chunks at the last.
     check_at: Time,
@@ -239,10 +239,10 @@ impl Fetcher {
             stalled.complain(cx, held, &view_for(stalled, env));
         }
         self.check_deadlines(cx, held, window.is_yielding, env);
-        let search = env.holders.get(self.id().root);
-        let is_short = search.is_none_or(|search| self.ask(cx, search, held, window, env));
+        let lookup = env.holders.get(self.id().root);
+        let is_short = lookup.is_none_or(|lookup| self.ask(cx, lookup, held, window, env));
         let is_urgent = self.goal == Goal::Block;
-        let claims = search.into_iter().flat_map(Search::claims);
+        let claims = lookup.into_iter().flat_map(HolderLookup::claims);
         let whole = claims.filter(|&(peer, claim)| {
             claim.len() >= held.layout().k() && !window.slow.contains(peer.0)
         });
@@ -293,7 +293,7 @@ impl Fetcher {
     fn ask(
         &mut self,
         cx: &mut Cx,
-        search: &Search,
+        lookup: &HolderLookup,
         held: &Verified,
         window: &mut Window,
         env: &Env,
@@ -303,7 +303,7 @@ impl Fetcher {
             Goal::Block => IndexSet::from(0..layout.n()).difference(held.chunks()),
             Goal::Chunks(chunks) => chunks.difference(held.chunks()),
         };
-        let (mut trusted, doubted) = self.rank(cx.now, search, env);
+        let (mut trusted, doubted) = self.rank(cx.now, lookup, env);
         let mut offered = IndexSet::default();
         let mut common = IndexSet::default();
         for (_, claim) in &trusted {
@@ -369,10 +369,10 @@ impl Fetcher {
 
     /// The trusted holders, nearest first, and the others. The proposer of a live slot is among the
     /// others, since its upload is capped.
-    fn rank<'a>(&self, now: Time, search: &'a Search, env: &Env) -> (Claims<'a>, Claims<'a>) {
+    fn rank<'a>(&self, now: Time, lookup: &'a HolderLookup, env: &Env) -> (Claims<'a>, Claims<'a>) {
         let peers = env.peers;
         let mut claims: Vec<_> =
-            search.claims().filter(|&(peer, _)| peers.links.is_live(peer)).collect();
+            lookup.claims().filter(|&(peer, _)| peers.links.is_live(peer)).collect();
         claims.sort_by_cached_key(|&(peer, _)| peers.links.rtt(peer).unwrap_or(Duration::MAX));
         claims.into_iter().partition(|&(peer, _)| {
             !peers.scores.is_avoided(now, peer) && !peer_is_proposer(peer, &self.label, env)

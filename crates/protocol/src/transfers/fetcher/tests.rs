@@ -217,7 +217,7 @@ fn the_deficit_is_divided_only_among_holders_that_have_some_of_it() {
 }
 
 #[test]
-fn the_search_goes_on_until_enough_holders_have_the_whole_block_and_are_not_slow() {
+fn the_lookup_goes_on_until_enough_holders_have_the_whole_block_and_are_not_slow() {
     let mut rig = Rig::new(OLD, Goal::Block, &[(A, set(0..K)), (B, set(0..K)), (C, set(1..K))]);
     for (holders, slow, is_short) in [(2.0, None, false), (3.0, None, true), (2.0, Some(A.0), true)]
     {
@@ -313,7 +313,7 @@ fn a_live_block_is_asked_for_by_name_only_once_its_lanes_have_stalled() {
 }
 
 #[test]
-fn a_witness_whose_lanes_have_stalled_still_tells_the_proposer() {
+fn a_monitor_whose_lanes_have_stalled_still_tells_the_proposer() {
     let mut rig = Rig::from(&[A]);
     let overlay = rig.world.overlays.of(&rig.world.epoch);
     rig.fetcher = Fetcher::live(&mut rig.world.cx, rig.block.header, overlay, Tuning::default());

@@ -80,7 +80,7 @@ impl Budget {
         let CostModel { pace, slow_downlink, .. } = *network;
         let need = f64::from(layout.k()) * chunk_cost(layout);
         let allowance = allowance_bytes(layout.block_bytes()) as f64;
-        let before_news = pace * millis(tuning.witness_ms).as_secs_f64();
+        let before_news = pace * millis(tuning.monitor_ms).as_secs_f64();
         let margin = allowance - SAFEST * need;
         Self {
             tuning,
@@ -103,13 +103,13 @@ impl Budget {
     /// Liars can talk it down, so it is never less than would use the allowance within its window.
     pub fn least_rate(&self) -> f64 {
         let slowest = self.allowance / WINDOW.as_secs_f64();
-        let affordable = self.margin / millis(self.tuning.witness_ms).as_secs_f64();
+        let affordable = self.margin / millis(self.tuning.monitor_ms).as_secs_f64();
         (self.tuning.least_pace * self.slow_downlink.min(self.pace)).min(affordable).max(slowest)
     }
 
     /// The seeds that have been given since this time are too young for any complaint.
     pub fn at_risk_since(&self, now: Time) -> Time {
-        now.before(millis(self.tuning.witness_ms))
+        now.before(millis(self.tuning.monitor_ms))
     }
 
     /// Each window of time brings a new allowance, and so a new margin.
@@ -118,12 +118,12 @@ impl Budget {
         self.margin * (1.0 + (now - self.started_at).div_duration_f64(WINDOW)) + extra
     }
 
-    /// When to ask again, unless the next piece may go now. `fates` counts the chunks that have
+    /// When to ask again, unless the next piece may go now. `arrived_and_lost` counts the chunks that have
     /// arrived, and those that were lost.
-    pub fn ready_at(&mut self, now: Time, fates: impl FnOnce() -> (f64, f64)) -> Time {
+    pub fn ready_at(&mut self, now: Time, arrived_and_lost: impl FnOnce() -> (f64, f64)) -> Time {
         if now >= self.review_at {
             self.review_at = now + STEP;
-            let (arrived, lost) = fates();
+            let (arrived, lost) = arrived_and_lost();
             self.loss = loss_share(arrived, lost);
             self.limit =
                 self.margin_at(now) + self.tuning.ack_gain * arrived * chunk_cost(self.layout);

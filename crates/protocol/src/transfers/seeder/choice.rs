@@ -9,11 +9,11 @@ use crate::{PeerId, Time};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Tier {
     Good,
-    /// It may be dead, or the seeder is wary and it is not on the panel.
+    /// It may be dead, or the seeder ignores claims and it is not in the sample.
     Doubtful,
     /// It has failed this node lately, or is outside the core and cannot reach all of its lane.
     Poor,
-    /// The witnesses say that it withholds. The lane rather waits than use it.
+    /// The monitors say that it withholds. The lane rather waits than use it.
     Accused,
 }
 
@@ -29,7 +29,7 @@ impl Seeder {
 
     /// The part of the seeds that a lane should get.
     fn share(&self, lane: usize, contacts: &Contacts) -> f64 {
-        if self.is_wary { 1.0 / self.lanes.len() as f64 } else { contacts.share(lane) }
+        if self.ignores_claims { 1.0 / self.lanes.len() as f64 } else { contacts.share(lane) }
     }
 
     /// The next burst: for the lane that is furthest behind its share and has an entry ready.
@@ -71,7 +71,7 @@ impl Seeder {
         {
             return None;
         }
-        contacts.panel(self.started_at, lane).find(|&peer| {
+        contacts.sample(self.started_at, lane).find(|&peer| {
             self.entries.count(peer) == 0
                 && self.is_ready(now, peer, peers)
                 && self.tier(now, peer, lane, contacts, peers) == Tier::Good
@@ -115,7 +115,8 @@ impl Seeder {
         } else if peers.scores.is_avoided(now, peer) || !contacts.is_core(peer) {
             Tier::Poor
         } else if peers.links.get(peer).is_some_and(|link| link.unanswered_probes() > 0)
-            || (self.is_wary && !contacts.panel(self.started_at, lane).any(|drawn| drawn == peer))
+            || (self.ignores_claims
+                && !contacts.sample(self.started_at, lane).any(|drawn| drawn == peer))
         {
             Tier::Doubtful
         } else {
@@ -134,14 +135,14 @@ impl Seeder {
         let part = (given / f64::from(self.lanes[lane].sent + self.burst_chunks)).min(1.0);
         let copied = part * (contacts.live_members(lane) - 1.0).max(0.0) * contacts.share(lane);
         let claimed = f64::from(contacts.subscribers(peer)) * contacts.share(lane);
-        let believed = if self.is_wary { 0.0 } else { claimed };
+        let believed = if self.ignores_claims { 0.0 } else { claimed };
         let load = (believed * cost.mean_uplink / contacts.uplink(peer).max(1.0))
             .max(self.tuning.usual_load);
         let uplink = contacts.uplink(peer).min(self.tuning.max_uplink * cost.mean_uplink);
         let relayed = load * uplink / cost.mean_uplink;
 
-        let concentration_ms = if self.is_wary {
-            self.tuning.wary_concentration_ms
+        let concentration_ms = if self.ignores_claims {
+            self.tuning.even_concentration_ms
         } else {
             self.tuning.concentration_ms
         };

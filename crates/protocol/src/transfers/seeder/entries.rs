@@ -1,9 +1,9 @@
 //! The proposer's record of what each entry was given, and of whether it passed that on.
 //!
 //! An entry that acknowledges and withholds looks perfect to the proposer. Only its lane-mates can
-//! tell, so those that the proposer drew by lot are its witnesses. They say nothing while their lane
+//! tell, so those that the proposer drew by lot are its monitors. They say nothing while their lane
 //! flows, and say what they hold when it has holes. An entry is accused while most of *all* the
-//! witnesses lack its chunks, so liars gain nothing by speaking first or often. That lasts for one
+//! monitors lack its chunks, so liars gain nothing by speaking first or often. That lasts for one
 //! block at most, and only moves seeds to other entries.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,9 +17,9 @@ use crate::{IndexSet, PeerId, Time};
 
 /// An entry has this long, beyond the time on the wire, to copy a chunk: its queue and a burst.
 const COPY_TIME: Duration = Duration::from_millis(70);
-/// A witness accuses an entry if it holds less than this share of what it should have had from it.
+/// A monitor accuses an entry if it holds less than this share of what it should have had from it.
 const ACCUSE_BELOW: f64 = 0.5;
-/// The share is of what the witness has from the best entry, which is taken to be this much at least.
+/// The share is of what the monitor has from the best entry, which is taken to be this much at least.
 const LEAST_BEST: f64 = 0.25;
 /// An accusation takes this many missing chunks, since one may simply have been lost.
 const MIN_MISSING: usize = 2;
@@ -36,7 +36,7 @@ struct Entry {
     seeds: Vec<Seed>,
     /// When it was given each group's proof.
     proofs: BTreeMap<u32, Time>,
-    /// The witnesses whose latest word is that they lack this entry's chunks.
+    /// The monitors whose latest word is that they lack this entry's chunks.
     accusers: BTreeSet<PeerId>,
     /// Those whose latest word is that they hold them.
     vouchers: BTreeSet<PeerId>,
@@ -51,29 +51,30 @@ struct Entry {
 struct Seed {
     index: u16,
     given_at: Time,
-    /// Whether it went back into its lane's queue, on the witnesses' word.
+    /// Whether it went back into its lane's queue, on the monitors' word.
     is_taken_back: bool,
 }
 
-/// The seeds of one entry that a witness should have had.
+/// The seeds of one entry that a monitor should have had.
 #[derive(Default)]
-struct Due {
+struct Expected {
     arrived: usize,
-    /// Places in the entry's list.
+    /// Positions in the entry's list.
     missing: Vec<usize>,
 }
 
-impl Due {
+impl Expected {
     fn len(&self) -> f64 {
         (self.arrived + self.missing.len()) as f64
     }
 }
 
 impl Entry {
-    /// Its seeds from before a time, beside what a witness holds.
-    fn due(&self, before: Time, held: &IndexSet, layout: Layout) -> Due {
-        let mut due = Due::default();
-        for (place, seed) in self.seeds.iter().enumerate().filter(|(_, s)| s.given_at <= before) {
+    /// Its seeds from before a time, beside what a monitor holds.
+    fn expected(&self, before: Time, held: &IndexSet, layout: Layout) -> Expected {
+        let mut expected = Expected::default();
+        for (position, seed) in self.seeds.iter().enumerate().filter(|(_, s)| s.given_at <= before)
+        {
             let group = layout.group_of(seed.index.into());
             // An entry cannot pass on a chunk while another sits on its proof.
             let had_proof = match self.proofs.get(&group) {
@@ -82,21 +83,21 @@ impl Entry {
             };
             match (had_proof, held.contains(seed.index.into())) {
                 (false, _) => {}
-                (true, true) => due.arrived += 1,
-                (true, false) => due.missing.push(place),
+                (true, true) => expected.arrived += 1,
+                (true, false) => expected.missing.push(position),
             }
         }
-        due
+        expected
     }
 }
 
-/// What one of a lane's witnesses says that it holds.
+/// What one of a lane's monitors says that it holds.
 #[derive(Clone, Copy)]
 pub(super) struct Testimony<'a> {
-    pub witness: PeerId,
+    pub monitor: PeerId,
     pub held: &'a IndexSet,
-    /// All of the lane's witnesses.
-    pub panel: &'a [PeerId],
+    /// All of the lane's monitors.
+    pub sample: &'a [PeerId],
 }
 
 /// The share of some chunks that were lost. A few losses among a few chunks count for little.
@@ -114,7 +115,7 @@ impl Entries {
         self.seeds(peer).len() as u32
     }
 
-    /// The chunks that it wasted, and those that it has been given since this time. While any witness
+    /// The chunks that it wasted, and those that it has been given since this time. While any monitor
     /// lacks its chunks, all of them.
     pub fn at_risk(&self, peer: PeerId, since: Time) -> u32 {
         let Some(entry) = self.entries.get(&peer) else { return 0 };
@@ -129,7 +130,7 @@ impl Entries {
     }
 
     /// How many chunks have been acknowledged, and how many were lost.
-    pub fn fates(&self, links: &Links) -> (f64, f64) {
+    pub fn arrived_and_lost(&self, links: &Links) -> (f64, f64) {
         self.entries.iter().fold((0.0, 0.0), |(arrived, lost), (&peer, entry)| {
             let since = links.get(peer).and_then(Link::unacknowledged_since);
             let on_the_way = since.map_or(0, |since| self.count_since(peer, since));
@@ -157,7 +158,7 @@ impl Entries {
         self.entries.get(&peer).is_some_and(|entry| entry.is_accused)
     }
 
-    /// Whether half of all the witnesses hold its chunks.
+    /// Whether half of all the monitors hold its chunks.
     pub fn is_vouched(&self, peer: PeerId) -> bool {
         self.entries.get(&peer).is_some_and(|entry| entry.is_vouched)
     }
@@ -187,10 +188,10 @@ impl Entries {
     /// Notes that a chunk did not arrive, and says whether it still counted as this entry's.
     pub fn on_lost(&mut self, peer: PeerId, index: u16) -> bool {
         let Some(entry) = self.entries.get_mut(&peer) else { return false };
-        let Some(place) = entry.seeds.iter().rposition(|seed| seed.index == index) else {
+        let Some(position) = entry.seeds.iter().rposition(|seed| seed.index == index) else {
             return false;
         };
-        let is_taken_back = entry.seeds.remove(place).is_taken_back;
+        let is_taken_back = entry.seeds.remove(position).is_taken_back;
         entry.lost += 1;
         entry.withheld -= u32::from(is_taken_back);
         !is_taken_back
@@ -209,48 +210,49 @@ impl Entries {
         self.entries.entry(peer).and_modify(|entry| entry.has_refused = false);
     }
 
-    /// Takes a witness's list of what it holds as its word on each of the lane's other `contacts`.
+    /// Takes a monitor's list of what it holds as its word on each of the lane's other `contacts`.
     /// Returns the chunks of the accused that it lacks, which no longer count as theirs.
     pub fn hear(
         &mut self,
         now: Time,
-        Testimony { witness, held, panel }: Testimony,
+        Testimony { monitor, held, sample }: Testimony,
         contacts: impl Iterator<Item = PeerId>,
         layout: Layout,
         links: &Links,
     ) -> Vec<u16> {
-        let due = contacts.filter(|&peer| peer != witness).filter_map(|peer| {
-            // The way from entry to witness is no longer than the way through here.
-            let rtts = [peer, witness].into_iter().filter_map(|p| links.get(p)?.recent_rtt());
+        let expected = contacts.filter(|&peer| peer != monitor).filter_map(|peer| {
+            // The way from entry to monitor is no longer than the way through here.
+            let rtts = [peer, monitor].into_iter().filter_map(|p| links.get(p)?.recent_rtt());
             let due_before = now.before(rtts.sum::<Duration>() + COPY_TIME);
-            Some((peer, self.entries.get(&peer)?.due(due_before, held, layout)))
+            Some((peer, self.entries.get(&peer)?.expected(due_before, held, layout)))
         });
-        let due: Vec<_> = due.collect();
-        // A witness that is behind with every entry shows only that its own link is slow.
-        let judged = due.iter().filter(|(_, due)| due.len() >= MIN_MISSING as f64);
-        let shares: Vec<_> = judged.map(|(_, due)| due.arrived as f64 / due.len()).collect();
+        let expected: Vec<_> = expected.collect();
+        // A monitor that is behind with every entry shows only that its own link is slow.
+        let judged = expected.iter().filter(|(_, expected)| expected.len() >= MIN_MISSING as f64);
+        let shares: Vec<_> =
+            judged.map(|(_, expected)| expected.arrived as f64 / expected.len()).collect();
         let best = shares.iter().copied().reduce(f64::max).filter(|_| shares.len() > 1);
-        let expected = ACCUSE_BELOW * best.unwrap_or(1.0).max(LEAST_BEST);
+        let least = ACCUSE_BELOW * best.unwrap_or(1.0).max(LEAST_BEST);
         let mut withheld = Vec::new();
-        for (peer, due) in due {
+        for (peer, expected) in expected {
             let entry = self.entries.get_mut(&peer).expect("it has been given seeds");
-            let is_lacking =
-                due.missing.len() >= MIN_MISSING && (due.arrived as f64) < expected * due.len();
+            let is_lacking = expected.missing.len() >= MIN_MISSING
+                && (expected.arrived as f64) < least * expected.len();
             if is_lacking {
-                entry.accusers.insert(witness);
+                entry.accusers.insert(monitor);
             } else {
-                entry.accusers.remove(&witness);
+                entry.accusers.remove(&monitor);
             }
-            if due.arrived > 0 && !is_lacking {
-                entry.vouchers.insert(witness);
+            if expected.arrived > 0 && !is_lacking {
+                entry.vouchers.insert(monitor);
             } else {
-                entry.vouchers.remove(&witness);
+                entry.vouchers.remove(&monitor);
             }
-            entry.is_vouched = 2 * entry.vouchers.len() >= panel.len();
-            entry.is_accused = 2 * entry.accusers.len() >= panel.len();
+            entry.is_vouched = 2 * entry.vouchers.len() >= sample.len();
+            entry.is_accused = 2 * entry.accusers.len() >= sample.len();
             if entry.is_accused && is_lacking {
-                for place in due.missing {
-                    let seed = &mut entry.seeds[place];
+                for position in expected.missing {
+                    let seed = &mut entry.seeds[position];
                     if !std::mem::replace(&mut seed.is_taken_back, true) {
                         entry.withheld += 1;
                         withheld.push(seed.index);

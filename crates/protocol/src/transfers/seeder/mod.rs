@@ -41,21 +41,21 @@ tunable! {
     min_rounds = 32.0, at least 1.0;
     /// What it costs to give one entry the whole of a lane. It might be withholding.
     concentration_ms = 300.0;
-    /// What that costs once the seeder is wary. Claims and distance then count for little.
-    wary_concentration_ms = 2000.0;
-    /// The seeder is wary once this share of the lanes have a liar. Fewer are accused by mistake in a storm.
-    wary_share = 0.25;
-    /// This many early bursts of each lane go to unused members of the panel, whatever they cost.
-    /// Otherwise liars could win every seed, and no honest witness would know of the block.
+    /// What that costs once the seeder ignores claims. Distance then counts for little.
+    even_concentration_ms = 2000.0;
+    /// The seeder ignores claims once this share of the lanes have a liar. Fewer are accused by mistake in a storm.
+    liar_share = 0.25;
+    /// This many early bursts of each lane go to unused members of the sample, whatever they cost.
+    /// Otherwise liars could win every seed, and no honest monitor would know of the block.
     samples = 2.0;
     /// An entry is taken to have at least this share of its fair load, so that claims of being idle
     /// win no seeds.
     usual_load = 0.8;
     /// An entry's uplink counts for no more than this many times the mean, for the same reason.
     max_uplink = 1.5, at least 0.1;
-    /// The witnesses take this long to speak. Until then a seed is at risk.
-    witness_ms = 600.0;
-    /// In a lane with a liar, what an entry costs until half of the witnesses hold its chunks.
+    /// The monitors take this long to speak. Until then a seed is at risk.
+    monitor_ms = 600.0;
+    /// In a lane with a liar, what an entry costs until half of the monitors hold its chunks.
     unvouched_ms = 3000.0;
     /// Each seed that arrives frees this many, which pays for random loss and for proofs that go twice.
     ack_gain = 1.2;
@@ -102,8 +102,8 @@ pub(super) struct Seeder {
     owed_proofs: VecDeque<(PeerId, u16)>,
     last_seed_at: Time,
     blocked_until: Time,
-    /// Whether what entries claim is no guide, since the network is crowded or many lanes have a liar.
-    is_wary: bool,
+    /// Whether what entries claim is no guide, since subscriptions flood the network or many lanes have a liar.
+    ignores_claims: bool,
     is_stopped: bool,
 }
 
@@ -150,7 +150,7 @@ impl Seeder {
             owed_proofs: VecDeque::new(),
             last_seed_at: now,
             blocked_until: now,
-            is_wary: contacts.is_crowded(),
+            ignores_claims: contacts.is_flooded(),
             is_stopped: false,
         };
         seeder.lay_out(0);
@@ -251,7 +251,7 @@ impl Seeder {
         if self.is_at_limit() {
             return None;
         }
-        self.blocked_until = self.budget.ready_at(now, || self.entries.fates(links));
+        self.blocked_until = self.budget.ready_at(now, || self.entries.arrived_and_lost(links));
         if now < self.blocked_until {
             return None;
         }
@@ -304,7 +304,7 @@ impl Seeder {
     }
 
     /// Whether an entry has a group's proof, or can count on a lane-mate for it. In a lane with a
-    /// liar that takes the witnesses' word: by the time that it asked, the allowance could be gone.
+    /// liar that takes the monitors' word: by the time that it asked, the allowance could be gone.
     fn will_have_proof(
         &self,
         burst: &Burst,
@@ -392,14 +392,14 @@ impl Seeder {
             return;
         };
         let contacts = env.overlays.of(&self.epoch).contacts();
-        let is_heard = |&witness: &PeerId| {
-            self.is_usable(witness, env.peers) && !env.peers.scores.is_avoided(cx.now, witness)
+        let is_heard = |&monitor: &PeerId| {
+            self.is_usable(monitor, env.peers) && !env.peers.scores.is_avoided(cx.now, monitor)
         };
-        let witnesses: Vec<_> = contacts.panel(self.started_at, lane).filter(is_heard).collect();
-        if !witnesses.contains(&peer) {
+        let monitors: Vec<_> = contacts.sample(self.started_at, lane).filter(is_heard).collect();
+        if !monitors.contains(&peer) {
             return;
         }
-        let testimony = Testimony { witness: peer, held, panel: &witnesses };
+        let testimony = Testimony { monitor: peer, held, sample: &monitors };
         let withheld = self.entries.hear(
             cx.now,
             testimony,
@@ -413,7 +413,7 @@ impl Seeder {
             let is_liar = |entry| self.entries.is_liar(entry, &env.peers.links);
             self.lanes[lane].has_liar |= contacts.of_lane(lane).any(is_liar);
             let liars = self.lanes.iter().filter(|lane| lane.has_liar).count();
-            self.is_wary |= liars as f64 >= self.tuning.wary_share * self.lanes.len() as f64;
+            self.ignores_claims |= liars as f64 >= self.tuning.liar_share * self.lanes.len() as f64;
         }
         for index in withheld {
             self.take_back(index, false);

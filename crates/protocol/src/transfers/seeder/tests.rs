@@ -17,7 +17,7 @@ struct Rig {
 }
 
 const K: usize = 512;
-/// The test's slow receivers take much longer over this than witnesses need to speak.
+/// The test's slow receivers take much longer over this than monitors need to speak.
 const LARGE_K: usize = 4096;
 
 fn chunks<'a>(picks: impl IntoIterator<Item = &'a Pick>) -> Vec<u16> {
@@ -76,11 +76,11 @@ impl Rig {
         chunks(self.log.iter().filter(|pick| pick.peer == peer))
     }
 
-    /// A witness says that it has all that was sent, except through these entries.
-    fn testify(&mut self, witness: PeerId, liars: &[PeerId]) -> Effects {
+    /// A monitor says that it has all that was sent, except through these entries.
+    fn testify(&mut self, monitor: PeerId, liars: &[PeerId]) -> Effects {
         let copied = chunks(self.log.iter().filter(|pick| !liars.contains(&pick.peer)));
         let held = copied.into_iter().map(u32::from).collect();
-        self.world.call(|cx, env| self.seeder.on_holding(cx, witness, &held, env));
+        self.world.call(|cx, env| self.seeder.on_holding(cx, monitor, &held, env));
         self.world.effects()
     }
 
@@ -222,13 +222,13 @@ fn a_near_entry_gets_more_than_a_far_one_but_not_everything() {
 }
 
 #[test]
-fn a_few_early_bursts_go_to_other_members_of_the_panel_however_cheap_one_seems() {
+fn a_few_early_bursts_go_to_other_members_of_the_sample_however_cheap_one_seems() {
     for samples in [0, 2] {
         let tuning = Tuning { samples: samples as f64, ..Tuning::default() };
         let mut rig = Rig::with(K, tuning, |world, members| {
             let mut config = config(ME);
             config.tuning.overlay.entries = 15.0;
-            config.tuning.overlay.panel_share = 2.0;
+            config.tuning.overlay.sample_share = 2.0;
             *world = World::with(config, world.epoch.clone(), SLOT);
             world.link((1..16).map(PeerId));
             members[1..].iter().for_each(|&peer| world.measure(peer, ms(5000)));
@@ -357,10 +357,10 @@ fn with_liar() -> Rig {
     rig.send(K / 2);
     rig.world.wait(ms(100));
     let [liar, first, second, _] = rig.members[..] else { panic!() };
-    for witness in [rig.world.mates()[0], liar, first, first] {
-        rig.testify(witness, &[liar]);
+    for monitor in [rig.world.mates()[0], liar, first, first] {
+        rig.testify(monitor, &[liar]);
     }
-    assert_eq!(rig.world.incidents(Incident::EntryAbandoned), 0, "only one witness has spoken");
+    assert_eq!(rig.world.incidents(Incident::EntryAbandoned), 0, "only one monitor has spoken");
     rig.testify(second, &[liar]);
     assert_eq!(rig.world.incidents(Incident::EntryAbandoned), 1);
     rig
@@ -380,7 +380,7 @@ fn an_accused_entry_gets_no_more_and_its_chunks_go_again_last() {
 }
 
 #[test]
-fn in_a_lane_with_a_liar_entries_that_witnesses_vouch_for_get_the_seeds_and_pass_on_proofs() {
+fn in_a_lane_with_a_liar_entries_that_monitors_vouch_for_get_the_seeds_and_pass_on_proofs() {
     for are_all_vouched in [false, true] {
         let mut rig = Rig::new();
         rig.send(K / 2 + 24);
@@ -388,8 +388,8 @@ fn in_a_lane_with_a_liar_entries_that_witnesses_vouch_for_get_the_seeds_and_pass
         let [liar, first, second, third] = rig.members[..] else { panic!() };
         rig.world.measure(liar, ms(2));
         // It takes the word of two others, so at first only the third has it.
-        for &witness in &[first, second, third][..if are_all_vouched { 3 } else { 2 }] {
-            rig.testify(witness, &[liar]);
+        for &monitor in &[first, second, third][..if are_all_vouched { 3 } else { 2 }] {
+            rig.testify(monitor, &[liar]);
         }
         let mut picks = rig.send(K / 4);
         picks.retain(|pick| rig.lane_of(pick.id) == rig.lane);
@@ -402,9 +402,10 @@ fn in_a_lane_with_a_liar_entries_that_witnesses_vouch_for_get_the_seeds_and_pass
 
 #[test]
 fn once_many_lanes_have_a_liar_seeds_are_spread_evenly_however_near_an_entry_is() {
-    for (lying, are_heard, is_wary) in [(1, true, false), (2, true, true), (2, false, false)] {
+    for (lying, are_heard, ignores_claims) in [(1, true, false), (2, true, true), (2, false, false)]
+    {
         let mut rig =
-            Rig::with(K, Tuning { wary_share: 0.5, ..Tuning::default() }, |world, members| {
+            Rig::with(K, Tuning { liar_share: 0.5, ..Tuning::default() }, |world, members| {
                 members[1..].iter().for_each(|&peer| world.measure(peer, ms(300)));
             });
         rig.send(K / 2);
@@ -415,11 +416,11 @@ fn once_many_lanes_have_a_liar_seeds_are_spread_evenly_however_near_an_entry_is(
             let members = rig.world.members(lane);
             // An entry that is not heard from may only have crashed.
             members.iter().filter(|_| are_heard).for_each(|&peer| rig.world.measure(peer, ms(2)));
-            members.iter().for_each(|&witness| _ = rig.testify(witness, &members));
+            members.iter().for_each(|&monitor| _ = rig.testify(monitor, &members));
         }
         let picks = rig.send(K / 2);
         let counts = pick!(rig.members, peer => count(&picks, *peer));
-        assert_eq!(counts[0] <= counts[1], is_wary, "{counts:?}");
+        assert_eq!(counts[0] <= counts[1], ignores_claims, "{counts:?}");
     }
 }
 
@@ -429,16 +430,16 @@ fn a_lane_whose_every_entry_is_accused_is_still_fed() {
     rig.send(K / 2);
     rig.world.wait(ms(100));
     let members = rig.members.clone();
-    for &witness in &members {
+    for &monitor in &members {
         let held = set(0..1024).difference(&chunks(&rig.log).into_iter().map(u32::from).collect());
-        rig.world.call(|cx, env| rig.seeder.on_holding(cx, witness, &held, env));
+        rig.world.call(|cx, env| rig.seeder.on_holding(cx, monitor, &held, env));
     }
     rig.send(usize::MAX);
     assert!(!rig.seeder.has_work());
 }
 
 #[test]
-fn a_block_that_has_spread_gets_no_more_seeds_whatever_witnesses_say() {
+fn a_block_that_has_spread_gets_no_more_seeds_whatever_monitors_say() {
     let mut rig = Rig::new();
     rig.send(K / 2);
     assert_eq!(rig.seeder.busy_until(), rig.world.now() + 2 * ORPHAN_AFTER);

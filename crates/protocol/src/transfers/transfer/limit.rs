@@ -109,7 +109,7 @@ impl Transfer {
         };
         let contacts = env.overlays.of(&live.epoch).contacts();
         let lanes = 0..contacts.lane_count();
-        let sample = lanes.flat_map(|lane| contacts.panel(self.started_at, lane));
+        let sample = lanes.flat_map(|lane| contacts.sample(self.started_at, lane));
         let sample: Vec<_> = sample.filter(|&peer| env.peers.links.is_live(peer)).collect();
         if sample.contains(&peer) && !self.label.is_items() {
             limit.askers.insert(peer.0);

@@ -56,12 +56,12 @@ impl Transfer {
     ) {
         let layout = self.held.layout();
         // Another member's subscriber, that moves our lane here for this block, counts as ours.
-        // In a crowd every asker does, since nothing would be left for it otherwise.
+        // Once oversubscribed, every asker does, since nothing would be left for it otherwise.
         if let Some(live) = &self.live
-            && (self.feeds.is_crowded()
+            && (self.feeds.is_oversubscribed()
                 || chunks.is_subset(&live.epoch.lanes().chunks(live.my_lane, layout)))
         {
-            self.feeds.promote(peer, env.overlays.of(&live.epoch).place_of(peer));
+            self.feeds.promote(peer, env.overlays.of(&live.epoch).priority_of(peer));
         }
         if self.feeds.want(cx.now, peer, layout, proofs, chunks) {
             self.used_at = cx.now;

@@ -61,7 +61,7 @@ fn subscribers_get_the_header_at_once_and_then_this_nodes_lane_and_no_other() {
 }
 
 #[test]
-fn a_crowd_of_subscribers_is_served_by_place_and_an_asker_joins_it() {
+fn too_many_subscribers_are_served_by_priority_and_an_asker_joins_them() {
     let mut rig = Rig::new();
     rig.world = World::linked(100);
     let room = rig.world.overlays.of(&rig.world.epoch).room(&rig.world.peers.for_overlay());
@@ -72,7 +72,7 @@ fn a_crowd_of_subscribers_is_served_by_place_and_an_asker_joins_it() {
     rig.want(crowd[0], block.header, set(0..32));
     let served = pick!(rig.drain(RELAY), (peer, _) => *peer);
     assert!(crowd.iter().all(|peer| served.contains(peer)));
-    assert!(served.is_sorted_by_key(|&peer| rig.world.epoch.lanes().place(peer, ME)));
+    assert!(served.is_sorted_by_key(|&peer| rig.world.epoch.lanes().priority(peer, ME)));
 }
 
 #[test]

@@ -327,7 +327,7 @@ fn a_linked_proposer_is_told_a_few_times_if_this_nodes_own_lane_lags() {
         let told_at = sorted((0..60).filter(tick));
         assert_eq!(told_at.len(), if lags { MAX_COMPLAINTS as usize } else { 0 });
         let gaps = told_at.windows(2).map(|pair| 3 * TICK * (pair[1] - pair[0]));
-        assert!(gaps.zip(0..).all(|(gap, round)| gap == QUERY_GAP * (1 + round / 3)));
+        assert!(gaps.zip(0..).all(|(gap, nth)| gap == QUERY_GAP * (1 + nth / 3)));
     }
     let mut rig = Rig::new(strict());
     rig.lane = rig.world.lane_of(ME);
