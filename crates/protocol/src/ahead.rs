@@ -29,6 +29,10 @@ const GOOD_BLOB_BYTES: u64 = 256 << 10;
 /// From this long before its slot, blobs as small as [`MIN_BLOB_BYTES`] are worth that.
 const LAST_CALL: Duration = Duration::from_secs(1);
 const MIN_BLOB_BYTES: u64 = 64 << 10;
+/// When no items have come for this long, whatever is left goes.
+const PAUSE: Duration = Duration::from_millis(500);
+/// A blob that is not confirmed after this long cannot be counted on.
+const OVERDUE: Duration = Duration::from_secs(1);
 /// A driver that has not answered in this time has lost the items, or is far too busy. It is asked again.
 const DRIVER_TIME: Duration = Duration::from_secs(1);
 
@@ -39,6 +43,7 @@ struct Items {
     /// The length of all that the driver has taken, and of those that have gone.
     taken_bytes: u64,
     sent_bytes: u64,
+    taken_at: Time,
     ask_at: Time,
 }
 
@@ -49,6 +54,7 @@ impl Items {
 }
 
 struct Unconfirmed {
+    sent_at: Time,
     item_bytes: u64,
     awaited: IndexSet,
     /// How many more of them must have it.
@@ -75,20 +81,28 @@ impl Ahead {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.slots.values().any(|items| items.waiting_bytes() >= MIN_BLOB_BYTES)
+        self.slots.values().any(|items| items.waiting_bytes() > 0)
     }
 
-    pub fn on_taken(&mut self, slot: Slot, item_bytes: u64, begins_at: Time) {
-        let new = Items { begins_at, taken_bytes: 0, sent_bytes: 0, ask_at: Time::ZERO };
-        self.slots.entry(slot).or_insert(new).taken_bytes += item_bytes;
+    pub fn on_taken(&mut self, now: Time, slot: Slot, item_bytes: u64, begins_at: Time) {
+        let new = Items { begins_at, taken_bytes: 0, sent_bytes: 0, taken_at: now, ask_at: now };
+        let items = self.slots.entry(slot).or_insert(new);
+        items.taken_bytes += item_bytes;
+        items.taken_at = now;
     }
 
     /// Asks the driver for each blob that is due. `room` gives the longest that a slot can have now.
     pub fn tick(&mut self, cx: &mut Cx, room: impl Fn(Slot) -> u64) {
         for (&slot, items) in &mut self.slots {
-            let is_last_call = cx.now + LAST_CALL >= items.begins_at;
-            let least = if is_last_call { MIN_BLOB_BYTES } else { GOOD_BLOB_BYTES };
-            if cx.now >= items.ask_at && items.waiting_bytes() >= least && room(slot) >= least {
+            let least = match cx.now {
+                now if now - items.taken_at >= PAUSE => 1,
+                now if now + LAST_CALL >= items.begins_at => MIN_BLOB_BYTES,
+                _ => GOOD_BLOB_BYTES,
+            };
+            if cx.now >= items.ask_at
+                && items.waiting_bytes() >= least
+                && room(slot) >= MIN_BLOB_BYTES
+            {
                 items.ask_at = cx.now + DRIVER_TIME;
                 cx.output(Output::Pack(slot, room(slot).min(MAX_BLOB_BYTES) as usize));
             }
@@ -110,7 +124,7 @@ impl Ahead {
         let drawn = sample.choose_multiple(&mut cx.rng, CONFIRMERS);
         let awaited = drawn.iter().map(|peer| peer.0).collect();
         let lacking = drawn.len() / 2 + 1;
-        self.unconfirmed.insert(id, Unconfirmed { item_bytes, awaited, lacking });
+        self.unconfirmed.insert(id, Unconfirmed { sent_at: cx.now, item_bytes, awaited, lacking });
         drawn
     }
 
@@ -124,9 +138,14 @@ impl Ahead {
         }
     }
 
-    /// The slot has its block, so what has not gone never will.
-    pub fn on_publish(&mut self, slot: Slot) {
+    /// The slot has its block, so what has not gone never will. Gives up the blobs that are overdue, or
+    /// all if the block has no recipe, and returns each with the length of its items.
+    pub fn on_publish(&mut self, now: Time, slot: Slot, has_recipe: bool) -> Vec<(BlockId, u64)> {
         self.slots.remove(&slot);
+        let given_up = self.unconfirmed.extract_if(.., |id, blob| {
+            id.slot == slot && (!has_recipe || now - blob.sent_at > OVERDUE)
+        });
+        given_up.map(|(id, blob)| (id, blob.item_bytes)).collect()
     }
 
     /// Forgets all but the `live` slots.

@@ -34,8 +34,8 @@ const MIN_GAIN: f64 = 0.03;
 const MIN_GAIN_S: f64 = 0.002;
 
 /// A node with an empty cache may take this many times as long as with the plain block. For 16 MB at
-/// 100 Mbps that is 0.15 s more, and it loses about as much again before it has asked for more.
-const MAX_EMPTY_CACHE_COST: f64 = 1.1;
+/// 100 Mbps that is 0.1 s more, and it may lose a round trip before more comes.
+const MAX_EMPTY_CACHE_COST: f64 = 1.07;
 
 /// The longest literals to try, after trying no limit.
 const LONGEST_LITERALS: [usize; 4] = [4096, 1024, 256, 64];

@@ -12,7 +12,7 @@ use crate::{Dropped, Time};
 /// The cap applies to this long a time: the promised 6 s, and some slack for clocks.
 pub(crate) const WINDOW: Duration = Duration::from_millis(6200);
 /// The cap as a multiple of the block: 1.2 x n/k, where n = 2k.
-const CAP_IN_BLOCKS: f64 = 2.4;
+pub(super) const CAP_IN_BLOCKS: f64 = 2.4;
 /// Headers and handshakes do not shrink with the block. So the cap of a block below
 /// [`SMALL_BLOCK_BYTES`] is raised by [`FIXED_COSTS_BYTES`].
 const SMALL_BLOCK_BYTES: u64 = 2_000_000;

@@ -6,16 +6,18 @@
 //! its blob is confirmed. The cap's time begins with the first item, so overhead is paid from it too.
 
 use super::Egress;
-use super::allowance::{Allowance, WINDOW, overhead_rate};
+use super::allowance::{Allowance, CAP_IN_BLOCKS, WINDOW, overhead_rate};
 use crate::signal::Alias;
 use crate::{Slot, Time};
 
-/// What a byte of an item brings at once. The rest sends it through entries of which a third lie.
-const AT_ONCE: f64 = 0.7;
+/// What a byte may cost when a third of the entries lie, with its proofs and headers.
+const WORST_COST: f64 = 2.05;
+/// What it usually costs.
+const USUAL_COST: f64 = 1.25;
+/// What a byte of an item brings at once. The worst cost is kept back.
+const AT_ONCE: f64 = CAP_IN_BLOCKS - WORST_COST;
 /// What it brings when it is confirmed. The rest is for the recipe, and for nodes that missed it.
-const WHEN_CONFIRMED: f64 = 1.4;
-/// What a byte of a blob usually costs, with its margin, proofs and headers.
-const BLOB_COST: f64 = 1.25;
+const WHEN_CONFIRMED: f64 = WORST_COST - 0.3;
 
 /// The account that a transfer's bytes go into.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,8 +37,9 @@ pub(super) struct Items {
 
 struct Budget {
     allowance: Allowance,
-    earned: f64,
-    /// What the blobs that have begun are expected to cost.
+    item_bytes: f64,
+    confirmed_bytes: f64,
+    /// What the blobs that have begun may cost.
     promised: f64,
     /// The node's total of overhead when the first item came.
     overhead_before: u64,
@@ -87,29 +90,34 @@ impl Egress {
     pub fn on_items(&mut self, now: Time, slot: Slot, item_bytes: u64, ends_at: Time) {
         let budget = self.items.entry(slot).or_default().budget.get_or_insert(Budget {
             allowance: Allowance::once(),
-            earned: 0.0,
+            item_bytes: 0.0,
+            confirmed_bytes: 0.0,
             promised: 0.0,
             overhead_before: self.overhead.total(),
             ends_at,
         });
-        budget.earned += AT_ONCE * item_bytes as f64;
+        budget.item_bytes += item_bytes as f64;
         self.review_items(now);
     }
 
     pub fn on_confirmed(&mut self, now: Time, slot: Slot, item_bytes: u64) {
         if let Some(budget) = self.budget(slot) {
-            budget.earned += WHEN_CONFIRMED * item_bytes as f64;
+            budget.confirmed_bytes += item_bytes as f64;
+            budget.promised -= (WORST_COST - USUAL_COST) * item_bytes as f64;
         }
         self.review_items(now);
     }
 
-    /// Sets each allowance to what is earned, less the overhead so far and the most that is to come.
+    /// Sets each allowance to what is earned, less the overhead so far. What is kept back must also
+    /// cover the overhead that is to come, in case the block turns out to be no more than the items.
     pub(super) fn review_items(&mut self, now: Time) {
         let mut last_end = None;
         for budget in self.items.values_mut().filter_map(|items| items.budget.as_mut()) {
             let so_far = (self.overhead.total() - budget.overhead_before) as f64;
             let to_come = overhead_rate(0) * (budget.ends_at - now).as_secs_f64();
-            budget.allowance.set_bytes((budget.earned - so_far - to_come) as usize);
+            let earned = AT_ONCE * budget.item_bytes + WHEN_CONFIRMED * budget.confirmed_bytes;
+            let most = (AT_ONCE + WHEN_CONFIRMED) * budget.item_bytes - to_come;
+            budget.allowance.set_bytes((earned.min(most) - so_far) as usize);
             last_end = last_end.max(Some(budget.ends_at));
         }
         self.overhead.set_has_items(now, last_end.is_some_and(|end| now < end + WINDOW));
@@ -118,14 +126,14 @@ impl Egress {
     /// The length of the longest blob that a slot can afford.
     pub fn room_for_items(&self, slot: Slot) -> u64 {
         let budget = self.items.get(&slot).and_then(|items| items.budget.as_ref());
-        budget.map_or(0.0, |budget| (budget.allowance.bytes() as f64 - budget.used()) / BLOB_COST)
+        budget.map_or(0.0, |budget| (budget.allowance.bytes() as f64 - budget.used()) / WORST_COST)
             as u64
     }
 
     /// Sets the cost of a blob aside, and says whether its slot has a budget.
     pub fn begin_items(&mut self, slot: Slot, blob_bytes: u64) -> bool {
         let begin =
-            |budget: &mut Budget| budget.promised = budget.used() + BLOB_COST * blob_bytes as f64;
+            |budget: &mut Budget| budget.promised = budget.used() + WORST_COST * blob_bytes as f64;
         self.budget(slot).map(begin).is_some()
     }
 

@@ -11,6 +11,9 @@ use crate::transfers::Env;
 use crate::wire::Message;
 use crate::{BlobHeader, BlockId, Content, Dropped, Header, Output, Recipe, Slot};
 
+/// Holes are spread unevenly over a draft's columns, so they need this many times their length in parity.
+const PARITY_PER_HOLE: f64 = 1.25;
+
 /// What the driver has said of the block that it is about to publish.
 pub(super) struct Hint {
     pub slot: Slot,
@@ -25,7 +28,8 @@ impl Swarm {
         if self.may_send_ahead(slot, item_bytes).is_ok() {
             let members = &self.peers.members;
             let ends_at = members.end_of(slot);
-            self.ahead.on_taken(slot, item_bytes, ends_at.before(members.slot_duration()));
+            let begins_at = ends_at.before(members.slot_duration());
+            self.ahead.on_taken(self.cx.now, slot, item_bytes, begins_at);
             self.egress.on_items(self.cx.now, slot, item_bytes, ends_at);
             self.ask_for_blobs();
             self.wake();
@@ -82,8 +86,16 @@ impl Swarm {
     }
 
     /// Seeds the recipe of a block that has just been published, unless its slot has had one.
-    pub(super) fn seed_recipe(&mut self, block: Header, recipe: Recipe) {
-        let (layout, parity) = (block.commitment.layout(), recipe.parity);
+    /// Blobs that are given up leave holes, so more parity goes with it.
+    pub(super) fn seed_recipe(&mut self, block: Header, recipe: Option<Recipe>) {
+        let layout = block.commitment.layout();
+        let mut holes = 0.0;
+        for (blob, item_bytes) in self.ahead.on_publish(self.cx.now, block.slot, recipe.is_some()) {
+            self.transfers.on_spread(blob);
+            holes += PARITY_PER_HOLE * item_bytes as f64 / layout.chunk_bytes() as f64;
+        }
+        let Some(recipe) = recipe else { return };
+        let parity = recipe.parity.saturating_add(holes.ceil() as u32);
         let bytes = recipe.blob.commitment().layout().block_bytes();
         let total = bytes + u64::from(parity) * layout.chunk_bytes() as u64;
         if total < layout.block_bytes() && self.catalog.recipe_of(block.slot).is_none() {

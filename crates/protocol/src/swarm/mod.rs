@@ -308,10 +308,7 @@ impl Swarm {
         self.peers.capacity.on_publishing(cx.now);
         self.transfers.publish(cx, record, block.clone(), env!(self));
         self.dispersal.on_publish(cx, header, &self.peers);
-        self.ahead.on_publish(slot);
-        if let Some(recipe) = hint.and_then(|hint| hint.recipe) {
-            self.seed_recipe(header, recipe);
-        }
+        self.seed_recipe(header, hint.and_then(|hint| hint.recipe));
         self.on_verdict(header.id(), &Verdict::Available(block));
     }
 

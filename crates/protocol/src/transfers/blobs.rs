@@ -43,6 +43,27 @@ impl Transfers {
         if !matches!(header.content(), Content::Recipe { parity: 0, .. }) {
             transfer.limit_to(header.commitment().layout().k(), self.tuning.limit);
         }
+        self.hand_on_findings(header.id());
+    }
+
+    /// A transfer of this node's own begins with what its slot's blobs have shown of the entries.
+    pub(super) fn hand_on_findings(&mut self, id: BlockId) {
+        let seeder = self.memory.get_mut(id).and_then(Transfer::seeder_mut);
+        if let Some(seeder) = seeder.filter(|_| self.findings.0 == id.slot) {
+            seeder.begin_from(&self.findings.1);
+        }
+    }
+
+    /// A peer has said what it holds of a transfer, which may be a blob of this node's own.
+    pub(super) fn note_findings(&mut self, peer: PeerId, id: BlockId, env: &Env) {
+        let Some(blob) = self.memory.get_mut(id).filter(|t| t.label().is_items()) else { return };
+        let Some((epoch, seeder)) = blob.epoch().cloned().zip(blob.seeder_mut()) else { return };
+        if self.findings.0 < id.slot {
+            self.findings = (id.slot, Default::default());
+        }
+        if let Some(lane) = epoch.lanes().lane_of(peer).filter(|_| self.findings.0 == id.slot) {
+            seeder.report(lane, env.overlays.of(&epoch).contacts(), &mut self.findings.1);
+        }
     }
 
     /// Has a recipe's block wait for it, and take only the parity that it names.

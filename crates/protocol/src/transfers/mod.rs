@@ -71,6 +71,8 @@ const MAX_READS: usize = 4;
 pub(crate) struct Transfers {
     tuning: Tuning,
     memory: Memory,
+    /// What this node's blobs have shown of the entries, in the last slot for which it sent any.
+    findings: (Slot, seeder::Findings),
     waiting: Waiting,
     /// The scheduler's scratch list, kept so that a piece costs no allocation.
     candidates: Vec<Candidate>,
@@ -169,6 +171,7 @@ impl Transfers {
             tuning: config.tuning.clone(),
             memory: Memory::new(config.max_block_bytes, config.tuning.feeds)
                 .with_ceiling(config.max_memory_bytes),
+            findings: Default::default(),
             waiting: Waiting::default(),
             candidates: Vec::new(),
             has_spare_window: true,
@@ -227,6 +230,7 @@ impl Transfers {
                 env.overlays.of(epoch),
                 self.tuning.seeder,
             );
+            self.hand_on_findings(record.header.id());
         }
     }
 
@@ -342,6 +346,7 @@ impl Transfers {
         for transfer in self.memory.iter_mut().filter(|b| b.id() == id || b.asks_for(id.root)) {
             transfer.on_holding(cx, peer, chunks, env);
         }
+        self.note_findings(peer, id, env);
     }
 
     pub fn on_watch(&mut self, peer: PeerId, id: BlockId) {

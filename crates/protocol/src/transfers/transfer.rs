@@ -144,6 +144,13 @@ impl Transfer {
         }
     }
 
+    pub fn seeder_mut(&mut self) -> Option<&mut Seeder> {
+        match &mut self.state {
+            State::Publishing(seeder) => Some(seeder),
+            _ => None,
+        }
+    }
+
     pub fn is_serving(&self) -> bool {
         matches!(self.state, State::Serving)
     }

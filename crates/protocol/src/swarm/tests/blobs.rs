@@ -22,7 +22,7 @@ fn blob(tag: Slot, k: usize) -> Sample {
 }
 
 fn send_ahead(network: &mut Network, slot: Slot, items: &Sample) {
-    network.waiting.push_back(items.encoded.clone());
+    network.waiting = items.encoded.block();
     network.handle(P, Input::Waiting { slot, item_bytes: items.layout().block_bytes() });
 }
 
@@ -60,32 +60,34 @@ fn sent_ahead(network: &Network) -> u64 {
 #[test]
 fn items_reach_everybody_once_with_no_verdict_and_no_custody() {
     let mut network = Network::ready(SIZE);
-    let blobs = [1, 2, 3].map(|tag| blob(tag, K));
-    blobs.iter().for_each(|items| send_ahead(&mut network, SLOT + 1, items));
+    let items = blob(1, 3 * K);
+    send_ahead(&mut network, SLOT + 1, &items);
     network.run(ms(4000));
-    let all = blobs.each_ref().map(|items| (SLOT + 1, items.encoded.block()));
+    assert!(network.waiting.is_empty() && network.items[2].len() > 2);
     for node in RECEIVERS {
-        assert_eq!(sorted(network.items[node].clone()), sorted(all.clone()));
+        let (slots, blobs): (Vec<_>, Vec<_>) = network.items[node].iter().cloned().unzip();
+        assert!(slots.iter().all(|&slot| slot == SLOT + 1));
+        assert!(blobs.concat() == items.encoded.block());
         assert!(network.events[node].is_empty() && network.disks[node].is_empty());
         assert!(network.swarm(node).status().blocks.is_empty());
     }
-    assert!(in_blocks(sent_ahead(&network), &blobs[0]) < 3.0 * 1.3, "it seeds no parity to spare");
+    assert!(in_blocks(sent_ahead(&network), &items) < 1.3, "it seeds no parity to spare");
 }
 
 #[test]
 fn a_client_that_asks_for_a_blobs_name_gets_nothing() {
     let mut network = Network::ready(SIZE);
     let items = blob(1, K);
-    (0..3).for_each(|_| send_ahead(&mut network, SLOT, &items));
+    send_ahead(&mut network, SLOT, &items);
     let has_come = (0..40).any(|_| {
         network.run(ms(100));
         !network.items[2].is_empty()
     });
     assert!(has_come);
-    let config = config(PROPOSER);
-    let header =
-        BlobHeader::sign(&config.chain, &config.key, SLOT, items.header.commitment, Content::Items);
-    for root in [header.id().root, items.id().root] {
+    let (config, (_, bytes)) = (config(PROPOSER), network.items[2][0].clone());
+    let commitment = swell_codec::encode(bytes).unwrap().commitment();
+    let header = BlobHeader::sign(&config.chain, &config.key, SLOT, commitment, Content::Items);
+    for root in [header.id().root, commitment.root()] {
         assert!(network.fetch_root(2, root).is_none());
     }
 }
@@ -95,15 +97,29 @@ fn items_that_nobody_confirms_leave_enough_of_the_cap_to_send_their_block() {
     let mut network = Network::ready(SIZE);
     network.loses_confirmations = true;
     network.sent_bytes.fill(0);
-    (0..8).for_each(|tag| send_ahead(&mut network, SLOT + 1, &blob(tag, K)));
+    send_ahead(&mut network, SLOT + 1, &blob(1, 8 * K));
     network.run(ms(6000));
     let block = Sample::new(SLOT + 1, 8 * K);
-    assert!((0.5..0.7).contains(&in_blocks(sent_ahead(&network), &block)));
+    assert!((0.1..0.35).contains(&in_blocks(sent_ahead(&network), &block)));
     network.begin_slot(SLOT + 1);
     network.publish(P, &block);
     network.run(ms(5900));
     assert!(RECEIVERS.into_iter().all(|node| network.has(node, &block)));
     assert!(in_blocks(network.sent_bytes[P], &block) <= 2.4);
+}
+
+#[test]
+fn a_blob_that_is_overdue_when_its_block_comes_is_replaced_by_parity() {
+    let block = Sample::new(SLOT, 8 * K);
+    let mut network = drafting(&block, 300);
+    network.loses_confirmations = true;
+    send_ahead(&mut network, SLOT, &blob(1, 8 * K));
+    network.run(ms(1500));
+    publish_with_recipe(&mut network, &block, 0);
+    let asked = Vec::from_iter(RECEIVERS.map(|node| asked_for_more(&network, node)));
+    network.run(ms(900));
+    assert!(RECEIVERS.into_iter().all(|node| network.has(node, &block)));
+    assert!(RECEIVERS.map(|node| asked_for_more(&network, node)).eq(asked));
 }
 
 #[test]
@@ -118,7 +134,7 @@ fn items_that_could_not_pay_for_their_time_never_leave() {
 #[test]
 fn unused_items_add_to_the_cap_of_a_block_that_shares_nothing_with_them() {
     let mut network = Network::ready(SIZE);
-    (0..8).for_each(|tag| send_ahead(&mut network, SLOT, &blob(tag, K)));
+    send_ahead(&mut network, SLOT, &blob(1, 8 * K));
     network.run(ms(5000));
     assert!(network.waiting.is_empty());
     let block = Sample::new(SLOT, 4 * K);

@@ -3,7 +3,7 @@
 //! Node `i` has validator `i`'s key. The lab's simulator is the real thing; this one is small enough
 //! to run for every mutant.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,8 +41,8 @@ pub struct Network {
     pub drafts: Vec<(Option<u32>, Option<Arc<Encoded>>)>,
     /// Whether proposers never hear that a peer has their blob.
     pub loses_confirmations: bool,
-    /// The blobs that wait to be asked for, at whichever node.
-    pub waiting: VecDeque<Arc<Encoded>>,
+    /// The items that wait to be asked for, at whichever node.
+    pub waiting: Bytes,
     pub items: Vec<Vec<(Slot, Bytes)>>,
     pub events: Vec<Vec<Event>>,
     pub sent_bytes: Vec<u64>,
@@ -75,7 +75,7 @@ impl Network {
             withholders: BTreeSet::new(),
             drafts: vec![(None, None); size],
             loses_confirmations: false,
-            waiting: VecDeque::new(),
+            waiting: Bytes::new(),
             items: vec![Vec::new(); size],
             events: vec![Vec::new(); size],
             sent_bytes: vec![0; size],
@@ -251,10 +251,10 @@ impl Network {
                 self.post(self.work_time, node, Input::Rebuilt(id, verdict));
             }
             Output::Pack(slot, most) => {
-                if let Some(blob) = self.waiting.pop_front_if(|blob| blob.block().len() <= most) {
-                    let item_bytes = blob.block().len() as u64;
-                    self.post(self.work_time, node, Input::Ahead { slot, blob, item_bytes });
-                }
+                let items = self.waiting.split_to(most.min(self.waiting.len()));
+                let item_bytes = items.len() as u64;
+                let blob = Arc::new(swell_codec::encode(items).unwrap());
+                self.post(self.work_time, node, Input::Ahead { slot, blob, item_bytes });
             }
             Output::Items(slot, bytes) => self.items[node].push((slot, bytes)),
             Output::Recipe(header, _) => {

@@ -112,7 +112,10 @@ impl Seeder {
     ) -> Tier {
         if self.entries.is_accused(peer) {
             Tier::Accused
-        } else if peers.scores.is_avoided(now, peer) || !contacts.is_core(peer) {
+        } else if peers.scores.is_avoided(now, peer)
+            || self.earlier.is_accused(peer)
+            || !contacts.is_core(peer)
+        {
             Tier::Poor
         } else if peers.links.get(peer).is_some_and(|link| link.unanswered_probes() > 0)
             || (self.ignores_claims
@@ -146,7 +149,9 @@ impl Seeder {
         } else {
             self.tuning.concentration_ms
         };
-        let is_unvouched = self.lanes[lane].has_liar && !self.entries.is_vouched(peer);
+        let is_unvouched = self.lanes[lane].has_liar
+            && !self.entries.is_vouched(peer)
+            && !self.earlier.is_vouched(peer);
         contacts.one_way_ms(peer, &peers.links)
             + cost.load_ms(relayed + copied, uplink)
             + concentration_ms * part

@@ -13,6 +13,7 @@
 mod budget;
 mod choice;
 mod entries;
+mod findings;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tracing::debug;
 
 use self::budget::Budget;
 use self::entries::{Entries, Testimony};
+pub(super) use self::findings::Findings;
 use super::env::Env;
 use super::feeds::Pick;
 use crate::blob::Label;
@@ -88,6 +90,7 @@ pub(super) struct Seeder {
     started_at: Time,
     lanes: Vec<Lane>,
     entries: Entries,
+    earlier: Findings,
     /// The most chunks to place.
     limit: u32,
     /// They go out in about so many rounds of the lanes.
@@ -144,6 +147,7 @@ impl Seeder {
             lanes: (0..lanes).map(|_| Lane::default()).collect(),
             is_by_group: layout.groups() >= tuning.whole_groups as u32 * lanes * lanes,
             entries: Entries::default(),
+            earlier: Findings::default(),
             budget: Budget::new(now, layout, contacts.cost(), tuning),
             burst: None,
 
