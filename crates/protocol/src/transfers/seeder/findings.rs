@@ -12,7 +12,7 @@ pub(in crate::transfers) struct Findings {
     accused: IndexSet,
     vouched: IndexSet,
     lanes_with_liars: IndexSet,
-    is_wary: bool,
+    ignores_claims: bool,
 }
 
 impl Findings {
@@ -28,7 +28,7 @@ impl Findings {
 impl Seeder {
     pub fn begin_from(&mut self, findings: &Findings) {
         self.earlier = findings.clone();
-        self.is_wary |= findings.is_wary;
+        self.ignores_claims |= findings.ignores_claims;
         for (at, lane) in self.lanes.iter_mut().enumerate() {
             lane.has_liar |= findings.lanes_with_liars.contains(at as u32);
         }
@@ -48,6 +48,6 @@ impl Seeder {
         if self.lanes[lane].has_liar {
             findings.lanes_with_liars.insert(lane as u32);
         }
-        findings.is_wary |= self.is_wary;
+        findings.ignores_claims |= self.ignores_claims;
     }
 }
