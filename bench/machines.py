@@ -10,6 +10,13 @@ hosts share only these arguments. The seed gives the turns and every block's byt
 knows what it must receive, and learns the roots from its own validator. A block's time runs from
 the start of the publish call until the receiver's client has read the last byte.
 
+With --ahead, blocks are made of items, as in scenarios/ahead.toml. They reach their proposer evenly
+over the slot before, it sends them ahead, and the block has them in another order.
+
+To change links just before their owners' turns, name the turns with --proposers: slot S begins at
+the start plus S slots, and the first block is in the first slot after the warm-up. Give `report`
+a file of the changes that were made, and it says which came before each block.
+
 Clocks need only agree within a second. Each host measures its own against the first host's, before
 and after the blocks, which assumes that a path takes equally long in both directions.
 """
@@ -17,9 +24,11 @@ and after the blocks, which assumes that a path takes equally long in both direc
 import argparse
 import contextlib
 import http.client
+import itertools
 import json
 import math
 import random
+import re
 import resource
 import socket
 import struct
@@ -30,7 +39,7 @@ import threading
 import time
 import tomllib
 from pathlib import Path
-from statistics import median
+from statistics import mean, median
 
 DEFAULT_PORT = 7400
 # The first host tells the time on the UDP port this far above its validator's.
@@ -42,6 +51,12 @@ CLOCK_SPAN_S = 4
 PATIENCE_S = 18
 # Making and comparing blocks takes CPU, so it waits for this part of a slot to pass.
 QUIET_PART = 0.7
+# Items have log-normal sizes, and the proposer sends what it has this often, but for the last time.
+ITEM_MEDIAN_BYTES, ITEM_SIGMA, ITEM_MAX_BYTES = 250, 1, 128 * 1024
+AHEAD_EVERY_S = 0.25
+LENGTH = struct.Struct("!I")
+# What a host's validator is asked for in each slot, of its metrics.
+TRAFFIC = re.compile(r"^swell_(sent|received)_bytes_total\S* (\S+)$", re.MULTILINE)
 
 
 def sleep_until(unix_s):
@@ -86,6 +101,8 @@ class Host:
         self.slots = range(first, first + options.blocks)
         turns = random.Random(options.seed)
         self.schedule = [turns.randrange(len(places)) for _ in range(self.slots.stop)]
+        for slot, proposer in zip(self.slots, itertools.cycle(options.proposers or [])):
+            self.schedule[slot] = proposer
         self.token = random.SystemRandom().randbytes(16).hex()
 
     def note(self, kind, **fields):
@@ -95,9 +112,16 @@ class Host:
     def time_of(self, slot):
         return self.options.start + slot * self.options.slot_s
 
-    def block(self, slot):
-        size = round(self.options.size_mb * 1e6)
-        return random.Random(f"{self.options.seed} {slot}").randbytes(size)
+    def parts(self, slot):
+        """A block's items, each behind its length, or all its bytes if it has no items."""
+        left = round(self.options.size_mb * 1e6)
+        draws, parts = random.Random(f"{self.options.seed} {slot}"), []
+        while self.options.ahead and left > LENGTH.size:
+            size = math.ceil(ITEM_MEDIAN_BYTES * draws.lognormvariate(0, ITEM_SIGMA))
+            size = min(size, ITEM_MAX_BYTES, left - LENGTH.size)
+            parts.append(LENGTH.pack(size) + draws.randbytes(size))
+            left -= len(parts[-1])
+        return parts or [draws.randbytes(left)]
 
     def roster(self):
         options = self.options
@@ -149,16 +173,32 @@ class Host:
         connection.request("GET" if body is None else "POST", path, body, headers)
         return connection.getresponse()
 
+    def post(self, path, body):
+        """Returns what went wrong, if anything did."""
+        try:
+            answer = self.call(path, body)
+            text = answer.read().decode()
+            return None if answer.status < 300 else f"{answer.status} {text}"
+        except (OSError, http.client.HTTPException) as failure:
+            return str(failure)
+
+    def send_ahead(self, slot, items):
+        rounds = round(self.options.slot_s / AHEAD_EVERY_S)
+        for index in range(rounds - 1):
+            body = b"".join(items[index::rounds])
+            sleep_until(self.time_of(slot - 1 + (index + 1) / rounds))
+            if error := self.post(f"/v1/slots/{slot}/ahead", body):
+                self.note("refused", slot=slot, t=time.time(), error=error)
+
     def publish(self, slot):
-        sleep_until(self.time_of(slot - 1 + QUIET_PART))
-        block = self.block(slot)
+        sleep_until(self.time_of(slot - (2 if self.options.ahead else 1) + QUIET_PART))
+        parts = self.parts(slot)
+        block = b"".join(parts)
+        if self.options.ahead:
+            background(self.send_ahead, slot, random.sample(parts, len(parts)))
         sleep_until(self.time_of(slot))
         self.note("publish", slot=slot, t=time.time())
-        try:
-            answer = self.call(f"/v1/slots/{slot}/block?wait=dispersed", block)
-            error = json.load(answer).get("message")
-        except (OSError, http.client.HTTPException) as failure:
-            error = str(failure)
+        error = self.post(f"/v1/slots/{slot}/block?wait=dispersed", block)
         self.note("dispersed", slot=slot, t=time.time(), error=error)
 
     def fetch(self, slot, root):
@@ -168,7 +208,8 @@ class Host:
                 block, t = answer.read(), time.time()
                 if answer.status in (200, 422):
                     sleep_until(self.time_of(slot + QUIET_PART))
-                    return self.note("block", slot=slot, t=t, is_right=block == self.block(slot))
+                    is_right = block == b"".join(self.parts(slot))
+                    return self.note("block", slot=slot, root=root, t=t, is_right=is_right)
             time.sleep(0.01)
 
     def follow(self):
@@ -187,6 +228,10 @@ class Host:
             status = json.load(self.call("/v1/status", timeout_s=2))
             names = "up_mbps", "down_mbps", "up_confidence", "down_confidence"
             self.note("estimates", slot=slot, **{name: status.get(name) for name in names})
+            traffic = {"sent": 0, "received": 0}
+            for way, count in TRAFFIC.findall(self.call("/metrics", timeout_s=2).read().decode()):
+                traffic[way] += float(count)
+            self.note("traffic", slot=slot, **traffic)
 
     def note_clock(self):
         name, port = self.addresses[0]
@@ -196,9 +241,8 @@ class Host:
     def work(self):
         options = self.options
         turns = [(slot, self.schedule[slot]) for slot in self.slots]
-        self.note(
-            "plan", index=options.index, hosts=len(self.addresses), run=options.start, turns=turns
-        )
+        plan = {"hosts": len(self.addresses), "turns": turns, "block_bytes": options.size_mb * 1e6}
+        self.note("plan", index=options.index, run=options.start, **plan)
         if options.index == 0:
             listener = socket.socket(type=socket.SOCK_DGRAM)
             listener.bind((self.interface, self.port + CLOCK_PORT_OFFSET))
@@ -207,9 +251,9 @@ class Host:
         for slot, proposer in turns:
             if proposer == options.index:
                 background(self.publish, slot)
-        sleep_until(self.time_of(self.slots.start - 1) - CLOCK_SPAN_S)
+        sleep_until(self.time_of(self.slots.start - 2) - CLOCK_SPAN_S)
         self.note_clock()
-        for slot in range(self.slots.start - 1, self.slots.stop):
+        for slot in range(self.slots.start - 2, self.slots.stop):
             sleep_until(self.time_of(slot + QUIET_PART))
             self.note_estimates(slot)
         end = self.time_of(self.slots.stop - 1) + PATIENCE_S
@@ -279,14 +323,32 @@ def print_hosts(records):
 
     print(f"\nhost  clock ms  cpu s  {'Mbps up and down: before the blocks':<39}and after them")
     for index, record in sorted(records.items()):
-        estimates = record.all("estimates")
+        estimates = record.all("estimates")[1:]
         shown = "  ".join(map(rates, estimates[:1] + estimates[-1:]))
         cpu_s = sum(end["cpu_s"] for end in record.all("end"))
         print(f"{index:4}  {-1000 * record.clocks[0]['add_s']:8.1f}  {cpu_s:5.1f}  {shown}")
 
 
+def describe_uplink(record, slot, began, changes):
+    """What a proposer believed shortly before its block, and the last change to its link."""
+    before = [entry for entry in record.all("estimates") if entry["slot"] == slot - 1]
+    text = "".join(f"{entry['up_mbps']:8.0f}" for entry in before)
+    own = [(t, mbps) for t, host, mbps in changes if host == record.plan["index"] and t < began]
+    return text + "".join(f"  to {mbps:g} Mbps, {began - t:.1f} s before" for t, mbps in own[-1:])
+
+
+def print_traffic(records):
+    """From the slot before the first items could go ahead, until the last block's slot."""
+    plan = records[0].plan
+    spans = [counts for record in records if (counts := record.all("traffic"))]
+    for way in ("received", "sent") if spans else ():
+        per_block = [(counts[-1][way] - counts[0][way]) / len(plan["turns"]) for counts in spans]
+        times = [count / plan["block_bytes"] for count in per_block]
+        print(f"by its own count a host {way} {mean(times):.2f}x a block, {max(times):.2f}x at most")
+
+
 def report(options):
-    """Merges the hosts' records. It fails if a block was wrong or undelivered, or a host failed."""
+    """Merges the hosts' records. It fails if a block was wrong or missed, or a call or host failed."""
     found = [Record(path) for folder in options.folders for path in folder.rglob("record.jsonl")]
     records = {record.plan["index"]: record for record in found}
     if len({record.plan["run"] for record in found}) != 1 or len(records) != len(found):
@@ -296,7 +358,9 @@ def report(options):
         {index: record.times(kind) for index, record in records.items()}
         for kind in ("publish", "dispersed", "block")
     )
-    print("slot  proposer    p50    max  certified  undelivered")
+    lines = options.changes.read_text().splitlines() if options.changes else []
+    changes = sorted(tuple(map(float, line.split())) for line in lines if line.strip())
+    print("slot  proposer    p50    max  certified  undelivered  believed  link last changed")
     pairs = []
     for slot, proposer in plan["turns"]:
         began = published.get(proposer, {}).get(slot)
@@ -306,11 +370,17 @@ def report(options):
 
         times = [took(arrived, host) for host in range(plan["hosts"]) if host != proposer]
         pairs += times
+        uplink = describe_uplink(records[proposer], slot, began, changes) if began else ""
         print(
             f"{slot:4}  {proposer:8}  {median(times):5.2f}  {max(times):5.2f}  "
-            f"{took(dispersed, proposer):9.2f}  {times.count(math.inf):11}"
+            f"{took(dispersed, proposer):9.2f}  {times.count(math.inf):11}  {uplink}"
         )
     print_hosts(records)
+    print()
+    print_traffic(found)
+    refused = [entry["error"] for record in found for entry in record.all("refused")]
+    if refused:
+        print(f"{len(refused)} calls to send ahead failed, such as: {refused[0]}")
 
     wrong = sum(not block["is_right"] for record in found for block in record.all("block"))
     finished = sum(not end["crashed"] for record in found for end in record.all("end"))
@@ -318,12 +388,12 @@ def report(options):
     undelivered = pairs.count(math.inf)
     p50, p99 = (percentile(pairs, share) for share in (0.5, 0.99))
     print(
-        f"\n{len(pairs)} pairs: p50 {p50:.2f} s, p99 {p99:.2f} s,"
+        f"{len(pairs)} pairs: p50 {p50:.2f} s, p99 {p99:.2f} s,"
         f" max {max(pairs):.2f} s; {undelivered} undelivered, {wrong} wrong;"
         f" {finished} of {plan['hosts']} hosts finished;"
         f" clock offsets moved by {1000 * moved_s:.1f} ms at most"
     )
-    return int(undelivered > 0 or wrong > 0 or finished < plan["hosts"])
+    return int(undelivered > 0 or wrong > 0 or len(refused) > 0 or finished < plan["hosts"])
 
 
 def main():
@@ -345,6 +415,12 @@ def main():
     sub.add_argument("--size-mb", type=float, default=16)
     sub.add_argument("--slot-s", type=float, default=6)
     sub.add_argument("--warm-up-s", type=float, default=30)
+    sub.add_argument("--ahead", action="store_true", help="blocks of items that are sent ahead")
+    sub.add_argument(
+        "--proposers",
+        type=lambda text: [int(index) for index in text.split(",")],
+        help="the blocks' proposers, instead of drawing them; the list repeats over the blocks",
+    )
     sub.add_argument(
         "--declare-mbps",
         type=lambda text: [float(mbps) for mbps in text.split(",")],
@@ -353,6 +429,7 @@ def main():
     sub = commands.add_parser("report", help=report.__doc__)
     sub.set_defaults(action=report)
     sub.add_argument("folders", type=Path, nargs="+", help="searched for records at any depth")
+    sub.add_argument("--changes", type=Path, help="lines of UNIX_TIME HOST_INDEX MBPS")
     options = parser.parse_args()
     return options.action(options)
 
