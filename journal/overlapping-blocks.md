@@ -1,5 +1,7 @@
 # Overlapping blocks, one after the other
 
+Since then [one scheduler](one-scheduler.md) has replaced the rules below.
+
 **The problem.** Two blocks that overlapped shared each slow downlink, so both were late. A proposer could use that:
 with a block of twice the size on either side, the honest one between them took 6.5 s.
 

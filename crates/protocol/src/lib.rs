@@ -40,6 +40,7 @@ mod engine;
 mod fixture;
 mod header;
 mod holders;
+mod ledbat;
 mod links;
 mod membership;
 mod network;

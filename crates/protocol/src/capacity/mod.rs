@@ -216,7 +216,8 @@ pub(crate) struct Capacity {
     received_bytes: u64,
     /// Whether a block needs the link, so that no train may run.
     is_reserved: bool,
-    uplink_delay: Duration,
+    /// By direction.
+    delays: [Duration; 2],
     read_at: Time,
 }
 
@@ -242,9 +243,13 @@ impl Capacity {
 
     /// The queue in front of the uplink, by the word of whoever is being sent to. They may lie, so
     /// only work that can wait should yield to it.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn uplink_delay(&self) -> Duration {
-        self.uplink_delay
+        self.delays[Direction::Up as usize]
+    }
+
+    /// The same for the downlink, by the stamps of whoever is sending.
+    pub fn downlink_delay(&self) -> Duration {
+        self.delays[Direction::Down as usize]
     }
 
     /// Whether the downlink holds a block back, so that no sender could bring it sooner.
@@ -323,7 +328,7 @@ impl Capacity {
             trains: Trains::new(),
             received_bytes: 0,
             is_reserved: false,
-            uplink_delay: Duration::ZERO,
+            delays: [Duration::ZERO; 2],
             read_at: cx.now,
         }
     }
@@ -462,7 +467,7 @@ impl Capacity {
 
     /// Reads both directions of the link, unless a train has their meter.
     fn end_period(&mut self, now: Time, view: &View) {
-        self.uplink_delay = self.up().meter.recent_queue(now);
+        self.delays = self.gauges.each_ref().map(|gauge| gauge.meter.recent_queue(now));
         for direction in [Direction::Up, Direction::Down] {
             let gauge = &mut self.gauges[direction as usize];
             let carriers = std::mem::take(&mut gauge.carriers);

@@ -46,6 +46,8 @@ tunable! {
     seed_queue_ms = 24.0;
     /// The same for the scavenger, behind whose pieces those of a live block would wait.
     scavenger_queue_ms = 6.0, at least 1.0;
+    /// The scavenger slows down if its pieces wait longer in the router. This is above a path's jitter.
+    scavenger_delay_ms = 25.0, at least 1.0;
 }
 
 /// The control that a piece, or a message about a block, pays for: one acknowledgement.
@@ -184,7 +186,7 @@ impl Egress {
             queue: Bucket::new(send_rate, Duration::ZERO),
             ceiling: None,
             overhead: Overhead::new(now),
-            scavenger: Scavenger::new(send_rate),
+            scavenger: Scavenger::new(send_rate, millis(tuning.scavenger_delay_ms)),
             accounts: FxHashMap::default(),
             payers: FxHashMap::default(),
             items: BTreeMap::new(),
@@ -201,9 +203,18 @@ impl Egress {
     /// Takes in the uplink's rate, and whether a live block is on the wire.
     pub fn update(&mut self, now: Time, send_rate: f64, is_block_flowing: bool) {
         self.queue.set_rate(send_rate);
-        self.scavenger.update(send_rate);
         self.overhead.update(now, send_rate, is_block_flowing);
         self.review_items(now);
+    }
+
+    /// Takes in what the uplink is believed to carry, and the queue in front of it.
+    pub fn steer_scavenger(&mut self, now: Time, uplink: f64, delay: Duration) {
+        self.scavenger.update(now, uplink, delay);
+    }
+
+    /// A piece has gone at this pace.
+    pub fn on_paced(&mut self, pace: Pace) {
+        self.scavenger.on_piece(pace);
     }
 
     /// A client has begun to publish a block of this length, so the cap is in force.

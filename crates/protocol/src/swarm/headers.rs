@@ -20,7 +20,9 @@ impl Swarm {
 
     /// A header has come with no alias: in a list of headers, or from a peer that looks for its block.
     pub(super) fn on_header(&mut self, peer: PeerId, header: Header) {
-        let is_missed = self.recovery.is_missed(self.cx.now, header.id().root);
+        // Nobody has said that it is being sent. If its time is over, its lanes would bring nothing.
+        let is_missed = header.slot < self.peers.members.slot()
+            || self.recovery.is_missed(self.cx.now, header.id().root);
         let judged = self.admit(header, !is_missed);
         let members = &self.peers.members;
         match judged {

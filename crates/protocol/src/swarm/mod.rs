@@ -366,7 +366,9 @@ impl Swarm {
         let now = self.cx.now;
         let is_flowing = self.transfers.is_flowing(now);
         self.tick_capacity();
-        self.egress.update(now, self.peers.capacity.send_rate(), is_flowing);
+        let capacity = &self.peers.capacity;
+        self.egress.update(now, capacity.send_rate(), is_flowing);
+        self.egress.steer_scavenger(now, capacity.uplink(), capacity.uplink_delay());
         self.peers.links.limit_dials(self.egress.affordable_dials(now));
         self.retry_announcements();
         self.route();
@@ -448,11 +450,12 @@ impl Swarm {
         let is_open = |block, priority: Priority| {
             self.egress.has_room(now, priority.pace()) && self.egress.allowed_at(block) <= now
         };
-        let Outgoing { peer, piece, purpose } =
+        let Outgoing { peer, piece, purpose, pace } =
             self.transfers.next(&mut self.cx, is_open, env!(self))?;
         let block = piece.alias;
         let intake = || self.peers.capacity.intake(now, peer);
         let packet = self.peers.links.carry(&self.cx, peer, piece, intake);
+        self.egress.on_paced(pace);
         self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
         self.wake();
         self.route();

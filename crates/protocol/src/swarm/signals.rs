@@ -39,7 +39,8 @@ impl Swarm {
             Signal::Send(peer, _) | Signal::Grant(peer, _)
                 if self.peers.links.get(peer).is_none() => {}
             Signal::Send(peer, message) => {
-                if let Some(alias) = message.block().and_then(|id| self.transfers.live_alias(id)) {
+                if let Some(alias) = message.block().and_then(|id| self.transfers.paying_alias(id))
+                {
                     self.egress.credit(now, peer, alias, message.wire_bytes());
                     if let Message::AnnounceBlob(..) = message {
                         self.egress.pay_for_header(peer, alias);

@@ -378,6 +378,18 @@ fn a_block_that_a_client_has_long_waited_for_goes_live_only_if_a_peer_is_sending
 }
 
 #[test]
+fn so_does_a_block_whose_slot_is_over() {
+    let passed = header(SLOT - 1);
+    let told = [Message::Headers(vec![passed]), Message::Announce(1, Box::new(passed))];
+    let goes_live = told.map(|message| {
+        let mut lone = Lone::new();
+        lone.send(vec![message], None);
+        lone.swarm.transfers.live_alias(passed.id()).is_some()
+    });
+    assert_eq!(goes_live, [false, true]);
+}
+
+#[test]
 fn a_proposer_claims_nothing_while_its_seeds_go_out() {
     let mut lone = Lone::new();
     let block = Sample::new(MY_SLOT, 32);

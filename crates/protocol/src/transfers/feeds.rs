@@ -37,7 +37,7 @@ tunable! {
     /// A piece keeps later blocks off its link for this many times what it takes of the grant. So a
     /// block that nearly fills a downlink has it alone, although its pieces come with gaps, and
     /// grants add up to more than the link carries.
-    headroom = 2.5;
+    headroom = 2.0;
 }
 
 /// How often a feed to a silent peer looks again. Its probes are further apart than this.

@@ -47,6 +47,7 @@ use self::waiting::{Awaited, Waiting};
 use crate::blob::Label;
 use crate::catalog::{Catalog, Meaning, Record};
 use crate::cx::Cx;
+use crate::ledbat::Ledbat;
 use crate::signal::{Alias, Goal, Shipment, Signal};
 use crate::tunable::millis;
 use crate::wire::{Hop, Message, Piece, PieceId};
@@ -76,6 +77,8 @@ pub(crate) struct Transfers {
     waiting: Waiting,
     /// The scheduler's scratch list, kept so that a piece costs no allocation.
     candidates: Vec<Candidate>,
+    /// Steers the window of old blocks by the queue in front of the downlink.
+    ledbat: Ledbat,
     /// Whether the old blocks left some of the window unused at the last tick.
     has_spare_window: bool,
     /// When they last did not.
@@ -115,6 +118,11 @@ impl Transfers {
         self.memory.get(id).filter(|transfer| transfer.is_live()).map(Transfer::alias)
     }
 
+    /// Our alias for a block, if it is live or being fetched, and so pays for its own messages.
+    pub fn paying_alias(&self, id: BlockId) -> Option<Alias> {
+        self.memory.get(id).filter(|t| t.is_live() || t.fetcher().is_some()).map(Transfer::alias)
+    }
+
     pub fn answer(&self, root: Root) -> Option<Answer> {
         self.memory.iter().filter(|transfer| transfer.id().root == root).find_map(Transfer::answer)
     }
@@ -144,9 +152,11 @@ impl Transfers {
 
     /// Whether one more old block could be fetched from peers without slowing those under way.
     pub fn has_room_to_fetch(&self, now: Time) -> bool {
-        let is_busy =
-            self.memory.iter().any(|transfer| !transfer.is_live() && transfer.fetcher().is_some());
-        (self.has_spare_window || !is_busy) && self.has_room_to_read(now)
+        (self.has_spare_window || !self.is_fetching_old()) && self.has_room_to_read(now)
+    }
+
+    fn is_fetching_old(&self) -> bool {
+        self.memory.iter().any(|transfer| !transfer.is_live() && transfer.fetcher().is_some())
     }
 
     /// Whether a piece can be checked at once, or has room to wait.
@@ -174,6 +184,7 @@ impl Transfers {
             findings: Default::default(),
             waiting: Waiting::default(),
             candidates: Vec::new(),
+            ledbat: Ledbat::new(millis(config.tuning.scheduler.old_delay_ms)),
             has_spare_window: true,
             window_full_at: Time::ZERO,
             ticks: 0,
@@ -434,6 +445,11 @@ impl Transfers {
             live.filter(|transfer| downlink::is_held_up(transfer, &self.memory, order, downlink));
         let held_up: Vec<_> = held_up.map(Transfer::alias).collect();
         let spare = downlink::spare_share(&self.memory, downlink);
+        // A queue that live blocks have made is no reason to be slow after them.
+        let is_ours = spare > 0.5 && self.is_fetching_old();
+        let delay = if is_ours { env.peers.capacity.downlink_delay() } else { Duration::ZERO };
+        self.ledbat.update(now, delay);
+        let spare = spare * self.ledbat.share();
         let full = downlink * millis(self.tuning.fetcher.window_ms).as_secs_f64();
         let fetchers = self.memory.iter().filter_map(Transfer::fetcher);
         let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();

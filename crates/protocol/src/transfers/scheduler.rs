@@ -30,11 +30,14 @@ use crate::{PeerId, Purpose, Slot, Time};
 
 tunable! {
     /// A live block waits this long at most for those of earlier slots, which lets a late one finish.
-    max_wait_ms = 1200.0;
+    max_wait_ms = 1300.0;
     /// It waits only for blocks of up to this many times its size, so waiting at most doubles its time.
     max_ratio = 1.25;
     /// Or for blocks of at least this many times its size, since it then has time to spare.
     min_ratio = 16.0;
+    /// Fewer old chunks are asked for if they wait longer in front of the downlink. Grants aim at a
+    /// shorter queue, so this acts only if they have failed.
+    old_delay_ms = 90.0, at least 1.0;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -137,13 +140,14 @@ pub(crate) struct Outgoing {
     pub peer: PeerId,
     pub piece: Piece,
     pub purpose: Purpose,
+    pub pace: Pace,
 }
 
 impl Transfers {
     /// Gives a slot's transfers their turn, when its block has come and again when the slot begins.
     /// So a block gains nothing by coming ahead of its slot.
     pub(super) fn begin_turn(&mut self, now: Time, slot: Slot) {
-        let Tuning { max_wait_ms, max_ratio, min_ratio } = self.tuning.scheduler;
+        let Tuning { max_wait_ms, max_ratio, min_ratio, .. } = self.tuning.scheduler;
         for transfer in self.memory.iter_mut().filter(|t| t.id().slot == slot) {
             transfer.wait_until(now + millis(max_wait_ms));
         }
@@ -210,7 +214,7 @@ impl Transfers {
             let (pick, piece) = transfer.next(cx, rank, must_wait, env)?;
             let is_proof = matches!(pick.id, PieceId::Proof(_));
             let purpose = if is_proof { Purpose::Proof } else { pick.purpose };
-            Some(Outgoing { peer: pick.peer, piece, purpose })
+            Some(Outgoing { peer: pick.peer, piece, purpose, pace: priority.pace() })
         })
     }
 }

@@ -173,3 +173,53 @@ fn a_peer_that_reconnects_is_asked_again_what_it_holds() {
     node.during(ms(100), |node| node.disconnect(HOLDER));
     assert!(node.during(ms(1000), |node| node.connect(HOLDER)).told(is_watch).contains(&HOLDER));
 }
+
+#[test]
+fn an_old_block_is_served_below_the_uplinks_rate_and_far_below_if_it_meets_a_queue() {
+    let share = |queue| {
+        let mut node = Scripted::ready(16, SLOT);
+        node.run(ms(6000));
+        let block = Sample::new(OLD_SLOT, 4096);
+        restore(&mut node, block.header, set(0..4096));
+        node.uplink_queue = queue;
+        node.say(
+            HOLDER,
+            Message::Want { block: block.id(), proofs: set(0..0), chunks: set(0..4096) },
+        );
+        node.run(ms(50));
+        node.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..4096)))));
+        node.run(ms(1000));
+        let sent = node.watch(ms(500)).piece_bytes() as f64;
+        sent / 0.5 / BYTES_PER_MBIT / node.status().up_mbps
+    };
+    let [free, queued] = [0, 150].map(ms).map(share);
+    assert!((0.7..0.95).contains(&free) && (0.05..0.3).contains(&queued), "{free}, {queued}");
+}
+
+#[test]
+fn fewer_old_chunks_are_asked_for_if_they_queue_in_front_of_the_downlink() {
+    let asked = |queue| {
+        let mut node = Scripted::ready(4, SLOT);
+        node.handle(Input::Falsify { up: 1.0, down: 5.0 / node.status().down_mbps });
+        let block = Sample::new(OLD_SLOT, 4096);
+        seek(&mut node, &block);
+        claim(&mut node, &block);
+        node.announce(HOLDER, &block);
+        node.downlink_queue = queue;
+        let (mut owed, mut most) = (IndexSet::EMPTY, 0);
+        for step in 0..100 {
+            for message in node.watch(ms(20)).messages(HOLDER) {
+                if let Message::Want { chunks, .. } = message {
+                    owed.add_all(&chunks);
+                }
+            }
+            most = if step > 75 { most.max(owed.len()) } else { 0 };
+            let sent: IndexSet = owed.iter().take(16).collect();
+            node.send_chunks(HOLDER, &block, &sent, Hop::Relay);
+            owed = owed.difference(&sent);
+        }
+        f64::from(most) / node.status().down_mbps
+    };
+    let [free, queued] = [0, 400].map(ms).map(asked);
+    assert!(queued > 0.0 && queued < free / 3.0, "{free}, {queued}");
+}

@@ -33,6 +33,8 @@ pub struct Scripted {
     pub chunks_to_lose: usize,
     /// How long peers' packets have waited in front of the node's downlink.
     pub downlink_queue: Duration,
+    /// How long the node's packets wait behind other flows' in front of its uplink.
+    pub uplink_queue: Duration,
     pub answers_dials: bool,
     pub answers_sync: bool,
     swarm: Swarm,
@@ -113,6 +115,7 @@ impl Scripted {
             unreachable: Vec::new(),
             chunks_to_lose: 0,
             downlink_queue: Duration::ZERO,
+            uplink_queue: Duration::ZERO,
             answers_dials: false,
             answers_sync: true,
             links: BTreeMap::new(),
@@ -312,7 +315,11 @@ impl Scripted {
             let seconds = packet.wire_bytes() as f64 / (UPLINK_MBPS * BYTES_PER_MBIT);
             self.uplink_free_at =
                 self.uplink_free_at.max(self.now) + Duration::from_secs_f64(seconds);
-            self.on_the_way.push_back((self.uplink_free_at + ROUND_TRIP, peer, packet));
+            self.on_the_way.push_back((
+                self.uplink_free_at + self.uplink_queue + ROUND_TRIP,
+                peer,
+                packet,
+            ));
         }
     }
 
