@@ -65,9 +65,12 @@ fn items_reach_everybody_once_with_no_verdict_and_no_custody() {
     network.run(ms(4000));
     assert!(network.waiting.is_empty() && network.items[2].len() > 2);
     for node in RECEIVERS {
-        let (slots, blobs): (Vec<_>, Vec<_>) = network.items[node].iter().cloned().unzip();
+        let (slots, mut blobs): (Vec<_>, Vec<_>) = network.items[node].iter().cloned().unzip();
         assert!(slots.iter().all(|&slot| slot == SLOT + 1));
-        assert!(blobs.concat() == items.encoded.block());
+        // A small blob may overtake a large one.
+        let all = items.encoded.block();
+        blobs.sort_by_cached_key(|blob| all.windows(32).position(|at| blob.starts_with(at)));
+        assert!(blobs.concat() == all);
         assert!(network.events[node].is_empty() && network.disks[node].is_empty());
         assert!(network.swarm(node).status().blocks.is_empty());
     }
