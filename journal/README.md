@@ -12,6 +12,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Chunks and proofs](chunks-and-proofs.md), and [chunk size and bursts](chunk-size-and-bursts.md).
 - [The coding engine and the hash](coding-engine-and-hash.md).
 - [Recipes](recipes.md): not sending what a validator already has, and why nobody asks for items.
+- [Blobs](blobs.md): how items and recipes travel, within the proposer's cap.
 - [The transport](transport.md), [what peers can make it do](transport-allowances.md), and [streams or datagrams](streams-or-datagrams.md).
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
 - [Measuring links](measuring-links.md): [with trains](estimator-a.md), which won, or [with a closed loop](estimator-closed-loop.md).

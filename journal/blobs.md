@@ -1,0 +1,62 @@
+# Blobs: how items and recipes travel
+
+**Decision.** A batch of items, or a recipe, is a *blob*: coded, signed and sent through the lanes as a block is, with no verdict and no custody.
+Only a little more than most receivers need is pushed, and one that needs more says so. Items leave only when the proposer's cap can afford to lose them.
+[The specification](../docs/protocol.md#11-blobs) has the rules, and [another entry](recipes.md) what is inside a blob. Figures are simulated p99s in seconds,
+mostly of one seed and a few blocks: they settled differences of hundreds of milliseconds, and nothing finer.
+
+## The problem
+
+The [prototype](../bench/experiments/recipes/README.md) showed what a recipe saves, but it carried none. It ran blobs apart from blocks, as ordinary blocks, and had no attackers.
+Three things were left.
+
+- Sent as ordinary blocks, blobs were downloaded 1.65 times, and the limit is 1.5 for blobs and block together.
+- Blobs and block came to 2.6 to 2.8 times the block at the proposer, whose cap is 2.4.
+- A node with an empty cache must not need a mode of its own, because that mode would be the one that nobody tests.
+
+## One kind of transfer
+
+We first [parted a transfer from what only a block has](../ARCHITECTURE.md#the-protocols-parts). A blob is then a transfer without the record on disk, and seeding, relaying, loss recovery and
+grants serve it unchanged. The swarm never looks inside one. It has its own signature domain and its own name, so it cannot be taken for a block, or make one invalid.
+
+A blob is never fetched by name. If its lanes fail it, the block's own chunks take its place, and those have every defence. So lookups, custody and catching up learnt nothing of blobs.
+
+## Limits, and More
+
+A plain block is pushed until its receiver says Stop, and by then a fast link has taken a round trip's worth too much. Beside 16 MB that is little. It is more than a whole
+blob, or than all the parity that a recipe leaves.
+
+So the proposer seeds up to a *limit*, and each provider relays its lane's share of it. A receiver for which that is too little says More, and is then served as for a plain block.
+If a quarter of the proposer's random sample say More, it seeds everything. That one message covers an empty cache, a false recipe, a lost blob, a dead provider and a network that lacks what the proposer
+took to be known. With `ahead`, a validator downloads 1.22 times the block, and the proposer sends 1.32.
+
+## The cap
+
+The cap is 2.4 times the block and the items that it leaves unused, so each byte of an item earns 2.4 whatever the block turns out to be. But most of that must be kept,
+to send the byte again if nobody has it. Fifteen validators drawn by lot are asked to say when they have a blob, and when most do, what was kept is released.
+
+| who decides when a blob goes | a byte may spend at once, and once confirmed | honest network | a third attack |
+|---|---|--:|---|
+| the driver, every 250 ms; the protocol holds it back | 1.2, 0.9 | 0.35 | every block lost |
+| the protocol, which asks for what it can afford | 0.7, 1.4 | 0.35 | every block lost |
+| **the same** | **0.35, 1.75** | 0.32 (250 validators) | see below |
+
+**Wrong guess:** that the safest route's 1.65 is what must be kept back. That is the cost of a large block's chunks. With proofs, headers and the resends that liars provoke it came to over 2, and a proposer that had
+spent 0.7 on blobs which nobody kept could not finish. Keeping back 2.05 costs an honest network nothing, since a blob is confirmed in under half a second and pays for the next.
+
+**Pushing lost too.** While the driver cut the blobs, the protocol could only delay them. Blobs that waited for the budget were stale when they left, and a backlog stayed in small pieces. Now
+the items wait in the driver, and the protocol asks for a blob of the length that it can pay for. A backlog makes larger blobs, and what never left goes into the recipe like any other bytes.
+
+Small blobs are poor: each chunk needs a proof, and a lane has too few chunks to show who withholds. So items wait until they have 256 kB, or 64 kB in the last second. That stranded the
+last few items of a chain that had stopped adding, which three tests on real nodes caught, so whatever is left goes after a pause.
+
+## Empty caches
+
+A node that lacks everything gets the recipe, and then nearly the whole block. Literals make the recipe long, and so help everybody else at that node's cost.
+
+| with `known`, 250 validators; a plain block takes 1.64 | everybody has the items | a tenth have none | nobody has any |
+|---|--:|--:|--:|
+| such a node may get 1.1 to 1.18 times the plain block's bytes | 0.786 | 1.90 to 2.0 | 1.90 to 2.0 |
+| **1.07** | 0.816 | 1.66 | 1.76 |
+
+The target allows 0.3 s, and More costs a round trip of it. We paid the 30 ms.
