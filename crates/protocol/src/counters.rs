@@ -112,6 +112,8 @@ pub enum Incident {
     Repair,
     /// What came unasked of a blob, or of a block with a recipe, was not enough.
     AskedForMore,
+    /// An asker was held back, since this node may be alone in having assembled the block.
+    Rationed,
     /// A slot's proposer signed a second root.
     Equivocation,
     /// A control packet had to wait for the upload budget.

@@ -1,10 +1,12 @@
 //! Blocks of items: what honest proposers gain, and that a crooked one harms only its own block.
 
+use std::time::Duration;
+
 use swell_lab::history::{Answer, Event};
-use swell_lab::plan::{Action, DiskState, Plan};
+use swell_lab::plan::{Action, DiskState, Plan, Step};
 use swell_lab::sim::Simulation;
 use swell_protocol::wire::Packet;
-use swell_protocol::{Engine, Input, PeerId, Time};
+use swell_protocol::{Engine, Incident, Input, PeerId, Purpose, Time};
 
 use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled};
 
@@ -103,7 +105,7 @@ fn a_restart_in_mid_slot_costs_only_time() {
             add_step(&mut plan, 3.0, validator, Action::Kill);
             add_step(&mut plan, 3.1, validator, Action::Restart(DiskState::Kept));
         }
-        plan.end += std::time::Duration::from_secs(6);
+        plan.end += Duration::from_secs(6);
         run(plan).holds(&["P1a", "P4"]).delivers_everything();
     }
 }
@@ -185,18 +187,38 @@ fn items_or_a_recipe_for_some_only_delay_its_own_block() {
 }
 
 #[test]
-#[ignore = "fails: the one node serves every asker, and does not yet seed the lanes"]
-fn a_block_that_one_node_can_assemble_reaches_all_within_a_proposers_cap() {
+fn a_block_that_one_node_can_assemble_reaches_all_and_harms_no_other() {
     for one in ["items_to = 1", "recipe_to = 1", "items_to = 1, recipe_to = 1"] {
         let outcome = misled(&format!("{{ misleads = {{ {one}, withholds = true }} }}"));
         let holders = outcome.holders(1);
-        let (first_s, first) = *holders.first().expect("the favoured node has it");
         assert_eq!(holders.len(), VALIDATORS - 1, "{one}");
-        assert!(holders[holders.len() - 1].0 <= first_s + 12.0, "{one}: {holders:?}");
-        let mut blocks = outcome.remains[&first].status.blocks.iter();
-        let sent = blocks.find(|block| outcome.root(1) == block.root.into()).unwrap().sent_bytes;
-        assert!(sent as f64 <= 2.4 * SIZE_BYTES + 256e3, "{one}: it sent {sent} bytes");
+        assert!(holders[holders.len() - 1].0 <= holders[0].0 + 12.0, "{one}: {holders:?}");
     }
+}
+
+#[test]
+fn that_node_sends_no_more_beyond_its_lane_than_a_proposer_may() {
+    let block = "[blocks]\nsize_mb = 1\nitems.ahead = true
+        list = [{ slot = 0, conduct.misleads = { items_to = 1, withholds = true } }]";
+    let outcome = run(plan(80, block)).holds(&["P2c"]).delivers_everything();
+    let counters = &outcome.remains[&outcome.holders(0)[0].1].counters;
+    let by_name = counters.sent_bytes.get(Purpose::Repair);
+    assert!(by_name as f64 <= 2.4 * SIZE_BYTES, "it sent {by_name} bytes");
+}
+
+#[test]
+fn askers_cannot_keep_a_block_that_has_spread_from_those_who_missed_it() {
+    let rest = "[blocks]\ncount = 1\nsize_mb = 1\nitems.ahead = true
+        [[adversaries]]\nwho = { share = 0.2 }\ndo = ['leech']";
+    let mut plan = plan(VALIDATORS, rest);
+    let (honest, proposer) = (plan.honest(), plan.blocks[0].proposer);
+    let late = (0..VALIDATORS).find(|&v| honest[v] && v != proposer).unwrap();
+    plan.steps
+        .insert(0, Step { at: Duration::from_secs(1), validator: late, action: Action::Kill });
+    add_step(&mut plan, 1.0, late, Action::Restart(DiskState::Kept));
+    let outcome = run(plan).holds(&["P2a"]);
+    assert!(outcome.total(|counters| counters.incidents.get(Incident::Rationed)) > 0);
+    assert!(outcome.held_at(late, 0).unwrap() < 4.0, "{:?}", outcome.held_at(late, 0));
 }
 
 #[test]

@@ -415,7 +415,8 @@ impl Swarm {
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
         self.watchers.tend(&mut self.cx, |root| {
             let record = self.transfers.source(root, &self.catalog)?;
-            Some((record, servable(now, record, &self.transfers, &self.custody, &self.egress)))
+            let held = servable(now, record, &self.transfers, &self.custody, &self.egress);
+            Some((record, self.transfers.rationed(record.header.id(), held, true)))
         });
         self.wanted.tend(&mut self.cx, |root| self.catalog.with_root(root).next().is_none());
         self.holders.tend(now);

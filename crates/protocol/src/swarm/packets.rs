@@ -123,16 +123,20 @@ impl Swarm {
                 if let Some(record) = self.transfers.source_for(block, &self.catalog) {
                     let held =
                         servable(cx.now, record, &self.transfers, &self.custody, &self.egress);
-                    cx.send(peer, Message::Holding(block, held));
+                    cx.send(
+                        peer,
+                        Message::Holding(block, self.transfers.rationed(block, held, false)),
+                    );
                 }
             }
             Message::Watch(header) => {
                 self.on_header(peer, *header);
-                self.transfers.on_watch(peer, header.id());
+                let part = self.transfers.on_watch(&mut self.cx, peer, header.id(), env!(self));
                 if let Some(record) = self.transfers.source(header.id().root, &self.catalog) {
                     let held =
                         servable(self.cx.now, record, &self.transfers, &self.custody, &self.egress);
-                    self.watchers.on_watch(&mut self.cx, peer, record, held);
+                    self.watchers.on_watch(&mut self.cx, peer, record, part.unwrap_or(held));
+                    self.wake();
                 }
             }
             Message::Holding(block, chunks) => {

@@ -289,6 +289,13 @@ impl Feeds {
         askers
     }
 
+    /// Drops what a peer has asked for by name.
+    pub fn forget_wants(&mut self, peer: PeerId) {
+        if let Some(feed) = self.feeds.get_mut(&peer) {
+            (feed.wanted_proofs, feed.wanted_chunks) = Default::default();
+        }
+    }
+
     pub fn stop(&mut self, peer: PeerId) {
         let feed = self.feed(peer, Rank::Asker);
         feed.wanted_proofs = IndexSet::EMPTY;

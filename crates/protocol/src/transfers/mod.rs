@@ -113,6 +113,14 @@ impl Transfers {
         self.memory.get(id).is_some_and(|transfer| now < transfer.askers_wait_until())
     }
 
+    /// What is offered of the chunks that are `held`, to a peer that searches for the block or not.
+    pub fn rationed(&self, id: BlockId, held: IndexSet, is_searched: bool) -> IndexSet {
+        match self.memory.get(id) {
+            Some(transfer) => transfer.rationed(held, is_searched),
+            None => held,
+        }
+    }
+
     /// Our alias for a block, if it is live.
     pub fn live_alias(&self, id: BlockId) -> Option<Alias> {
         self.memory.get(id).filter(|transfer| transfer.is_live()).map(Transfer::alias)
@@ -360,10 +368,15 @@ impl Transfers {
         self.note_findings(peer, id, env);
     }
 
-    pub fn on_watch(&mut self, peer: PeerId, id: BlockId) {
-        if let Some(transfer) = self.memory.get_mut(id) {
-            transfer.on_watch(peer);
-        }
+    /// Gives the part of the block that this peer may have, if the block is rationed.
+    pub fn on_watch(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        id: BlockId,
+        env: &Env,
+    ) -> Option<IndexSet> {
+        self.memory.get_mut(id)?.on_watch(cx, peer, env)
     }
 
     /// A live block is stopped only under its own slot, so that no twin can end a subscription.
@@ -480,10 +493,9 @@ impl Transfers {
         self.ask_for_proofs(cx, env);
         is_reading
             || !self.waiting.is_empty()
-            || self
-                .memory
-                .iter()
-                .any(|transfer| transfer.fetcher().is_some() || transfer.is_spreading())
+            || self.memory.iter().any(|transfer| {
+                transfer.fetcher().is_some() || transfer.is_spreading() || transfer.is_rationing()
+            })
     }
 
     /// Starts the reads that askers wait for, and says whether there are any. Reading keeps just

@@ -11,10 +11,12 @@
 //! It knows nothing of verdicts on record, receipts or clients. This file has the states, and the
 //! pieces that come in. [`sending`] has those that go out, and [`disk`] the saves and reads.
 //! A blob, and a block with a recipe, have a [`limit`], and such a block has a [`draft`].
+//! One that came from its draft has a [`ration`].
 
 mod disk;
 mod draft;
 mod limit;
+mod ration;
 mod sending;
 
 use std::sync::Arc;
@@ -26,6 +28,7 @@ use tracing::debug;
 use self::draft::Draft;
 use self::limit::Limit;
 pub(crate) use self::limit::Tuning as LimitTuning;
+use self::ration::Ration;
 use super::downlink::Inflow;
 use super::env::Env;
 use super::feeds::{self, Feeds};
@@ -77,6 +80,7 @@ pub(super) struct Transfer {
     storage: Option<Storage>,
     limit: Option<Limit>,
     draft: Option<Draft>,
+    ration: Option<Ration>,
     /// Whether a blob's proposer waits to hear that this node has it.
     owes_confirmation: bool,
     started_at: Time,
@@ -225,6 +229,7 @@ impl Transfer {
             stopped: IndexSet::EMPTY,
             limit: None,
             draft: None,
+            ration: None,
             owes_confirmation: false,
             label,
         }
@@ -350,7 +355,7 @@ impl Transfer {
             State::Publishing(_) => self.state = State::Complete,
             _ => {}
         }
-        self.live = None;
+        (self.live, self.ration) = (None, None);
     }
 
     /// Nothing more is sought, and what there is of this node's lane goes into custody.
@@ -384,6 +389,8 @@ impl Transfer {
         if self.is_own() {
             return;
         }
+        let is_drafted = self.is_live() && self.draft.is_some() && self.fetcher().is_some();
+        self.ration = is_drafted.then(|| Ration::new(self.held.layout().k()));
         self.stop_senders(cx, None);
         self.state = State::Complete;
         self.used_at = cx.now;
@@ -501,7 +508,7 @@ impl Transfer {
         match &mut self.state {
             State::Publishing(seeder) => seeder.on_holding(cx, peer, chunks, env),
             State::Fetching(fetcher) => fetcher.on_holding(cx, peer, chunks, &self.held, env),
-            _ => {}
+            _ => self.review_ration(peer, chunks, env),
         }
     }
 }
@@ -519,6 +526,7 @@ impl Transfer {
             self.ask_if_short(cx, env);
         }
         self.raise_limit_if_overdue(cx);
+        self.tend_ration(cx, env);
         match (&mut self.state, window) {
             (State::Publishing(seeder), _) => seeder.tick(cx, env),
             (State::Fetching(_), _) if is_reading => {}

@@ -9,7 +9,7 @@ use crate::transfers::env::Env;
 use crate::transfers::feeds::Pick;
 use crate::transfers::scheduler::{Need, Priority, Rank};
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{Dropped, IndexSet, PeerId, Time};
+use crate::{Dropped, IndexSet, PeerId, Purpose, Time};
 
 impl Transfer {
     pub(super) fn is_proposer(&self, peer: PeerId) -> bool {
@@ -55,6 +55,10 @@ impl Transfer {
         env: &Env,
     ) {
         let layout = self.held.layout();
+        if let Some(ration) = self.ration.as_mut().filter(|ration| !ration.allows(peer)) {
+            ration.bind(cx);
+            return cx.count_drop(Dropped::Request);
+        }
         // Another member's subscriber, that moves our lane here for this block, counts as ours.
         // Once oversubscribed, every asker does, since nothing would be left for it otherwise.
         if let Some(live) = &self.live
@@ -103,11 +107,13 @@ impl Transfer {
         }
     }
 
-    /// A peer that looks for the block has its header, even if it refused that earlier.
-    pub fn on_watch(&mut self, peer: PeerId) {
+    /// A peer that looks for the block has its header, even if it refused that earlier. Gives the
+    /// part that it may have, if the block is rationed.
+    pub fn on_watch(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) -> Option<IndexSet> {
         if let State::Publishing(seeder) = &mut self.state {
             seeder.readmit(peer);
         }
+        self.part_for(cx, peer, env)
     }
 
     pub fn on_stop(&mut self, peer: PeerId) {
@@ -185,6 +191,13 @@ impl Transfer {
             State::Publishing(seeder) if rank == Rank::Entry => seeder.next(cx.now, env)?,
             _ => self.feeds.next(cx.now, rank, &self.held, &env.peers.links, must_wait)?,
         };
+        if let Some(ration) = self.ration.as_mut().filter(|_| pick.purpose == Purpose::Repair) {
+            ration.charge(pick.peer);
+            if !ration.allows(pick.peer) {
+                ration.bind(cx);
+                self.feeds.forget_wants(pick.peer);
+            }
+        }
         self.used_at = cx.now;
         self.announce(cx, pick.peer);
         let bytes = self.held.get(pick.id).expect("only what is held is picked");

@@ -1,0 +1,138 @@
+//! A block that came from a draft, and that this node may be alone in having.
+//!
+//! A proposer can give its items, or a usable recipe, to one node. All others would then ask that
+//! node for the same chunks. So until most of its providers have the block too, it *rations* what it
+//! sends by name. Each contact is offered its own part of its own lane, which it relays, so every chunk
+//! leaves once, as from a proposer. Other askers share a small reserve.
+//!
+//! Only peers that this node picked get a part or are believed. Askers can use up the reserve, but
+//! where the block has spread, that ends the ration in one round trip.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tracing::debug;
+
+use super::Transfer;
+use crate::cx::Cx;
+use crate::overlay::Overlay;
+use crate::transfers::env::Env;
+use crate::wire::Message;
+use crate::{Incident, IndexSet, PeerId, Time};
+
+/// The reserve is one part in this many of k. It covers the lanes that move here in a storm.
+const RESERVE_PART: u32 = 8;
+/// A contact may be sent one part in this many more than its own, for losses.
+const LOSS_PART: u32 = 8;
+/// While anybody is refused, the providers are asked this often whether they have the block.
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// A ration ends this long after it first held anybody back, so that it never costs the block.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Ration {
+    /// The pieces that may still go to peers that have no part.
+    reserve: u32,
+    /// Each contact's part, and the pieces that it may still be sent. No chunk is in two.
+    parts: BTreeMap<PeerId, (IndexSet, u32)>,
+    dealt: IndexSet,
+    /// The providers that have the block.
+    holders: IndexSet,
+    /// When it first held anybody back, and when the providers are next asked.
+    binds: Option<(Time, Time)>,
+}
+
+impl Ration {
+    pub fn new(k: u32) -> Self {
+        Self { reserve: k.div_ceil(RESERVE_PART), ..Self::default() }
+    }
+
+    pub fn allows(&self, peer: PeerId) -> bool {
+        self.parts.get(&peer).map_or(self.reserve, |&(_, left)| left) > 0
+    }
+
+    pub fn charge(&mut self, peer: PeerId) {
+        let left = self.parts.get_mut(&peer).map_or(&mut self.reserve, |(_, left)| left);
+        *left = left.saturating_sub(1);
+    }
+
+    /// Somebody has been held back.
+    pub fn bind(&mut self, cx: &mut Cx) {
+        cx.count(Incident::Rationed);
+        self.binds.get_or_insert((cx.now, cx.now));
+    }
+}
+
+fn providers(overlay: &Overlay) -> impl Iterator<Item = PeerId> {
+    (0..overlay.contacts().lane_count()).filter_map(|lane| overlay.provider(lane))
+}
+
+impl Transfer {
+    /// Whether a ration is holding anybody back.
+    pub fn is_rationing(&self) -> bool {
+        self.ration.as_ref().is_some_and(|ration| ration.binds.is_some())
+    }
+
+    /// What a peer that looks for the block is offered, unless that is all of it.
+    pub(super) fn part_for(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) -> Option<IndexSet> {
+        let (ration, live) = self.ration.as_mut().zip(self.live.as_ref())?;
+        ration.bind(cx);
+        let (lanes, contacts) = (live.epoch.lanes(), env.overlays.of(&live.epoch).contacts());
+        let lane = lanes.lane_of(peer).filter(|_| contacts.contains(peer));
+        let lane = lane.filter(|_| live.proposer != Some(peer));
+        if let Some(lane) = lane.filter(|_| !ration.parts.contains_key(&peer)) {
+            let layout = self.held.layout();
+            let chunks = lanes.chunks(lane, layout);
+            let sharers =
+                contacts.live(lane, &env.peers.links).filter(|&p| live.proposer != Some(p));
+            let size = chunks.len().div_ceil(sharers.count().max(1) as u32);
+            let part: IndexSet =
+                chunks.difference(&ration.dealt).iter().take(size as usize).collect();
+            let pieces = part.len() + part.len().div_ceil(layout.group_size()) + 1;
+            ration.dealt.add_all(&part);
+            ration.parts.insert(peer, (part, pieces + pieces / LOSS_PART));
+            self.feeds.forget_wants(peer);
+        }
+        Some(ration.parts.get(&peer).map(|(part, _)| part.clone()).unwrap_or_default())
+    }
+
+    /// What it owns up to of the chunks that it `held`. A lane must not move here to be refused.
+    pub fn rationed(&self, held: IndexSet, is_searched: bool) -> IndexSet {
+        match self.ration.as_ref().zip(self.live.as_ref()) {
+            Some(_) if is_searched => IndexSet::EMPTY,
+            Some((ration, live)) if ration.reserve == 0 => {
+                held.difference(&live.epoch.lanes().chunks(live.my_lane, self.held.layout()))
+            }
+            _ => held,
+        }
+    }
+
+    /// Asks the providers when that is due, and ends a ration that has lasted too long.
+    pub(super) fn tend_ration(&mut self, cx: &mut Cx, env: &Env) {
+        let id = self.id();
+        let Some((ration, live)) = self.ration.as_mut().zip(self.live.as_ref()) else { return };
+        let Some((since, ask_at)) = &mut ration.binds else { return };
+        if cx.now - *since > PATIENCE {
+            self.ration = None;
+        } else if cx.now >= *ask_at {
+            *ask_at = cx.now + ASK_EVERY;
+            let providers = providers(env.overlays.of(&live.epoch));
+            for peer in providers.filter(|peer| !ration.holders.contains(peer.0)) {
+                cx.send(peer, Message::Query(id));
+            }
+        }
+    }
+
+    /// A peer says what it holds.
+    pub(super) fn review_ration(&mut self, peer: PeerId, chunks: &IndexSet, env: &Env) {
+        let Some((ration, live)) = self.ration.as_mut().zip(self.live.as_ref()) else { return };
+        let providers = Vec::from_iter(providers(env.overlays.of(&live.epoch)));
+        if providers.contains(&peer) && chunks.len() >= self.held.layout().k() {
+            ration.holders.insert(peer.0);
+        }
+        if 2 * ration.holders.len() as usize > providers.len() {
+            debug!(block = ?self.id(), "a ration ends");
+            self.ration = None;
+        }
+    }
+}
