@@ -51,6 +51,9 @@ pub struct AheadStatus {
     pub slot: Slot,
     /// Wire bytes that this node has sent for them: chunks, proofs and control.
     pub sent_bytes: u64,
+    /// The part of those that was for its own items, before their block was published.
+    #[serde(default)]
+    pub own_bytes: u64,
 }
 
 /// One lane, as this node sees it.

@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use rustc_hash::FxHashMap;
 use swell_codec::{Commitment, Proof, Root};
 use swell_protocol::wire::{Message, Packet, Piece, PieceId};
-use swell_protocol::{BlockId, Engine, Input, Output, PeerId, Slot, Swarm, Time};
+use swell_protocol::{
+    BlockId, Engine, Input, MAX_ITEM_BLOBS, Output, PeerId, Recipe, Slot, Swarm, Time,
+};
 
 use super::Census;
 
@@ -53,7 +55,7 @@ impl Probe {
 
     /// Watches what arrives at this engine, and changes nothing.
     pub fn wrap(&self, inner: Box<dyn Engine>) -> Box<dyn Engine> {
-        let (aliases, proofs, own, own_blobs, own_slots, census) = Default::default();
+        let (aliases, proofs, own, own_blobs, given, census) = Default::default();
         Box::new(Probed {
             inner,
             probe: self.clone(),
@@ -62,7 +64,7 @@ impl Probe {
             proofs,
             own,
             own_blobs,
-            own_slots,
+            given,
             census,
         })
     }
@@ -98,9 +100,9 @@ struct Probed {
     proofs: VecDeque<(Root, FxHashMap<u32, Proof>)>,
     /// The last blocks that it was given to publish, and its aliases once it has announced them.
     own: VecDeque<(BlockId, Option<u16>)>,
-    /// The last slots that it was given blobs for.
-    own_slots: VecDeque<Slot>,
-    /// The slots of their blobs, by alias.
+    /// The last blobs that it was given.
+    given: VecDeque<Commitment>,
+    /// Their slots, by alias.
     own_blobs: FxHashMap<u16, Slot>,
     census: Census,
 }
@@ -128,7 +130,7 @@ impl Probed {
     fn count_blob(&mut self, packet: &Packet) {
         for (_, message) in &packet.messages {
             match message {
-                Message::AnnounceBlob(alias, blob) if self.own_slots.contains(&blob.id().slot) => {
+                Message::AnnounceBlob(alias, blob) if self.given.contains(&blob.commitment()) => {
                     self.own_blobs.insert(*alias, blob.id().slot)
                 }
                 Message::Announce(alias, _) | Message::AnnounceBlob(alias, _) => {
@@ -143,7 +145,7 @@ impl Probed {
     }
 
     fn count(&mut self, packet: &Packet) {
-        if !self.own_slots.is_empty() {
+        if !self.given.is_empty() {
             self.count_blob(packet);
         }
         for (block, alias) in &mut self.own {
@@ -206,11 +208,9 @@ impl Engine for Probed {
             Input::Connected { peer, .. } | Input::Disconnected(peer) => {
                 self.aliases.remove(peer);
             }
-            Input::Waiting { slot, .. } | Input::Hint { slot, .. }
-                if !self.own_slots.contains(slot) =>
-            {
-                self.own_slots.truncate(RECENT - 1);
-                self.own_slots.push_front(*slot);
+            Input::Ahead { blob, .. } | Input::Hint { recipe: Some(Recipe { blob, .. }), .. } => {
+                self.given.truncate(RECENT * MAX_ITEM_BLOBS - 1);
+                self.given.push_front(blob.commitment());
             }
             Input::Publish(slot, block) => {
                 let id = BlockId { slot: *slot, root: block.commitment().root() };

@@ -99,7 +99,7 @@ impl Harness {
                 status.swarm.blocks.iter().find(|b| (b.slot, b.root) == (planned.slot, root))
         {
             let ahead = status.swarm.ahead.iter().filter(|ahead| ahead.slot == planned.slot);
-            let own_bytes = own.sent_bytes + ahead.map(|ahead| ahead.sent_bytes).sum::<u64>();
+            let own_bytes = own.sent_bytes + ahead.map(|ahead| ahead.own_bytes).sum::<u64>();
             let root_bytes = own_bytes + closed.rootless_bytes - opened.rootless_bytes;
             let other_bytes = counted.saturating_sub(root_bytes);
             self.record(node.index, Event::ProposerBytes { block, root_bytes, other_bytes });

@@ -8,7 +8,7 @@
 use super::Egress;
 use super::allowance::{Allowance, CAP_IN_BLOCKS, WINDOW, overhead_rate};
 use crate::signal::Alias;
-use crate::{Slot, Time};
+use crate::{AheadStatus, Slot, Time};
 
 /// What a byte may cost when a third of the entries lie, with its proofs and headers.
 const WORST_COST: f64 = 2.05;
@@ -24,13 +24,17 @@ const WHEN_CONFIRMED: f64 = WORST_COST - 0.3;
 pub(super) enum Payer {
     /// A block pays for itself and for its recipe.
     Block(Alias),
+    /// This node's own items.
     Items(Slot),
+    /// Another's. After a new epoch they may be for a slot that has become this node's.
+    Relayed(Slot),
 }
 
 /// The account of one slot's items.
 #[derive(Default)]
 pub(super) struct Items {
-    sent_bytes: u64,
+    own_bytes: u64,
+    pub relayed_bytes: u64,
     /// Only this node's own have one, until their block is published.
     budget: Option<Budget>,
 }
@@ -55,7 +59,7 @@ impl Budget {
 
 impl Items {
     pub fn books(&mut self) -> (&mut u64, Option<&mut Allowance>) {
-        (&mut self.sent_bytes, self.budget.as_mut().map(|budget| &mut budget.allowance))
+        (&mut self.own_bytes, self.budget.as_mut().map(|budget| &mut budget.allowance))
     }
 }
 
@@ -69,6 +73,7 @@ impl Egress {
         match self.payer(transfer) {
             Payer::Block(block) => self.accounts.get(&block)?.allowance.as_ref(),
             Payer::Items(slot) => Some(&self.items.get(&slot)?.budget.as_ref()?.allowance),
+            Payer::Relayed(_) => None,
         }
     }
 
@@ -77,13 +82,18 @@ impl Egress {
     }
 
     /// The wire bytes that have been sent for each slot's items.
-    pub fn sent_ahead(&self) -> impl Iterator<Item = (Slot, u64)> {
-        self.items.iter().map(|(&slot, items)| (slot, items.sent_bytes))
+    pub fn sent_ahead(&self) -> impl Iterator<Item = AheadStatus> {
+        self.items.iter().map(|(&slot, &Items { own_bytes, relayed_bytes, .. })| AheadStatus {
+            slot,
+            sent_bytes: own_bytes + relayed_bytes,
+            own_bytes,
+        })
     }
 
     /// A blob is the recipe of this `block`, or else has items for this slot.
-    pub fn on_blob(&mut self, blob: Alias, slot: Slot, block: Option<Alias>) {
-        self.payers.insert(blob, block.map_or(Payer::Items(slot), Payer::Block));
+    pub fn on_blob(&mut self, blob: Alias, slot: Slot, block: Option<Alias>, is_own: bool) {
+        let items = if is_own { Payer::Items(slot) } else { Payer::Relayed(slot) };
+        self.payers.insert(blob, block.map_or(items, Payer::Block));
     }
 
     /// The driver has handed over items for a slot that is expected to end at this time.

@@ -167,8 +167,11 @@ impl Egress {
         self.overhead.is_capped()
     }
 
-    /// When a packet of a train may next go.
+    /// When a packet of a train may next go. The cap has no room for any.
     pub fn padding_at(&self) -> Time {
+        if self.is_capped() {
+            return Time::NEVER;
+        }
         self.ceiling.map_or(Time::ZERO, |_| self.room_at(Pace::Live))
     }
 
@@ -372,6 +375,7 @@ impl Egress {
                 (&mut account.sent_bytes, account.allowance.as_mut())
             }
             Payer::Items(slot) => self.items.entry(slot).or_default().books(),
+            Payer::Relayed(slot) => (&mut self.items.entry(slot).or_default().relayed_bytes, None),
         };
         *sent_bytes += bytes as u64;
         match allowance {

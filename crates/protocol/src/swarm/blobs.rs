@@ -124,7 +124,8 @@ impl Swarm {
             Content::Items => None,
             Content::Recipe { block, .. } => self.catalog.get(block.id()).map(|block| block.alias),
         };
-        self.egress.on_blob(alias, header.id().slot, block);
+        let is_own = header.proposer() == self.peers.members.key();
+        self.egress.on_blob(alias, header.id().slot, block, is_own);
         let record = self.catalog.blob(header.id()).expect("it has just been added");
         self.transfers.open_blob(&mut self.cx, record, own, env!(self));
         self.transfers.tie_to_block(&header);

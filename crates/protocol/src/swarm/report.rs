@@ -5,8 +5,7 @@ use swell_codec::{Commitment, Root};
 use super::Swarm;
 use crate::catalog::{Catalog, Outcome, Record};
 use crate::{
-    AheadError, AheadStatus, BlockId, Calendar, PeerStatus, ProposerError, PublicKey, PublishError,
-    Slot, Status,
+    AheadError, BlockId, Calendar, PeerStatus, ProposerError, PublicKey, PublishError, Slot, Status,
 };
 use crate::{BYTES_PER_MBIT, BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId};
 
@@ -191,7 +190,6 @@ impl Swarm {
                 silent: !links.is_live(peer),
             })
         };
-        let ahead_status = |(slot, sent_bytes)| AheadStatus { slot, sent_bytes };
         let unlisted = self.catalog.iter().count().saturating_sub(LISTED_BLOCKS);
         Status {
             key: members.key(),
@@ -213,7 +211,7 @@ impl Swarm {
                 .skip(unlisted)
                 .map(|record| self.block_status(record))
                 .collect(),
-            ahead: self.egress.sent_ahead().map(ahead_status).collect(),
+            ahead: self.egress.sent_ahead().collect(),
         }
     }
 

@@ -373,7 +373,8 @@ fn a_proposer_whose_entries_all_refuse_serves_askers_and_seeds_again_to_those_th
     rig.want(rig.stranger, block.header, set(0..4));
     assert_eq!(seed(&mut rig), []);
     assert_eq!(rig.drain(REPAIR).len(), 4);
-    rig.transfers.on_watch(rig.stranger, block.id());
+    let stranger = rig.stranger;
+    rig.call(|transfers, cx, env| _ = transfers.on_watch(cx, stranger, block.id(), env));
     assert_eq!(seed(&mut rig).len(), 2 * 32, "one entry needs k chunks, and their proofs");
 }
 
