@@ -65,14 +65,12 @@ pub struct Options {
     pub miss_rate: Option<f64>,
     /// Whether the bytes between items may be compressed.
     pub compress: bool,
-    /// So many of the slot's last batches may not have arrived yet. The parity then covers their items.
-    pub late_batches: usize,
 }
 
 impl Options {
     /// For links of 100 Mbps.
     pub fn new(salt: Salt) -> Self {
-        Self { salt, link_bytes_per_s: 12.5e6, miss_rate: None, late_batches: 0, compress: true }
+        Self { salt, link_bytes_per_s: 12.5e6, miss_rate: None, compress: true }
     }
 }
 
@@ -229,12 +227,10 @@ impl Maker<'_> {
         let mut trials = Vec::from_iter(0..TRIALS);
         trials.sort_by_key(|&trial| Reverse(lacked_bytes[trial]));
 
-        let timely = &self.batches[..self.batches.len().saturating_sub(self.options.late_batches)];
-        let first_late: u32 = timely.iter().map(|(_, items)| items).sum();
         let need = |&trial: &usize| {
             let holes = plan.holes(|_, step| match step.reference {
                 Reference::Known(id) => id.wrapping_sub(trial as u64 * stride) % ids < lacked,
-                Reference::Ahead(number) => number >= first_late,
+                Reference::Ahead(_) => false,
             });
             holes.need()
         };

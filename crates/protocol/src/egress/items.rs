@@ -147,17 +147,18 @@ impl Egress {
         self.budget(slot).map(begin).is_some()
     }
 
-    /// The slot's block has its allowance. That loses what the items have cost, if any really went,
-    /// and pays for the rest of them.
+    /// The slot's block has its allowance. That loses what the items and the overhead have cost, and
+    /// pays for the rest of them. If none went, peers may have provoked more overhead than they were
+    /// worth, and the block keeps its worst cost all the same.
     pub fn take_over_items(&mut self, now: Time, slot: Slot, block: Alias) {
         let Some(budget) = self.items.get_mut(&slot).and_then(|items| items.budget.take()) else {
             return;
         };
         let overhead = (self.overhead.total() - budget.overhead_before) as usize;
-        if let Some(allowance) = self.accounts.get_mut(&block).and_then(|a| a.allowance.as_mut())
-            && budget.allowance.spent() > 0
-        {
-            allowance.take(budget.allowance.spent() + overhead);
+        if let Some(allowance) = self.accounts.get_mut(&block).and_then(|a| a.allowance.as_mut()) {
+            let spare = (allowance.bytes() as f64 * AT_ONCE / CAP_IN_BLOCKS) as usize;
+            let spent = budget.allowance.spent();
+            allowance.take(if spent > 0 { spent + overhead } else { overhead.min(spare) });
         }
         for payer in self.payers.values_mut().filter(|payer| **payer == Payer::Items(slot)) {
             *payer = Payer::Block(block);

@@ -125,6 +125,25 @@ fn a_proposer_keeps_its_cap_and_can_use_most_of_it_however_greedy_its_peers_are(
 }
 
 #[test]
+fn overhead_since_items_that_never_left_comes_off_their_block_and_cannot_starve_it() {
+    let block_bytes = 60_000;
+    let seeds_after = |greedy_steps| {
+        let mut rig = Rig::new(FAST);
+        rig.egress.on_items(START, MY_SLOT, block_bytes, START + ms(18_000));
+        for _ in 0..greedy_steps {
+            rig.wait(ms(100), false);
+            rig.be_greedy();
+        }
+        rig.publish(block_bytes);
+        rig.egress.take_over_items(rig.world.now(), MY_SLOT, OWN);
+        rig.send_all(ms(6000));
+        rig.sent(Purpose::Seed)
+    };
+    let (calm, beset) = (seeds_after(0), seeds_after(120));
+    assert!((2 * block_bytes..calm * 9 / 10).contains(&beset), "{beset} of {calm}");
+}
+
+#[test]
 fn a_proposer_keeps_its_cap_however_often_it_is_restarted_and_publishes_again() {
     for life in [ms(200), ms(1000), ms(3000)] {
         let mut rig = Rig::new(FAST);

@@ -51,19 +51,19 @@ fn a_lost_batch_is_holes_until_it_comes() {
 }
 
 #[test]
-fn the_parity_covers_batches_that_may_be_late() {
+fn the_need_of_a_node_that_lacks_batches_can_be_told_from_the_recipe() {
     let (items, mut proposer, mut receiver) = (items(1, BLOCK_BYTES), cache(1), cache(2));
     let batches = send_ahead(&mut proposer, &items, 200_000);
     let timely = &batches[..batches.len() - 2];
     timely.iter().for_each(|batch| assert!(receiver.add_batch(SLOT, batch.clone())));
     let block = join_items(shuffled(1, &items));
-    let made =
-        proposer.make(SLOT, &block, &Options { late_batches: 2, ..options() }).recipe.unwrap();
-    assert!(made.parity > 0 && made.parity == deliver(&receiver, &made, &block));
+    let made = proposer.make(SLOT, &block, &options()).recipe.unwrap();
+    let need = deliver(&receiver, &made, &block);
+    assert!(need > made.parity);
 
     let held = BTreeSet::from_iter(timely.iter().flat_map(Batch::items));
     let recipe = Recipe::parse(made.bytes, Layout::of(block.len() as u64).unwrap()).unwrap();
-    assert_eq!(recipe.need_if(|place| held.contains(&block[place])), made.parity);
+    assert_eq!(recipe.need_if(|place| held.contains(&block[place])), need);
 }
 
 #[test]
