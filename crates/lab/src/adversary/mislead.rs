@@ -4,6 +4,7 @@
 //! few as if relayed, so that those pass nothing on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use swell_protocol::{Content, Header, Input, PeerId, Recipe, Slot, Time};
 
 use super::crooked::{encoded, encoding};
 use super::role::{FIRST_OWN_ALIAS, Role};
-use super::stock::Stock;
+use super::stock::{Signed, Stock};
 use super::supply::{ALIAS_RANGE, Supply};
 use super::tap::Tap;
 use crate::plan::{Block, Conduct, Forgery, Misleading};
@@ -28,12 +29,14 @@ const MAX_BOMB_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub(super) struct Misleader {
-    blobs_signed: u16,
+    signed: u16,
     flooded: BTreeSet<Slot>,
     /// For each slot, the honest peers that it had when it first needed any.
     favoured: BTreeMap<Slot, Vec<PeerId>>,
     /// Its swarm's aliases for the blocks whose pieces it withholds.
     withheld: BTreeSet<u16>,
+    /// The aliases under which it has given some of those to a few. A peer keeps one for each block.
+    given: BTreeMap<Slot, u16>,
 }
 
 /// The rest of the liar.
@@ -61,16 +64,22 @@ impl Misleader {
             Input::Ahead { blob, .. } => {
                 let Some(count) = how.items_to else { return true };
                 let stock = self.sign(block.slot, blob.clone(), Content::Items, means.role);
-                self.favour(count, &stock, &mut means);
+                self.favour(count, &stock, 0..stock.layout().k(), &mut means);
                 false
             }
             Input::Hint { root, recipe, .. } if !how.never_publishes => {
-                let commitment = encoding(block, 0).commitment();
-                let Role { chain, key, .. } = means.role;
-                let header = Header::sign(&chain.id, key, block.slot, commitment);
-                *root = commitment.root();
+                let stock = Stock::sign(block.slot, encoding(block, 0), self.alias(), means.role);
+                let Signed::Block(header) = stock.header else { unreachable!("it is a block") };
+                *root = header.id().root;
+                let (k, parity) = (stock.layout().k(), recipe.as_ref().map_or(0, |it| it.parity));
                 *recipe =
                     recipe.take().and_then(|recipe| self.pass(header, recipe, how, &mut means));
+                // Those that it favours must be able to mend their drafts.
+                let few = how.items_to.into_iter().chain(how.recipe_to).min();
+                if let Some(count) = few.filter(|_| how.withholds) {
+                    self.given.insert(block.slot, stock.alias);
+                    self.favour(count, &stock, k..k + parity, &mut means);
+                }
                 true
             }
             _ => !how.never_publishes,
@@ -79,12 +88,13 @@ impl Misleader {
 
     /// Cuts the pieces of the blocks that it withholds out of its swarm's packet.
     pub fn edit(&mut self, packet: &mut Packet, role: &Role) {
-        for (_, message) in &packet.messages {
+        for (_, message) in &mut packet.messages {
             if let Message::Announce(alias, header) = message
                 && let Some(Conduct::Misleads(how)) = role.crooked(header.slot).map(|b| b.conduct)
                 && how.withholds
             {
                 self.withheld.insert(*alias);
+                *alias = *self.given.get(&header.slot).unwrap_or(alias);
             }
         }
         packet.piece.take_if(|piece| self.withheld.contains(&piece.alias));
@@ -117,7 +127,7 @@ impl Misleader {
         }
         let Some(count) = how.recipe_to else { return Some(recipe) };
         let stock = self.sign(block.slot, recipe.blob, content, means.role);
-        self.favour(count, &stock, means);
+        self.favour(count, &stock, 0..stock.layout().k(), means);
         None
     }
 
@@ -136,21 +146,30 @@ impl Misleader {
     }
 
     fn sign(&mut self, slot: Slot, blob: Arc<Encoded>, content: Content, role: &Role) -> Stock {
-        // The very last aliases have other uses.
-        self.blobs_signed = (self.blobs_signed + 1) % (ALIAS_RANGE / 2);
-        let alias = FIRST_OWN_ALIAS + 3 * ALIAS_RANGE + self.blobs_signed;
-        Stock::sign_blob(slot, blob, content, alias, role)
+        Stock::sign_blob(slot, blob, content, self.alias(), role)
     }
 
-    /// Gives k chunks of a blob to each of so many honest peers.
-    fn favour(&mut self, count: usize, stock: &Stock, means: &mut Means<impl Rng>) {
+    fn alias(&mut self) -> u16 {
+        // The very last aliases have other uses.
+        self.signed = (self.signed + 1) % (ALIAS_RANGE / 2);
+        FIRST_OWN_ALIAS + 3 * ALIAS_RANGE + self.signed
+    }
+
+    /// Gives these chunks, and the rest of their groups, to each of so many honest peers.
+    fn favour(
+        &mut self,
+        count: usize,
+        stock: &Stock,
+        chunks: Range<u32>,
+        means: &mut Means<impl Rng>,
+    ) {
         let honest = || means.taps.keys().copied().filter(|&p| means.role.is_honest(p)).collect();
         let favoured = self.favoured.entry(stock.header.id().slot).or_insert_with(honest);
         let layout = stock.layout();
         for peer in favoured.iter().take(count) {
             let Some(tap) = means.taps.get_mut(peer) else { continue };
             tap.say(vec![stock.announcement()]);
-            for group in 0..=layout.group_of(layout.k() - 1) {
+            for group in BTreeSet::from_iter(chunks.clone().map(|index| layout.group_of(index))) {
                 stock.give(Hop::Relay, [group], layout.chunks_of(group), tap);
             }
         }
