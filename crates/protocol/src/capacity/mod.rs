@@ -137,6 +137,8 @@ pub(crate) struct View<'a> {
     pub contacts: &'a [Contact],
     /// The length of the largest live block that is on the wire, or zero.
     pub live_block_bytes: u64,
+    /// How long that block takes the slowest validators.
+    pub live_block_ms: f64,
     /// Whether this node has just published, or is about to.
     pub is_proposing: bool,
     /// How long after it was due the timer ran.
@@ -449,8 +451,10 @@ impl Capacity {
             view.live_block_bytes as f64 > controller.rate() * self.tuning.train_ms / 1e3
                 || (view.live_block_bytes > 0 && controller.load() > controller.rate() / 2.0)
         };
+        // A block that is short here may fill the links of slower helpers.
+        let are_helpers_busy = view.live_block_ms > self.tuning.confirm_ms;
         self.is_reserved = false;
-        if view.is_proposing || self.gauges.iter().any(is_needed) {
+        if view.is_proposing || are_helpers_busy || self.gauges.iter().any(is_needed) {
             self.reserve(now);
         } else {
             self.prober.tick(cx, view.contacts, &mut self.gauges, &mut self.trains);

@@ -385,12 +385,14 @@ impl Swarm {
         let Peers { members, links, capacity, .. } = &mut self.peers;
         let epoch = members.current_epoch();
         let contact = |peer| Contact { peer, rtt: links.rtt(peer).filter(|_| links.answers(peer)) };
-        let contacts = self.overlays.of(epoch).contacts().all_live(links);
+        let contacts = self.overlays.of(epoch).contacts();
+        let live_block_bytes = self.transfers.flowing_bytes(now);
         let is_used = |slot| self.catalog.signed_here(slot).is_some();
         let is_next = members.turn(now, epoch.first_slot(), is_used) == Turn::Next;
         let view = View {
-            contacts: &contacts.map(contact).collect::<Vec<_>>(),
-            live_block_bytes: self.transfers.flowing_bytes(now),
+            contacts: &contacts.all_live(links).map(contact).collect::<Vec<_>>(),
+            live_block_bytes,
+            live_block_ms: 1e3 * live_block_bytes as f64 / contacts.cost().pace,
             is_proposing: self.egress.is_capped()
                 || (is_next && !members.is_between_blocks(now, TURN_NOTICE)),
             lateness: now - self.tick_at.min(self.housekeeping_at),

@@ -316,11 +316,17 @@ fn a_thin_path_is_held_back_only_during_a_live_block() {
 #[test]
 fn trains_give_way_to_a_proposer_and_to_a_block_that_is_longer_than_they_are() {
     let train_bytes = (UP * tuning().train_ms / 1e3) as u64;
-    let cases = [(true, 0, true), (false, train_bytes + 1, true), (false, train_bytes, false)];
-    for (is_proposing, live_block_bytes, gives_way) in cases {
+    let long_ms = tuning().confirm_ms;
+    let cases = [
+        (true, 0, 0.0, true),
+        (false, train_bytes + 1, 0.0, true),
+        (false, train_bytes, long_ms + 1.0, true),
+        (false, train_bytes, long_ms, false),
+    ];
+    for (is_proposing, live_block_bytes, live_block_ms, gives_way) in cases {
         let mut node = Node::new();
         node.ask_for_train();
-        node.view = View { is_proposing, live_block_bytes, ..node.view };
+        node.view = View { is_proposing, live_block_bytes, live_block_ms, ..node.view };
         node.tick(NANO);
         assert_eq!(node.capacity.padding_at() == Time::NEVER, gives_way);
         node.ask_for_train();
