@@ -1,7 +1,7 @@
 //! Finding cached items in a block's raw bytes, in any order and with anything between them.
 //!
 //! A window slides over the block. Where it is some item's anchor, the item is compared with the block,
-//! and if it is there the window jumps past it. Anybody can make transactions, so items and blocks
+//! and if it is there and is long, the window jumps past it. Anybody can make transactions, so items and blocks
 //! are hostile. Work on false leads is therefore rationed, and paid for by skipping bytes. That keeps
 //! the search linear, and an item that is missed is only sent again.
 
@@ -18,6 +18,8 @@ const WASTE_PER_BYTE: usize = 16;
 const LEAD_COST: usize = 128;
 /// What a span may waste before it has passed anything.
 const FIRST_CREDIT: usize = 64 << 10;
+/// A shorter item may be a common word within another, so the window goes on through it.
+const MIN_JUMP_BYTES: usize = 128;
 /// Comparing stops within so many bytes of a difference.
 const COMPARED_AT_ONCE: usize = 1024;
 
@@ -40,29 +42,31 @@ pub(crate) struct Finder<'a> {
 }
 
 impl Finder<'_> {
-    /// The items in `block`, in order. None overlaps another.
-    pub fn find(&self, block: &[u8]) -> Vec<Found> {
+    /// The items in `block`, in order, and whether any bytes were skipped. No item overlaps another.
+    pub fn find(&self, block: &[u8]) -> (Vec<Found>, bool) {
         if self.sent == 0 && self.known.len() == 0 {
-            return Vec::new();
+            return (Vec::new(), false);
         }
         let starts = (0..block.len()).into_par_iter().step_by(SPAN_BYTES);
         let spans: Vec<_> = starts.map(|at| self.scan(block, at..at + SPAN_BYTES)).collect();
-        let mut all = Vec::with_capacity(spans.iter().map(Vec::len).sum());
-        spans.into_iter().flatten().for_each(|found| keep(&mut all, found));
-        all
+        let mut all = Vec::with_capacity(spans.iter().map(|(found, _)| found.len()).sum());
+        let has_skipped = spans.iter().any(|&(_, has_skipped)| has_skipped);
+        spans.into_iter().flat_map(|(found, _)| found).for_each(|found| keep(&mut all, found));
+        (all, has_skipped)
     }
 
-    /// The items whose anchors begin in `span`.
-    fn scan(&self, block: &[u8], span: Range<usize>) -> Vec<Found> {
+    /// The same, for the items whose anchors begin in `span`.
+    fn scan(&self, block: &[u8], span: Range<usize>) -> (Vec<Found>, bool) {
         let (may_be_ahead, may_be_known) = (self.ahead.filter(), self.known.filter());
         let searched = &block[..block.len().min(span.end + WINDOW_BYTES - 1)];
         let (mut found, mut at, mut wasted) = (Vec::<Found>::new(), span.start, 0usize);
+        let mut has_skipped = false;
         loop {
             let windows = searched.get(at..).unwrap_or_default().array_windows();
             let mut hashes = windows.map(|window| self.hasher.hash(window)).zip(at..);
             let Some((hash, lead)) = hashes.find(|&(h, _)| may_be_ahead(h) | may_be_known(h))
             else {
-                return found;
+                return (found, has_skipped);
             };
             let taken = found.last().map_or(0, |(range, _)| range.end);
             let mut follow = |shelf: &Shelf, usable: usize| {
@@ -84,8 +88,10 @@ impl Finder<'_> {
             if item.is_none() && may_be_known(hash) {
                 item = follow(self.known, usize::MAX).map(|(at, place)| (at, Place::Known(place)));
             }
-            at = item.as_ref().map_or(lead + 1, |(range, _)| range.end);
-            at = at.max(span.start + wasted.saturating_sub(FIRST_CREDIT) / WASTE_PER_BYTE);
+            let long = item.as_ref().filter(|(range, _)| range.len() >= MIN_JUMP_BYTES);
+            let next = long.map_or(lead + 1, |(range, _)| range.end);
+            at = next.max(span.start + wasted.saturating_sub(FIRST_CREDIT) / WASTE_PER_BYTE);
+            has_skipped |= at > next;
             if let Some(item) = item {
                 keep(&mut found, item);
             }

@@ -79,7 +79,7 @@ impl Options {
 pub struct Outcome {
     /// What to send before the block's parity. With none, the block is faster sent plainly.
     pub recipe: Option<Made>,
-    /// The bytes of the items that went ahead for this slot, and were not found in the block.
+    /// The bytes of the items that went ahead for this slot, and are not in the block.
     pub unused_bytes: u64,
 }
 
@@ -112,19 +112,20 @@ pub(crate) struct Maker<'a> {
 impl Maker<'_> {
     pub fn make(&self, block: &[u8]) -> Outcome {
         let layout = Layout::of(block.len() as u64).ok();
-        let found = if layout.is_some() { self.finder.find(block) } else { Vec::new() };
+        let (found, has_skipped) = layout.map(|_| self.finder.find(block)).unwrap_or_default();
         let mut is_used = vec![false; self.finder.sent];
         for (_, place) in &found {
             if let Place::Ahead(place) = place {
                 is_used[*place] = true;
             }
         }
-        let unused = (0..is_used.len()).filter(|&place| !is_used[place]);
+        let lost = (0..is_used.len()).filter(|&place| !is_used[place]);
+        let lost_bytes: usize = lost.map(|place| self.finder.ahead.at(place).bytes().len()).sum();
+        // Unused items raise the proposer's cap. If the finder has skipped, they may be in the gaps.
+        let gap_bytes = block.len() - found.iter().map(|(item, _)| item.len()).sum::<usize>();
         Outcome {
             recipe: layout.and_then(|layout| self.recipe(block, self.plan(layout, block, &found))),
-            unused_bytes: unused
-                .map(|place| self.finder.ahead.at(place).bytes().len() as u64)
-                .sum(),
+            unused_bytes: lost_bytes.saturating_sub(if has_skipped { gap_bytes } else { 0 }) as u64,
         }
     }
 

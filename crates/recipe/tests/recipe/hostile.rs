@@ -152,3 +152,32 @@ fn items_that_nearly_match_everywhere_do_not_stop_the_finder() {
     assert!(made.known_bytes > 2_900_000);
     assert_eq!(deliver(&proposer, &made, &block), 0);
 }
+
+#[test]
+fn short_items_that_are_words_of_others_hide_none_of_them() {
+    let (mut rng, mut proposer) = (rng(1), cache(1));
+    let words = Vec::from_iter((0..64).map(|_| random_bytes(&mut rng, 32)));
+    let mut items = Vec::from_iter(words.iter().map(|word| Item::new(&word[..30])));
+    items.extend((0..2000).map(|n| {
+        Item::new(&[&words[n % 8][..], &words[n / 8 % 64], &random_bytes(&mut rng, 300)].concat())
+    }));
+    let items = shuffled(1, &items);
+    send_ahead(&mut proposer, &items, usize::MAX);
+    let outcome = proposer.make(SLOT, &join_items(&items), &options());
+    assert_eq!(outcome.unused_bytes, 0);
+    assert_eq!(outcome.recipe.unwrap().ahead_bytes, 64 * 30 + 2000 * 364);
+}
+
+#[test]
+fn items_that_the_finder_has_skipped_do_not_count_as_unused() {
+    let (mut rng, mut proposer) = (rng(1), cache(1));
+    let bait = random_bytes(&mut rng, 24).repeat(200);
+    let item = |shift| [&bait[shift..shift + 40], &random_bytes(&mut rng, 10_000)].concat();
+    let items = Vec::from_iter((0..24).map(item));
+    send_ahead(&mut proposer, &Vec::from_iter(items.iter().map(|it| Item::new(it))), usize::MAX);
+    let baited =
+        items.iter().enumerate().map(|(shift, item)| [&bait[..4776 + shift], item].concat());
+    let outcome = proposer.make(SLOT, &Vec::from_iter(baited.flatten()), &options());
+    assert!(outcome.recipe.is_none_or(|made| made.ahead_bytes < 200_000), "it skipped nothing");
+    assert_eq!(outcome.unused_bytes, 0);
+}
