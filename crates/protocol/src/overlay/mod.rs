@@ -255,9 +255,9 @@ impl Overlay {
         self.contacts.priority_of(subscriber)
     }
 
-    /// How many subscribers can be served side by side. In a subscription flood, all are served by priority.
+    /// How many subscribers can be served side by side.
     pub fn room(&self, view: &View) -> usize {
-        if self.contacts.is_flooded() { 0 } else { Subscribers::room(&self.contacts, view) }
+        Subscribers::room(&self.contacts, view)
     }
 
     fn tend(&mut self, cx: &mut Cx, turn: Turn, view: &View) {

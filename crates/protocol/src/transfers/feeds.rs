@@ -5,8 +5,11 @@
 //! nobody, and nothing is ever dropped: a feed ends only when its peer says stop. There is one feed
 //! for each link at most.
 //!
-//! Feeds of one rank take turns. But if there are more subscribers than room, they are served by their
-//! [priority](crate::Lanes::priority), which nobody can choose. Coming first or asking everybody wins nothing.
+//! A live block's feeds are served by their *level*, and those of one level take turns. A feed's level
+//! rises with each *portion* that it has drawn, for whatever reason. So a peer that asks again, claims
+//! loss or never says stop only goes behind the others. Where too many want the block, a level begins
+//! at the peer's [priority](crate::Lanes::priority), which nobody can choose, so asking everybody wins
+//! nothing. The higher levels, and old blocks, get only what the uplink has to spare.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -28,9 +31,14 @@ tunable! {
     max_burst = 12.0, at least 1.0;
     /// A feed that has used up its grant sleeps for this much longer, so that it resumes in a burst.
     batching_ms = 8.0;
-    /// A feed keeps its rank until it has been sent, again or by name, this many times its log.
-    /// Otherwise one lane-mate could take the whole uplink by asking for it.
-    max_extras = 1.5;
+    /// A portion is this many times what a subscriber expects, or a lane-mate is owed. It allows for
+    /// losses, and for making up what other lanes fail to bring.
+    portion = 1.5, at least 1.0;
+    /// Each portion that a feed has drawn raises its level by this much.
+    portion_levels = 3.0;
+    /// From this level on, a feed gets only what the uplink has to spare. With a third lying, one lane
+    /// in 700 has no honest member at which a subscriber's level is lower.
+    spare_level = 6.0;
     /// Once a feed has sent this many times its lane's share of a block, other blocks go first. The
     /// rest is parity that the peer has probably said stop to already.
     overrun = 1.05;
@@ -49,8 +57,8 @@ const MIN_SLEEP: Duration = Duration::from_millis(1);
 const QUOTA_PERIOD: Duration = Duration::from_secs(4);
 /// A feed keeps others off its link for no longer than this after its last piece.
 const MAX_HOLD: Duration = Duration::from_millis(100);
-/// One group's worth of extra pieces never costs a feed its rank.
-const FREE_EXTRAS: usize = 32;
+/// A portion has so many pieces more, which is a group's worth, so that a small block's is not tiny.
+const FREE_PIECES: u32 = 32;
 
 /// A piece that is to be sent now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,9 +70,10 @@ pub(super) struct Pick {
 }
 
 struct Feed {
-    rank: Rank,
-    /// Among too many subscribers, the lowest goes first.
-    priority: usize,
+    /// Where its level begins.
+    priority: u32,
+    /// Whether it takes this node's lane, as a subscriber does.
+    takes_lane: bool,
     /// The log that it follows and its position there, if it is a standing feed.
     cursor: Option<(Hop, usize)>,
     wanted_proofs: IndexSet,
@@ -72,8 +81,8 @@ struct Feed {
     /// How many more pieces it may be sent by name.
     quota: u32,
     quota_renews_at: Time,
-    /// How many pieces it has been sent again or by name.
-    extras: usize,
+    /// How many pieces it has been sent in all.
+    drawn: u32,
     /// How many chunks of the lane it has been sent, until it says More.
     unasked: Option<u32>,
     /// How many chunks it has been sent for the first time, and until when those hold its link.
@@ -122,18 +131,21 @@ pub(super) struct Feeds {
     feeds: FxHashMap<PeerId, Feed>,
     /// The feeds that have asked for pieces that are not in memory.
     starved: Vec<PeerId>,
-    /// The feeds that may have something to send, by rank. An entry has no feed.
-    ready: [VecDeque<PeerId>; 4],
+    /// The feeds that may have something to send, by rank and then by level. An entry has no feed.
+    ready: [VecDeque<(u32, PeerId)>; 5],
     asleep: BinaryHeap<Reverse<(Time, PeerId)>>,
     burst: u32,
     sent_in_burst: u32,
-    /// How many feeds have been ranked as subscribers, and how many of those can take turns.
-    subscribers: usize,
+    /// The peers that have subscribed or asked, and how many of them can be served side by side.
+    takers: IndexSet,
     room: usize,
     /// How many chunks of the lane a subscriber is sent unasked.
     relay_limit: u32,
     /// The chunks that a subscriber needs from this lane, with a margin.
     expected: u32,
+    is_live: bool,
+    /// Whether the subscribers' priorities count. Those of askers also count when there is no room.
+    is_by_priority: bool,
 }
 
 impl Feeds {
@@ -148,10 +160,12 @@ impl Feeds {
             asleep: BinaryHeap::new(),
             burst: tuning.max_burst as u32,
             sent_in_burst: 0,
-            subscribers: 0,
+            takers: IndexSet::EMPTY,
             room: usize::MAX,
             relay_limit: u32::MAX,
             expected: u32::MAX,
+            is_live: false,
+            is_by_priority: false,
         }
     }
 
@@ -160,9 +174,18 @@ impl Feeds {
         self.burst = scarcity.powi(-2).min(self.tuning.max_burst) as u32;
     }
 
-    /// Says how many of the block's chunks a subscriber expects from this lane.
-    pub fn set_share(&mut self, chunks: f64) {
+    /// The block is live, and a subscriber expects so many of its chunks from this lane.
+    pub fn go_live(&mut self, chunks: f64) {
         self.expected = (self.tuning.overrun * chunks).ceil() as u32;
+        self.is_live = true;
+        self.requeue();
+    }
+
+    /// The block is old. Whoever still wants it asks by name, and all take turns.
+    pub fn retire(&mut self) {
+        self.end_standing();
+        self.is_live = false;
+        self.requeue();
     }
 
     pub fn set_room(&mut self, room: usize) {
@@ -179,20 +202,16 @@ impl Feeds {
         self.wake([peer]);
     }
 
-    pub fn is_oversubscribed(&self) -> bool {
-        self.subscribers > self.room
-    }
-
-    fn feed(&mut self, peer: PeerId, rank: Rank) -> &mut Feed {
+    fn feed(&mut self, peer: PeerId) -> &mut Feed {
         self.feeds.entry(peer).or_insert_with(|| Feed {
-            rank,
             priority: 0,
+            takes_lane: false,
             cursor: None,
             wanted_proofs: IndexSet::EMPTY,
             wanted_chunks: IndexSet::EMPTY,
             quota: 0,
             quota_renews_at: Time::ZERO,
-            extras: 0,
+            drawn: 0,
             unasked: Some(0),
             sent: 0,
             holds_until: Time::ZERO,
@@ -207,34 +226,47 @@ impl Feeds {
     pub fn open_copy(&mut self, peer: PeerId) -> bool {
         let is_new = !self.feeds.contains_key(&peer);
         if is_new {
-            self.feed(peer, Rank::Mate).cursor = Some((Hop::Copy, 0));
+            self.feed(peer).cursor = Some((Hop::Copy, 0));
             self.wake([peer]);
         }
         is_new
     }
 
-    /// Likewise opens a standing feed of the lane.
+    /// Likewise opens a standing feed of the lane, but not a spare one for which there is no room.
+    /// Subscribers come in the order of their priority.
     pub fn open_relay(&mut self, peer: PeerId, priority: usize) -> bool {
-        let is_new = self.promote(peer, priority);
-        if is_new {
-            self.feed(peer, Rank::Subscriber).cursor = Some((Hop::Relay, 0));
+        let is_served = self.has_room() || priority < self.tuning.spare_level as usize;
+        let opens = is_served && !self.feeds.contains_key(&peer);
+        if opens {
+            self.takers.insert(peer.0);
+            let feed = self.feed(peer);
+            feed.cursor = Some((Hop::Relay, 0));
+            feed.takes_lane = true;
+            feed.priority = priority.min(u16::MAX.into()) as u32;
             self.wake([peer]);
         }
-        is_new
+        opens
     }
 
-    /// Ranks a peer with the subscribers, unless it has a feed or has said stop. Says whether it did.
-    pub fn promote(&mut self, peer: PeerId, priority: usize) -> bool {
-        let is_new = !self.feeds.contains_key(&peer);
-        if is_new {
-            self.subscribers += 1;
-            self.feed(peer, Rank::Subscriber).priority = priority;
-            if self.subscribers - 1 == self.room {
-                let queue = self.ready[Rank::Subscriber as usize].make_contiguous();
-                queue.sort_by_key(|peer| self.feeds[peer].priority);
+    fn has_room(&self) -> bool {
+        (self.takers.len() as usize) < self.room
+    }
+
+    /// Counts a peer that asks for a live block by name. Its priority counts once there is no room.
+    pub fn admit(&mut self, peer: PeerId, priority: usize, takes_lane: bool) {
+        if !self.takers.contains(peer.0) {
+            let feed = self.feed(peer);
+            (feed.priority, feed.takes_lane) = (priority.min(u16::MAX.into()) as u32, takes_lane);
+            self.takers.insert(peer.0);
+            if self.takers.len() as usize - 1 == self.room {
+                self.requeue();
             }
         }
-        is_new
+    }
+
+    /// Every feed's priority counts, however many there are.
+    pub fn serve_by_priority(&mut self) {
+        self.is_by_priority = true;
     }
 
     /// Adds to what a peer has asked for, unless it has used up its quota. Says whether it did.
@@ -246,7 +278,7 @@ impl Feeds {
         proofs: &IndexSet,
         chunks: &IndexSet,
     ) -> bool {
-        let feed = self.feed(peer, Rank::Asker);
+        let feed = self.feed(peer);
         if now >= feed.quota_renews_at {
             feed.quota = layout.k() + layout.k() / 4 + layout.groups();
             feed.quota_renews_at = now + QUOTA_PERIOD;
@@ -297,7 +329,7 @@ impl Feeds {
     }
 
     pub fn stop(&mut self, peer: PeerId) {
-        let feed = self.feed(peer, Rank::Asker);
+        let feed = self.feed(peer);
         feed.wanted_proofs = IndexSet::EMPTY;
         feed.wanted_chunks = IndexSet::EMPTY;
         feed.lost.clear();
@@ -319,7 +351,7 @@ impl Feeds {
         if self.feeds.remove(&peer).is_some() {
             self.asleep.retain(|&Reverse((_, other))| other != peer);
             for queue in &mut self.ready {
-                queue.retain(|&other| other != peer);
+                queue.retain(|&(_, other)| other != peer);
             }
         }
     }
@@ -363,29 +395,58 @@ impl Feeds {
         }
     }
 
-    /// Puts a feed behind the others of its rank, but if oversubscribed before those of lower priority.
-    fn enqueue(&mut self, peer: PeerId) {
-        let Feed { rank, priority, .. } = self.feeds[&peer];
-        let is_oversubscribed = self.is_oversubscribed();
-        let queue = &mut self.ready[rank as usize];
-        let last_ahead = queue
-            .iter()
-            .rposition(|other| !is_oversubscribed || self.feeds[other].priority <= priority);
-        queue.insert(last_ahead.map_or(0, |at| at + 1), peer);
+    /// A feed's rank and level, by what it has drawn so far.
+    fn standing(&self, feed: &Feed) -> (Rank, u32) {
+        if !self.is_live {
+            return (Rank::Spare, 0);
+        }
+        let Tuning { portion, portion_levels, spare_level, .. } = self.tuning;
+        let portions = |owed: u32| feed.drawn / ((portion * f64::from(owed)) as u32 + FREE_PIECES);
+        let hop = feed.cursor.map(|(hop, _)| hop);
+        if hop == Some(Hop::Copy) && portions(self.seeds.order.len() as u32) == 0 {
+            return (Rank::Mate, 0);
+        }
+        let is_crowded_out = hop != Some(Hop::Relay) && self.takers.len() as usize > self.room;
+        let first = if self.is_by_priority || is_crowded_out { feed.priority } else { 0 };
+        let level = first + portions(self.expected) * portion_levels as u32;
+        let rank = if feed.takes_lane { Rank::Subscriber } else { Rank::Asker };
+        (if level < spare_level as u32 { rank } else { Rank::Spare }, level)
     }
 
-    /// When a feed may next have something to send.
-    pub fn deadline(&self) -> Time {
-        if self.ready.iter().any(|queue| !queue.is_empty()) {
-            return Time::ZERO;
+    /// Sorts the ready feeds again, after a change that bears on all their levels.
+    fn requeue(&mut self) {
+        for (_, peer) in std::mem::take(&mut self.ready).into_iter().flatten() {
+            self.enqueue(peer);
         }
-        self.asleep.peek().map_or(Time::NEVER, |&Reverse((until, _))| until)
+    }
+
+    /// Puts a feed behind the others of its level.
+    fn enqueue(&mut self, peer: PeerId) {
+        let (rank, level) = self.standing(&self.feeds[&peer]);
+        let queue = &mut self.ready[rank as usize];
+        queue.insert(queue.partition_point(|&(other, _)| other <= level), (level, peer));
+    }
+
+    /// When a feed may next have something to send, and when one of the spare rank may.
+    pub fn deadlines(&self) -> [Time; 2] {
+        let woken_at = self.asleep.peek().map_or(Time::NEVER, |&Reverse((until, _))| until);
+        let has = |rank| !self.ready[rank as usize].is_empty();
+        [
+            if [Rank::Mate, Rank::Subscriber, Rank::Asker].into_iter().any(has) {
+                Time::ZERO
+            } else {
+                woken_at
+            },
+            if has(Rank::Spare) { Time::ZERO } else { Time::NEVER },
+        ]
     }
 
     /// What a peer needs of this block, if its feed has pieces to send or has just been using the link.
     pub fn need(&self, now: Time, peer: PeerId) -> Option<Need> {
         let feed = self.feeds.get(&peer).filter(|feed| !feed.is_stopped)?;
-        if feed.sent < self.expected.min(self.relay_limit) {
+        if self.standing(feed).0 == Rank::Spare {
+            None
+        } else if feed.sent < self.expected.min(self.relay_limit) {
             (feed.is_scheduled || now < feed.holds_until).then_some(Need::Share)
         } else {
             feed.is_scheduled.then_some(Need::Spare)
@@ -401,7 +462,7 @@ impl Feeds {
             self.enqueue(peer);
         }
         let ready = |rank| (!self.ready[rank as usize].is_empty()).then_some(rank);
-        [Rank::Mate, Rank::Subscriber, Rank::Asker].map(ready).into_iter().flatten()
+        [Rank::Mate, Rank::Subscriber, Rank::Asker, Rank::Spare].map(ready).into_iter().flatten()
     }
 
     /// The next piece for a feed of this rank, but for those that `must_wait` for another block.
@@ -414,9 +475,9 @@ impl Feeds {
         must_wait: impl Fn(PeerId, Need) -> bool,
     ) -> Option<Pick> {
         loop {
-            let peer = *self.ready[rank as usize].front()?;
+            let (level, peer) = *self.ready[rank as usize].front()?;
             let link = links.get(peer).expect("a feed has a link");
-            let is_behind = || self.need(now, peer).is_some_and(|need| must_wait(peer, need));
+            let is_behind = || must_wait(peer, self.need(now, peer).unwrap_or(Need::Spare));
             let pick = match link.ready_at() {
                 Some(at) if at <= now && !is_behind() => self.take(peer, held),
                 not_yet => {
@@ -430,8 +491,8 @@ impl Feeds {
                 self.count_sent(now, pick, held.layout().chunk_bytes() as f64 / link.grant());
             }
             self.sent_in_burst += 1;
-            let new_rank = pick.map(|pick| self.count_extra(pick).unwrap_or(rank));
-            if new_rank != Some(rank) || self.sent_in_burst >= self.burst {
+            let standing = pick.map(|_| self.standing(&self.feeds[&peer]));
+            if standing != Some((rank, level)) || self.sent_in_burst >= self.burst {
                 self.sent_in_burst = 0;
                 self.ready[rank as usize].pop_front();
                 if pick.is_some() {
@@ -449,22 +510,9 @@ impl Feeds {
         let feed = self.feeds.get_mut(&pick.peer).expect("a served feed exists");
         let is_new = matches!(pick.id, PieceId::Chunk(_)) && pick.purpose != Purpose::Resend;
         feed.sent += u32::from(is_new);
+        feed.drawn += 1;
         let hold = Duration::from_secs_f64(self.tuning.headroom * grant_s);
         feed.holds_until = (feed.holds_until.max(now) + hold).min(now + MAX_HOLD);
-    }
-
-    /// Counts a piece that was sent again or by name, and gives its feed's rank after that.
-    fn count_extra(&mut self, pick: Pick) -> Option<Rank> {
-        if !matches!(pick.purpose, Purpose::Resend | Purpose::Repair) {
-            return None;
-        }
-        let feed = self.feeds.get_mut(&pick.peer)?;
-        let log = if feed.rank == Rank::Mate { &self.seeds } else { &self.lane };
-        feed.extras += 1;
-        if feed.extras > (log.order.len() as f64 * self.tuning.max_extras) as usize + FREE_EXTRAS {
-            feed.rank = Rank::Asker;
-        }
-        Some(feed.rank)
     }
 
     /// A feed's next piece: what was lost, then what was asked for, then its log. If there is none
@@ -504,7 +552,8 @@ impl Feeds {
 
     pub fn check_invariants(&self, links: &Links) {
         let asleep = self.asleep.iter().map(|Reverse((_, peer))| peer);
-        let mut scheduled: Vec<_> = self.ready.iter().flatten().chain(asleep).collect();
+        let mut scheduled: Vec<_> =
+            self.ready.iter().flatten().map(|(_, peer)| peer).chain(asleep).collect();
         scheduled.sort_unstable();
         let mut flagged: Vec<_> =
             self.feeds.iter().filter(|(_, f)| f.is_scheduled).map(|(p, _)| p).collect();

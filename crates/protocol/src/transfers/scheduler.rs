@@ -8,6 +8,8 @@
 //! | 2 | the receiver's [`Rank`] | entry, lane-mate, subscriber, asker |
 //! | 3 | the transfer's [`Turn`] | overdue, as they began, ahead of its slot |
 //!
+//! A peer of the spare rank waits with the old blocks, whatever the transfer's tier.
+//!
 //! A peer's downlink is shared by tier and turn alone, which together are a transfer's [`Standing`].
 //! Blocks that shared a slow downlink would all be late, so they take it one after the other. Every
 //! sender works out the same order, and so does the receiver ([`downlink`](super::downlink)), with no
@@ -57,9 +59,12 @@ pub(crate) enum Rank {
     Entry,
     /// It gets copies, for each of which a whole set of subscribers waits.
     Mate,
+    /// It subscribes, or has moved this lane here for one block.
     Subscriber,
-    /// It has requested chunks by name, which anybody can do at no cost.
+    /// It has asked for other chunks by name.
     Asker,
+    /// It has drawn more than an honest peer usually needs, or has a low priority among too many.
+    Spare,
 }
 
 /// What a piece is sent for. The lowest goes first.
@@ -67,6 +72,11 @@ pub(crate) enum Rank {
 pub(crate) struct Priority(pub Tier, pub Rank);
 
 impl Priority {
+    /// What is spare waits with the old blocks, whatever transfer it is of.
+    pub fn of(tier: Tier, rank: Rank) -> Self {
+        Self(if rank == Rank::Spare { Tier::Old } else { tier }, rank)
+    }
+
     pub fn pace(self) -> Pace {
         match self {
             Self(Tier::Live, Rank::Entry) => Pace::Seed,
@@ -191,10 +201,13 @@ impl Transfers {
         for (position, transfer) in self.memory.iter_mut().enumerate() {
             for rank in transfer.ready_ranks(cx.now) {
                 let Standing(tier, turn) = order.standing(transfer);
-                let priority = Priority(tier, rank);
+                let priority = Priority::of(tier, rank);
                 if is_open(transfer.alias(), priority) {
-                    let tie =
-                        if tier == Tier::Old { (position + self.ticks) % count } else { position };
+                    let tie = if priority.0 == Tier::Old {
+                        (position + self.ticks) % count
+                    } else {
+                        position
+                    };
                     self.candidates.push(Candidate { priority, turn, tie, position });
                 }
             }

@@ -244,7 +244,7 @@ impl Transfer {
         self.started_at = now;
         self.feeds.set_scarcity(contacts.cost().scarcity());
         let my_lane = contacts.my_lane().expect("only a member takes part in a live block");
-        self.feeds.set_share(contacts.share(my_lane) * f64::from(self.held.layout().k()));
+        self.feeds.go_live(contacts.share(my_lane) * f64::from(self.held.layout().k()));
         self.live = Some(Live {
             epoch: contacts.epoch().clone(),
             my_lane,
@@ -276,9 +276,16 @@ impl Transfer {
             Fetcher::live(cx, self.label.clone(), overlay, tuning)
         };
         self.begin_fetch(cx, fetcher, env);
-        self.feeds.set_room(overlay.room(&env.peers.for_overlay()));
-        for &peer in overlay.subscribers() {
-            if !self.is_proposer(peer) && self.feeds.open_relay(peer, overlay.priority_of(peer)) {
+        let room = overlay.room(&env.peers.for_overlay());
+        self.feeds.set_room(room);
+        let mut subscribers: Vec<_> =
+            overlay.subscribers().iter().map(|&peer| (overlay.priority_of(peer), peer)).collect();
+        if overlay.contacts().is_flooded() || subscribers.len() > room {
+            self.feeds.serve_by_priority();
+            subscribers.sort_unstable();
+        }
+        for (priority, peer) in subscribers {
+            if !self.is_proposer(peer) && self.feeds.open_relay(peer, priority) {
                 self.announce(cx, peer);
             }
         }
@@ -355,6 +362,7 @@ impl Transfer {
             State::Publishing(_) => self.state = State::Complete,
             _ => {}
         }
+        self.feeds.retire();
         (self.live, self.ration) = (None, None);
     }
 

@@ -18,7 +18,13 @@ impl Rig {
         let block = Sample::new(SLOT, 32);
         let mut held = Verified::new(block.header.commitment);
         held.complete(block.encoded.clone());
-        Self { world: World::linked(6), block, held, feeds: Feeds::new(Tuning::default()) }
+        let mut feeds = Feeds::new(Tuning::default());
+        feeds.go_live(1000.0);
+        Self { world: World::linked(6), block, held, feeds }
+    }
+
+    fn deadline(&self) -> Time {
+        self.feeds.deadlines()[0]
     }
 
     fn empty() -> Self {
@@ -56,15 +62,15 @@ impl Rig {
 fn a_standing_feed_gets_each_piece_of_its_log_once_however_late_it_opens() {
     let mut rig = Rig::new();
     rig.add_to_lane(0..2);
-    assert!(!rig.feeds.has_seeds() && rig.feeds.deadline() == Time::NEVER);
+    assert!(!rig.feeds.has_seeds() && rig.deadline() == Time::NEVER);
     assert!(rig.feeds.open_relay(A, 0) && rig.feeds.open_copy(B));
     assert!(!rig.feeds.open_copy(A));
-    assert_eq!(rig.feeds.deadline(), Time::ZERO);
+    assert_eq!(rig.deadline(), Time::ZERO);
     assert_eq!(
         [rig.ids(Rank::Mate), rig.ids(Rank::Subscriber)],
         [vec![], vec![Chunk(0), Chunk(1)]]
     );
-    assert_eq!(rig.feeds.deadline(), Time::NEVER);
+    assert_eq!(rig.deadline(), Time::NEVER);
 
     rig.add_to_lane(1..3);
     rig.feeds.add_seed(Proof(9));
@@ -127,7 +133,7 @@ fn an_asker_gets_what_it_wants_as_that_comes_to_be_held_and_again_if_it_is_lost(
         rig.feeds.on_new_pieces();
         assert_eq!(rig.ids(Rank::Asker), [id]);
         rig.feeds.on_new_pieces();
-        assert!(!rig.feeds.is_asking(A) && rig.feeds.deadline() == Time::NEVER);
+        assert!(!rig.feeds.is_asking(A) && rig.deadline() == Time::NEVER);
         rig.feeds.on_lost(A, id, Hop::Relay);
         assert_eq!(rig.ids(Rank::Asker), [id]);
     }
@@ -172,33 +178,84 @@ fn a_peer_is_sent_by_name_a_little_more_than_rebuilds_the_block_in_each_period()
 }
 
 #[test]
-fn a_feed_that_takes_too_much_beyond_its_own_log_is_served_last() {
-    for (hop, rank, log) in [(Hop::Copy, Rank::Mate, 4), (Hop::Relay, Rank::Subscriber, 20)] {
+fn a_feed_falls_behind_with_each_portion_that_it_draws_and_in_the_end_gets_only_what_is_spare() {
+    let Tuning { portion, portion_levels, spare_level, overrun, .. } = Tuning::default();
+    let of = |owed: f64| (portion * owed.ceil()) as usize + FREE_PIECES as usize;
+    let (as_mate, as_subscriber) = (of(4.0), of(overrun * 20.0));
+    let unspared = as_subscriber * (spare_level / portion_levels).ceil() as usize;
+    for (hop, mate) in [(Hop::Copy, as_mate), (Hop::Relay, 0)] {
         let mut rig = Rig::new();
+        rig.feeds.go_live(20.0);
         (0..4).for_each(|index| rig.feeds.add_seed(Chunk(index)));
-        rig.add_to_lane(0..20);
         assert!(if hop == Hop::Copy { rig.feeds.open_copy(A) } else { rig.feeds.open_relay(A, 0) });
-        assert_eq!(rig.picks(rank).len(), log);
-        (0..200).for_each(|_| rig.feeds.on_lost(A, Chunk(0), hop));
-        let allowed = (log as f64 * Tuning::default().max_extras) as usize + FREE_EXTRAS + 1;
-        assert_eq!([rank, Rank::Asker].map(|r| rig.picks(r).len()), [allowed, 200 - allowed]);
+        (0..300).for_each(|_| rig.feeds.on_lost(A, Chunk(0), hop));
+        let later = if hop == Hop::Copy { Rank::Asker } else { Rank::Subscriber };
+        assert_eq!([Rank::Mate, later].map(|rank| rig.picks(rank).len()), [mate, unspared - mate]);
+        assert_eq!(rig.feeds.deadlines(), [Time::NEVER, Time::ZERO]);
+        assert_eq!(rig.feeds.need(rig.world.now(), A), None, "no other block waits for it");
+        assert!(rig.picks(Rank::Spare).len() >= 300 - unspared);
+    }
+
+    let mut rig = Rig::new();
+    rig.feeds.go_live(20.0);
+    rig.feeds.open_relay(A, 0);
+    (0..2 * as_subscriber).for_each(|_| rig.feeds.on_lost(A, Chunk(0), Hop::Relay));
+    (0..as_subscriber).for_each(|_| _ = rig.next(Rank::Subscriber));
+    rig.feeds.admit(B, 0, true);
+    rig.want(B, set(0..0), set(0..30));
+    assert!(rig.picks(Rank::Subscriber)[..30].iter().all(|pick| pick.peer == B));
+}
+
+#[test]
+fn priorities_count_for_askers_once_there_is_no_room_and_for_subscribers_in_a_flood() {
+    const C: PeerId = PeerId(4);
+    for (room, is_flooded, expected) in [
+        (3, false, [C, A, B, C, A, B]),
+        (2, false, [A, B, A, B, C, C]),
+        (3, true, [B, B, C, C, A, A]),
+    ] {
+        let mut rig = Rig::new();
+        rig.feeds.set_scarcity(1.0);
+        rig.feeds.set_room(room);
+        if is_flooded {
+            rig.feeds.serve_by_priority();
+        }
+        assert!(rig.feeds.open_relay(A, 5) && rig.feeds.open_relay(B, 1));
+        assert_eq!(rig.picks(Rank::Subscriber), []);
+        rig.feeds.admit(C, 2, true);
+        rig.want(C, set(0..0), set(0..2));
+        rig.add_to_lane(0..2);
+        assert_eq!(pick!(rig.picks(Rank::Subscriber), pick => pick.peer), expected);
     }
 }
 
 #[test]
-fn subscribers_take_turns_while_there_is_room_and_otherwise_go_by_priority() {
-    const C: PeerId = PeerId(4);
-    for (room, expected) in [(3, [A, B, C, A, B, C]), (2, [B, C, B, C, A, A])] {
-        let mut rig = Rig::new();
-        rig.feeds.set_scarcity(1.0);
-        rig.feeds.set_room(room);
-        assert!(rig.feeds.open_relay(A, 5) && rig.feeds.open_relay(B, 1));
-        assert_eq!(rig.picks(Rank::Subscriber), []);
-        assert!(rig.feeds.promote(C, 1) && !rig.feeds.promote(A, 0));
-        rig.add_to_lane(0..2);
-        rig.want(C, set(0..0), set(0..2));
-        assert_eq!(pick!(rig.picks(Rank::Subscriber), pick => pick.peer), expected);
+fn beyond_the_room_a_subscriber_of_low_priority_is_sent_nothing_unless_it_asks() {
+    let low = Tuning::default().spare_level as usize;
+    let mut rig = Rig::new();
+    rig.feeds.set_room(1);
+    rig.feeds.serve_by_priority();
+    rig.add_to_lane(0..2);
+    assert!(rig.feeds.open_relay(A, low) && rig.feeds.open_relay(PeerId(4), low - 1));
+    assert!(!rig.feeds.open_relay(B, low));
+    assert_eq!(pick!(rig.picks(Rank::Spare), pick => pick.peer), [A, A]);
+    rig.feeds.admit(B, low, true);
+    rig.want(B, set(0..0), set(0..1));
+    assert_eq!(pick!(rig.picks(Rank::Spare), pick => pick.peer), [B]);
+}
+
+#[test]
+fn an_old_block_is_sent_only_by_name_and_to_all_askers_alike() {
+    let mut rig = Rig::new();
+    rig.feeds.set_scarcity(1.0);
+    rig.feeds.serve_by_priority();
+    rig.add_to_lane(0..9);
+    for (peer, priority) in [(A, 0), (B, 5)] {
+        rig.feeds.open_relay(peer, priority);
+        rig.want(peer, set(0..0), set(20..22));
     }
+    rig.feeds.retire();
+    assert_eq!(pick!(rig.picks(Rank::Spare), pick => pick.peer), [A, B, A, B]);
 }
 
 #[test]
@@ -213,12 +270,12 @@ fn a_feed_sleeps_while_its_grant_is_used_up_or_its_link_is_silent_and_holds_up_n
     }
     assert_eq!(pick!(rig.picks(Rank::Asker), pick => pick.peer), [PeerId(4)]);
     let looks_again_at = rig.world.now() + SILENT_SLEEP;
-    assert_eq!(rig.feeds.deadline(), ready_at + millis(Tuning::default().batching_ms));
-    rig.world.cx.now = rig.feeds.deadline();
+    assert_eq!(rig.deadline(), ready_at + millis(Tuning::default().batching_ms));
+    rig.world.cx.now = rig.deadline();
     assert_eq!(pick!(rig.picks(Rank::Asker), pick => pick.peer), [A]);
-    assert_eq!(rig.feeds.deadline(), looks_again_at);
+    assert_eq!(rig.deadline(), looks_again_at);
     rig.feeds.on_link_down(B);
-    assert_eq!(rig.feeds.deadline(), Time::NEVER);
+    assert_eq!(rig.deadline(), Time::NEVER);
 }
 
 #[test]

@@ -2,7 +2,9 @@
 //!
 //! A lane is judged against the other lanes, so a slow proposer or a slow downlink blames nobody.
 //! When one lags, other contacts in it are asked what they hold. If they are no further on, the
-//! trouble is upstream and moving would not help. If one is, the lane moves to it for this block.
+//! trouble is upstream and moving would not help. One that says it is further on is asked for the lane,
+//! beside the source. The lane moves, for this block, only when that *challenger* has outrun the source.
+//! So a claim can make this node try a member, and cannot make it leave one.
 
 use std::cmp::max_by;
 use std::collections::VecDeque;
@@ -56,8 +58,12 @@ const QUERY_GAP: Duration = Duration::from_millis(150);
 const QUERIED_MEMBERS: usize = 3;
 /// A lane that brings nothing dials this many members if it has fewer to ask. The next may fail too.
 const SPARES: usize = 2;
-/// A new source that has claimed chunks begins to send them within a round trip and this long.
+/// A challenger that has claimed chunks begins to send them within a round trip and this long.
 const ANSWER_TIME: Duration = Duration::from_millis(50);
+/// A challenger wins when it has brought so many more new chunks than the source, and loses when it has
+/// brought so many fewer. Its first chunks may be those that the source sent while it was being asked.
+const WINNING_LEAD: i32 = 2;
+const LOSING_LEAD: i32 = -8;
 /// A new source's larger grant lasts for a block's time.
 const CATCH_UP: Duration = Duration::from_secs(2);
 /// A lane is judged on what it brought in the last two or three of these, so a lie that begins late shows.
@@ -112,8 +118,7 @@ struct Lane {
     source: Option<PeerId>,
     /// Whether any source has sent anything.
     is_delivering: bool,
-    /// When the source was asked for chunks that it had claimed, until it sends any.
-    awaited_since: Option<Time>,
+    challenger: Option<Challenger>,
     count: u32,
     /// When the present source took over.
     moved: Mark,
@@ -124,8 +129,32 @@ struct Lane {
     /// The members that were last asked. A volunteer is most likely a liar.
     queried: Vec<PeerId>,
     attempts: u32,
-    /// Earlier sources, and whether each seemed to withhold.
-    left: Vec<(PeerId, bool)>,
+    /// What those members have said that they hold, until it is acted on.
+    claims: VecDeque<(PeerId, IndexSet)>,
+    /// The members that have been told to stop, and how each did.
+    left: Vec<(PeerId, Showing)>,
+}
+
+/// A member that has been asked for a lane beside its source.
+struct Challenger {
+    peer: PeerId,
+    /// When others may be tried instead, if it has not won.
+    late_at: Time,
+    /// Whether it claimed chunks that this node lacks, and so owes an answer.
+    has_claimed: bool,
+    /// Its new chunks less the source's, from its first piece on.
+    lead: Option<i32>,
+}
+
+/// How a member did before it was told to stop.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Showing {
+    /// It was slow or needless, or has stopped answering.
+    Blameless,
+    /// It brought next to nothing, which may have been the fault of the lane's entries.
+    Poor,
+    /// It answered, and sent nothing that it claimed or that another had. It is not asked again.
+    Silent,
 }
 
 /// A lane's count at some moment, and how far a healthy lane had come by then.
@@ -169,11 +198,16 @@ impl LaneMonitor {
     }
 
     pub fn sources(&self) -> impl Iterator<Item = PeerId> {
-        self.lanes.iter().filter_map(|lane| lane.source)
+        self.lanes.iter().flat_map(Lane::senders)
     }
 
-    pub fn on_chunk(&mut self, lane: usize) {
-        self.lanes[lane].count += 1;
+    /// A new chunk of a lane has come.
+    pub fn on_chunk(&mut self, peer: PeerId, lane: usize) {
+        let lane = &mut self.lanes[lane];
+        lane.count += 1;
+        if let Some(Challenger { peer: challenger, lead: Some(lead), .. }) = &mut lane.challenger {
+            *lead += i32::from(peer == *challenger) - i32::from(Some(peer) == lane.source);
+        }
     }
 
     /// Forgets how the lanes have done so far, since the block was waiting behind another.
@@ -183,7 +217,7 @@ impl LaneMonitor {
             lane.count = 0;
             lane.moved = Mark::default();
             lane.marks = Default::default();
-            lane.awaited_since = None;
+            lane.challenger.iter_mut().for_each(|challenger| challenger.has_claimed = false);
             lane.trouble = None;
         }
     }
@@ -194,10 +228,14 @@ impl LaneMonitor {
         let lane = &mut self.lanes[lane];
         if lane.source == Some(peer) {
             lane.is_delivering = true;
-            lane.awaited_since = None;
-        } else if lane.is_delivering && !lane.has_tried(peer) && lane.left.len() < MAX_SOURCES {
-            lane.left.push((peer, false));
-            cx.send(peer, Message::Stop(self.block));
+        } else if let Some(challenger) = lane.challenger.as_mut().filter(|c| c.peer == peer) {
+            challenger.lead.get_or_insert(0);
+        } else if let Some((_, showing)) = lane.left.iter_mut().find(|(old, _)| *old == peer) {
+            if *showing == Showing::Silent {
+                *showing = Showing::Blameless;
+            }
+        } else if lane.is_delivering && lane.left.len() < MAX_SOURCES {
+            lane.dismiss(cx, self.block, peer, Showing::Blameless);
         }
     }
 
@@ -214,9 +252,15 @@ impl LaneMonitor {
             self.complain(cx, held, view);
         }
         for at in (0..self.lanes.len()).filter(|&at| at != my_lane) {
+            self.settle(cx, at, view);
             self.lanes[at].trouble = self.diagnose(cx, at, held, view);
-            if let Some(trouble) = self.lanes[at].trouble {
-                self.query(cx, at, trouble, view);
+            self.challenge(cx, at, held, view);
+            match self.lanes[at].trouble {
+                Some(trouble) if self.lanes[at].is_open(cx.now) => {
+                    self.query(cx, at, trouble, view)
+                }
+                Some(_) => {}
+                None => self.lanes[at].claims.clear(),
             }
         }
     }
@@ -246,9 +290,10 @@ impl LaneMonitor {
         if is_due {
             lane.queried.clear();
         }
-        let alternatives = view.overlay.alternatives(cx.now, at, &view.peers);
+        let provider = view.overlay.provider(at).filter(|&peer| view.peers.links.answers(peer));
+        let alternatives = view.overlay.alternatives(cx.now, at, &view.peers).chain(provider);
         let best: Vec<_> =
-            alternatives.filter(|&peer| !lane.has_tried(peer)).take(QUERIED_MEMBERS).collect();
+            alternatives.filter(|&peer| lane.may_try(peer)).take(QUERIED_MEMBERS).collect();
         for peer in best {
             if !lane.queried.contains(&peer) {
                 lane.queried.push(peer);
@@ -263,7 +308,7 @@ impl LaneMonitor {
             Trouble::Withheld => lane.queried.len() < SPARES,
             Trouble::NoSource => lane.queried.len() < SPARES || lane.attempts > 0,
         };
-        let count = lane.left.len() + 2 + QUERIED_MEMBERS;
+        let count = lane.left.len() + lane.senders().count() + 1 + QUERIED_MEMBERS;
         for _ in (0..SPARES).filter(|_| is_short) {
             cx.raise(Signal::NeedContacts { epoch: self.epoch.first_slot(), lane: at, count });
         }
@@ -329,10 +374,6 @@ impl LaneMonitor {
         if link.unanswered_probes() >= if is_unheard { 2 } else { 3 } {
             return Some(Trouble::NoSource);
         }
-        let patience = link.recent_rtt().unwrap_or_default() + ANSWER_TIME;
-        if lane.awaited_since.is_some_and(|since| now - since > patience) {
-            return Some(Trouble::Withheld);
-        }
         let (brought, owed) =
             self.account(at, now.before(self.grace + link.rtt().unwrap_or_default() / 2), view);
         let most = NEARLY_DONE * f64::from(held.layout().n()) / self.lanes.len() as f64;
@@ -350,7 +391,7 @@ impl LaneMonitor {
         (is_lagging && could_gain).then_some(trouble)
     }
 
-    /// A member has said what it holds. Moves its lane to it, if that would help.
+    /// A member has said what it holds.
     pub fn on_holding(
         &mut self,
         cx: &mut Cx,
@@ -359,40 +400,77 @@ impl LaneMonitor {
         held: &Verified,
         view: &View,
     ) {
-        let now = cx.now;
         let Some(at) = self.epoch.lanes().lane_of(peer) else { return };
-        let lane = &self.lanes[at];
-        let was_asked =
-            lane.queried.contains(&peer) && !lane.has_tried(peer) && Some(peer) != self.proposer;
-        let Some(trouble) = lane.trouble.filter(|_| was_asked) else { return };
-        let missing = self.epoch.lanes().chunks(at, held.layout()).difference(held.chunks());
-        let healthy = self.progress_at(now).healthy;
-        let share = view.share(at);
-        let in_transit = (healthy - self.progress_at(now.before(self.grace)).healthy) * share;
-        let ahead = f64::from(missing.intersection(theirs).len());
-        if trouble != Trouble::NoSource && ahead < NOISE.max(in_transit) {
-            return;
-        }
-
-        debug!(block = ?self.block, lane = at, ?trouble, from = ?lane.source, to = ?peer, "a lane moves");
         let lane = &mut self.lanes[at];
-        if let Some(old) = lane.source.replace(peer) {
-            lane.left.push((old, trouble == Trouble::Withheld && view.peers.links.answers(old)));
-            cx.send(old, Message::Stop(self.block));
+        if lane.trouble.is_some() && lane.queried.contains(&peer) && Some(peer) != self.proposer {
+            let own = self.epoch.lanes().chunks(at, held.layout());
+            lane.claims.retain(|&(other, _)| other != peer);
+            lane.claims.push_back((peer, theirs.intersection(&own)));
+            self.challenge(cx, at, held, view);
         }
-        lane.moved = Mark { count: lane.count, healthy };
-        lane.marks = [lane.moved; 3];
-        lane.awaited_since = (ahead >= NOISE).then_some(now);
-        lane.trouble = None;
+    }
+
+    /// Asks the first member whose claim would help for a troubled lane, unless one is being tried.
+    fn challenge(&mut self, cx: &mut Cx, at: usize, held: &Verified, view: &View) {
+        let now = cx.now;
+        let share = view.share(at);
+        let healthy = self.progress_at(now).healthy;
+        let in_transit = (healthy - self.progress_at(now.before(self.grace)).healthy) * share;
+        let lane = &mut self.lanes[at];
+        let Some(trouble) = lane.trouble.filter(|_| lane.is_open(now)) else { return };
+        let takes_any = trouble == Trouble::NoSource && lane.challenger.is_none();
+        let least = if takes_any { 0.0 } else { NOISE.max(in_transit) };
+        let (peer, link, ahead) = loop {
+            let Some((peer, theirs)) = lane.claims.pop_front() else { return };
+            let ahead = f64::from(theirs.difference(held.chunks()).len());
+            if let Some(link) = view.peers.links.get(peer)
+                && ahead >= least
+                && lane.may_try(peer)
+            {
+                break (peer, link, ahead);
+            }
+        };
+        debug!(block = ?self.block, lane = at, ?trouble, source = ?lane.source, ?peer, "a member is tried");
+        if let Some(old) = lane.challenger.take() {
+            lane.dismiss(cx, self.block, old.peer, old.showing(now, view));
+        }
+        lane.left.retain(|&(old, _)| old != peer);
+        let late_at = now + link.recent_rtt().unwrap_or_default() + ANSWER_TIME;
+        lane.challenger =
+            Some(Challenger { peer, late_at, has_claimed: ahead >= NOISE, lead: None });
         lane.attempts = 0;
         lane.query_at = now;
-        cx.count(Incident::LaneMoved);
         cx.raise(Signal::Keep(peer, view.peers.links.linger()));
-        cx.raise(Signal::Grant(
-            peer,
-            Demand::Request(self.tuning.catch_up_share * share, now + CATCH_UP),
-        ));
+        let demand = Demand::Request(self.tuning.catch_up_share * share, now + CATCH_UP);
+        cx.raise(Signal::Grant(peer, demand));
+        let missing = self.epoch.lanes().chunks(at, held.layout()).difference(held.chunks());
         cx.send(peer, held.want(self.block, missing));
+    }
+
+    /// Stops a lane's source or its challenger, if the other has outrun it.
+    fn settle(&mut self, cx: &mut Cx, at: usize, view: &View) {
+        let healthy = self.progress_at(cx.now).healthy;
+        let lane = &mut self.lanes[at];
+        let Some(Challenger { peer, lead: Some(lead), .. }) = lane.challenger else { return };
+        if lead <= LOSING_LEAD {
+            lane.challenger = None;
+            lane.dismiss(cx, self.block, peer, Showing::Blameless);
+        } else if lead >= WINNING_LEAD {
+            debug!(block = ?self.block, lane = at, trouble = ?lane.trouble, from = ?lane.source, to = ?peer, "a lane moves");
+            cx.count(Incident::LaneMoved);
+            lane.challenger = None;
+            if let Some(old) = lane.source.replace(peer) {
+                let showing = match lane.trouble.filter(|_| view.peers.links.answers(old)) {
+                    Some(Trouble::Withheld) if lane.is_delivering => Showing::Poor,
+                    Some(Trouble::Withheld) => Showing::Silent,
+                    _ => Showing::Blameless,
+                };
+                lane.dismiss(cx, self.block, old, showing);
+            }
+            lane.is_delivering = true;
+            lane.moved = Mark { count: lane.count, healthy };
+            lane.marks = [lane.moved; 3];
+        }
     }
 
     /// Once the block is in: says who delivered, and who did not though somebody else could.
@@ -401,11 +479,13 @@ impl LaneMonitor {
         for (at, lane) in self.lanes.iter().enumerate() {
             let owed = (healthy - lane.moved.healthy) * view.share(at);
             let brought = f64::from(lane.count - lane.moved.count);
-            if let Some(source) =
-                lane.source.filter(|_| brought >= NOISE.max(self.tuning.lagging * owed))
-            {
+            let source = lane.source.filter(|_| brought >= NOISE.max(self.tuning.lagging * owed));
+            if let Some(source) = source {
                 cx.raise(Signal::Service(source, Service::Delivered));
-                for &(peer, _) in lane.left.iter().filter(|(_, withheld)| *withheld) {
+            }
+            let challenger = lane.challenger.as_ref().map(|c| (c.peer, c.showing(cx.now, view)));
+            for (peer, showing) in lane.left.iter().copied().chain(challenger) {
+                if showing == Showing::Silent || (showing == Showing::Poor && source.is_some()) {
                     cx.raise(Signal::Service(peer, Service::Withheld));
                 }
             }
@@ -414,8 +494,37 @@ impl LaneMonitor {
 }
 
 impl Lane {
-    fn has_tried(&self, peer: PeerId) -> bool {
-        self.source == Some(peer) || self.left.iter().any(|&(old, _)| old == peer)
+    /// The members that have been told to send.
+    fn senders(&self) -> impl Iterator<Item = PeerId> + use<> {
+        self.source.into_iter().chain(self.challenger.as_ref().map(|challenger| challenger.peer))
+    }
+
+    /// Whether another member may be tried now.
+    fn is_open(&self, now: Time) -> bool {
+        let is_late =
+            |c: &Challenger| now > c.late_at && c.lead.is_none() || now > c.late_at + QUERY_GAP;
+        self.challenger.as_ref().is_none_or(is_late)
+    }
+
+    fn may_try(&self, peer: PeerId) -> bool {
+        !self.senders().any(|sender| sender == peer)
+            && !self.left.contains(&(peer, Showing::Silent))
+    }
+
+    fn dismiss(&mut self, cx: &mut Cx, block: BlockId, peer: PeerId, showing: Showing) {
+        self.left.push((peer, showing));
+        cx.send(peer, Message::Stop(block));
+    }
+}
+
+impl Challenger {
+    fn showing(&self, now: Time, view: &View) -> Showing {
+        let is_overdue = self.has_claimed && self.lead.is_none() && now > self.late_at;
+        if is_overdue && view.peers.links.answers(self.peer) {
+            Showing::Silent
+        } else {
+            Showing::Blameless
+        }
     }
 }
 

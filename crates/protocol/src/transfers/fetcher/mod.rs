@@ -157,7 +157,7 @@ impl Fetcher {
     /// A new chunk has come, which belongs to `lane` if the block is live.
     pub fn on_chunk(&mut self, now: Time, peer: PeerId, lane: Option<usize>) {
         if let Some((lanes, lane)) = self.lanes.as_mut().zip(lane) {
-            lanes.on_chunk(lane);
+            lanes.on_chunk(peer, lane);
         } else if let Some(request) = self.requests.get_mut(&peer) {
             request.heard_at = now;
         }

@@ -59,13 +59,9 @@ impl Transfer {
             ration.bind(cx);
             return cx.count_drop(Dropped::Request);
         }
-        // Another member's subscriber, that moves our lane here for this block, counts as ours.
-        // Once oversubscribed, every asker does, since nothing would be left for it otherwise.
-        if let Some(live) = &self.live
-            && (self.feeds.is_oversubscribed()
-                || chunks.is_subset(&live.epoch.lanes().chunks(live.my_lane, layout)))
-        {
-            self.feeds.promote(peer, env.overlays.of(&live.epoch).priority_of(peer));
+        if let Some(live) = &self.live {
+            let takes_lane = chunks.is_subset(&live.epoch.lanes().chunks(live.my_lane, layout));
+            self.feeds.admit(peer, env.overlays.of(&live.epoch).priority_of(peer), takes_lane);
         }
         if self.feeds.want(cx.now, peer, layout, proofs, chunks) {
             self.used_at = cx.now;
@@ -158,11 +154,12 @@ impl Transfer {
         }
     }
 
-    /// When it may next have a seed to send, and when any other piece.
-    pub fn deadlines(&self) -> [(Time, Priority); 2] {
-        let feeds_at = self.feeds.deadline().max(self.askers_wait_until());
-        [(self.seed_at(), Rank::Entry), (feeds_at, Rank::Mate)]
-            .map(|(at, rank)| (at, Priority(self.tier(), rank)))
+    /// When it may next have a seed to send, a piece for a feed, and one for a spare feed.
+    pub fn deadlines(&self) -> [(Time, Priority); 3] {
+        let [feeds_at, spare_at] =
+            self.feeds.deadlines().map(|at| at.max(self.askers_wait_until()));
+        [(self.seed_at(), Rank::Entry), (feeds_at, Rank::Mate), (spare_at, Rank::Spare)]
+            .map(|(at, rank)| (at, Priority::of(self.tier(), rank)))
     }
 
     /// The ranks for which it may have a piece now.

@@ -12,7 +12,7 @@ const COPY: Priority = Priority(Tier::Live, Rank::Mate);
 const RELAY: Priority = Priority(Tier::Live, Rank::Subscriber);
 const REPAIR: Priority = Priority(Tier::Live, Rank::Asker);
 const CONTESTED: Priority = Priority(Tier::Contested, Rank::Asker);
-const BACKGROUND: Priority = Priority(Tier::Old, Rank::Asker);
+const BACKGROUND: Priority = Priority(Tier::Old, Rank::Spare);
 
 /// A live block with k = 32, in which each chunk has a proof of its own.
 fn live(rig: &mut Rig) -> Sample {
@@ -66,10 +66,12 @@ fn too_many_subscribers_are_served_by_priority_and_an_asker_joins_them() {
     rig.world = World::linked(100);
     let room = rig.world.overlays.of(&rig.world.epoch).room(&rig.world.peers.for_overlay());
     let others = (2..100).map(PeerId).filter(|peer| !rig.world.mates().contains(peer));
-    let crowd: Vec<_> = others.take(room + 2).collect();
+    let priority = |&peer: &PeerId| rig.world.epoch.lanes().priority(peer, ME);
+    let is_high = |peer: &PeerId| priority(peer) < feeds::Tuning::default().spare_level as usize;
+    let crowd: Vec<_> = others.filter(is_high).take(room + 2).collect();
     crowd[1..].iter().for_each(|&peer| rig.world.add_subscriber(peer));
     let block = rig.complete(SLOT);
-    rig.want(crowd[0], block.header, set(0..32));
+    rig.want(crowd[0], block.header, rig.own_lane(&block));
     let served = pick!(rig.drain(RELAY), (peer, _) => *peer);
     assert!(crowd.iter().all(|peer| served.contains(peer)));
     assert!(served.is_sorted_by_key(|&peer| rig.world.epoch.lanes().priority(peer, ME)));

@@ -18,6 +18,8 @@ struct Rig {
     source: PeerId,
     others: Vec<PeerId>,
     is_source_heard: bool,
+    /// Who brings that lane's chunks, if not its source of the moment.
+    sender: Option<PeerId>,
 }
 
 /// With no grace, a lane is compared with where the others are now.
@@ -57,6 +59,7 @@ impl Rig {
             coming: (0..4).map(chunks).collect(),
             others: sorted(world.members(lane).into_iter().filter(|&peer| peer != source)),
             is_source_heard: true,
+            sender: None,
             world,
             block,
             lane,
@@ -71,7 +74,14 @@ impl Rig {
             for lane in 0..4 {
                 let chunks: IndexSet = self.coming[lane].drain(..rate(lane)).collect();
                 self.held.add(&self.block.pieces(&chunks));
-                chunks.iter().for_each(|_| self.monitor.on_chunk(lane));
+                let sender =
+                    self.sender.filter(|_| lane == self.lane).or(self.monitor.lanes[lane].source);
+                for peer in chunks.iter().map(|_| sender.unwrap_or(ME)) {
+                    if peer != ME {
+                        self.monitor.on_relayed(&mut self.world.cx, peer, lane);
+                    }
+                    self.monitor.on_chunk(peer, lane);
+                }
             }
             for peer in self.world.peers.links.linked().to_vec() {
                 if peer != self.source || self.is_source_heard {
@@ -197,7 +207,7 @@ fn a_lagging_lanes_other_members_are_asked_ever_less_often() {
 }
 
 #[test]
-fn a_lane_moves_only_to_a_member_that_was_asked_and_is_further_on_than_the_path_explains() {
+fn a_member_is_tried_only_if_it_was_asked_and_is_further_on_than_the_path_explains() {
     let mut rig = Rig::new(graced(100.0));
     let member = rig.others[0];
     assert!(rig.offer(member, 500).is_empty());
@@ -211,23 +221,63 @@ fn a_lane_moves_only_to_a_member_that_was_asked_and_is_further_on_than_the_path_
     let effects = rig.offer(member, in_transit);
     let missing = rig.coming[rig.lane].iter().copied().collect();
     let want = rig.held.want(rig.block.id(), missing);
-    assert_eq!(effects.sent(), [(rig.source, Message::Stop(rig.block.id())), (member, want)]);
+    assert_eq!(effects.sent(), [(member, want)], "a claim does not stop the source");
     let grant = Demand::Request(strict().catch_up_share / 4.0, rig.world.now() + CATCH_UP);
     assert_eq!(pick!(effects.signals, Signal::Grant(peer, d) => (*peer, *d)), [(member, grant)]);
-    assert_eq!(rig.world.incidents(Incident::LaneMoved), 1);
     assert!(rig.offer(member, 500).is_empty());
-    rig.monitor.on_relayed(&mut rig.world.cx, member, rig.lane);
+    assert!(rig.monitor.sources().any(|peer| peer == member), "it is stopped with the rest");
+}
+
+#[test]
+fn a_lane_moves_when_its_challenger_has_outrun_the_source_and_may_move_back() {
+    let mut rig = Rig::new(graced(100.0));
+    let (source, member) = (rig.source, rig.others[0]);
+    rig.run(12, 1);
+    rig.offer(member, 500);
+    rig.sender = Some(member);
+    assert_eq!(rig.run(WINNING_LEAD as usize - 1, 1).stopped(), []);
+    assert_eq!(rig.run(1, 1).stopped(), [source]);
+    assert_eq!(rig.world.incidents(Incident::LaneMoved), 1);
     assert!(rig.run(20, FULL).is_empty(), "the new source is not blamed for the old one's lag");
+    assert!(queried(&rig.run(20, 0)).contains(&source));
+    assert!(!rig.offer(source, 500).is_empty());
+}
+
+#[test]
+fn a_challenger_that_the_source_outruns_is_stopped_without_blame() {
+    let mut rig = Rig::new(strict());
+    let member = rig.others[0];
+    rig.run(4, 1);
+    rig.offer(member, 500);
+    rig.monitor.on_relayed(&mut rig.world.cx, member, rig.lane);
+    assert_eq!(rig.run(20, FULL).stopped(), [member]);
+    assert_eq!(rig.finish(), [(rig.source, Service::Delivered)]);
+}
+
+#[test]
+fn false_claims_are_tried_one_after_the_other_and_cost_their_makers_and_not_the_source() {
+    let mut rig = Rig::new(strict());
+    let liars = [rig.others[0], rig.others[1]];
+    rig.run(4, 1);
+    assert!(!rig.offer(liars[0], 500).is_empty() && rig.offer(liars[1], 500).is_empty());
+    let effects = rig.run(10, 1);
+    assert_eq!(pick!(effects.sent(), (peer, Message::Want { .. }) => *peer), [liars[1]]);
+    assert_eq!(effects.stopped(), [liars[0]]);
+    assert!(!queried(&rig.run(10, 1)).contains(&liars[0]));
+    rig.run(30, 2 * FULL);
+    let blamed = liars.map(|liar| (liar, Service::Withheld));
+    assert_eq!(rig.finish(), [&[(rig.source, Service::Delivered)], &blamed[..]].concat());
 }
 
 #[test]
 fn a_lane_that_has_tried_every_contact_asks_for_more() {
     let mut rig = Rig::new(strict());
+    let answer = 1 + ANSWER_TIME.div_duration_f64(TICK) as usize;
     for tried in 0..rig.others.len() {
-        assert_eq!(queried(&rig.run(1, 0)), rig.others[tried..]);
+        assert_eq!(queried(&rig.run(if tried == 0 { 1 } else { answer }, 0)), rig.others[tried..]);
         assert!(!rig.offer(rig.others[tried], 500).is_empty());
     }
-    let signals = rig.run(1, 0).signals;
+    let signals = rig.run(answer, 0).signals;
     let counts =
         pick!(signals, Signal::NeedContacts { lane, count, .. } if *lane == rig.lane => *count);
     assert_eq!(counts, [rig.others.len() + 2 + QUERIED_MEMBERS; SPARES]);
@@ -239,6 +289,7 @@ fn a_source_is_blamed_only_if_it_answered_and_sent_almost_nothing_and_another_th
         let mut rig = Rig { is_source_heard, ..Rig::new(strict()) };
         rig.run(20, old_rate);
         assert!(!rig.offer(rig.others[0], 500).is_empty());
+        rig.sender = Some(rig.others[0]);
         rig.run(10, new_rate);
         pick!(rig.finish(), (peer, service) => (*peer == rig.source, *service))
     };
@@ -366,7 +417,7 @@ fn a_lane_that_is_dry_dials_ahead_and_asks_a_new_contact_at_once() {
 }
 
 #[test]
-fn a_new_source_that_claimed_chunks_and_sends_none_is_left_without_the_usual_grace() {
+fn others_are_asked_as_soon_as_a_challenger_should_have_begun_to_send() {
     for sends in [false, true] {
         let mut rig = Rig::new(graced(200.0));
         rig.run(12, 0);
@@ -375,7 +426,7 @@ fn a_new_source_that_claimed_chunks_and_sends_none_is_left_without_the_usual_gra
         if sends {
             rig.monitor.on_relayed(&mut rig.world.cx, member, lane);
         }
-        rig.run(1 + ANSWER_TIME.div_duration_f64(TICK) as usize, 0);
-        assert_eq!(rig.trouble(), (!sends).then_some(Trouble::Withheld));
+        let asked = queried(&rig.run(1 + ANSWER_TIME.div_duration_f64(TICK) as usize, 0));
+        assert_eq!(asked.is_empty(), sends);
     }
 }
