@@ -37,6 +37,13 @@ Simulated: 24 validators on 10 to 40 Mbps in one region, a block of 1 MB, and si
 | 100 ms late | 606 | 650 |
 | 200 ms late | 810 | 715 |
 | 400 ms late | 2,086 | 726 |
+| 200 ms late, and asking again | 730 | 706 |
+| 400 ms late, the same | 905 | 734 |
+| 1 s late, the same | 1,281 | 729 |
+
+We had thought the holding enough, since the 50 ms that we aimed at cost nothing. But after 150 ms a node refuses the header, and its providers
+stop. When it was told at last, it waited for lanes that nobody was sending, until the check for a stall. It now asks each provider that it
+refused for its lane. The rest still lose up to 90 ms when a quarter of their relays drop out, as they would if those had crashed.
 
 ## Blocks with no header that a node can judge
 

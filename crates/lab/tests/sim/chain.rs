@@ -145,3 +145,10 @@ fn a_proposer_that_is_named_late_costs_little_and_only_where_it_is_late() {
     assert!(on_time[1] < scheduled[1] + 0.02);
     assert!(late[0] < on_time[0] + 0.1 && late[1] < on_time[1] + 0.02);
 }
+
+/// It has refused the block by then, so its providers have stopped.
+#[test]
+fn a_node_that_is_told_much_later_loses_no_more_than_that() {
+    let [on_time, late] = [0.0, 0.4].map(|lag_s| held_when_told(6, "slots = 'rounds'", lag_s)[0]);
+    assert!(late < on_time + 0.4, "{late} s against {on_time} s");
+}

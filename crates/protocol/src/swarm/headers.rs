@@ -2,7 +2,7 @@
 
 use super::Swarm;
 use crate::blob::Label;
-use crate::catalog::{Catalog, Refusal};
+use crate::catalog::{Catalog, Meaning, Refusal};
 use crate::signal::{Alias, Signal};
 use crate::transfers::Env;
 use crate::{Dropped, Header, Offence, PeerId};
@@ -72,6 +72,9 @@ impl Swarm {
         let meaning = self.announcements.meaning(peer, theirs);
         if let Some(alias) = self.transfers.live_alias(id).filter(|_| meaning != was) {
             self.egress.credit(cx.now, peer, alias, 0);
+        }
+        if was == Meaning::Refused && judged.is_ok() {
+            self.transfers.on_refusal_ends(cx, peer, id);
         }
         self.transfers.on_meaning(cx, peer, theirs, meaning, env!(self));
         self.wake();

@@ -386,6 +386,13 @@ impl Transfers {
         }
     }
 
+    /// This node had refused a peer's header, and has now been told that it stands.
+    pub fn on_refusal_ends(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId) {
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_refusal_ends(cx, peer);
+        }
+    }
+
     pub fn on_refuse(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId) {
         if let Some(transfer) = self.memory.get_mut(id) {
             transfer.on_refuse(cx, peer);

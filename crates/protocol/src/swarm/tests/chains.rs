@@ -13,9 +13,13 @@ const PEER: PeerId = PeerId(2);
 
 /// A node among four, on a chain that has rounds and names its proposers.
 fn with_rounds() -> Scripted {
+    with_rounds_among(4)
+}
+
+fn with_rounds_among(size: u32) -> Scripted {
     let rounds_per_height = NonZeroU64::new(ROUNDS).unwrap();
     let config = Config { rounds_per_height, slots_follow_clock: false, ..config(ME) };
-    let roster = Roster::new(validators(0..4)).unwrap();
+    let roster = Roster::new(validators(0..size)).unwrap();
     Scripted::with(config, Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Told))), HEIGHT)
         .settled()
 }
@@ -66,6 +70,24 @@ fn a_block_that_comes_before_its_proposer_is_named_is_complete_at_that_moment() 
         assert!(!seen.has(&block) && seen.told(|m| matches!(m, Message::Refuse(_))).is_empty());
         assert!(node.during(ms(0), |node| begin(node, block.header.slot, PROPOSER)).has(&block));
     });
+}
+
+#[test]
+fn a_node_that_has_refused_a_block_asks_for_it_as_soon_as_its_proposer_is_named() {
+    let block = Sample::new(HEIGHT + 1, 256);
+    let refuse_and_learn = |node: &mut Scripted, sender| {
+        let seen = node.during(ms(400), |node| node.announce(sender, &block));
+        assert_eq!(seen.told(|message| matches!(message, Message::Refuse(_))), [sender]);
+        node.during(ms(60), |node| begin(node, HEIGHT + 1, PROPOSER))
+    };
+    let mut node = with_rounds_among(16);
+    let lane = node.far_lane();
+    let (provider, chunks) = (node.provider(lane).unwrap(), node.lane_chunks(lane, &block));
+    let asked = refuse_and_learn(&mut node, provider).messages(provider);
+    assert_eq!(pick!(asked, Message::Want { chunks, .. } => chunks.clone()), [chunks]);
+
+    let seen = refuse_and_learn(&mut with_rounds(), PEER);
+    assert!(seen.told(|message| matches!(message, Message::Watch(_))).contains(&PEER));
 }
 
 #[test]

@@ -186,6 +186,19 @@ impl Fetcher {
         }
     }
 
+    /// A provider that was refused has stopped, and would otherwise be waited for. It is asked for its
+    /// lane again. With only one lane, the senders were the entries, and no one of them has enough.
+    pub fn on_refusal_ends(&mut self, cx: &mut Cx, peer: PeerId, held: &Verified) {
+        let Some(monitor) = &self.lanes else { return };
+        let lanes = monitor.epoch().lanes();
+        if let Some(lane) = lanes.lane_of(peer).filter(|_| monitor.sources().any(|p| p == peer)) {
+            let missing = lanes.chunks(lane, held.layout()).difference(held.chunks());
+            cx.send(peer, held.want(self.id(), missing));
+        } else if lanes.count() == 1 && self.label.block().is_some() {
+            self.leave_lanes(cx);
+        }
+    }
+
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.requests.remove(&peer);
     }

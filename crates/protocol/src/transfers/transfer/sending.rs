@@ -125,6 +125,12 @@ impl Transfer {
         }
     }
 
+    pub fn on_refusal_ends(&mut self, cx: &mut Cx, peer: PeerId) {
+        if let State::Fetching(fetcher) = &mut self.state {
+            fetcher.on_refusal_ends(cx, peer, &self.held);
+        }
+    }
+
     pub fn on_lost(&mut self, peer: PeerId, id: PieceId, hop: Hop) {
         match &mut self.state {
             State::Publishing(seeder) if hop == Hop::Seed => seeder.on_lost(peer, id),
