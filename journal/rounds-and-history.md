@@ -45,6 +45,31 @@ We had thought the holding enough, since the 50 ms that we aimed at cost nothing
 stop. When it was told at last, it waited for lanes that nobody was sending, until the check for a stall. It now asks each provider that it
 refused for its lane. The rest still lose up to 90 ms when a quarter of their relays drop out, as they would if those had crashed.
 
+Again at a larger size, simulated: 120 validators on 12.5 to 62.5 Mbps that have had 30 s to measure their links, two blocks of 2 MB, a quarter
+told late, and 12 paired seeds. These are milliseconds more than when all are told as the round begins, with 95% intervals:
+
+| | the late, mean | the late, worst | the rest, mean | the rest, worst |
+|---|--:|--:|--:|--:|
+| with a schedule, across the world | -14 ± 4 | -10 ± 4 | -13 ± 3 | -10 ± 5 |
+| 50 ms late, across the world | -1 ± 3 | -4 ± 3 | -1 ± 3 | 0 ± 4 |
+| 50 ms late, in one region | 4 ± 3 | 2 ± 2 | 4 ± 3 | 2 ± 1 |
+| 400 ms late, across the world | 225 ± 14 | 295 ± 22 | 154 ± 12 | 303 ± 66 |
+
+### A proposer with no notice may be measuring its link
+
+After the link controller was rewritten, one seed in six was 90 ms slower with rounds than with a schedule. We guessed that subscribers had no
+time to leave the proposer. But all first chunks came at 98 ms instead of 12: a train had just filled the proposer's queue. With a schedule,
+trains end 1.2 s before a node's turn.
+
+| option | why not, or why |
+|---|---|
+| Leave it: trains take under 1% of the time once a node has started | One block in a hundred decides a chain's p99. |
+| The same 1.2 s before every height that has no name yet | With short heights no train would ever run. |
+| **An eighth of a slot, either side of when the height is due** | Most trains that began then would be cut short by the block anyway. |
+
+On the 24 validators, over 48 paired seeds, rounds had cost 6.7 ± 4.7 ms and 90 at worst. They now cost 2.8 ± 2.4, and 25 at worst.
+A chain whose heights vary by more than an eighth gains less.
+
 ## Blocks with no header that a node can judge
 
 There are two such blocks: one that has expired everywhere and comes from a chain's store, and one of a round that this node never

@@ -268,6 +268,13 @@ impl Membership {
         elapsed >= self.slot_duration / 2 && elapsed + span <= self.slot_duration
     }
 
+    /// Whether a slot is about to begin that the chain may give this node without notice. That is an
+    /// eighth of a slot either side of when it is expected, so most of any slot is left for other things.
+    pub fn may_be_named_soon(&self, now: Time) -> bool {
+        (now - self.slot_began_at).abs_diff(self.slot_duration) <= self.slot_duration / 8
+            && self.is_untold(self.calendar.after(self.slot, 1))
+    }
+
     /// How soon this node proposes in one epoch, leaving out the slots that are already `used`.
     ///
     /// A turn is next from the middle of the slot before: that slot's block is over by then, and

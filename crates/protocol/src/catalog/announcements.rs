@@ -15,7 +15,7 @@ use crate::blob::Label;
 use crate::cx::Cx;
 use crate::signal::{Alias, Signal};
 use crate::wire::Message;
-use crate::{Dropped, IndexSet, Offence, PeerId, Time};
+use crate::{Dropped, IndexSet, Offence, PeerId, Slot, Time};
 
 /// An early header is refused after this long: about as far as a chain's nodes are apart in time.
 const PATIENCE: Duration = Duration::from_millis(150);
@@ -73,6 +73,14 @@ impl Announcements {
     pub fn held(&self) -> impl Iterator<Item = (PeerId, Alias, Label)> {
         let held = self.held.iter().flat_map(|(&peer, held)| held.iter().map(move |h| (peer, h)));
         held.map(|(peer, held)| (peer, held.alias, held.label.clone()))
+    }
+
+    /// Whether most of these peers are sending blocks of later slots, which this node cannot judge yet.
+    /// Then it lags, and a block of `slot` will not come through the lanes, though it seems live.
+    pub fn have_passed(&self, slot: Slot, peers: &[PeerId]) -> bool {
+        let is_later = |held: &Held| held.label.block().is_some() && held.label.id().slot > slot;
+        let held = peers.iter().filter_map(|peer| self.held.get(peer));
+        2 * held.filter(|held| held.iter().any(is_later)).count() > peers.len()
     }
 
     /// Notes what the catalog made of an announcement, the first time or again. A node that

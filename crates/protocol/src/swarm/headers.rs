@@ -22,7 +22,8 @@ impl Swarm {
     pub(super) fn on_header(&mut self, peer: PeerId, header: Header) {
         // Nobody has said that it is being sent. If its time is over, its lanes would bring nothing.
         let is_missed = header.slot < self.peers.members.slot()
-            || self.recovery.is_missed(self.cx.now, header.id().root);
+            || self.recovery.is_missed(self.cx.now, header.id().root)
+            || self.announcements.have_passed(header.slot, &self.feeders());
         let judged = self.admit(header, !is_missed);
         let members = &self.peers.members;
         match judged {
@@ -38,6 +39,17 @@ impl Swarm {
             }
             Err(Refusal::Early) => self.cx.count_drop(Dropped::FutureHeader),
             Err(Refusal::Unwanted(reason)) => self.cx.count_drop(reason),
+        }
+    }
+
+    /// The peers that send this node each block unasked: its providers, or with one lane its links.
+    fn feeders(&self) -> Vec<PeerId> {
+        let epoch = self.peers.members.current_epoch();
+        let providers =
+            (0..epoch.lanes().count()).filter_map(|l| self.overlays.of(epoch).provider(l));
+        match epoch.lanes().count() {
+            1 => self.peers.links.live().collect(),
+            _ => providers.collect(),
         }
     }
 

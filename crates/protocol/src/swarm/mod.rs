@@ -394,7 +394,8 @@ impl Swarm {
             live_block_bytes,
             live_block_ms: 1e3 * live_block_bytes as f64 / contacts.cost().pace,
             is_proposing: self.egress.is_capped()
-                || (is_next && !members.is_between_blocks(now, TURN_NOTICE)),
+                || (is_next && !members.is_between_blocks(now, TURN_NOTICE))
+                || (live_block_bytes == 0 && members.may_be_named_soon(now)),
             lateness: now - self.tick_at.min(self.housekeeping_at),
         };
         capacity.tick(&mut self.cx, &view);

@@ -91,6 +91,43 @@ fn a_node_that_has_refused_a_block_asks_for_it_as_soon_as_its_proposer_is_named(
 }
 
 #[test]
+fn a_node_a_few_heights_behind_does_not_wait_for_lanes_that_have_moved_on() {
+    let [block, newer] = [1, 3 * ROUNDS + 1].map(|slot| Sample::new(HEIGHT + slot, 32));
+    for (size, overtakers, asks_by_name) in [(16, 1, false), (16, 3, true), (4, 2, true)] {
+        let mut node = with_rounds_among(size);
+        begin(&mut node, HEIGHT + 1, PROPOSER);
+        let senders = if size == 4 { vec![PROPOSER, PEER] } else { node.providers() };
+        let seen = node.during(ms(60), |node| {
+            senders[..overtakers].iter().for_each(|&peer| node.announce(peer, &newer));
+            ask_for(node, &block);
+            node.say(PEER, Message::Headers(vec![block.header]));
+        });
+        let asked =
+            seen.told(|message| matches!(message, Message::Want { .. } | Message::Watch(_)));
+        assert_eq!(asked.len() > 1, asks_by_name, "{overtakers} among {size}");
+    }
+}
+
+#[test]
+fn no_train_fills_the_uplink_just_as_a_height_is_due_unless_its_proposer_is_another() {
+    let slot = config(ME).slot_duration;
+    let serves = |elapsed, is_named| {
+        let mut node = with_rounds();
+        node.run(ms(30_000));
+        node.during(elapsed, |node| {
+            begin(node, HEIGHT + ROUNDS, PROPOSER);
+            if is_named {
+                node.handle(Input::Proposer(HEIGHT + 2 * ROUNDS, key(PEER).public()));
+            }
+        });
+        let ask = Message::WantTrain { kb_per_s: 1000, wait_ms: 0, span_ms: 200 };
+        node.during(ms(20), |node| node.say(PROPOSER, ask)).padding_bytes(PROPOSER) > 0
+    };
+    assert!(!serves(slot, false) && serves(slot, true));
+    assert!(serves(slot / 2, false) && serves(slot * 3 / 2, false));
+}
+
+#[test]
 fn any_round_of_a_near_height_is_live_and_only_its_named_proposer_has_it() {
     let mut node = with_rounds();
     for (slot, k) in [(HEIGHT + 7, 32), (HEIGHT + ROUNDS + 40, 33), (HEIGHT - ROUNDS + 3, 34)] {
