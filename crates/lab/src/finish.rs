@@ -19,6 +19,17 @@ use crate::summary::{self, Summary};
 pub struct Args {
     /// The directory that a run printed, or one that holds every machine's part of it.
     pub run_dir: PathBuf,
+    /// What is printed.
+    #[command(flatten)]
+    pub shown: Shown,
+}
+
+/// What is printed of a run, beside its figures and a line for each promise.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Shown {
+    /// List every check behind the promises, and not only those that failed.
+    #[arg(long)]
+    pub detail: bool,
     /// End with the summary as one line of JSON.
     #[arg(long)]
     pub json: bool,
@@ -28,7 +39,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let history = History::load(&args.run_dir)?;
     history.run.plan.check_files()?;
-    Ok(finish(&history, &args.run_dir, args.json)?.exit_code())
+    Ok(finish(&history, &args.run_dir, args.shown)?.exit_code())
 }
 
 /// What a run came to.
@@ -49,14 +60,14 @@ impl Outcome {
 }
 
 /// Checks a history, prints the result, and writes `summary.json`, `pairs.csv` and `report.html`
-/// into `run_dir`. With `json`, the last line printed is the summary as one object.
-pub fn finish(history: &History, run_dir: &Path, json: bool) -> anyhow::Result<Outcome> {
+/// into `run_dir`.
+pub fn finish(history: &History, run_dir: &Path, shown: Shown) -> anyhow::Result<Outcome> {
     let facts = Facts::of(history);
     let verdicts = check::judge(&facts);
     let summary = Summary::from_facts(&facts, &verdicts);
 
     let mut out = io::stdout().lock();
-    writeln!(out, "\n{summary}\n{verdicts}")?;
+    writeln!(out, "\n{summary}\n{}", verdicts.by_promise(shown.detail))?;
     let write = || {
         fs::create_dir_all(run_dir)?;
         fs::write(run_dir.join("summary.json"), serde_json::to_vec_pretty(&summary)?)?;
@@ -68,7 +79,7 @@ pub fn finish(history: &History, run_dir: &Path, json: bool) -> anyhow::Result<O
     write().with_context(|| format!("cannot write the results into {}", run_dir.display()))?;
 
     writeln!(out, "{}. Report: {}", verdicts.conclusion(), run_dir.join("report.html").display())?;
-    if json {
+    if shown.json {
         writeln!(out, "{}", serde_json::to_string(&summary)?)?;
     }
     Ok(Outcome { verdicts, summary })

@@ -7,6 +7,7 @@
 //! leave room.
 
 mod custody;
+mod promises;
 mod repair;
 mod signing;
 #[cfg(test)]
@@ -106,15 +107,7 @@ impl Verdicts {
 
 impl fmt::Display for Verdicts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for verdict in &self.predicates {
-            let Verdict { id, claim, .. } = verdict;
-            let line = format!("{id:<4} {:<14} {claim:<58} {}", verdict.status(), verdict.tally());
-            writeln!(f, "  {}", line.trim_end())?;
-            for example in &verdict.examples {
-                writeln!(f, "       - {example}")?;
-            }
-        }
-        Ok(())
+        f.write_str(&self.by_promise(true))
     }
 }
 

@@ -154,6 +154,14 @@ pub enum Event {
         k_chunks_s: Option<f64>,
         rebuilt_s: Option<f64>,
     },
+    /// A sample of the pieces that came on each hop while a block spread: each has its sender, and the
+    /// milliseconds since the publish began. Only the simulator records it, for the first block.
+    Arrivals {
+        block: usize,
+        seeds: Vec<(usize, u32)>,
+        copies: Vec<(usize, u32)>,
+        relays: Vec<(usize, u32)>,
+    },
     /// What the node has sent since its last such record, by purpose.
     Purposes { bytes: BTreeMap<String, u64> },
     /// The CPU time that the node has used since its last such record (the first covers nothing

@@ -24,7 +24,7 @@ const PROMISED_S: f64 = 2.0;
 const TIMELINE_LABELS_PX: u32 = 120;
 
 /// The end of a time axis: past the deadline, and past all but the far tail.
-fn horizon_s(facts: &Facts, summary: &Summary) -> f64 {
+pub(super) fn horizon_s(facts: &Facts, summary: &Summary) -> f64 {
     let usual_s = facts.plan.expect.deadline_s.max(summary.floor_s.unwrap_or(0.0));
     let delivered = pairs(facts).map(|(_, pair)| pair.latency_s).filter(|s| s.is_finite());
     1.08 * delivered.fold(usual_s, f64::max).min(2.5 * usual_s)
@@ -77,13 +77,13 @@ pub(super) fn curve(facts: &Facts, summary: &Summary) -> Result<Markup, Error> {
         Ok(())
     })?;
     let note = "The share of (validator, block) pairs whose client holds the verified bytes.";
-    Ok(card("Delivery", note, html! { (svg) (chart::legend(legend)) }))
+    let why = html! { @if let Some(why) = summary.below_floor() { p.aside { "The floor is " (why) "." } } };
+    Ok(card("Delivery", note, html! { (svg) (chart::legend(legend)) (why) }))
 }
 
 pub(super) fn spread(facts: &Facts, summary: &Summary) -> Result<Markup, Error> {
     let title = "How one block spread";
-    let timed = summary.per_block.iter().enumerate().filter_map(|(i, b)| Some((i, b.p99_s?)));
-    let Some((block, _)) = timed.max_by(|a, b| a.1.total_cmp(&b.1)) else {
+    let Some(block) = summary.worst_block else {
         return Ok(card(title, "No block was timed.", html! {}));
     };
     let delivery = &facts.deliveries[block];

@@ -1,9 +1,10 @@
-//! One HTML page about a run. Its charts are inline SVG and it has no scripts, so it works
+//! One HTML page about a run. Its charts are inline SVG and its one script is inline too, so it works
 //! offline and can be mailed as it is.
 
 mod chart;
 mod costs;
 mod delivery;
+mod replay;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
@@ -43,6 +44,7 @@ pub(crate) fn render(
                 @for warning in summary.warnings() { p.warning { (warning) } }
                 (tiles(summary))
                 main {
+                    (replay::render(facts, summary))
                     (delivery::curve(facts, summary)?)
                     (delivery::spread(facts, summary)?)
                     (delivery::timeline(facts, summary)?)
@@ -71,7 +73,7 @@ fn tiles(summary: &Summary) -> Markup {
     let tiles = [
         ("p99 delivery", seconds(summary.p99_s), target.unwrap_or("publish to client".into())),
         ("Median", seconds(summary.p50_s), format!("the worst pair: {}", seconds(summary.max_s))),
-        ("Physical floor", seconds(summary.floor_s), "on the slowest link".into()),
+        ("Floor", seconds(summary.floor_s), "bare bytes, slowest link".into()),
         ("Undelivered", summary.undelivered.to_string(), format!("of {} pairs", summary.pairs)),
         ("Proposer upload", times(summary.proposer_upload_max), "the block, at most".into()),
         ("Download", times(summary.download_mean), "the block, on average".into()),
@@ -93,7 +95,9 @@ fn promises(verdicts: &Verdicts) -> Markup {
     };
     let rows = html! {
         table #promises {
-            @for verdict in &verdicts.predicates {
+            @for promise in verdicts.promises() {
+              tr { th.promise colspan="4" { (promise.name) } }
+              @for verdict in promise.checks {
                 tr {
                     th { (verdict.id) }
                     td {
@@ -103,6 +107,7 @@ fn promises(verdicts: &Verdicts) -> Markup {
                     td.number.quiet { (verdict.tally()) }
                     td.number { span class={ "badge " (class(verdict.status())) } { (verdict.status()) } }
                 }
+              }
             }
         }
     };
@@ -165,6 +170,20 @@ mod tests {
     use crate::history::History;
 
     #[test]
+    fn a_median_below_the_floor_is_explained() {
+        let history = Script::calm().history();
+        let mut summary = Summary::of(&history, &crate::check::check(&history));
+        (summary.floor_s, summary.median_floor_s) = (Some(1.28), Some(0.6));
+        let mut printed = |p50_s| {
+            summary.p50_s = Some(p50_s);
+            summary.to_string()
+        };
+        assert!(!printed(1.5).contains("the floor is"));
+        assert!(printed(0.9).contains("a median floor of 0.600 s"));
+        assert!(printed(0.3).contains("compression"));
+    }
+
+    #[test]
     fn the_page_stands_alone_and_escapes_what_the_scenario_says() {
         let mut history = Script::calm().history();
         history.run.plan.description = "<script>".into();
@@ -173,6 +192,9 @@ mod tests {
             let (facts, verdicts) = (Facts::of(&history), crate::check::check(&history));
             let page = render(&facts, &verdicts, &Summary::of(&history, &verdicts)).unwrap();
             assert!(page.contains(verdict) && page.contains("<svg"));
+            let replay = format!("<script>{}</script>", include_str!("replay.js"));
+            assert_eq!(page.contains(&replay), verdicts.complete);
+            let page = page.replace(&replay, "");
             assert!(!page.contains("<script") && !page.contains("src=") && !page.contains("<link"));
         }
     }

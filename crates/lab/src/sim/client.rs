@@ -6,6 +6,7 @@ use std::time::Duration;
 use swell_codec::Root;
 use swell_protocol::{BlockId, IndexSet};
 
+use super::arrivals::Arrivals;
 use crate::history::{self, Answer, Event, Record};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -31,11 +32,19 @@ pub(super) struct Client {
     /// Everything that the node has ever acknowledged, for audits.
     pub acknowledged: BTreeMap<BlockId, IndexSet>,
     pub records: Vec<Record>,
+    /// Present while the first block spreads.
+    pub arrivals: Option<Arrivals>,
 }
 
 impl Client {
     pub fn new(me: usize) -> Self {
-        Self { me, wishes: BTreeMap::new(), acknowledged: BTreeMap::new(), records: Vec::new() }
+        Self {
+            me,
+            wishes: BTreeMap::new(),
+            acknowledged: BTreeMap::new(),
+            records: Vec::new(),
+            arrivals: None,
+        }
     }
 
     pub fn record(&mut self, now: Duration, event: Event) {

@@ -12,8 +12,9 @@
 //! | `process` | the node around the engine, with `transport` for QUIC and `cost` for CPU time |
 //! | `items` | that node's cache and drafts |
 //! | `library`, `recipes`, `sketch` | what stands in for rebuilds, for caches and for the store in a large run |
-//! | `diagnose`, `trace` | nothing: they print what a block, or a validator, is doing |
+//! | `diagnose`, `trace`, `arrivals` | nothing: they show what a block, or a validator, is doing |
 
+mod arrivals;
 mod bottlenecks;
 mod bulk;
 mod client;
@@ -46,7 +47,7 @@ use anyhow::Context;
 use swell_protocol::{Engine, Slot, Tuning};
 
 use crate::chain::Chain;
-use crate::finish::finish;
+use crate::finish::{Shown, finish};
 use crate::history::{History, Run, Runner};
 use crate::links::Routes;
 use crate::plan::{Condition, Overrides, Plan, Slots, Workload};
@@ -69,9 +70,8 @@ pub struct Args {
     /// Settles every draw, instead of the scenario's seed
     #[arg(long)]
     seed: Option<u64>,
-    /// End with the summary as one line of JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    shown: Shown,
     /// For each block, show the slowest receivers and where the bytes went
     #[arg(long)]
     diagnose: bool,
@@ -118,7 +118,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     eprintln!("simulated {virtual_s:.0} s in {wall_s:.1} s");
     let run_dir = args.out.unwrap_or_else(|| format!("runs/{}-sim", history.run.plan.name).into());
     history.save(&run_dir)?;
-    Ok(finish(&history, &run_dir, args.json)?.exit_code())
+    Ok(finish(&history, &run_dir, args.shown)?.exit_code())
 }
 
 /// A large run touches a gigabyte at random, and spends a sixth of its time on translating addresses

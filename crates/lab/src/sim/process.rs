@@ -433,7 +433,10 @@ impl Host for Running<'_> {
             transport.receive(self.now, flight.from.into(), flight.frame);
         }
         let input = transport.inputs.pop_front();
-        if let Some(Input::Packet(_, Packet { piece: Some(piece), .. })) = &input {
+        if let Some(Input::Packet(from, Packet { piece: Some(piece), .. })) = &input {
+            if let Some(arrivals) = &mut self.parts.client.arrivals {
+                arrivals.note(self.now, *from, piece.hop);
+            }
             self.process.checked_bytes += piece.bytes.len();
         }
         input

@@ -8,6 +8,7 @@ use swell_codec::{Encoded, Root};
 use swell_node::items::Hint;
 use swell_protocol::{BlockId, PublishError, Purpose, RETAINED_SLOTS};
 
+use super::arrivals::Arrivals;
 use super::machine::{Machine, Totals};
 use super::ticker::Ticker;
 use super::wire::{Traffic, tick_at, time_of};
@@ -232,6 +233,12 @@ impl World {
 
     fn begin(&mut self, now: Duration, index: usize) {
         let block = self.stage.plan.blocks[index].clone();
+        self.end_arrivals(now);
+        if index == 0 {
+            for machine in &mut self.machines {
+                machine.client.arrivals = Some(Arrivals::new(now, machine.index()));
+            }
+        }
         let make = |variant| {
             let is_consistent = !matches!(block.conduct, Conduct::Inconsistent(_));
             self.stage.library.add(adversary::encoding(&block, variant).into(), is_consistent)
@@ -289,7 +296,17 @@ impl World {
         }
     }
 
+    /// Records the first block's sample. It ends as the next block begins, whose pieces look the same.
+    fn end_arrivals(&mut self, now: Duration) {
+        for client in self.machines.iter_mut().map(|machine| &mut machine.client) {
+            if let Some(arrivals) = client.arrivals.take() {
+                client.record(now, arrivals.into_event(0));
+            }
+        }
+    }
+
     fn close(&mut self, now: Duration, block: usize, before: &[Reading]) {
+        self.end_arrivals(now);
         self.stage.workloads.remove(&block);
         let over = now.saturating_sub(KEEP_RECIPES.max(3 * self.stage.plan.slot_length()));
         self.stage.library.recipes.prune(self.stage.plan.slot_at(over));

@@ -59,6 +59,8 @@ pub struct Summary {
     pub target_p99_s: Option<f64>,
     /// The highest of the blocks' physical floors.
     pub floor_s: Option<f64>,
+    /// The median of the pairs' own floors, which are lower on faster links.
+    pub median_floor_s: Option<f64>,
     /// Pairs that missed their deadline.
     pub late: usize,
     /// Pairs that were never delivered.
@@ -227,6 +229,7 @@ impl Summary {
     pub(crate) fn from_facts(facts: &Facts, verdicts: &Verdicts) -> Self {
         let (run, plan) = (&facts.history.run, facts.plan);
         let latencies: Sorted = pairs(facts).map(|(_, pair)| pair.latency_s).collect();
+        let floors: Sorted = pairs(facts).map(|(_, pair)| pair.floor_s).collect();
         let per_block: Vec<_> = (0..plan.blocks.len()).map(|b| block_summary(facts, b)).collect();
         let two_thirds: Sorted = per_block.iter().filter_map(|b| b.two_thirds_stake_s).collect();
         let timed = per_block.iter().enumerate().filter_map(|(i, block)| Some((i, block.p99_s?)));
@@ -270,6 +273,7 @@ impl Summary {
             lost_blocks: facts.deliveries.iter().filter(is_lost).count(),
             target_p99_s: plan.expect.target_p99_s,
             floor_s: greatest(per_block.iter().filter_map(|block| block.floor_s)),
+            median_floor_s: floors.percentile(50),
             late: pairs(facts).filter(|(_, pair)| pair.is_late()).count(),
             undelivered: latencies.0.iter().filter(|latency_s| latency_s.is_infinite()).count(),
             violations: verdicts.violations(),

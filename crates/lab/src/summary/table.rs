@@ -69,6 +69,20 @@ impl Summary {
         warnings.into_iter().filter(|&(applies, _)| applies).map(|(_, text)| text).collect()
     }
 
+    /// What the floor is, if the median is below it.
+    pub(crate) fn below_floor(&self) -> Option<String> {
+        let p50_s = self.p50_s.filter(|&p50_s| Some(p50_s) < self.floor_s)?;
+        let own = seconds(self.median_floor_s);
+        Some(if Some(p50_s) < self.median_floor_s {
+            "for all of a block's bytes; known items, items sent ahead and compression send fewer"
+                .into()
+        } else {
+            format!(
+                "that of the slowest link; most pairs have faster ones, and a median floor of {own}"
+            )
+        })
+    }
+
     /// The figures, each with its label.
     pub(crate) fn rows(&self) -> Vec<(&'static str, String)> {
         let [p50, p99, max, floor, stake, worst_stake] = [
@@ -83,6 +97,7 @@ impl Summary {
         let Self { pairs, late, undelivered, .. } = self;
         let mut rows =
             vec![("delivery", format!("p50 {p50}, p99 {p99}, max {max}; floor {floor}"))];
+        rows.extend(self.below_floor().map(|why| ("the floor is", why)));
         if let Some(index) = self.worst_block {
             let (p99, proposer) = (seconds(self.worst_block_s), self.per_block[index].proposer);
             let mut figures = format!("p99 {p99}: block {index}, from validator {proposer}");

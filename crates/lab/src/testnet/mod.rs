@@ -47,7 +47,7 @@ use serde::{Deserialize, Serialize};
 use swell_node::unix_ms;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::finish::finish;
+use crate::finish::{Shown, finish};
 use crate::history::History;
 use crate::plan::{Overrides, Plan};
 use crate::scenario::Scenario;
@@ -80,9 +80,9 @@ pub struct Args {
     /// Leave the nodes up for your own clients after the run, until Ctrl-C.
     #[arg(long)]
     pub keep: bool,
-    /// End with the summary as one line of JSON.
-    #[arg(long)]
-    pub json: bool,
+    /// What is printed at the end.
+    #[command(flatten)]
+    pub shown: Shown,
     /// Where to write the history, logs and report [default: runs/NAME-TIME].
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
@@ -222,7 +222,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         if keep {
             print_addresses(&harness.setup, &out);
         }
-        conclude(&harness.setup, &out, args.json, completed)
+        conclude(&harness.setup, &out, args.shown, completed)
     });
     if keep && concluded.is_ok() {
         eprintln!("The nodes are still up. Ctrl-C stops them.");
@@ -250,9 +250,9 @@ fn default_out(plan: &Plan) -> PathBuf {
     Path::new("runs").join(format!("{}-{}", plan.name, unix_ms()))
 }
 
-fn conclude(setup: &Setup, out: &Path, json: bool, completed: bool) -> Result<ExitCode> {
+fn conclude(setup: &Setup, out: &Path, shown: Shown, completed: bool) -> Result<ExitCode> {
     if setup.hosts.len() == 1 {
-        return Ok(finish(&History::load(out)?, out, json)?.exit_code());
+        return Ok(finish(&History::load(out)?, out, shown)?.exit_code());
     }
     println!(
         "This machine's part of the history is in {}. \

@@ -113,3 +113,20 @@ fn no_block_arrives_faster_than_its_links_allow() {
         assert!(outcome.held_at(validator, 0).unwrap() > floor_s);
     }
 }
+
+/// The report's replay draws these, so each must be a hop that the protocol could have made.
+#[test]
+fn the_first_blocks_packets_are_sampled_on_all_three_hops() {
+    let plan = plan(25, "[blocks]\ncount = 2\nsize_mb = 0.5");
+    let (proposer, chain) = (plan.blocks[0].proposer, swell_lab::chain::Chain::of(&plan));
+    let lane = |v: usize| chain.epochs[0].lanes().lane_of(swell_protocol::PeerId(v as u32));
+    let (mut recorded, mut counts) = (0, [0; 3]);
+    for record in &run(plan).history.records {
+        let Event::Arrivals { block: 0, seeds, copies, relays } = &record.event else { continue };
+        assert!(seeds.iter().all(|&(from, _)| from == proposer));
+        assert!(copies.iter().all(|&(from, _)| lane(from) == lane(record.node)));
+        recorded += 1;
+        counts.iter_mut().zip([seeds, copies, relays]).for_each(|(sum, hop)| *sum += hop.len());
+    }
+    assert!(recorded == 25 && counts.iter().all(|&count| count > 100), "{counts:?}");
+}
