@@ -1,0 +1,178 @@
+package main
+
+// All that joins CometBFT to Swell is in this file.
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	rpc "github.com/cometbft/cometbft/rpc/client/http"
+	"github.com/cometbft/cometbft/types"
+
+	"swell/examples/cometbft/swell"
+)
+
+const (
+	// roundsPerHeight is the roster's. Each round is longer than the last, so this many take days.
+	roundsPerHeight = 1000
+	// patience is how long a call to Swell may take, and how long a vote waits for its payload.
+	patience = 5 * time.Second
+	// lookahead is how many blocks a validator that is behind fetches at once.
+	lookahead = 12
+	// hintGap is the time between two questions to peers for a later block's root.
+	hintGap = 250 * time.Millisecond
+)
+
+// A reference is the only transaction of a CometBFT block: a slot, and a root.
+type reference struct {
+	slot uint64
+	root swell.Root
+}
+
+func (r reference) tx() []byte {
+	return append(binary.BigEndian.AppendUint64(nil, r.slot), r.root[:]...)
+}
+
+func parseReference(height int64, tx []byte) (reference, error) {
+	if len(tx) != 8+len(swell.Root{}) || binary.BigEndian.Uint64(tx)/roundsPerHeight != uint64(height) {
+		return reference{}, errors.New("its transaction names no block of this height")
+	}
+	return reference{binary.BigEndian.Uint64(tx), swell.Root(tx[8:])}, nil
+}
+
+// sidecar is the carrier that uses a Swell node.
+type sidecar struct {
+	node *swell.Client
+	// keys has each validator's Swell key by its consensus address, as the genesis state binds them.
+	keys map[string]string
+	me   string
+	// archive is a folder for every decided payload, or empty if this validator keeps none.
+	archive string
+	peers   []*rpc.HTTP
+	// turn has the slot of the last round that is this validator's, once Swell has been told of it.
+	turn chan uint64
+	// votedAt and hintedAt are the last heights for which it has voted, and has fetched ahead.
+	votedAt, hintedAt int64
+}
+
+// onRound tells Swell of a round and its proposer. CometBFT says who that is only as the round begins.
+func (s *sidecar) onRound(ctx context.Context, round types.EventDataNewRound) {
+	if round.Round >= roundsPerHeight {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	slot := uint64(round.Height)*roundsPerHeight + uint64(round.Round)
+	proposer := round.Proposer.Address.String()
+	if err := errors.Join(s.node.AdvanceSlot(ctx, slot), s.node.SetProposer(ctx, slot, s.keys[proposer])); err != nil {
+		log.Printf("slot %d: Swell was not told: %v", slot, err)
+	} else if proposer == s.me {
+		select {
+		case <-s.turn:
+		default:
+		}
+		s.turn <- slot
+	}
+}
+
+func (s *sidecar) propose(ctx context.Context, height int64, payload []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	// ABCI does not give the round, so this waits for onRound.
+	var slot uint64
+	for slot/roundsPerHeight != uint64(height) {
+		select {
+		case slot = <-s.turn:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	root, err := s.node.Publish(ctx, slot, payload)
+	return reference{slot, root}.tx(), err
+}
+
+func (s *sidecar) await(ctx context.Context, height int64, tx []byte) ([]byte, error) {
+	ref, err := parseReference(height, tx)
+	if err != nil {
+		return nil, err
+	}
+	s.votedAt = height
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return s.node.Get(ctx, ref.root, ref.slot, patience)
+}
+
+func (s *sidecar) settle(ctx context.Context, height int64, tx []byte) ([]byte, error) {
+	ref, err := parseReference(height, tx)
+	if err != nil {
+		return nil, err
+	}
+	if s.votedAt < height-1 {
+		// It is catching up, and sees no rounds. A decided block shows that its height has begun.
+		if err := s.node.AdvanceSlot(ctx, uint64(height)*roundsPerHeight); err != nil {
+			return nil, err
+		}
+		for s.hintedAt = max(s.hintedAt, height); s.hintedAt < height+lookahead; s.hintedAt++ {
+			go s.fetchAhead(ctx, s.hintedAt+1)
+		}
+	}
+	for {
+		payload, err := s.node.Get(ctx, ref.root, ref.slot, patience)
+		if err == nil {
+			return payload, s.keep(ref.root, payload)
+		}
+		if errors.Is(err, swell.ErrInvalid) || ctx.Err() != nil {
+			return nil, err
+		}
+		log.Printf("height %d: still waiting: %v", height, err)
+	}
+}
+
+// fetchAhead has Swell fetch a later block, since CometBFT shows them only one at a time. A peer's
+// word on its root is enough: a lie wastes one fetch.
+func (s *sidecar) fetchAhead(ctx context.Context, height int64) {
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	// The block may not be decided yet.
+	for ; ctx.Err() == nil; time.Sleep(hintGap) {
+		answer, err := s.peers[rand.N(len(s.peers))].Block(ctx, &height)
+		if err != nil || answer.Block == nil || len(answer.Block.Txs) != 1 {
+			continue
+		}
+		if ref, err := parseReference(height, answer.Block.Txs[0]); err == nil {
+			_, _ = s.node.Get(ctx, ref.root, ref.slot, 2*patience)
+			return
+		}
+	}
+}
+
+func (s *sidecar) keep(root swell.Root, payload []byte) error {
+	if s.archive == "" {
+		return nil
+	}
+	return writeWhole(filepath.Join(s.archive, root.String()), payload)
+}
+
+// serveArchive gives Swell the payloads that peers look for, and that it has let go.
+func (s *sidecar) serveArchive(ctx context.Context) error {
+	return s.node.Follow(ctx, func(event swell.Event) {
+		if event.Type != "wanted" {
+			return
+		}
+		payload, err := os.ReadFile(filepath.Join(s.archive, event.Root.String()))
+		if err != nil {
+			return
+		}
+		if _, err := s.node.Supply(ctx, payload); err != nil {
+			log.Printf("block %s was not supplied: %v", event.Root, err)
+			return
+		}
+		tell(news{Kind: supplied})
+	})
+}

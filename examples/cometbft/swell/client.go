@@ -1,0 +1,185 @@
+// Package swell is a client of a Swell node's HTTP API. It needs only the standard library.
+//
+// A call is repeated while the node is busy or cannot be reached, until its context ends. That is
+// safe, since the API takes every request twice without harm.
+package swell
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// retryPause is the time between two tries of a call.
+const retryPause = 100 * time.Millisecond
+
+// Root names a block's bytes.
+type Root [32]byte
+
+func (r Root) String() string { return hex.EncodeToString(r[:]) }
+
+// UnmarshalText reads a root in hex.
+func (r *Root) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(r)) {
+		return errors.New("a root has 64 hexadecimal digits")
+	}
+	_, err := hex.Decode(r[:], text)
+	return err
+}
+
+// Refusal is a node's answer that is not a success. Compare it with [errors.Is].
+type Refusal struct {
+	Word    string `json:"error"`
+	Message string `json:"message"`
+}
+
+func (r *Refusal) Error() string { return r.Word + ": " + r.Message }
+
+// Is says whether the target is a refusal with the same word.
+func (r *Refusal) Is(target error) bool {
+	other, ok := target.(*Refusal)
+	return ok && other.Word == r.Word
+}
+
+// The ways in which [Client.Get] gives no block.
+var (
+	// ErrMissing is not final: the block may still come.
+	ErrMissing = &Refusal{Word: "missing"}
+	// ErrExpired is the same, for a block that will come only if some chain supplies it.
+	ErrExpired = &Refusal{Word: "expired"}
+	// ErrInvalid is final, and every honest node says it.
+	ErrInvalid = &Refusal{Word: "invalid"}
+)
+
+// Event is something that happened at the node. /openapi.json lists the types.
+type Event struct {
+	Type string `json:"type"`
+	Slot uint64 `json:"slot"`
+	Root Root   `json:"root"`
+}
+
+// Client speaks to one node. Several goroutines may use it at once.
+type Client struct {
+	url, token string
+	http       http.Client
+}
+
+// New gives a client of the API at an address such as "127.0.0.1:7400".
+func New(address, token string) *Client {
+	// This transport uses no proxy, which would see the token.
+	transport := &http.Transport{MaxIdleConnsPerHost: 16}
+	return &Client{url: "http://" + address, token: token, http: http.Client{Transport: transport}}
+}
+
+// AdvanceSlot begins a slot. Slots may be skipped, and going back is ignored.
+func (c *Client) AdvanceSlot(ctx context.Context, slot uint64) error {
+	_, err := c.call(ctx, http.MethodPost, fmt.Sprintf("/v1/slots/%d", slot), "", nil)
+	return err
+}
+
+// SetProposer names a slot's proposer by its Swell key, in hex.
+func (c *Client) SetProposer(ctx context.Context, slot uint64, key string) error {
+	path, body := fmt.Sprintf("/v1/slots/%d/proposer", slot), fmt.Appendf(nil, `{"key":%q}`, key)
+	_, err := c.call(ctx, http.MethodPost, path, "application/json", body)
+	return err
+}
+
+// Publish sends a block to every validator, and returns as soon as its root is known.
+func (c *Client) Publish(ctx context.Context, slot uint64, block []byte) (Root, error) {
+	return c.upload(ctx, fmt.Sprintf("/v1/slots/%d/block", slot), block)
+}
+
+// Supply hands over an old block, so that peers can fetch it. Call it on the event "wanted".
+func (c *Client) Supply(ctx context.Context, block []byte) (Root, error) {
+	return c.upload(ctx, "/v1/blocks", block)
+}
+
+// Get waits for a block of a slot, and has the node fetch it if it is not on its way.
+func (c *Client) Get(ctx context.Context, root Root, slot uint64, wait time.Duration) ([]byte, error) {
+	path := fmt.Sprintf("/v1/blocks/%s?slot=%d&timeout_ms=%d", root, slot, wait.Milliseconds())
+	return c.call(ctx, http.MethodGet, path, "", nil)
+}
+
+// Follow calls handle for each event, until the context ends or the node refuses. If the node
+// restarts, so does the stream, and the events in between are lost.
+func (c *Client) Follow(ctx context.Context, handle func(Event)) error {
+	for {
+		response, err := c.open(ctx, http.MethodGet, "/v1/events", "", nil)
+		if err != nil {
+			return err
+		}
+		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+			var event Event
+			data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:"))
+			if ok && json.Unmarshal(data, &event) == nil {
+				handle(event)
+			}
+		}
+		response.Body.Close()
+	}
+}
+
+func (c *Client) upload(ctx context.Context, path string, block []byte) (Root, error) {
+	var answer struct{ Root Root }
+	body, err := c.call(ctx, http.MethodPost, path, "application/octet-stream", block)
+	if err == nil {
+		err = json.Unmarshal(body, &answer)
+	}
+	return answer.Root, err
+}
+
+func (c *Client) call(ctx context.Context, method, path, kind string, body []byte) ([]byte, error) {
+	response, err := c.open(ctx, method, path, kind, body)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	answer := bytes.NewBuffer(make([]byte, 0, max(response.ContentLength, 0)+bytes.MinRead))
+	_, err = answer.ReadFrom(response.Body)
+	return answer.Bytes(), err
+}
+
+// open gives a successful response, whose body is yet to be read.
+func (c *Client) open(ctx context.Context, method, path, kind string, body []byte) (*http.Response, error) {
+	for {
+		request, err := http.NewRequestWithContext(ctx, method, c.url+path, bytes.NewReader(body))
+		if err != nil {
+			return nil, err
+		}
+		request.Header.Set("Authorization", "Bearer "+c.token)
+		if kind != "" {
+			request.Header.Set("Content-Type", kind)
+		}
+		response, err := c.http.Do(request)
+		if err == nil {
+			status := response.StatusCode
+			if status < http.StatusMultipleChoices {
+				return response, nil
+			}
+			err = refusalOf(response)
+			if status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable {
+				return nil, err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil, errors.Join(ctx.Err(), err)
+		case <-time.After(retryPause):
+		}
+	}
+}
+
+func refusalOf(response *http.Response) *Refusal {
+	defer response.Body.Close()
+	refusal := &Refusal{Word: "unknown", Message: response.Status}
+	// An answer that is not the node's JSON keeps the words above.
+	_ = json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(refusal)
+	return refusal
+}

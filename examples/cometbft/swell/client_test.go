@@ -1,0 +1,54 @@
+package swell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+)
+
+// The chain's tests use this client on real nodes. These show the answers that are rare there.
+
+func serve(t *testing.T, handler http.HandlerFunc) *Client {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return New(server.Listener.Addr().String(), "token")
+}
+
+func TestABusyNodeGetsTheWholeRequestAgain(t *testing.T) {
+	statuses := []int{429, 503, 200}
+	client := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); string(body) != "block" {
+			t.Errorf("the node got %q", body)
+		}
+		w.WriteHeader(statuses[0])
+		statuses = statuses[1:]
+		fmt.Fprintf(w, `{"root":"%s"}`, Root{7})
+	})
+	if root, err := client.Publish(t.Context(), 1, []byte("block")); root != (Root{7}) || err != nil {
+		t.Fatal(root, err)
+	}
+}
+
+func TestRefusalsAreToldApartByTheirWords(t *testing.T) {
+	client := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error":"expired","message":"too old"}`, 404)
+	})
+	_, err := client.Get(t.Context(), Root{}, 1, 0)
+	if !errors.Is(err, ErrExpired) || errors.Is(err, ErrMissing) {
+		t.Fatal(err)
+	}
+}
+
+func TestACallEndsWithItsContext(t *testing.T) {
+	client := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(503) })
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if err := client.AdvanceSlot(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatal(err)
+	}
+}
