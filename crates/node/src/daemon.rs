@@ -138,7 +138,8 @@ async fn log_readiness(node: &Node) {
             }
             (last_ready, said_ready, said_unready) = (Instant::now(), true, false);
         } else if !said_unready && last_ready.elapsed() > UNREADY_PATIENCE {
-            let cause = node.slow_disk().await.unwrap_or("too few peers answer; run swell doctor");
+            let cause = node.cause_of_unreadiness().await;
+            let cause = cause.unwrap_or("too few peers answer; run swell doctor");
             tracing::warn!("not ready: {cause}");
             (said_ready, said_unready) = (false, true);
         }

@@ -22,7 +22,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout_at;
 
 use crate::driver::inbox::Mailer;
-use crate::driver::{Driver, FETCH_LEASE, Holding, SLOW_DISK, SharedStock};
+use crate::driver::{Driver, FETCH_LEASE, Holding, OUTVOTED, SLOW_DISK, SharedStock};
 use crate::items::{BadItems, Hint};
 use crate::metrics::SocketId;
 use crate::shed::{Shed, ShedCounts};
@@ -413,9 +413,13 @@ impl Node {
         self.ask(|driver| driver.swarm().is_ready()).await
     }
 
-    /// What to tell the operator of a node that is not ready, if the cause is its disk.
-    pub(crate) async fn slow_disk(&self) -> Option<&'static str> {
-        self.ask(|driver| driver.swarm().is_disk_slow().then_some(SLOW_DISK)).await.ok()?
+    /// What to tell the operator of a node that is not ready, if the cause is its roster or its disk.
+    pub(crate) async fn cause_of_unreadiness(&self) -> Option<&'static str> {
+        let cause = |driver: &mut Driver| {
+            let outvoted = driver.swarm().is_outvoted().then_some(OUTVOTED);
+            outvoted.or(driver.swarm().is_disk_slow().then_some(SLOW_DISK))
+        };
+        self.ask(cause).await.ok()?
     }
 
     /// Everything that happens from now on.

@@ -149,7 +149,7 @@ impl SocketId {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 21] {
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 22] {
     let Status { swarm, store, items, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
@@ -157,6 +157,7 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 21] {
         ("ready", "Whether the node has caught up, can receive blocks, and keeps up with saving them", swarm.ready.into()),
         ("slot", "The current slot", swarm.slot as f64),
         ("validators", "The size of the current roster", swarm.validators as f64),
+        ("roster_differing_stake_ratio", "The share of all stake that says it goes by another validator set", swarm.peer_rosters.differing_stake),
         ("connections", "Connections that are up", status.connections as f64),
         ("silent_peers", "Connected peers that have stopped answering", silent as f64),
         ("narrow_paths", "Connections on which chunks must be split", status.narrow_paths as f64),

@@ -19,11 +19,13 @@
 //! | `links` | connections: acknowledgements, loss, ordered messages, dials |
 //! | `capacity` | what the uplink and the downlink carry, and the grants |
 //! | `scores` | the one record of how peers have behaved |
+//! | `agreement` | peers' word on which validator set they go by |
 //! | `membership` | the epochs and the current slot |
 //!
 //! They are built on plain values: `network` (keys, rosters, schedules and lanes), `header` and
 //! `receipt` (the two signed statements), and [`wire`] (the bytes of a packet).
 
+mod agreement;
 mod ahead;
 mod blob;
 mod bucket;
@@ -77,6 +79,7 @@ pub use rates::{Confidence, LinkRates};
 pub use receipt::{BadCertificate, Certificate, Receipt};
 pub use set::IndexSet;
 pub use status::{AheadStatus, BlockState, BlockStatus, LaneStatus, PeerStatus, Status};
+pub use status::{NextEpoch, RosterStatus};
 pub use swarm::Swarm;
 pub use time::Time;
 pub use tuning::{Tuning, TuningError};

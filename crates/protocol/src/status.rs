@@ -16,10 +16,16 @@ pub struct Status {
     pub epoch: Slot,
     /// The size of the current roster.
     pub validators: usize,
+    /// The next epoch, if the node has been given one.
+    #[serde(default)]
+    pub next_epoch: Option<NextEpoch>,
+    /// How its peers' validator sets compare with its own.
+    #[serde(default)]
+    pub peer_rosters: RosterStatus,
     /// This validator's lane, if it is in the current roster.
     pub lane: Option<usize>,
-    /// Whether it has caught up with its peers, has providers for at least half of the lanes, and
-    /// has a disk that keeps up.
+    /// Whether it has caught up with its peers, has providers for at least half of the lanes, is not
+    /// [outvoted](RosterStatus::outvoted), and has a disk that keeps up.
     pub ready: bool,
     /// How many peers take its lane from it.
     pub subscribers: usize,
@@ -42,6 +48,34 @@ pub struct Status {
     /// The retained slots for which it has sent or passed on items, oldest first.
     #[serde(default)]
     pub ahead: Vec<AheadStatus>,
+}
+
+/// An epoch that has yet to begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NextEpoch {
+    /// The slot at which it takes over.
+    pub first_slot: Slot,
+    /// The size of its roster.
+    pub validators: usize,
+    /// Whether this validator is in it.
+    pub is_member: bool,
+}
+
+/// What other validators say of their own validator sets. Any of them may lie.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RosterStatus {
+    /// How many have said which they go by.
+    pub heard: usize,
+    /// Those of them that go by another set now.
+    pub differing: usize,
+    /// Their share of all stake, from 0 to 1.
+    pub differing_stake: f64,
+    /// Whether they hold over a third of the stake, and more than those that agree.
+    pub outvoted: bool,
+    /// Those that go by the same set now, and will not: one of the two lacks a coming epoch.
+    pub other_next_epoch: usize,
+    /// Those with another length of slot, number of rounds, retention or longest block.
+    pub other_settings: usize,
 }
 
 /// The items that went ahead for one slot.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use swell_node::Status;
-use swell_protocol::{Confidence, PeerStatus};
+use swell_protocol::{Confidence, NextEpoch, PeerStatus, RosterStatus};
 
 use crate::client::{Client, Target};
 
@@ -77,6 +77,15 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     };
     writeln!(out, "slot       {}; {turn}", swarm.slot)?;
     writeln!(out, "epoch      {} validators since slot {}", swarm.validators, swarm.epoch)?;
+    if let Some(NextEpoch { first_slot, validators, is_member }) = swarm.next_epoch {
+        let note = if is_member { "" } else { ", without this one" };
+        writeln!(out, "next epoch {validators} validators from slot {first_slot}{note}")?;
+    }
+    let RosterStatus { heard, differing, other_next_epoch, .. } = swarm.peer_rosters;
+    if differing + other_next_epoch > 0 {
+        let counts = format!("{differing} have another now, and {other_next_epoch} more will");
+        writeln!(out, "roster     of {heard} peers, {counts}; run swell doctor")?;
+    }
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
     let (linked, subscribers) = (swarm.peers.len(), swarm.subscribers);
     writeln!(out, "peers      {linked} linked, {silent} silent, {subscribers} subscribed here")?;

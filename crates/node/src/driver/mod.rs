@@ -35,7 +35,7 @@ pub use clients::{Clients, FETCH_LEASE, Holding};
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
 pub use prepare::Preparation;
-pub use snapshot::SLOW_DISK;
+pub use snapshot::{OUTVOTED, SLOW_DISK};
 pub use workers::{QueueDrops, Workers};
 
 /// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come

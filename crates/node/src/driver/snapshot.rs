@@ -8,6 +8,10 @@ use crate::status::{Counters, Counts, ItemsStatus, Status, StoreStatus};
 pub const SLOW_DISK: &str = "the disk is too slow, so this node's custody and its own blocks are \
     late; find what else uses the disk, or use a faster one";
 
+/// What they say of a node whose validator set is not its peers'.
+pub const OUTVOTED: &str = "this node's roster differs from that of validators with over a third \
+    of the stake; fetch the network's roster and reload, or have the chain give its validator set";
+
 impl Status {
     pub(crate) fn of(driver: &Driver, max_block_bytes: u64, settings: String) -> Self {
         let (swarm, store) = (driver.swarm(), driver.workers.store());

@@ -460,7 +460,7 @@ pub async fn healthz(State(node): State<Node>) -> Reply<&'static str> {
     Ok(node.ask(|_| "ok\n").await?)
 }
 
-/// Readiness: the node has caught up, has providers for enough lanes, and its disk keeps up
+/// Readiness: the node has caught up, has providers for enough lanes, has its peers' roster, and its disk keeps up
 #[utoipa::path(
     get,
     path = "/readyz",
@@ -472,7 +472,7 @@ pub async fn readyz(State(node): State<Node>) -> Reply<&'static str> {
         return Ok("ready\n");
     }
     let advice = "the node has too few peers, or is catching up; see swell status";
-    let advice = node.slow_disk().await.unwrap_or(advice);
+    let advice = node.cause_of_unreadiness().await.unwrap_or(advice);
     Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", advice))
 }
 

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Buf;
+
 use super::{Lanes, PublicKey, Roster, Schedule, Validator};
 use crate::Slot;
 
@@ -28,6 +30,7 @@ pub struct Epoch {
     schedule: Arc<dyn Schedule>,
     lanes: Lanes,
     total_stake: u128,
+    fingerprint: u64,
     /// Every key of this and of earlier epochs.
     ids: BTreeMap<PublicKey, PeerId>,
     /// Positions in the roster, by [`PeerId`].
@@ -74,12 +77,28 @@ impl Epoch {
         }
         let lanes = Lanes::deal(&named, &seed);
         let total_stake = roster.validators().iter().map(|entry| u128::from(entry.stake)).sum();
-        Self { first_slot, roster, schedule, lanes, total_stake, ids, positions }
+        let mut hasher = blake3::Hasher::new_derive_key("swell 1 epoch");
+        hasher.update(&first_slot.to_be_bytes()).update(&seed);
+        for &(peer, validator) in &named {
+            let lane = lanes.lane_of(peer).expect("every validator has a lane") as u8;
+            hasher.update(&validator.key.0).update(&validator.stake.to_be_bytes());
+            hasher.update(&[lane, validator.address.is_some().into()]);
+        }
+        for &position in schedule.listed() {
+            hasher.update(&(position as u64).to_be_bytes());
+        }
+        let fingerprint = (&hasher.finalize().as_bytes()[..]).get_u64();
+        Self { first_slot, roster, schedule, lanes, total_stake, fingerprint, ids, positions }
     }
 
     /// The slot at which this epoch takes over. It also names the epoch on the wire.
     pub fn first_slot(&self) -> Slot {
         self.first_slot
+    }
+
+    /// Of all that nodes must agree on. It leaves out addresses, which may differ with the caller.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        self.fingerprint
     }
 
     /// The validators.

@@ -17,6 +17,11 @@ pub trait Schedule: Debug + Send + Sync {
     fn is_told(&self) -> bool {
         false
     }
+
+    /// The turns, if they are written out, so that nodes can compare them. Code cannot be compared.
+    fn listed(&self) -> &[usize] {
+        &[]
+    }
 }
 
 /// The default schedule: an independent draw for each slot, in proportion to stake.
@@ -54,6 +59,10 @@ pub struct Listed(pub Vec<usize>);
 impl Schedule for Listed {
     fn proposer(&self, slot: Slot) -> Option<usize> {
         Some(self.0[slot.checked_rem(self.0.len() as u64)? as usize])
+    }
+
+    fn listed(&self) -> &[usize] {
+        &self.0
     }
 }
 

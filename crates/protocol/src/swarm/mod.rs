@@ -13,6 +13,7 @@ use std::time::Duration;
 use swell_codec::{Encoded, Verdict};
 use tracing::debug;
 
+use crate::agreement::Agreement;
 use crate::ahead::Ahead;
 use crate::capacity::{Capacity, Contact, View};
 use crate::catalog::{Announcements, Catalog, Retention, Sync};
@@ -50,6 +51,7 @@ pub struct Swarm {
     catalog: Catalog,
     announcements: Announcements,
     sync: Sync,
+    agreement: Agreement,
     retention: Retention,
     transfers: Transfers,
     custody: Custody,
@@ -191,6 +193,7 @@ impl Swarm {
             catalog: Catalog::new(&config),
             announcements: Announcements::default(),
             sync: Sync::new(now),
+            agreement: Agreement::new(&config, &peers.members),
             retention: Retention::new(now, slot, config.slots_follow_clock),
             transfers: Transfers::new(&config),
             custody: Custody::new(config.max_block_bytes),
@@ -229,6 +232,7 @@ impl Swarm {
         self.transfers.on_link_up(cx, peer);
         self.recovery.on_link_up(cx, peer, &self.catalog);
         self.peers.capacity.on_link_up(cx, peer);
+        self.agreement.on_link_up(cx, peer);
     }
 
     fn on_slot(&mut self, slot: Slot) {
@@ -415,6 +419,7 @@ impl Swarm {
         };
         self.overlays.tend(&mut self.cx, turn, &self.peers.for_overlay());
         self.sync.tend(&mut self.cx, &self.catalog, &self.peers);
+        self.agreement.tend(&mut self.cx, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
         self.watchers.tend(&mut self.cx, |root| {
             let record = self.transfers.source(root, &self.catalog)?;
@@ -492,6 +497,7 @@ impl Swarm {
         self.sync.check_invariants(&self.peers);
         self.transfers.check_invariants(&self.catalog, env!(self));
         self.custody.check_invariants(|id| self.catalog.get(id).is_some());
+        self.agreement.check_invariants(is_linked);
         self.ahead.check_invariants();
         self.dispersal.check_invariants();
         self.recovery.check_invariants();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::{Swarm, TICK};
+use crate::agreement::ROSTERS;
 use crate::blob::Label;
 use crate::catalog::{Meaning, Sync};
 use crate::recovery::{Watchers, servable};
@@ -191,6 +192,7 @@ impl Swarm {
             Message::LimitTrains(kb_per_s) => {
                 self.peers.capacity.on_limit_trains(peer, f64::from(kb_per_s) * 1e3)
             }
+            Message::Optional(ROSTERS, bytes) => self.agreement.on_rosters(peer, bytes),
             Message::Optional(tag, _) => {
                 debug!(?peer, tag, "an unknown optional message is skipped")
             }

@@ -3,6 +3,7 @@
 use swell_codec::{Commitment, Root};
 
 use super::Swarm;
+use crate::NextEpoch;
 use crate::catalog::{Catalog, Outcome, Record};
 use crate::{
     AheadError, BlockId, Calendar, PeerStatus, ProposerError, PublicKey, PublishError, Slot, Status,
@@ -119,8 +120,8 @@ impl Swarm {
         self.catalog.with_root(root).find(|record| record.is_scheduled).map(|record| record.header)
     }
 
-    /// Whether it has caught up with its peers, has a source for at least half of the lanes, and has
-    /// a disk that keeps up. A slow disk delays its receipts, and the blocks that it publishes.
+    /// Whether it has caught up with its peers, has a source for at least half of the lanes, is not
+    /// outvoted, and has a disk that keeps up. A slow disk delays its receipts, and the blocks that it publishes.
     pub fn is_ready(&self) -> bool {
         let links = &self.peers.links;
         let epoch = self.peers.members.current_epoch();
@@ -133,7 +134,13 @@ impl Swarm {
             && !self.sync.is_behind(&self.peers)
             && is_in_touch
             && 2 * supplied >= lanes
+            && !self.is_outvoted()
             && !self.is_disk_slow()
+    }
+
+    /// Whether so many validators go by another validator set that some of them must be honest.
+    pub fn is_outvoted(&self) -> bool {
+        self.agreement.status().outvoted
     }
 
     /// Whether saves have been under way for several seconds without a pause.
@@ -190,12 +197,19 @@ impl Swarm {
                 silent: !links.is_live(peer),
             })
         };
+        let next = members.epochs().iter().find(|next| next.first_slot() > epoch.first_slot());
         let unlisted = self.catalog.iter().count().saturating_sub(LISTED_BLOCKS);
         Status {
             key: members.key(),
             slot: members.slot(),
             epoch: epoch.first_slot(),
             validators: epoch.roster().validators().len(),
+            next_epoch: next.map(|next| NextEpoch {
+                first_slot: next.first_slot(),
+                validators: next.roster().validators().len(),
+                is_member: next.find(&members.key()).is_some(),
+            }),
+            peer_rosters: self.agreement.status(),
             lane: overlay.contacts().my_lane(),
             ready: self.is_ready(),
             subscribers: overlay.subscribers().len(),

@@ -117,6 +117,7 @@ impl Swarm {
         self.overlays.on_link_down(peer);
         self.announcements.on_link_down(peer);
         self.sync.on_link_down(peer);
+        self.agreement.on_link_down(peer);
         self.transfers.on_link_down(&mut self.cx, peer);
         self.dispersal.on_link_down(peer);
         self.holders.on_link_down(peer);

@@ -15,6 +15,7 @@ mod publishing;
 mod rates;
 mod relaying;
 mod roots;
+mod rosters;
 mod scripted;
 
 use rand::{Rng, SeedableRng};

@@ -207,7 +207,8 @@ pub enum Message {
     },
     /// Send me no train that is faster than this, in kilobytes of wire a second, unless I ask.
     LimitTrains(u32),
-    /// A message of a later version that may be ignored: its tag, from 128 on, and its bytes.
+    /// A message that may be ignored: its tag, from 128 on, and its bytes. Tag 128 has the
+    /// fingerprints of the sender's epochs, and the others are for later releases.
     Optional(u8, Bytes),
 }
 

@@ -32,8 +32,13 @@ pub fn check_clock(findings: &mut Findings, roster: Option<&RosterFile>, status:
         findings.warn("clock", found, format!("if it has started already, {FIX}"));
     }
     let early = status.and_then(|status| status.counters.dropped.get("future_header"));
+    // A node with another validator set expects other proposers, and counts their headers as early.
+    let is_explained = |status: &Status| status.swarm.peer_rosters.differing > 0;
+    let early = early.filter(|_| !status.is_some_and(is_explained));
     if let Some(early) = early.filter(|&&count| count > 0) {
-        let found = format!("{early} headers were for slots that this clock had yet to reach");
+        let found = format!(
+            "{early} headers were for slots that this clock had yet to reach, or from an unexpected proposer"
+        );
         findings.warn("clock", found, format!("{FIX}; if it is right, a peer's is wrong"));
     }
     match clock_error() {

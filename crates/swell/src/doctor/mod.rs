@@ -154,6 +154,7 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     for setting in config.ignored_settings() {
         findings.warn("config", format!("`{setting}` no longer has any effect"), "remove it");
     }
+    status.iter().for_each(|status| peers::check_rosters(findings, status));
     check_node(findings, config, status);
     link::check(findings, config, status);
     host::check_clock(findings, roster.as_ref(), status);
@@ -217,7 +218,11 @@ fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Stat
         if swarm.ready {
             findings.ok("node", format!("running and ready, with {links} links"));
         } else {
-            let fix = "if it has just started, wait; if not, see the peers below, and its log";
+            let fix = if swarm.peer_rosters.outvoted {
+                "see its roster, above"
+            } else {
+                "if it has just started, wait; if not, see the peers below, and its log"
+            };
             findings.fail("node", format!("running but not ready, with {links} links"), fix);
         }
         if *narrow_paths > 0 {

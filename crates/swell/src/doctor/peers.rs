@@ -5,7 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use swell_node::{ConfigFile, Probed, RosterFile, probe};
+use swell_node::{ConfigFile, Probed, RosterFile, Status, probe};
 use swell_protocol::{ChainId, Validator};
 
 use super::Findings;
@@ -15,6 +15,9 @@ const PROBES_AT_ONCE: usize = 64;
 
 /// How many peers are named for each kind of trouble.
 const EXAMPLES: usize = 3;
+
+/// The fix for what a minority says of its roster.
+const FEW: &str = "nothing, unless their number grows; compare fingerprints to be sure";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Trouble {
@@ -94,6 +97,42 @@ pub fn check(
             named += &format!(" and {} more", addresses.len() - EXAMPLES);
         }
         findings.warn("peers", format!("{what}: {named}"), fix);
+    }
+}
+
+/// What the running node's peers say of their own rosters. Only an outvoted node is known to be wrong.
+pub fn check_rosters(findings: &mut Findings, status: &Status) {
+    const FETCH: &str = "fetch the network's roster and send SIGHUP (systemctl reload swell), or \
+                         have the chain give its validator set";
+    let rosters = status.swarm.peer_rosters;
+    let (heard, percent) = (rosters.heard, 100.0 * rosters.differing_stake);
+    let fix = |count: usize| {
+        let own =
+            if status.swarm.next_epoch.is_some() { "see that they have it too" } else { FETCH };
+        if 2 * count > heard { format!("compare fingerprints; {own}") } else { FEW.into() }
+    };
+    let found = format!(
+        "{} of {heard} peers, with {percent:.0}% of all stake, go by another validator set",
+        rosters.differing
+    );
+    if rosters.outvoted {
+        findings.fail("roster", found, FETCH);
+    } else if rosters.differing > 0 {
+        findings.warn("roster", found, if 2 * rosters.differing > heard { FETCH } else { FEW });
+    } else if heard > 0 {
+        findings.ok("roster", format!("all {heard} peers go by the same validator set"));
+    }
+    if let count @ 1.. = rosters.other_next_epoch {
+        let found = match status.swarm.next_epoch {
+            Some(_) => format!("{count} of {heard} peers' coming epochs are not this node's"),
+            None => format!("{count} of {heard} peers have a coming epoch that this node lacks"),
+        };
+        findings.warn("roster", found, fix(count));
+    }
+    if let count @ 1.. = rosters.other_settings {
+        let settings = "slot_ms, rounds_per_height, retained_slots or max_block_bytes";
+        let fix = if 2 * count > heard { "fetch the network's roster, and restart" } else { FEW };
+        findings.warn("roster", format!("{count} of {heard} peers have another {settings}"), fix);
     }
 }
 

@@ -1,0 +1,201 @@
+//! Whether this node goes by the same validator set as its peers.
+//!
+//! Each end of a link tells the other the fingerprints of its current and coming epochs, and again
+//! when those change. A peer's word may be a lie, so the node counts as *outvoted* only when
+//! validators with over a third of the stake have another set, and they outweigh those that agree.
+//! That changes nothing but its readiness.
+//!
+//! In a large network a node's links hold less than a third of the stake. So while most of its
+//! lane-mates differ, whom nobody can join by dialling, it dials others to hear them too.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::cx::Cx;
+use crate::membership::Membership;
+use crate::peers::Peers;
+use crate::signal::Signal;
+use crate::wire::Message;
+use crate::{Config, PeerId, RosterStatus, Slot};
+
+/// The tag of its optional message.
+pub(crate) const ROSTERS: u8 = 128;
+/// A message lists the current epoch, and as many coming ones as a node takes.
+const MAX_EPOCHS: usize = 17;
+/// A node in doubt dials so many at each housekeeping, and so hears a third of 1,000 within 20 s.
+const DIALS: usize = 4;
+/// Such a link is kept for this long, which is several round trips.
+const HEARING: Duration = Duration::from_secs(1);
+
+/// What one node goes by.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Prints {
+    settings: u64,
+    /// The first slot and the fingerprint of each epoch, from the current one on.
+    epochs: Vec<(Slot, u64)>,
+}
+
+pub(crate) struct Agreement {
+    own: Prints,
+    /// One for each link, and while in doubt one for each validator at most.
+    heard: BTreeMap<PeerId, Prints>,
+    status: RosterStatus,
+    /// Whether the status must be worked out again.
+    is_stale: bool,
+    /// Whether most lane-mates differ.
+    is_in_doubt: bool,
+    /// Whether one side has over half of the stake, so that no further word could change the outcome.
+    is_decided: bool,
+    /// The position in the roster from which the next dials go on.
+    next_dial: usize,
+}
+
+impl Agreement {
+    pub fn new(config: &Config, members: &Membership) -> Self {
+        let numbers = [
+            config.slot_duration.as_millis() as u64,
+            config.rounds_per_height.get(),
+            config.calendar().retained(),
+            config.max_block_bytes,
+        ];
+        let hash =
+            blake3::derive_key("swell 1 settings", numbers.map(u64::to_be_bytes).as_flattened());
+        Self {
+            own: Prints { settings: (&hash[..]).get_u64(), epochs: epochs_of(members) },
+            heard: BTreeMap::new(),
+            status: RosterStatus::default(),
+            is_stale: true,
+            is_in_doubt: false,
+            is_decided: false,
+            next_dial: 0,
+        }
+    }
+
+    /// As of the last housekeeping.
+    pub fn status(&self) -> RosterStatus {
+        self.status
+    }
+
+    pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId) {
+        cx.send(peer, self.own.message());
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        if !self.is_in_doubt {
+            self.is_stale |= self.heard.remove(&peer).is_some();
+        }
+    }
+
+    /// Bytes that make no sense are skipped, as a later release's would be.
+    pub fn on_rosters(&mut self, peer: PeerId, bytes: Bytes) {
+        if let Some(prints) = Prints::read(bytes) {
+            self.heard.insert(peer, prints);
+            self.is_stale = true;
+        }
+    }
+
+    pub fn tend(&mut self, cx: &mut Cx, peers: &Peers) {
+        let epochs = epochs_of(&peers.members);
+        if epochs != self.own.epochs {
+            self.own.epochs = epochs;
+            peers.links.linked().iter().for_each(|&peer| self.on_link_up(cx, peer));
+            // Those who have gone may have had the same news.
+            self.heard.retain(|&peer, _| peers.links.get(peer).is_some());
+            self.is_stale = true;
+        }
+        if std::mem::take(&mut self.is_stale) {
+            self.review(peers);
+        }
+        if self.is_in_doubt && !self.is_decided {
+            self.dial_more(cx, peers);
+        }
+    }
+
+    fn review(&mut self, peers: &Peers) {
+        let (epoch, me) = (peers.members.current_epoch(), peers.members.me());
+        let lane = me.and_then(|me| epoch.lanes().lane_of(me));
+        let is_linked = |peer: &PeerId| peers.links.get(*peer).is_some();
+        let mates = self.heard.iter().filter(|(peer, _)| epoch.lanes().lane_of(**peer) == lane);
+        let votes = mates.filter(|(peer, _)| is_linked(peer)).map(|(_, its)| self.own.agrees(its));
+        self.is_in_doubt = votes.map(|agrees| if agrees { -1 } else { 1 }).sum::<i32>() > 0;
+        self.heard.retain(|peer, _| self.is_in_doubt || is_linked(peer));
+
+        let stake = |peer| u128::from(epoch.stake(peer));
+        let (mut agreeing, mut differing) = (me.map_or(0, stake), 0);
+        let mut status = RosterStatus::default();
+        for (&peer, its) in self.heard.iter().filter(|(peer, _)| epoch.validator(**peer).is_some())
+        {
+            status.heard += 1;
+            status.other_settings += usize::from(its.settings != self.own.settings);
+            if self.own.agrees(its) {
+                agreeing += stake(peer);
+                status.other_next_epoch += usize::from(its.newest() != self.own.newest());
+            } else {
+                differing += stake(peer);
+                status.differing += 1;
+            }
+        }
+        status.differing_stake = differing as f64 / epoch.total_stake() as f64;
+        status.outvoted = 3 * differing > epoch.total_stake() && differing > agreeing;
+        self.is_decided = 2 * differing.max(agreeing) > epoch.total_stake();
+        self.status = status;
+    }
+
+    fn dial_more(&mut self, cx: &mut Cx, peers: &Peers) {
+        let epoch = peers.members.current_epoch();
+        let validators = epoch.roster().validators();
+        let in_turn = (0..validators.len()).map(|step| (self.next_dial + step) % validators.len());
+        let unheard = in_turn.filter_map(|at| {
+            let (validator, peer) = (&validators[at], epoch.find(&validators[at].key)?);
+            let is_of_use = validator.stake > 0 && validator.address.is_some();
+            let is_unheard = peers.members.admits(peer) && !self.heard.contains_key(&peer);
+            (is_of_use && is_unheard && peers.links.may_dial(cx.now, peer)).then_some((at, peer))
+        });
+        for (at, peer) in Vec::from_iter(unheard.take(DIALS)) {
+            self.next_dial = at + 1;
+            cx.raise(Signal::Connect(peer, HEARING));
+        }
+    }
+
+    pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {
+        assert!(self.is_in_doubt || self.heard.keys().all(|&peer| is_linked(peer)));
+    }
+}
+
+fn epochs_of(members: &Membership) -> Vec<(Slot, u64)> {
+    let current = members.current_epoch().first_slot();
+    let epochs = members.epochs().iter().filter(|epoch| epoch.first_slot() >= current);
+    epochs.take(MAX_EPOCHS).map(|epoch| (epoch.first_slot(), epoch.fingerprint())).collect()
+}
+
+impl Prints {
+    /// Whether both would use one epoch when the later of their current ones begins. So it does not
+    /// matter that one of them gets there a moment sooner.
+    fn agrees(&self, other: &Self) -> bool {
+        let slot = self.epochs[0].0.max(other.epochs[0].0);
+        let then = |of: &Self| of.epochs.iter().rfind(|epoch| epoch.0 <= slot).copied();
+        then(self) == then(other)
+    }
+
+    fn newest(&self) -> Option<&(Slot, u64)> {
+        self.epochs.last()
+    }
+
+    fn message(&self) -> Message {
+        let mut bytes = self.settings.to_be_bytes().to_vec();
+        for &(first_slot, print) in &self.epochs {
+            bytes.put_u64(first_slot);
+            bytes.put_u64(print);
+        }
+        Message::Optional(ROSTERS, bytes.into())
+    }
+
+    fn read(mut bytes: Bytes) -> Option<Self> {
+        let mut next = || bytes.try_get_u64().ok();
+        let settings = next()?;
+        let epochs = Vec::from_iter(std::iter::from_fn(|| next().zip(next())).take(MAX_EPOCHS));
+        (!epochs.is_empty()).then_some(Self { settings, epochs })
+    }
+}

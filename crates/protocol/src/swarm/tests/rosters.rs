@@ -1,0 +1,160 @@
+//! Comparing validator sets with peers.
+
+use std::sync::Arc;
+
+use super::scripted::*;
+use crate::agreement::ROSTERS;
+use crate::fixture::*;
+use crate::wire::Message;
+use crate::{Config, Epoch, Input, Listed, NextEpoch, PeerId, Roster, RosterStatus};
+
+/// The last thing that the node said of its epochs to a peer.
+fn said(seen: &Seen, peer: PeerId) -> Option<Message> {
+    seen.messages(peer).into_iter().rfind(|m| matches!(m, Message::Optional(ROSTERS, _)))
+}
+
+fn word_of(mut node: Scripted) -> Message {
+    node.run(ms(300));
+    said(&node.during(ms(50), |node| node.connect(PROPOSER)), PROPOSER).unwrap()
+}
+
+/// What a node says that has had an epoch since `SLOT`, which the others lack.
+fn other_word(size: u32) -> Message {
+    let mut other = Scripted::new(size, SLOT);
+    other.add_epoch(SLOT, size, PROPOSER);
+    word_of(other)
+}
+
+fn hear(node: &mut Scripted, peers: impl IntoIterator<Item = u32>, word: &Message) -> RosterStatus {
+    peers.into_iter().for_each(|peer| node.say(PeerId(peer), word.clone()));
+    node.run(ms(300));
+    node.status().peer_rosters
+}
+
+#[test]
+fn a_third_of_the_stake_cannot_make_a_node_unready_and_more_can_until_it_has_their_set() {
+    let (mut node, word) = (Scripted::ready(15, SLOT), other_word(15));
+    assert_eq!(hear(&mut node, 1..6, &word).differing, 5);
+    assert!(node.swarm().is_ready());
+    assert!(hear(&mut node, [6], &word).outvoted && !node.swarm().is_ready());
+
+    let seen = node.during(ms(3000), |node| node.add_epoch(SLOT, 15, PROPOSER));
+    assert_eq!(said(&seen, PeerId(9)), Some(word), "its peers are told of the change");
+    assert_eq!(node.status().peer_rosters.differing, 0);
+    assert!(node.swarm().is_ready());
+}
+
+#[test]
+fn any_number_of_keys_without_stake_cannot() {
+    let mut validators = validators(0..16);
+    validators[2..].iter_mut().for_each(|validator| validator.stake = 0);
+    let mut node = Scripted::with(config(ME), epoch(validators), SLOT).settled();
+    assert_eq!(hear(&mut node, 2..16, &other_word(16)).differing, 14);
+    assert!(node.swarm().is_ready());
+}
+
+#[test]
+fn a_node_that_is_with_the_majority_stays_ready_however_many_are_not() {
+    let mut node = Scripted::ready(16, SLOT);
+    hear(&mut node, 9..16, &word_of(Scripted::new(16, SLOT)));
+    assert!(!hear(&mut node, 1..9, &other_word(16)).outvoted);
+    node.disconnect(PeerId(15));
+    assert!(hear(&mut node, [], &other_word(16)).outvoted);
+}
+
+#[test]
+fn a_peer_that_reaches_an_epoch_sooner_or_later_agrees_and_one_that_lacks_it_does_not() {
+    let with_next = |mut node: Scripted| {
+        node.add_epoch(SLOT + 1, 4, PROPOSER);
+        node
+    };
+    let [before, after] = [SLOT, SLOT + 1].map(|slot| word_of(with_next(Scripted::new(4, slot))));
+    let mut node = with_next(Scripted::ready(4, SLOT));
+    let next = NextEpoch { first_slot: SLOT + 1, validators: 4, is_member: true };
+    assert_eq!(node.status().next_epoch, Some(next));
+    hear(&mut node, [1], &before);
+    hear(&mut node, [2], &after);
+    let status = hear(&mut node, [3], &word_of(Scripted::new(4, SLOT)));
+    assert_eq!((status.heard, status.differing, status.other_next_epoch), (3, 0, 1));
+
+    node.handle(Input::Slot(SLOT + 1));
+    let status = hear(&mut node, [], &after);
+    assert_eq!((status.differing, status.other_next_epoch), (1, 0));
+    assert_eq!(node.status().next_epoch, None);
+}
+
+#[test]
+fn stakes_seeds_turns_and_settings_are_compared_and_addresses_are_not() {
+    let compare = |config: Config, epoch: Arc<Epoch>| {
+        let word = word_of(Scripted::with(config, epoch, SLOT));
+        let status = hear(&mut Scripted::ready(4, SLOT), [1], &word);
+        (status.differing, status.other_settings)
+    };
+    let edited = |edit: fn(&mut crate::Validator)| {
+        let mut validators = validators(0..4);
+        edit(&mut validators[2]);
+        epoch(validators)
+    };
+    let dealt = |seed, turns| {
+        let roster = Roster::new(validators(0..4)).unwrap();
+        Arc::new(Epoch::first(0, roster, [seed; 32], Arc::new(Listed(turns))))
+    };
+    let usual = || (0..100).map(|slot| usize::from(slot > 0)).collect();
+    assert_eq!(compare(config(ME), dealt(0, usual())), (0, 0));
+    assert_eq!(compare(config(ME), edited(|v| v.address = Some("other:1".into()))), (0, 0));
+    assert_eq!(compare(config(ME), edited(|v| v.stake = 2)), (1, 0));
+    assert_eq!(compare(config(ME), dealt(1, usual())), (1, 0));
+    assert_eq!(compare(config(ME), dealt(0, vec![1])), (1, 0));
+    assert_eq!(compare(Config { max_block_bytes: 1, ..config(ME) }, edited(|_| ())), (0, 1));
+}
+
+#[test]
+fn bytes_that_make_no_sense_are_skipped() {
+    let mut node = Scripted::ready(4, SLOT);
+    for length in [0, 7, 8, 23] {
+        let word = Message::Optional(ROSTERS, vec![9; length].into());
+        assert_eq!(hear(&mut node, [1], &word).heard, 0);
+    }
+    assert_eq!(hear(&mut node, [1], &Message::Optional(ROSTERS, vec![9; 900].into())).heard, 1);
+}
+
+const MANY: u32 = 1000;
+
+/// A node of a large network, with the links that it makes by itself, and its lane-mates among them.
+fn among_many() -> (Scripted, Vec<u32>) {
+    let mut node = Scripted::new(MANY, SLOT);
+    node.answers_dials = true;
+    node.run(ms(8000));
+    let mates = pick!(node.members(node.my_lane()), peer => peer.0);
+    let linked = pick!(node.status().peers, peer => node.epoch.find(&peer.key).unwrap().0);
+    assert!(linked.len() < MANY as usize / 4);
+    (node, mates.into_iter().filter(|mate| linked.contains(mate)).collect())
+}
+
+#[test]
+fn in_a_large_network_a_node_whose_lane_differs_asks_others_until_it_knows() {
+    let ((mut node, mates), word) = (among_many(), other_word(MANY));
+    mates.iter().for_each(|&mate| node.say(PeerId(mate), word.clone()));
+    for _ in 0..160 {
+        for peer in node.watch(ms(250)).dials() {
+            node.say(peer, word.clone());
+            node.disconnect(peer);
+        }
+    }
+    let status = node.status().peer_rosters;
+    assert!(status.outvoted && status.heard < 520, "{status:?}");
+
+    let status = hear(&mut node, mates.clone(), &word_of(Scripted::new(MANY, SLOT)));
+    assert_eq!((status.heard, status.differing), (mates.len(), 0));
+}
+
+#[test]
+fn a_third_that_dials_in_and_lies_causes_no_dial() {
+    let ((mut node, mates), word) = (among_many(), other_word(MANY));
+    let (liars, honest): (Vec<_>, Vec<_>) = (1..MANY).partition(|peer| peer % 3 == 0);
+    let agreeing = honest.into_iter().filter(|peer| mates.contains(peer));
+    hear(&mut node, agreeing, &word_of(Scripted::new(MANY, SLOT)));
+    liars.iter().for_each(|&liar| node.connect(PeerId(liar)));
+    assert_eq!(hear(&mut node, liars, &word).differing, 333);
+    assert!(node.watch(ms(2000)).dials().len() < 4 && node.swarm().is_ready());
+}
