@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rayon::ThreadPool;
 use swell_codec::{Chunk, Commitment, Encoded, Evidence, Root, TooLarge};
+use swell_protocol::explain::Explanation;
 use swell_protocol::{
     AheadError, Answer, Certificate, Epoch, Header, IndexSet, ProposerError, PublicKey,
     PublishError, Slot,
@@ -463,6 +464,17 @@ impl Node {
     pub async fn status(&self) -> Result<Status, Error> {
         let (max_block_bytes, settings) = (self.max_block_bytes(), self.0.settings_print.clone());
         self.ask(move |driver| Status::of(driver, max_block_bytes, settings)).await
+    }
+
+    /// Where the time of a retained block went at this node, and why. It is empty if the root is not
+    /// known, and has several, the newest first, if the same bytes were published in several slots.
+    pub async fn explain(&self, root: Root) -> Result<Vec<Explanation>, Error> {
+        self.ask(move |driver| driver.swarm().explain_root(root)).await
+    }
+
+    /// The same for a slot's block. It has several if the proposer equivocated.
+    pub async fn explain_slot(&self, slot: Slot) -> Result<Vec<Explanation>, Error> {
+        self.ask(move |driver| driver.swarm().explain_slot(slot)).await
     }
 
     /// The node's metrics, in the text format that Prometheus scrapes.

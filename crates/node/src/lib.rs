@@ -68,6 +68,7 @@ pub use prints::{EpochPrint, Mismatch, RosterPrints};
 pub use socket::{Burst, Route, SOCKET_BUFFER_BYTES, Socket, UdpSocket};
 pub use status::{Counters, Counts, ItemsStatus, Status, StoreStatus};
 pub use swell_codec::{Evidence, Root};
+pub use swell_protocol::explain;
 pub use swell_protocol::{
     AheadError, Answer, Certificate, Confidence, Header, ProposerError, PublicKey, PublishError,
     Roster, Schedule, SecretKey, Slot, Validator,

@@ -72,6 +72,8 @@ pub enum Dropped {
     OverAllowance,
     /// A peer's list of what it holds, for a block that has enough holders on record.
     Claim,
+    /// A block's record for the operator, where thousands of slots or many roots of one have theirs.
+    Explanation,
     /// A connection from a banned peer.
     BannedPeer,
     /// A request for a train that came during a block, or that its allowance did not afford.

@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::explain::{Records, Step};
 use crate::signal::Signal;
 use crate::wire::Message;
-use crate::{Counters, Dropped, Event, Incident, Output, PeerId, Time};
+use crate::{BlockId, Counters, Dropped, Event, Incident, Output, PeerId, Time};
 
 /// The signals, or outputs, that room is kept for.
 const USUAL_BURST: usize = 128;
@@ -17,6 +18,7 @@ pub(crate) struct Cx {
     pub now: Time,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
+    pub records: Records,
     /// The router empties this before it returns to the driver.
     signals: VecDeque<Signal>,
     /// The driver empties this after every batch of inputs.
@@ -29,6 +31,7 @@ impl Cx {
             now,
             rng: ChaCha8Rng::from_seed(seed),
             counters: Counters::default(),
+            records: Records::default(),
             signals: VecDeque::new(),
             outputs: VecDeque::new(),
         }
@@ -36,6 +39,7 @@ impl Cx {
 
     /// Tells another part something.
     pub fn raise(&mut self, signal: Signal) {
+        self.records.on_signal(self.now, &signal);
         self.signals.push_back(signal);
     }
 
@@ -46,12 +50,18 @@ impl Cx {
 
     /// Gives the driver something to do.
     pub fn output(&mut self, output: Output) {
+        self.records.on_output(self.now, &output);
         self.outputs.push_back(output);
     }
 
     /// Gives the chain news.
     pub fn report(&mut self, event: Event) {
         self.output(Output::Event(event));
+    }
+
+    /// Notes for the operator something that has happened to a block or its recipe.
+    pub fn note(&mut self, block: BlockId, step: Step<PeerId>) {
+        self.records.note(self.now, block, step);
     }
 
     pub fn count_drop(&mut self, kind: Dropped) {

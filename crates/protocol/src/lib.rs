@@ -22,6 +22,8 @@
 //! | `agreement` | peers' word on which validator set they go by |
 //! | `membership` | the epochs and the current slot |
 //!
+//! [`explain`] only watches them, and keeps a record of each block for the operator.
+//!
 //! They are built on plain values: `network` (keys, rosters, schedules and lanes), `header` and
 //! `receipt` (the two signed statements), and [`wire`] (the bytes of a packet).
 
@@ -38,6 +40,7 @@ mod cx;
 mod dispersal;
 mod egress;
 mod engine;
+pub mod explain;
 #[cfg(test)]
 mod fixture;
 mod header;

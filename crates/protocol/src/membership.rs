@@ -46,6 +46,7 @@ pub(crate) struct Membership {
     told: BTreeMap<Slot, PublicKey>,
     slot: Slot,
     slot_began_at: Time,
+    has_seen_slot_begin: bool,
     slot_duration: Duration,
     calendar: Calendar,
     least_step_back: Slot,
@@ -63,6 +64,7 @@ impl Membership {
             told: BTreeMap::new(),
             slot,
             slot_began_at: now,
+            has_seen_slot_begin: false,
             slot_duration: config.slot_duration,
             calendar: config.calendar(),
             least_step_back: if config.slots_follow_clock { config.leeway() } else { 1 },
@@ -87,6 +89,7 @@ impl Membership {
         if is_new {
             self.slot = slot;
             self.slot_began_at = now;
+            self.has_seen_slot_begin = true;
             self.far_turn.take();
         }
         is_new
@@ -260,6 +263,11 @@ impl Membership {
         let slots =
             self.calendar.distance(slot.max(self.slot), self.slot).min(LOOKAHEAD) as u32 + 1;
         self.slot_began_at + self.slot_duration * slots
+    }
+
+    /// How long ago the current slot began, unless that was before this node started.
+    pub fn time_into_slot(&self, now: Time) -> Option<Duration> {
+        self.has_seen_slot_begin.then(|| now - self.slot_began_at)
     }
 
     /// Whether the middle of the slot has passed, and at least `span` of it is left.

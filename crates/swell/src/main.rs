@@ -2,6 +2,7 @@
 
 mod client;
 mod doctor;
+mod explain;
 mod get;
 mod init;
 mod items;
@@ -53,6 +54,8 @@ enum Command {
     Get(get::Args),
     /// Show a running validator's peers, lanes, blocks and custody
     Status(status::Args),
+    /// Say where a block's time went at a running validator, and why
+    Explain(explain::Args),
     /// Check a certificate, evidence or an equivocation, offline
     #[command(subcommand)]
     Verify(verify::Args),
@@ -104,6 +107,7 @@ fn main() -> ExitCode {
         Command::Ahead(args) => items::ahead(args),
         Command::Get(args) => get::run(args),
         Command::Status(args) => status::run(args),
+        Command::Explain(args) => explain::run(args),
         Command::Verify(args) => verify::run(args),
         #[cfg(all(feature = "lab", target_os = "linux"))]
         Command::Testnet(args) => swell_lab::testnet::run(args),

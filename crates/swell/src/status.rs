@@ -110,15 +110,18 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
 
 /// Both estimates, and what each rests on.
 pub fn link(Status { swarm, .. }: &Status) -> String {
-    let basis = |confidence| match confidence {
+    let up = format!("{:.1} Mbps up ({})", swarm.up_mbps, basis(swarm.up_confidence));
+    format!("{up}, {:.1} Mbps down ({})", swarm.down_mbps, basis(swarm.down_confidence))
+}
+
+pub fn basis(confidence: Confidence) -> &'static str {
+    match confidence {
         Confidence::Guess => "a guess",
         Confidence::Remembered => "from its last run",
         Confidence::AtLeast => "or more",
         Confidence::Measured => "measured",
         Confidence::Ceiling => "its ceiling",
-    };
-    let up = format!("{:.1} Mbps up ({})", swarm.up_mbps, basis(swarm.up_confidence));
-    format!("{up}, {:.1} Mbps down ({})", swarm.down_mbps, basis(swarm.down_confidence))
+    }
 }
 
 fn lanes(out: &mut impl Write, status: &Status) -> io::Result<()> {

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use swell_codec::{Encoded, Root};
+use swell_protocol::explain::Origin;
 use swell_protocol::wire::Packet;
 use swell_protocol::{
     Answer, BlockId, Engine, Epoch, Event, Input, Output, PeerId, PublicKey, PublishError, Slot,
@@ -44,6 +45,9 @@ const READS_PER_TURN: usize = 4;
 
 /// How often the wall clock is read again, damage is reported, and waits that are over are ended.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A live block that takes longer than this from its header is logged as late.
+const DUE: Duration = Duration::from_secs(2);
 
 /// How often a stopping node looks whether the disk's last work is done.
 const STOP_POLL: Duration = Duration::from_millis(2);
@@ -148,6 +152,16 @@ impl Driver {
         }
     }
 
+    /// An old block that was fetched is not late, however long that took.
+    fn log_if_late(&self, BlockId { slot, root }: BlockId, took: Duration) {
+        let mut blocks =
+            (took > DUE).then(|| self.swarm().explain_slot(slot)).into_iter().flatten();
+        if let Some(late) = blocks.find(|of| of.block.root == root && of.origin == Origin::Live) {
+            let (ms, bound) = (took.as_millis() as u64, late.bound);
+            tracing::warn!(slot, %root, ms, ?bound, "a block came late; swell explain says why");
+        }
+    }
+
     fn datagrams(&self) -> u64 {
         let counters = self.transport.counters();
         counters.sent_datagrams + counters.received_datagrams
@@ -245,6 +259,9 @@ impl Host for Driver {
             Output::Event(event) => {
                 if let Event::Announced(header, _) = &event {
                     self.expect(header);
+                }
+                if let Event::Available(block, timing) = &event {
+                    self.log_if_late(*block, timing.verdict);
                 }
                 self.clients.tell(self.engine.swarm().slot(), event);
             }

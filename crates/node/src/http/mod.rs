@@ -80,6 +80,8 @@ impl FromRef<Shared> for Node {
         routes::custody,
         routes::chunk,
         routes::evidence,
+        routes::explain,
+        routes::explain_slot,
         routes::events,
         routes::status,
         routes::healthz,
@@ -198,6 +200,8 @@ fn router(token: blake3::Hash) -> Router<Shared> {
         .route("/v1/blocks/{root}/custody", get(routes::custody))
         .route("/v1/blocks/{root}/chunks/{index}", get(routes::chunk))
         .route("/v1/blocks/{root}/evidence", get(routes::evidence))
+        .route("/v1/blocks/{root}/explain", get(routes::explain))
+        .route("/v1/slots/{slot}/explain", get(routes::explain_slot))
         .route("/v1/events", get(routes::events))
         .route("/v1/status", get(routes::status))
         .route_layer(from_fn_with_state(token, authorise))

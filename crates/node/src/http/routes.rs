@@ -15,6 +15,7 @@ use futures_util::stream;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use swell_codec::Root;
+use swell_protocol::explain::Explanation;
 use swell_protocol::{Header, PublishError};
 use utoipa::{IntoParams, ToSchema};
 
@@ -418,6 +419,44 @@ pub async fn evidence(
         Outcome::Missing => Err(Failure::missing("there is no verdict yet; ask again later")),
         Outcome::Expired => Err(Failure::expired()),
     }
+}
+
+/// Explain where a block's time went
+///
+/// Its proposer, its phases, what each lane brought, the repairs, and what bounded it. There is one
+/// object for each retained slot that has this root, the newest first. It starts no fetch.
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{root}/explain",
+    params(("root" = String, Path)),
+    responses((status = 200, body = Vec<Object>), (status = 404, body = Problem))
+)]
+pub async fn explain(
+    State(node): State<Node>,
+    root: InPath<Root>,
+) -> Reply<Json<Vec<Explanation>>> {
+    let blocks = Some(node.explain(root?.0).await?).filter(|blocks| !blocks.is_empty());
+    let advice = "this node knows of no retained block with that root; see swell status";
+    blocks.map(Json).ok_or_else(|| Failure::missing(advice))
+}
+
+/// Explain where the time of a slot's block went
+///
+/// The same, with one object for each root that was signed for the slot.
+#[utoipa::path(
+    get,
+    path = "/v1/slots/{slot}/explain",
+    params(("slot" = u64, Path)),
+    responses((status = 200, body = Vec<Object>), (status = 404, body = Problem))
+)]
+pub async fn explain_slot(
+    State(node): State<Node>,
+    slot: InPath<u64>,
+) -> Reply<Json<Vec<Explanation>>> {
+    let blocks = Some(node.explain_slot(slot?.0).await?).filter(|blocks| !blocks.is_empty());
+    let advice = "this node has no header for that slot, which may have been skipped, be yet to \
+                  come or have expired; if it had a block, run swell doctor";
+    blocks.map(Json).ok_or_else(|| Failure::missing(advice))
 }
 
 /// Follow what happens, as server-sent events

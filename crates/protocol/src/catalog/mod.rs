@@ -26,6 +26,7 @@ pub(crate) use self::retention::Retention;
 pub(crate) use self::sync::Sync;
 use crate::blob::Label;
 use crate::cx::Cx;
+use crate::explain::{self, Origin, Step};
 use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::signal::{Alias, Signal};
@@ -269,6 +270,7 @@ impl Catalog {
         if self.get(header.id()).is_none_or(|known| !known.is_scheduled) {
             self.insert(cx, header, true, peers);
         }
+        explain::open(cx, header.id(), Origin::Own, peers);
     }
 
     /// Adds a header from the disk, unless its signature fails: peers would ban us for passing it on.
@@ -318,6 +320,7 @@ impl Catalog {
         let rivals: Vec<_> = self.blocks_of(header.slot).map(|record| record.header).collect();
         let alias = self.record(cx.now, header, is_scheduled).alias;
         debug!(block = ?header.id(), is_scheduled, "a header is admitted");
+        explain::open(cx, header.id(), Origin::Unasked, peers);
         cx.raise(Signal::Admitted(header.id()));
         if !is_scheduled {
             return alias;
@@ -364,6 +367,7 @@ impl Catalog {
         };
         debug!(block = ?id, ?outcome, timing = ?record.timing, "a block has its verdict");
         record.outcome = Some(outcome);
+        cx.note(id, Step::Verdict);
         // A stand-in's slot is not its block's.
         if !record.is_stand_in {
             cx.report(event);

@@ -126,6 +126,7 @@ impl Swarm {
         };
         let is_own = header.proposer() == self.peers.members.key();
         self.egress.on_blob(alias, header.id().slot, block, is_own);
+        self.cx.records.on_blob(self.cx.now, &header);
         let record = self.catalog.blob(header.id()).expect("it has just been added");
         self.transfers.open_blob(&mut self.cx, record, own, env!(self));
         self.transfers.tie_to_block(&header);

@@ -21,6 +21,7 @@ use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::dispersal::Dispersal;
 use crate::egress::{Egress, WINDOW};
+use crate::explain::Step;
 use crate::holders::Holders;
 use crate::links::Links;
 use crate::membership::{Membership, Turn};
@@ -33,7 +34,7 @@ use crate::signal::Signal;
 use crate::transfers::{Env, Outgoing, Priority, Transfers};
 use crate::wire::Packet;
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
-use crate::{Input, LinkRates, Offence, Output, PeerId, PublicKey, Slot, Time};
+use crate::{Input, LinkRates, Offence, Output, PeerId, PublicKey, Purpose, Slot, Time};
 
 /// The timers of moving blocks run this often, and only while there are any.
 const TICK: Duration = Duration::from_millis(25);
@@ -248,6 +249,7 @@ impl Swarm {
         self.transfers.prune(cx, env!(self));
         self.overlays.prune(|epoch| self.peers.members.has_epoch(epoch));
         self.custody.prune(cx, first_kept);
+        cx.records.prune(first_kept);
         let mut aliases = self.catalog.prune(first_kept);
         aliases.add_all(&self.catalog.prune_blobs(self.peers.members.live_slots()));
         self.ahead.prune(self.peers.members.live_slots());
@@ -466,6 +468,12 @@ impl Swarm {
         let packet = self.peers.links.carry(&self.cx, peer, piece, intake);
         self.egress.on_paced(pace);
         self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
+        if purpose == Purpose::Seed
+            && self.egress.allowed_at(block) > now
+            && let Some(id) = self.catalog.id_of(block)
+        {
+            self.cx.note(id, Step::AllowanceSpent);
+        }
         self.wake();
         self.route();
         Some((peer, packet))

@@ -5,6 +5,7 @@ use swell_codec::{Commitment, Root};
 use super::Swarm;
 use crate::NextEpoch;
 use crate::catalog::{Catalog, Outcome, Record};
+use crate::explain::Explanation;
 use crate::{
     AheadError, BlockId, Calendar, PeerStatus, ProposerError, PublicKey, PublishError, Slot, Status,
 };
@@ -227,6 +228,23 @@ impl Swarm {
                 .collect(),
             ahead: self.egress.sent_ahead().collect(),
         }
+    }
+
+    /// Where the time of each retained block with this root went, newest first.
+    pub fn explain_root(&self, root: Root) -> Vec<Explanation> {
+        self.catalog.with_root(root).take(LISTED_BLOCKS).map(|of| self.explain(of)).collect()
+    }
+
+    /// The same for the blocks of a slot. There are several if its proposer equivocated.
+    pub fn explain_slot(&self, slot: Slot) -> Vec<Explanation> {
+        let blocks = self.catalog.in_slots(slot..=slot).filter(|record| !record.is_stand_in);
+        let retained = blocks.filter(|_| slot >= self.peers.members.oldest_slot());
+        retained.take(LISTED_BLOCKS).map(|record| self.explain(record)).collect()
+    }
+
+    fn explain(&self, record: &Record) -> Explanation {
+        let block = (&record.header, self.block_status(record));
+        self.cx.records.explain(self.cx.now, block, |peer| self.peers.members.key_of(peer))
     }
 
     fn block_status(&self, record: &Record) -> BlockStatus {

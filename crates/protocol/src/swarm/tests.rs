@@ -9,6 +9,7 @@ mod blobs;
 mod chains;
 mod connections;
 mod epochs;
+mod explaining;
 mod fetching;
 mod network;
 mod publishing;

@@ -16,6 +16,7 @@ use super::feeds;
 use super::transfer::Transfer;
 use crate::blob::Label;
 use crate::cx::Cx;
+use crate::explain::Step;
 use crate::signal::Alias;
 use crate::{BlockId, Dropped, Event, Time};
 
@@ -201,6 +202,7 @@ impl Memory {
         if transfer.fetcher().is_some() {
             debug!(block = ?transfer.id(), "an unfinished block leaves memory");
             cx.count_drop(Dropped::Transfer);
+            cx.note(transfer.id(), Step::LeftMemory);
             transfer.stop_fetching(cx, env);
         } else if transfer.is_unsaved() {
             cx.count_drop(Dropped::Unsaved);

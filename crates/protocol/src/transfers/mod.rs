@@ -489,6 +489,9 @@ impl Transfers {
                 Tier::Items => items_in_turn.contains(alias.into()).then_some(&mut live_window),
                 _ => (!held_up.contains(&alias)).then_some(&mut live_window),
             };
+            if window.is_none() && transfer.fetcher().is_some() {
+                cx.records.on_held_up(now, transfer.id());
+            }
             transfer.tick(cx, window, env);
         }
         self.has_spare_window = old_window.bytes as f64 > spare * full / 4.0;

@@ -39,6 +39,7 @@ use super::storage::Storage;
 use super::verified::{Checked, Verified};
 use crate::blob::Label;
 use crate::cx::Cx;
+use crate::explain::{self, Origin};
 use crate::overlay::Overlay;
 use crate::signal::{Alias, Goal, Signal};
 use crate::wire::{Hop, Message, Piece, PieceId};
@@ -267,6 +268,10 @@ impl Transfer {
     ) {
         debug!(block = ?self.id(), "a block is live");
         self.join(cx.now, label, overlay, env.peers.capacity.downlink());
+        if self.label.block().is_some() {
+            explain::open(cx, self.id(), Origin::Live, env.peers);
+            cx.records.on_live(self.id(), overlay);
+        }
         // A node that was away has few providers. For a block that has passed by, asking for
         // chunks by name wastes nothing, and moving whole lanes would.
         let has_passed = self.label.block().is_some() && self.id().slot < env.peers.members.slot();
@@ -293,6 +298,9 @@ impl Transfer {
 
     /// Starts to fetch chunks by name, or raises the goal of a fetch that is under way.
     pub fn fetch(&mut self, cx: &mut Cx, goal: Goal, tuning: fetcher::Tuning, env: &Env) {
+        if goal == Goal::Block {
+            explain::open(cx, self.id(), Origin::Fetched, env.peers);
+        }
         match &mut self.state {
             State::Serving => {
                 self.started_at = cx.now;
@@ -329,6 +337,7 @@ impl Transfer {
         self.limit = None;
         let seeder = Seeder::new(cx.now, self.label.clone(), overlay.contacts(), tuning);
         if self.label.block().is_some() {
+            cx.records.on_live(self.id(), overlay);
             cx.raise(Signal::Seeding(seeder.least_rate()));
         }
         self.state = State::Publishing(Box::new(seeder));
@@ -489,6 +498,9 @@ impl Transfer {
                 self.gained_at = cx.now;
                 self.first_chunk_at.get_or_insert(cx.now);
                 fetcher.on_chunk(cx.now, peer, lane);
+                let is_by_name = !fetcher.follows_lanes() && piece.hop == Hop::Relay;
+                let source = (peer, lane.filter(|_| !is_by_name));
+                cx.records.on_chunk(cx.now, self.id(), source, cx.counters.received_bytes.total());
                 self.decode_if_ready(cx, env);
             }
         }

@@ -15,6 +15,7 @@ use tracing::debug;
 
 use crate::blob::Label;
 use crate::cx::Cx;
+use crate::explain::{Step, Trouble};
 use crate::overlay::{self, Contacts, Overlay};
 use crate::signal::{Demand, Service, Signal};
 use crate::transfers::verified::Verified;
@@ -162,13 +163,6 @@ enum Showing {
 struct Mark {
     count: u32,
     healthy: f64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Trouble {
-    NoSource,
-    Slow,
-    Withheld,
 }
 
 impl LaneMonitor {
@@ -458,6 +452,8 @@ impl LaneMonitor {
         } else if lead >= WINNING_LEAD {
             debug!(block = ?self.block, lane = at, trouble = ?lane.trouble, from = ?lane.source, to = ?peer, "a lane moves");
             cx.count(Incident::LaneMoved);
+            let trouble = lane.trouble.unwrap_or(Trouble::Slow);
+            cx.note(self.block, Step::LaneMoved { lane: at, trouble, to: peer });
             lane.challenger = None;
             if let Some(old) = lane.source.replace(peer) {
                 let showing = match lane.trouble.filter(|_| view.peers.links.answers(old)) {

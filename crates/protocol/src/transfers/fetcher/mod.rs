@@ -21,6 +21,7 @@ use super::env::Env;
 use super::verified::Verified;
 use crate::blob::Label;
 use crate::cx::Cx;
+use crate::explain::Step;
 use crate::holders::HolderLookup;
 use crate::overlay::Overlay;
 use crate::signal::{Goal, Seek, Service, Signal};
@@ -230,6 +231,7 @@ impl Fetcher {
         if self.stalled.is_some() {
             debug!(block = ?self.id(), "a live block is now fetched by name");
             cx.count(Incident::Repair);
+            cx.note(self.id(), Step::ByName);
         }
     }
 

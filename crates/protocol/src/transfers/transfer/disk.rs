@@ -6,6 +6,7 @@ use swell_codec::Pieces;
 use super::Transfer;
 use crate::IndexSet;
 use crate::cx::Cx;
+use crate::explain::Step;
 use crate::signal::Signal;
 use crate::transfers::env::Env;
 use crate::transfers::verified::Verified;
@@ -31,6 +32,9 @@ impl Transfer {
         if let Some(pieces) = pieces {
             self.used_at = cx.now;
             self.held.add(pieces);
+            if self.fetcher().is_some() && !pieces.chunks.is_empty() {
+                cx.note(self.id(), Step::ReadFromDisk);
+            }
             self.feeds.on_new_pieces();
             self.decode_if_ready(cx, env);
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::{State, Transfer};
 use crate::cx::Cx;
+use crate::explain::Step;
 use crate::signal::Signal;
 use crate::transfers::env::Env;
 use crate::{Output, Time};
@@ -44,6 +45,7 @@ impl Transfer {
     /// The draft needs so many parity chunks, or is of no use.
     pub fn on_drafted(&mut self, cx: &mut Cx, need: Option<u32>, env: &Env) {
         self.draft = Some(need.map_or(Draft::Useless, Draft::Needs));
+        cx.note(self.id(), need.map_or(Step::DraftFailed, |parity| Step::Drafted { parity }));
         self.gained_at = cx.now;
         self.mend_if_ready(cx);
         self.ask_if_short(cx, env);

@@ -201,6 +201,10 @@ impl Transfer {
                 self.feeds.forget_wants(pick.peer);
             }
         }
+        if let (Hop::Seed, PieceId::Chunk(_), Some(epoch)) = (pick.hop, pick.id, self.epoch()) {
+            let entry = (pick.peer, epoch.lanes().lane_of(pick.peer));
+            cx.records.on_chunk(cx.now, self.id(), entry, cx.counters.sent_bytes.total());
+        }
         self.used_at = cx.now;
         self.announce(cx, pick.peer);
         let bytes = self.held.get(pick.id).expect("only what is held is picked");

@@ -1,0 +1,320 @@
+//! A record of how each retained block came to this node, for its operator.
+//!
+//! It is like the counters: parts write to it through their context, and nothing in the
+//! protocol reads it. A chunk costs it one lookup and a few additions. Most steps need no call of their
+//! own, since it watches the signals and outputs go by. `report` makes an [`Explanation`] of a record.
+
+mod report;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::report::{Bound, Explanation, LaneFlow, Origin, Phase, PhaseTime, Share, TimedStep};
+use crate::cx::Cx;
+use crate::overlay::Overlay;
+use crate::peers::Peers;
+use crate::signal::Signal;
+use crate::wire::Message;
+use crate::{BlobHeader, BlockId, Confidence, Content, Dropped, Event, Output, PeerId, Slot, Time};
+
+/// The oldest slot's records make way beyond so many slots: ten minutes of 100 ms slots, and more.
+const MAX_SLOTS: usize = 8192;
+/// A slot has two roots at most, unless a client asks for others. Further ones get no record.
+const MAX_ROOTS: usize = 4;
+/// So many peers are named for each lane, and so many steps of repair listed. The rest are counted.
+const MAX_PEERS: usize = 4;
+const MAX_REPAIRS: usize = 32;
+/// All steps together. Only a block that is fetched again and again has so many.
+const MAX_STEPS: usize = 64;
+/// A longer time without a chunk is a stall. It is over a usual round trip.
+const STALL: Duration = Duration::from_millis(200);
+
+/// Something that happened to a block at this node. A peer is a key, once it is in an [`Explanation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "step", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum Step<Peer> {
+    /// It has a recipe of so many `bytes`, beside which most nodes need so many `parity` chunks.
+    RecipeAnnounced { bytes: u64, parity: u32 },
+    /// The recipe has come.
+    RecipeCame,
+    /// The draft from the recipe and the cache needs so many `parity` chunks.
+    Drafted { parity: u32 },
+    /// The recipe cannot give the block here, so k chunks are needed.
+    DraftFailed,
+    /// What came unasked was not enough.
+    AskedForMore,
+    /// A `lane` was asked of another member, `to`, because of its source's `trouble`.
+    LaneMoved { lane: usize, trouble: Trouble, to: Peer },
+    /// Chunks are asked for by name from now on.
+    ByName,
+    /// A `peer` did not send the chunks that it had claimed.
+    HolderLate { peer: Peer },
+    /// The block had to leave memory unfinished.
+    LeftMemory,
+    /// It was reported missing.
+    Missing,
+    /// Its chunks were read from this node's disk.
+    ReadFromDisk,
+    /// Enough has come to rebuild it.
+    Gathered,
+    /// It has its verdict.
+    Verdict,
+    /// The first of its chunks are synced to the disk.
+    Saved,
+    /// The proposer had spent its allowance, and had to wait.
+    AllowanceSpent,
+    /// Most of the proposer's contacts hold it.
+    Spread,
+    /// The proposer has its certificate.
+    Certified,
+}
+
+/// What is wrong with a lane's source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    /// There is none, or it does not answer.
+    NoSource,
+    /// It lags behind the other lanes.
+    Slow,
+    /// It answers, and sends almost nothing.
+    Withheld,
+}
+
+impl<Peer> Step<Peer> {
+    /// Whether it can happen many times, as often as peers like.
+    fn is_repair(&self) -> bool {
+        matches!(self, Self::LaneMoved { .. } | Self::HolderLate { .. })
+    }
+}
+
+/// The chunks that came by one lane or by name, or that the proposer seeded into one lane.
+#[derive(Clone, Default)]
+struct Flow {
+    provider: Option<PeerId>,
+    chunks: u32,
+    first_at: Time,
+    last_at: Time,
+    peers: Vec<(PeerId, u32)>,
+}
+
+impl Flow {
+    fn add(&mut self, now: Time, peer: PeerId) {
+        if self.chunks == 0 {
+            self.first_at = now;
+        }
+        self.chunks += 1;
+        self.last_at = now;
+        if let Some((_, chunks)) = self.peers.iter_mut().find(|(known, _)| *known == peer) {
+            *chunks += 1;
+        } else if self.peers.len() < MAX_PEERS {
+            self.peers.push((peer, 1));
+        }
+    }
+}
+
+struct Record {
+    id: BlockId,
+    recipe: Option<BlockId>,
+    /// When its header was first seen, and how long after its slot began here, if it was that slot.
+    seen_at: Time,
+    into_slot: Option<Duration>,
+    origin: Origin,
+    /// When this node began to gather it, or to seed it.
+    began_at: Time,
+    own_lane: Option<usize>,
+    lanes: Vec<Flow>,
+    by_name: Flow,
+    /// The first chunk and the last, with all the wire bytes that had crossed the link by then.
+    first: Option<(Time, u64)>,
+    last: (Time, u64),
+    stalled: Duration,
+    /// How long it has waited behind other blocks, and when it was last seen to.
+    held_up: Duration,
+    held_up_at: Time,
+    /// The estimate of that direction of the link, when it began.
+    link: (f64, Confidence),
+    has_verdict: bool,
+    steps: Vec<(Time, Step<PeerId>)>,
+    unlisted_steps: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Records {
+    slots: BTreeMap<Slot, Vec<Record>>,
+}
+
+/// Opens a block's record, or says how a block that was only heard of is now being got.
+pub(crate) fn open(cx: &mut Cx, id: BlockId, origin: Origin, peers: &Peers) {
+    if !cx.records.open(cx.now, id, origin, peers) {
+        cx.count_drop(Dropped::Explanation);
+    }
+}
+
+impl Records {
+    fn get(&self, id: BlockId) -> Option<&Record> {
+        self.slots.get(&id.slot)?.iter().find(|record| record.id == id)
+    }
+
+    /// The record of a block, or of the block that has this recipe.
+    fn get_mut(&mut self, id: BlockId) -> Option<&mut Record> {
+        self.slots.get_mut(&id.slot)?.iter_mut().find(|r| r.id == id || r.recipe == Some(id))
+    }
+
+    /// Says whether all records found room.
+    fn open(&mut self, now: Time, id: BlockId, origin: Origin, peers: &Peers) -> bool {
+        let members = &peers.members;
+        let roots = self.slots.entry(id.slot).or_default();
+        let is_first = roots.iter().all(|record| record.id != id);
+        if is_first && roots.len() >= MAX_ROOTS {
+            return false;
+        } else if is_first {
+            let into_slot = members.time_into_slot(now).filter(|_| id.slot == members.slot());
+            roots.reserve_exact(1);
+            roots.push(Record::new(now, id, into_slot));
+        }
+        let record = self.get_mut(id).expect("it has just been added");
+        if record.origin == Origin::Unasked && origin != Origin::Unasked && !record.has_verdict {
+            let capacity = &peers.capacity;
+            (record.origin, record.began_at) = (origin, now);
+            record.link = match origin {
+                Origin::Own => (capacity.uplink(), capacity.up_confidence()),
+                _ => (capacity.downlink(), capacity.down_confidence()),
+            };
+        }
+        self.slots.len() <= MAX_SLOTS || self.slots.pop_first().is_none()
+    }
+
+    /// The block travels the lanes of this overlay.
+    pub fn on_live(&mut self, id: BlockId, overlay: &Overlay) {
+        if let Some(record) = self.get_mut(id).filter(|record| record.lanes.is_empty()) {
+            let provider = |lane| overlay.provider(lane).filter(|_| record.origin != Origin::Own);
+            let flow = |lane| Flow { provider: provider(lane), ..Flow::default() };
+            record.lanes = (0..overlay.contacts().lane_count()).map(flow).collect();
+            record.own_lane = overlay.contacts().my_lane();
+        }
+    }
+
+    pub fn on_blob(&mut self, now: Time, blob: &BlobHeader) {
+        if let Content::Recipe { block, parity } = *blob.content()
+            && let Some(record) = self.get_mut(block.id())
+        {
+            let bytes = blob.commitment().layout().block_bytes();
+            record.recipe = Some(blob.id());
+            record.note(now, Step::RecipeAnnounced { bytes, parity });
+        }
+    }
+
+    /// A new chunk has come, by a `lane` or by name, or a seed has left. `wire_bytes` is the total of
+    /// that direction of the link.
+    pub fn on_chunk(
+        &mut self,
+        now: Time,
+        id: BlockId,
+        (peer, lane): (PeerId, Option<usize>),
+        wire_bytes: u64,
+    ) {
+        let Some(record) = self.get_mut(id) else { return };
+        if record.has_verdict && record.origin != Origin::Own {
+            return;
+        }
+        let gap = now - record.last.0;
+        if record.first.is_some() && gap > STALL {
+            record.stalled += gap;
+        }
+        record.last = (now, wire_bytes);
+        record.first.get_or_insert(record.last);
+        lane.and_then(|at| record.lanes.get_mut(at)).unwrap_or(&mut record.by_name).add(now, peer);
+    }
+
+    /// At this tick, another block has the downlink.
+    pub fn on_held_up(&mut self, now: Time, id: BlockId) {
+        if let Some(record) = self.get_mut(id).filter(|record| !record.has_verdict) {
+            let gap = now - std::mem::replace(&mut record.held_up_at, now);
+            record.held_up += if gap < STALL { gap } else { Duration::ZERO };
+        }
+    }
+
+    pub fn note(&mut self, now: Time, id: BlockId, step: Step<PeerId>) {
+        if let Some(record) = self.get_mut(id) {
+            record.note(now, step);
+        }
+    }
+
+    pub fn on_signal(&mut self, now: Time, signal: &Signal) {
+        let (id, step) = match *signal {
+            Signal::Send(_, Message::More(id)) => (id, Step::AskedForMore),
+            Signal::ClaimFailed(id, peer) => (id, Step::HolderLate { peer }),
+            // A recipe that has been gathered is only a step towards its block.
+            Signal::Gathered(id, _) if self.get(id).is_some() => (id, Step::Gathered),
+            Signal::Spread(id) => (id, Step::Spread),
+            _ => return,
+        };
+        self.note(now, id, step);
+    }
+
+    pub fn on_output(&mut self, now: Time, output: &Output) {
+        let (id, step) = match output {
+            Output::Recipe(header, _) => (header.id(), Step::RecipeCame),
+            Output::Event(Event::Missing(id)) => (*id, Step::Missing),
+            Output::Event(Event::Custody(id, _)) => (*id, Step::Saved),
+            Output::Event(Event::Dispersed(proof)) => (proof.header.id(), Step::Certified),
+            _ => return,
+        };
+        self.note(now, id, step);
+    }
+
+    pub fn prune(&mut self, before: Slot) {
+        self.slots = self.slots.split_off(&before);
+    }
+}
+
+impl Record {
+    fn new(now: Time, id: BlockId, into_slot: Option<Duration>) -> Self {
+        Self {
+            id,
+            recipe: None,
+            seen_at: now,
+            into_slot,
+            origin: Origin::Unasked,
+            began_at: now,
+            own_lane: None,
+            lanes: Vec::new(),
+            by_name: Flow::default(),
+            first: None,
+            last: (now, 0),
+            stalled: Duration::ZERO,
+            held_up: Duration::ZERO,
+            held_up_at: Time::ZERO,
+            link: (0.0, Confidence::default()),
+            has_verdict: false,
+            steps: Vec::new(),
+            unlisted_steps: 0,
+        }
+    }
+
+    /// What follows a receiver's verdict is of no interest, but for the save. Only repairs and the
+    /// gathering that follows a failed draft are listed twice.
+    fn note(&mut self, now: Time, step: Step<PeerId>) {
+        let is_over = self.has_verdict && self.origin != Origin::Own && step != Step::Saved;
+        let may_repeat = step.is_repair() || step == Step::Gathered;
+        if is_over || (!may_repeat && self.time_of(|known| *known == step).is_some()) {
+            return;
+        }
+        self.has_verdict |= step == Step::Verdict;
+        let most = if step.is_repair() { MAX_REPAIRS } else { MAX_STEPS };
+        if self.steps.len() < most || step == Step::Verdict {
+            self.steps.push((now, step));
+        } else {
+            self.unlisted_steps += 1;
+        }
+    }
+
+    /// When such a step last happened.
+    fn time_of(&self, is_it: impl Fn(&Step<PeerId>) -> bool) -> Option<Time> {
+        self.steps.iter().rfind(|(_, step)| is_it(step)).map(|&(at, _)| at)
+    }
+}

@@ -1,0 +1,240 @@
+//! `swell explain`: where a block's time went at a running validator, and why.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use swell_codec::Root;
+use swell_node::explain::{Bound, Explanation, LaneFlow, Origin, Phase, Step, Trouble};
+use swell_protocol::{BlockState, PublicKey, Slot};
+
+use crate::client::{Client, Target, refusal};
+use crate::status::{basis, size};
+
+/// The digits of a root that `swell status` prints. No slot is taken for so many of them.
+const SHORT_ROOT: usize = 12;
+
+/// The width of the bar that stands for a block's whole time.
+const BAR: f64 = 40.0;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A slot, a root, or the first 12 digits of a root [default: the newest block]
+    #[arg(value_name = "ROOT|SLOT")]
+    block: Option<String>,
+    /// Print everything, as a JSON array with one object for each block that fits
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let client = Client::new(args.target, Duration::ZERO)?;
+    let path = path_of(&client, &args.block.unwrap_or_default().to_ascii_lowercase())?;
+    let json = client.get(&format!("/v1/{path}/explain"))?.map_err(refusal)?;
+    let out = &mut io::stdout().lock();
+    if args.json {
+        writeln!(out, "{}", String::from_utf8_lossy(&json))?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let blocks: Vec<Explanation> = serde_json::from_slice(&json)
+        .context("cannot read the validator's answer; use the release of swell that it runs")?;
+    for (index, block) in blocks.iter().enumerate() {
+        if index > 0 {
+            writeln!(out, "\n---\n")?;
+        }
+        summary(out, block)?;
+        phases(out, block)?;
+        lanes(out, block)?;
+        steps(out, block)?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn path_of(client: &Client, name: &str) -> Result<String> {
+    if let Ok(root) = name.parse::<Root>() {
+        return Ok(format!("blocks/{root}"));
+    }
+    if name.is_empty() || name.len() >= SHORT_ROOT {
+        let mut blocks = client.status()?.swarm.blocks.into_iter();
+        if let Some(block) = blocks.rfind(|block| block.root.to_string().starts_with(name)) {
+            return Ok(format!("blocks/{}", block.root));
+        }
+    }
+    match name.parse::<Slot>() {
+        Ok(slot) => Ok(format!("slots/{slot}")),
+        Err(_) if name.is_empty() => bail!("this validator knows of no block yet"),
+        Err(_) => bail!("no recent block's root begins with {name}; give a whole root, or a slot"),
+    }
+}
+
+fn short(key: Option<PublicKey>) -> String {
+    key.map_or("none".into(), |key| format!("{key:.12}"))
+}
+
+fn summary(out: &mut impl Write, it: &Explanation) -> io::Result<()> {
+    let block = &it.block;
+    writeln!(out, "block     {}", block.root)?;
+    writeln!(out, "slot      {}; {} in {} chunks", block.slot, size(block.block_bytes), it.k)?;
+    let own = if it.origin == Origin::Own { " (this validator)" } else { "" };
+    let header = it.into_slot_ms.map(|ms| format!("; its header came {ms:.0} ms into the slot"));
+    writeln!(out, "proposer  {:.12}{own}{}", it.proposer, header.unwrap_or_default())?;
+    let ms: f64 = it.phases.iter().map(|phase| phase.ms).sum();
+    let is_certified = it.steps.iter().any(|step| step.step == Step::Certified);
+    let state = format!("{:?}", block.state).to_lowercase();
+    let has_verdict = matches!(block.state, BlockState::Available | BlockState::Invalid);
+    let outcome = match it.origin {
+        Origin::Unknown => format!("{state}; it came before this node started, or was supplied"),
+        Origin::Unasked => format!("{state}; it was heard of late, and no client has asked for it"),
+        Origin::Own if is_certified => format!("certified {ms:.0} ms after its header"),
+        Origin::Own => format!("NOT CERTIFIED {ms:.0} ms after its header"),
+        _ if has_verdict => format!("{state} {ms:.0} ms after its header"),
+        _ => format!("NOT HERE {ms:.0} ms after its header"),
+    };
+    writeln!(out, "outcome   {outcome}")?;
+    if it.bound != Bound::Unknown {
+        writeln!(out, "bound by  {}", bound(it))?;
+    }
+    if let Some(carried) = it.carried_mbps {
+        let link = if it.origin == Origin::Own { "uplink  " } else { "downlink" };
+        let (rate, basis) = (it.link_mbps, basis(it.link_confidence));
+        writeln!(out, "{link}  carried {carried:.1} Mbps of {rate:.1} ({basis})")?;
+    }
+    Ok(())
+}
+
+fn bound(it: &Explanation) -> String {
+    let text = match it.bound {
+        Bound::Downlink => "this node's downlink, which was full",
+        Bound::Upstream => "the proposer's uplink or the relays': this downlink had room for more",
+        Bound::Providers => "this node's providers: many lanes had to move to others",
+        Bound::Stall => {
+            "a stall: chunks stopped coming, so the proposer failed or this node was cut off"
+        }
+        Bound::OtherBlocks => {
+            return format!("other blocks, which had the downlink for {:.0} ms", it.held_up_ms);
+        }
+        Bound::Path => "the way of its first chunk, which is mostly distance",
+        Bound::Cpu => "this node's CPU",
+        Bound::Holders => "the holders that were asked for its chunks by name",
+        Bound::Disk => "this node's disk, from which it was read",
+        Bound::Uplink => "this node's uplink, which was full",
+        Bound::Entries => "its entries, which took seeds more slowly than this uplink sends",
+        Bound::Allowance => "the cap on a proposer's upload, which loss or withholding had used up",
+        Bound::Receipts => "the other validators' links and disks, for whose receipts it waited",
+        Bound::Unknown => "nothing that is known",
+    };
+    text.into()
+}
+
+fn phases(out: &mut impl Write, it: &Explanation) -> io::Result<()> {
+    let total: f64 = it.phases.iter().map(|phase| phase.ms).sum();
+    if total == 0.0 {
+        return Ok(());
+    }
+    writeln!(out, "\nphase                  time")?;
+    let (column, mut start) = (|ms: f64| (BAR * ms / total).round() as usize, 0.0);
+    for phase in &it.phases {
+        let name = match phase.phase {
+            Phase::Unasked => "not asked for",
+            Phase::FirstChunk => "first chunk",
+            Phase::Recipe => "recipe",
+            Phase::Draft => "draft",
+            Phase::Chunks => "other chunks",
+            Phase::Rebuild => "rebuild and check",
+            Phase::Seeding => "seeding",
+            Phase::Receipts => "receipts",
+        };
+        let (from, to) = (column(start), column(start + phase.ms));
+        let line =
+            format!("{name:<17}  {:>5.0} ms  {:from$}{}", phase.ms, "", "#".repeat(to - from));
+        writeln!(out, "{}", line.trim_end())?;
+        start += phase.ms;
+    }
+    if it.stalled_ms > 0.0 {
+        writeln!(out, "{:<17}  {:>5.0} ms", "(of that, stalls)", it.stalled_ms)?;
+    }
+    Ok(())
+}
+
+fn lanes(out: &mut impl Write, it: &Explanation) -> io::Result<()> {
+    if it.lanes.is_empty() && it.by_name.chunks == 0 {
+        return Ok(());
+    }
+    let way = if it.origin == Origin::Own { "to" } else { "from" };
+    writeln!(out, "\nlane  provider      chunks  first ms  last ms  {way}")?;
+    for (index, lane) in it.lanes.iter().enumerate() {
+        let provider = match it.origin {
+            Origin::Own => "-".into(),
+            _ if it.own_lane == Some(index) => "(own lane)".into(),
+            _ => short(lane.provider),
+        };
+        flow(out, &index.to_string(), &provider, lane)?;
+    }
+    if it.by_name.chunks > 0 {
+        flow(out, "-", "(by name)", &it.by_name)?;
+    }
+    Ok(())
+}
+
+fn flow(out: &mut impl Write, lane: &str, provider: &str, flow: &LaneFlow) -> io::Result<()> {
+    let mut peers: Vec<_> =
+        flow.peers.iter().map(|share| format!("{} {}", short(share.key), share.chunks)).collect();
+    let others = flow.chunks - flow.peers.iter().map(|share| share.chunks).sum::<u32>();
+    peers.extend((others > 0).then(|| format!("others {others}")));
+    let [first, last] =
+        [flow.first_ms, flow.last_ms].map(|ms| ms.map_or("-".into(), |ms| format!("{ms:.0}")));
+    let (chunks, peers) = (flow.chunks, peers.join(", "));
+    let line = format!("{lane:>4}  {provider:<12}  {chunks:>6}  {first:>8}  {last:>7}  {peers}");
+    writeln!(out, "{}", line.trim_end())
+}
+
+fn steps(out: &mut impl Write, it: &Explanation) -> io::Result<()> {
+    let is_own = it.origin == Origin::Own;
+    let steps = it.steps.iter().filter(|step| !(is_own && step.step == Step::Verdict));
+    for (index, step) in steps.enumerate() {
+        if index == 0 {
+            writeln!(out, "\n    ms  what happened")?;
+        }
+        writeln!(out, "{:>6.0}  {}", step.at_ms, words(step.step))?;
+    }
+    if it.unlisted_steps > 0 {
+        writeln!(out, "        and {} more repairs", it.unlisted_steps)?;
+    }
+    Ok(())
+}
+
+fn words(step: Step<Option<PublicKey>>) -> String {
+    match step {
+        Step::RecipeAnnounced { bytes, parity } => {
+            format!("it has a recipe of {}, and {parity} parity chunks go with that", size(bytes))
+        }
+        Step::RecipeCame => "the recipe has come".into(),
+        Step::Drafted { parity } => {
+            format!("with this node's cache, it needs {parity} parity chunks")
+        }
+        Step::DraftFailed => "the recipe is of no use here, so all its chunks are needed".into(),
+        Step::AskedForMore => "too little came unasked, so more is asked for".into(),
+        Step::LaneMoved { lane, trouble, to } => {
+            let why = match trouble {
+                Trouble::NoSource => "it has no source that answers",
+                Trouble::Slow => "its source is slow",
+                Trouble::Withheld => "its source sends almost nothing",
+            };
+            format!("lane {lane} moves to {}: {why}", short(to))
+        }
+        Step::ByName => "the lanes are not enough, so chunks are asked for by name".into(),
+        Step::HolderLate { peer } => format!("{} has not sent what it claimed", short(peer)),
+        Step::LeftMemory => "it leaves memory unfinished".into(),
+        Step::Missing => "it is reported missing".into(),
+        Step::ReadFromDisk => "chunks are read from the disk".into(),
+        Step::Gathered => "enough has come".into(),
+        Step::Verdict => "it has its verdict".into(),
+        Step::Saved => "it is synced to the disk".into(),
+        Step::AllowanceSpent => "the allowance for its upload is spent".into(),
+        Step::Spread => "most contacts hold it, so seeding stops".into(),
+        Step::Certified => "it has its certificate".into(),
+    }
+}
