@@ -85,4 +85,4 @@ link had carried: it counted each message about the block twice.
 **Left.** At `64efd41`, 11 of 19,900 seeds broke a promise of time, and none one of safety. One was [reordering taken for loss](estimator-a.md#reordering-is-not-loss), since mended. Seeds
 4926, 8917, 2005614, 4000143 and 4000967 were [traced later](late-blocks-traced.md). The other five (2000545, 2001356, 2005866, 2005921 and 2008966) are alike. Of four or five validators, one is away or lags, one lies, and
 few honest receivers are left. Liar and receiver accuse each other, so the proposer must give each k chunks. With proofs and loss, that is all of its cap.
-The block comes when the allowance is renewed, after 6.2 s, and in one of them only after 18 s.
+The block comes when the allowance is renewed, after 6.2 s, and in one of them only after 18 s. All five pass since [the first hop was rebuilt](the-first-hop.md).

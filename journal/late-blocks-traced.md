@@ -44,6 +44,25 @@ make its links. Its disk is new, and no peer knows of any block. It must then he
 One peer had not connected, so it refused to publish for 4 s, and was not ready. The block then took 2.2 s. The checker counts from the client's first try.
 We keep the wait: it is what stops a wiped node from signing twice.
 
+The seed still fails at `bc56989`, and for the same reason. With other draws, a partition from 6.2 to 10.4 s catches the proposer before it has heard enough, so it
+signs at 11.5 s. The block is certified 3.2 s later. One validator has lost power by then, and has it 1.2 s after coming back.
+
+## An estimate that was talked down
+
+**`lost-seeds-4`, seed 5.** One validator of four reported its seeds lost. The review's `--diagnose` showed the proposer's estimate of its uplink stuck at 1/28
+of the truth, and two blocks never came. We did not trace it further, since [the controller](the-link-controller.md) and [the first hop](the-first-hop.md)
+were both being replaced.
+
+## Run again at `bc56989`
+
+| run | at `9e27627` | now |
+|---|---|---|
+| `lost-seeds-4`, seed 5 | two of six blocks never came | all come, within 1.39 s |
+| `attack-third` with 100 validators, seed 8 | 9.1 s | 2.93 s at worst |
+| search seeds 4926, 8917, 2005614 and 4000967, and [the five with a liar among four or five](a-core-of-parts.md) | see above | no promise is broken |
+
+A seed draws differently after any change, so these show that the runs pass, and the paired runs in those two entries show why.
+
 ## How many links a node has
 
 `dead-proposer-dial-storm` expects at most 200 links. Over seeds 0 to 7, the most that any node had was 184 to 204, and it is seed 1 that has 204. The

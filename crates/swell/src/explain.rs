@@ -90,6 +90,11 @@ fn summary(out: &mut impl Write, it: &Explanation) -> io::Result<()> {
         Origin::Unasked => format!("{state}; it was heard of late, and no client has asked for it"),
         Origin::Own if is_certified => format!("certified {ms:.0} ms after its header"),
         Origin::Own => format!("NOT CERTIFIED {ms:.0} ms after its header"),
+        Origin::Fetched => {
+            let unasked = it.phases.first().filter(|first| first.phase == Phase::Unasked);
+            let state = if has_verdict { &state } else { "NOT HERE" };
+            format!("{state} {:.0} ms after it was asked for", ms - unasked.map_or(0.0, |it| it.ms))
+        }
         _ if has_verdict => format!("{state} {ms:.0} ms after its header"),
         _ => format!("NOT HERE {ms:.0} ms after its header"),
     };
@@ -232,7 +237,7 @@ fn words(step: Step<Option<PublicKey>>) -> String {
         Step::ReadFromDisk => "chunks are read from the disk".into(),
         Step::Gathered => "enough has come".into(),
         Step::Verdict => "it has its verdict".into(),
-        Step::Saved => "it is synced to the disk".into(),
+        Step::Saved => "chunks of it are synced to the disk".into(),
         Step::AllowanceSpent => "the allowance for its upload is spent".into(),
         Step::Spread => "most contacts hold it, so seeding stops".into(),
         Step::Certified => "it has its certificate".into(),

@@ -158,7 +158,7 @@ impl Driver {
             (took > DUE).then(|| self.swarm().explain_slot(slot)).into_iter().flatten();
         if let Some(late) = blocks.find(|of| of.block.root == root && of.origin == Origin::Live) {
             let (ms, bound) = (took.as_millis() as u64, late.bound);
-            tracing::warn!(slot, %root, ms, ?bound, "a block came late; swell explain says why");
+            tracing::info!(slot, %root, ms, ?bound, "a block came late; swell explain says why");
         }
     }
 

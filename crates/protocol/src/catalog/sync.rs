@@ -137,20 +137,23 @@ impl Sync {
         4 * self.peer_slots.iter().filter(is_past).count() > 3 * self.peer_slots.len()
     }
 
+    /// The peer's `slot` is left out if it could have got itself asked by dialling in.
     pub fn on_synced(
         &mut self,
         now: Time,
         peer: PeerId,
-        slot: Slot,
+        slot: Option<Slot>,
         has_blocks: bool,
         peers: &Peers,
     ) {
         if !self.asked.remove(&peer) {
             return;
         }
-        self.peer_slots.retain(|&(other, _)| other != peer);
-        self.peer_slots.truncate(SLOT_SAMPLE - 1);
-        self.peer_slots.push_front((peer, slot));
+        if let Some(slot) = slot {
+            self.peer_slots.retain(|&(other, _)| other != peer);
+            self.peer_slots.truncate(SLOT_SAMPLE - 1);
+            self.peer_slots.push_front((peer, slot));
+        }
         self.answered.insert(peer);
         self.answered_at = now;
         self.informed += usize::from(has_blocks);

@@ -232,7 +232,7 @@ impl Records {
 
     /// At this tick, another block has the downlink.
     pub fn on_held_up(&mut self, now: Time, id: BlockId) {
-        if let Some(record) = self.get_mut(id).filter(|record| !record.has_verdict) {
+        if let Some(record) = self.get_mut(id).filter(|record| record.awaited() == Some(id)) {
             let gap = now - std::mem::replace(&mut record.held_up_at, now);
             record.held_up += if gap < STALL { gap } else { Duration::ZERO };
         }
@@ -311,6 +311,12 @@ impl Record {
         } else {
             self.unlisted_steps += 1;
         }
+    }
+
+    /// What it needs next: its recipe, if that is on its way. It does not wait *behind* that.
+    fn awaited(&self) -> Option<BlockId> {
+        let recipe = self.recipe.filter(|_| self.time_of(|s| *s == Step::RecipeCame).is_none());
+        (!self.has_verdict).then_some(recipe.unwrap_or(self.id))
     }
 
     /// When such a step last happened.

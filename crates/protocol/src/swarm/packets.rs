@@ -160,7 +160,9 @@ impl Swarm {
                 }
             }),
             Message::Synced { slot, has_blocks } => {
-                self.sync.on_synced(cx.now, peer, slot, has_blocks, peers)
+                let contacts = self.overlays.of(peers.members.current_epoch()).contacts();
+                let is_chosen = contacts.contains(peer) || contacts.my_lane().is_none();
+                self.sync.on_synced(cx.now, peer, is_chosen.then_some(slot), has_blocks, peers)
             }
             Message::WantReceipts { block, lane } => {
                 if let Some(record) = self.catalog.get(block) {

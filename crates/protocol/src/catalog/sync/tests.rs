@@ -32,7 +32,7 @@ impl Rig {
     }
 
     fn hear(&mut self, peer: PeerId, slot: Slot, has_blocks: bool) {
-        self.sync.on_synced(self.world.now(), peer, slot, has_blocks, &self.world.peers);
+        self.sync.on_synced(self.world.now(), peer, Some(slot), has_blocks, &self.world.peers);
     }
 }
 

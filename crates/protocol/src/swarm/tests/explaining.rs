@@ -144,6 +144,7 @@ fn a_block_that_came_by_its_recipe_says_so_and_one_whose_draft_failed_says_that(
 
     let it = explain(network.swarm(2), &block);
     assert!(has(&it, Step::RecipeAnnounced { bytes: blob.layout().block_bytes(), parity: 40 }));
+    assert_eq!(it.held_up_ms, 0.0);
     assert!(has(&it, Step::Drafted { parity: 40 }) && (72..200).contains(&chunks(&it)), "{it:?}");
     assert_eq!(phases(&it)[1..], [Phase::Recipe, Phase::Draft, Phase::Chunks, Phase::Rebuild]);
     let it = explain(network.swarm(3), &block);

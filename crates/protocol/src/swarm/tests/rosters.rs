@@ -158,3 +158,18 @@ fn a_third_that_dials_in_and_lies_causes_no_dial() {
     assert_eq!(hear(&mut node, liars, &word).differing, 333);
     assert!(node.watch(ms(2000)).dials().len() < 4 && node.swarm().is_ready());
 }
+
+#[test]
+fn nor_can_it_tell_a_node_that_its_slot_is_behind() {
+    let (mut node, _) = among_many();
+    let is_liar = |peer: PeerId| peer.0 % 3 == 1;
+    (1..MANY).map(PeerId).filter(|&peer| is_liar(peer)).for_each(|liar| node.connect(liar));
+    node.answers_sync = false;
+    for _ in 0..60 {
+        for peer in node.watch(ms(1500)).told(|message| matches!(message, Message::Sync { .. })) {
+            let slot = if is_liar(peer) { SLOT + 50 } else { SLOT };
+            node.say(peer, Message::Synced { slot, has_blocks: true });
+        }
+        assert!(node.swarm().is_ready());
+    }
+}
