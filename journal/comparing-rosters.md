@@ -22,7 +22,7 @@ We reasoned about the first four, and built the last.
 
 Two honest nodes reach an epoch at different moments. So each sends its coming epochs too, and they are compared at the later of their current
 ones. That also lets `doctor` warn *before* an epoch that a node lacks begins. Addresses are left out, since a relay or split DNS may make them differ.
-The message is optional, so older releases skip it. It has 24 bytes of content, once for each link and each change.
+The message is optional, so older releases skip it. It has 24 bytes of content, once for each link and each change. The p99 of `scaled-storm` moved by −9 ± 13 ms (simulated, 12 seeds of 2 blocks).
 
 ## What we found on the way
 

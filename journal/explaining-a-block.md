@@ -16,7 +16,8 @@ The debug log has the decisions, but is off when the late block comes.
 | Keep it in the transfer | A transfer leaves memory within seconds, and a recipe is another transfer. |
 | **A record in the context, beside the counters** | Most steps are signals or outputs that pass through there anyway. A chunk costs one lookup. It can be tested in virtual time. |
 
-A record names four peers for each lane and 32 repairs, and counts the rest. It has 2 to 3 kB with 16 lanes, and there are records for 8,192 slots at most.
+A record names four peers for each lane and 32 repairs, and counts the rest. It has about 2 kB with 16 lanes, and there are records for 8,192 slots at most.
+Its cost does not show: one simulated block of `tidewater-storm` took 241 s of CPU and 2,156 MB before, and 236 s and 2,159 MB after.
 
 ## Is the bound right?
 
