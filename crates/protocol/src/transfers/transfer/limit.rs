@@ -37,7 +37,7 @@ tunable! {
 }
 
 /// If seeds have stopped at their limit for this long and the transfer has not spread, more follow.
-const PATIENCE: Duration = Duration::from_millis(1000);
+pub(super) const PATIENCE: Duration = Duration::from_millis(1000);
 /// The limit then rises by one part in this many of k.
 const RAISE_PART: u32 = 4;
 /// With fewer lanes, the providers do not have enough for a node that needs all k chunks.

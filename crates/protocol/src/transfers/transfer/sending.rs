@@ -3,6 +3,7 @@
 //! Seeds come from the block's seeder, and every other piece from its feeds. The scheduler says
 //! which rank is served.
 
+use super::limit::PATIENCE;
 use super::{Live, State, Transfer};
 use crate::cx::Cx;
 use crate::transfers::env::Env;
@@ -145,10 +146,14 @@ impl Transfer {
         }
     }
 
-    /// Seeds are a better use of a proposer's allowance than askers, who wait while any go out.
+    /// Seeds are a better use of a proposer's allowance than askers, who wait while any go out. They
+    /// also wait while only a limit holds seeds back, since that may yet be raised.
     pub fn askers_wait_until(&self) -> Time {
         match &self.state {
-            State::Publishing(seeder) => seeder.busy_until(),
+            State::Publishing(seeder) => {
+                let raised_by = seeder.at_limit_since().map(|since| since + 2 * PATIENCE);
+                raised_by.unwrap_or_default().max(seeder.busy_until())
+            }
             _ => Time::ZERO,
         }
     }
