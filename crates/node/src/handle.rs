@@ -280,7 +280,9 @@ impl Node {
         self.may_publish(slot, bytes, None).await?;
         let permit = permit(&self.0.jobs.publishing).await;
         let (coding, stock) = (self.0.coding.clone(), self.0.stock.clone());
-        let encode = move |store: &Store| encode_and_reserve(&coding, &stock, store, slot, block);
+        let rate = self.ask(|driver| driver.swarm().slow_downlink()).await?;
+        let encode =
+            move |store: &Store| encode_and_reserve(&coding, &stock, store, slot, block, rate);
         let (encoded, hint) = self.on_disk(&permit, encode).await??;
         let commitment = encoded.commitment();
         // Peers may remember a block that our disk does not, and then this one must leave no trace.
@@ -547,6 +549,7 @@ fn encode_and_reserve(
     store: &Store,
     slot: Slot,
     block: Bytes,
+    link_bytes_per_s: f64,
 ) -> Result<(Encoded, Hint), Error> {
     let (mut encoded, mut hint) = (None, Hint::default());
     coding.in_place_scope(|scope| {
@@ -554,7 +557,9 @@ fn encode_and_reserve(
         let (stock, salt) = (stock.lock(), crate::config::random_bytes());
         let salt = *salt.first_chunk().expect("a salt is shorter than a key");
         let (block, hint) = (&block, &mut hint);
-        scope.spawn(move |_| *hint = stock.with(|stock| stock.hint(slot, block, salt)));
+        scope.spawn(move |_| {
+            *hint = stock.with(|stock| stock.hint(slot, block, salt, link_bytes_per_s))
+        });
         store.reserve(slot)
     })?;
     Ok((encoded.expect("a scope waits for its work")?, hint))

@@ -30,8 +30,9 @@ const CODING_NS: f64 = 1.7;
 const PACKING_NS: f64 = 1.5;
 
 /// These prices are rough, so a recipe must promise to save this share of the time, and this much.
+/// A small block's time is mostly its path's, and then less is saved than the bytes suggest.
 const MIN_GAIN: f64 = 0.03;
-const MIN_GAIN_S: f64 = 0.002;
+const MIN_GAIN_S: f64 = 0.01;
 
 /// A node with an empty cache may take this many times as long as with the plain block. For 16 MB at
 /// 100 Mbps that is 0.1 s more, and it may lose a round trip before more comes.
@@ -183,7 +184,9 @@ impl Maker<'_> {
             let packing_ns =
                 PACKING_NS * compressed.map(|span| span.bytes.len() as f64).sum::<f64>();
             let pays = |recipe_bytes: f64| {
-                let wire = RECIPE_COST * recipe_bytes + chunks_cost(parity);
+                // With no parity beside it, a recipe travels as a block does.
+                let cost = if parity == 0 { CHUNK_COST } else { RECIPE_COST };
+                let wire = cost * recipe_bytes + chunks_cost(parity);
                 let ns = ASSEMBLING_NS * block.len() as f64 + CODING_NS * recipe_bytes + packing_ns;
                 // What went ahead has been taken from the proposer's cap, so it must not be sent again.
                 let margin = if ahead_bytes > 0 { 0.0 } else { 1.0 };

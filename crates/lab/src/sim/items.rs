@@ -64,11 +64,18 @@ impl Items {
     }
 
     /// The recipe of its own block, and how long that takes to make.
-    pub fn hint(&self, stage: &Stage, slot: Slot, block: &[u8]) -> (Hint, Duration) {
+    pub fn hint(
+        &self,
+        stage: &Stage,
+        slot: Slot,
+        block: &[u8],
+        link_bytes_per_s: f64,
+    ) -> (Hint, Duration) {
         // Only a call that will be refused comes to a node that proposes nothing.
         let Cache::Own(stock) = &self.cache else { return Default::default() };
         let salt = blake3::hash(&[stage.plan.seed, slot].map(u64::to_le_bytes).concat());
-        let hint = stock.hint(slot, block, *salt.as_bytes().first_chunk().expect("it is shorter"));
+        let salt = *salt.as_bytes().first_chunk().expect("it is shorter");
+        let hint = stock.hint(slot, block, salt, link_bytes_per_s);
         let any = BlockId { slot, root: Root::from_bytes([0; 32]) };
         let recipe_bytes = match hint.clone().into_input(any) {
             Some(Input::Hint { recipe: Some(recipe), .. }) => Some(recipe.blob.block().len()),

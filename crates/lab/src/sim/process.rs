@@ -385,7 +385,8 @@ impl Running<'_> {
         if turn::may_publish(self, slot, block.len() as u64, None).is_ok() {
             self.process.items.planner.on_publishing(slot);
         }
-        self.process.items.hint(self.parts.stage, slot, block)
+        let rate = self.process.engine.swarm().slow_downlink();
+        self.process.items.hint(self.parts.stage, slot, block, rate)
     }
 
     /// Hands an encoded block to the engine, if it agrees to publish it.

@@ -6,7 +6,7 @@ use swell_lab::history::{Answer, Event};
 use swell_lab::plan::{Action, DiskState, Plan, Step};
 use swell_lab::sim::Simulation;
 use swell_protocol::wire::Packet;
-use swell_protocol::{Engine, Incident, Input, PeerId, Purpose, Time};
+use swell_protocol::{Engine, Incident, Input, Output, PeerId, Purpose, Time};
 
 use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled};
 
@@ -64,6 +64,41 @@ fn each_path_beats_the_plain_block_in_time_and_all_but_ahead_in_bytes() {
             "{items}: {downloaded}"
         );
     }
+}
+
+#[test]
+fn a_block_is_not_compressed_for_links_that_are_faster_than_that() {
+    let seeded = |times: u64| {
+        let mut plan = plan(8, "[blocks]\ncount = 1\nsize_mb = 2\nitems.compress_to = 0.55");
+        for validator in &mut plan.validators {
+            validator.link.up_bps *= times;
+            validator.link.down_bps *= times;
+        }
+        let counters = run(plan).remains.into_values().map(|remains| remains.counters);
+        counters.map(|counters| counters.sent_bytes.get(Purpose::Seed)).sum::<u64>()
+    };
+    let (slow, fast) = (seeded(1), seeded(100));
+    assert!(slow < 2_000_000 && fast > 2_000_000, "{slow} {fast}");
+}
+
+/// Loses every blob of items, if it is so inclined.
+struct MissesItems(bool);
+
+impl Meddler for MissesItems {
+    fn output(&mut self, _: Time, output: Output, _: &mut dyn Engine) -> Option<Output> {
+        Some(output).filter(|output| !(self.0 && matches!(output, Output::Items(..))))
+    }
+}
+
+#[test]
+fn a_validator_that_missed_every_blob_is_little_later_than_with_the_plain_block() {
+    let plain_s = calm("").p99_s();
+    let outcome = run_meddled(blocks(AHEAD, "", ""), |v| MissesItems(v % 10 == 0)).holds(&["P4"]);
+    assert!(
+        (0.7 * plain_s..plain_s + 0.3).contains(&outcome.p99_s()),
+        "{plain_s}\n{}",
+        outcome.summary
+    );
 }
 
 #[test]

@@ -132,9 +132,11 @@ impl Stock {
         self.cache.add_known(items);
     }
 
-    /// Makes and encodes the recipe of this node's own block, if one pays. `salt` must be fresh.
-    pub fn hint(&self, slot: Slot, block: &[u8], salt: Salt) -> Hint {
-        let options = Options { compress: self.settings.compress, ..Options::new(salt) };
+    /// Makes and encodes the recipe of this node's own block, if one pays on links of this rate. `salt`
+    /// must be fresh.
+    pub fn hint(&self, slot: Slot, block: &[u8], salt: Salt, link_bytes_per_s: f64) -> Hint {
+        let options =
+            Options { compress: self.settings.compress, link_bytes_per_s, ..Options::new(salt) };
         let outcome = self.cache.make(slot, block, &options);
         let recipe = outcome
             .recipe

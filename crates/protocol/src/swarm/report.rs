@@ -35,6 +35,11 @@ impl Swarm {
         self.peers.capacity.downlink()
     }
 
+    /// What the slowest tenth of its contacts say of theirs.
+    pub fn slow_downlink(&self) -> f64 {
+        self.overlays.of(self.peers.members.current_epoch()).contacts().cost().slow_downlink
+    }
+
     /// Whether this node would take the chain's word that `key` has `slot`.
     pub fn may_name_proposer(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
         self.peers.members.may_name(slot, key)
