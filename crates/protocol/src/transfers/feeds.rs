@@ -78,6 +78,8 @@ struct Feed {
     cursor: Option<(Hop, usize)>,
     wanted_proofs: IndexSet,
     wanted_chunks: IndexSet,
+    /// Whether those wait for a ration to end.
+    is_rationed: bool,
     /// How many more pieces it may be sent by name.
     quota: u32,
     quota_renews_at: Time,
@@ -146,6 +148,8 @@ pub(super) struct Feeds {
     is_live: bool,
     /// Whether the subscribers' priorities count. Those of askers also count when there is no room.
     is_by_priority: bool,
+    /// Of the chunks that are asked for, these go first.
+    preferred: IndexSet,
 }
 
 impl Feeds {
@@ -166,6 +170,7 @@ impl Feeds {
             expected: u32::MAX,
             is_live: false,
             is_by_priority: false,
+            preferred: IndexSet::EMPTY,
         }
     }
 
@@ -196,6 +201,10 @@ impl Feeds {
         self.relay_limit = chunks;
     }
 
+    pub fn prefer(&mut self, chunks: IndexSet) {
+        self.preferred = chunks;
+    }
+
     /// A subscriber wants the lane beyond the limit.
     pub fn on_more(&mut self, peer: PeerId) {
         self.feeds.entry(peer).and_modify(|feed| feed.unasked = None);
@@ -209,6 +218,7 @@ impl Feeds {
             cursor: None,
             wanted_proofs: IndexSet::EMPTY,
             wanted_chunks: IndexSet::EMPTY,
+            is_rationed: false,
             quota: 0,
             quota_renews_at: Time::ZERO,
             drawn: 0,
@@ -324,8 +334,23 @@ impl Feeds {
     /// Drops what a peer has asked for by name.
     pub fn forget_wants(&mut self, peer: PeerId) {
         if let Some(feed) = self.feeds.get_mut(&peer) {
-            (feed.wanted_proofs, feed.wanted_chunks) = Default::default();
+            (feed.wanted_proofs, feed.wanted_chunks, feed.is_rationed) = Default::default();
         }
+    }
+
+    /// Makes that wait until the ration [ends](Self::end_ration).
+    pub fn ration(&mut self, peer: PeerId) {
+        self.feeds.entry(peer).and_modify(|feed| feed.is_rationed = true);
+    }
+
+    pub fn end_ration(&mut self) {
+        let waiting = self.feeds.iter_mut().filter(|(_, feed)| feed.is_rationed);
+        let mut peers = Vec::from_iter(waiting.map(|(&peer, feed)| {
+            feed.is_rationed = false;
+            peer
+        }));
+        peers.sort_unstable();
+        self.wake(peers);
     }
 
     pub fn stop(&mut self, peer: PeerId) {
@@ -526,7 +551,7 @@ impl Feeds {
                 return pick(id, hop, Purpose::Resend);
             }
         }
-        if let Some(id) = feed.take_wanted(held) {
+        if let Some(id) = feed.take_wanted(held, &self.preferred) {
             return pick(id, Hop::Relay, Purpose::Repair);
         }
         let is_at_limit = feed.unasked.is_some_and(|sent| sent >= self.relay_limit);
@@ -565,7 +590,10 @@ impl Feeds {
 
 impl Feed {
     /// The next piece that was asked for and is held. Proofs go first.
-    fn take_wanted(&mut self, held: &Verified) -> Option<PieceId> {
+    fn take_wanted(&mut self, held: &Verified, preferred: &IndexSet) -> Option<PieceId> {
+        if self.is_rationed {
+            return None;
+        }
         if self.quota == 0 {
             self.wanted_proofs = IndexSet::EMPTY;
             self.wanted_chunks = IndexSet::EMPTY;
@@ -575,7 +603,11 @@ impl Feed {
             self.wanted_proofs.remove(group);
             PieceId::Proof(group as u16)
         } else {
-            let index = self.wanted_chunks.first_common(held.chunks())?;
+            let any = self.wanted_chunks.first_common(held.chunks())?;
+            let index = preferred
+                .intersection(&self.wanted_chunks)
+                .first_common(held.chunks())
+                .unwrap_or(any);
             self.wanted_chunks.remove(index);
             PieceId::Chunk(index as u16)
         };

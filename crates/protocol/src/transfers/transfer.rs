@@ -372,7 +372,8 @@ impl Transfer {
             _ => {}
         }
         self.feeds.retire();
-        (self.live, self.ration) = (None, None);
+        self.live = None;
+        self.end_ration();
     }
 
     /// Nothing more is sought, and what there is of this node's lane goes into custody.

@@ -292,3 +292,14 @@ fn a_feed_goes_with_its_link_and_all_logs_go_with_their_pieces() {
     rig.feeds.end_standing();
     assert_eq!(rig.ids(Rank::Subscriber), []);
 }
+
+#[test]
+fn requests_wait_out_a_ration_and_preferred_chunks_go_first() {
+    let mut rig = Rig::new();
+    rig.feeds.prefer(set(32..64));
+    rig.want(A, set(0..0), set(30..34));
+    rig.feeds.ration(A);
+    assert_eq!(rig.ids(Rank::Asker), []);
+    rig.feeds.end_ration();
+    assert_eq!(rig.ids(Rank::Asker), [32, 33, 30, 31].map(Chunk));
+}

@@ -29,9 +29,11 @@ pub(super) enum Draft {
 }
 
 impl Transfer {
-    /// A recipe has been announced for this block.
+    /// A recipe has been announced for this block. Only parity mends a draft, so that is sent first.
     pub fn expect_recipe(&mut self) {
         self.draft.get_or_insert(Draft::Awaited);
+        let layout = self.held.layout();
+        self.feeds.prefer((layout.k()..layout.n()).into());
         if let State::Publishing(seeder) = &mut self.state {
             seeder.begin_with_parity();
         }

@@ -6,7 +6,7 @@
 //! leaves once, as from a proposer. Other askers share a small reserve.
 //!
 //! Only peers that this node picked get a part or are believed. Askers can use up the reserve, but
-//! where the block has spread, that ends the ration in one round trip.
+//! where the block has spread, that ends the ration in one round trip, and their requests are then served.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,7 +47,7 @@ impl Ration {
         Self { reserve: k.div_ceil(RESERVE_PART), ..Self::default() }
     }
 
-    pub fn allows(&self, peer: PeerId) -> bool {
+    fn allows(&self, peer: PeerId) -> bool {
         self.parts.get(&peer).map_or(self.reserve, |&(_, left)| left) > 0
     }
 
@@ -57,7 +57,7 @@ impl Ration {
     }
 
     /// Somebody has been held back.
-    pub fn bind(&mut self, cx: &mut Cx) {
+    fn bind(&mut self, cx: &mut Cx) {
         cx.count(Incident::Rationed);
         self.binds.get_or_insert((cx.now, cx.now));
     }
@@ -71,6 +71,19 @@ impl Transfer {
     /// Whether a ration is holding anybody back.
     pub fn is_rationing(&self) -> bool {
         self.ration.as_ref().is_some_and(|ration| ration.binds.is_some())
+    }
+
+    /// Makes a peer's requests wait, if it has had what the ration allows.
+    pub(super) fn hold_back(&mut self, cx: &mut Cx, peer: PeerId) {
+        if let Some(ration) = self.ration.as_mut().filter(|ration| !ration.allows(peer)) {
+            ration.bind(cx);
+            self.feeds.ration(peer);
+        }
+    }
+
+    pub(super) fn end_ration(&mut self) {
+        self.ration = None;
+        self.feeds.end_ration();
     }
 
     /// What a peer that looks for the block is offered, unless that is all of it.
@@ -113,7 +126,7 @@ impl Transfer {
         let Some((ration, live)) = self.ration.as_mut().zip(self.live.as_ref()) else { return };
         let Some((since, ask_at)) = &mut ration.binds else { return };
         if cx.now - *since > PATIENCE {
-            self.ration = None;
+            self.end_ration();
         } else if cx.now >= *ask_at {
             *ask_at = cx.now + ASK_EVERY;
             let providers = providers(env.overlays.of(&live.epoch));
@@ -132,7 +145,7 @@ impl Transfer {
         }
         if 2 * ration.holders.len() as usize > providers.len() {
             debug!(block = ?self.id(), "a ration ends");
-            self.ration = None;
+            self.end_ration();
         }
     }
 }

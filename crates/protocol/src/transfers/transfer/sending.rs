@@ -56,10 +56,6 @@ impl Transfer {
         env: &Env,
     ) {
         let layout = self.held.layout();
-        if let Some(ration) = self.ration.as_mut().filter(|ration| !ration.allows(peer)) {
-            ration.bind(cx);
-            return cx.count_drop(Dropped::Request);
-        }
         if let Some(live) = &self.live {
             let takes_lane = chunks.is_subset(&live.epoch.lanes().chunks(live.my_lane, layout));
             self.feeds.admit(peer, env.overlays.of(&live.epoch).priority_of(peer), takes_lane);
@@ -67,6 +63,7 @@ impl Transfer {
         if self.feeds.want(cx.now, peer, layout, proofs, chunks) {
             self.used_at = cx.now;
             self.announce(cx, peer);
+            self.hold_back(cx, peer);
         } else {
             cx.count_drop(Dropped::Request);
         }
@@ -201,10 +198,7 @@ impl Transfer {
         };
         if let Some(ration) = self.ration.as_mut().filter(|_| pick.purpose == Purpose::Repair) {
             ration.charge(pick.peer);
-            if !ration.allows(pick.peer) {
-                ration.bind(cx);
-                self.feeds.forget_wants(pick.peer);
-            }
+            self.hold_back(cx, pick.peer);
         }
         if let (Hop::Seed, PieceId::Chunk(_), Some(epoch)) = (pick.hop, pick.id, self.epoch()) {
             let entry = (pick.peer, epoch.lanes().lane_of(pick.peer));
