@@ -23,6 +23,9 @@ const STARTUP_GAIN: f64 = 2.0;
 const GROWTH: f64 = 1.25;
 /// Two rates within this factor of each other agree.
 const AGREEMENT: f64 = 1.1;
+/// The reference paths are partly just lucky, so they may say this much more than the median path. It is
+/// well within [`AGREEMENT`], or luck alone could overturn a measured rate.
+const MAX_LUCK: f64 = 1.05;
 /// The first train is this share of a guess, which may be a port's speed, and 3 Mbit/s at least.
 const GUESS_SHARE: f64 = 1.0 / 32.0;
 const FIRST_TRAIN: f64 = 3.0 * BYTES_PER_MBIT;
@@ -257,7 +260,7 @@ impl Controller {
         let is_over = probe.tries >= MAX_TRIES || (is_fastest && !is_full);
         self.step(if is_full {
             let is_policer = finding.dropped > 0.0 && !finding.has_queue;
-            Event::TrainFilled { rate: finding.most.min(AGREEMENT * finding.median), is_policer }
+            Event::TrainFilled { rate: finding.most.min(MAX_LUCK * finding.median), is_policer }
         } else if has_stalled {
             // Peers that acknowledge what never came can hide that the link is full, but not its rate.
             Event::TrainFilled { rate: before.max(finding.least), is_policer: false }

@@ -145,6 +145,14 @@ impl Meter {
     }
 
     pub fn observe(&mut self, peer: PeerId, sample: Sample) {
+        if sample.arrived == 0 {
+            // These losses lie between packets that have been counted, if any have.
+            if let Some(path) = self.paths.get_mut(&peer).filter(|p| p.tally.counts.sent > 0.0) {
+                let lost = f64::from(sample.lost);
+                path.tally.counts.add(LossCounts { sent: lost, lost });
+            }
+            return;
+        }
         if !self.window.contains(&sample.sent_at) {
             return;
         }

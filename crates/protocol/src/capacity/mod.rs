@@ -105,7 +105,8 @@ pub(crate) struct Sample {
     pub has_pieces: bool,
     /// Below zero if a packet that was taken for lost has only been overtaken.
     pub lost: i32,
-    /// When the newest packet would have passed this node's link, had it met no queue.
+    /// When the newest packet would have passed this node's link, had it met no queue. It and
+    /// what follows mean nothing if no packet arrived.
     pub sent_at: Time,
     /// How much longer than its best the path took for that packet.
     pub queue: Duration,
@@ -177,7 +178,7 @@ impl Gauge {
 
     fn on_pieces(&mut self, peer: PeerId, sample: Sample) {
         self.carriers.insert(peer.0);
-        if let Some(first) = &mut self.first_pieces {
+        if let Some(first) = self.first_pieces.as_mut().filter(|_| sample.arrived > 0) {
             first.push((sample.sent_at, sample.queue));
             first.sort_unstable();
             first.truncate(FIRST_PIECES);

@@ -25,6 +25,16 @@ fn reading(rate: f64, packets: f64, loss: f64) -> Option<Reading> {
 }
 
 #[test]
+fn lucky_reference_paths_do_not_overturn_a_measured_rate() {
+    let mut controller = controller(Direction::Up, STEADY);
+    controller.begin_probe();
+    let full = Reading { dispersion: 1.5, queue: Duration::from_millis(90), ..Reading::default() };
+    let lucky = Reading { rate: 1.4 * RATE, median_rate: 1.01 * RATE, paths: 8, ..full };
+    controller.on_train(Some(lucky), false);
+    assert_eq!(controller.rate(), RATE);
+}
+
+#[test]
 fn each_event_leads_to_the_state_and_the_rate_of_the_specification() {
     let startup = |share| Startup { best: share * RATE };
     let confirm = |share| Confirm { train: Tuning::default().confirm_gain * (share * RATE) };

@@ -66,7 +66,7 @@ impl Downlink {
     fn review(&mut self, rate: f64, lost: u32, usual: u32) {
         let mut meter = Meter::new();
         for (peer, lost) in [(PEER, lost), (PeerId(2), usual), (PeerId(3), usual)] {
-            meter.observe(peer, Sample::default());
+            meter.observe(peer, Sample { arrived: 1, ..Sample::default() });
             let sent_at = Time::ZERO + ms(250);
             let bytes = (rate / 4.0) as usize;
             let arrived = 1000 - lost;

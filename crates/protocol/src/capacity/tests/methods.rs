@@ -421,6 +421,10 @@ fn a_proposer_or_a_receiver_whose_first_pieces_meet_a_queue_competes_until_they_
         };
         node.tick(Duration::ZERO);
         node.carry(0.0, first_queue, 0);
+        for &peer in &node.contacts {
+            let losses = Sample { lost: 1, has_pieces: true, queue, ..Sample::default() };
+            node.capacity.on_delivered(peer, losses);
+        }
         for _ in 0..2 {
             node.period(UP, queue, 0);
             assert_eq!(competing(&node), competes);
