@@ -77,6 +77,8 @@ const MAX_SOURCES: usize = 32;
 const MEMORY: Duration = Duration::from_millis(800);
 /// A lane that has brought this share of its chunks has little more to bring, and does not lag.
 const NEARLY_DONE: f64 = 0.8;
+/// Lane-mates have larger grants than providers, so our own lane counts for this much as a yardstick.
+const OWN_LANE_WEIGHT: f64 = 0.5;
 
 /// All that a [`LaneMonitor`] knows of other parts.
 pub(super) struct View<'a> {
@@ -260,9 +262,11 @@ impl LaneMonitor {
     }
 
     fn note_progress(&mut self, now: Time, own_reach: u32, contacts: &Contacts) {
-        let counts = self.lanes.iter().enumerate();
-        let mut scaled: Vec<f64> =
-            counts.map(|(at, lane)| f64::from(lane.count) / contacts.share(at)).collect();
+        let scale = |(at, lane): (usize, &Lane)| {
+            let weight = if contacts.my_lane() == Some(at) { OWN_LANE_WEIGHT } else { 1.0 };
+            weight * f64::from(lane.count) / contacts.share(at)
+        };
+        let mut scaled: Vec<f64> = self.lanes.iter().enumerate().map(scale).collect();
         scaled.sort_by(f64::total_cmp);
         // Checked chunks cannot be faked, so even one lane that flows shows that the block does.
         let healthy = scaled[scaled.len() * 2 / 3].max(scaled[scaled.len() - 1] / 2.0);

@@ -270,6 +270,13 @@ fn false_claims_are_tried_one_after_the_other_and_cost_their_makers_and_not_the_
 }
 
 #[test]
+fn our_own_lane_may_run_far_ahead_of_the_others() {
+    let mut rig = Rig::new(strict());
+    let own = rig.world.lane_of(ME);
+    assert_eq!(queried(&rig.run_with(15, |lane| if lane == own { 4 * FULL } else { FULL })), []);
+}
+
+#[test]
 fn a_lane_that_has_tried_every_contact_asks_for_more() {
     let mut rig = Rig::new(strict());
     let answer = 1 + ANSWER_TIME.div_duration_f64(TICK) as usize;
