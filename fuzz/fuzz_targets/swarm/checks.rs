@@ -167,7 +167,7 @@ impl World {
             Event::Announced(header, _) => check_header(header),
             Event::Available(id, _) => assert!(genuine(*id).is_good()),
             Event::Invalid(id) => assert!(!genuine(*id).is_good()),
-            Event::Missing(_) => {}
+            Event::Missing(_) | Event::Wanted(_) => {}
             Event::Custody(id, receipt) => self.check_saved(*id, &receipt.chunks),
             Event::Dispersed(certificate) => {
                 let slot = certificate.header.slot;
