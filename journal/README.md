@@ -35,7 +35,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Winning back what the rewrite lost](winning-back.md): probes, proofs, reordering and a standing sample.
 - [One scheduler](one-scheduler.md), and scavenging in place of waiting for a pause.
 - [Catching up beside live blocks](catching-up.md), and [overlapping blocks](overlapping-blocks.md).
-- [Where the CPU goes](cpu.md).
+- [Where the CPU goes](cpu.md), and why a block does not [start before it is encoded](starting-early.md).
 - [The full size, on 125 machines](full-size.md).
 - [Beside gossipsub and BitTorrent](peers.md).
 

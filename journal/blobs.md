@@ -60,3 +60,20 @@ A node that lacks everything gets the recipe, and then nearly the whole block. L
 | **1.07** | 0.816 | 1.66 | 1.76 |
 
 The target allows 0.3 s, and More costs a round trip of it. We paid the 30 ms.
+
+A validator that missed every blob of `ahead` learns so from the recipe, at 0.3 s, and then needs the whole block. On 100 Mbps it was 0.06 to 0.34 s later than with a plain block, and over 0.3 s in three blocks of
+twenty (64 validators). Asking sooner would not help, since its providers have the block no sooner.
+
+**A pause is not an end.** A proposer serves askers once its seeds have stopped, and seeds at their limit looked stopped. The search found a leech that spent a small block's whole allowance in that pause. When the others then said
+More, nothing was left, and the block took 5.4 s. Askers now wait until the block has spread, and it takes 0.8 s.
+
+## A node that alone has the block
+
+A proposer can give its items, or its recipe, to one honest node, and send nothing else. All others then ask that node for the same chunks. So a node that got its block from a draft *rations* what it sends by name, until
+most of its providers have the block too. Each contact gets its own part of its own lane, and relays it, so each chunk leaves once, as from a proposer.
+
+What that node sends by name stays under a proposer's 2.4 times the block. It also relays its lane, as everybody does, and these blocks are downloaded twice over. In `attacks/blobs-for-a-few` the busiest node sent 6.4 to 10.6 times the block in such a
+slot, and the next busiest 5.7 to 8.2 (100 validators, three seeds).
+
+**Wrong guess:** that a ration is harmless where the block has spread, because it ends in a round trip. It dropped the requests that it refused, so a lane that moved to an honest node got an eighth of the block and then silence. And it got
+the block's own chunks first, which mend no draft. Requests now wait for the ration's end, and parity goes first. Among 20 validators of whom a fifth withhold, the worst of 36 blocks went from 3.19 s to 1.22.

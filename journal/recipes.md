@@ -99,7 +99,7 @@ these are the milliseconds to pack, send and unpack 16 MB on two cores, in the c
 - **It left long gaps as holes**, to keep the recipe small. But a hole costs all of every strip that it touches, and forces a decoding, where a literal costs
   its length and may compress. `ahead` took 377 kB and 842 of parity, and now takes 763 and none: 40 ms less on the wire. `known` gains 61 ms. Holes remain
   for one case. With small items, a node with an empty cache would get the recipe and then nearly the whole block, so the proposer leaves longer gaps out
-  until that node loses under 0.3 s.
+  until that node loses under 0.3 s. [Once we had simulated that node](blobs.md#empty-caches), this case came to include `known` itself, which now sends 604 kB and 5,479 of parity.
 - **It gave every item a short id of 6 bytes**, and sent the block's length prefixes too: 10 bytes an item. An item that went ahead now has a number in a batch
   that is named once, and the usual prefixes are implied. That is about 3 bytes an item, and receivers need not hash those items. A known item's id has 5 bytes,
   since its length must match too.
@@ -115,9 +115,20 @@ these are the milliseconds to pack, send and unpack 16 MB on two cores, in the c
 - The first finder missed an item whose beginning was another item. Such an item is now anchored where the two differ.
 - A rebuild does not hash the chunks that were already checked, and it is tempting to do the same for a draft's parity. That would be wrong: a strip with few holes computes
   the spare parity afresh, and could hide a lie in it. We planted this bug, and `no_draft_makes_an_inconsistent_root_available` catches it.
+- **The finder jumped past every item that it found.** A short item can be a common word of many others, and then the jump hid their anchors. Real transactions never showed this. With the lab's compressible
+  ones it missed 8% of what went ahead, and 20% where they compress to 0.3. It now goes on through items of under 128 bytes, and misses 0.02% and 0.6%. A block of a million tiny items takes it about twice as long.
+- **We took an item that was not found to be unused.** Unused items raise the proposer's cap, so those misses let it send 3% too much, which the search caught. If the finder has skipped any bytes, only
+  what cannot fit in the gaps now counts. An item that is built around another of 128 bytes or more can still be missed and counted.
+- **We priced every recipe for 100 Mbps.** The table has what compressing changed (simulated, mean p99 of four blocks, 24 validators, ms). The price now follows the slowest tenth of the proposer's contacts, and a recipe
+  must promise 10 ms. A recipe with no parity had also been priced as dearer than a block, so blocks that compress only a little were sent plainly.
+
+  | slowest links, block, share left | 100 Mbps, 16 MB, 0.55 | the same, 0.8 | 400, 16 MB, 0.55 | 1,000, 16 MB, 0.55 | 400, 0.7 MB, 0.55 | 1,000, 0.7 MB, 0.55 |
+  |---|--:|--:|--:|--:|--:|--:|
+  | before | −542 | 0 | −68 | +19 | +14 | +13 |
+  | now | −542 | −146 | −68 | 0 | 0 | 0 |
 
 ## What is left
 
 - A full cache makes the finder look at every byte that does not match, at 2.4 ns each. It could step several bytes at a time, with a larger filter.
 - An item that went ahead and was not used is forgotten with its slot. The next proposer must send it again.
-- The prices by which a proposer judges a recipe are constants, measured on one machine.
+- The processor times by which a proposer judges a recipe are constants, measured on one machine.
