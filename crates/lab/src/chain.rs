@@ -118,6 +118,12 @@ impl Chain {
         Some(SecretKey::from_bytes(plan.validators[*proposer].key_seed).public())
     }
 
+    /// The keys of these nodes.
+    pub fn keys(plan: &Plan, nodes: impl IntoIterator<Item = usize>) -> Vec<PublicKey> {
+        let key = |node: usize| SecretKey::from_bytes(plan.validators[node].key_seed).public();
+        nodes.into_iter().map(key).collect()
+    }
+
     /// One validator's settings.
     pub fn config(&self, plan: &Plan, validator: usize, seed: [u8; 32]) -> Config {
         let key = SecretKey::from_bytes(plan.validators[validator].key_seed);

@@ -12,6 +12,7 @@ mod facts;
 pub mod finish;
 pub mod history;
 pub mod links;
+mod naming;
 pub mod plan;
 mod report;
 pub mod scenario;

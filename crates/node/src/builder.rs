@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swell_protocol::{
-    BYTES_PER_MBIT, Calendar, ChainId, Config, Engine, Epoch, Input, LinkRates, SecretKey, Slot,
-    Swarm,
+    BYTES_PER_MBIT, Calendar, ChainId, Config, Engine, Epoch, Follower, Input, LinkRates,
+    PublicKey, SecretKey, Slot, Swarm,
 };
 use swell_store::{Disk, OpenError, Options, Store};
 use tokio::sync::watch;
@@ -18,10 +18,12 @@ use tokio::sync::watch;
 use crate::clock::Timetable;
 use crate::config::{self, ConfigFile, FileError, RosterFile};
 use crate::driver::{AddressBook, Clients, Driver, Items, Preparation, Workers, inbox};
+use crate::followers::Following;
 use crate::handle::{BlockingJobs, Shared};
 use crate::items::{self, Stock};
 use crate::prints::settings_print;
 use crate::transport::Transport;
+use crate::{BadFollowing, Upstream};
 use crate::{Clock, EpochFile, MAX_SLOT, Node, Socket, UdpSocket, ValidatorSet};
 
 /// A chunk makes three hops, so a tick adds some three times this to a block's time.
@@ -90,6 +92,9 @@ pub enum StartError {
     /// The validator sets are wrong, out of order, or too many.
     #[error(transparent)]
     Epochs(#[from] crate::Error),
+    /// The upstreams or the followers are wrong.
+    #[error(transparent)]
+    Following(#[from] BadFollowing),
     /// The system had no threads or descriptors to give.
     #[error("the system refused a thread or a descriptor ({0}); raise this process's limits")]
     System(#[from] io::Error),
@@ -103,7 +108,7 @@ fn bind_advice(cause: &io::Error) -> &'static str {
     }
 }
 
-type Wrapper = Box<dyn FnOnce(Swarm) -> Box<dyn Engine> + Send>;
+type Wrapper<E> = Box<dyn FnOnce(E) -> Box<dyn Engine> + Send>;
 
 /// The settings of a node that has yet to start.
 #[must_use]
@@ -122,7 +127,9 @@ pub struct Builder {
     clock: Clock,
     socket: Option<Box<dyn Socket>>,
     disk: Option<Arc<dyn Disk>>,
-    wrapper: Wrapper,
+    following: Following,
+    wrapper: Wrapper<Swarm>,
+    follower_wrapper: Wrapper<Follower>,
 }
 
 impl Builder {
@@ -152,7 +159,9 @@ impl Builder {
             clock: Clock::default(),
             socket: None,
             disk: None,
+            following: Following::default(),
             wrapper: Box::new(|swarm| Box::new(swarm)),
+            follower_wrapper: Box::new(|follower| Box::new(follower)),
         }
     }
 
@@ -180,7 +189,10 @@ impl Builder {
         builder.items.compress = file.compress.unwrap_or(builder.items.compress);
         builder.coding_threads = file.coding_threads.unwrap_or(builder.coding_threads);
         builder.tick = file.tick_us.map_or(builder.tick, Duration::from_micros);
-        Ok(builder)
+        Ok(builder
+            .follow(file.upstreams.clone())
+            .followers(file.followers.clone())
+            .other_followers(file.other_followers.unwrap_or(0)))
     }
 
     /// Adds the validator set that follows. A node needs all those of the retained slots, and itself
@@ -257,6 +269,29 @@ impl Builder {
         self
     }
 
+    /// Makes it a follower: a node outside the roster, which gets every block from these upstreams
+    /// and checks it as a validator does. One that works is enough. Each must [serve](Self::followers)
+    /// this node's key, and may be a follower itself.
+    ///
+    /// Tell it of slots, proposers and validator sets as you would a validator. It cannot publish.
+    pub fn follow(mut self, upstreams: impl IntoIterator<Item = Upstream>) -> Self {
+        self.following.upstreams.extend(upstreams);
+        self
+    }
+
+    /// Serves the followers with these keys, from what validators leave of its uplink. By default a
+    /// node serves none.
+    pub fn followers(mut self, keys: impl IntoIterator<Item = PublicKey>) -> Self {
+        self.following.followers.extend(keys);
+        self
+    }
+
+    /// Also serves so many followers at a time whatever their keys, as they come.
+    pub fn other_followers(mut self, count: usize) -> Self {
+        self.following.other_followers = count;
+        self
+    }
+
     /// How many threads encode and rebuild. The default is one for each core, and four at most.
     pub fn coding_threads(mut self, threads: usize) -> Self {
         self.coding_threads = threads;
@@ -294,6 +329,15 @@ impl Builder {
         wrapper: impl FnOnce(Swarm) -> Box<dyn Engine> + Send + 'static,
     ) -> Self {
         self.wrapper = Box::new(wrapper);
+        self
+    }
+
+    /// The same for a follower.
+    pub fn wrap_follower(
+        mut self,
+        wrapper: impl FnOnce(Follower) -> Box<dyn Engine> + Send + 'static,
+    ) -> Self {
+        self.follower_wrapper = Box::new(wrapper);
         self
     }
 
@@ -341,10 +385,14 @@ impl Builder {
 
         let (mailer, inbox) = inbox::channel()?;
         let later = with_kept_sets(&self.first, self.later, &store)?;
-        let addresses = list_epochs(self.first, later, slot, calendar, mailer.clone())?;
-        let epochs = addresses.epochs();
-        check_place(&config, epochs);
+        self.following
+            .check(config.key.public(), &Vec::from_iter(later.iter().chain([&self.first])))?;
+        let upstreams = Vec::from_iter(self.following.upstreams.iter().map(|it| it.key));
         let mut transport = Transport::new(&config.chain, &config.key, socket);
+        transport.seats = self.following.seats();
+        let mut addresses = list_epochs(self.first, later, slot, calendar, mailer.clone())?;
+        addresses.upstreams = self.following.upstreams;
+        let epochs = addresses.epochs();
         addresses.brief(&mut transport);
 
         let workers = Workers::new(Arc::new(store), mailer.clone(), self.coding_threads.max(1))?;
@@ -352,7 +400,13 @@ impl Builder {
         let items = Items::new(&config, stock, workers.coding_pool(), mailer.clone())?;
 
         let now = clock.now();
-        let mut engine = (self.wrapper)(Swarm::new(config, epochs[0].clone(), slot, now.time));
+        let first = epochs[0].clone();
+        let mut engine = if upstreams.is_empty() {
+            check_place(&config, epochs);
+            (self.wrapper)(Swarm::new(config, first, slot, now.time))
+        } else {
+            (self.follower_wrapper)(Follower::new(config, &upstreams, first, slot, now.time))
+        };
         let later = epochs[1..].iter().cloned().map(Input::Epoch);
         for input in later.chain(held.into_iter().map(Input::from)) {
             engine.handle(now.time, input);

@@ -14,9 +14,9 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use swell_codec::MAX_BLOCK_BYTES;
-use swell_protocol::{Config, Epoch, SecretKey, Slot};
+use swell_protocol::{Config, Epoch, PublicKey, SecretKey, Slot};
 
-use crate::{EpochFile, ValidatorSet};
+use crate::{EpochFile, Upstream, ValidatorSet};
 
 /// A shorter token could be guessed.
 const MIN_TOKEN_CHARS: usize = 16;
@@ -74,6 +74,15 @@ pub struct ConfigFile {
     /// See [`Builder::tick`](crate::Builder::tick).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tick_us: Option<u64>,
+    /// See [`Builder::follow`](crate::Builder::follow).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub upstreams: Vec<Upstream>,
+    /// See [`Builder::followers`](crate::Builder::followers).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub followers: Vec<PublicKey>,
+    /// See [`Builder::other_followers`](crate::Builder::other_followers).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub other_followers: Option<usize>,
     /// Accepted and ignored: a certificate always takes over a third of the stake.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dispersal_margin: Option<u32>,
@@ -105,6 +114,9 @@ impl ConfigFile {
             compress: None,
             coding_threads: None,
             tick_us: None,
+            upstreams: Vec::new(),
+            followers: Vec::new(),
+            other_followers: None,
             dispersal_margin: None,
             archive_bytes: None,
         }

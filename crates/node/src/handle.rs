@@ -160,6 +160,9 @@ pub enum Error {
     /// A validator set is wrong in itself.
     #[error(transparent)]
     BadEpoch(#[from] BadEpoch),
+    /// A validator set has this follower's key.
+    #[error(transparent)]
+    BadFollowing(#[from] crate::BadFollowing),
     /// A validator set is in use, and is not on disk.
     #[error("a restart would lose this validator set ({0}); check the disk, and give it again")]
     EpochNotKept(std::io::Error),
@@ -239,7 +242,7 @@ impl Publication {
     }
 }
 
-/// A running validator. Clones share it, and it stops when the last is dropped.
+/// A running validator, or follower. Clones share it, and it stops when the last is dropped.
 ///
 /// The node has threads of its own. Its methods need a Tokio runtime only for their timeouts and
 /// disk reads, and any of them may be cancelled.

@@ -33,7 +33,7 @@
 //!
 //! | module | its part |
 //! |---|---|
-//! | `handle`, `validators`, `event`, `status`, `shed` | what a chain calls and is told |
+//! | `handle`, `validators`, `followers`, `event`, `status`, `shed` | what a chain calls and is told |
 //! | `driver` | the network thread, and the workers that code and use the disk |
 //! | [`items`] | what is sent ahead, recipes and drafts |
 //! | `transport` | authenticated datagrams, over QUIC |
@@ -46,6 +46,7 @@ pub mod config;
 pub mod daemon;
 mod driver;
 mod event;
+mod followers;
 mod handle;
 pub mod http;
 pub mod items;
@@ -63,6 +64,7 @@ pub use clock::{Clock, unix_ms};
 pub use config::{ConfigFile, RosterFile};
 pub use driver::QueueDrops;
 pub use event::{Event, Events};
+pub use followers::{BadFollowing, Upstream};
 pub use handle::{Error, Node, Outcome, Publication};
 pub use prints::{EpochPrint, Mismatch, RosterPrints};
 pub use socket::{Burst, Route, SOCKET_BUFFER_BYTES, Socket, UdpSocket};

@@ -149,7 +149,7 @@ impl SocketId {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 22] {
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 24] {
     let Status { swarm, store, items, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
@@ -164,6 +164,8 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 22] {
         ("lanes", "Lanes in the current epoch", swarm.lanes.len() as f64),
         ("subscribed_lanes", "Other lanes for which the node has a provider", provided as f64),
         ("subscribers", "Peers that take this node's lane from it", swarm.subscribers as f64),
+        ("followers", "Followers that this node is serving", swarm.followers as f64),
+        ("upstreams", "A follower's upstreams that answer", swarm.upstreams.iter().flat_map(|it| it.rtt_ms).count() as f64),
         ("uplink_bytes_per_second", "What the uplink is believed to carry", swarm.up_mbps * BYTES_PER_MBIT),
         ("downlink_bytes_per_second", "What the downlink is believed to carry", swarm.down_mbps * BYTES_PER_MBIT),
         ("known_blocks", "Blocks of the retained slots", swarm.blocks.len() as f64),

@@ -1,16 +1,16 @@
-//! Roster entries with no stake: they get every block, and their receipts count for nothing.
+//! Nodes that get every block and count for nothing: followers, and roster entries with no stake.
 
 mod common;
 
 use std::time::Duration;
 
-use common::{Cluster, PATIENCE, block, key};
-use swell_node::{Error, Outcome};
+use common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, key, ready};
+use swell_node::{BadFollowing, Builder, Error, Outcome, StartError, Upstream};
 
 const STAKED: usize = 4;
 
 #[tokio::test]
-async fn followers_get_the_block_and_cannot_certify_it() {
+async fn members_without_stake_get_the_block_and_cannot_certify_it() {
     let mut cluster = Cluster::new(16);
     for follower in &mut cluster.validators[STAKED..] {
         follower.stake = 0;
@@ -38,4 +38,80 @@ async fn followers_get_the_block_and_cannot_certify_it() {
     }
     let dispersal = publication.dispersed(Duration::from_secs(2)).await;
     assert!(matches!(dispersal, Err(Error::NotDispersed)), "{dispersal:?}");
+}
+
+/// Its first four are validators.
+fn node(cluster: &Cluster, index: usize, upstreams: &[usize]) -> Builder {
+    let upstream = |&at: &usize| Upstream {
+        key: key(at).public(),
+        address: cluster.validators[at].address.clone().filter(|_| at >= STAKED),
+    };
+    cluster.builder_for(index, &cluster.validators[..STAKED]).follow(upstreams.iter().map(upstream))
+}
+
+#[tokio::test]
+async fn followers_get_live_and_old_blocks_from_validators_and_from_each_other() {
+    let cluster = Cluster::new(6);
+    let start = |index, upstreams: &[usize], follower: usize| {
+        node(&cluster, index, upstreams).followers([key(follower).public()]).start().unwrap()
+    };
+    let mut nodes: Vec<_> = (0..STAKED).map(|index| start(index, &[], 4)).collect();
+    nodes.push(start(4, &[1, 2, 3], 5));
+    ready(&nodes).await;
+    let mut events = nodes[4].events();
+    let old = block(0, 2_000_000);
+    let old_root = nodes[0].publish(0, old.clone()).await.unwrap().root();
+    common::next_named(&mut events, "available").await;
+    assert_everywhere(&nodes, old_root, &old).await;
+    assert!(matches!(nodes[4].publish(0, "a block").await, Err(Error::Refused(_))));
+    let has_its_key = nodes[4].set_validators(Cluster::set(50, &cluster.validators)).await;
+    assert!(matches!(has_its_key, Err(Error::BadFollowing(BadFollowing::InRoster))));
+
+    eventually(async || !nodes[4].custody(old_root).unwrap().is_empty()).await;
+    nodes.pop().unwrap().shutdown().await;
+    nodes.drain(2..).for_each(drop);
+    nodes.extend([start(4, &[1, 2, 3], 5), start(5, &[4], 0)]);
+    advance(&nodes, 20).await;
+    ready(&nodes[2..]).await;
+    let new = block(1, 500_000);
+    let new_root = nodes[0].publish(20, new.clone()).await.unwrap().root();
+    assert_everywhere(&nodes[3..], new_root, &new).await;
+    assert_everywhere(&nodes[3..], old_root, &old).await;
+    let status = nodes[1].status().await.unwrap().swarm;
+    assert!(status.followers == 1 && status.peers.iter().all(|it| it.key != key(4).public()));
+}
+
+#[tokio::test]
+async fn a_node_serves_the_followers_that_it_lists_and_only_so_many_others() {
+    let cluster = Cluster::new(7);
+    let upstream = node(&cluster, 0, &[]).followers([key(4).public()]).other_followers(1);
+    let upstream = upstream.start().unwrap();
+    let follow = |index| node(&cluster, index, &[0]).start().unwrap();
+    let first = follow(5);
+    ready(std::slice::from_ref(&first)).await;
+    let second = follow(6);
+    let refused = async || upstream.status().await.unwrap().counters.transport.dropped.stranger;
+    eventually(async || refused().await > 0).await;
+    let listed = follow(4);
+    ready(std::slice::from_ref(&listed)).await;
+    assert!(!second.status().await.unwrap().swarm.ready);
+    first.shutdown().await;
+    ready(&[second, listed]).await;
+}
+
+#[test]
+fn upstreams_that_cannot_work_are_refused() {
+    let cluster = Cluster::new(6);
+    let problem = |builder: Builder| match builder.start() {
+        Err(StartError::Following(problem)) => problem,
+        _ => panic!("it started, or failed otherwise"),
+    };
+    assert_eq!(problem(node(&cluster, 0, &[1])), BadFollowing::InRoster);
+    assert_eq!(problem(node(&cluster, 4, &[1, 1])), BadFollowing::Upstreams);
+    assert_eq!(problem(node(&cluster, 4, &[4])), BadFollowing::Upstreams);
+    assert_eq!(problem(node(&cluster, 0, &[]).other_followers(9999)), BadFollowing::Followers);
+    let lost = key(5).public();
+    let builder = node(&cluster, 4, &[]).follow(lost.to_string().parse());
+    assert_eq!(problem(builder), BadFollowing::NoAddress(lost));
+    assert_eq!(format!("{lost}@host").parse::<Upstream>(), Err(BadFollowing::Syntax));
 }

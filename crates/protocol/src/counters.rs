@@ -30,6 +30,8 @@ pub enum Purpose {
     Transport,
     /// Padding that measures a link.
     Train,
+    /// Pieces for followers, and all that comes from them.
+    Follower,
 }
 
 /// A cap that was reached, or input that was of no use. None of these is anybody's proven fault.

@@ -122,6 +122,11 @@ impl Custody {
         !self.queue.is_empty() && now - self.busy_since > SLOW_AFTER
     }
 
+    /// Whether no save and no read is under way.
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.blocks.values().all(|stored| stored.loading.is_none())
+    }
+
     pub fn is_loading(&self, root: Root) -> bool {
         self.of_root(root).any(|stored| stored.loading.is_some())
     }

@@ -17,7 +17,9 @@ use crate::{
     Recipe, Slot, Swarm, Time,
 };
 
-/// A [`Swarm`], or something wrapped around one.
+/// A [`Swarm`], a [`Follower`](crate::Follower), or something wrapped around one.
+///
+/// A [`PeerId`] names a connection here, which may be a [follower's](crate::FollowerId::connection).
 pub trait Engine: Send {
     /// Tells it what has happened. `now` never goes backwards, across all methods.
     fn handle(&mut self, now: Time, input: Input);

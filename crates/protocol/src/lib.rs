@@ -21,6 +21,9 @@
 //! | `scores` | the one record of how peers have behaved |
 //! | `agreement` | peers' word on which validator set they go by |
 //! | `membership` | the epochs and the current slot |
+//! | `serving` | the links of followers, and what each is still to be sent |
+//!
+//! A node outside the roster runs another engine, the [`Follower`].
 //!
 //! [`explain`] only watches them, and keeps a record of each block for the operator.
 //!
@@ -43,6 +46,7 @@ mod engine;
 pub mod explain;
 #[cfg(test)]
 mod fixture;
+mod follower;
 mod header;
 mod holders;
 mod ledbat;
@@ -55,6 +59,7 @@ mod rates;
 mod receipt;
 mod recovery;
 mod scores;
+mod serving;
 mod set;
 mod signal;
 mod status;
@@ -72,6 +77,7 @@ pub use engine::{
     AheadError, Answer, DiskError, Engine, Event, Input, Output, ProposerError, PublishError,
     Timing, ToSave,
 };
+pub use follower::Follower;
 pub use header::{BlockId, ChainId, Header, Slot};
 pub use membership::Calendar;
 pub use network::{
@@ -80,9 +86,10 @@ pub use network::{
 };
 pub use rates::{Confidence, LinkRates};
 pub use receipt::{BadCertificate, Certificate, Receipt};
+pub use serving::FollowerId;
 pub use set::IndexSet;
 pub use status::{AheadStatus, BlockState, BlockStatus, LaneStatus, PeerStatus, Status};
-pub use status::{NextEpoch, RosterStatus};
+pub use status::{NextEpoch, RosterStatus, UpstreamStatus};
 pub use swarm::Swarm;
 pub use time::Time;
 pub use tuning::{Tuning, TuningError};

@@ -82,6 +82,13 @@ impl IndexSet {
         shared.find(|&(word, _)| word != 0).map(|(word, at)| 64 * at + word.trailing_zeros())
     }
 
+    /// The largest member that `other` shares.
+    pub fn last_common(&self, other: &Self) -> Option<u32> {
+        let shared = self.0.iter().zip(&other.0).map(|(mine, theirs)| mine & theirs).enumerate();
+        let (at, word) = shared.rev().find(|&(_, word)| word != 0)?;
+        Some(64 * at as u32 + word.ilog2())
+    }
+
     /// The members, in order.
     pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
         self.0.iter().zip(0..).flat_map(|(&word, at)| {

@@ -26,6 +26,7 @@ pub struct Status {
     pub lane: Option<usize>,
     /// Whether it has caught up with its peers, has providers for at least half of the lanes, is not
     /// [outvoted](RosterStatus::outvoted), and has a disk that keeps up.
+    /// A follower needs only the disk, and one upstream that answers.
     pub ready: bool,
     /// How many peers take its lane from it.
     pub subscribers: usize,
@@ -48,6 +49,23 @@ pub struct Status {
     /// The retained slots for which it has sent or passed on items, oldest first.
     #[serde(default)]
     pub ahead: Vec<AheadStatus>,
+    /// How many followers it is serving.
+    #[serde(default)]
+    pub followers: usize,
+    /// Whom it follows. A validator follows nobody.
+    #[serde(default)]
+    pub upstreams: Vec<UpstreamStatus>,
+}
+
+/// One of a follower's upstreams.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UpstreamStatus {
+    /// The upstream.
+    pub key: PublicKey,
+    /// The smallest round trip to it, if it is connected and answers.
+    pub rtt_ms: Option<f64>,
+    /// Wire bytes of the pieces that it was the first to bring.
+    pub useful_bytes: u64,
 }
 
 /// An epoch that has yet to begin.

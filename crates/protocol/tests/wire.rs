@@ -12,7 +12,7 @@ use proptest::prelude::*;
 use serde_json::{Value, json};
 use swell_codec::{Commitment, MAX_BLOCK_BYTES, Root};
 use swell_protocol::wire::{
-    Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp,
+    self, Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp,
 };
 use swell_protocol::{
     BlobHeader, BlockId, ChainId, Content, Epoch, Header, IndexSet, PublicKey, Receipt, Roster,
@@ -103,6 +103,7 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ("AnnounceBlob, of items", saying(blob(Content::Items))),
         ("AnnounceBlob, a recipe", saying(blob(Content::Recipe { block: header, parity: 600 }))),
         ("More", saying(Message::More(block))),
+        ("Follow", saying(Message::Follow(block, wire::Stripe { index: 2, count: 4 }))),
         ("Stop", saying(Message::Stop(block))),
         (
             "Want",

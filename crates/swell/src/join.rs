@@ -1,10 +1,13 @@
 //! `swell join`: one operator's files, and the entry that the network needs from them.
 
+use std::fs::OpenOptions;
+use std::io::Write;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use swell_node::Upstream;
 use swell_node::config::random_bytes;
 use swell_protocol::{Roster, SecretKey, Validator};
 
@@ -24,6 +27,9 @@ pub struct Args {
     /// Nobody can reach this validator; it dials out to everyone that it needs
     #[arg(long, group = "place")]
     behind_nat: bool,
+    /// Be a follower and no validator: get every block from these nodes, each KEY or KEY@HOST:PORT
+    #[arg(long, value_name = "LIST", value_delimiter = ',', group = "place")]
+    follow: Vec<Upstream>,
     /// Not needed, since links are measured; for a ceiling, see `swell run --max-up-mbps`
     #[arg(long, value_name = "MBPS")]
     up_mbps: Option<f64>,
@@ -70,6 +76,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let roster = args.roster.map_or(Ok("roster.toml".into()), std::path::absolute)?;
     let data_dir = args.data_dir.map_or(Ok("data".into()), std::path::absolute)?;
     write_validator(&out, &key, &roster, &data_dir, listen, api)?;
+    if !args.follow.is_empty() {
+        // A JSON list of strings is also a TOML one.
+        let upstreams = serde_json::to_string(&args.follow)?;
+        let note = "# This node is a follower, and gets every block from these.";
+        writeln!(
+            OpenOptions::new().append(true).open(&config)?,
+            "\n{note}\nupstreams = {upstreams}"
+        )?;
+        eprintln!("Wrote a key, a token and {}. The public key is:\n", config.display());
+        println!("{}", key.public());
+        eprintln!("\nHave each upstream's operator add it to `followers`.");
+        return Ok(next_steps(&out.join(roster), &config));
+    }
     let entry = toml::to_string(&entry)?;
     std::fs::write(&entry_file, &entry)
         .with_context(|| format!("cannot write {}", entry_file.display()))?;
@@ -77,10 +96,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     eprintln!("Wrote a key, a token and {}. The roster entry is:\n", config.display());
     print!("{entry}");
     eprintln!("\nSend it ({}) to whoever keeps the roster.", entry_file.display());
-    eprintln!("Put the roster that comes back at {}, and then:\n", out.join(roster).display());
+    Ok(next_steps(&out.join(roster), &config))
+}
+
+fn next_steps(roster: &Path, config: &Path) -> ExitCode {
+    eprintln!("Put the network's roster at {}, and then:\n", roster.display());
     eprintln!("    swell doctor --config {}", config.display());
     eprintln!("    swell run --config {}", config.display());
-    Ok(ExitCode::SUCCESS)
+    ExitCode::SUCCESS
 }
 
 /// The port of `host:port`.

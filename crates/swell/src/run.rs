@@ -69,6 +69,15 @@ pub struct Settings {
     /// How long the network thread sleeps between batches
     #[arg(long, env = "SWELL_TICK_US", value_name = "MICROSECONDS")]
     tick_us: Option<u64>,
+    /// Follow these nodes, each KEY or KEY@HOST:PORT, and be no validator
+    #[arg(long, env = "SWELL_UPSTREAMS", value_name = "LIST", value_delimiter = ',')]
+    upstreams: Option<Vec<swell_node::Upstream>>,
+    /// Serve the followers with these keys
+    #[arg(long, env = "SWELL_FOLLOWERS", value_name = "LIST", value_delimiter = ',')]
+    followers: Option<Vec<swell_node::PublicKey>>,
+    /// Also serve so many followers at a time, whatever their keys [default: 0]
+    #[arg(long, env = "SWELL_OTHER_FOLLOWERS", value_name = "N")]
+    other_followers: Option<usize>,
     /// Ignored: a certificate always takes over a third of the stake
     #[arg(long, env = "SWELL_DISPERSAL_MARGIN", value_name = "N")]
     dispersal_margin: Option<u32>,
@@ -92,6 +101,9 @@ impl Settings {
             compress: self.compress.or(file.compress),
             coding_threads: self.coding_threads.or(file.coding_threads),
             tick_us: self.tick_us.or(file.tick_us),
+            upstreams: self.upstreams.unwrap_or(file.upstreams),
+            followers: self.followers.unwrap_or(file.followers),
+            other_followers: self.other_followers.or(file.other_followers),
             dispersal_margin: self.dispersal_margin.or(file.dispersal_margin),
         })
     }

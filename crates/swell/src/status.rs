@@ -42,7 +42,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     summary(out, &status)?;
-    lanes(out, &status)?;
+    if status.swarm.upstreams.is_empty() {
+        lanes(out, &status)?
+    } else {
+        upstreams(out, &status)?
+    }
     if args.peers {
         peers(out, &status.swarm.peers)?;
     }
@@ -65,7 +69,8 @@ fn await_ready(client: &Client, patience: Duration) -> Result<Status> {
 fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     let Status { swarm, store, .. } = status;
     let state = if swarm.ready { "ready" } else { "NOT READY; if this lasts, run swell doctor" };
-    writeln!(out, "validator  {}", swarm.key)?;
+    let is_follower = !swarm.upstreams.is_empty();
+    writeln!(out, "{}  {}", if is_follower { "follower " } else { "validator" }, swarm.key)?;
     writeln!(out, "state      {state}")?;
     let turn = match (status.next_turn, status.next_turn_in_ms) {
         (None, _) => "no turn in sight".into(),
@@ -88,8 +93,14 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     }
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
     let (linked, subscribers) = (swarm.peers.len(), swarm.subscribers);
-    writeln!(out, "peers      {linked} linked, {silent} silent, {subscribers} subscribed here")?;
-    writeln!(out, "link       {}", link(status))?;
+    if !is_follower {
+        writeln!(
+            out,
+            "peers      {linked} linked, {silent} silent, {subscribers} subscribed here"
+        )?;
+        writeln!(out, "link       {}", link(status))?;
+    }
+    writeln!(out, "followers  {} served", swarm.followers)?;
     let wire = &status.counters.transport;
     writeln!(
         out,
@@ -133,6 +144,15 @@ fn lanes(out: &mut impl Write, status: &Status) -> io::Result<()> {
             None => "none".into(),
         };
         writeln!(out, "{index:>4}  {:>7}  {:>6}  {provider}", lane.members, lane.linked)?;
+    }
+    Ok(())
+}
+
+fn upstreams(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    writeln!(out, "\nupstream      round trip    brought")?;
+    for upstream in &status.swarm.upstreams {
+        let rtt = upstream.rtt_ms.map_or("no answer".into(), |ms| format!("{ms:.1} ms"));
+        writeln!(out, "{:.12}  {rtt:>10}  {:>9}", upstream.key, size(upstream.useful_bytes))?;
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use swell_codec::Commitment;
-use swell_protocol::wire::{Hop, Message, Packet, PieceId, Stamp};
+use swell_protocol::wire::{Hop, Message, Packet, PieceId, Stamp, Stripe};
 use swell_protocol::{BlobHeader, BlockId, Header, IndexSet, Swarm};
 
 use super::crooked::spoil;
@@ -165,6 +165,7 @@ fn lie(packet: &mut Packet, field: Field, told: impl Fn(f64) -> f64) {
             (Field::SetEnd, Message::Want { chunks, .. } | Message::Holding(_, chunks)) => {
                 set(chunks);
             }
+            (Field::SetEnd, Message::Follow(_, stripe)) => *stripe = Stripe { index: 0, count: 1 },
             (Field::SetEnd, Message::Sync { known, .. }) => set(known),
             (Field::Slot, message) => slot_in(message).into_iter().for_each(slot),
             _ => {}
@@ -183,6 +184,7 @@ fn slot_in(message: &mut Message) -> Option<&mut u64> {
         | Message::Sync { first: slot, .. }
         | Message::Stop(BlockId { slot, .. })
         | Message::More(BlockId { slot, .. })
+        | Message::Follow(BlockId { slot, .. }, _)
         | Message::Want { block: BlockId { slot, .. }, .. }
         | Message::NeedProof(BlockId { slot, .. }, _)
         | Message::Holding(BlockId { slot, .. }, _)

@@ -59,7 +59,8 @@ impl Role {
         let everyone = || 0..plan.validators.len();
         let tactics = |v: usize| plan.validators[v].adversary.as_ref().map(|a| &a.tactics[..]);
         let colludes = |v| tactics(v).is_some_and(|tactics| !tactics.is_empty());
-        let fellows: Vec<_> = everyone().map(|v| colludes(index) && colludes(v)).collect();
+        let is_fellow = |v| colludes(v) && plan.is_follower(v) == plan.is_follower(index);
+        let fellows: Vec<_> = everyone().map(|v| colludes(index) && is_fellow(v)).collect();
         let mut orders = Vec::new();
         if let Some(adversary) = &validator.adversary {
             let dealt = Tactic { behaviour: adversary.behaviour, ..Tactic::default() };
@@ -236,7 +237,10 @@ fn period(behaviour: Behaviour) -> Option<Duration> {
 }
 
 fn mark(tactic: &Tactic, plan: &Plan, fellows: &[bool]) -> Vec<bool> {
-    let mut victims: Vec<_> = (0..fellows.len()).filter(|&v| !fellows[v]).collect();
+    // Followers are victims only of what is done to everybody.
+    let nodes =
+        if tactic.on == Victims::Everybody { fellows.len() } else { plan.validator_count() };
+    let mut victims: Vec<_> = (0..nodes).filter(|&v| !fellows[v]).collect();
     match &tactic.on {
         Victims::Slowest(share) | Victims::Fastest(share) => {
             victims.sort_by_key(|&v| plan.validators[v].link.up_bps);

@@ -7,6 +7,7 @@
 //! leave room.
 
 mod custody;
+mod followers;
 mod promises;
 mod repair;
 mod signing;
@@ -60,6 +61,7 @@ pub(crate) fn judge(facts: &Facts) -> Verdicts {
     ];
     predicates.extend(few_links(facts));
     predicates.extend(timing::catches_up(facts));
+    predicates.extend(followers::all(facts));
     Verdicts { complete: facts.complete, predicates }
 }
 

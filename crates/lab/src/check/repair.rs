@@ -173,7 +173,7 @@ impl<'a> Repair<'a> {
     fn verdict_holders(&self, said: &RootFacts, such: impl Fn(Answer) -> bool) -> Vec<Span> {
         let block = said.origin.expect("only published roots are judged").block;
         let mut spans = Vec::new();
-        for (&node, dialogue) in &said.dialogues {
+        for (&node, dialogue) in said.dialogues.range(..self.facts.plan.validator_count()) {
             let life = &self.facts.lives[node];
             let live = self.facts.in_touch(node, block);
             for report in dialogue.reports.iter().filter(|report| such(report.answer)) {

@@ -6,6 +6,7 @@
 
 mod backlog;
 mod floor;
+mod followers;
 mod life;
 mod pairs;
 mod traffic;
@@ -271,7 +272,11 @@ impl<'a> Facts<'a> {
     /// Each honest validator, with the most links that it had at one time.
     pub fn most_links(&self) -> impl Iterator<Item = (usize, usize)> {
         self.history.records.iter().filter_map(|record| match record.event {
-            Event::Links { most } if self.honest[record.node] => Some((record.node, most)),
+            Event::Links { most }
+                if self.honest[record.node] && !self.plan.is_follower(record.node) =>
+            {
+                Some((record.node, most))
+            }
             _ => None,
         })
     }

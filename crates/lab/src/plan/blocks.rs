@@ -96,7 +96,7 @@ pub(super) fn choose_proposers(scenario: &Scenario, plan: &mut Plan) -> Result<(
     let mut rng = stream(plan.seed, "proposers");
     let mut weights: Vec<_> = plan.validators.iter().map(|v| v.stake as f64).collect();
     if let Some(exponent) = scenario.blocks.proposer_skew {
-        weights = (0..weights.len()).map(|rank| zipf(rank, exponent)).collect();
+        weights = (0..plan.validator_count()).map(|rank| zipf(rank, exponent)).collect();
         weights.shuffle(&mut rng);
     }
     let mut honest: Vec<_> = plan.validators.iter().map(|v| v.adversary.is_none()).collect();

@@ -33,6 +33,7 @@ const NOTICE_SLOTS: f64 = 2.0;
 pub(super) struct Resolver<'a> {
     scenario: &'a Scenario,
     rng: ChaCha8Rng,
+    followers_rng: ChaCha8Rng,
     groups: BTreeMap<&'a str, Vec<usize>>,
     partitions: u32,
     /// The restarts, by validator and time, whose old disks come from a moment that is named.
@@ -45,6 +46,7 @@ impl<'a> Resolver<'a> {
         let mut resolver = Self {
             scenario,
             rng,
+            followers_rng: stream(plan.seed, "followers' events"),
             groups: BTreeMap::new(),
             partitions: 0,
             dated_restarts: BTreeSet::new(),
@@ -56,23 +58,30 @@ impl<'a> Resolver<'a> {
         resolver
     }
 
-    /// The members of a group, in order. A share counts all that pass the group's filters, but
-    /// takes only those that are `free`.
-    fn members(&mut self, group: &Group, plan: &Plan, free: impl Fn(usize) -> bool) -> Vec<usize> {
+    /// All that pass a group's filters, in order.
+    pub(super) fn candidates(&self, group: &Group, plan: &Plan) -> Vec<usize> {
         let named = |name: &String, v| self.groups[name.as_str()].binary_search(&v).is_ok();
         let passes = |&v: &usize| {
             let validator = &plan.validators[v];
             let region = &plan.network.regions[validator.region];
-            group.group.as_ref().is_none_or(|name| named(name, v))
+            group.followers == plan.is_follower(v)
+                && group.group.as_ref().is_none_or(|name| named(name, v))
                 && group.except.as_ref().is_none_or(|name| !named(name, v))
                 && group.class.as_ref().is_none_or(|class| *class == validator.class)
                 && group.region.as_ref().is_none_or(|name| name == region)
                 && group.list.as_ref().is_none_or(|list| list.contains(&v))
         };
-        let mut members: Vec<_> = (0..plan.validators.len()).filter(passes).collect();
+        (0..plan.validators.len()).filter(passes).collect()
+    }
+
+    /// The members of a group, in order. A share counts all that pass the group's filters, but
+    /// takes only those that are `free`.
+    fn members(&mut self, group: &Group, plan: &Plan, free: impl Fn(usize) -> bool) -> Vec<usize> {
+        let mut members = self.candidates(group, plan);
         let by_share = group.share.map(|share| (share * members.len() as f64).round() as usize);
         members.retain(|&v| free(v));
-        members.shuffle(&mut self.rng);
+        // A run is compared with the same one without followers, so they use up no draw.
+        members.shuffle(if group.followers { &mut self.followers_rng } else { &mut self.rng });
         let blocks = &self.scenario.blocks.list;
         match group.pick {
             Pick::Random => members.sort_by_key(|&v| blocks.iter().any(|b| b.proposer == Some(v))),
@@ -112,7 +121,8 @@ impl<'a> Resolver<'a> {
     pub(super) fn change_sets(&mut self, plan: &mut Plan) -> Result<(), Error> {
         let changes = &self.scenario.epochs;
         let everyone = plan.validators.len();
-        let mut admitted = everyone - changes.iter().map(|change| change.join).sum::<usize>();
+        let mut admitted =
+            plan.validator_count() - changes.iter().map(|change| change.join).sum::<usize>();
         let members = (0..admitted).collect();
         let mut epoch = Epoch { members, ..Epoch::default() };
         let mut delays = stream(plan.seed, "announcements");
@@ -278,7 +288,11 @@ impl<'a> Resolver<'a> {
     fn redraw(&mut self, link: Link, most: f64, plan: &Plan) -> Link {
         let (falls, position) = (self.rng.random::<bool>(), self.rng.random::<f64>());
         let factor = |bps: fn(Link) -> u64| {
-            let slowest = plan.validators.iter().map(|v| bps(v.link)).min().unwrap_or(bps(link));
+            let slowest = plan.validators[..plan.validator_count()]
+                .iter()
+                .map(|v| bps(v.link))
+                .min()
+                .unwrap_or(bps(link));
             if falls { slowest as f64 / bps(link) as f64 } else { most }.powf(position.sqrt())
         };
         let (up, down) = (factor(|link| link.up_bps), factor(|link| link.down_bps));

@@ -17,6 +17,7 @@ mod action;
 mod blocks;
 mod epochs;
 mod events;
+mod followers;
 mod links;
 mod slots;
 #[cfg(test)]
@@ -51,7 +52,7 @@ pub struct Plan {
     pub description: String,
     /// The seed that settled every draw. Runners seed their own randomness from it too.
     pub seed: u64,
-    /// The validators.
+    /// The validators, and after them the [followers](Self::followers).
     pub validators: Vec<Validator>,
     /// The members of each named group, in order.
     #[serde(default)]
@@ -117,6 +118,9 @@ pub struct Validator {
     pub behind_nat: bool,
     /// How it lies as a relay, if it does.
     pub adversary: Option<Adversary>,
+    /// Whom it follows, if it is a follower. They all come before it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub upstreams: Vec<usize>,
 }
 
 /// Wire rates, in bits a second.
@@ -274,7 +278,7 @@ impl Plan {
             name: scenario.name.clone(),
             description: scenario.description.clone(),
             seed,
-            validators: validators::draw(scenario, &regions, seed),
+            validators: validators::draw(scenario, &scenario.validators, &regions, seed),
             groups: BTreeMap::new(),
             network: Network {
                 regions: regions.iter().map(|region| region.name.clone()).collect(),
@@ -298,6 +302,7 @@ impl Plan {
         // Proposers must be live, so they are chosen after the timed events; and events that
         // repeat with every block spare its proposer, so those come last.
         let mut events = events::Resolver::new(scenario, &plan);
+        followers::add(scenario, &events, &mut plan)?;
         events.corrupt(&mut plan)?;
         events.change_sets(&mut plan)?;
         blocks::lay_out(scenario, overrides.blocks, &mut plan);

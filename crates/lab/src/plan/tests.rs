@@ -29,7 +29,7 @@ fn taking(plan: &Plan, action: Action) -> Vec<&Step> {
 
 #[test]
 fn every_shipped_scenario_resolves_with_live_proposers() {
-    let dirs = ["", "attacks", "faults", "few", "items", "links"]
+    let dirs = ["", "attacks", "faults", "few", "followers", "items", "links"]
         .map(|dir| scenarios().join(dir).read_dir().unwrap());
     let paths = dirs.into_iter().flatten().map(|entry| entry.unwrap().path());
     let files = paths.filter(|path| path.extension().is_some_and(|ending| ending == "toml"));

@@ -12,13 +12,17 @@ use swell_protocol::{Epoch, Listed, Roster};
 use super::links::draw_queues;
 use super::{Link, Plan, Validator, millis, stream, zipf};
 use crate::chain::Chain;
-use crate::scenario::{Amount, Declared, Region, Scenario, Stake};
+use crate::scenario::{Amount, Declared, Region, Scenario, Stake, Validators};
 
 /// The stake of an ordinary validator: large enough for skewed shares to stay whole numbers.
 const UNIT_STAKE: f64 = 1e6;
 
-pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Validator> {
-    let set = &scenario.validators;
+pub(super) fn draw(
+    scenario: &Scenario,
+    set: &Validators,
+    regions: &[Region],
+    seed: u64,
+) -> Vec<Validator> {
     let mut rng = stream(seed, "validators");
     let mut keys = stream(seed, "keys");
     let network = &scenario.network;
@@ -52,6 +56,7 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
             access: millis(listed.access_ms),
             behind_nat: false,
             adversary: None,
+            upstreams: Vec::new(),
         });
         return listed.collect();
     }
@@ -98,6 +103,7 @@ pub(super) fn draw(scenario: &Scenario, regions: &[Region], seed: u64) -> Vec<Va
             access: millis(class.access_ms.map_or(0.0, |ms| ms.at(quirks.random()))),
             behind_nat: class.behind_nat,
             adversary: None,
+            upstreams: Vec::new(),
         }
     });
     drawn.collect()

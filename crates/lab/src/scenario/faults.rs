@@ -11,6 +11,9 @@ use super::tactics::{Field, Part, Pulse, Request, Topic, Victims};
 #[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Group {
+    /// Takes followers, in place of validators.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub followers: bool,
     /// Only members of this entry of `[groups]`.
     pub group: Option<String>,
     /// Only validators outside this entry of `[groups]`.

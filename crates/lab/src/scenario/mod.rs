@@ -76,6 +76,8 @@ pub struct Scenario {
     pub tail_s: Option<f64>,
     /// Who takes part.
     pub validators: Validators,
+    /// Who follows them.
+    pub followers: Vec<Followers>,
     /// What lies between them.
     pub network: Network,
     /// What they publish.
@@ -140,6 +142,25 @@ impl Validators {
     /// The size of the set, whichever way it is given.
     pub fn total(&self) -> usize {
         self.count.max(self.list.len())
+    }
+}
+
+/// Some nodes outside the roster, which get blocks from upstreams.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Followers {
+    /// How many to draw.
+    pub count: usize,
+    /// The kinds of link to draw from.
+    pub classes: Vec<Class>,
+    /// Each follower takes `count` upstreams, or one, from those that pass each group's filters.
+    pub upstreams: Vec<Group>,
+}
+
+impl Followers {
+    /// They are drawn as these would be.
+    pub(crate) fn as_validators(&self) -> Validators {
+        Validators { count: self.count, classes: self.classes.clone(), ..Validators::default() }
     }
 }
 
@@ -351,6 +372,8 @@ pub enum Slots {
 pub struct Expect {
     /// 99% of pairs must be delivered within this, where their links allow it.
     pub deadline_s: f64,
+    /// The same for pairs of a follower and a block, whatever their links.
+    pub follower_deadline_s: f64,
     /// Another deadline for the later blocks, such as those after an attack has stopped.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub later: Option<Later>,
@@ -394,6 +417,7 @@ impl Default for Expect {
     fn default() -> Self {
         Self {
             deadline_s: 2.0,
+            follower_deadline_s: 3.0,
             later: None,
             target_p99_s: None,
             max_late_s: None,

@@ -62,7 +62,8 @@ impl Scenario {
     pub fn validate(&self) -> Result<(), Error> {
         let regions = self.network.regions.table();
         self.validate_network(&regions)?;
-        self.validate_validators(&regions)?;
+        Self::validate_validators(&self.validators, &regions)?;
+        self.validate_followers(&regions)?;
         self.validate_blocks()?;
         within("warm_up_s", self.warm_up_s, SECONDS)?;
         within("tail_s", self.tail_s, SECONDS)?;
@@ -184,8 +185,39 @@ impl Scenario {
         require("network.regions", inhabited, "needs a region with a share above 0")
     }
 
-    fn validate_validators(&self, regions: &[Region]) -> Result<(), Error> {
-        let validators = &self.validators;
+    fn validate_followers(&self, regions: &[Region]) -> Result<(), Error> {
+        within("expect.follower_deadline_s", self.expect.follower_deadline_s, SECONDS)?;
+        let mut nodes = self.validators.total();
+        for (index, set) in self.followers.iter().enumerate() {
+            let path = format!("followers[{index}]");
+            Self::validate_validators(&set.as_validators(), regions).map_err(
+                |error| match error {
+                    Error::Value { field, problem } => {
+                        Error::value(field.replace("validators", &path), problem)
+                    }
+                    other => other,
+                },
+            )?;
+            nodes += set.count;
+            require(&path, nodes <= 65_535, "makes over 65,535 nodes in all; give fewer")?;
+            let field = format!("{path}.upstreams");
+            let count: f64 = set.upstreams.iter().map(|it| it.count.unwrap_or(1) as f64).sum();
+            within(&field, count, 1.0..=swell_protocol::Follower::MAX_UPSTREAMS as f64)?;
+            for group in &set.upstreams {
+                self.validate_group(&field, group, regions)?;
+                let is_dealt = group.share.is_none() && group.pick == super::Pick::Random;
+                require(&field, is_dealt, "cannot have `share` or `pick`; name a group that has")?;
+            }
+        }
+        let named = self.groups.values().chain(self.epochs.iter().flat_map(|it| &it.leave));
+        let has_followers = named.into_iter().any(|group| group.followers);
+        require("groups", !has_followers, "cannot take followers; choose those by their class")
+    }
+
+    fn validate_validators(
+        validators: &super::Validators,
+        regions: &[Region],
+    ) -> Result<(), Error> {
         let region_names = || regions.iter().map(|region| &region.name);
         let one_form = match validators.list.is_empty() {
             true => validators.count > 0 && !validators.classes.is_empty(),
@@ -348,6 +380,8 @@ impl Scenario {
         let validators = &self.validators;
         let classes = validators.classes.iter().map(|class| &class.name);
         let classes = classes.chain(validators.list.iter().map(|validator| &validator.class));
+        let classes =
+            classes.chain(self.followers.iter().flat_map(|it| &it.classes).map(|it| &it.name));
         one_of(&format!("{field}.class"), &group.class, classes)?;
         one_of(&format!("{field}.region"), &group.region, regions.iter().map(|r| &r.name))?;
         one_of(&format!("{field}.group"), &group.group, self.groups.keys())?;

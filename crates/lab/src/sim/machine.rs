@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swell_codec::Root;
-use swell_protocol::{Counters, Engine, Input, Slot, Swarm, Time};
+use swell_protocol::{Counters, Engine, Follower, Input, Slot, Swarm, Time};
 
 use super::client::Client;
 use super::clock::Clock;
@@ -20,7 +20,9 @@ use super::transport::Transport;
 use super::wire::{Wire, tick_at, time_of};
 use super::{Stage, trace};
 use crate::adversary::{self, Probe};
+use crate::chain::Chain;
 use crate::history::{Event, Found};
+use crate::naming;
 use crate::plan::{Action, DiskState, Slots};
 
 /// In a large run, probes check one chunk in this many. The nodes themselves check every one.
@@ -136,8 +138,13 @@ impl Machine {
             Slots::Chain | Slots::Rounds => restored.iter().filter_map(slot_of).max().unwrap_or(0),
         };
         let items = Items::new(stage, self.me, &config);
-        let mut engine: Box<dyn Engine> =
-            Box::new(Swarm::new(config, stage.chain.epochs[0].clone(), slot, clock.read(now)));
+        let (epoch, time) = (stage.chain.epochs[0].clone(), clock.read(now));
+        let upstreams = Chain::keys(&stage.plan, stage.plan.validators[self.me].upstreams.clone());
+        let mut engine: Box<dyn Engine> = match upstreams[..] {
+            [] => Box::new(Swarm::new(config, epoch, slot, time)),
+            _ => Box::new(Follower::new(config, &upstreams, epoch, slot, time)),
+        };
+        engine = naming::to_lab(engine, &stage.plan, self.me);
         if let Some(wrapper) = &stage.wrapper {
             engine = wrapper(self.me, engine);
         }

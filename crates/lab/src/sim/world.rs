@@ -283,7 +283,7 @@ impl World {
             let (root, n, k, digest) = (root.into(), layout.n(), layout.k(), *digest);
             proposer.client.record(now, Event::PubRoot { block, variant, root, n, k, digest });
         }
-        plan.audience(planned).iter().for_each(|&v| self.ask(now, v, block));
+        plan.askers(planned).for_each(|v| self.ask(now, v, block));
     }
 
     fn ask(&mut self, now: Duration, validator: usize, index: usize) {

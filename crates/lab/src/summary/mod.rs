@@ -4,6 +4,7 @@
 //! counts as infinitely late. JSON has no infinity, so it shows as `null`, like a figure that the
 //! run gave no means to compute.
 
+mod followers;
 mod footprint;
 mod table;
 mod workload;
@@ -13,6 +14,7 @@ use std::io::{self, Write};
 
 use serde::Serialize;
 
+pub use self::followers::Followers;
 pub use self::footprint::Footprint;
 pub use self::workload::Kind;
 use crate::check::{Status, Verdicts};
@@ -85,6 +87,8 @@ pub struct Summary {
     pub worst_validator_late_share: f64,
     /// How validators caught up on old blocks, if any had to.
     pub catch_up: Option<CatchUp>,
+    /// How blocks reached the followers, if there were any.
+    pub followers: Option<Followers>,
     /// The greatest n/k of any block.
     pub expansion: Option<f64>,
     /// The most that a proposer sent for its block, as a multiple of the block and its unused items.
@@ -258,7 +262,7 @@ impl Summary {
             runner: run.runner,
             stretch: run.stretch,
             complete: facts.complete,
-            nodes: plan.validators.len(),
+            nodes: plan.validator_count(),
             blocks: plan.blocks.len(),
             block_bytes: plan.max_block_bytes(),
             pairs: latencies.0.len(),
@@ -286,6 +290,7 @@ impl Summary {
             worst_validator: worst.map(|(validator, _)| validator),
             worst_validator_late_share: worst.map_or(0.0, |(_, share)| share),
             catch_up: CatchUp::of(facts),
+            followers: Followers::of(facts),
             expansion: greatest(facts.published().map(|(_, o, _)| f64::from(o.n) / f64::from(o.k))),
             proposer_upload_max: greatest(per_block.iter().filter_map(|b| b.proposer_upload)),
             upload_mean: ratio(sent, delivered),
@@ -315,7 +320,9 @@ impl Summary {
         let mut used_ms = BTreeMap::new();
         for record in &facts.history.records {
             match record.event {
-                Event::Usage { cpu_ms, rss_bytes } if facts.honest[record.node] => {
+                Event::Usage { cpu_ms, rss_bytes }
+                    if facts.honest[record.node] && !facts.plan.is_follower(record.node) =>
+                {
                     *used_ms.entry(record.node).or_insert(0.0) += cpu_ms;
                     raise(&mut self.rss_mb_max, (rss_bytes > 0).then_some(rss_bytes as f64 / 1e6));
                 }

@@ -114,6 +114,14 @@ impl Summary {
             rows.push(("target", format!("p99 within {target_s} s: {result}")));
         }
         rows.push(("pairs", format!("{pairs}, with {late} late and {undelivered} undelivered")));
+        if let Some(it) = &self.followers {
+            let [p50, p99, max] = [it.p50_s, it.p99_s, it.max_s].map(seconds);
+            let (count, download) = (it.count, times(it.download_mean));
+            rows.push((
+                "followers",
+                format!("{count}: p50 {p50}, p99 {p99}, max {max}; download {download}"),
+            ));
+        }
         let untimed = self.per_block.iter().filter(|block| block.p99_s.is_none()).count();
         if untimed > 0 {
             rows.push(("untimed blocks", format!("{untimed}: excused, or from a lying proposer")));

@@ -49,10 +49,13 @@ impl Harness {
         let deliver = async {
             // The publish call goes first.
             tokio::task::yield_now().await;
-            let asks =
-                |node: &&Node| honest[node.index] && plan.audience(planned).contains(&node.index);
+            let asks = |node: &&Node| {
+                honest[node.index] && plan.askers(planned).any(|it| it == node.index)
+            };
             for node in self.nodes().filter(asks) {
-                let on_time = node.index != planned.proposer && node.condition.borrow().is_live();
+                let on_time = node.index != planned.proposer
+                    && !plan.is_follower(node.index)
+                    && node.condition.borrow().is_live();
                 publication.awaited.fetch_add(on_time.into(), Ordering::Relaxed);
                 tokio::spawn(self.clone().first_fetch(node.index, block, on_time));
             }

@@ -78,11 +78,16 @@ impl Harness {
 
     fn introduce(&self) {
         let plan = &self.setup.plan;
-        let (validators, here) = (plan.validators.len(), self.nodes().count());
-        let share = if here < validators { format!(" ({here} here)") } else { String::new() };
+        let (nodes, here) = (plan.validators.len(), self.nodes().count());
+        let followers = match plan.followers().len() {
+            0 => String::new(),
+            count => format!(" and {count} followers"),
+        };
+        let share = if here < nodes { format!(" ({here} here)") } else { String::new() };
         eprintln!(
-            "{}: {validators} validators{share}, {} blocks of up to {:.1} MB, about {:.0} s.",
+            "{}: {} validators{followers}{share}, {} blocks of up to {:.1} MB, about {:.0} s.",
             plan.name,
+            plan.validator_count(),
             plan.blocks.len(),
             plan.max_block_bytes() as f64 / 1e6,
             self.clock.real(plan.end).as_secs_f64(),

@@ -97,6 +97,8 @@ impl Setup {
                 compress: Some(self.plan.node.compress),
                 coding_threads: tuning.coding_threads,
                 tick_us: tuning.tick_us,
+                upstreams: self.upstreams(index),
+                followers: Chain::keys(&self.plan, self.plan.followers_of(index)),
                 ..ConfigFile::new(&roster, self.listen(index), self.api(index))
             };
             config::write_secret(
@@ -106,6 +108,15 @@ impl Setup {
             config.save(&self.config_file(index))?;
         }
         Ok(())
+    }
+
+    fn upstreams(&self, index: usize) -> Vec<swell_node::Upstream> {
+        let nodes = &self.plan.validators[index].upstreams;
+        let upstream = |(key, &node)| swell_node::Upstream {
+            key,
+            address: Some(self.address(node).to_string()),
+        };
+        Chain::keys(&self.plan, nodes.clone()).into_iter().zip(nodes).map(upstream).collect()
     }
 
     fn roster(&self) -> RosterFile {

@@ -34,6 +34,7 @@ use crate::adversary::{self, Census, Probe};
 use crate::chain::Chain;
 use crate::disk::{FaultyDisk, Unsynced};
 use crate::history::{Event, Record};
+use crate::naming;
 use crate::plan::{Action, DiskFault, Plan};
 
 /// How often the clock is set from the board.
@@ -83,12 +84,14 @@ fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
     }
     let probe = probe(&setup.plan, index);
     let stretch = setup.stretch;
-    let follower =
-        Follower { board: board.clone(), index, stretch, clock, disk, probe: probe.clone() };
-    follower.follow();
-    std::thread::Builder::new().name("board".into()).spawn(move || follower.run())?;
-    let wrap = move |swarm: Swarm| -> Box<dyn Engine> {
-        let (plan, mut engine): (_, Box<dyn Engine>) = (&setup.plan, Box::new(swarm));
+    let tracker =
+        Tracker { board: board.clone(), index, stretch, clock, disk, probe: probe.clone() };
+    tracker.follow();
+    std::thread::Builder::new().name("board".into()).spawn(move || tracker.run())?;
+    let is_follower = setup.plan.is_follower(index);
+    let wrap = move |engine: Box<dyn Engine>| {
+        let plan = &setup.plan;
+        let mut engine = naming::to_lab(engine, plan, index);
         if !plan.honest()[index] {
             engine = adversary::wrap(engine, plan, index, &Chain::of(plan));
         }
@@ -100,9 +103,15 @@ fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
         let census = Census::default();
         let falsifications = falsifications(plan, index, run_clock.now());
         let clock = run_clock;
-        Box::new(Metered { engine, board, index, earlier, clock, bans, census, falsifications })
+        let metered =
+            Metered { engine, board, index, earlier, clock, bans, census, falsifications };
+        naming::from_lab(Box::new(metered), plan, index)
     };
-    Ok((builder.wrap_engine(wrap), config))
+    let builder = match is_follower {
+        true => builder.wrap_follower(|follower| wrap(Box::new(follower))),
+        false => builder.wrap_engine(|swarm| wrap(Box::new(swarm))),
+    };
+    Ok((builder, config))
 }
 
 /// The inputs that are yet to falsify a validator's estimates, with their times, the next one last.
@@ -154,7 +163,7 @@ fn faulty_disk(setup: &Setup, index: usize, now: Duration) -> Result<Option<Faul
 }
 
 /// Keeps the node's clock and disk as the board says, and tells it what the probe has found.
-struct Follower {
+struct Tracker {
     board: Arc<Board>,
     index: usize,
     stretch: f64,
@@ -163,7 +172,7 @@ struct Follower {
     probe: Option<Probe>,
 }
 
-impl Follower {
+impl Tracker {
     fn run(self) {
         loop {
             std::thread::sleep(if self.disk.is_some() { FOLLOW_DISK_EVERY } else { FOLLOW_EVERY });

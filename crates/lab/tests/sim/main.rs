@@ -8,6 +8,7 @@ mod certificates;
 mod chain;
 mod clocks;
 mod first_hop;
+mod followers;
 mod harness;
 mod incidents;
 mod items;

@@ -13,7 +13,7 @@ use swell_protocol::{Epoch, PeerId, PublicKey, Slot};
 use super::inbox::Mailer;
 use super::workers::Crew;
 use crate::transport::Transport;
-use crate::{EpochPrint, Error, MAX_FUTURE_EPOCHS, ValidatorSet};
+use crate::{EpochPrint, Error, MAX_FUTURE_EPOCHS, Upstream, ValidatorSet};
 
 /// One slow name server must not hold up every dial.
 const LOOKUP_THREADS: usize = 4;
@@ -30,6 +30,8 @@ const MAX_GIVEN_EPOCHS: usize = 256;
 const MAX_KEYS: usize = 50_000;
 
 pub struct AddressBook {
+    /// A follower dials these and nobody else. Each one's [`PeerId`] is its position here.
+    pub upstreams: Vec<Upstream>,
     /// Oldest first, and never empty.
     epochs: Vec<Arc<Epoch>>,
     /// How many of them have expired.
@@ -75,6 +77,7 @@ impl AddressBook {
         let (movers, names) = Default::default();
         let print = EpochPrint::of(&first);
         Self {
+            upstreams: Vec::new(),
             epochs,
             expired: 0,
             given: 0,
@@ -158,9 +161,15 @@ impl AddressBook {
         self.epochs[1..].partition_point(|next| next.first_slot() <= slot)
     }
 
-    /// Tells the transport who is welcome.
+    /// The key of a validator, or of a follower's upstream.
+    pub fn key_of(&self, peer: PeerId) -> Option<PublicKey> {
+        let upstream = self.upstreams.get(peer.index()).map(|upstream| upstream.key);
+        upstream.or_else(|| self.epochs.iter().find_map(|epoch| Some(epoch.validator(peer)?.key)))
+    }
+
+    /// Tells the transport which validators are welcome. At a follower, none is.
     pub fn brief(&self, transport: &mut Transport) {
-        let epochs = &self.epochs[self.expired..];
+        let epochs = if self.upstreams.is_empty() { &self.epochs[self.expired..] } else { &[] };
         let validators = epochs.iter().flat_map(|epoch| epoch.roster().validators());
         let mut addresses: HashSet<_> =
             validators.filter_map(|validator| validator.address.as_ref()?.parse().ok()).collect();
@@ -171,6 +180,11 @@ impl AddressBook {
     /// Where to dial a validator. If a future epoch gives it another address, it may or may not have
     /// moved yet, so dials take the two in turn.
     fn locate(&mut self, slot: Slot, peer: PeerId) -> Option<(PublicKey, String)> {
+        let peer = match self.upstreams.get(peer.index()) {
+            Some(Upstream { key, address: Some(address) }) => return Some((*key, address.clone())),
+            Some(Upstream { key, .. }) => self.epochs.iter().find_map(|epoch| epoch.find(key))?,
+            None => peer,
+        };
         let mut newest_first = self.epochs.iter().rev();
         let newest = newest_first.clone().find_map(|epoch| epoch.validator(peer))?;
         let in_force = newest_first.find(|epoch| epoch.first_slot() <= slot);

@@ -252,8 +252,7 @@ impl Host for Driver {
             Output::Remember(rates) => self.workers.remember(rates),
             Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
             Output::Event(Event::Banned(peer, offence)) => {
-                let validator = self.addresses.epochs().iter().find_map(|e| e.validator(peer));
-                let key = validator.map(|validator| validator.key.to_string());
+                let key = self.addresses.key_of(peer).map(|key| key.to_string());
                 tracing::warn!(key, ?offence, "a validator is banned for a time");
             }
             Output::Event(event) => {
@@ -300,6 +299,10 @@ impl Driver {
     /// Gives the first slot of the oldest epoch that is still needed.
     pub fn set_validators(&mut self, set: ValidatorSet) -> Result<Slot, Error> {
         set.check_rounds(self.swarm().calendar())?;
+        let key = self.swarm().key();
+        if self.swarm().is_follower() && set.roster.validators().iter().any(|it| it.key == key) {
+            return Err(crate::BadFollowing::InRoster.into());
+        }
         if let Some(epoch) = self.addresses.push_within_limits(self.engine.swarm().slot(), set)? {
             self.addresses.brief(&mut self.transport);
             self.handle(Input::Epoch(epoch));

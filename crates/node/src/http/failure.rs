@@ -85,7 +85,9 @@ impl From<Error> for Failure {
             Error::SlotsFollowClock => (StatusCode::CONFLICT, "slots_follow_clock"),
             Error::EpochOrder(_) => (StatusCode::CONFLICT, "epoch_order"),
             Error::TooManyEpochs | Error::TooManyKeys => (StatusCode::CONFLICT, "too_many_epochs"),
-            Error::BadEpoch(_) | Error::SlotTooLarge => return Self::bad_request(error),
+            Error::BadEpoch(_) | Error::BadFollowing(_) | Error::SlotTooLarge => {
+                return Self::bad_request(error);
+            }
             Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Error::Unresponsive => (StatusCode::SERVICE_UNAVAILABLE, "unresponsive"),
             Error::Unreadable => (StatusCode::SERVICE_UNAVAILABLE, "unreadable"),

@@ -124,8 +124,13 @@ impl Transport {
                 "the node there has another key than the roster gives; check its address",
             ),
             _ => (
-                key.and_then(|key| self.epochs.iter().find_map(|epoch| epoch.find(&key))),
-                "refused a key that is not in the roster; if it is a validator's, update the roster",
+                key.and_then(|key| {
+                    let validator = self.epochs.iter().find_map(|epoch| epoch.find(&key));
+                    let is_taken = |seat| self.by_peer.contains_key(&seat);
+                    validator.or_else(|| self.seats.take(key, is_taken))
+                }),
+                "refused a key that is not in the roster; if it is a validator's, update the \
+                 roster, and if it is to follow this node, add it to `followers`",
             ),
         };
         let (Some(peer), Some(packet_bytes)) = (peer, session.packet_bytes()) else {
@@ -200,7 +205,12 @@ impl Transport {
         } else if let ConnectionError::ApplicationClosed(close) = error
             && close.error_code == STRANGER.into()
         {
-            self.warn(now, remote, "the node there does not know our key; compare the rosters");
+            self.warn(
+                now,
+                remote,
+                "the node there does not know our key; compare the rosters, or if it is an \
+                 upstream, ask its operator to add our key to `followers`",
+            );
         } else {
             tracing::debug!(%remote, %error, "a connection ended");
         }

@@ -43,6 +43,7 @@ use swell_protocol::wire::{MAX_PACKET_BYTES, Packet};
 use swell_protocol::{ChainId, Epoch, Input, PeerId, PublicKey, SecretKey, Time};
 
 use crate::clock::Now;
+use crate::followers::Seats;
 use crate::{Route, Socket};
 use allowance::Allowance;
 use budget::{Budget, Priority, Rate};
@@ -78,6 +79,8 @@ pub struct Transport {
     key: PublicKey,
     /// Their validators may connect.
     epochs: Vec<Arc<Epoch>>,
+    /// So may these followers.
+    pub seats: Seats,
     settings: QuicSettings,
     endpoint: Endpoint,
     clock: QuicClock,
@@ -115,6 +118,7 @@ impl Transport {
         Self {
             key,
             epochs: Vec::new(),
+            seats: Seats::default(),
             endpoint: settings.endpoint(),
             settings,
             clock: QuicClock::new(Instant::now()),

@@ -72,6 +72,10 @@ impl Recovery {
         self.requests.since(root).is_some()
     }
 
+    pub fn requested(&self) -> impl Iterator<Item = Root> {
+        self.requests.roots()
+    }
+
     /// Whether a client has waited for this root for so long that its block must have passed by.
     pub fn is_missed(&self, now: Time, root: Root) -> bool {
         self.requests.since(root).is_some_and(|since| now - since > MISSED_AFTER)

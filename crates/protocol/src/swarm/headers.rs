@@ -24,22 +24,28 @@ impl Swarm {
         let is_missed = header.slot < self.peers.members.slot()
             || self.recovery.is_missed(self.cx.now, header.id().root)
             || self.announcements.have_passed(header.slot, &self.feeders());
-        let judged = self.admit(header, !is_missed);
-        let members = &self.peers.members;
-        match judged {
-            Ok(_) => {}
+        match self.take_header(header, !is_missed) {
+            Ok(()) => {}
             Err(Refusal::Forged) => self.cx.raise(Signal::Offence(peer, Offence::BadHeader)),
-            Err(_)
-                if self.recovery.is_requested(header.id().root)
-                    && self.catalog.needs_stand_in(&header, members) =>
-            {
-                let own = Catalog::sign_stand_in(header.commitment, &self.config, members);
-                self.catalog.add_stand_in(self.cx.now, own);
-                self.cx.raise(Signal::Admitted(own.id()));
-            }
             Err(Refusal::Early) => self.cx.count_drop(Dropped::FutureHeader),
             Err(Refusal::Unwanted(reason)) => self.cx.count_drop(reason),
         }
+    }
+
+    /// Admits a header, or else a stand-in for it if a client waits for its root.
+    pub(super) fn take_header(&mut self, header: Header, may_flow: bool) -> Result<(), Refusal> {
+        let Err(refusal) = self.admit(header, may_flow) else { return Ok(()) };
+        let members = &self.peers.members;
+        if refusal == Refusal::Forged
+            || !self.recovery.is_requested(header.id().root)
+            || !self.catalog.needs_stand_in(&header, members)
+        {
+            return Err(refusal);
+        }
+        let own = Catalog::sign_stand_in(header.commitment, &self.config, members);
+        self.catalog.add_stand_in(self.cx.now, own);
+        self.cx.raise(Signal::Admitted(own.id()));
+        Ok(())
     }
 
     /// The peers that send this node each block unasked: its providers, or with one lane its links.

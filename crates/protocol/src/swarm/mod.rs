@@ -2,17 +2,18 @@
 //!
 //! It holds no policy and no state of its own, beyond two timers. Each input goes to the parts that
 //! it concerns, and each [`Signal`] that they raise goes on to others, until there are none.
-//! Inputs and timers are routed here, and the rest in [`packets`], [`headers`], [`blobs`] and
-//! [`signals`]. [`report`] answers the driver's questions.
+//! Inputs and timers are routed here, and the rest in [`packets`], [`headers`], [`blobs`],
+//! [`followers`] and [`signals`]. [`report`] answers the driver's questions.
 
 mod report;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use swell_codec::{Encoded, Verdict};
+use swell_codec::{Encoded, Root, Verdict};
 use tracing::debug;
 
+use crate::UpstreamStatus;
 use crate::agreement::Agreement;
 use crate::ahead::Ahead;
 use crate::capacity::{Capacity, Contact, View};
@@ -30,8 +31,9 @@ use crate::peers::Peers;
 use crate::rates::Reminder;
 use crate::recovery::{Recovery, Wanted, Watchers, servable};
 use crate::scores::Scores;
+use crate::serving::Serving;
 use crate::signal::Signal;
-use crate::transfers::{Env, Outgoing, Priority, Transfers};
+use crate::transfers::{Env, Outgoing, Priority, Transfers, Verified};
 use crate::wire::Packet;
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
 use crate::{Input, LinkRates, Offence, Output, PeerId, PublicKey, Purpose, Slot, Time};
@@ -64,6 +66,9 @@ pub struct Swarm {
     watchers: Watchers,
     wanted: Wanted,
     egress: Egress,
+    serving: Serving,
+    /// What a follower's engine has said of its upstreams. A validator has none.
+    upstreams: Vec<UpstreamStatus>,
     reminder: Reminder,
     tick_at: Time,
     housekeeping_at: Time,
@@ -84,6 +89,7 @@ macro_rules! env {
 
 // These modules use the macro above, so they must come after it.
 mod blobs;
+mod followers;
 mod headers;
 mod packets;
 mod signals;
@@ -91,6 +97,7 @@ mod signals;
 impl Engine for Swarm {
     fn handle(&mut self, now: Time, input: Input) {
         self.cx.now = now;
+        let Some(input) = self.divert(input) else { return };
         let cx = &mut self.cx;
         match input {
             Input::Packet(peer, packet) => self.on_packet(peer, packet),
@@ -133,6 +140,7 @@ impl Engine for Swarm {
             Input::Loaded(block, result) => {
                 self.custody.on_loaded(cx, block, &result);
                 self.transfers.on_loaded(cx, block, result.as_ref().ok(), env!(self));
+                self.serving.on_loaded(now, block.root, result.as_ref().ok());
                 self.recovery.wake();
                 self.wake();
             }
@@ -150,9 +158,7 @@ impl Engine for Swarm {
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
-        self.cx.now = now;
-        self.run_timers();
-        self.next_control().or_else(|| self.next_piece()).or_else(|| self.next_padding())
+        self.transmit(now, |_| None)
     }
 
     fn poll_output(&mut self) -> Option<Output> {
@@ -168,7 +174,7 @@ impl Engine for Swarm {
         let timers = timers.min(self.peers.capacity.tick_at());
         let padding_at = self.peers.capacity.padding_at().max(egress.padding_at());
         let packet_at = self.peers.links.deadline().min(padding_at);
-        timers.min(packet_at).min(piece_at)
+        timers.min(packet_at).min(piece_at).min(self.next_for_follower_at())
     }
 
     fn swarm(&self) -> &Swarm {
@@ -207,6 +213,8 @@ impl Swarm {
             wanted: Wanted::default(),
             egress: Egress::new(now, config.tuning.egress, peers.capacity.send_rate())
                 .with_ceiling(config.max_up),
+            serving: Serving::default(),
+            upstreams: Vec::new(),
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,
             housekeeping_at: now,
@@ -346,6 +354,18 @@ impl Swarm {
 
 /// Timers and sending.
 impl Swarm {
+    /// The next packet. `arriving` gives what a follower's engine has of a block so far.
+    pub(crate) fn transmit<'a>(
+        &mut self,
+        now: Time,
+        arriving: impl Fn(Root) -> Option<&'a Verified>,
+    ) -> Option<(PeerId, Packet)> {
+        self.cx.now = now;
+        self.run_timers();
+        let next = self.next_control().or_else(|| self.next_piece());
+        next.or_else(|| self.next_padding()).or_else(|| self.next_for_follower(arriving))
+    }
+
     /// Makes sure that the timers run, since something has started to move.
     fn wake(&mut self) {
         self.tick_at = self.tick_at.min(self.cx.now + TICK);
@@ -375,7 +395,8 @@ impl Swarm {
         let capacity = &self.peers.capacity;
         self.egress.update(now, capacity.send_rate(), is_flowing);
         self.egress.steer_scavenger(now, capacity.uplink(), capacity.uplink_delay());
-        self.peers.links.limit_dials(self.egress.affordable_dials(now));
+        let dials = if self.is_follower() { Some(0) } else { self.egress.affordable_dials(now) };
+        self.peers.links.limit_dials(dials);
         self.retry_announcements();
         self.route();
         self.ask_for_blobs();
@@ -383,6 +404,7 @@ impl Swarm {
         let is_busy = is_busy || is_flowing || self.announcements.held().next().is_some();
         self.tick_at = if is_busy { now + TICK } else { Time::NEVER };
         self.route();
+        self.read_for_follower();
         self.recovery.on_tick(now, &self.transfers);
     }
 
@@ -433,6 +455,7 @@ impl Swarm {
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));
         self.route();
         self.peers.links.tend(&mut self.cx);
+        self.tend_followers();
         let capacity = &self.peers.capacity;
         let confidences = [capacity.up_confidence(), capacity.down_confidence()];
         if let Some(rates) = self.reminder.review(now, capacity.rates(), confidences) {
@@ -511,7 +534,9 @@ impl Swarm {
         self.recovery.check_invariants();
         self.holders.check_invariants(&self.peers);
         self.watchers.check_invariants(is_linked);
-        self.egress.check_invariants(is_linked);
+        self.serving.check_invariants();
+        let is_served = |peer| self.serving.ids().any(|id| id.connection() == peer);
+        self.egress.check_invariants(|peer| is_linked(peer) || is_served(peer));
     }
 }
 

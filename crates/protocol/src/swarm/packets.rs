@@ -194,6 +194,7 @@ impl Swarm {
             Message::LimitTrains(kb_per_s) => {
                 self.peers.capacity.on_limit_trains(peer, f64::from(kb_per_s) * 1e3)
             }
+            Message::Follow(..) => cx.count_drop(Dropped::Request),
             Message::Optional(ROSTERS, bytes) => self.agreement.on_rosters(peer, bytes),
             Message::Optional(tag, _) => {
                 debug!(?peer, tag, "an unknown optional message is skipped")

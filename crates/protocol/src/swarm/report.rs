@@ -30,6 +30,11 @@ impl Swarm {
         self.peers.members.key()
     }
 
+    /// Whether it keeps the records of a [`Follower`](crate::Follower), and so has no peers.
+    pub fn is_follower(&self) -> bool {
+        !self.upstreams.is_empty()
+    }
+
     /// The estimate of its downlink, in bytes a second.
     pub fn downlink(&self) -> f64 {
         self.peers.capacity.downlink()
@@ -129,6 +134,9 @@ impl Swarm {
     /// Whether it has caught up with its peers, has a source for at least half of the lanes, is not
     /// outvoted, and has a disk that keeps up. A slow disk delays its receipts, and the blocks that it publishes.
     pub fn is_ready(&self) -> bool {
+        if self.is_follower() {
+            return self.upstreams.iter().any(|it| it.rtt_ms.is_some()) && !self.is_disk_slow();
+        }
         let links = &self.peers.links;
         let epoch = self.peers.members.current_epoch();
         let lanes = epoch.lanes().count();
@@ -162,7 +170,7 @@ impl Swarm {
     /// Whether it still waits for the answer to an [`Output::Rebuild`](crate::Output::Rebuild) of
     /// this block. If not, a rebuild that has not begun may be dropped.
     pub fn is_rebuilding(&self, block: BlockId) -> bool {
-        self.transfers.is_decoding(block)
+        self.is_follower() || self.transfers.is_decoding(block)
     }
 
     /// Whether a block that it is publishing could be lost if it stopped now, and saved if it stayed.
@@ -232,6 +240,8 @@ impl Swarm {
                 .map(|record| self.block_status(record))
                 .collect(),
             ahead: self.egress.sent_ahead().collect(),
+            followers: self.serving.ids().len(),
+            upstreams: self.upstreams.clone(),
         }
     }
 

@@ -70,6 +70,7 @@ impl Swarm {
                 if let Some(record) = self.catalog.get(block) {
                     self.egress.on_header(now, record, &self.peers.members);
                 }
+                self.announce_to_followers(block);
                 self.wake();
             }
             Signal::Gathered(block, first_chunk_at) => {

@@ -42,7 +42,7 @@ pub(crate) use self::scheduler::{Outgoing, Priority, Tuning as SchedulerTuning};
 pub(crate) use self::seeder::Tuning as SeederTuning;
 pub(crate) use self::transfer::LimitTuning;
 use self::transfer::Transfer;
-use self::verified::Checked;
+pub(crate) use self::verified::{Checked, Verified};
 use self::waiting::{Awaited, Waiting};
 use crate::blob::Label;
 use crate::catalog::{Catalog, Meaning, Record};

@@ -7,7 +7,7 @@
 use swell_codec::Root;
 
 use super::transfer::Transfer;
-use super::{Env, Transfers, accept};
+use super::{Env, Transfers, Use, Verified, accept};
 use crate::catalog::{Catalog, Meaning, Record};
 use crate::cx::Cx;
 use crate::signal::Alias;
@@ -26,6 +26,17 @@ impl Transfers {
     pub fn source<'a>(&self, root: Root, catalog: &'a Catalog) -> Option<&'a Record> {
         let in_memory = |id| self.memory.get(id).map(|transfer| transfer.held().count());
         catalog.with_root(root).max_by_key(|r| (in_memory(r.header.id()), r.header.slot))
+    }
+
+    /// The most that is in memory of a root's block.
+    pub fn held(&self, root: Root) -> Option<&Verified> {
+        let blocks = self.memory.iter().filter(|it| it.id().root == root);
+        blocks.map(Transfer::held).max_by_key(|held| (held.has_verdict(), held.count()))
+    }
+
+    /// Opens a block that was gathered elsewhere, so that its verdict can be kept and saved.
+    pub fn make_room(&mut self, cx: &mut Cx, record: &Record, env: &Env) {
+        self.memory.open(cx, record.named(), Use::Live, env);
     }
 
     /// The block that answers a peer's request: the one that it names if that is live, since the

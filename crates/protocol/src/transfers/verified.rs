@@ -8,7 +8,7 @@ use swell_codec::{Chunk, Commitment, Encoded, Evidence, Layout, Pieces, Proof};
 use crate::wire::{Message, PieceId};
 use crate::{Answer, BlockId, IndexSet, Offence, ToSave};
 
-pub(super) struct Verified {
+pub(crate) struct Verified {
     commitment: Commitment,
     content: Content,
     proofs: IndexSet,
@@ -29,7 +29,7 @@ enum Content {
 
 /// What became of a piece that was not corrupt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Checked {
+pub(crate) enum Checked {
     New,
     Held,
     /// A chunk whose group's proof has not come.
@@ -159,6 +159,10 @@ impl Verified {
     pub fn want(&self, block: BlockId, chunks: IndexSet) -> Message {
         let groups: IndexSet = chunks.iter().map(|index| self.layout().group_of(index)).collect();
         Message::Want { block, proofs: groups.difference(&self.proofs), chunks }
+    }
+
+    pub fn has_verdict(&self) -> bool {
+        self.evidence.is_some() || matches!(self.content, Content::Whole(_))
     }
 
     pub fn answer(&self) -> Option<Answer> {

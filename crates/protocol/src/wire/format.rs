@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 
+use super::Stripe;
 use super::primitives::{Count, Field, Into, Sink, get, take};
 use super::{Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp};
 
@@ -184,6 +185,9 @@ impl Field for Message {
             Self::LimitTrains(kb_per_s) => sink.put(&20u8).put(kb_per_s),
             Self::AnnounceBlob(alias, header) => sink.put(&21u8).put(alias).put(&**header),
             Self::More(block) => sink.put(&22u8).put(block),
+            Self::Follow(block, Stripe { index, count }) => {
+                sink.put(&23u8).put(block).put(index).put(count)
+            }
             Self::Optional(tag, bytes) => sink.put(tag).put(bytes),
         };
     }
@@ -223,6 +227,7 @@ impl Field for Message {
             20 => Self::LimitTrains(get(input)?),
             21 => Self::AnnounceBlob(get(input)?, Arc::new(get(input)?)),
             22 => Self::More(get(input)?),
+            23 => Self::Follow(get(input)?, Stripe { index: get(input)?, count: get(input)? }),
             tag @ FIRST_OPTIONAL_TAG.. => Self::Optional(tag, get(input)?),
             _ => return Err(Malformed),
         })

@@ -207,6 +207,9 @@ pub enum Message {
     },
     /// Send me no train that is faster than this, in kilobytes of wire a second, unless I ask.
     LimitTrains(u32),
+    /// From a follower: send me this stripe of the block as you come to hold it, and the others once
+    /// you have its verdict, until I have had k chunks or say `Stop`.
+    Follow(BlockId, Stripe),
     /// A message that may be ignored: its tag, from 128 on, and its bytes. Tag 128 has the
     /// fingerprints of the sender's epochs, and the others are for later releases.
     Optional(u8, Bytes),
@@ -249,6 +252,22 @@ impl Message {
             Self::Receipts(_, receipts) => receipts.len().max(1),
             _ => 1,
         }
+    }
+}
+
+/// The part of a block that one of a follower's upstreams sends first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stripe {
+    /// Which stripe.
+    pub index: u8,
+    /// Of how many.
+    pub count: u8,
+}
+
+impl Stripe {
+    /// Whether this group is in it.
+    pub fn has(self, group: u32) -> bool {
+        group.checked_rem(self.count.into()) == Some(self.index.into())
     }
 }
 

@@ -149,18 +149,24 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
                          one's blocks cannot be certified";
             findings.warn("roster", found, "publish without waiting for dispersal");
         }
-        own = key.and_then(|key| check_entry(findings, config, roster, slot, key));
+        own = key
+            .filter(|_| config.upstreams.is_empty())
+            .and_then(|key| check_entry(findings, config, roster, slot, key));
     }
     for setting in config.ignored_settings() {
         findings.warn("config", format!("`{setting}` no longer has any effect"), "remove it");
     }
     status.iter().for_each(|status| peers::check_rosters(findings, status));
     check_node(findings, config, status);
-    link::check(findings, config, status);
+    if config.upstreams.is_empty() {
+        link::check(findings, config, status);
+    }
     host::check_clock(findings, roster.as_ref(), status);
     host::check_disk(findings, config, roster.as_ref(), status);
     host::check_buffers(findings);
-    if let Some(roster) = &roster {
+    if let Some(roster) = roster.as_ref().filter(|_| !config.upstreams.is_empty()) {
+        peers::check_upstreams(findings, config, roster, key, status);
+    } else if let Some(roster) = &roster {
         let others =
             epoch_at(roster, slot).validators.iter().filter(|other| Some(other.key) != key);
         peers::check(findings, config, roster, others.collect());
@@ -214,7 +220,7 @@ fn check_entry<'a>(
 /// A node that runs should be ready, and one that does not should find its ports free.
 fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Status>) {
     if let Some(Status { swarm, narrow_paths, .. }) = status {
-        let links = swarm.peers.len();
+        let links = swarm.peers.len() + swarm.upstreams.iter().flat_map(|it| it.rtt_ms).count();
         if swarm.ready {
             findings.ok("node", format!("running and ready, with {links} links"));
         } else {

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use swell_node::{ConfigFile, Probed, RosterFile, Status, probe};
-use swell_protocol::{ChainId, Validator};
+use swell_protocol::{ChainId, PublicKey, Validator};
 
 use super::Findings;
 
@@ -53,6 +53,43 @@ impl Trouble {
                 "another key than the roster's",
                 "compare the rosters' fingerprints with its operator",
             ),
+        }
+    }
+}
+
+/// A follower needs only its upstreams, and that they serve it.
+pub fn check_upstreams(
+    findings: &mut Findings,
+    config: &ConfigFile,
+    roster: &RosterFile,
+    own: Option<PublicKey>,
+    status: Option<&Status>,
+) {
+    let entry =
+        |key| roster.epochs.iter().rev().flat_map(|it| &it.validators).find(|it| it.key == key);
+    if own.and_then(entry).is_some() {
+        findings.error(super::Level::Fail, "key", swell_node::BadFollowing::InRoster);
+    }
+    for (at, upstream) in config.upstreams.iter().enumerate() {
+        let key = upstream.key;
+        let address = upstream.address.clone().or_else(|| entry(key)?.address.clone());
+        if address.is_none() {
+            findings.error(super::Level::Fail, "peers", swell_node::BadFollowing::NoAddress(key));
+            continue;
+        }
+        let peer =
+            Validator { key, address, stake: 0, up_mbps: None, down_mbps: None, region: None };
+        let is_served = status.and_then(|it| Some(it.swarm.upstreams.get(at)?.rtt_ms.is_some()));
+        match reach(&ChainId::named(&roster.chain), &peer, config.listen.is_ipv6()) {
+            Ok(_) if is_served == Some(false) => {
+                let found = format!("the upstream {key:.12} answers, and does not serve this node");
+                findings.warn("peers", found, "have its operator add this key to `followers`");
+            }
+            Ok(_) => findings.ok("peers", format!("the upstream {key:.12} answers")),
+            Err(trouble) => {
+                let (found, fix) = trouble.words();
+                findings.warn("peers", format!("the upstream {key:.12}: {found}"), fix);
+            }
         }
     }
 }

@@ -194,7 +194,7 @@ impl Plan {
     pub fn has_empty_cache(&self, validator: usize, block: &Block) -> bool {
         // Links and regions are dealt in random order, so the first validators are a fair sample.
         let is_among = |spec: &Items| {
-            let count = (spec.empty_caches * self.validators.len() as f64).round() as usize;
+            let count = (spec.empty_caches * self.validator_count() as f64).round() as usize;
             spec.public > 0.0 && validator < count
         };
         validator != block.proposer && block.items.as_ref().is_some_and(is_among)

@@ -1,0 +1,66 @@
+//! Followers. They come after the validators in [`Plan::validators`], and are in no epoch.
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::events::Resolver;
+use super::{Block, Plan, stream, validators};
+use crate::scenario::{Error, Scenario};
+
+impl Plan {
+    /// Whether a node is a follower.
+    pub fn is_follower(&self, node: usize) -> bool {
+        !self.validators[node].upstreams.is_empty()
+    }
+
+    /// How many of the nodes are validators, in some epoch.
+    pub fn validator_count(&self) -> usize {
+        self.validators.partition_point(|node| node.upstreams.is_empty())
+    }
+
+    /// Every follower.
+    pub fn followers(&self) -> std::ops::Range<usize> {
+        self.validator_count()..self.validators.len()
+    }
+
+    /// Those that follow this node, in order.
+    pub fn followers_of(&self, node: usize) -> impl Iterator<Item = usize> {
+        self.followers().filter(move |&it| self.validators[it].upstreams.contains(&node))
+    }
+
+    /// The nodes whose clients ask for a block as soon as it is published.
+    pub fn askers(&self, block: &Block) -> impl Iterator<Item = usize> + use<'_> {
+        self.audience(block).iter().copied().chain(self.followers())
+    }
+}
+
+/// Adds them, with draws of their own, so that the validators are as they would be without them.
+pub(super) fn add(scenario: &Scenario, events: &Resolver, plan: &mut Plan) -> Result<(), Error> {
+    let mut rng = stream(plan.seed, "followers");
+    for (at, set) in scenario.followers.iter().enumerate() {
+        let regions = scenario.network.regions.table();
+        let mut nodes = validators::draw(scenario, &set.as_validators(), &regions, rng.random());
+        for group in &set.upstreams {
+            let choices = events.candidates(group, plan);
+            // They are dealt like cards, so that all serve about as many.
+            let mut deck = Vec::new();
+            for node in &mut nodes {
+                for _ in 0..group.count.unwrap_or(1) {
+                    let is_new = |choice: &usize| !node.upstreams.contains(choice);
+                    if !deck.iter().any(is_new) {
+                        deck.clone_from(&choices);
+                        deck.shuffle(&mut rng);
+                    }
+                    let Some(position) = deck.iter().rposition(is_new) else {
+                        let field = format!("followers[{at}].upstreams");
+                        return Err(Error::value(field, "has too few to choose from; widen it"));
+                    };
+                    node.upstreams.push(deck.remove(position));
+                }
+            }
+        }
+        nodes.iter_mut().for_each(|node| node.stake = 0);
+        plan.validators.extend(nodes);
+    }
+    Ok(())
+}

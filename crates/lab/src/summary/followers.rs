@@ -1,0 +1,45 @@
+//! The figures of a run's followers, which are in none of the others.
+
+use serde::Serialize;
+
+use super::{Sorted, ratio};
+use crate::facts::Facts;
+
+/// How blocks reached the followers.
+#[derive(Clone, Debug, Serialize)]
+pub struct Followers {
+    /// How many there were.
+    pub count: usize,
+    /// How many (follower, block) pairs the times are over.
+    pub pairs: usize,
+    /// The median time from the start of a publish until a follower's client held the bytes.
+    pub p50_s: Option<f64>,
+    /// The 99th percentile.
+    pub p99_s: Option<f64>,
+    /// The longest.
+    pub max_s: Option<f64>,
+    /// What a follower took in for a block, on average, as a multiple of the block.
+    pub download_mean: Option<f64>,
+}
+
+impl Followers {
+    pub(super) fn of(facts: &Facts) -> Option<Self> {
+        let (count, pairs) = (facts.plan.followers().len(), facts.followed());
+        let latencies: Sorted = pairs.iter().map(|pair| pair.latency_s).collect();
+        let (mut received, mut delivered) = (0.0, 0.0);
+        for pair in &pairs {
+            if let Some(charged) = facts.charged(pair.block, pair.follower) {
+                received += charged.ingress_bytes as f64;
+                delivered += facts.plan.blocks[pair.block].size_bytes as f64;
+            }
+        }
+        (count > 0).then(|| Self {
+            count,
+            pairs: pairs.len(),
+            p50_s: latencies.percentile(50),
+            p99_s: latencies.percentile(99),
+            max_s: latencies.percentile(100),
+            download_mean: ratio(received, delivered),
+        })
+    }
+}

@@ -1,0 +1,161 @@
+//! Followers: what they get, whom they can do without, and that validators do not feel them.
+
+use swell_lab::history::Answer;
+use swell_lab::plan::Plan;
+use swell_lab::summary::Followers;
+use swell_protocol::wire::Packet;
+use swell_protocol::{Engine, Event, IndexSet, Output, PeerId, Purpose, Receipt, Time};
+
+use crate::harness::{Meddler, Outcome, plan, run, run_meddled};
+
+const VALIDATORS: usize = 16;
+const FOUR: &str = "[{ count = 4 }]";
+const BLOCKS: &str = "[blocks]\ncount = 3\nsize_mb = 1";
+
+/// Eight followers, of the class `near`. `rest` starts inside the `[network]` table.
+fn followed(upstreams: &str, rest: &str) -> Plan {
+    let set = "count = 8\nclasses = [{ name = 'near', mbps = [10, 40] }]";
+    plan(VALIDATORS, &format!("{rest}\n[[followers]]\n{set}\nupstreams = {upstreams}"))
+}
+
+fn served(plan: Plan) -> Outcome {
+    run(plan).holds(&["P1a", "P2a", "P4", "F1", "F2", "F3"])
+}
+
+impl Outcome {
+    fn followers(&self) -> &Followers {
+        self.summary.followers.as_ref().unwrap()
+    }
+}
+
+#[test]
+fn the_download_is_spread_over_the_upstreams_and_little_comes_twice() {
+    let outcome = served(followed(FOUR, &format!("loss = {{ rate = 0.03 }}\n{BLOCKS}")));
+    for remains in outcome.remains.range(VALIDATORS..).map(|(_, remains)| remains) {
+        assert!(remains.status.upstreams.iter().all(|it| it.useful_bytes > 150_000));
+    }
+    assert!(outcome.followers().download_mean.unwrap() < 1.7);
+}
+
+#[test]
+fn a_follower_passes_chunks_on_before_it_has_the_block() {
+    let far = "[[followers]]\ncount = 4\nclasses = [{ mbps = 100 }]
+               upstreams = [{ followers = true, count = 2 }]";
+    let near = "[[followers]]\ncount = 4\nclasses = [{ mbps = 100 }]\nupstreams = [{ count = 4 }]";
+    let outcome =
+        served(plan(VALIDATORS, &format!("[blocks]\ncount = 2\nsize_mb = 1.5\n{near}\n{far}")));
+    let timing = |node: usize| {
+        outcome.history.records.iter().find_map(|record| match record.event {
+            swell_lab::history::Event::Timing { first_chunk_s, rebuilt_s, .. }
+                if record.node == node =>
+            {
+                first_chunk_s.zip(rebuilt_s)
+            }
+            _ => None,
+        })
+    };
+    for node in VALIDATORS + 4..VALIDATORS + 8 {
+        let upstreams = &outcome.history.run.plan.validators[node].upstreams;
+        assert!(upstreams.iter().all(|&it| timing(node).unwrap().0 < timing(it).unwrap().1));
+    }
+}
+
+#[test]
+fn one_honest_upstream_is_enough() {
+    for lies in ["'withhold'", "'corrupt-chunk', 'corrupt-header', 'play-dead'", "{ drip = 0.1 }"] {
+        let rest = format!(
+            "{BLOCKS}\n[groups]\nbad = {{ count = 3 }}\n[expect]\nfollower_deadline_s = 4
+             [[adversaries]]\nwho = {{ group = 'bad' }}\nagainst = {{ followers = true }}\ndo = [{lies}]"
+        );
+        served(followed("[{ group = 'bad', count = 3 }, { except = 'bad' }]", &rest))
+            .delivers_everything();
+    }
+}
+
+#[test]
+fn followers_that_take_all_that_they_can_do_not_slow_validators() {
+    let text = include_str!("../../../../scenarios/followers/hostile.toml");
+    let hostile = &text[text.find("[[adversaries]]").unwrap()..];
+    let rest = format!("queue_ms = 900\n{BLOCKS}");
+    let alone = run(plan(VALIDATORS, &rest)).summary.p99_s.unwrap();
+    let outcome = run(followed(FOUR, &format!("{rest}\n{hostile}"))).holds(&["P2a", "P2e", "P4"]);
+    assert!(outcome.total(|it| it.sent_bytes.get(Purpose::Follower)) > 10 * 3 * 8_000_000);
+    assert!(outcome.summary.p99_s.unwrap() < alone + 0.1);
+}
+
+#[test]
+fn blocks_that_went_by_recipe_reach_followers_whole() {
+    for items in ["ahead = true", "public = 0.7, miss = 0.02"] {
+        served(followed(FOUR, &format!("{BLOCKS}\nitems = {{ {items} }}"))).delivers_everything();
+    }
+}
+
+#[test]
+fn followers_keep_up_with_epochs_and_rounds() {
+    let rest = "[node]\nslots = 'rounds'\nrounds_per_height = 4\nslot_s = 2
+        [blocks]\nsize_mb = 0.5\nlist = [{ slot = 0 }, { slot = 1 }, { slot = 4 }, { slot = 9 }, { slot = 12 }]
+        [[epochs]]\nslot = 8\njoin = 2\nleave = { count = 2 }\nnotice_s = 8";
+    let outcome = served(followed(FOUR, rest));
+    assert_eq!(outcome.followers().pairs, 5 * 8);
+}
+
+#[test]
+fn short_slots_keep_every_validator_capped_and_its_followers_supplied() {
+    let rest = "[node]\nslot_s = 0.25\n[blocks]\ncount = 60\nsize_mb = 0.05
+        [[followers]]\ncount = 8\nclasses = [{ mbps = 20 }]\nupstreams = [{ count = 3 }]";
+    served(plan(4, rest)).delivers_everything();
+}
+
+#[test]
+fn a_follower_finds_an_inconsistent_block_invalid() {
+    let rest = "[blocks]\nsize_mb = 0.3\nlist = [{ slot = 0, conduct = { inconsistent = 'one-bad-chunk' } }]";
+    let outcome = run(followed(FOUR, rest)).holds(&["P3a", "F2"]);
+    for follower in VALIDATORS..VALIDATORS + 8 {
+        assert_eq!(outcome.answers(follower, 0).last().unwrap().1, Answer::Invalid);
+    }
+}
+
+#[test]
+fn a_follower_that_was_away_catches_up_even_through_an_upstream_that_was_away_too() {
+    let rest = "[blocks]\ncount = 5\nsize_mb = 1\n[groups]\nsole = { count = 1 }
+        [[events]]\nat_s = 5\ndo = 'kill'\nfor_s = 21\nwho = { followers = true }
+        [[events]]\nat_s = 5\ndo = 'kill'\nfor_s = 20\nwho = { group = 'sole' }
+        [[events]]\nat_s = 24.9\ndo = 'give-up'\nwho = { group = 'sole' }
+        [[followers]]\ncount = 1\nclasses = [{ mbps = 20 }]\nupstreams = [{ group = 'sole' }]";
+    let outcome = run(followed(FOUR, rest)).holds(&["F2"]);
+    for follower in VALIDATORS..VALIDATORS + 9 {
+        assert!((0..5).all(|block| outcome.held_at(follower, block).is_some()), "{follower}");
+    }
+}
+
+/// Sends followers no piece.
+struct Starve;
+
+impl Meddler for Starve {
+    fn packet(&mut self, to: PeerId, packet: Packet) -> Vec<Packet> {
+        vec![Packet { piece: packet.piece.filter(|_| to.index() < VALIDATORS), ..packet }]
+    }
+}
+
+/// Gives a receipt for whatever it saves.
+struct Vouch;
+
+impl Meddler for Vouch {
+    fn output(&mut self, _: Time, output: Output, swarm: &mut dyn Engine) -> Option<Output> {
+        let Output::Save(header, _) = &output else { return Some(output) };
+        if !swarm.swarm().is_follower() {
+            return Some(output);
+        }
+        let (id, key) = (header.id(), swell_protocol::SecretKey::from_bytes([1; 32]));
+        let receipt = Receipt::sign(&swell_protocol::ChainId([0; 32]), &key, id, IndexSet::EMPTY);
+        Some(Output::Event(Event::Custody(id, Box::new(receipt))))
+    }
+}
+
+#[test]
+fn the_checker_catches_followers_that_starve_or_vouch() {
+    let plan = followed(FOUR, "[blocks]\ncount = 4\nsize_mb = 0.05");
+    let starved = run_meddled(plan.clone(), |_| Starve);
+    ["F1", "F2"].into_iter().for_each(|id| starved.breaks(id));
+    run_meddled(plan, |_| Vouch).breaks("F3");
+}

@@ -1,0 +1,297 @@
+//! The engine of a follower: a node outside the roster, which gets every block from a few upstreams.
+//!
+//! Each upstream announces a block as it hears of it, and is asked for one stripe of it. Whoever has
+//! the whole block goes on into the other stripes, and all are stopped at the k-th chunk. So the
+//! download is spread, one honest upstream is enough, and no timer decides who has failed.
+//!
+//! Headers, verdicts, the disk and this node's own followers are left to a [`Swarm`] that has no
+//! peers. It checks each header as a validator does, and this engine checks each piece likewise.
+
+mod grant;
+mod upstream;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use swell_codec::{Commitment, Root};
+use tracing::debug;
+
+use self::upstream::{Ask, Upstream};
+use crate::catalog::Refusal;
+use crate::serving::MAX_FEEDS;
+use crate::signal::{Alias, Signal};
+use crate::transfers::{Checked, Verified};
+use crate::wire::{Message, Packet, Piece, PieceId, Stripe};
+use crate::{BlockId, Config, Dropped, Engine, Epoch, Event, Header, Input, Offence, Output};
+use crate::{PeerId, PublicKey, Purpose, Slot, Swarm, Time, UpstreamStatus};
+
+/// Links and clients' requests are looked after this often.
+const HOUSEKEEPING: Duration = Duration::from_millis(250);
+/// A block that a client waits for is asked for again if it has gained nothing for this long.
+const STALLED: Duration = Duration::from_secs(1);
+/// After this long it is given up: two of its proposer's allowances.
+const GIVE_UP: Duration = Duration::from_secs(15);
+/// Old blocks are asked for until so many are under way, which leaves room for live ones.
+const MAX_OLD: usize = MAX_FEEDS / 2;
+
+/// A block that is being gathered or rebuilt.
+struct Arrival {
+    id: BlockId,
+    commitment: Commitment,
+    held: Verified,
+    /// The upstreams that answered when it began. Each has the stripe of its position here.
+    sharers: Vec<usize>,
+    first_chunk_at: Option<Time>,
+    gained_at: Time,
+}
+
+impl Arrival {
+    fn is_gathered(&self) -> bool {
+        self.held.count() >= self.held.layout().k()
+    }
+}
+
+/// A follower's part. It is driven through [`Engine`], like a validator's.
+pub struct Follower {
+    swarm: Swarm,
+    upstreams: Vec<Upstream>,
+    /// Each is asked of some upstream, or is one of at most [`MAX_FEEDS`] that wait for the codec.
+    arrivals: Vec<Arrival>,
+    housekeeping_at: Time,
+}
+
+impl Engine for Follower {
+    fn handle(&mut self, now: Time, input: Input) {
+        let cx = self.swarm.cx(now);
+        let count = self.upstreams.len();
+        match input {
+            Input::Connected { peer, packet_bytes, .. } if peer.index() < count => {
+                self.upstreams[peer.index()].on_connected(cx, packet_bytes)
+            }
+            Input::Disconnected(peer) if peer.index() < count => {
+                self.upstreams[peer.index()].on_disconnected(now)
+            }
+            Input::Malformed(peer) if peer.index() < count => {
+                self.upstreams[peer.index()].ban(cx, Offence::Malformed)
+            }
+            Input::Packet(peer, packet) if peer.index() < count => {
+                return self.on_packet(now, peer.index(), packet);
+            }
+            Input::Rebuilt(id, verdict) if self.arrival(id.root).is_some() => {
+                self.end(id.root);
+                self.arrivals.retain(|arrival| arrival.id.root != id.root);
+                self.swarm.adopt(id.root, &verdict);
+            }
+            Input::Slot(_) | Input::Proposer(..) | Input::Epoch(_) => {
+                self.swarm.handle(now, input);
+                for from in 0..count {
+                    for (alias, header) in self.upstreams[from].take_early() {
+                        self.on_announce(now, from, alias, header);
+                    }
+                }
+            }
+            _ => return self.swarm.handle(now, input),
+        }
+        self.forget_unasked();
+    }
+
+    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        if now >= self.housekeeping_at {
+            self.housekeeping(now);
+        }
+        let Self { swarm, upstreams, arrivals, .. } = self;
+        let control = upstreams.iter_mut().find_map(|upstream| upstream.poll(swarm.cx(now)));
+        let held = |root| arrivals.iter().find(|it| it.id.root == root).map(|it| &it.held);
+        control.or_else(|| swarm.transmit(now, held))
+    }
+
+    /// A follower keeps blocks for its own clients and followers. It vouches for nothing.
+    fn poll_output(&mut self) -> Option<Output> {
+        let mut outputs = std::iter::from_fn(|| self.swarm.poll_output());
+        outputs.find(|output| !matches!(output, Output::Event(Event::Custody(..))))
+    }
+
+    fn deadline(&self) -> Time {
+        let own = self.upstreams.iter().map(Upstream::due).fold(self.housekeeping_at, Time::min);
+        own.min(self.swarm.deadline())
+    }
+
+    fn swarm(&self) -> &Swarm {
+        &self.swarm
+    }
+}
+
+impl Follower {
+    /// The most upstreams. Each may have this node hold sixteen blocks.
+    pub const MAX_UPSTREAMS: usize = 16;
+
+    /// A follower that starts at `now`, during `slot`. Each upstream's [`PeerId`] is its position
+    /// among `upstreams`, and the driver must let no validator in under any other.
+    ///
+    /// # Panics
+    /// If there is no upstream, or there are too many.
+    pub fn new(
+        config: Config,
+        upstreams: &[PublicKey],
+        epoch: Arc<Epoch>,
+        slot: Slot,
+        now: Time,
+    ) -> Self {
+        assert!(upstreams.len() <= Self::MAX_UPSTREAMS);
+        let ceiling = config.max_down;
+        let mut swarm = Swarm::new(config, epoch, slot, now);
+        let status = |&key| UpstreamStatus { key, rtt_ms: None, useful_bytes: 0 };
+        swarm.become_follower(upstreams.iter().map(status).collect());
+        let ceiling = ceiling.map(|rate| rate / upstreams.len() as f64);
+        let upstreams = (0..upstreams.len() as u32).map(|at| Upstream::new(PeerId(at), ceiling));
+        Self { swarm, upstreams: upstreams.collect(), arrivals: Vec::new(), housekeeping_at: now }
+    }
+
+    fn arrival(&self, root: Root) -> Option<usize> {
+        self.arrivals.iter().position(|arrival| arrival.id.root == root)
+    }
+
+    fn on_packet(&mut self, now: Time, from: usize, mut packet: Packet) {
+        let Some((sample, messages)) =
+            self.upstreams[from].receive(self.swarm.cx(now), &mut packet)
+        else {
+            return;
+        };
+        for message in messages {
+            if let Message::Announce(alias, header) = message {
+                self.on_announce(now, from, alias, *header);
+            }
+        }
+        let Some(piece) = packet.piece else {
+            return self.swarm.cx(now).counters.received_bytes.add(Purpose::Control, sample.bytes);
+        };
+        let is_useful = self.on_piece(now, from, piece).unwrap_or_else(|offence| {
+            self.upstreams[from].ban(self.swarm.cx(now), offence);
+            false
+        });
+        let purpose = if is_useful { Purpose::Relay } else { Purpose::Surplus };
+        self.swarm.cx(now).counters.received_bytes.add(purpose, sample.bytes);
+        self.upstreams[from].on_piece(now, sample, is_useful);
+    }
+
+    fn on_announce(&mut self, now: Time, from: usize, alias: Alias, header: Header) {
+        let (id, judged) = (header.id(), self.swarm.judge(header));
+        let (cx, upstream) = (self.swarm.cx(now), &mut self.upstreams[from]);
+        match judged {
+            Ok(true) if upstream.is_connected() && !upstream.is_asked_for(id.root) => {}
+            Ok(_) => return,
+            Err(Refusal::Forged) => return upstream.ban(cx, Offence::BadHeader),
+            Err(Refusal::Early) => return upstream.keep_early(cx, alias, header),
+            Err(Refusal::Unwanted(reason)) => return cx.count_drop(reason),
+        }
+        let Some(position) = self.arrival(id.root).or_else(|| self.open(now, from, header)) else {
+            return self.swarm.cx(now).count_drop(Dropped::Transfer);
+        };
+        let arrival = &self.arrivals[position];
+        if arrival.is_gathered() {
+            return;
+        }
+        let count = arrival.sharers.len();
+        let index = arrival.sharers.iter().position(|&it| it == from).unwrap_or(from % count);
+        let stripe = Stripe { index: index as u8, count: count as u8 };
+        // The block that is being sent is gaining, so one always finishes.
+        let gained_at = |root| self.arrival(root).map(|at| self.arrivals[at].gained_at);
+        let is_full = self.upstreams[from].asked().count() >= MAX_FEEDS;
+        let stalest = self.upstreams[from].asked().min_by_key(|&root| gained_at(root));
+        if let Some(root) = stalest.filter(|_| is_full) {
+            self.swarm.cx(now).count_drop(Dropped::Transfer);
+            self.upstreams[from].stop(root);
+        }
+        self.upstreams[from].ask(Ask { id, alias, waiting: Vec::new() }, stripe);
+        self.forget_unasked();
+    }
+
+    fn open(&mut self, now: Time, from: usize, header: Header) -> Option<usize> {
+        if self.arrivals.iter().filter(|arrival| arrival.is_gathered()).count() >= MAX_FEEDS {
+            return None;
+        }
+        let sharers =
+            (0..self.upstreams.len()).filter(|&at| at == from || self.upstreams[at].answers());
+        self.arrivals.push(Arrival {
+            id: header.id(),
+            commitment: header.commitment,
+            held: Verified::new(header.commitment),
+            sharers: sharers.collect(),
+            first_chunk_at: None,
+            gained_at: now,
+        });
+        Some(self.arrivals.len() - 1)
+    }
+
+    /// Checks a piece, and says whether it was new.
+    fn on_piece(&mut self, now: Time, from: usize, piece: Piece) -> Result<bool, Offence> {
+        let Some(ask) = self.upstreams[from].ask_of(piece.alias) else { return Ok(false) };
+        let root = ask.id.root;
+        let arrival = self.arrivals.iter_mut().find(|arrival| arrival.id.root == root);
+        let arrival = arrival.expect("a block that is asked for is being gathered");
+        match (arrival.held.check(piece.id, &piece.bytes)?, piece.id) {
+            (Checked::Uncheckable, _) => {
+                ask.waiting.push(piece);
+                Ok(false)
+            }
+            (checked, PieceId::Proof(group)) => {
+                let is_its = |it: &mut Piece| arrival.held.group_of(it.id) == Some(group.into());
+                for chunk in Vec::from_iter(ask.waiting.extract_if(.., is_its)) {
+                    self.on_piece(now, from, chunk)?;
+                }
+                Ok(checked == Checked::New)
+            }
+            (Checked::Held, _) => Ok(false),
+            (Checked::New, _) => {
+                arrival.gained_at = now;
+                let first_chunk_at = *arrival.first_chunk_at.get_or_insert(now);
+                if arrival.is_gathered() {
+                    let (cx, held) = (self.swarm.cx(now), &arrival.held);
+                    cx.output(Output::Rebuild(arrival.id, arrival.commitment, held.pieces()));
+                    cx.raise(Signal::Gathered(arrival.id, first_chunk_at));
+                    self.end(root);
+                }
+                Ok(true)
+            }
+        }
+    }
+
+    /// Tells every upstream that is sending this root to stop.
+    fn end(&mut self, root: Root) {
+        self.upstreams.iter_mut().for_each(|upstream| upstream.stop(root));
+    }
+
+    /// Drops what no upstream is asked for any more, unless the codec has it.
+    fn forget_unasked(&mut self) {
+        let is_asked = |root| self.upstreams.iter().any(|upstream| upstream.is_asked_for(root));
+        self.arrivals.retain(|arrival| arrival.is_gathered() || is_asked(arrival.id.root));
+    }
+
+    fn housekeeping(&mut self, now: Time) {
+        self.housekeeping_at = now + HOUSEKEEPING;
+        let is_lost = |it: &mut Arrival| !it.is_gathered() && now - it.gained_at > GIVE_UP;
+        for Arrival { id, .. } in Vec::from_iter(self.arrivals.extract_if(.., is_lost)) {
+            debug!(block = ?id, "a block is given up");
+            self.swarm.cx(now).report(Event::Missing(id));
+            self.end(id.root);
+        }
+        let is_coming = |root| {
+            let arrival = self.arrival(root).map(|at| &self.arrivals[at]);
+            arrival.is_some_and(|it| it.is_gathered() || now - it.gained_at < STALLED)
+        };
+        // A random choice keeps roots that nobody has from standing in the way of others.
+        let sought = Vec::from_iter(self.swarm.awaited().filter(|&root| !is_coming(root)));
+        let room = MAX_OLD.saturating_sub(self.arrivals.len()).max(1);
+        let sought = sought.into_iter().choose_multiple(&mut self.swarm.cx(now).rng, room);
+        for (at, upstream) in self.upstreams.iter_mut().enumerate() {
+            upstream.tend(self.swarm.cx(now));
+            sought.iter().for_each(|&root| upstream.find(root));
+            upstream.report(&mut self.swarm.upstreams_mut()[at]);
+        }
+        self.forget_unasked();
+    }
+}
+
+#[cfg(test)]
+mod tests;

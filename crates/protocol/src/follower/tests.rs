@@ -1,0 +1,230 @@
+use super::*;
+use crate::capacity::Intake;
+use crate::fixture::*;
+use crate::links::Link;
+use crate::wire::Hop;
+
+/// The alias of [`Sample::piece`].
+const ALIAS: Alias = 7;
+
+/// A follower, and the far ends of its links to three upstreams.
+struct Rig {
+    follower: Follower,
+    now: Time,
+    links: Vec<Link>,
+    heard: Vec<(usize, Message)>,
+    outputs: Vec<Output>,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let keys = [1, 2, 3].map(|number| key(PeerId(number)).public());
+        let epoch = epoch(validators(0..40));
+        let follower = Follower::new(config(PeerId(99)), &keys, epoch, SLOT, START);
+        let links = (0..3).map(|_| Link::new(START, PACKET_BYTES)).collect();
+        let mut rig = Self { follower, now: START, links, heard: Vec::new(), outputs: Vec::new() };
+        rig.run(ms(10));
+        (0..3).for_each(|from| rig.connect(from));
+        rig
+    }
+
+    fn connect(&mut self, from: usize) {
+        self.links[from] = Link::new(self.now, PACKET_BYTES);
+        let peer = PeerId(from as u32);
+        self.handle(Input::Connected { peer, packet_bytes: PACKET_BYTES, version: 2 });
+    }
+
+    fn handle(&mut self, input: Input) {
+        self.follower.handle(self.now, input);
+        self.run(ms(2));
+    }
+
+    fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            self.now += ms(2);
+            for (from, link) in (0..).zip(&mut self.links) {
+                let intake = Intake { grant: 0.0, own_queue: ms(0) };
+                while let Some(packet) = link.poll(self.now, intake, &mut Vec::new()) {
+                    self.follower.handle(self.now, Input::Packet(PeerId(from), packet));
+                }
+            }
+            while let Some((to, packet)) = self.follower.poll_transmit(self.now) {
+                let link = &mut self.links[to.index()];
+                packet.ack.and_then(|ack| link.acknowledged(self.now, &ack, &mut Vec::new()));
+                let taken =
+                    packet.stamp.and_then(|it| link.receive(self.now, it, 0, packet.messages));
+                self.heard.extend(taken.into_iter().flat_map(|it| it.1).map(|it| (to.index(), it)));
+            }
+            assert!(self.follower.deadline() > self.now, "it never lets its driver sleep");
+            self.outputs.extend(std::iter::from_fn(|| self.follower.poll_output()));
+        }
+        self.follower.swarm().check_invariants();
+    }
+
+    fn announce(&mut self, from: usize, alias: Alias, header: Header) {
+        self.links[from].send(Message::Announce(alias, Box::new(header)));
+        self.run(ms(4));
+    }
+
+    fn give(&mut self, from: usize, piece: Piece) {
+        let intake = || Intake { grant: 0.0, own_queue: ms(0) };
+        let packet = self.links[from].carry(self.now, piece, intake);
+        self.handle(Input::Packet(PeerId(from as u32), packet));
+    }
+
+    /// Each chunk overtakes its proof.
+    fn give_chunks(&mut self, from: usize, block: &Sample, chunks: std::ops::Range<u16>) {
+        for index in chunks {
+            let group = block.layout().group_of(index.into()) as u16;
+            self.give(from, block.piece(PieceId::Chunk(index), Hop::Relay));
+            self.give(from, block.piece(PieceId::Proof(group), Hop::Relay));
+        }
+    }
+
+    fn stripes(&self) -> Vec<(usize, u8, u8)> {
+        pick!(self.heard, (to, Message::Follow(_, it)) => (*to, it.index, it.count))
+    }
+
+    fn dials(&self) -> Vec<u32> {
+        pick!(self.outputs, Output::Dial(peer) => peer.0)
+    }
+}
+
+#[test]
+fn a_block_comes_in_stripes_and_is_kept_without_a_receipt() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    (0..3).for_each(|from| rig.announce(from, ALIAS, block.header));
+    assert_eq!(rig.stripes(), [(0, 0, 3), (1, 1, 3), (2, 2, 3)]);
+    rig.give_chunks(0, &block, 0..20);
+    rig.give_chunks(2, &block, 53..64);
+    assert!(pick!(rig.outputs, Output::Rebuild(..) => ()).is_empty());
+    rig.give_chunks(2, &block, 40..42);
+    assert_eq!(pick!(rig.outputs, Output::Rebuild(_, _, it) => it.chunks.len()), [32]);
+    assert_eq!(pick!(rig.heard, (to, Message::Stop(_)) => *to), [0, 1, 2]);
+
+    rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+    rig.handle(Input::Saved(block.id(), Ok(())));
+    assert_eq!(pick!(rig.outputs, Output::Answer(root, _) => *root), [block.id().root]);
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id), [block.id()]);
+    assert_eq!(pick!(rig.outputs, Output::Save(header, _) => header.id()), [block.id()]);
+    assert!(pick!(rig.outputs, Output::Event(Event::Custody(..)) => ()).is_empty());
+    rig.announce(1, ALIAS, block.header);
+    assert_eq!(rig.stripes().len(), 3, "it asks for a block that it has");
+}
+
+#[test]
+fn it_dials_its_upstreams_and_nobody_else_and_is_ready_with_one() {
+    let mut rig = Rig::new();
+    rig.handle(Input::Fetch(root(1), rig.now + ms(9000)));
+    rig.run(ms(9000));
+    assert_eq!(rig.dials(), [0, 1, 2]);
+    for (from, is_ready) in [(0, true), (1, true), (2, false)] {
+        rig.handle(Input::Disconnected(PeerId(from)));
+        rig.run(HOUSEKEEPING);
+        assert_eq!(rig.follower.swarm().is_ready(), is_ready);
+    }
+    rig.run(ms(2500));
+    assert_eq!(rig.dials(), [0, 1, 2, 0, 1, 2]);
+}
+
+#[test]
+fn an_upstream_that_is_away_gets_no_stripe() {
+    let mut rig = Rig::new();
+    rig.handle(Input::Disconnected(PeerId(1)));
+    [2, 0].into_iter().for_each(|from| rig.announce(from, ALIAS, header(SLOT)));
+    assert_eq!(rig.stripes(), [(2, 1, 2), (0, 0, 2)]);
+}
+
+#[test]
+fn a_false_header_or_piece_costs_its_sender_the_link_for_a_while() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    let mut forged = block.header;
+    forged.signature.0[0] ^= 1;
+    rig.announce(0, ALIAS, forged);
+    rig.announce(1, ALIAS, block.header);
+    let bytes = block.bytes(PieceId::Chunk(1));
+    rig.give(1, Piece { bytes, ..block.piece(PieceId::Chunk(0), Hop::Relay) });
+    rig.give(1, block.piece(PieceId::Proof(0), Hop::Relay));
+    let bans =
+        pick!(rig.outputs, Output::Event(Event::Banned(peer, offence)) => (peer.0, *offence));
+    assert_eq!(bans, [(0, Offence::BadHeader), (1, Offence::BadChunk)]);
+    rig.run(ms(10_000));
+    assert_eq!(rig.dials().len(), 3);
+    assert!(rig.follower.arrivals.is_empty());
+}
+
+#[test]
+fn a_header_that_comes_before_its_slot_waits_for_it() {
+    let mut rig = Rig::new();
+    rig.announce(0, ALIAS, header(SLOT + 3));
+    assert!(rig.stripes().is_empty());
+    rig.handle(Input::Slot(SLOT + 1));
+    assert_eq!(rig.stripes().len(), 1);
+}
+
+#[test]
+fn an_old_block_is_taken_only_for_a_client() {
+    let (mut rig, old) = (Rig::new(), header(SLOT - 10));
+    rig.announce(0, ALIAS, old);
+    rig.run(HOUSEKEEPING);
+    assert!(rig.heard.is_empty());
+    rig.handle(Input::Fetch(old.id().root, rig.now + ms(2000)));
+    rig.run(HOUSEKEEPING);
+    assert_eq!(pick!(rig.heard, (to, Message::Find(_)) => *to), [0, 1, 2]);
+    rig.announce(0, ALIAS, old);
+    assert_eq!(rig.stripes().len(), 1);
+}
+
+#[test]
+fn an_upstream_can_have_only_so_many_blocks_held_and_not_for_ever() {
+    let mut rig = Rig::new();
+    for alias in 0..2 * MAX_FEEDS as u16 {
+        let old = header(SLOT - 10 - u64::from(alias));
+        rig.handle(Input::Fetch(old.id().root, rig.now + ms(1000)));
+        rig.announce(0, alias, old);
+    }
+    assert_eq!(rig.follower.arrivals.len(), MAX_FEEDS);
+    rig.run(GIVE_UP + 2 * HOUSEKEEPING);
+    assert!(rig.follower.arrivals.is_empty());
+    assert_eq!(pick!(rig.heard, (_, Message::Stop(_)) => ()).len(), 2 * MAX_FEEDS);
+}
+
+#[test]
+fn nothing_that_upstreams_do_upsets_it_or_gets_a_false_chunk_to_the_codec() {
+    use rand::{Rng, SeedableRng};
+    let blocks = [SLOT - 9, SLOT, SLOT + 3].map(|slot| Sample::new(slot, 32));
+    let blocks = [&blocks[..], &[Sample::invalid(SLOT)]].concat();
+    let mut verdicts = 0;
+    for seed in 0..20 {
+        let (mut rig, mut rng) = (Rig::new(), rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        for _ in 0..2000 {
+            let (from, at) = (rng.random_range(0..3), rng.random_range(0..blocks.len()));
+            let (block, index) = (&blocks[at], rng.random_range(0..64));
+            let id = [PieceId::Chunk(index), PieceId::Proof(index)][rng.random_range(0..2)];
+            let piece = Piece { alias: at as u16, ..block.piece(id, Hop::Relay) };
+            match rng.random_range(0..1000) {
+                0 => rig.give(from, Piece { id: PieceId::Chunk(rng.random()), ..piece }),
+                1 => rig.announce(from, rng.random_range(0..4), block.header),
+                2 => rig.handle(Input::Disconnected(PeerId(from as u32))),
+                3..10 => rig.connect(from),
+                10..12 => rig.handle(Input::Slot(SLOT + rng.random_range(0..120))),
+                12..30 => rig.handle(Input::Fetch(block.id().root, rig.now + ms(900))),
+                30..90 => rig.announce(from, at as u16, block.header),
+                _ => rig.give(from, piece),
+            }
+            for output in std::mem::take(&mut rig.outputs) {
+                if let Output::Rebuild(id, commitment, pieces) = output {
+                    let verdict = swell_codec::rebuild(&commitment, pieces).unwrap();
+                    assert_eq!(
+                        matches!(verdict, swell_codec::Verdict::Invalid(_)),
+                        id == blocks[3].id()
+                    );
+                    rig.handle(Input::Rebuilt(id, verdict));
+                    verdicts += 1;
+                }
+            }
+        }
+    }
+    assert!(verdicts > 10);
+}

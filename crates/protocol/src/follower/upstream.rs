@@ -1,0 +1,226 @@
+//! One upstream: when to dial it, its link, and what it has been asked for.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use swell_codec::Root;
+
+use super::grant::Grant;
+use crate::capacity::{Intake, Sample};
+use crate::cx::Cx;
+use crate::serving::Session;
+use crate::signal::Alias;
+use crate::wire::{Message, Packet, Piece, PieceId, Stripe};
+use crate::{BlockId, Dropped, Event, Header, Offence, Output, PeerId, Purpose};
+use crate::{Time, UpstreamStatus};
+
+/// A link on which nothing has come for this long is probed, so that a dead upstream gets no stripe.
+const HEARTBEAT: Duration = Duration::from_secs(2);
+/// The pause before an upstream is dialled again.
+const REDIAL: Duration = Duration::from_secs(2);
+/// The same, after it has sent something false.
+const BAN: Duration = Duration::from_secs(60);
+/// So many chunks of a block may wait for their proofs: eight groups. Further ones come again.
+const MAX_WAITING: usize = 256;
+/// So many headers may wait for the chain's word on their slots. The oldest makes way.
+const MAX_EARLY: usize = 16;
+
+/// A block that an upstream has been asked for.
+pub(super) struct Ask {
+    /// As the upstream names it.
+    pub id: BlockId,
+    pub alias: Alias,
+    /// Its chunks that have overtaken their proofs.
+    pub waiting: Vec<Piece>,
+}
+
+/// What lasts as long as one connection.
+struct Connection {
+    session: Session,
+    asks: Vec<Ask>,
+    early: VecDeque<(Alias, Header)>,
+    is_clogged: bool,
+}
+
+pub(super) struct Upstream {
+    peer: PeerId,
+    connection: Option<Connection>,
+    /// Never, while a dial is under way.
+    dial_at: Time,
+    banned_until: Time,
+    grant: Grant,
+    useful_bytes: u64,
+}
+
+/// Opening and closing.
+impl Upstream {
+    pub fn new(peer: PeerId, ceiling: Option<f64>) -> Self {
+        let (dial_at, banned_until) = (Time::ZERO, Time::ZERO);
+        let grant = Grant::new(ceiling);
+        Self { peer, connection: None, dial_at, banned_until, grant, useful_bytes: 0 }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.connection.is_some()
+    }
+
+    /// Whether it is connected, and has not missed a probe.
+    pub fn answers(&self) -> bool {
+        self.connection.as_ref().is_some_and(|it| it.session.link.unanswered_probes() < 2)
+    }
+
+    pub fn on_connected(&mut self, cx: &mut Cx, packet_bytes: usize) {
+        if cx.now < self.banned_until {
+            return self.close(cx);
+        }
+        let mut session = Session::new(cx.now, packet_bytes);
+        session.link.probe(cx.now);
+        let (asks, early) = Default::default();
+        self.connection = Some(Connection { session, asks, early, is_clogged: false });
+    }
+
+    pub fn on_disconnected(&mut self, now: Time) {
+        self.connection = None;
+        self.dial_at = self.banned_until.max(now + REDIAL);
+    }
+
+    fn close(&mut self, cx: &mut Cx) {
+        cx.output(Output::Close(self.peer));
+        self.on_disconnected(cx.now);
+    }
+
+    pub fn ban(&mut self, cx: &mut Cx, offence: Offence) {
+        cx.counters.offences.add(offence, 1);
+        if self.is_connected() {
+            cx.report(Event::Banned(self.peer, offence));
+            self.banned_until = cx.now + BAN;
+            self.close(cx);
+        }
+    }
+
+    /// Dials, probes or closes.
+    pub fn tend(&mut self, cx: &mut Cx) {
+        match &mut self.connection {
+            None if cx.now >= self.dial_at => {
+                self.dial_at = Time::NEVER;
+                cx.output(Output::Dial(self.peer));
+            }
+            Some(it) if it.is_clogged || it.session.is_dead(cx.now) => {
+                cx.counters.dropped.add(Dropped::ClogLink, it.is_clogged.into());
+                self.close(cx);
+            }
+            Some(it) if cx.now - it.session.link.heard_at() >= HEARTBEAT => {
+                it.session.link.probe(cx.now)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn report(&self, status: &mut UpstreamStatus) {
+        let link = self.connection.as_ref().map(|it| &it.session.link);
+        let rtt = link.filter(|link| link.silent_since().is_none()).and_then(|link| link.rtt());
+        status.rtt_ms = rtt.map(|rtt| rtt.as_secs_f64() * 1e3);
+        status.useful_bytes = self.useful_bytes;
+    }
+}
+
+/// What it is asked.
+impl Upstream {
+    fn send(&mut self, message: Message) {
+        if let Some(it) = &mut self.connection {
+            it.is_clogged |= !it.session.link.send(message);
+        }
+    }
+
+    pub fn asked(&self) -> impl Iterator<Item = Root> {
+        self.connection.iter().flat_map(|it| &it.asks).map(|ask| ask.id.root)
+    }
+
+    pub fn is_asked_for(&self, root: Root) -> bool {
+        self.asked().any(|asked| asked == root)
+    }
+
+    pub fn ask_of(&mut self, alias: Alias) -> Option<&mut Ask> {
+        self.connection.as_mut()?.asks.iter_mut().find(|ask| ask.alias == alias)
+    }
+
+    pub fn ask(&mut self, ask: Ask, stripe: Stripe) {
+        self.send(Message::Follow(ask.id, stripe));
+        if let Some(it) = &mut self.connection {
+            it.asks.push(ask);
+        }
+    }
+
+    pub fn stop(&mut self, root: Root) {
+        let asks = self.connection.as_mut().map(|it| &mut it.asks);
+        if let Some(ask) = asks.and_then(|asks| asks.extract_if(.., |it| it.id.root == root).next())
+        {
+            self.send(Message::Stop(ask.id));
+        }
+    }
+
+    pub fn find(&mut self, root: Root) {
+        if self.answers() {
+            self.send(Message::Find(root));
+        }
+    }
+
+    pub fn keep_early(&mut self, cx: &mut Cx, alias: Alias, header: Header) {
+        let Some(Connection { early, .. }) = &mut self.connection else { return };
+        early.retain(|&(_, kept)| kept != header);
+        early.push_back((alias, header));
+        if early.len() > MAX_EARLY {
+            early.pop_front();
+            cx.count_drop(Dropped::FutureHeader);
+        }
+    }
+
+    pub fn take_early(&mut self) -> VecDeque<(Alias, Header)> {
+        self.connection.as_mut().map(|it| std::mem::take(&mut it.early)).unwrap_or_default()
+    }
+}
+
+/// Packets in and out.
+impl Upstream {
+    /// Takes in all of a packet but its piece. Gives what it shows of the path, and the messages
+    /// whose turn has come. `None` means that there is no more to do, or that it will come again.
+    pub fn receive(&mut self, cx: &mut Cx, packet: &mut Packet) -> Option<(Sample, Vec<Message>)> {
+        let Connection { session, asks, .. } = self.connection.as_mut()?;
+        if let Some(ack) = &packet.ack {
+            session.link.acknowledged(cx.now, ack, &mut Vec::new());
+        }
+        let stamp = packet.stamp.filter(|_| session.affords(cx, packet))?;
+        if let Some(Piece { alias, id: PieceId::Chunk(_), .. }) = packet.piece
+            && asks.iter().any(|ask| ask.alias == alias && ask.waiting.len() >= MAX_WAITING)
+        {
+            cx.count_drop(Dropped::UncheckablePiece);
+            return None;
+        }
+        session.link.receive(
+            cx.now,
+            stamp,
+            packet.wire_bytes(),
+            std::mem::take(&mut packet.messages),
+        )
+    }
+
+    pub fn on_piece(&mut self, now: Time, sample: Sample, is_useful: bool) {
+        self.useful_bytes += if is_useful { sample.bytes as u64 } else { 0 };
+        self.grant.on_piece(now, sample, is_useful);
+        if let Some(it) = &mut self.connection {
+            it.session.link.review_grant(now, self.grant.rate());
+        }
+    }
+
+    pub fn due(&self) -> Time {
+        self.connection.as_ref().map_or(Time::NEVER, |it| it.session.link.due())
+    }
+
+    pub fn poll(&mut self, cx: &mut Cx) -> Option<(PeerId, Packet)> {
+        let intake = Intake { grant: self.grant.rate(), own_queue: Duration::ZERO };
+        let packet =
+            self.connection.as_mut()?.session.link.poll(cx.now, intake, &mut Vec::new())?;
+        cx.counters.sent_bytes.add(Purpose::Upkeep, packet.wire_bytes());
+        Some((self.peer, packet))
+    }
+}

@@ -1,0 +1,100 @@
+//! What one follower is still to be sent of one block, and in which order.
+//!
+//! Its stripe goes first, as the chunks come. The other stripes follow once this node has the whole
+//! block, from the far end, which their own upstreams reach last. The feed ends after k chunks. So one
+//! upstream is enough whatever the others do, and nobody has to find out which of them has failed.
+
+use bytes::Bytes;
+use swell_codec::Commitment;
+
+use crate::catalog::Record;
+use crate::signal::Alias;
+use crate::transfers::Verified;
+use crate::wire::{PieceId, Stripe};
+use crate::{BlockId, IndexSet};
+
+/// Where a block's chunks are to be had.
+pub(crate) enum Source<'a> {
+    /// None may be sent now.
+    Nothing,
+    /// These have come so far.
+    Arriving(&'a Verified),
+    /// These gave its verdict, or followed from it.
+    Whole(&'a Verified),
+    /// Custody has k or more.
+    Disk,
+}
+
+pub(super) struct Feed {
+    pub id: BlockId,
+    pub alias: Alias,
+    pub commitment: Commitment,
+    /// Whether its slot was live when it was asked for.
+    pub is_live: bool,
+    /// The unsent chunks of the stripe, and those that were lost.
+    first: IndexSet,
+    /// The other unsent chunks.
+    rest: IndexSet,
+    /// The groups whose proofs have been sent.
+    proofs: IndexSet,
+    /// How many chunks have been sent, and are not known to be lost.
+    sent: u32,
+}
+
+impl Feed {
+    pub fn new(record: &Record, is_live: bool, stripe: Stripe) -> Self {
+        let commitment = record.header.commitment;
+        let layout = commitment.layout();
+        let mut first = IndexSet::EMPTY;
+        for group in (0..layout.groups()).filter(|&group| stripe.has(group)) {
+            first.insert_run(layout.chunks_of(group));
+        }
+        let rest = IndexSet::from(0..layout.n()).difference(&first);
+        let (id, alias, proofs) = (record.header.id(), record.alias, IndexSet::EMPTY);
+        Self { id, alias, commitment, is_live, first, rest, proofs, sent: 0 }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.sent >= self.commitment.layout().k()
+    }
+
+    /// The next of the `held` pieces. A group's proof goes before its first chunk.
+    pub fn next(&mut self, held: &Verified, is_whole: bool) -> Option<(PieceId, Bytes)> {
+        let rest = || self.rest.last_common(held.chunks()).filter(|_| is_whole);
+        let index =
+            self.first.first_common(held.chunks()).or_else(rest).filter(|_| !self.is_done())?;
+        let group = held.layout().group_of(index);
+        let id = if self.proofs.insert(group) {
+            PieceId::Proof(group as u16)
+        } else {
+            self.first.remove(index);
+            self.rest.remove(index);
+            self.sent += 1;
+            PieceId::Chunk(index as u16)
+        };
+        Some((id, held.get(id).expect("a chunk is held with its proof")))
+    }
+
+    /// The next chunks that it would take from a disk that has these, `count` at most.
+    pub fn upcoming(&self, on_disk: &IndexSet, count: usize) -> IndexSet {
+        let (first, rest) = (self.first.intersection(on_disk), self.rest.intersection(on_disk));
+        let order = first.iter().chain(Vec::from_iter(rest.iter()).into_iter().rev());
+        let owed = self.commitment.layout().k().saturating_sub(self.sent);
+        order.take(count.min(owed as usize)).collect()
+    }
+
+    /// A lost proof goes again in front of one of its chunks, which may be the only ones left.
+    pub fn on_lost(&mut self, id: PieceId) {
+        let mut chunks = match id {
+            PieceId::Chunk(index) => u32::from(index)..u32::from(index) + 1,
+            PieceId::Proof(group) if self.proofs.remove(group.into()) => {
+                self.commitment.layout().chunks_of(group.into())
+            }
+            PieceId::Proof(_) => return,
+        };
+        if let Some(index) = chunks.find(|&i| !self.first.contains(i) && !self.rest.contains(i)) {
+            self.first.insert(index);
+            self.sent = self.sent.saturating_sub(1);
+        }
+    }
+}

@@ -1,0 +1,331 @@
+//! Serving followers: nodes outside the roster, which get what this node has to spare.
+//!
+//! This part owns their links, and a [`Feed`] for each block that one has asked for. It reads the
+//! chunks that the node has anyway, and raises no signal. No other part knows a [`FollowerId`], so
+//! nothing that a follower says can count as a receipt, a claim, a measurement or an answer to Sync.
+//!
+//! Who is a follower, and how many there may be, is the driver's business.
+
+mod feed;
+
+use std::time::Duration;
+
+use swell_codec::{Pieces, Root};
+
+use self::feed::Feed;
+pub(crate) use self::feed::Source;
+use crate::bucket::Bucket;
+use crate::capacity::Intake;
+use crate::catalog::Record;
+use crate::cx::Cx;
+use crate::links::Link;
+use crate::signal::Shipment;
+use crate::transfers::Verified;
+use crate::wire::{Hop, Message, Packet, Piece, Stripe};
+use crate::{BlockId, Dropped, IndexSet, Output, PeerId, Time};
+
+/// The most blocks that a follower may be asking one upstream for.
+pub(crate) const MAX_FEEDS: usize = 16;
+/// A link that has not answered for this long is closed.
+pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(12);
+/// The messages and urgent packets that either end may send each second, and for how long it may
+/// save that up. An honest one that catches up sends about half.
+const REQUESTS_PER_S: f64 = 200.0;
+const REQUEST_BURST: Duration = Duration::from_secs(2);
+/// A follower gets so many pieces in a row, which can leave in one system call.
+const RUN: usize = 8;
+/// One read for a follower has this many bytes. There is one in a tick at most, for all of them.
+const READ_BYTES: usize = 512 << 10;
+/// The pause after a read that failed, and between searches for blocks that this node has missed.
+const PAUSE: Duration = Duration::from_secs(1);
+/// Followers send no pieces.
+const NO_INTAKE: Intake = Intake { grant: 0.0, own_queue: Duration::ZERO };
+
+/// A driver's short name for a follower that it has let in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FollowerId(pub u16);
+
+impl FollowerId {
+    /// Connections from this number on are followers'. No node knows of so many validators.
+    const FIRST: u32 = 1 << 16;
+
+    /// The name of its connection, in an engine's inputs and outputs.
+    pub fn connection(self) -> PeerId {
+        PeerId(Self::FIRST + u32::from(self.0))
+    }
+
+    /// The follower whose connection this is, if it is one's.
+    pub fn of(connection: PeerId) -> Option<Self> {
+        u16::try_from(connection.0.checked_sub(Self::FIRST)?).ok().map(Self)
+    }
+}
+
+/// One end of a link between a follower and an upstream.
+pub(crate) struct Session {
+    pub link: Link,
+    requests: Bucket,
+}
+
+impl Session {
+    pub fn new(now: Time, packet_bytes: usize) -> Self {
+        let requests = Bucket::new(REQUESTS_PER_S, REQUEST_BURST);
+        Self { link: Link::new(now, packet_bytes), requests }
+    }
+
+    /// Whether the other end may ask for the work that this packet causes. If not, the packet is
+    /// not acknowledged, and will come again.
+    pub fn affords(&mut self, cx: &mut Cx, packet: &Packet) -> bool {
+        let is_urgent = packet.stamp.is_some_and(|stamp| stamp.urgent);
+        let price = packet.messages.len().max(is_urgent.into());
+        let is_paid = price == 0 || self.requests.try_spend(cx.now, price);
+        if !is_paid {
+            cx.count_drop(Dropped::FloodMessage);
+        }
+        is_paid
+    }
+
+    pub fn is_dead(&self, now: Time) -> bool {
+        self.link.silent_since().is_some_and(|since| now - since > MAX_SILENCE)
+    }
+}
+
+struct Seat {
+    id: FollowerId,
+    session: Session,
+    /// In the order of serving: live blocks before old ones, and each as they were asked for.
+    feeds: Vec<Feed>,
+    /// The chunks that were last read for it, and when.
+    read: Option<(Root, Verified)>,
+    read_at: Time,
+    /// The block of which it needs more from the disk.
+    waits_for: Option<Root>,
+    /// Whether the node had nothing for it when it last looked. Only an input can change that.
+    is_starved: bool,
+    /// Whether it has let its messages pile up.
+    is_clogged: bool,
+}
+
+impl Seat {
+    fn on_lost(&mut self, lost: Vec<Shipment>) {
+        for Shipment { alias, id, .. } in lost {
+            self.feeds.iter_mut().filter(|feed| feed.alias == alias).for_each(|f| f.on_lost(id));
+        }
+    }
+
+    fn next_piece<'a>(&mut self, source: impl Fn(&Feed) -> Source<'a>) -> Option<Piece> {
+        self.waits_for = None;
+        for feed in self.feeds.iter_mut().filter(|feed| !feed.is_done()) {
+            let root = feed.id.root;
+            let next = match source(feed) {
+                Source::Nothing => None,
+                Source::Arriving(held) => feed.next(held, false),
+                Source::Whole(held) => feed.next(held, true),
+                Source::Disk if self.waits_for.is_some() => None,
+                Source::Disk => {
+                    let read = self.read.as_ref().filter(|(of, _)| *of == root);
+                    let next = read.and_then(|(_, held)| feed.next(held, true));
+                    self.waits_for = next.is_none().then_some(root);
+                    next
+                }
+            };
+            if let Some((id, bytes)) = next {
+                return Some(Piece { alias: feed.alias, id, hop: Hop::Relay, bytes });
+            }
+        }
+        None
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Serving {
+    /// One for each connection, in the order of their turns.
+    seats: Vec<Seat>,
+    /// How many pieces the first has had in this turn.
+    run: usize,
+    may_read_at: Time,
+    may_search_at: Time,
+}
+
+/// What followers say.
+impl Serving {
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = FollowerId> {
+        self.seats.iter().map(|seat| seat.id)
+    }
+
+    fn seat(&mut self, id: FollowerId) -> Option<&mut Seat> {
+        self.seats.iter_mut().find(|seat| seat.id == id)
+    }
+
+    pub fn on_connected(&mut self, now: Time, id: FollowerId, packet_bytes: usize) {
+        self.on_disconnected(id);
+        self.seats.push(Seat {
+            id,
+            session: Session::new(now, packet_bytes),
+            feeds: Vec::new(),
+            read: None,
+            read_at: now,
+            waits_for: None,
+            is_starved: true,
+            is_clogged: false,
+        });
+    }
+
+    pub fn on_disconnected(&mut self, id: FollowerId) {
+        self.seats.retain(|seat| seat.id != id);
+    }
+
+    /// Takes in a packet, and gives the messages whose turn has come.
+    pub fn on_packet(&mut self, cx: &mut Cx, id: FollowerId, packet: Packet) -> Vec<Message> {
+        let Some(seat) = self.seat(id) else { return Vec::new() };
+        if let Some(ack) = &packet.ack {
+            let mut lost = Vec::new();
+            seat.session.link.acknowledged(cx.now, ack, &mut lost);
+            seat.on_lost(lost);
+        }
+        let (stamp, wire_bytes) = (packet.stamp, packet.wire_bytes());
+        let stamp = stamp.filter(|_| seat.session.affords(cx, &packet));
+        let link = &mut seat.session.link;
+        let taken = stamp.and_then(|it| link.receive(cx.now, it, wire_bytes, packet.messages));
+        taken.map(|(_, messages)| messages).unwrap_or_default()
+    }
+
+    pub fn on_follow(
+        &mut self,
+        cx: &mut Cx,
+        id: FollowerId,
+        (record, is_live): (&Record, bool),
+        stripe: Stripe,
+    ) {
+        let Some(Seat { feeds, .. }) = self.seat(id) else { return };
+        let root = record.header.id().root;
+        if feeds.len() >= MAX_FEEDS || feeds.iter().any(|feed| feed.id.root == root) {
+            return cx.count_drop(Dropped::Request);
+        }
+        let position = feeds.partition_point(|feed| feed.is_live || !is_live);
+        feeds.insert(position, Feed::new(record, is_live, stripe));
+    }
+
+    pub fn on_stop(&mut self, id: FollowerId, root: Root) {
+        if let Some(seat) = self.seat(id) {
+            seat.feeds.retain(|feed| feed.id.root != root);
+            seat.read.take_if(|(of, _)| *of == root);
+        }
+    }
+
+    /// Whether the node may look for one more block for its followers' sake.
+    pub fn may_search(&mut self, now: Time) -> bool {
+        let may = now >= self.may_search_at;
+        if may {
+            self.may_search_at = now + PAUSE;
+        }
+        may
+    }
+}
+
+/// What they are sent.
+impl Serving {
+    pub fn send(&mut self, id: FollowerId, message: Message) {
+        if let Some(seat) = self.seat(id) {
+            seat.is_clogged |= !seat.session.link.send(message);
+        }
+    }
+
+    /// The next packet without a piece. `allowed_at` says when the upload budget allows one.
+    pub fn next_control(
+        &mut self,
+        now: Time,
+        allowed_at: impl Fn(FollowerId) -> Time,
+    ) -> Option<(FollowerId, Packet)> {
+        let is_due =
+            |seat: &&mut Seat| seat.session.link.due() <= now && allowed_at(seat.id) <= now;
+        self.seats.iter_mut().filter(is_due).find_map(|seat| {
+            let mut lost = Vec::new();
+            let packet = seat.session.link.poll(now, NO_INTAKE, &mut lost);
+            seat.on_lost(lost);
+            Some((seat.id, packet?))
+        })
+    }
+
+    /// The next piece, if the uplink `has_room`. Followers take turns, each within its own grant.
+    /// `source` says where a block's chunks are to be had.
+    pub fn next_piece<'a>(
+        &mut self,
+        now: Time,
+        has_room: bool,
+        source: impl Fn(BlockId) -> Source<'a>,
+    ) -> Option<(FollowerId, Packet)> {
+        let (position, piece) =
+            self.seats.iter_mut().enumerate().find_map(|(position, seat)| {
+                let may_go = has_room && seat.session.link.ready_at().is_some_and(|at| at <= now);
+                let piece = may_go.then(|| seat.next_piece(|feed| source(feed.id))).flatten();
+                seat.is_starved =
+                    seat.feeds.iter().all(Feed::is_done) || (may_go && piece.is_none());
+                Some((position, piece?))
+            })?;
+        let seat = &mut self.seats[position];
+        let sent = (seat.id, seat.session.link.carry(now, piece, || NO_INTAKE));
+        self.run = if position == 0 { (self.run + 1) % RUN } else { 1 };
+        self.seats.rotate_left(position + usize::from(self.run == 0));
+        Some(sent)
+    }
+
+    /// When it may next have a packet, if the uplink has room for pieces at `room_at`.
+    pub fn deadline(&self, room_at: Time, allowed_at: impl Fn(FollowerId) -> Time) -> Time {
+        let due = |seat: &Seat| {
+            let link = &seat.session.link;
+            let piece_at = link.ready_at().filter(|_| !seat.is_starved).unwrap_or(Time::NEVER);
+            link.due().max(allowed_at(seat.id)).min(piece_at.max(room_at))
+        };
+        self.seats.iter().map(due).min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn waits_for_disk(&self) -> bool {
+        self.seats.iter().any(|seat| seat.waits_for.is_some())
+    }
+
+    /// The chunks to read for the follower that has waited longest. `on_disk` gives a root's.
+    pub fn next_read(
+        &mut self,
+        now: Time,
+        on_disk: impl Fn(Root) -> IndexSet,
+    ) -> Option<(BlockId, IndexSet)> {
+        let waiting = self.seats.iter_mut().filter(|seat| seat.waits_for.is_some());
+        let seat = waiting.min_by_key(|seat| seat.read_at).filter(|_| now >= self.may_read_at)?;
+        let root = seat.waits_for.take()?;
+        let feed = seat.feeds.iter().find(|feed| feed.id.root == root)?;
+        (seat.read, seat.read_at) = (Some((root, Verified::new(feed.commitment))), now);
+        let count = READ_BYTES / feed.commitment.layout().chunk_bytes();
+        Some((feed.id, feed.upcoming(&on_disk(root), count)))
+    }
+
+    /// The disk has answered, with nothing if the read failed. It may have been another part's read.
+    pub fn on_loaded(&mut self, now: Time, root: Root, pieces: Option<&Pieces>) {
+        let Some(pieces) = pieces else { return self.may_read_at = now + PAUSE };
+        for (of, held) in self.seats.iter_mut().filter_map(|seat| seat.read.as_mut()) {
+            if *of == root && held.count() == 0 {
+                held.add(pieces);
+            }
+        }
+    }
+
+    /// Ends the feeds of blocks that are no longer known, and closes the links that do not work.
+    /// Gives the followers that it has dropped.
+    pub fn tend(&mut self, cx: &mut Cx, is_known: impl Fn(BlockId) -> bool) -> Vec<FollowerId> {
+        self.seats.iter_mut().for_each(|seat| seat.feeds.retain(|feed| is_known(feed.id)));
+        let now = cx.now;
+        let gone = self.seats.extract_if(.., |seat| seat.is_clogged || seat.session.is_dead(now));
+        let close = |seat: Seat| {
+            cx.counters.dropped.add(Dropped::ClogLink, seat.is_clogged.into());
+            cx.output(Output::Close(seat.id.connection()));
+            seat.id
+        };
+        gone.map(close).collect()
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.seats.iter().all(|seat| seat.feeds.len() <= MAX_FEEDS));
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,142 @@
+use super::*;
+use crate::fixture::*;
+use crate::wire::PieceId;
+use crate::{Engine, Input, PublishError, Swarm};
+
+const FOLLOWER: FollowerId = FollowerId(3);
+const HALF: Stripe = Stripe { index: 1, count: 2 };
+const QUARTER: Stripe = Stripe { index: 1, count: 4 };
+
+fn holding(block: &Sample, chunks: std::ops::Range<u32>) -> Verified {
+    let mut held = Verified::new(block.header.commitment);
+    held.add(&block.pieces(&set(chunks)));
+    held
+}
+
+fn drain(feed: &mut Feed, held: &Verified, is_whole: bool) -> Vec<PieceId> {
+    std::iter::from_fn(|| Some(feed.next(held, is_whole)?.0)).take(1000).collect()
+}
+
+fn chunks(pieces: &[PieceId]) -> Vec<u16> {
+    pick!(pieces, PieceId::Chunk(index) => *index)
+}
+
+#[test]
+fn a_stripe_goes_as_it_comes_and_the_others_from_the_far_end_until_k() {
+    let block = Sample::new(SLOT, 32);
+    let mut feed = Feed::new(World::new(4).know(block.header), true, QUARTER);
+    let first = drain(&mut feed, &holding(&block, 0..8), false);
+    assert_eq!(first, [1, 5].map(|it| [PieceId::Proof(it), PieceId::Chunk(it)]).concat());
+    let expected = (9..64).step_by(4).chain((0..64).rev().filter(|it| it % 4 != 1).take(16));
+    let upcoming = feed.upcoming(&set(0..64), 99);
+    let rest = chunks(&drain(&mut feed, &holding(&block, 0..64), true));
+    assert_eq!(rest, Vec::from_iter(expected));
+    assert_eq!(upcoming, rest.into_iter().map(u32::from).collect());
+}
+
+#[test]
+fn what_is_lost_goes_again_even_after_the_last_chunk() {
+    let block = Sample::new(SLOT, 64);
+    let (mut feed, held) =
+        (Feed::new(World::new(4).know(block.header), true, HALF), holding(&block, 0..128));
+    drain(&mut feed, &held, true);
+    feed.on_lost(PieceId::Chunk(7));
+    feed.on_lost(PieceId::Proof(1));
+    let again = [PieceId::Proof(1), PieceId::Chunk(2), PieceId::Chunk(7)];
+    assert_eq!(drain(&mut feed, &held, true), again);
+}
+
+/// A validator that no other validator answers, and the far end of its link to a follower.
+struct Rig {
+    swarm: Swarm,
+    now: Time,
+    link: Link,
+    heard: Vec<Message>,
+    pieces: Vec<PieceId>,
+    outputs: Vec<Output>,
+}
+
+impl Rig {
+    fn new(size: u32, slot: u64) -> Self {
+        let mut swarm = Swarm::new(config(ME), epoch(validators(0..size)), slot, START);
+        let peer = FOLLOWER.connection();
+        swarm.handle(START, Input::Connected { peer, packet_bytes: PACKET_BYTES, version: 2 });
+        let (heard, pieces, outputs) = Default::default();
+        Self { swarm, now: START, link: Link::new(START, PACKET_BYTES), heard, pieces, outputs }
+    }
+
+    fn say(&mut self, message: Message, span: Duration) {
+        self.link.send(message);
+        let (end, intake) = (self.now + span, Intake { grant: 1e6, ..NO_INTAKE });
+        while self.now < end {
+            self.now += ms(2);
+            while let Some(packet) = self.link.poll(self.now, intake, &mut Vec::new()) {
+                self.swarm.handle(self.now, Input::Packet(FOLLOWER.connection(), packet));
+            }
+            while let Some((_, packet)) = self.swarm.poll_transmit(self.now) {
+                packet.ack.and_then(|it| self.link.acknowledged(self.now, &it, &mut Vec::new()));
+                self.pieces.extend(packet.piece.map(|piece| piece.id));
+                let Some(stamp) = packet.stamp else { continue };
+                let taken = self.link.receive(self.now, stamp, 0, packet.messages);
+                self.heard.extend(taken.into_iter().flat_map(|it| it.1));
+            }
+            assert!(self.swarm.deadline() > self.now, "it never lets its driver sleep");
+            self.outputs.extend(std::iter::from_fn(|| self.swarm.poll_output()));
+        }
+        self.swarm.check_invariants();
+    }
+}
+
+#[test]
+fn a_follower_is_no_peer_and_cannot_tell_a_node_that_it_may_sign() {
+    let mut rig = Rig::new(2, MY_SLOT);
+    rig.say(Message::Subscribe { epoch: 0, limit: 9 }, ms(500));
+    rig.say(Message::Headers(vec![header(MY_SLOT - 1)]), ms(10));
+    rig.say(Message::Synced { slot: MY_SLOT, has_blocks: true }, ms(500));
+    let status = rig.swarm.status();
+    assert_eq!((status.followers, status.peers.len(), status.subscribers), (1, 0, 0));
+    assert!(rig.heard.is_empty() && status.blocks.is_empty());
+    assert_eq!(rig.swarm.may_publish(MY_SLOT, 1, None), Err(PublishError::CatchingUp));
+}
+
+#[test]
+fn a_proposer_sends_followers_nothing_of_a_block_that_validators_have_yet_to_certify() {
+    let sent = |size| {
+        let (mut rig, block) = (Rig::new(size, MY_SLOT), Sample::new(MY_SLOT, 32));
+        rig.swarm.handle(START, Input::Publish(MY_SLOT, block.encoded.clone()));
+        rig.say(Message::Follow(block.id(), HALF), ms(5000));
+        assert_eq!(pick!(rig.heard, Message::Announce(_, it) => it.id()), [block.id()]);
+        chunks(&rig.pieces).len()
+    };
+    assert_eq!([1, 4].map(sent), [32, 0]);
+}
+
+#[test]
+fn an_old_block_is_read_from_the_disk_a_little_at_a_time() {
+    let (mut rig, block) = (Rig::new(1, SLOT), Sample::new(SLOT - 10, 512));
+    let restored = Input::Restored { header: Box::new(block.header), chunks: set(0..512) };
+    rig.swarm.handle(START, restored);
+    rig.say(Message::Find(block.id().root), ms(10));
+    assert_eq!(pick!(rig.heard, Message::Announce(_, it) => it.id()), [block.id()]);
+    rig.say(Message::Follow(block.id(), HALF), ms(100));
+    for _ in 0..4 {
+        let outputs = std::mem::take(&mut rig.outputs);
+        for asked in pick!(outputs, Output::Load(_, asked) => asked.clone()) {
+            rig.swarm.handle(rig.now, Input::Loaded(block.id(), Ok(block.pieces(&asked))));
+        }
+        rig.say(Message::Keep(true), ms(1500));
+    }
+    assert_eq!(sorted(chunks(&rig.pieces)), Vec::from_iter(0..512));
+}
+
+#[test]
+fn a_follower_may_have_only_so_many_blocks_open() {
+    let (mut world, mut serving) = (World::new(4), Serving::default());
+    let cx = &mut Cx::new(START, [0; 32]);
+    serving.on_connected(START, FOLLOWER, PACKET_BYTES);
+    for slot in SLOT - 1 - MAX_FEEDS as u64..SLOT {
+        serving.on_follow(cx, FOLLOWER, (world.know(header(slot)), slot % 2 == 0), HALF);
+    }
+    assert_eq!(cx.counters.dropped.get(Dropped::Request), 1);
+    assert!(serving.seats[0].feeds.is_sorted_by_key(|feed| (!feed.is_live, feed.id)));
+}

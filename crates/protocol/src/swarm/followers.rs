@@ -1,0 +1,218 @@
+//! Where followers meet the swarm: those that this node serves, and the engine of a node that is one.
+//!
+//! A follower's inputs turn off here, before any other part sees them. Only the upload's ledger hears
+//! of its connection, since every byte must be paid for.
+
+use swell_codec::{Root, Verdict};
+
+use super::Swarm;
+use crate::catalog::{Record, Refusal};
+use crate::cx::Cx;
+use crate::egress::Pace;
+use crate::serving::Source;
+use crate::transfers::{Env, Verified};
+use crate::wire::{Message, Packet};
+use crate::{BlockId, FollowerId, Header, Input, Offence, Output, PeerId, Purpose};
+use crate::{Time, UpstreamStatus};
+
+/// A follower does not measure its link. Without a ceiling it takes it to carry 1 Gbps, and leaves
+/// the rest to the grants of those that it serves.
+const FOLLOWER_UPLINK: f64 = 125e6;
+
+/// Serving followers.
+impl Swarm {
+    /// Takes an input that comes from a follower, and gives back any other.
+    pub(super) fn divert(&mut self, input: Input) -> Option<Input> {
+        let (Input::Connected { peer, .. }
+        | Input::Disconnected(peer)
+        | Input::Packet(peer, _)
+        | Input::Malformed(peer)) = input
+        else {
+            return Some(input);
+        };
+        let Some(id) = FollowerId::of(peer) else { return Some(input) };
+        match input {
+            Input::Connected { packet_bytes, .. } => {
+                self.serving.on_connected(self.cx.now, id, packet_bytes);
+                let live = self.catalog.in_slots(self.peers.members.live_slots());
+                let live = live.filter(|record| record.is_for_all()).map(|r| r.header.id());
+                Vec::from_iter(live).into_iter().for_each(|block| self.announce_to(id, block));
+            }
+            Input::Packet(_, packet) => {
+                self.cx.counters.received_bytes.add(Purpose::Follower, packet.wire_bytes());
+                for message in self.serving.on_packet(&mut self.cx, id, packet) {
+                    self.on_follower_message(id, message);
+                }
+            }
+            _ => {
+                if let Input::Malformed(_) = input {
+                    self.cx.counters.offences.add(Offence::Malformed, 1);
+                    self.cx.output(Output::Close(peer));
+                }
+                self.serving.on_disconnected(id);
+                self.egress.on_link_down(peer);
+            }
+        }
+        None
+    }
+
+    fn on_follower_message(&mut self, id: FollowerId, message: Message) {
+        let now = self.cx.now;
+        match message {
+            Message::Follow(block, stripe) => {
+                if let Some(record) = self.catalog.unexpired(block) {
+                    let is_live = self.is_live(record);
+                    self.serving.on_follow(&mut self.cx, id, (record, is_live), stripe);
+                }
+            }
+            Message::Stop(block) => self.serving.on_stop(id, block.root),
+            Message::Find(root) => {
+                let Some(record) = self.catalog.with_root(root).next() else { return };
+                // This node has missed the block, and may be the only upstream that will look for it.
+                if !self.is_live(record) && self.lacks(root) && self.serving.may_search(now) {
+                    self.recovery.on_request(&mut self.cx, root, now);
+                }
+                self.announce_to(id, record.header.id());
+            }
+            _ => {}
+        }
+    }
+
+    fn is_live(&self, record: &Record) -> bool {
+        record.is_for_all() && self.peers.members.live_slots().contains(&record.header.slot)
+    }
+
+    /// Tells every follower of a block that has just been admitted, if it is live.
+    pub(super) fn announce_to_followers(&mut self, block: BlockId) {
+        if self.catalog.get(block).is_some_and(|record| self.is_live(record)) {
+            Vec::from_iter(self.serving.ids())
+                .into_iter()
+                .for_each(|id| self.announce_to(id, block));
+        }
+    }
+
+    fn announce_to(&mut self, id: FollowerId, block: BlockId) {
+        let Some(record) = self.catalog.get(block) else { return };
+        let message = Message::Announce(record.alias, Box::new(record.header));
+        self.egress.credit(self.cx.now, id.connection(), record.alias, message.wire_bytes());
+        self.serving.send(id, message);
+    }
+
+    /// The next packet for a follower. It is asked for only when validators are owed none.
+    /// `arriving` gives what this node has of a block, if it is a follower itself.
+    pub(super) fn next_for_follower<'a>(
+        &mut self,
+        arriving: impl Fn(Root) -> Option<&'a Verified>,
+    ) -> Option<(PeerId, Packet)> {
+        let Self { cx, serving, egress, .. } = self;
+        let now = cx.now;
+        let allowed_at = |id: FollowerId| egress.control_allowed_at(id.connection(), false);
+        if let Some((id, packet)) = serving.next_control(now, allowed_at) {
+            egress.charge_control(cx, id.connection(), packet.wire_bytes());
+            return Some((id.connection(), packet));
+        }
+        let source = |id: BlockId| {
+            let Some(record) = self.catalog.get(id) else { return Source::Nothing };
+            // The allowance of this node's own block is for validators, until they have certified it.
+            let is_reserved = record.header.proposer == self.peers.members.key()
+                && (self.dispersal.is_needed() || self.transfers.askers_wait(now, id));
+            let k = record.header.commitment.layout().k();
+            match self.transfers.held(id.root) {
+                _ if is_reserved || egress.allowed_at(record.alias) > now => Source::Nothing,
+                Some(held) if held.has_verdict() => Source::Whole(held),
+                _ if self.custody.held_of(id.root).len() >= k => Source::Disk,
+                held => arriving(id.root).or(held).map_or(Source::Nothing, Source::Arriving),
+            }
+        };
+        let next = serving.next_piece(now, egress.has_room(now, Pace::Scavenger), source);
+        if let Some((id, packet @ Packet { piece: Some(piece), .. })) = &next {
+            let bytes = packet.wire_bytes();
+            egress.on_paced(Pace::Scavenger);
+            egress.charge_piece(cx, id.connection(), piece.alias, Purpose::Follower, bytes);
+        }
+        if next.is_some() || serving.waits_for_disk() {
+            self.wake();
+        }
+        next.map(|(id, packet)| (id.connection(), packet))
+    }
+
+    pub(super) fn next_for_follower_at(&self) -> Time {
+        let allowed_at = |id: FollowerId| self.egress.control_allowed_at(id.connection(), false);
+        self.serving.deadline(self.egress.room_at(Pace::Scavenger), allowed_at)
+    }
+
+    /// Starts a read for a follower, if the disk has nothing else to do.
+    pub(super) fn read_for_follower(&mut self) {
+        if self.serving.waits_for_disk()
+            && self.custody.is_idle()
+            && let Some((block, chunks)) =
+                self.serving.next_read(self.cx.now, |root| self.custody.held_of(root))
+        {
+            self.custody.load(&mut self.cx, block, chunks);
+        }
+    }
+
+    pub(super) fn tend_followers(&mut self) {
+        for id in self.serving.tend(&mut self.cx, |id| self.catalog.unexpired(id).is_some()) {
+            self.egress.on_link_down(id.connection());
+        }
+    }
+}
+
+/// What a [`Follower`](crate::Follower) asks of the swarm that keeps its records. That has no peers.
+impl Swarm {
+    pub(crate) fn become_follower(&mut self, upstreams: Vec<UpstreamStatus>) {
+        assert!(!upstreams.is_empty(), "a follower with nobody to follow");
+        self.upstreams = upstreams;
+        self.peers.links.limit_dials(Some(0));
+        self.peers.capacity.guess(self.config.max_up.or(Some(FOLLOWER_UPLINK)), None);
+    }
+
+    pub(crate) fn upstreams_mut(&mut self) -> &mut [UpstreamStatus] {
+        &mut self.upstreams
+    }
+
+    pub(crate) fn cx(&mut self, now: Time) -> &mut Cx {
+        self.cx.now = now;
+        &mut self.cx
+    }
+
+    /// Takes in an upstream's header, and says whether its block is wanted.
+    pub(crate) fn judge(&mut self, header: Header) -> Result<bool, Refusal> {
+        let (judged, root) = (self.take_header(header, false), header.id().root);
+        self.route();
+        let is_new = |record: &Record| self.is_live(record) && record.outcome.is_none();
+        // A root binds its commitment, so any header will do for one that is known.
+        let is_asked_for =
+            self.recovery.is_requested(root) && self.commitment(root).is_some() && self.lacks(root);
+        match judged {
+            Err(refusal) if refusal == Refusal::Forged || !is_asked_for => Err(refusal),
+            _ => Ok(is_asked_for || self.catalog.get(header.id()).is_some_and(is_new)),
+        }
+    }
+
+    /// Whether neither memory nor the disk can give this root's verdict.
+    fn lacks(&self, root: Root) -> bool {
+        let is_on_disk = |k| self.custody.held_of(root).len() >= k;
+        !self.transfers.held(root).is_some_and(Verified::has_verdict)
+            && !self.commitment(root).is_some_and(|it| is_on_disk(it.layout().k()))
+    }
+
+    /// The roots that clients wait for, and that must come from elsewhere.
+    pub(crate) fn awaited(&self) -> impl Iterator<Item = Root> {
+        self.recovery.requested().filter(|&root| self.lacks(root))
+    }
+
+    /// Takes the verdict on a root that came from upstreams, reports it, and saves the block.
+    pub(crate) fn adopt(&mut self, root: Root, verdict: &Verdict) {
+        let records = self.catalog.with_root(root).enumerate();
+        let records =
+            records.filter(|(age, r)| *age == 0 || (self.is_live(r) && r.outcome.is_none()));
+        for id in Vec::from_iter(records.map(|(_, record)| record.header.id())) {
+            let record = self.catalog.get(id).expect("it has just been listed");
+            self.transfers.make_room(&mut self.cx, record, env!(self));
+            self.on_verdict(id, verdict);
+        }
+        self.route();
+    }
+}

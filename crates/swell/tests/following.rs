@@ -1,0 +1,33 @@
+//! A follower, as its operator sets it up.
+
+mod common;
+
+use common::{Network, Running};
+
+#[test]
+fn a_follower_joins_is_let_in_and_gets_a_block() {
+    let network = Network::init(2, "--slot-ms 1000");
+    let _first = Running::spawn(&mut network.command("run @0"));
+    let roster = swell_node::RosterFile::load(&network.path("net/roster.toml")).unwrap();
+    let [one, two] = [0, 1].map(|index| roster.epochs[0].validators[index].key);
+    let key = network.succeeds(&format!(
+        "join --out net/validator-5 --roster net/roster.toml --listen 127.0.0.1:{} --follow {one},{two}",
+        network.port + 5
+    ));
+    let _second = Running::spawn(&mut network.command(&format!("run @1 --followers {key}")));
+    let _follower = network.start(5..6);
+    network.succeeds("status --wait-ready 60 @0");
+
+    let doctor = String::from_utf8(network.output("doctor @5").stdout).unwrap();
+    assert!(
+        doctor.contains(&format!("{one:.12} answers, and does not serve this node")),
+        "{doctor}"
+    );
+    assert!(!doctor.contains("not in the roster"), "{doctor}");
+    std::fs::write(network.path("block"), vec![7; 300_000]).unwrap();
+    let root = network.succeeds("publish block @0");
+    network.succeeds(&format!("get {root} --timeout-ms 60000 --out copy @5"));
+    assert!(std::fs::read(network.path("copy")).unwrap() == vec![7; 300_000]);
+    assert!(network.succeeds("status @5").starts_with(&format!("follower   {key}")));
+    assert_eq!(network.status(1).swarm.followers, 1);
+}

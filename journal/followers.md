@@ -1,0 +1,56 @@
+# Followers
+
+**The problem.** A chain has many more full nodes than validators. Ours could get blocks only as roster entries with no stake, and so
+were dealt into lanes, trusted as relays, and believed when they answered Sync. A follower must get every block, survive all but one
+of its upstreams, and cost validators nothing that they need.
+
+## What we chose
+
+**A second engine, and one part that serves it.** Nothing was added to lanes, feeds or fetchers. The engine leaves headers, verdicts and
+the disk to a swarm with no peers, so the node, its API and the lab needed next to no change.
+
+**Stripes, and no failure detector.** Each upstream sends its own stripe as it comes. Once it has the whole block it goes on into the others,
+from the far end, and it stops at k chunks. A stripe is a quarter of 2k chunks, so any two of four upstreams finish with no duplicate, and one
+finishes alone. There is no timer to tune and no blame for a liar to steer.
+
+These lost on paper, and were not built:
+
+| option | why not |
+|---|---|
+| A mode of the swarm, in which a follower subscribes to lanes | It needs a provider in each of 16 lanes, and every vote would need a check for who is asking. |
+| Asking by name, as for old blocks | Chunks cannot be named before the upstream has them, and a fetch must decide who has failed. |
+| A standing subscription to a stripe | It saves one round trip. But pieces then overtake a header that the follower cannot judge yet, and a dead upstream keeps its stripe. |
+| Passing on blobs and recipes | Followers would need caches, limits and More. They get k chunks of every block, so they gain nothing from items. |
+
+## The grant
+
+A follower does not measure its link. It steers each upstream's grant by that path's delay, so a liar's stamps change only its own.
+Simulated, 100 followers of 100 validators, three seeds of four blocks:
+
+| the grant falls | followers' p99 | a validator's upload |
+|---|--:|--:|
+| in every period of 60 ms that shows a queue | 2.33 to 2.67 s | 2.64 B |
+| **once in 300 ms** | 2.24 to 2.31 s | 2.68 B |
+| the same, with thresholds 20 ms higher | 2.22 to 2.33 s | 2.69 B |
+| never | 2.25 to 2.38 s | 2.82 B |
+
+The first rule cut five times before its first cut could show, and slow followers then left their links idle. Never falling is nearly as
+fast, since overfilling one's own downlink costs only the upstreams' bytes. It falls for their sake, and for a sender of rubbish.
+
+## What it gives
+
+Simulated: `swell sim scenarios/followers.toml --blocks 3 --seed 9101`, with 1,000 followers of 1,000 validators. The validators' draws are the same in each row.
+
+| | validators' p99 | followers' p50, p99, worst | a validator's upload |
+|---|--:|--:|--:|
+| no followers | 1.660 s | | 1.28 B |
+| honest followers | 1.674 s | 1.77, 2.35, 2.67 s | 2.73 B |
+| all hostile (`followers/hostile`) | 1.690 s | | 10.3 B |
+
+## What is left
+
+- **The proposer is a poor upstream.** Its cap leaves about 0.2 B for followers. One whose only good upstream was the proposer took 6.3 to 8.7 s.
+- **A sole good upstream must carry the whole block**, after its own verdict. Two such followers behind 12.5 Mbps take 4.5 s.
+- A follower downloads 1.33 B. A tenth is headers and proofs, and the rest is on its way when the Stop leaves.
+- The first chunk comes a round trip after the header. With short slots that is most of a block's time.
+- An upstream that is a follower does not pass on a Find for a root that it has never heard of. In a ring of followers it would go round for ever.
