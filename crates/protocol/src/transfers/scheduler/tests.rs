@@ -71,6 +71,15 @@ fn a_block_waits_for_one_that_is_no_larger_or_far_larger_and_for_no_other() {
 }
 
 #[test]
+fn this_nodes_own_block_waits_its_turn_like_any_other() {
+    let mut rig = Rig::new();
+    rig.world.begin_slot(MY_SLOT + 100);
+    let own = Sample::new(MY_SLOT + 100, 32);
+    rig.publish(&own);
+    assert_eq!(rig.get(own.header).unwrap().waits_until(), Some(rig.world.now() + max_wait()));
+}
+
+#[test]
 fn a_block_gains_no_place_by_coming_ahead_of_its_slot() {
     let mut rig = Rig::new();
     let early = rig.complete(SLOT + 1);
