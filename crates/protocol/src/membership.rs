@@ -168,9 +168,12 @@ impl Membership {
         self.calendar.live(self.slot)
     }
 
-    /// The slots for which items may be sent ahead.
-    pub fn ahead_slots(&self) -> RangeInclusive<Slot> {
-        self.calendar.until(self.slot, crate::AHEAD_SLOTS)
+    /// Whether items may be sent ahead for `slot`: this one, the next round, or the first of a coming
+    /// height. A cache has room for no more, so the proposers of other rounds could push these out.
+    pub fn is_open_to_items(&self, slot: Slot) -> bool {
+        let mut firsts =
+            (1..=crate::AHEAD_SLOTS).map(|heights| self.calendar.after(self.slot, heights));
+        matches!(slot.checked_sub(self.slot), Some(0 | 1)) || firsts.any(|first| first == slot)
     }
 
     /// Whether a block that is published now for `slot` is live at peers that are a slot apart.

@@ -208,11 +208,6 @@ impl Cache {
         self.spaces.remove(&slot);
     }
 
-    /// Frees the spaces of all slots but these, which should be the last, this and the next two.
-    pub fn keep_slots(&mut self, slots: std::ops::RangeInclusive<Slot>) {
-        self.spaces.retain(|slot, _| slots.contains(slot));
-    }
-
     /// The slot's space. If too many slots have one, the earliest gives way.
     fn open(&mut self, slot: Slot) -> Option<&mut Space> {
         self.spaces.entry(slot).or_insert_with(|| Space::new(self.hasher));

@@ -67,7 +67,8 @@ impl Catalog {
                 let recent =
                     self.blobs_of(slot).filter(|b| now - b.seen_at < Duration::from_secs(1));
                 (
-                    slot > *members.ahead_slots().end() || recent.count() >= MAX_BLOBS_PER_S,
+                    (slot > members.slot() && !members.is_open_to_items(slot))
+                        || recent.count() >= MAX_BLOBS_PER_S,
                     bytes < self.room_for_items(slot),
                 )
             }

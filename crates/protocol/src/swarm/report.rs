@@ -115,7 +115,7 @@ impl Swarm {
         let (current, max) = (self.slot(), self.config.max_block_bytes);
         if !self.is_proposer(slot) {
             Err(AheadError::OutOfTurn(slot))
-        } else if !self.peers.members.ahead_slots().contains(&slot) {
+        } else if !self.peers.members.is_open_to_items(slot) {
             Err(AheadError::WrongTime { slot, current })
         } else if self.catalog.signed_here(slot).is_some() {
             Err(AheadError::Published(slot))

@@ -62,9 +62,7 @@ fn no_proposer_pushes_out_anothers_items_or_the_chains() {
 
     assert!(receiver.add_batch(SLOT + 3, batch(1, 1000)), "the earliest slot gives way");
     assert_eq!(deliver(&receiver, &make(&proposer, &block), &block), 0);
-    receiver.keep_slots(SLOT..=SLOT);
-    assert_eq!(deliver(&receiver, &make(&proposer, &block), &block), 0);
-    receiver.forget(SLOT);
+    (SLOT..=SLOT + 3).for_each(|slot| receiver.forget(slot));
     assert_eq!(receiver.counters().ahead_bytes, 0);
 }
 

@@ -144,7 +144,7 @@ fn any_round_of_a_near_height_is_live_and_only_its_named_proposer_has_it() {
 
 #[test]
 fn a_node_may_publish_and_send_ahead_once_it_is_named_and_a_name_stands() {
-    let (mut node, slot) = (with_rounds(), HEIGHT + ROUNDS + 5);
+    let (mut node, slot) = (with_rounds(), HEIGHT + ROUNDS);
     assert_eq!(node.swarm().may_publish(slot, 1, None), Err(PublishError::OutOfTurn(slot)));
     node.handle(Input::Proposer(slot, key(ME).public()));
     node.handle(Input::Proposer(slot, key(PEER).public()));
@@ -277,4 +277,20 @@ fn a_block_whose_slot_turns_out_to_be_anothers_is_no_longer_that_slots_block() {
     assert_eq!(node.swarm().header(header.id().root), Some(header));
     begin(&mut node, HEIGHT, PEER);
     assert_eq!(node.swarm().header(header.id().root), None);
+}
+
+#[test]
+fn items_are_taken_for_no_more_coming_rounds_than_a_cache_has_room_for() {
+    let block = Sample::new(HEIGHT, 32);
+    let is_taken = |slot: Slot| {
+        let (mut node, signer) = (with_rounds(), config(PEER));
+        node.handle(Input::Proposer(slot, signer.key.public()));
+        let (commitment, items) = (block.header.commitment, crate::Content::Items);
+        let header = crate::BlobHeader::sign(&signer.chain, &signer.key, slot, commitment, items);
+        let id = header.id();
+        node.say(PEER, Message::AnnounceBlob(scripted::ALIAS, Arc::new(header)));
+        node.swarm().catalog.blob(id).is_some()
+    };
+    assert!([0, 1, ROUNDS, 2 * ROUNDS].iter().all(|later| is_taken(HEIGHT + later)));
+    assert!(![2, ROUNDS + 1, 2 * ROUNDS + 3].iter().any(|later| is_taken(HEIGHT + later)));
 }
