@@ -250,7 +250,7 @@ impl Transfers {
                 self.tuning.seeder,
             );
             self.hand_on_findings(record.header.id());
-            self.begin_turn(cx.now, record.header.slot);
+            self.begin_own_turn(cx.now, record.header.slot);
         }
     }
 

@@ -179,6 +179,17 @@ impl Transfers {
         }
     }
 
+    /// The same for a block that this node has just published. Its peers' wait begins only with its
+    /// first seed, and two whole waits would make it late. So it does not wait for an earlier block
+    /// of its own that has most of its time still to go.
+    pub(super) fn begin_own_turn(&mut self, now: Time, slot: Slot) {
+        let half = millis(self.tuning.scheduler.max_wait_ms) / 2;
+        let is_young = |t: &Transfer| t.id().slot < slot && t.is_seeding() && t.age(now) < half;
+        if !self.memory.iter().any(|t| t.tier() == Tier::Live && is_young(t)) {
+            self.begin_turn(now, slot);
+        }
+    }
+
     /// When a piece may next be sent, if each transfer and priority may send from `open_at` on.
     pub fn deadline(&self, open_at: impl Fn(Alias, Pace) -> Time) -> Time {
         let deadlines = self.memory.iter().flat_map(|transfer| {

@@ -71,12 +71,15 @@ fn a_block_waits_for_one_that_is_no_larger_or_far_larger_and_for_no_other() {
 }
 
 #[test]
-fn this_nodes_own_block_waits_its_turn_like_any_other() {
-    let mut rig = Rig::new();
-    rig.world.begin_slot(MY_SLOT + 100);
-    let own = Sample::new(MY_SLOT + 100, 32);
-    rig.publish(&own);
-    assert_eq!(rig.get(own.header).unwrap().waits_until(), Some(rig.world.now() + max_wait()));
+fn this_nodes_own_block_waits_for_an_earlier_one_unless_that_has_only_just_begun() {
+    for (age, waits) in [(max_wait() / 2, max_wait()), (max_wait() / 2 - NANO, Duration::ZERO)] {
+        let mut rig = Rig::new();
+        let [earlier, later] = [MY_SLOT + 100, MY_SLOT + 200].map(|slot| Sample::new(slot, 32));
+        rig.publish(&earlier);
+        rig.world.wait(age);
+        rig.publish(&later);
+        assert_eq!(rig.get(later.header).unwrap().waits_until(), Some(rig.world.now() + waits));
+    }
 }
 
 #[test]
