@@ -102,7 +102,7 @@ fn summary(out: &mut impl Write, it: &Explanation) -> io::Result<()> {
     if it.bound != Bound::Unknown {
         writeln!(out, "bound by  {}", bound(it))?;
     }
-    if let Some(carried) = it.carried_mbps {
+    if let Some(carried) = it.carried_mbps.filter(|_| it.origin != Origin::Followed) {
         let link = if it.origin == Origin::Own { "uplink  " } else { "downlink" };
         let (rate, basis) = (it.link_mbps, basis(it.link_confidence));
         writeln!(out, "{link}  carried {carried:.1} Mbps of {rate:.1} ({basis})")?;
@@ -124,6 +124,7 @@ fn bound(it: &Explanation) -> String {
         Bound::Path => "the way of its first chunk, which is mostly distance",
         Bound::Cpu => "this node's CPU",
         Bound::Holders => "the holders that were asked for its chunks by name",
+        Bound::Upstreams => "what its upstreams had and could spare, or this node's downlink",
         Bound::Disk => "this node's disk, from which it was read",
         Bound::Uplink => "this node's uplink, which was full",
         Bound::Entries => "its entries, which took seeds more slowly than this uplink sends",
@@ -179,7 +180,8 @@ fn lanes(out: &mut impl Write, it: &Explanation) -> io::Result<()> {
         flow(out, &index.to_string(), &provider, lane)?;
     }
     if it.by_name.chunks > 0 {
-        flow(out, "-", "(by name)", &it.by_name)?;
+        let source = if it.origin == Origin::Followed { "(upstreams)" } else { "(by name)" };
+        flow(out, "-", source, &it.by_name)?;
     }
     Ok(())
 }

@@ -72,6 +72,8 @@ pub enum Origin {
     Live,
     /// It heard of it later, and went for its chunks.
     Fetched,
+    /// It is a follower, and got it from its upstreams.
+    Followed,
     /// It has only heard of it.
     Unasked,
     /// There is no record: the block came before the node started, or was supplied.
@@ -120,6 +122,8 @@ pub enum Bound {
     Cpu,
     /// The holders that it asked by name.
     Holders,
+    /// What a follower's upstreams had and could spare, or its own downlink, which it does not measure.
+    Upstreams,
     /// This node's own disk, from which it was read.
     Disk,
     /// The proposer's uplink was full.
@@ -241,7 +245,7 @@ impl Record {
                 (Phase::Seeding, Some(self.last.0.min(self.at(Step::Certified).unwrap_or(now)))),
                 (Phase::Receipts, self.at(Step::Certified)),
             ],
-            Origin::Live | Origin::Fetched => {
+            Origin::Live | Origin::Fetched | Origin::Followed => {
                 let first = self.first.map(|(at, _)| at).or(self.at(Step::ReadFromDisk));
                 let mut ends = vec![(Phase::FirstChunk, first)];
                 if self.began_at > self.seen_at {
@@ -316,6 +320,7 @@ impl Record {
             Origin::Own => Bound::Entries,
             _ if self.first.is_none() && self.at(Step::Gathered).is_some() => Bound::Disk,
             _ if cpu > transfer.max(wait) => Bound::Cpu,
+            Origin::Followed => Bound::Upstreams,
             _ if is_much(self.held_up) => Bound::OtherBlocks,
             Origin::Live if is_much(self.stalled(now)) => Bound::Stall,
             Origin::Live if wait > transfer.max(LONGEST_PATH) => Bound::Stall,

@@ -213,6 +213,7 @@ impl Follower {
         }
         let sharers =
             (0..self.upstreams.len()).filter(|&at| at == from || self.upstreams[at].answers());
+        self.swarm.explain_arrival(header.id());
         self.arrivals.push(Arrival {
             id: header.id(),
             commitment: header.commitment,
@@ -246,8 +247,10 @@ impl Follower {
             (Checked::New, _) => {
                 arrival.gained_at = now;
                 let first_chunk_at = *arrival.first_chunk_at.get_or_insert(now);
+                let (cx, held) = (self.swarm.cx(now), &arrival.held);
+                let wire_bytes = cx.counters.received_bytes.total();
+                cx.records.on_chunk(now, arrival.id, (PeerId(from as u32), None), wire_bytes);
                 if arrival.is_gathered() {
-                    let (cx, held) = (self.swarm.cx(now), &arrival.held);
                     cx.output(Output::Rebuild(arrival.id, arrival.commitment, held.pieces()));
                     cx.raise(Signal::Gathered(arrival.id, first_chunk_at));
                     self.end(root);

@@ -109,6 +109,10 @@ fn a_block_comes_in_stripes_and_is_kept_without_a_receipt() {
     assert_eq!(pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id), [block.id()]);
     assert_eq!(pick!(rig.outputs, Output::Save(header, _) => header.id()), [block.id()]);
     assert!(pick!(rig.outputs, Output::Event(Event::Custody(..)) => ()).is_empty());
+    let explained = rig.follower.swarm().explain_root(block.id().root).remove(0);
+    let shares = pick!(explained.by_name.peers, it => (it.key.unwrap(), it.chunks));
+    assert_eq!(shares, [(key(PeerId(1)).public(), 20), (key(PeerId(3)).public(), 12)]);
+    assert_eq!(explained.bound, crate::explain::Bound::Upstreams);
     rig.announce(1, ALIAS, block.header);
     assert_eq!(rig.stripes().len(), 3, "it asks for a block that it has");
 }

@@ -9,6 +9,7 @@ use super::Swarm;
 use crate::catalog::{Record, Refusal};
 use crate::cx::Cx;
 use crate::egress::Pace;
+use crate::explain::{self, Origin};
 use crate::serving::Source;
 use crate::transfers::{Env, Verified};
 use crate::wire::{Message, Packet};
@@ -189,6 +190,11 @@ impl Swarm {
             Err(refusal) if refusal == Refusal::Forged || !is_asked_for => Err(refusal),
             _ => Ok(is_asked_for || self.catalog.get(header.id()).is_some_and(is_new)),
         }
+    }
+
+    /// Opens the record that tells the operator where a block's time went.
+    pub(crate) fn explain_arrival(&mut self, id: BlockId) {
+        explain::open(&mut self.cx, id, Origin::Followed, &self.peers);
     }
 
     /// Whether neither memory nor the disk can give this root's verdict.

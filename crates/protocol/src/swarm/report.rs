@@ -259,7 +259,9 @@ impl Swarm {
 
     fn explain(&self, record: &Record) -> Explanation {
         let block = (&record.header, self.block_status(record));
-        self.cx.records.explain(self.cx.now, block, |peer| self.peers.members.key_of(peer))
+        let upstream = |peer: PeerId| self.upstreams.get(peer.index()).map(|it| it.key);
+        let key_of = |peer| upstream(peer).or_else(|| self.peers.members.key_of(peer));
+        self.cx.records.explain(self.cx.now, block, key_of)
     }
 
     fn block_status(&self, record: &Record) -> BlockStatus {
