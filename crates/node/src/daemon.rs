@@ -16,7 +16,8 @@ use tokio::time::{sleep, timeout};
 use crate::config::{self, ConfigFile, RosterFile};
 use crate::handle::MAX_BLOCKING_JOBS;
 use crate::http::Server;
-use crate::{Builder, Mismatch, Node, StartError};
+use crate::status::Mismatch;
+use crate::{Builder, Node, StartError};
 
 /// How long a stop waits for this node's own block, and how often it looks. A block that is not
 /// dispersed within a slot has failed anyway, and `docker stop` kills after 10 s.

@@ -8,7 +8,8 @@ use swell_protocol::{BlockId, Event as News, Header, PublicKey, Receipt};
 use tokio::sync::broadcast::{Receiver, error::RecvError};
 
 /// Something that happened at this node.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Event {
     /// A header, signed by its slot's proposer, was seen for the first time.
@@ -16,12 +17,12 @@ pub enum Event {
         /// The block's slot.
         slot: u64,
         /// The block's root.
-        #[schema(value_type = String)]
+        #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
         /// The block's length.
         block_bytes: u64,
         /// Who signed it.
-        #[schema(value_type = String)]
+        #[cfg_attr(feature = "http", schema(value_type = String))]
         proposer: PublicKey,
     },
     /// The block was rebuilt and checked, or published here. Times count from its announcement.
@@ -29,7 +30,7 @@ pub enum Event {
         /// The block's slot.
         slot: u64,
         /// The block's root.
-        #[schema(value_type = String)]
+        #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
         /// Until the first checked chunk.
         first_chunk_ms: f64,
@@ -43,7 +44,7 @@ pub enum Event {
         /// The block's slot.
         slot: u64,
         /// The block's root.
-        #[schema(value_type = String)]
+        #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
     },
     /// Too few chunks have come in a slot's time. It may still become available.
@@ -51,7 +52,7 @@ pub enum Event {
         /// The block's slot.
         slot: u64,
         /// The block's root.
-        #[schema(value_type = String)]
+        #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
     },
     /// Chunks are synced to this node's disk.
@@ -59,10 +60,10 @@ pub enum Event {
         /// The block's slot.
         slot: u64,
         /// The block's root.
-        #[schema(value_type = String)]
+        #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
         /// It covers all that this node keeps of the block.
-        #[schema(value_type = Object)]
+        #[cfg_attr(feature = "http", schema(value_type = Object))]
         receipt: Box<Receipt>,
     },
     /// This node's own block no longer needs it.
@@ -70,7 +71,7 @@ pub enum Event {
         /// The block's slot.
         slot: u64,
         /// The block's root.
-        #[schema(value_type = String)]
+        #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
     },
     /// A proposer signed two roots for one slot.
@@ -78,14 +79,14 @@ pub enum Event {
         /// The slot.
         slot: u64,
         /// Both headers, which anyone with the roster can check.
-        #[schema(value_type = Vec<Object>)]
+        #[cfg_attr(feature = "http", schema(value_type = Vec<Object>))]
         headers: Box<[Header; 2]>,
     },
     /// A peer looks for a root that this node does not know. If the chain has its block, it can
     /// [supply](crate::Node::supply) it. There are 16 of these in a second at most.
     Wanted {
         /// The root, which may be made up.
-        #[schema(value_type = String)]
+        #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
     },
     /// This reader was too slow. The node's status lists the blocks that it may have missed.

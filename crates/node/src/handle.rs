@@ -25,6 +25,7 @@ use tokio::time::timeout_at;
 use crate::driver::inbox::Mailer;
 use crate::driver::{Driver, FETCH_LEASE, Holding, OUTVOTED, SLOW_DISK, SharedStock};
 use crate::items::{BadItems, Hint};
+#[cfg(feature = "metrics")]
 use crate::metrics::SocketId;
 use crate::shed::{Shed, ShedCounts};
 use crate::{BadEpoch, Event, Events, MAX_FUTURE_EPOCHS, Status};
@@ -483,6 +484,7 @@ impl Node {
     }
 
     /// The node's metrics, in the text format that Prometheus scrapes.
+    #[cfg(feature = "metrics")]
     pub async fn metrics(&self) -> Result<String, Error> {
         let permit = permit(&self.0.jobs.gathering_metrics).await;
         let (metrics, socket) = self

@@ -35,45 +35,71 @@
 //! |---|---|
 //! | `handle`, `validators`, `followers`, `event`, `status`, `shed` | what a chain calls and is told |
 //! | `driver` | the network thread, and the workers that code and use the disk |
-//! | [`items`] | what is sent ahead, recipes and drafts |
+//! | `items` | what is sent ahead, recipes and drafts |
 //! | `transport` | authenticated datagrams, over QUIC |
 //! | `socket`, `clock` | the world outside, which can be replaced |
-//! | [`config`], `prints`, [`http`], `metrics`, [`daemon`] | a node as a process of its own |
+//! | [`config`], `prints`, `http`, `metrics`, `daemon` | a node as a process of its own |
+//!
+//! Every type in the handle's signatures is exported, so a chain needs no other crate of Swell's. Both
+//! features are on by default: `http` has the API and `daemon`, and `metrics` has `Node::metrics`.
+
+#![cfg_attr(not(feature = "http"), allow(dead_code, reason = "some is only for the API"))]
+#![warn(unnameable_types)]
 
 mod builder;
 mod clock;
 pub mod config;
+#[cfg(feature = "http")]
 pub mod daemon;
 mod driver;
 mod event;
 mod followers;
 mod handle;
+#[cfg(feature = "http")]
 pub mod http;
+#[doc(hidden)]
 pub mod items;
+#[cfg(feature = "metrics")]
 mod metrics;
 mod prints;
 mod shed;
 mod socket;
-mod status;
+pub mod status;
 mod transport;
+#[doc(hidden)]
 pub mod turn;
 mod validators;
 
 pub use builder::{Builder, StartError};
+pub use bytes::{Bytes, BytesMut};
 pub use clock::{Clock, unix_ms};
 pub use config::{ConfigFile, RosterFile};
-pub use driver::QueueDrops;
 pub use event::{Event, Events};
 pub use followers::{BadFollowing, Upstream};
 pub use handle::{Error, Node, Outcome, Publication};
-pub use prints::{EpochPrint, Mismatch, RosterPrints};
-pub use socket::{Burst, Route, SOCKET_BUFFER_BYTES, Socket, UdpSocket};
-pub use status::{Counters, Counts, ItemsStatus, Status, StoreStatus};
-pub use swell_codec::{Evidence, Root};
-pub use swell_protocol::explain;
-pub use swell_protocol::{
-    AheadError, Answer, Certificate, Confidence, Header, ProposerError, PublicKey, PublishError,
-    Roster, Schedule, SecretKey, Slot, Validator,
+pub use items::{BadItems, MAX_ITEM_BYTES};
+pub use socket::{Burst, Route, Socket, UdpSocket};
+pub use status::Status;
+pub use swell_codec::{
+    BadEvidence, BadRoot, Chunk, Commitment, Evidence, Layout, Proof, Root, TooLarge,
 };
-pub use transport::{Probed, QuicSettings, TransportCounters, TransportDrops, probe};
+pub use swell_protocol::{
+    AheadError, Answer, BadCertificate, BlockId, Certificate, ChainId, Confidence, Epoch, Header,
+    IndexSet, PeerId, ProposerError, PublicKey, PublishError, Receipt, Roster, RosterError,
+    Schedule, SecretKey, Signature, Slot, Validator, explain,
+};
+pub use swell_store::{Fault, GuardError, OpenError};
 pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, MAX_SLOT, Turns, ValidatorSet};
+
+/// What [`Builder::disk`] and [`Builder::wrap_engine`] take. They are for tests that break things.
+pub mod hooks {
+    pub use swell_protocol::wire::Packet;
+    pub use swell_protocol::{Engine, Input, Output, Swarm, Time};
+    pub use swell_store::{Disk, File, Lock};
+}
+
+// These, `items` and `turn` are for the lab and the command line, and may change in any release.
+#[doc(hidden)]
+pub use socket::SOCKET_BUFFER_BYTES;
+#[doc(hidden)]
+pub use transport::{Probed, QuicSettings, probe};

@@ -14,8 +14,7 @@ use swell_protocol::wire::VERSIONS;
 use swell_protocol::{BYTES_PER_MBIT, BlockId, Calendar, Confidence, Event as News, Slot};
 use swell_store::FORMAT_VERSION;
 
-use crate::status::Counts;
-use crate::{ItemsStatus, Status};
+use crate::status::{Counts, ItemsStatus, Status};
 
 /// Finest around the deadline of two seconds.
 const DELIVERY_BUCKETS_S: [f64; 14] =

@@ -6,12 +6,12 @@
 
 use serde::{Deserialize, Serialize};
 use swell_protocol::{ChainId, Slot};
-use utoipa::ToSchema;
 
 use crate::{RosterFile, ValidatorSet};
 
 /// Fingerprints of all that a node must agree on with its peers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct RosterPrints {
     /// Of the chain's name, the genesis time, the slots' length, rounds and retention, and the longest block.
     pub settings: String,
@@ -20,7 +20,8 @@ pub struct RosterPrints {
 }
 
 /// The fingerprint of one validator set.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct EpochPrint {
     /// The slot at which the set takes over.
     pub first_slot: u64,

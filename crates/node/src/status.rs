@@ -3,21 +3,27 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+pub use swell_protocol::{
+    AheadStatus, BlockState, BlockStatus, LaneStatus, NextEpoch, PeerStatus, RosterStatus,
+    Status as SwarmStatus, UpstreamStatus,
+};
 
-use crate::items::{Tally, Usage};
-use crate::{QueueDrops, RosterPrints, TransportCounters};
+pub use crate::driver::QueueDrops;
+pub use crate::items::{Tally, Usage};
+pub use crate::prints::{EpochPrint, Mismatch, RosterPrints};
+pub use crate::transport::{TransportCounters, TransportDrops};
 
 /// Counts by name.
 pub type Counts = BTreeMap<String, u64>;
 
 /// What a node knows and is doing.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct Status {
     /// Its key, slot, readiness, link rates with their confidence, lanes, peers and blocks.
     #[serde(flatten)]
-    #[schema(value_type = Object)]
-    pub swarm: swell_protocol::Status,
+    #[cfg_attr(feature = "http", schema(value_type = Object))]
+    pub swarm: SwarmStatus,
     /// The next slot in which it may publish, if the schedule has one in sight.
     pub next_turn: Option<u64>,
     /// How long until that slot begins: zero if it has, and absent if the chain advances the slots.
@@ -40,7 +46,8 @@ pub struct Status {
 }
 
 /// The cache of items, and totals since the start.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct ItemsStatus {
     /// What is in the cache, and what was found there.
     #[serde(flatten)]
@@ -51,7 +58,8 @@ pub struct ItemsStatus {
 }
 
 /// The data directory's health and size.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct StoreStatus {
     /// Why the node is taking no custody, or is falling behind with it.
     pub fault: Option<String>,
@@ -77,22 +85,23 @@ pub struct StoreStatus {
 }
 
 /// Totals since the node started.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct Counters {
     /// Wire bytes sent, by purpose.
-    #[schema(value_type = BTreeMap<String, u64>)]
+    #[cfg_attr(feature = "http", schema(value_type = BTreeMap<String, u64>))]
     pub sent_bytes: Counts,
     /// Wire bytes received, by purpose.
-    #[schema(value_type = BTreeMap<String, u64>)]
+    #[cfg_attr(feature = "http", schema(value_type = BTreeMap<String, u64>))]
     pub received_bytes: Counts,
     /// What the protocol dropped, by cause.
-    #[schema(value_type = BTreeMap<String, u64>)]
+    #[cfg_attr(feature = "http", schema(value_type = BTreeMap<String, u64>))]
     pub dropped: Counts,
     /// What got peers banned.
-    #[schema(value_type = BTreeMap<String, u64>)]
+    #[cfg_attr(feature = "http", schema(value_type = BTreeMap<String, u64>))]
     pub offences: Counts,
     /// Losses, repairs and the like.
-    #[schema(value_type = BTreeMap<String, u64>)]
+    #[cfg_attr(feature = "http", schema(value_type = BTreeMap<String, u64>))]
     pub incidents: Counts,
     /// What crossed the socket.
     pub transport: TransportCounters,
@@ -100,6 +109,6 @@ pub struct Counters {
     pub overflows: QueueDrops,
     /// Clients that were refused or cut off, by the limit that they met.
     #[serde(default)]
-    #[schema(value_type = BTreeMap<String, u64>)]
+    #[cfg_attr(feature = "http", schema(value_type = BTreeMap<String, u64>))]
     pub shed: Counts,
 }

@@ -123,14 +123,15 @@ impl ValidatorSet {
 }
 
 /// A [`ValidatorSet`] as it is written, in the roster file or in a request.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct EpochFile {
     /// The slot at which the set takes over.
     pub first_slot: u64,
     /// Deals the lanes, and draws the default schedule. 32 bytes, in hex.
     #[serde(with = "hex")]
-    #[schema(value_type = String)]
+    #[cfg_attr(feature = "http", schema(value_type = String))]
     pub seed: [u8; 32],
     /// Proposers, as positions in the list of validators: slot `s` takes entry `s`, and the list
     /// repeats. Without it, proposers are drawn by stake.
@@ -140,7 +141,7 @@ pub struct EpochFile {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub told_proposers: bool,
     /// Each with `key`, `address` and `stake`, and perhaps `region`. Link rates are not needed.
-    #[schema(value_type = Vec<Object>)]
+    #[cfg_attr(feature = "http", schema(value_type = Vec<Object>))]
     pub validators: Vec<Validator>,
 }
 

@@ -12,8 +12,9 @@ use swell_protocol::{Epoch, PeerId, PublicKey, Slot};
 
 use super::inbox::Mailer;
 use super::workers::Crew;
+use crate::prints::EpochPrint;
 use crate::transport::Transport;
-use crate::{EpochPrint, Error, MAX_FUTURE_EPOCHS, Upstream, ValidatorSet};
+use crate::{Error, MAX_FUTURE_EPOCHS, Upstream, ValidatorSet};
 
 /// One slow name server must not hold up every dial.
 const LOOKUP_THREADS: usize = 4;

@@ -12,6 +12,7 @@ use swell_codec::Root;
 use swell_protocol::{Answer, BlockId, Calendar, Certificate, Event as News, Slot};
 use tokio::sync::{broadcast, oneshot};
 
+#[cfg(feature = "metrics")]
 use crate::metrics::Metrics;
 use crate::shed::ShedCounts;
 use crate::{Error, Event};
@@ -99,18 +100,21 @@ pub struct Clients {
     pub verdicts: Waiting<Root, Answer>,
     pub certificates: Waiting<BlockId, Arc<Certificate>>,
     pub events: broadcast::Sender<Event>,
+    #[cfg(feature = "metrics")]
     pub metrics: Metrics,
     pub shed: ShedCounts,
     /// The unannounced roots that the protocol is looking for, and when each lease ends.
     searches: HashMap<Root, Instant>,
 }
 
+#[cfg_attr(not(feature = "metrics"), allow(unused_variables))]
 impl Clients {
     pub fn new(calendar: Calendar) -> Self {
         Self {
             verdicts: Waiting::new(),
             certificates: Waiting::new(),
             events: broadcast::Sender::new(EVENT_CAPACITY),
+            #[cfg(feature = "metrics")]
             metrics: Metrics::new(calendar),
             shed: ShedCounts::default(),
             searches: HashMap::new(),
@@ -137,6 +141,7 @@ impl Clients {
 
     /// Passes on something that happened during `slot`.
     pub fn tell(&mut self, slot: Slot, news: News) {
+        #[cfg(feature = "metrics")]
         self.metrics.observe(slot, &news);
         match &news {
             News::Dispersed(certificate) => {

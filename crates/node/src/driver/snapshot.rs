@@ -1,7 +1,7 @@
 //! Gathers a [`Status`] from the driver's parts.
 
 use super::Driver;
-use crate::RosterPrints;
+use crate::prints::RosterPrints;
 use crate::status::{Counters, Counts, ItemsStatus, Status, StoreStatus};
 
 /// What the status, the log and the readiness check say of a disk that does not keep up.

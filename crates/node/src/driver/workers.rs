@@ -22,7 +22,8 @@ use super::inbox::Mailer;
 const MAX_DISK_JOBS: usize = 512;
 
 /// Work that found its queue full, and clients that were turned away.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct QueueDrops {
     /// Saves, which then count as failed, and prunes, which the next one makes up for.
     pub custody: u64,

@@ -64,7 +64,8 @@ pub enum Done<D> {
 }
 
 /// What the planner has counted.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct Tally {
     /// Bytes of this node's items that went ahead.
     pub sent_bytes: u64,

@@ -26,7 +26,8 @@ impl Default for Settings {
 }
 
 /// What is in the cache, and what it has saved of the blocks that came from drafts.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct Usage {
     /// The size of the cache.
     pub cache_bytes: u64,

@@ -20,7 +20,8 @@ const ETHERNET_BYTES: usize = 14;
 pub const MAX_SEGMENTS: usize = 44;
 
 /// The transport's totals since the start. Bytes include Ethernet, IP and UDP headers.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct TransportCounters {
     /// Wire bytes sent.
     pub sent_bytes: u64,
@@ -45,7 +46,8 @@ pub struct TransportCounters {
 }
 
 /// What the transport has dropped, by cause.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct TransportDrops {
     /// Datagrams that the socket would not take: its buffer was full, or there was no route.
     pub send_error: u64,

@@ -228,6 +228,7 @@ async fn scrapes_do_not_repeat_the_search_for_a_turn() {
     assert_eq!(node.status().await.unwrap().next_turn, None);
     let asked = schedule.0.load(Relaxed);
     for _ in 0..100 {
+        #[cfg(feature = "metrics")]
         node.metrics().await.unwrap();
     }
     assert_eq!(schedule.0.load(Relaxed), asked);

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use swell_node::items::{BadItems, Batch, MAX_ITEM_BYTES};
-use swell_node::{AheadError, Error, ItemsStatus, Node, Root, Slot};
+use swell_node::status::ItemsStatus;
+use swell_node::{AheadError, Error, Node, Root, Slot};
 
 use crate::common::*;
 

@@ -14,7 +14,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde::Serialize;
-use swell_node::{ConfigFile, EpochFile, Mismatch, RosterFile, Status, config};
+use swell_node::status::Mismatch;
+use swell_node::{ConfigFile, EpochFile, RosterFile, Status, config};
 use swell_protocol::{Certificate, PublicKey, Slot, Validator};
 
 use crate::client::Client;
