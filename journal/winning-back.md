@@ -23,6 +23,21 @@ proposer's `--trace`, where each 100 ms of seeds went: to honest entries, to the
 The last row also gained under attack, over 16 seeds of two blocks: 122 ± 60 ms in `subscribe-and-withhold`, 34 ± 25 in `empty-promises`, and 8 ± 16 in `attack-tenth`.
 The first row has too few seeds by itself. It agrees with the review's three, and its test shows the fault directly.
 
+## The review's patches
+
+The review left four trial patches, which had met none of the lab's tests.
+
+| patch | its fate |
+|---|---|
+| 1, providers beyond the core | kept: the first row above |
+| 2, proofs ahead | kept: the second row. It was later [extended to small blocks](the-last-milliseconds.md) |
+| 3, ask the monitors | half kept. Trusting the entries that they vouch for is the fourth row. Asking them [gained nothing](the-first-hop.md#lone-liars) |
+| 4, oblivious seeding | [lost](the-first-hop.md#never-listening), and can still be [run](../bench/experiments/oblivious-seeding) |
+
+With the first three, the review could not explain 110 ms among liars and 120 ms in a crash. The third row and the last account for about 110 ms in a crash, and the
+preference for vouched entries and the last row for about as much among liars. The rows were measured one after another and mostly on small scenarios, so they
+need not add up. [docs/performance.md](../docs/performance.md#the-present-code) has the sum at full size.
+
 ## Reordering
 
 The options were to share what links learn, or to allow some reordering from the start. Sharing lets one liar slow the repair of every link. An allowance at the sender alone

@@ -68,15 +68,15 @@ tunable! {
     least_pace = 0.8;
     /// Each group goes whole to one entry if there are this many for the square of the lanes.
     whole_groups = 64.0;
+    /// In each lane, proofs go this share of the block's chunks ahead of their own. A proof has then
+    /// crossed to the other entries, and been sent again if it was lost, before anybody waits for it.
+    proof_lead = 0.004;
 }
 
 /// The longest burst to one entry. It leaves in one system call.
 const MAX_BURST: u32 = 12;
 /// A group of up to this many chunks goes whole to one entry, or they would mostly wait for its proof.
 const SMALL_GROUP: u32 = 4;
-/// For each so many groups in a block, a lane's proofs go one more group ahead of its chunks. A proof
-/// has then crossed from one entry to the others when they need it. A small block cannot afford that.
-const GROUPS_FOR_LEAD: u32 = 256;
 /// A lane with no entry has the time of a far handshake to find one. Then anybody gets its chunks.
 const ORPHAN_AFTER: Duration = Duration::from_millis(500);
 /// If no entry is ready, the seeder looks again after this long, which is under half of its queue.
@@ -165,16 +165,27 @@ impl Seeder {
     /// Queues every piece in its lane, from the group `first` on and round to it.
     fn lay_out(&mut self, first: u32) {
         let layout = self.layout;
-        let lead = if self.is_by_group { 0 } else { (layout.groups() / GROUPS_FOR_LEAD) as usize };
+        let lead = if self.is_by_group {
+            0
+        } else {
+            (self.tuning.proof_lead * f64::from(layout.n())) as u32
+        };
         for (at, lane) in self.lanes.iter_mut().enumerate() {
             let groups = (first..layout.groups()).chain(0..first);
             let groups = groups.filter(|&group| self.epoch.lanes().lane_of_group(group) == at);
-            let mut proofs = groups.clone().map(|group| PieceId::Proof(group as u16));
+            let chunks: Vec<_> = groups.flat_map(|group| layout.chunks_of(group)).collect();
+            let mut proofs = (0..)
+                .zip(&chunks)
+                .filter(|&(_, index)| index % layout.group_size() == 0)
+                .peekable();
             lane.queue.clear();
-            for (nth, group) in groups.enumerate() {
-                lane.queue.extend(proofs.by_ref().take(if nth < lead { 2 } else { 1 }));
-                lane.queue
-                    .extend(layout.chunks_of(group).map(|index| PieceId::Chunk(index as u16)));
+            for (sent, &index) in (0..).zip(&chunks) {
+                // The lead builds up by degrees, since proofs at the start would hold up everything.
+                let reach = sent + lead.min(sent);
+                while let Some((_, &first)) = proofs.next_if(|&(at, _)| at <= reach) {
+                    lane.queue.push_back(PieceId::Proof(layout.group_of(first) as u16));
+                }
+                lane.queue.push_back(PieceId::Chunk(index as u16));
             }
         }
     }

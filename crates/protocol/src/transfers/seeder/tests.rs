@@ -346,8 +346,12 @@ fn a_dead_lanes_chunks_go_to_anybody_but_only_last_and_after_time_for_a_handshak
     let orphans = rig.send(usize::MAX);
     assert_eq!(chunks(&orphans).len(), 2 * K / 4);
     assert!(orphans.iter().map(|pick| pick.peer).collect::<BTreeSet<_>>().len() > 4);
-    for group in orphans.chunks(17) {
-        assert!(group.iter().all(|pick| pick.peer == group[0].peer), "a group goes with its proof");
+    let mut entries = std::collections::BTreeMap::new();
+    for (nth, pick) in orphans.iter().enumerate() {
+        let Chunk(index) = pick.id else { continue };
+        let group = index / 16;
+        assert_eq!(*entries.entry(group).or_insert(pick.peer), pick.peer, "a group goes whole");
+        assert!(orphans[..nth].iter().any(|p| (p.peer, p.id) == (pick.peer, Proof(group))));
     }
 }
 
@@ -450,15 +454,17 @@ fn a_block_that_has_spread_gets_no_more_seeds_whatever_monitors_say() {
 }
 
 #[test]
-fn in_a_large_block_a_proof_goes_a_whole_group_before_its_first_chunk() {
-    let mut rig = Rig::with(4096, Tuning::default(), |_, _| {});
+fn a_proof_goes_some_chunks_before_its_own() {
+    let lead = 8;
+    let tuning = Tuning { proof_lead: lead as f64 / 8192.0, ..Tuning::default() };
+    let mut rig = Rig::with(4096, tuning, |_, _| {});
     let picks = rig.send(1024);
     let lane: Vec<_> =
         picks.iter().map(|pick| pick.id).filter(|&id| rig.lane_of(id) == 0).collect();
     let at = |id| lane.iter().position(|&other| other == id).unwrap();
     // Lane 0 of four has the groups 0, 4, 8 and so on, of 32 chunks each.
     for group in [4, 8, 12] {
-        assert_eq!(at(Proof(group)) + 1, at(Chunk(32 * (group - 4))));
+        assert_eq!(at(Proof(group)) + 1 + lead, at(Chunk(32 * group)));
     }
     assert_eq!(lane[0], Proof(0));
 }

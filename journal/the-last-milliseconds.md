@@ -1,0 +1,63 @@
+# The last milliseconds
+
+`brief-storm` has the least room of all the scenarios: its must is 2.0 s, and it took 1.97 to 2.01. We also ran every scenario without
+attackers on fresh seeds, after a day of large changes that had not been run together. This is what we found. Figures are simulated unless
+they say otherwise, and differences are on paired seeds with 95% intervals.
+
+## Where `brief-storm`'s time goes
+
+From the traces of one proposer and one receiver. Every uplink is full for the whole block, so no node can make up for a stall.
+
+| | ms |
+|---|--:|
+| k chunks and their proofs leave the proposer, with 5% sent twice | 1,838 |
+| its 70 headers, and proofs of groups that are only half used | 27 |
+| three hops with no backlog | 35 |
+| backlogs at the relays, the median receiver | 45 |
+| rebuilding and hand-over | 6 |
+| the unluckiest receivers, and a proposer that loses 100 packets instead of 80 | 30 |
+
+So the aim of 1.90 s is what a network with no backlog and no bad luck would take. We tried halving the pacer's queue, aiming at a shorter queue in the
+router, three weights in the choice of entries, larger grants, and probing later for a seed that is not acknowledged. None moved the median by more than 8 ms, and the first two give up
+insurance that real processes need.
+
+## The blocks that broke the must
+
+The usual block was in time. About one in fifty was not, and that is enough for a p99. Listing each late block with its proposer's counters showed two kinds.
+
+**The proposer competed with itself** (2.06 to 2.11 s for everybody). A block whose first five pieces meet a queue takes it for TCP's, and sends 1.5 times as fast.
+An acknowledgement that reported only a loss had no time of sending, so it sorted before the true first pieces, with the queue that our own opening burst had made.
+The meter threw the same reports away, and so undercounted loss. They now count as loss and as nothing else.
+
+**A measured rate was raised by 9%** (2.02 s), at one node in about 140. A short train may be believed up to 1.1 times what the median path says, and a rate is overturned
+by 1.1 times. So lucky reference paths always ended on that edge, and half of the time beyond it. The first bound is now 1.05.
+
+With both mended, the worst of 80 blocks took 2.006 s, for one receiver.
+
+## A lost proof idles a relay
+
+A relay that lacks a proof can forward nothing for the 100 ms that it takes to get it again. Large blocks already sent proofs ahead, by whole groups, and we had
+thought that small ones could not afford it. They can afford a third of a group, which is what the same rule gives if it is not rounded down.
+
+| proofs ahead by | `brief-storm`, p50 | `scaled-storm`, p99 | `scaled`, p99 |
+|---|--:|--:|--:|
+| **11 chunks** | −9 ± 10 | −7 ± 8 | −5 ± 7 |
+| 22 chunks | −3 ± 6 | | |
+
+**Wrong guess:** that this was most of the 45 ms of backlog.
+
+## A fast node's trains met slow nodes' blocks
+
+`faults/hotspots` broke its promise in two seeds of four, with a first block of up to 2.3 s. Trains gave way only to a block that was long *for the node that sent them*.
+For a validator twenty times as fast as the rest it was short, so that node went on probing, and filled its helpers' downlinks with 0.6 blocks of padding.
+Trains now also give way to a block that takes the slowest validators over 400 ms. The first block of six seeds then took 1.68 to 1.76 s.
+
+## Lanes moved for nothing
+
+In `faults/late-block-overlap` a slow receiver moved six of its eight lanes, and each move fetched again what was on the way. Lanes are judged against the fastest, and the fastest
+was its own, whose members have larger grants. Counting our own lane at half gained 58 ± 21 ms for the second block, over six seeds.
+Leaving out of the request what the old source had on the way gained 33 ± 33. We dropped that, since a new source now has to outrun the old one on the same chunks.
+
+## The simulator's speed
+
+We looked for hot spots, and there are none: in profiles of `scaled-storm`, `fast-rounds` and `tidewater-crash` the largest function has 5 to 8%, and the scheduler under 2%.
