@@ -308,7 +308,12 @@ impl World {
 
     pub fn tend_overlays(&mut self, turn: Turn) {
         let (members, view) = (&self.peers.members, self.peers.for_overlay());
-        self.overlays.tend(&mut self.cx, |epoch| members.is_active(epoch).then_some(turn), &view);
+        self.overlays.tend(
+            &mut self.cx,
+            |epoch| members.is_active(epoch).then_some(turn),
+            0,
+            &view,
+        );
         self.overlays.check_invariants(members.epochs(), &view);
     }
 

@@ -37,6 +37,9 @@ const MAX_LANE: f64 = 1.6;
 /// Attackers never restart, so in the end they would have every seat that only failure frees.
 const RENEWAL_CHANCE: f64 = 1.0 / 500.0;
 
+/// Even the slowest member has room for this many subscribers.
+pub(super) const MIN_ROOM: usize = 4;
+
 struct Contact {
     peer: PeerId,
     /// When it is dropped, unless it is used again.
@@ -58,7 +61,9 @@ pub(crate) struct Contacts {
     shares: Vec<f64>,
     /// The mean one-way delay to each region, over the contacts there.
     region_ms: BTreeMap<usize, f64>,
-    is_flooded: bool,
+    flooded_since: Option<Time>,
+    /// The lanes whose members say that they are flooded, whatever our own lane sees.
+    flooded_lanes: Vec<bool>,
 }
 
 /// Questions that other parts ask.
@@ -99,7 +104,26 @@ impl Contacts {
     /// Whether some validators subscribe to far more providers than they need. Honest members then
     /// all look overloaded, and serve by priority, so providers are chosen by priority too.
     pub fn is_flooded(&self) -> bool {
-        self.is_flooded
+        self.flooded_since.is_some()
+    }
+
+    pub(super) fn flooded_since(&self) -> Option<Time> {
+        self.flooded_since
+    }
+
+    /// Whether a lane's members serve by priority. Attackers may flood some lanes and not ours.
+    pub(super) fn is_lane_flooded(&self, lane: usize) -> bool {
+        self.is_flooded() || self.flooded_lanes[lane]
+    }
+
+    /// How many subscribers this node can serve side by side.
+    pub(super) fn my_room(&self, view: &View) -> usize {
+        self.my_lane().map_or(0, |lane| self.room(lane, view.rates.up))
+    }
+
+    fn room(&self, lane: usize, uplink: f64) -> usize {
+        let fair = uplink.min(self.cost.max_uplink) / self.cost.mean_uplink / self.share(lane);
+        (self.cost.tuning.max_load * fair) as usize + MIN_ROOM
     }
 
     /// A subscriber's priority at this node. Zero is the highest.
@@ -181,7 +205,8 @@ impl Contacts {
             uplinks: vec![0.0; count],
             shares: vec![1.0 / count as f64; count],
             region_ms: BTreeMap::new(),
-            is_flooded: false,
+            flooded_since: None,
+            flooded_lanes: vec![false; count],
             epoch,
             me: view.me,
         };
@@ -330,7 +355,7 @@ impl Contacts {
         });
         let ranked = strangers.map(|peer| {
             let has_failed = has_failed(now, peer, view);
-            if self.is_flooded {
+            if self.is_lane_flooded(lane) {
                 return (has_failed, self.priority_at(peer) as f64, peer);
             }
             let draw = (-cx.rng.random::<f64>().ln()).ln() * SAME_DISTANCE_MS;
@@ -368,11 +393,34 @@ impl Contacts {
     }
 
     /// Judges whether the network is flooded. Most of our lane may be liars, so it is enough that this
-    /// node itself has more `subscribers` than `room`, and more than its part of the network.
-    pub(super) fn judge_flood(&mut self, subscribers: usize, room: usize, links: &Links) {
-        let own =
-            if subscribers > room { subscribers as f64 / self.lane_count() as f64 } else { 0.0 };
-        self.is_flooded = own.max(self.subscriptions_for_each(links)) > self.cost.tuning.flooded;
+    /// node itself has far too many `subscribers`. Another lane is flooded if half of its contacts say so,
+    /// or if this node has far too many `takers`: those who ask it by name ask everybody.
+    pub(super) fn judge_flood(
+        &mut self,
+        now: Time,
+        subscribers: usize,
+        takers: usize,
+        view: &View,
+    ) {
+        let flooded = self.cost.tuning.flooded;
+        let is_swamped = |subscribers: usize, room| {
+            subscribers > room && subscribers as f64 > flooded * self.lane_count() as f64
+        };
+        let is_flooded = is_swamped(subscribers, self.my_room(view))
+            || self.subscriptions_for_each(view.links) > flooded;
+        let lanes = (0..self.lane_count()).map(|lane| {
+            let heard = self
+                .of_lane(lane)
+                .filter(|&peer| self.is_usable(now, peer, view) && self.loads.contains_key(&peer));
+            let votes = heard.map(|peer| {
+                is_swamped(self.subscribers(peer).into(), self.room(lane, self.uplink(peer)))
+            });
+            let (ayes, all) =
+                votes.fold((0, 0), |(ayes, all), aye| (ayes + usize::from(aye), all + 1));
+            is_swamped(takers, self.my_room(view)) || (ayes > 0 && 2 * ayes >= all)
+        });
+        self.flooded_lanes = lanes.collect();
+        self.flooded_since = is_flooded.then(|| self.flooded_since.unwrap_or(now));
     }
 
     /// About how many subscriptions our lane has for each validator, by the median of its claims.

@@ -197,10 +197,17 @@ impl Overlays {
     }
 
     /// Housekeeping. `turn` says how soon this node proposes in an epoch, if that is active.
-    pub fn tend(&mut self, cx: &mut Cx, turn: impl Fn(Slot) -> Option<Turn>, view: &View) {
+    /// So many `takers` draw on a live block here, as subscribers or by name.
+    pub fn tend(
+        &mut self,
+        cx: &mut Cx,
+        turn: impl Fn(Slot) -> Option<Turn>,
+        takers: usize,
+        view: &View,
+    ) {
         for overlay in &mut self.overlays {
             match turn(overlay.first_slot()) {
-                Some(turn) => overlay.tend(cx, turn, view),
+                Some(turn) => overlay.tend(cx, turn, takers, view),
                 None => overlay.providers.clear(cx, &overlay.contacts),
             }
         }
@@ -245,9 +252,14 @@ impl Overlay {
         self.providers.alternatives(now, lane, &self.contacts, view)
     }
 
-    /// Every subscriber.
-    pub fn subscribers(&self) -> &[PeerId] {
-        self.subscribers.all()
+    /// How many subscribers there are.
+    pub fn subscriber_count(&self) -> usize {
+        self.subscribers.len()
+    }
+
+    /// Every subscriber and the priority with which it is served, the highest first.
+    pub fn subscribers_in_order(&self, now: Time, view: &View) -> Vec<(usize, PeerId)> {
+        self.subscribers.in_order(now, &self.contacts, view)
     }
 
     /// A subscriber's priority at this node. Zero is the highest.
@@ -257,13 +269,12 @@ impl Overlay {
 
     /// How many subscribers can be served side by side.
     pub fn room(&self, view: &View) -> usize {
-        Subscribers::room(&self.contacts, view)
+        self.contacts.my_room(view)
     }
 
-    fn tend(&mut self, cx: &mut Cx, turn: Turn, view: &View) {
+    fn tend(&mut self, cx: &mut Cx, turn: Turn, takers: usize, view: &View) {
         self.contacts.survey(cx.now, view);
-        let room = Subscribers::room(&self.contacts, view);
-        self.contacts.judge_flood(self.subscribers().len(), room, view.links);
+        self.contacts.judge_flood(cx.now, self.subscribers.len(), takers, view);
         let mut dials = view.links.dial_room();
         let Some(my_lane) = self.contacts.my_lane() else {
             // A node outside the epoch gets no live blocks, but its clients may still ask for any.

@@ -4,7 +4,7 @@
 //! conditional ("take me unless you have more than so many already"), so many that act on the
 //! same old news cannot overshoot. The old subscription is kept until the new one stands.
 //!
-//! In a [flood](Contacts::is_flooded) only attackers would look cheap. Claims of load then count for
+//! In a [flood](Contacts::is_lane_flooded) only attackers would look cheap. Claims of load then count for
 //! nothing, and the cheapest provider is the one at which this node has the highest priority.
 
 use std::time::Duration;
@@ -115,7 +115,7 @@ impl Providers {
             cx.raise(Signal::Service(peer, Service::Late));
         }
         let wanted = contacts.cost().tuning.contacts as usize;
-        if contacts.is_flooded() {
+        if contacts.is_lane_flooded(lane) {
             contacts.keep_first(cx, lane, contacts.cost().tuning.flood_contacts as usize, view);
         }
         self.reconsider(cx, lane, contacts, view);
@@ -190,8 +190,11 @@ impl Providers {
             Some(current) if offer.is_suspect == current.is_suspect => {
                 // A provider's subscribers all see the same load. Only a few should act on it.
                 let gain = current.ms - offer.ms;
-                let chance =
-                    if contacts.is_flooded() { 1.0 } else { (gain / current.ms / 2.0).max(0.05) };
+                let chance = if contacts.is_lane_flooded(lane) {
+                    1.0
+                } else {
+                    (gain / current.ms / 2.0).max(0.05)
+                };
                 if gain < worth_moving_ms || !cx.rng.random_bool(chance) {
                     return;
                 }
@@ -202,7 +205,7 @@ impl Providers {
         let next_best = alternatives.get(pick + 1).filter(|(next, _)| !next.is_suspect);
         let bar_ms =
             next_best.map_or(f64::INFINITY, |(next, _)| next.ms).min(current_ms - worth_moving_ms);
-        let limit = if contacts.is_flooded()
+        let limit = if contacts.is_lane_flooded(lane)
             || (current_ms.is_infinite() && (bar_ms.is_infinite() || refusals >= MAX_REFUSALS))
         {
             INSIST
@@ -239,7 +242,7 @@ fn price(
 ) -> Price {
     let cost = contacts.cost();
     let uplink = contacts.uplink(peer);
-    let ms = if contacts.is_flooded() {
+    let ms = if contacts.is_lane_flooded(lane) {
         let slowness = (cost.tuning.flood_uplink * cost.pace / uplink.max(1.0)).max(1.0);
         PRIORITY_STEP_MS * (contacts.priority_at(peer) + 1) as f64 * slowness
     } else {

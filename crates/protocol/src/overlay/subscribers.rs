@@ -16,13 +16,13 @@ const SUBSCRIBERS_STEP: u64 = 4;
 const UPLINK_STEP: u64 = 5;
 const DOWNLINK_STEP: u64 = 25;
 const LANE_STEP: u64 = 7;
-/// Even the slowest member has room for this many subscribers.
-const MIN_ROOM: usize = 4;
+/// Honest subscribers take this long to learn of a flood, and to move to where their priority is high.
+const NOTICE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Subscribers {
-    /// There is one for each link at most.
-    peers: Vec<PeerId>,
+    /// Each with the time since which it has subscribed. There is one for each link at most.
+    peers: Vec<(PeerId, Time)>,
     /// Whether this node offers no uplink, because it is about to propose.
     is_reserved: bool,
     reported: Load,
@@ -30,19 +30,28 @@ pub(super) struct Subscribers {
 }
 
 impl Subscribers {
-    /// Every subscriber.
-    pub fn all(&self) -> &[PeerId] {
-        &self.peers
+    pub fn len(&self) -> usize {
+        self.peers.len()
     }
 
-    /// How many subscribers can be served side by side.
-    pub fn room(contacts: &Contacts, view: &View) -> usize {
-        let cost = contacts.cost();
-        contacts.my_seat().map_or(0, |seat| {
-            let fair =
-                view.rates.up.min(cost.max_uplink) / cost.mean_uplink / contacts.share(seat.lane);
-            (cost.tuning.max_load * fair) as usize + MIN_ROOM
-        })
+    /// Every subscriber and the priority with which it is served, the highest first.
+    ///
+    /// While there is room and no flood, all are equal. Otherwise the seed decides. But a flood can
+    /// begin just before a block, so those who were here before it stay first until they could have moved.
+    pub fn in_order(&self, now: Time, contacts: &Contacts, view: &View) -> Vec<(usize, PeerId)> {
+        let room = contacts.my_room(view);
+        let flooded_for = contacts.flooded_since().map(|since| now - since);
+        let is_calm = flooded_for.is_none() && self.peers.len() <= room;
+        let is_senior = |since: Time| now - since > NOTICE;
+        let seniors = self.peers.iter().filter(|&&(_, since)| is_senior(since)).count();
+        let spares_seniors = seniors <= room && flooded_for.is_none_or(|age| age < NOTICE);
+        let served = |&(peer, since): &(PeerId, Time)| {
+            let is_first = is_calm || (spares_seniors && is_senior(since));
+            (if is_first { 0 } else { contacts.priority_of(peer) }, peer)
+        };
+        let mut order: Vec<_> = self.peers.iter().map(served).collect();
+        order.sort_by_key(|&(priority, _)| priority);
+        order
     }
 
     pub fn load(&self, contacts: &Contacts, view: &View) -> Load {
@@ -61,7 +70,7 @@ impl Subscribers {
         }
         // A subscriber that offers no uplink proposes the next block, and will take none of it.
         let takes_blocks =
-            |&&peer: &&PeerId| view.links.is_live(peer) && contacts.uplink(peer) > 0.0;
+            |&&(peer, _): &&(PeerId, Time)| view.links.is_live(peer) && contacts.uplink(peer) > 0.0;
         Load {
             epoch: epoch.first_slot(),
             subscribers: self.peers.iter().filter(takes_blocks).count() as u16,
@@ -81,19 +90,19 @@ impl Subscribers {
     ) {
         self.remove(peer);
         let count = self.load(contacts, view).subscribers;
-        let has_room = count <= limit && usize::from(count) < Self::room(contacts, view);
+        let has_room = count <= limit && usize::from(count) < contacts.my_room(view);
         let lanes = contacts.my_lane().zip(contacts.epoch().lanes().lane_of(peer));
         let accepted = lanes.is_some_and(|(mine, theirs)| mine != theirs)
             && (limit == INSIST || (has_room && !self.is_reserved));
         if accepted {
-            self.peers.push(peer);
+            self.peers.push((peer, cx.now));
         }
         cx.send(peer, Message::Load(self.load(contacts, view)));
         cx.send(peer, Message::Subscribed { epoch: contacts.epoch().first_slot(), accepted });
     }
 
     pub fn remove(&mut self, peer: PeerId) {
-        self.peers.retain(|&other| other != peer);
+        self.peers.retain(|&(other, _)| other != peer);
     }
 
     /// Tells every link of this node's load, if it has changed.
@@ -127,7 +136,7 @@ impl Subscribers {
 
     pub fn check_invariants(&self, view: &View) {
         assert!(self.peers.len() <= view.links.linked().len());
-        assert!(self.peers.iter().all(|&peer| view.links.get(peer).is_some()));
+        assert!(self.peers.iter().all(|&(peer, _)| view.links.get(peer).is_some()));
     }
 }
 

@@ -441,7 +441,7 @@ impl Swarm {
             let turn = if is_seeding { Turn::Next } else { members.turn(now, epoch, is_used) };
             members.is_active(epoch).then_some(turn)
         };
-        self.overlays.tend(&mut self.cx, turn, &self.peers.for_overlay());
+        self.overlays.tend(&mut self.cx, turn, self.transfers.takers(), &self.peers.for_overlay());
         self.sync.tend(&mut self.cx, &self.catalog, &self.peers);
         self.agreement.tend(&mut self.cx, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);

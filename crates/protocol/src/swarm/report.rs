@@ -226,7 +226,7 @@ impl Swarm {
             peer_rosters: self.agreement.status(),
             lane: overlay.contacts().my_lane(),
             ready: self.is_ready(),
-            subscribers: overlay.subscribers().len(),
+            subscribers: overlay.subscriber_count(),
             up_mbps: self.peers.capacity.uplink() / BYTES_PER_MBIT,
             up_confidence: self.peers.capacity.up_confidence(),
             down_mbps: self.peers.capacity.downlink() / BYTES_PER_MBIT,

@@ -4,12 +4,9 @@
 //! cursor into it. So there is no queue to overflow, a slow peer costs no memory and holds up
 //! nobody, and nothing is ever dropped: a feed ends only when its peer says stop. There is one feed
 //! for each link at most.
-//!
-//! A live block's feeds are served by their *level*, and those of one level take turns. A feed's level
-//! rises with each *portion* that it has drawn, for whatever reason. So a peer that asks again, claims
-//! loss or never says stop only goes behind the others. Where too many want the block, a level begins
-//! at the peer's [priority](crate::Lanes::priority), which nobody can choose, so asking everybody wins
-//! nothing. The higher levels, and old blocks, get only what the uplink has to spare.
+//! Their [`order`] is by what each has drawn.
+
+mod order;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -31,9 +28,11 @@ tunable! {
     max_burst = 12.0, at least 1.0;
     /// A feed that has used up its grant sleeps for this much longer, so that it resumes in a burst.
     batching_ms = 8.0;
-    /// A portion is this many times what a subscriber expects, or a lane-mate is owed. It allows for
-    /// losses, and for making up what other lanes fail to bring.
+    /// A portion is this many times what a subscriber expects, so that it can make up for other lanes.
     portion = 1.5, at least 1.0;
+    /// But it is at most this many times the log that its feed follows, which allows for losses. So
+    /// nobody can draw a whole portion ahead of those who keep pace with the lane.
+    with_losses = 1.2, at least 1.0;
     /// Each portion that a feed has drawn raises its level by this much.
     portion_levels = 3.0;
     /// From this level on, a feed gets only what the uplink has to spare. With a third lying, one lane
@@ -57,8 +56,6 @@ const MIN_SLEEP: Duration = Duration::from_millis(1);
 const QUOTA_PERIOD: Duration = Duration::from_secs(4);
 /// A feed keeps others off its link for no longer than this after its last piece.
 const MAX_HOLD: Duration = Duration::from_millis(100);
-/// A portion has so many pieces more, which is a group's worth, so that a small block's is not tiny.
-const FREE_PIECES: u32 = 32;
 
 /// A piece that is to be sent now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,8 +143,6 @@ pub(super) struct Feeds {
     /// The chunks that a subscriber needs from this lane, with a margin.
     expected: u32,
     is_live: bool,
-    /// Whether the subscribers' priorities count. Those of askers also count when there is no room.
-    is_by_priority: bool,
     /// Of the chunks that are asked for, these go first.
     preferred: IndexSet,
 }
@@ -169,7 +164,6 @@ impl Feeds {
             relay_limit: u32::MAX,
             expected: u32::MAX,
             is_live: false,
-            is_by_priority: false,
             preferred: IndexSet::EMPTY,
         }
     }
@@ -240,43 +234,6 @@ impl Feeds {
             self.wake([peer]);
         }
         is_new
-    }
-
-    /// Likewise opens a standing feed of the lane, but not a spare one for which there is no room.
-    /// Subscribers come in the order of their priority.
-    pub fn open_relay(&mut self, peer: PeerId, priority: usize) -> bool {
-        let is_served = self.has_room() || priority < self.tuning.spare_level as usize;
-        let opens = is_served && !self.feeds.contains_key(&peer);
-        if opens {
-            self.takers.insert(peer.0);
-            let feed = self.feed(peer);
-            feed.cursor = Some((Hop::Relay, 0));
-            feed.takes_lane = true;
-            feed.priority = priority.min(u16::MAX.into()) as u32;
-            self.wake([peer]);
-        }
-        opens
-    }
-
-    fn has_room(&self) -> bool {
-        (self.takers.len() as usize) < self.room
-    }
-
-    /// Counts a peer that asks for a live block by name. Its priority counts once there is no room.
-    pub fn admit(&mut self, peer: PeerId, priority: usize, takes_lane: bool) {
-        if !self.takers.contains(peer.0) {
-            let feed = self.feed(peer);
-            (feed.priority, feed.takes_lane) = (priority.min(u16::MAX.into()) as u32, takes_lane);
-            self.takers.insert(peer.0);
-            if self.takers.len() as usize - 1 == self.room {
-                self.requeue();
-            }
-        }
-    }
-
-    /// Every feed's priority counts, however many there are.
-    pub fn serve_by_priority(&mut self) {
-        self.is_by_priority = true;
     }
 
     /// Adds to what a peer has asked for, unless it has used up its quota. Says whether it did.
@@ -418,38 +375,6 @@ impl Feeds {
                 self.enqueue(peer);
             }
         }
-    }
-
-    /// A feed's rank and level, by what it has drawn so far.
-    fn standing(&self, feed: &Feed) -> (Rank, u32) {
-        if !self.is_live {
-            return (Rank::Spare, 0);
-        }
-        let Tuning { portion, portion_levels, spare_level, .. } = self.tuning;
-        let portions = |owed: u32| feed.drawn / ((portion * f64::from(owed)) as u32 + FREE_PIECES);
-        let hop = feed.cursor.map(|(hop, _)| hop);
-        if hop == Some(Hop::Copy) && portions(self.seeds.order.len() as u32) == 0 {
-            return (Rank::Mate, 0);
-        }
-        let is_crowded_out = hop != Some(Hop::Relay) && self.takers.len() as usize > self.room;
-        let first = if self.is_by_priority || is_crowded_out { feed.priority } else { 0 };
-        let level = first + portions(self.expected) * portion_levels as u32;
-        let rank = if feed.takes_lane { Rank::Subscriber } else { Rank::Asker };
-        (if level < spare_level as u32 { rank } else { Rank::Spare }, level)
-    }
-
-    /// Sorts the ready feeds again, after a change that bears on all their levels.
-    fn requeue(&mut self) {
-        for (_, peer) in std::mem::take(&mut self.ready).into_iter().flatten() {
-            self.enqueue(peer);
-        }
-    }
-
-    /// Puts a feed behind the others of its level.
-    fn enqueue(&mut self, peer: PeerId) {
-        let (rank, level) = self.standing(&self.feeds[&peer]);
-        let queue = &mut self.ready[rank as usize];
-        queue.insert(queue.partition_point(|&(other, _)| other <= level), (level, peer));
     }
 
     /// When a feed may next have something to send, and when one of the spare rank may.

@@ -108,6 +108,11 @@ impl Transfers {
         self.memory.iter().any(Transfer::is_seeding)
     }
 
+    /// The most peers that draw on one live block here.
+    pub fn takers(&self) -> usize {
+        self.memory.iter().map(Transfer::takers).max().unwrap_or(0)
+    }
+
     /// Whether this block's seeds are going out, which askers must wait for.
     pub fn askers_wait(&self, now: Time, id: BlockId) -> bool {
         self.memory.get(id).is_some_and(|transfer| now < transfer.askers_wait_until())

@@ -281,15 +281,9 @@ impl Transfer {
             Fetcher::live(cx, self.label.clone(), overlay, tuning)
         };
         self.begin_fetch(cx, fetcher, env);
-        let room = overlay.room(&env.peers.for_overlay());
-        self.feeds.set_room(room);
-        let mut subscribers: Vec<_> =
-            overlay.subscribers().iter().map(|&peer| (overlay.priority_of(peer), peer)).collect();
-        if overlay.contacts().is_flooded() || subscribers.len() > room {
-            self.feeds.serve_by_priority();
-            subscribers.sort_unstable();
-        }
-        for (priority, peer) in subscribers {
+        let view = env.peers.for_overlay();
+        self.feeds.set_room(overlay.room(&view));
+        for (priority, peer) in overlay.subscribers_in_order(cx.now, &view) {
             if !self.is_proposer(peer) && self.feeds.open_relay(peer, priority) {
                 self.announce(cx, peer);
             }

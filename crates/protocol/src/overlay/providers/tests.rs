@@ -200,14 +200,23 @@ fn a_member_that_does_not_answer_in_time_is_called_off_and_counts_as_late() {
 
 #[test]
 fn in_a_flood_a_node_insists_on_the_member_where_its_priority_is_highest_whatever_others_claim() {
-    for (own, mates, is_flooded) in [(0, 4, false), (0, 12, true), (99, 0, true)] {
+    for (own, takers, mates, theirs, is_flooded) in [
+        (0, 0, 4, 0, false),
+        (0, 0, 12, 0, true),
+        (99, 0, 0, 0, true),
+        (0, 99, 0, 0, true),
+        (0, 0, 0, 1, false),
+        (0, 0, 0, 2, true),
+    ] {
         let mut rig = at([10; 4]);
         let order = rig.world.epoch.lanes().order(ME, rig.lane);
+        order.iter().for_each(|&peer| rig.report(peer, |load| load.subscribers = 0));
         rig.report(order[0], |load| load.subscribers = 12);
+        order[..theirs].iter().for_each(|&peer| rig.report(peer, |load| load.subscribers = 99));
         for mate in rig.world.mates() {
             rig.report(mate, |load| load.subscribers = mates);
         }
-        rig.change(|overlay, _, peers| overlay.contacts.judge_flood(own, 16, peers.links));
+        rig.change(|overlay, cx, view| overlay.contacts.judge_flood(cx.now, own, takers, view));
         let (asked, limit) = ask(&mut rig).unwrap();
         assert_eq!([rig.members[asked] == order[0], limit == INSIST], [is_flooded; 2]);
     }

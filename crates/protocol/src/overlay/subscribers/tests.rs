@@ -1,6 +1,7 @@
 use super::*;
 use crate::fixture::*;
 use crate::membership::Turn;
+use crate::overlay::contacts::MIN_ROOM;
 use crate::overlay::tests::Rig;
 
 fn subscribe(rig: &mut Rig, peer: PeerId, limit: u16) -> bool {
@@ -26,6 +27,34 @@ fn reports(rig: &mut Rig, wait: Duration, turn: Turn) -> usize {
     pick!(rig.tend(turn).sent(), (_, Message::Load(_)) => ()).len()
 }
 
+fn order(rig: &Rig) -> Vec<(usize, PeerId)> {
+    rig.overlay().subscribers_in_order(rig.world.now(), &rig.world.peers.for_overlay())
+}
+
+#[test]
+fn a_flood_is_served_by_priority_but_those_who_came_before_it_have_time_to_move() {
+    let mut rig = Rig::mesh(64);
+    let lanes = rig.world.epoch.lanes().clone();
+    let mut others = Vec::from_iter(
+        (1..64).map(PeerId).filter(|&peer| lanes.lane_of(peer) != lanes.lane_of(ME)),
+    );
+    others.sort_by_key(|&peer| lanes.priority(peer, ME));
+    let senior = others.pop().unwrap();
+    subscribe(&mut rig, senior, INSIST);
+    assert_eq!(order(&rig), [(0, senior)]);
+    rig.world.wait(NOTICE + NANO);
+    others.iter().for_each(|&peer| assert!(subscribe(&mut rig, peer, INSIST)));
+    let mut expected = Vec::from_iter(others.iter().map(|&peer| (lanes.priority(peer, ME), peer)));
+    rig.tend(Turn::Far);
+    assert_eq!(order(&rig), [&[(0, senior)], &expected[..]].concat());
+
+    // The others stay new by subscribing again.
+    rig.world.wait(NOTICE);
+    others.iter().for_each(|&peer| assert!(subscribe(&mut rig, peer, INSIST)));
+    expected.push((lanes.priority(senior, ME), senior));
+    assert_eq!(sorted(order(&rig)), sorted(expected));
+}
+
 #[test]
 fn only_a_member_of_another_lane_can_subscribe_and_only_within_its_own_limit() {
     let mut rig = Rig::mesh(16);
@@ -36,9 +65,9 @@ fn only_a_member_of_another_lane_can_subscribe_and_only_within_its_own_limit() {
     assert!(!subscribe(&mut rig, second, 0) && subscribe(&mut rig, second, 1));
     assert!(subscribe(&mut rig, third, 9));
     rig.world.overlays.on_unsubscribe(second, 0);
-    assert_eq!(rig.overlay().subscribers(), [first, third]);
+    assert_eq!(pick!(order(&rig), (_, peer) => *peer), [first, third]);
     rig.unlink(first);
-    assert_eq!(rig.overlay().subscribers(), [third]);
+    assert_eq!(pick!(order(&rig), (_, peer) => *peer), [third]);
 }
 
 #[test]
@@ -49,7 +78,7 @@ fn the_room_is_a_few_times_a_fair_load_and_only_a_peer_that_insists_gets_in_beyo
     let lanes = rig.world.epoch.lanes().clone();
     let others = (1..64).map(PeerId).filter(|&peer| lanes.lane_of(peer) != lanes.lane_of(ME));
     let refused: Vec<_> = others.filter(|&peer| !subscribe(&mut rig, peer, INSIST - 1)).collect();
-    assert_eq!(rig.overlay().subscribers().len(), room);
+    assert_eq!(rig.overlay().subscriber_count(), room);
     assert!(subscribe(&mut rig, refused[0], INSIST));
 
     (1..64).for_each(|peer| rig.report(PeerId(peer), |load| load.uplink_kb_per_s *= 2));

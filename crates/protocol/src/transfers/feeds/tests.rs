@@ -1,3 +1,4 @@
+use super::order::FREE_PIECES;
 use super::*;
 use crate::fixture::*;
 use crate::wire::PieceId::{Chunk, Proof};
@@ -179,14 +180,16 @@ fn a_peer_is_sent_by_name_a_little_more_than_rebuilds_the_block_in_each_period()
 
 #[test]
 fn a_feed_falls_behind_with_each_portion_that_it_draws_and_in_the_end_gets_only_what_is_spare() {
-    let Tuning { portion, portion_levels, spare_level, overrun, .. } = Tuning::default();
-    let of = |owed: f64| (portion * owed.ceil()) as usize + FREE_PIECES as usize;
-    let (as_mate, as_subscriber) = (of(4.0), of(overrun * 20.0));
+    let Tuning { portion, with_losses, portion_levels, spare_level, overrun, .. } =
+        Tuning::default();
+    let of = |pieces: f64| pieces as usize + FREE_PIECES as usize;
+    let (as_mate, as_subscriber) = (of(with_losses * 4.0), of(portion * (overrun * 20.0).ceil()));
     let unspared = as_subscriber * (spare_level / portion_levels).ceil() as usize;
     for (hop, mate) in [(Hop::Copy, as_mate), (Hop::Relay, 0)] {
         let mut rig = Rig::new();
         rig.feeds.go_live(20.0);
         (0..4).for_each(|index| rig.feeds.add_seed(Chunk(index)));
+        rig.add_to_lane(0..64);
         assert!(if hop == Hop::Copy { rig.feeds.open_copy(A) } else { rig.feeds.open_relay(A, 0) });
         (0..300).for_each(|_| rig.feeds.on_lost(A, Chunk(0), hop));
         let later = if hop == Hop::Copy { Rank::Asker } else { Rank::Subscriber };
@@ -195,32 +198,27 @@ fn a_feed_falls_behind_with_each_portion_that_it_draws_and_in_the_end_gets_only_
         assert_eq!(rig.feeds.need(rig.world.now(), A), None, "no other block waits for it");
         assert!(rig.picks(Rank::Spare).len() >= 300 - unspared);
     }
-
-    let mut rig = Rig::new();
-    rig.feeds.go_live(20.0);
-    rig.feeds.open_relay(A, 0);
-    (0..2 * as_subscriber).for_each(|_| rig.feeds.on_lost(A, Chunk(0), Hop::Relay));
-    (0..as_subscriber).for_each(|_| _ = rig.next(Rank::Subscriber));
-    rig.feeds.admit(B, 0, true);
-    rig.want(B, set(0..0), set(0..30));
-    assert!(rig.picks(Rank::Subscriber)[..30].iter().all(|pick| pick.peer == B));
 }
 
 #[test]
-fn priorities_count_for_askers_once_there_is_no_room_and_for_subscribers_in_a_flood() {
+fn a_feed_that_draws_ahead_of_the_lane_goes_behind_those_of_lower_priority() {
+    let mut rig = Rig::new();
+    rig.feeds.open_relay(A, 0);
+    rig.feeds.open_relay(B, 1);
+    rig.add_to_lane(0..10);
+    rig.want(A, set(0..64), set(0..0));
+    let ahead = rig.picks(Rank::Subscriber).iter().position(|pick| pick.peer == B);
+    assert_eq!(ahead, Some((Tuning::default().with_losses * 10.0) as usize + FREE_PIECES as usize));
+}
+
+#[test]
+fn the_priority_of_a_peer_that_asks_counts_only_once_there_is_no_room() {
     const C: PeerId = PeerId(4);
-    for (room, is_flooded, expected) in [
-        (3, false, [C, A, B, C, A, B]),
-        (2, false, [A, B, A, B, C, C]),
-        (3, true, [B, B, C, C, A, A]),
-    ] {
+    for (room, expected) in [(3, [C, A, C, A, B, B]), (2, [A, A, B, B, C, C])] {
         let mut rig = Rig::new();
         rig.feeds.set_scarcity(1.0);
         rig.feeds.set_room(room);
-        if is_flooded {
-            rig.feeds.serve_by_priority();
-        }
-        assert!(rig.feeds.open_relay(A, 5) && rig.feeds.open_relay(B, 1));
+        assert!(rig.feeds.open_relay(A, 0) && rig.feeds.open_relay(B, 1));
         assert_eq!(rig.picks(Rank::Subscriber), []);
         rig.feeds.admit(C, 2, true);
         rig.want(C, set(0..0), set(0..2));
@@ -234,7 +232,6 @@ fn beyond_the_room_a_subscriber_of_low_priority_is_sent_nothing_unless_it_asks()
     let low = Tuning::default().spare_level as usize;
     let mut rig = Rig::new();
     rig.feeds.set_room(1);
-    rig.feeds.serve_by_priority();
     rig.add_to_lane(0..2);
     assert!(rig.feeds.open_relay(A, low) && rig.feeds.open_relay(PeerId(4), low - 1));
     assert!(!rig.feeds.open_relay(B, low));
@@ -248,7 +245,6 @@ fn beyond_the_room_a_subscriber_of_low_priority_is_sent_nothing_unless_it_asks()
 fn an_old_block_is_sent_only_by_name_and_to_all_askers_alike() {
     let mut rig = Rig::new();
     rig.feeds.set_scarcity(1.0);
-    rig.feeds.serve_by_priority();
     rig.add_to_lane(0..9);
     for (peer, priority) in [(A, 0), (B, 5)] {
         rig.feeds.open_relay(peer, priority);

@@ -69,6 +69,11 @@ impl Transfer {
         }
     }
 
+    /// How many peers draw on it, if it is another's and live.
+    pub fn takers(&self) -> usize {
+        if self.is_live() && !self.is_own() { self.feeds.takers() } else { 0 }
+    }
+
     pub fn on_need_proof(&mut self, now: Time, peer: PeerId, group: u16) {
         match &mut self.state {
             State::Publishing(seeder) if seeder.has_work() => {

@@ -1,0 +1,85 @@
+//! Which feed of a block is served next.
+//!
+//! A live block's feeds are served by their *level*, and those of one level take turns. A feed's level
+//! rises with each *portion* that it has drawn, for whatever reason. So a peer that asks again, claims
+//! loss or never says stop only goes behind the others. Where too many want the block, a level begins
+//! at the peer's [priority](crate::Lanes::priority), which nobody can choose, so asking everybody wins
+//! nothing. The higher levels, and old blocks, get only what the uplink has to spare.
+
+use super::{Feed, Feeds, Log, Tuning};
+use crate::PeerId;
+use crate::transfers::scheduler::Rank;
+use crate::wire::Hop;
+
+/// A portion has so many pieces more, for the losses of a log that is still short.
+pub(super) const FREE_PIECES: u32 = 16;
+
+impl Feeds {
+    /// Opens a standing feed of the lane, unless the peer has a feed, has said stop, or would be a spare
+    /// one for which there is no room. Says whether it did.
+    /// Subscribers come in the order of the `priority` that the overlay gives them.
+    pub fn open_relay(&mut self, peer: PeerId, priority: usize) -> bool {
+        let is_served = self.takers() < self.room || priority < self.tuning.spare_level as usize;
+        let opens = is_served && !self.feeds.contains_key(&peer);
+        if opens {
+            self.takers.insert(peer.0);
+            let feed = self.feed(peer);
+            feed.cursor = Some((Hop::Relay, 0));
+            feed.takes_lane = true;
+            feed.priority = priority.min(u16::MAX.into()) as u32;
+            self.wake([peer]);
+        }
+        opens
+    }
+
+    /// How many peers have subscribed to the block, or asked for it, while it was live.
+    pub fn takers(&self) -> usize {
+        self.takers.len() as usize
+    }
+
+    /// Counts a peer that asks for a live block by name. Its priority counts once there is no room.
+    pub fn admit(&mut self, peer: PeerId, priority: usize, takes_lane: bool) {
+        if !self.takers.contains(peer.0) {
+            let feed = self.feed(peer);
+            (feed.priority, feed.takes_lane) = (priority.min(u16::MAX.into()) as u32, takes_lane);
+            self.takers.insert(peer.0);
+            if self.takers() - 1 == self.room {
+                self.requeue();
+            }
+        }
+    }
+
+    /// A feed's rank and level, by what it has drawn so far.
+    pub(super) fn standing(&self, feed: &Feed) -> (Rank, u32) {
+        if !self.is_live {
+            return (Rank::Spare, 0);
+        }
+        let Tuning { portion, with_losses, portion_levels, spare_level, .. } = self.tuning;
+        let portions = |pieces: f64| feed.drawn / (pieces as u32 + FREE_PIECES);
+        let paced = |log: &Log| with_losses * log.order.len() as f64;
+        let hop = feed.cursor.map(|(hop, _)| hop);
+        if hop == Some(Hop::Copy) && portions(paced(&self.seeds)) == 0 {
+            return (Rank::Mate, 0);
+        }
+        let most = if feed.takes_lane { paced(&self.lane) } else { f64::INFINITY };
+        let portions = portions(most.min(portion * f64::from(self.expected)));
+        let counts = hop == Some(Hop::Relay) || self.takers() > self.room;
+        let level = if counts { feed.priority } else { 0 } + portions * portion_levels as u32;
+        let rank = if feed.takes_lane { Rank::Subscriber } else { Rank::Asker };
+        (if level < spare_level as u32 { rank } else { Rank::Spare }, level)
+    }
+
+    /// Sorts the ready feeds again, after a change that bears on all their levels.
+    pub(super) fn requeue(&mut self) {
+        for (_, peer) in std::mem::take(&mut self.ready).into_iter().flatten() {
+            self.enqueue(peer);
+        }
+    }
+
+    /// Puts a feed behind the others of its level.
+    pub(super) fn enqueue(&mut self, peer: PeerId) {
+        let (rank, level) = self.standing(&self.feeds[&peer]);
+        let queue = &mut self.ready[rank as usize];
+        queue.insert(queue.partition_point(|&(other, _)| other <= level), (level, peer));
+    }
+}
