@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"os"
 	"os/signal"
 	"runtime"
@@ -61,10 +62,7 @@ func main() {
 	row := func(name string, p plan) (result, error) { return addRow(ctx, table, name, p) }
 	_, err := row("Swell", p)
 	if err == nil && *compares {
-		p.usesSwell = false
-		if p.tuning, err = tune(ctx, p, row); err == nil {
-			_, err = row("gossip, "+p.tuning.String(), p)
-		}
+		err = compare(p, row)
 	}
 	table.Flush()
 	fmt.Println("\nTimes run from a proposal until a validator has executed its block. Upload is a validator's mean,")
@@ -86,33 +84,52 @@ func (t tuning) String() string {
 	return fmt.Sprintf("%s, %s, %d B packets, %s", peers, rate, t.PacketBytes, t.Sleep)
 }
 
-// tune finds the gossip's best median, one setting at a time. Every trial is a row of the table.
-func tune(ctx context.Context, p plan, row func(string, plan) (result, error)) (tuning, error) {
-	p.warmUp, p.measured, p.away = 2, trialHeights, 0
-	best, bestMedian := stock, time.Duration(1<<62)
-	try := func(t tuning) {
-		p.tuning = t
-		if r, err := row("  trial: "+t.String(), p); err != nil {
+// compare runs the plan on CometBFT's own gossip: as it comes, and tuned for two kinds of network.
+func compare(p plan, row func(string, plan) (result, error)) error {
+	p.usesSwell = false
+	trial := p
+	trial.warmUp, trial.measured, trial.away = 2, trialHeights, 0
+	try := func(t tuning) time.Duration {
+		trial.tuning = t
+		r, err := row("  trial: "+t.String(), trial)
+		if err != nil {
 			log.Print(err)
-		} else if r.percentile(50) < bestMedian {
-			best, bestMedian = t, r.percentile(50)
+			return math.MaxInt64
 		}
+		return r.percentile(50)
 	}
 	try(stock)
-	for _, degree := range []int{0, 8, 6, 4, 2} {
-		try(tuning{Degree: degree, Rate: unlimited, PacketBytes: 16384, Sleep: 10 * time.Millisecond})
+	// With six neighbours or more, no five validators of 16 can cut the rest apart. Fewer are faster,
+	// since fewer parts come twice, but the chain then tolerates fewer faults than its consensus does.
+	for _, degrees := range [][]int{{0, 8, 6}, {4, 2}} {
+		p.tuning = tune(degrees, try)
+		if _, err := row("gossip, "+p.tuning.String(), p); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// tune finds the settings with the best median, one at a time.
+func tune(degrees []int, try func(tuning) time.Duration) tuning {
+	best := tuning{Degree: degrees[0], Rate: unlimited, PacketBytes: 16384, Sleep: 10 * time.Millisecond}
+	bestMedian := try(best)
 	vary := func(change func(*tuning)) {
 		t := best
 		change(&t)
-		try(t)
+		if median := try(t); median < bestMedian {
+			best, bestMedian = t, median
+		}
+	}
+	for _, degree := range degrees[1:] {
+		vary(func(t *tuning) { t.Degree = degree })
 	}
 	for _, rate := range []int64{2.5e6, 5e6, 10e6} {
 		vary(func(t *tuning) { t.Rate = rate })
 	}
 	vary(func(t *tuning) { t.PacketBytes = 4096 })
 	vary(func(t *tuning) { t.Sleep = 2 * time.Millisecond })
-	return best, ctx.Err()
+	return best
 }
 
 // addRow runs a plan in a folder of its own, which is kept only if the run fails.
