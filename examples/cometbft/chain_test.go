@@ -49,18 +49,17 @@ func TestSixteenValidatorsFinaliseWhileOneIsAwayForTwoMinutes(t *testing.T) {
 	}
 }
 
-// These run one after the other, so that two cores are enough.
-func TestOnLoopback(t *testing.T) {
+func TestAValidatorThatIsAwayForLongerThanSwellRetainsIsSuppliedFromArchives(t *testing.T) {
 	t.Parallel()
-	t.Run("a validator that is away for longer than Swell retains is supplied from archives", func(t *testing.T) {
-		// The absent one has one turn in eight, and each costs a round.
-		p := plan{validators: 8, usesSwell: true, tuning: frugal, payloadBytes: 50_000,
-			pause: 200 * time.Millisecond, retained: 100, measured: 1, awayHeights: 115}
-		if r := mustRun(t, p); r.supplied < 10 {
-			t.Fatalf("%+v", r)
-		}
-	})
-	t.Run("the same chain runs on CometBFT's own gossip", func(t *testing.T) {
-		mustRun(t, plan{validators: 4, tuning: frugal, payloadBytes: 500_000, pause: time.Second, measured: 1, awayHeights: 2})
-	})
+	// The absent one has one turn in eight, and each costs a round.
+	p := plan{validators: 8, usesSwell: true, tuning: frugal, payloadBytes: 50_000,
+		pause: 200 * time.Millisecond, retained: 100, measured: 1, awayHeights: 115}
+	if r := mustRun(t, p); r.supplied < 10 {
+		t.Fatalf("%+v", r)
+	}
+}
+
+func TestTheSameChainRunsOnCometBFTsOwnGossip(t *testing.T) {
+	t.Parallel()
+	mustRun(t, plan{validators: 4, tuning: frugal, payloadBytes: 500_000, pause: time.Second, measured: 1, awayHeights: 2})
 }
