@@ -152,3 +152,26 @@ fn a_node_that_is_told_much_later_loses_no_more_than_that() {
     let [on_time, late] = [0.0, 0.4].map(|lag_s| held_when_told(6, "slots = 'rounds'", lag_s)[0]);
     assert!(late < on_time + 0.4, "{late} s against {on_time} s");
 }
+
+/// One question to a peer covers 256 slots, and no client asks for a block that is over 100 old.
+#[test]
+fn a_validator_that_was_away_takes_custody_of_all_that_a_long_retention_has() {
+    let blocks = [0, 200, 400, 600, 800].map(|slot| format!("{{ slot = {slot}, proposer = 0 }}"));
+    let mut plan = plan(
+        6,
+        &format!(
+            "[node]\nslot_s = 0.1\nretained_slots = 2000\n[blocks]\nsize_mb = 0.05\nlist = [{}]
+             [[events]]\nat_s = -1\ndo = 'kill'\nwho = {{ list = [5] }}\nfor_s = 96",
+            blocks.join(", ")
+        ),
+    );
+    plan.end += Duration::from_secs(20);
+    let outcome = run(plan).holds(&["P2a"]);
+    for block in 0..blocks.len() {
+        let mut own = outcome.history.records.iter().filter(|record| record.node == 5);
+        let wanted = outcome.root(block);
+        let is_kept =
+            own.any(|r| matches!(r.event, Event::CustodyAck { root, .. } if root == wanted));
+        assert!(is_kept && outcome.held_at(5, block).is_none(), "block {block}");
+    }
+}
