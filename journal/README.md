@@ -16,7 +16,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [The transport](transport.md), [what peers can make it do](transport-allowances.md), and [streams or datagrams](streams-or-datagrams.md).
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
 - [Measuring links](measuring-links.md): [with trains](estimator-a.md), which won, or [with a closed loop](estimator-closed-loop.md).
-- [The link controller](the-link-controller.md): a table of states, read from all traffic, on evidence that only adds up.
+- [The link controller](the-link-controller.md): a table of states, read from all traffic, and checked by trains where liars could have it to themselves.
 - [Liars that withhold](withholding.md), and [keeping the proposer under its cap](the-upload-cap.md).
 - [A first hop that corrects itself](the-first-hop.md), whatever the estimate or the entries do, and networks of four.
 - [A third that colludes](colluders.md): random samples, priorities, and staying with the lanes.

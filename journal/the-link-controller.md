@@ -63,3 +63,73 @@ idle link. It need not be. The meter already counted all bytes; only the rule fo
 | 200 | 1,748 | 1,959 |
 
 A guess that is eight times too high costs nothing, and one that is half of the truth costs 350 ms: a link that is offered too much is at least full.
+
+## Checked as a whole
+
+The controller and [the first hop](the-first-hop.md) were written side by side. Together they met the targets for links that change, on fresh
+seeds. The attacks, the search and the README's example each found something that those scenarios could not. All figures are simulated unless they say real.
+
+### Liars that have a relay to themselves
+
+In `attack-third`, a few honest uplinks in each run were believed at a twentieth of their rate, for the rest of the run. We had relied on two honest paths
+outvoting any number of liars. But peers choose whom a relay sends to. Six liars that subscribe to an idle relay are all of its paths. Its low
+estimate then kept honest subscribers away, so nothing corrected it. In the model link, liars that acknowledge everything talked it up in the same way.
+
+| option | why not |
+|---|---|
+| believe a fall only if most contacts carried pieces | no relay in a large network would ever learn of a real fall from its traffic |
+| send a few packets to contacts drawn by lot, as witnesses | fq_codel and policers spare light flows, so real falls would be denied |
+| let a fall last only for one block | a link that has really fallen is overloaded anew in every block |
+| **believe it, check it with a train, and stop believing once a train has refuted it** | honest links behave as before, and liars succeed once, for about a slot |
+
+Only the last was built. [The specification](../docs/protocol.md#claims) has the rule.
+
+| `attack-third-100`, two seeds of 8 blocks | before | after |
+|---|--:|--:|
+| the most underestimated honest uplink, true over believed, in the last four blocks | 25.8 and 3.4 | 1.00 and 1.00 |
+| late pairs, of 1,056 | 7 | 0 |
+
+Two things went wrong on the way, both in the model link.
+
+- A train far above the link's rate cannot be read. Honest paths lose so much that few have a say, and false acknowledgements are most of the rest:
+  a routine train *raised* an estimate by half. So a train that only the median path shows to be strained can lower an estimate, and never raise it.
+  And a fall is checked from below, at twice the claim.
+- Checking a downlink at once confirmed a dip while it lasted, and so missed the recovery. Only an uplink is checked on credit.
+
+What is left: a check's few helpers can be mostly liars by chance. With every busy path a liar's, 9 of 2,400 blocks in the model began with too low an estimate.
+
+### What the search found
+
+Seeds 6,000,100 to 6,000,700 falsify estimates and change links. Seven broke a promise, all with 12 validators or fewer.
+
+| what happened | why | the change |
+|---|---|---|
+| among 4 validators a proposer stayed 22 times too slow | a reading needed all three contacts, so one that took no pieces prevented it | two thirds of them are enough |
+| a small block took 2.7 s | no downlink was known yet, so the block opened at the rate that uses its allowance in 6 s | it opens near the pace |
+| a downlink of 46 MB/s was measured at 0.7 | half of the helpers refused, so trains stopped growing, which was taken for a full link | that needs a queue or loss on the median path |
+
+Two seeds still take 2.2 and 2.4 s. Both have two validators, where one path cannot tell a node's own link from its peer's. The next 600 seeds broke nothing.
+
+### The README's example
+
+Four validators on loopback, with slots of 1 s. Every block of 5 MB took 0.42 s, for as long as the same validator proposed. A proposer gets no
+blocks, so its own downlink stayed a guess, which is given as zero. That counted as the slowest downlink, and held the margin's pace down, so no link ever carried
+more than its guess. Unknown downlinks are now left out once most are known. The first three blocks take 0.43, 0.25 and 0.20 s; real, 0.33 to 0.42, 0.17 to 0.33 and 0.11 to 0.17.
+
+The first is bounded twice: 5 MB take 0.38 s at the first guess, and a proposer that knows nothing of its receivers spreads its margin over 0.3 s.
+`a64efa2` took 0.2 s because `swell init` declared 1,000 Mbit/s.
+
+### What probes take
+
+The share of the slowest links that padding takes, among 64 validators, in either direction:
+
+| | the worst minute after the first 30 s | on average |
+|---|--:|--:|
+| routine probes every 110 s | 1.5% | 0.5% |
+| the first wait drawn by lot | 1.2% | 0.55% |
+| the same, every 200 s | 1.4% | 0.36% |
+| **the same, and a slight fall of a downlink takes a flow of three readings** | 1.1% of one link, and under 0.95% of the others | 0.34% |
+
+Nodes that had started together probed together, and a slow node helps its fast peers as much as any other does. Blocks of 200 kB, which last
+for two readings, wore downlinks down by up to a quarter, and each such error cost a confirming train. That alone is 0.8% of a minute. The first minute
+takes 2.5% of the fastest links and 6.7% of the slowest, nearly all in its first 15 s.

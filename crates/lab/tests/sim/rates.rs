@@ -5,7 +5,9 @@ use std::sync::{Arc, Mutex};
 use swell_lab::history::{Event, TRAFFIC_WINDOW_S};
 use swell_lab::plan::{Action, DiskState, Overrides, Plan};
 use swell_lab::scenario::Scenario;
-use swell_protocol::{BYTES_PER_MBIT, Confidence, Engine, Input, LinkRates, Output, Status, Time};
+use swell_protocol::{
+    BYTES_PER_MBIT, Confidence, Engine, Input, LinkRates, Output, Purpose, Status, Time,
+};
 
 use crate::harness::{Meddler, Outcome, add_step, run, run_meddled};
 
@@ -138,5 +140,45 @@ fn a_rate_that_the_roster_overstates_delays_no_block() {
         );
         let plan = Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap();
         run(plan).holds(&["P2a", "P4"]).delivers_everything();
+    }
+}
+
+/// Notes, each second, the padding that one validator has sent and received so far.
+struct Padding(Arc<Mutex<Vec<[u64; 2]>>>, Option<Time>);
+
+impl Meddler for Padding {
+    fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
+        let counters = swarm.swarm().counters();
+        let bytes = [&counters.sent_bytes, &counters.received_bytes].map(|b| b.get(Purpose::Train));
+        let mut seconds = self.0.lock().unwrap();
+        let length = seconds.len().max((now - *self.1.get_or_insert(now)).as_secs() as usize + 1);
+        seconds.resize(length, bytes);
+        swarm.handle(now, input);
+    }
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn after_the_warm_up_padding_takes_at_most_a_hundredth_of_any_link_in_any_two_minutes() {
+    let text = "
+        warm_up_s = 30
+        network.regions = 'world'
+        blocks = { count = 50, size_mb = 0.2 }
+        [validators]
+        count = 64
+        classes = [
+            { share = 0.25, mbps = 12.5, declared = false },
+            { mbps = [12.5, 62.5], declared = false },
+        ]";
+    let plan = Plan::resolve(&Scenario::parse(text).unwrap(), Overrides::default()).unwrap();
+    let rates: Vec<_> = plan.validators.iter().map(|v| v.link.up_bps as f64 / 8.0).collect();
+    let records: Vec<Arc<Mutex<_>>> = rates.iter().map(|_| Arc::default()).collect();
+    let shared = records.clone();
+    run_meddled(plan, move |validator| Padding(shared[validator].clone(), None));
+    for (validator, (record, rate)) in records.iter().zip(rates).enumerate() {
+        for span in record.lock().unwrap()[30..].windows(121) {
+            let shares = [0, 1].map(|way| (span[120][way] - span[0][way]) as f64 / rate / 120.0);
+            assert!(shares.iter().all(|&share| share <= 0.01), "{validator}: {shares:?}");
+        }
     }
 }

@@ -4,8 +4,9 @@
 //! by real traffic and by trains. A reading of either is an event, and [`Controller::step`] is the
 //! table.
 //!
-//! Evidence only adds up. A train never takes the estimate below what was measured before it, and
-//! real traffic never takes it below what peers have just acknowledged.
+//! Real traffic never takes the estimate below what peers have just acknowledged. But peers choose
+//! whom a relay sends to, so all who report on it may be liars. A train's helpers are drawn by lot.
+//! So trains check what real traffic *claims*, and once they have refuted a claim, they alone decide.
 
 use std::time::Duration;
 
@@ -81,8 +82,10 @@ enum Event {
 /// A series of trains.
 #[derive(Default)]
 struct Probe {
-    /// The measured rate as it began, which it cannot lower.
+    /// The least that trains or real traffic had found as it began. It cannot go below that.
     floor: f64,
+    /// The claim that it checks, and what trains had found before.
+    dispute: Option<(f64, f64)>,
     tries: u32,
     /// Whether the last train delivered no more than those before it.
     has_stalled: bool,
@@ -103,8 +106,16 @@ pub(super) struct Controller {
     /// Whether a short train has shown far more than a long one, as behind a policer.
     is_policed: bool,
     probe: Option<Probe>,
+    /// The estimate after the last train.
+    proven: Option<f64>,
+    /// Whether trains refuted the last claim that they checked.
+    is_misled: bool,
+    /// A fall that has been claimed since then, and was not believed.
+    unheeded: Option<f64>,
     /// The reading of real traffic before this one.
     last: Option<Finding>,
+    /// How many readings in a row there have been.
+    readings: u32,
     /// What the link delivered in each of the last periods.
     recent: [f64; RECENT_PERIODS],
 }
@@ -136,6 +147,12 @@ impl Controller {
         self.is_policed
     }
 
+    /// What real traffic claims and what trains found, if they are far apart.
+    pub fn dispute(&self) -> Option<(f64, f64)> {
+        let (claim, proven) = (self.unheeded.unwrap_or(self.rate), self.proven?);
+        (claim.max(proven) > GROWTH * claim.min(proven)).then_some((claim, proven))
+    }
+
     /// What real traffic may offer the link.
     pub fn offer(&self) -> f64 {
         let offer = match self.state {
@@ -153,15 +170,17 @@ impl Controller {
 
     /// The rate and the length of the next train, while a probe is under way.
     pub fn train(&self) -> Option<(f64, Duration)> {
-        self.probe.as_ref()?;
+        let (claim, proven) = self.probe.as_ref()?.dispute.unwrap_or((self.rate, 0.0));
         let (short, long) = (millis(self.tuning.train_ms), millis(self.tuning.confirm_ms));
         Some(match self.state {
             State::Startup { best } => {
                 ((STARTUP_GAIN * best).max(GUESS_SHARE * self.rate).max(FIRST_TRAIN), short)
             }
             State::Confirm { train } => (train, long),
+            // A fall that was not believed is real if twice the claim fills the link.
+            _ if claim < self.rate => (STARTUP_GAIN * claim, short),
             // That overfills the link even if a third of the helpers send nothing.
-            _ => (STARTUP_GAIN * self.rate, short),
+            _ => ((STARTUP_GAIN * self.rate).max(proven), short),
         })
     }
 }
@@ -183,7 +202,11 @@ impl Controller {
             judge: Judge::new(direction),
             is_policed: false,
             probe: None,
+            proven: None,
+            is_misled: false,
+            unheeded: None,
             last: None,
+            readings: 0,
             recent: [0.0; RECENT_PERIODS],
         }
     }
@@ -206,12 +229,15 @@ impl Controller {
     /// Makes the estimate wrong, as if the link had been measured so.
     pub fn falsify(&mut self, factor: f64) {
         self.rate = plausible(factor * self.rate());
-        (self.state, self.confidence, self.probe) = (STEADY, Confidence::Measured, None);
+        (self.state, self.confidence) = (STEADY, Confidence::Measured);
+        self.end_probe();
     }
 
     pub fn begin_probe(&mut self) {
-        let floor = if self.confidence == Confidence::Measured { self.rate } else { 0.0 };
-        self.probe = Some(Probe { floor, ..Probe::default() });
+        let least = [self.proven, self.unheeded].into_iter().flatten().fold(self.rate, f64::min);
+        let floor = if self.confidence == Confidence::Measured { least } else { 0.0 };
+        self.probe = Some(Probe { floor, dispute: self.dispute(), ..Probe::default() });
+        self.unheeded = None;
     }
 
     /// A block has met another flow's queue.
@@ -254,26 +280,34 @@ impl Controller {
         let is_clear = overload > self.tuning.confirm_gain || is_fastest;
         let is_full = finding.is_full && (is_clear || !has_grown);
         let is_startup = matches!(self.state, State::Startup { .. });
-        let has_stalled = is_startup && !has_grown && !is_fastest && probe.has_stalled;
+        // Peers that acknowledge what never came can hide that the link is full, but not its rate.
+        // With no strain, a train that brought little had helpers that sent little.
+        let is_hidden = finding.is_strained && (!is_startup || (!has_grown && probe.has_stalled));
+        let dispute = probe.dispute;
         probe.has_stalled = !has_grown;
         probe.tries += u32::from(!is_startup || !has_grown);
         let is_over = probe.tries >= MAX_TRIES || (is_fastest && !is_full);
         self.step(if is_full {
             let is_policer = finding.dropped > 0.0 && !finding.has_queue;
             Event::TrainFilled { rate: finding.most.min(MAX_LUCK * finding.median), is_policer }
-        } else if has_stalled {
-            // Peers that acknowledge what never came can hide that the link is full, but not its rate.
-            Event::TrainFilled { rate: before.max(finding.least), is_policer: false }
+        } else if is_hidden && !is_fastest {
+            let rate =
+                if is_startup { before.max(finding.least) } else { before.min(finding.median) };
+            Event::TrainFilled { rate, is_policer: false }
         } else {
             Event::TrainPassed(finding.least)
         });
+        self.proven = Some(self.rate);
+        if let Some((claim, proven)) = dispute {
+            self.is_misled = (self.rate < (claim * proven).sqrt()) == (proven < claim);
+        }
         if is_over || matches!(self.state, State::Steady { .. }) {
             self.end_probe();
         }
     }
 
     fn end_probe(&mut self) {
-        self.probe = None;
+        (self.probe, self.proven) = (None, Some(self.rate));
         if matches!(self.state, State::Confirm { .. }) {
             self.state = STEADY;
         }
@@ -281,11 +315,17 @@ impl Controller {
 
     /// Takes in a period of real traffic, in which all peers together were `delivered` this rate.
     /// It takes two readings in a row to move the estimate, so that one burst of loss does not. In
-    /// startup the second alone counts, if it is ample.
-    pub fn on_traffic(&mut self, reading: Option<Reading>, delivered: f64) -> Option<Finding> {
+    /// startup the second alone counts, if it is ample. `is_relayed` says that peers chose the paths.
+    pub fn on_traffic(
+        &mut self,
+        reading: Option<Reading>,
+        delivered: f64,
+        is_relayed: bool,
+    ) -> Option<Finding> {
         let last = self.last.take();
         self.recent.rotate_right(1);
         self.recent[0] = delivered / AGREEMENT;
+        self.readings = reading.map_or(0, |_| self.readings.saturating_add(1));
         let reading = reading?;
         let finding = self.judge.judge(&reading);
         let is_ample = reading.all.sent >= AMPLE_PACKETS;
@@ -302,17 +342,29 @@ impl Controller {
         };
         let least = finding.least.min(last.least);
         // Heavy loss comes in bursts, which spare some paths. What a third can hide bounds that error.
-        let most = finding.most.max(last.most).min(MAX_HIDDEN * delivered).max(self.load());
+        let is_inferred = self.direction == Direction::Up && finding.dropped > 0.0;
+        let bound = if is_inferred { MAX_HIDDEN * delivered } else { f64::INFINITY };
+        let most = finding.most.max(last.most).min(bound).max(self.load());
         // A link that seems to be just full, far below its rate, more likely has busy peers.
         let needed = if is_near(most) { AGREEMENT } else { GROWTH };
         let is_overloaded = |finding: Finding| finding.is_full && finding.overload > needed;
-        self.step(if is_overloaded(finding) && is_overloaded(last) {
+        // Both readings of a short flow cover some idle time, and understate the rate a little.
+        let is_short = self.readings <= 2
+            && is_near(most)
+            && self.direction == Direction::Down
+            && matches!(self.state, State::Steady { .. });
+        let event = if is_overloaded(finding) && is_overloaded(last) && !is_short {
             Event::Overloaded(most)
         } else if finding.has_queue || finding.is_full {
             Event::Queued(least)
         } else {
             Event::Carried(least)
-        });
+        };
+        if !(is_relayed && self.is_misled) {
+            self.step(event);
+        } else if let Event::Overloaded(rate) = event {
+            self.unheeded = Some(rate.min(self.rate));
+        }
         Some(finding)
     }
 
@@ -321,6 +373,7 @@ impl Controller {
         use {Event::*, State::*};
         let old = self.rate;
         let floor = self.probe.as_ref().map_or(0.0, |probe| probe.floor);
+        let is_disputed = self.probe.as_ref().is_some_and(|probe| probe.dispute.is_some());
         let confirm_gain = self.tuning.confirm_gain;
         let confirm = |rate: f64| Confirm { train: confirm_gain * rate };
         let (state, rate) = match (self.state, event) {
@@ -341,7 +394,9 @@ impl Controller {
                 (STEADY, rate.max(floor))
             }
             (_, TrainFilled { rate, .. }) if rate < AGREEMENT * floor => (STEADY, floor),
-            (_, TrainFilled { rate, .. }) if agree(rate, old) => (STEADY, rate.midpoint(old)),
+            (_, TrainFilled { rate, .. }) if agree(rate, old) && !is_disputed => {
+                (STEADY, rate.midpoint(old))
+            }
             (_, TrainFilled { rate, .. }) => (confirm(rate), rate),
             (_, TrainPassed(rate)) if rate > AGREEMENT * old => (Startup { best: rate }, rate),
             (_, TrainPassed(_)) => (STEADY, old),

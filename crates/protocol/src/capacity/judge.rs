@@ -39,6 +39,8 @@ pub(super) struct Finding {
     pub dropped: f64,
     pub is_full: bool,
     pub has_queue: bool,
+    /// Whether the median path met a standing queue or heavy loss, whatever the reference paths say.
+    pub is_strained: bool,
 }
 
 pub(super) struct Judge {
@@ -95,6 +97,8 @@ impl Judge {
             dropped,
             is_full,
             has_queue,
+            is_strained: reading.median_queue > STANDING_QUEUE
+                || excess(reading.median_loss) > HEAVY_LOSS,
         }
     }
 }

@@ -39,6 +39,8 @@ pub(super) struct Reading {
     pub median_rate: f64,
     /// The loss on the median of the picked paths.
     pub median_loss: f64,
+    /// The queue that the median of them met last.
+    pub median_queue: Duration,
     /// How many times further apart packets arrived than they were sent. Above 1, a queue grows.
     pub dispersion: f64,
     /// The queue that the reference paths met last.
@@ -208,6 +210,7 @@ impl Meter {
         }
         reading.median_rate = median(heard.iter().map(|(_, tally)| tally.link_rate()))?;
         reading.median_loss = median(heard.iter().map(|(_, tally)| tally.counts.loss()))?;
+        reading.median_queue = median_queue(heard.iter().map(|(path, _)| &**path))?;
         heard.sort_by(|(a, _), (b, _)| b.score.total_cmp(&a.score));
         heard.truncate((reference_share * heard.len() as f64).ceil() as usize);
         // Liars can attract the load and be most of the paths, but they cannot hide the honest few.
@@ -216,8 +219,7 @@ impl Meter {
         for (_, tally) in &heard {
             reading.reference.add(tally.counts);
         }
-        let queues = heard.iter().filter_map(|(path, _)| Some(path.last?.queue.as_secs_f64()));
-        reading.queue = Duration::from_secs_f64(median(queues)?);
+        reading.queue = median_queue(heard.iter().map(|(path, _)| &**path))?;
         reading.dispersion = median(heard.iter().map(|(_, tally)| tally.dispersion()))?;
         reading.rate = median(heard.iter().map(|(_, tally)| tally.link_rate()))?;
         Some(reading)
@@ -234,6 +236,11 @@ impl Meter {
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {
         self.paths.keys().copied()
     }
+}
+
+fn median_queue<'a>(paths: impl Iterator<Item = &'a Path>) -> Option<Duration> {
+    median(paths.filter_map(|path| Some(path.last?.queue.as_secs_f64())))
+        .map(Duration::from_secs_f64)
 }
 
 /// The middle value, or the lower of the two.

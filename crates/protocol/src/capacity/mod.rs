@@ -63,15 +63,13 @@ tunable! {
     confirm_ms = 400.0;
     /// A confirming train is this many times faster than the rate that it tests.
     confirm_gain = 1.15;
-    /// An estimate that falls below this share of what the last probe found is probed again.
-    doubtful_fall = 0.5;
     /// Nodes begin their first probes at random times within this span.
     start_spread_ms = 2000.0;
 }
 
 /// Real traffic is read this often.
 const PERIOD: Duration = Duration::from_millis(200);
-/// A reading of it needs this many paths, or all the contacts if there are fewer.
+/// A reading of it needs this many paths, or two thirds of the contacts if that is fewer.
 const MIN_PATHS: usize = 6;
 /// A queue this long is no accident of timing.
 const STANDING_QUEUE: Duration = Duration::from_millis(25);
@@ -191,15 +189,15 @@ impl Gauge {
         (self.delivered_bytes, self.began_at) = (0, now);
     }
 
-    fn end_period(&mut self, now: Time, reading: Option<Reading>, may_compete: bool) {
+    fn end_period(&mut self, now: Time, reading: Option<Reading>, is_relayed: bool) {
         let span = (now - std::mem::replace(&mut self.began_at, now)).max(PERIOD);
         let delivered = std::mem::take(&mut self.delivered_bytes) as f64 / span.as_secs_f64();
-        let finding = self.controller.on_traffic(reading, delivered);
+        let finding = self.controller.on_traffic(reading, delivered, is_relayed);
         // A queue that even the first pieces met is another flow's.
         if let Some(first) = self.first_pieces.take_if(|_| reading.is_some())
             && median(first.iter().map(|(_, queue)| queue.as_secs_f64()))
                 > Some(STANDING_QUEUE.as_secs_f64())
-            && may_compete
+            && !is_relayed
         {
             self.controller.begin_competing();
         }
@@ -491,9 +489,9 @@ impl Capacity {
             }
             let is_picked = |peer: PeerId| carriers.contains(peer.0) && view.is_contact(peer);
             let reading = gauge.meter.read(self.tuning.reference_share, is_picked);
-            let quorum = view.contacts.len().min(MIN_PATHS);
+            let quorum = (view.contacts.len() - view.contacts.len() / 3).min(MIN_PATHS);
             let reading = reading.filter(|reading| reading.paths >= quorum);
-            gauge.end_period(now, reading, direction == Direction::Down || view.is_proposing);
+            gauge.end_period(now, reading, direction == Direction::Up && !view.is_proposing);
         }
     }
 

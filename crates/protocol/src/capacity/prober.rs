@@ -39,7 +39,9 @@ const SECOND_WAIT: Duration = Duration::from_secs(3);
 /// The share of a link's time that its later probes may take. Helping peers takes as much again.
 const BUDGET_SHARE: f64 = 0.004;
 /// While the estimate holds, the next probe waits this long after the last is paid for.
-const ROUTINE_WAIT: Duration = Duration::from_secs(60);
+const ROUTINE_WAIT: Duration = Duration::from_secs(150);
+/// Liars may have moved an uplink's estimate, so its check may run this long before it can be paid for.
+const CREDIT: Duration = Duration::from_secs(60);
 /// Allowed for a helper to wake up and to answer.
 const SLACK: Duration = Duration::from_millis(30);
 
@@ -49,6 +51,8 @@ struct Schedule {
     probes: u32,
     /// When the trains so far are paid for.
     paid_at: Time,
+    /// How long after that a routine probe is due.
+    wait: Duration,
     /// The estimate before the last probe, and after it.
     expected: f64,
     found: f64,
@@ -75,8 +79,11 @@ pub(super) struct Prober {
 
 impl Prober {
     pub fn new(cx: &mut Cx, tuning: Tuning) -> Self {
-        let wait = FIRST_WAIT + millis(tuning.start_spread_ms * cx.rng.random::<f64>());
-        let schedule = Schedule { probes: 0, paid_at: cx.now + wait, expected: 0.0, found: 0.0 };
+        let lot = cx.rng.random::<f64>();
+        let paid_at = cx.now + FIRST_WAIT + millis(tuning.start_spread_ms * lot);
+        // Nodes that started together would otherwise all ask a slow peer for help in the same minute.
+        let wait = ROUTINE_WAIT.mul_f64(0.1 + 1.3 * lot);
+        let schedule = Schedule { probes: 0, paid_at, wait, expected: 0.0, found: 0.0 };
         Self { tuning, schedules: [schedule; 2], trial: None, limits: FxHashMap::default() }
     }
 
@@ -119,16 +126,21 @@ impl Prober {
         for direction in [Direction::Up, Direction::Down] {
             let gauge = &mut gauges[direction as usize];
             let schedule = &mut self.schedules[direction as usize];
-            let has_fallen = gauge.controller.rate() < self.tuning.doubtful_fall * schedule.found;
             let is_unsure = !agree(schedule.expected, schedule.found)
                 || gauge.controller.confidence() == Confidence::Guess;
             // Only a costly probe gets past a policer's burst, so such a link is left to its traffic.
             let is_routine = !gauge.controller.is_policed()
-                && (is_unsure || cx.now >= schedule.paid_at + ROUTINE_WAIT);
-            let is_due = cx.now >= schedule.paid_at && (is_routine || has_fallen);
+                && (is_unsure || cx.now >= schedule.paid_at + schedule.wait);
+            let credit = if direction == Direction::Up { CREDIT } else { Duration::ZERO };
+            let is_due = (is_routine && cx.now >= schedule.paid_at)
+                || (gauge.controller.dispute().is_some() && cx.now + credit >= schedule.paid_at);
             if is_due && gauge.controller.train().is_none() {
                 schedule.probes += 1;
-                (schedule.paid_at, schedule.expected) = (cx.now, gauge.controller.rate());
+                if schedule.probes > 2 {
+                    schedule.wait = ROUTINE_WAIT;
+                }
+                schedule.paid_at = schedule.paid_at.max(cx.now);
+                schedule.expected = gauge.controller.rate();
                 gauge.controller.begin_probe();
             }
             if self.trial.is_none() {

@@ -84,6 +84,35 @@ fn liars_that_are_most_of_the_busy_paths_cannot_talk_an_estimate_down() {
 }
 
 #[test]
+fn liars_that_are_all_of_the_busy_paths_mislead_a_relay_only_until_its_next_train() {
+    for third in [Third::Worse, Third::Better] {
+        for seed in 0..8 {
+            let mut model = measured(Model::new(Up, 25.0, QUEUE, seed));
+            (model.link.third, model.is_captured) = (third, true);
+            (0..2).for_each(|_| model.block());
+            model.padding_bytes = 0.0;
+            for _ in 0..40 {
+                model.block();
+                assert_close(&model, 0.8..1.25);
+            }
+            assert!(model.padding_bytes < 0.01 * 240.0 * model.link.rate);
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_has_been_misled_still_learns_of_a_real_fall() {
+    let mut model = measured(Model::new(Up, 25.0, QUEUE, 0));
+    (model.link.third, model.is_captured) = (Third::Worse, true);
+    model.block();
+    model.idle(Duration::from_secs(200));
+    (model.link.third, model.is_captured) = (Third::Truth, false);
+    model.link.rate /= 3.0;
+    (0..15).for_each(|_| model.block());
+    assert_close(&model, 0.8..1.25);
+}
+
+#[test]
 fn no_vote_takes_an_estimate_below_what_other_peers_have_just_acknowledged() {
     let mut model = measured(Model::new(Up, 25.0, QUEUE, 0));
     model.link.third = Third::Worse;
@@ -151,7 +180,7 @@ fn trains_on_a_link_that_old_blocks_keep_full_neither_raise_nor_cut_its_estimate
     for seed in 0..4 {
         let mut model = measured(Model::new(Up, 25.0, Kind::Queue(0.9), seed));
         model.padding_bytes = 0.0;
-        for _ in 0..120 {
+        for _ in 0..270 {
             model.send(ms(1000), |_| 1.0);
             assert_close(&model, 0.9..1.1);
         }
@@ -170,7 +199,7 @@ fn later_probes_take_under_half_a_percent_of_any_minute_and_find_a_link_that_has
             assert!(model.padding_bytes < 0.005 * 60.0 * model.link.rate);
         }
         model.link.rate *= 10.0;
-        model.idle(2 * minute);
+        model.idle(4 * minute);
         assert_close(&model, 0.9..1.1);
     }
 }

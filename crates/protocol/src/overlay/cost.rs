@@ -60,8 +60,9 @@ pub(crate) struct CostModel {
     pub mean_uplink: f64,
     /// The rate at which a block must flow for the slowest validators not to wait.
     pub pace: f64,
-    /// What the slowest validators say of their downlinks. Liars can lower it, but hardly raise it.
-    pub slow_downlink: f64,
+    /// What the slowest validators say of their downlinks, once most are known. Liars can lower it, but
+    /// hardly raise it.
+    pub slow_downlink: Option<f64>,
 }
 
 impl CostModel {
@@ -76,8 +77,11 @@ impl CostModel {
         let max_uplink = MAX_CLAIM * quantile(&mut uplinks, 0.5);
         let total: f64 = uplinks.iter().map(|uplink| uplink.min(max_uplink)).sum();
         let mean_uplink = total / uplinks.len() as f64;
-        let slow_downlink = quantile(&mut downlinks, SLOW_SHARE);
-        let pace = slow_downlink.clamp(MIN_PACE * mean_uplink, mean_uplink);
+        // A downlink that is not yet known is given as zero. Until most are known, it may be any.
+        downlinks.retain(|&downlink| downlink > 0.0);
+        let is_known = 2 * downlinks.len() > uplinks.len();
+        let slow_downlink = is_known.then(|| quantile(&mut downlinks, SLOW_SHARE));
+        let pace = slow_downlink.unwrap_or(0.0).clamp(MIN_PACE * mean_uplink, mean_uplink);
         Self { tuning, max_uplink, mean_uplink, pace, slow_downlink }
     }
 

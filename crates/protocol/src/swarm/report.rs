@@ -42,7 +42,12 @@ impl Swarm {
 
     /// What the slowest tenth of its contacts say of theirs.
     pub fn slow_downlink(&self) -> f64 {
-        self.overlays.of(self.peers.members.current_epoch()).contacts().cost().slow_downlink
+        self.overlays
+            .of(self.peers.members.current_epoch())
+            .contacts()
+            .cost()
+            .slow_downlink
+            .unwrap_or(0.0)
     }
 
     /// Whether this node would take the chain's word that `key` has `slot`.

@@ -94,9 +94,18 @@ fn a_probe_ends_if_its_trains_show_nothing() {
     for reading in [None, reading(0.0, 100.0, 1.0), reading(1e4, 100.0, 0.0)] {
         let mut controller = Controller::new(Tuning::default(), Direction::Up, None, None);
         controller.begin_probe();
-        (0..MAX_TRIES).for_each(|_| controller.on_train(reading, false));
+        (0..=MAX_TRIES).for_each(|_| controller.on_train(reading, false));
         assert_eq!(controller.train(), None);
     }
+}
+
+#[test]
+fn helpers_that_send_little_do_not_show_a_downlink_to_be_full() {
+    let mut controller = Controller::new(Tuning::default(), Direction::Down, None, None);
+    controller.guess(RATE);
+    controller.begin_probe();
+    (0..MAX_TRIES).for_each(|_| controller.on_train(reading(RATE / 50.0, 100.0, 0.0), false));
+    assert_near(controller.rate(), RATE);
 }
 
 #[test]
@@ -106,10 +115,10 @@ fn it_takes_two_readings_in_a_row_to_move_an_estimate() {
     {
         let mut controller = controller(Direction::Up, STEADY);
         for reading in [reading, None, reading] {
-            controller.on_traffic(reading, 0.0);
+            controller.on_traffic(reading, 0.0, false);
             assert_near(controller.rate(), RATE);
         }
-        controller.on_traffic(reading, 0.0);
+        controller.on_traffic(reading, 0.0, false);
         assert_near(controller.rate(), rate * RATE);
     }
 }
@@ -119,8 +128,26 @@ fn one_ample_reading_overturns_a_guess_and_one_lost_packet_does_not() {
     for (packets, rate) in [(4.0, RATE), (AMPLE_PACKETS, RATE / 2.0)] {
         let mut controller = Controller::new(Tuning::default(), Direction::Up, None, None);
         controller.guess(RATE);
-        controller.on_traffic(reading(RATE / 4.0, packets, 0.0), RATE / 2.0);
-        controller.on_traffic(reading(RATE, packets, 0.5), RATE / 2.0);
+        controller.on_traffic(reading(RATE / 4.0, packets, 0.0), RATE / 2.0, false);
+        controller.on_traffic(reading(RATE, packets, 0.5), RATE / 2.0, false);
+        assert_near(controller.rate(), rate);
+    }
+}
+
+#[test]
+fn a_short_burst_that_overloads_a_downlink_shows_its_rate_though_the_period_brought_little() {
+    let mut controller = controller(Direction::Down, STEADY);
+    for _ in 0..2 {
+        controller.on_traffic(reading(RATE / 2.0, 200.0, 0.5), RATE / 8.0, false);
+    }
+    assert_near(controller.rate(), RATE / 2.0);
+}
+
+#[test]
+fn a_slight_fall_of_a_downlink_takes_a_flow_of_three_readings() {
+    let mut controller = controller(Direction::Down, STEADY);
+    for rate in [RATE, RATE, 0.8 * RATE] {
+        controller.on_traffic(reading(0.8 * RATE, 200.0, 0.5), 0.0, false);
         assert_near(controller.rate(), rate);
     }
 }
@@ -128,11 +155,11 @@ fn one_ample_reading_overturns_a_guess_and_one_lost_packet_does_not() {
 #[test]
 fn an_estimate_does_not_fall_below_what_the_link_has_just_delivered() {
     let mut controller = controller(Direction::Up, STEADY);
-    controller.on_traffic(reading(0.9 * RATE, 200.0, 0.0), 0.0);
+    controller.on_traffic(reading(0.9 * RATE, 200.0, 0.0), 0.0, false);
     for _ in 1..RECENT_PERIODS {
-        controller.on_traffic(reading(0.2 * RATE, 200.0, 0.5), 0.0);
+        controller.on_traffic(reading(0.2 * RATE, 200.0, 0.5), 0.0, false);
     }
     assert_near(controller.rate(), 0.9 * RATE);
-    controller.on_traffic(reading(0.2 * RATE, 200.0, 0.5), AGREEMENT * 0.6 * RATE);
+    controller.on_traffic(reading(0.2 * RATE, 200.0, 0.5), AGREEMENT * 0.6 * RATE, false);
     assert_near(controller.rate(), 0.6 * RATE);
 }

@@ -24,6 +24,8 @@ fn tuning() -> Tuning {
 struct Node {
     world: World,
     capacity: Capacity,
+    /// The peers that it has picked.
+    known: std::ops::Range<u32>,
     /// The peers whose paths carry traffic.
     contacts: Vec<PeerId>,
     sent_bytes: u64,
@@ -43,6 +45,7 @@ impl Node {
         let mut world = World::linked(16);
         Self {
             capacity: Capacity::new(&mut world.cx, &config),
+            known: CONTACTS,
             contacts: CONTACTS.map(PeerId).collect(),
             world,
             sent_bytes: 0,
@@ -67,7 +70,7 @@ impl Node {
     fn tick(&mut self, after: Duration) {
         self.world.wait(after);
         let contact = |peer| Contact { peer: PeerId(peer), rtt: Some(ms(20 + u64::from(peer))) };
-        let contacts: Vec<_> = CONTACTS.map(contact).collect();
+        let contacts: Vec<_> = self.known.clone().map(contact).collect();
         self.capacity.tick(&mut self.world.cx, &View { contacts: &contacts, ..self.view });
     }
 
@@ -254,6 +257,19 @@ fn a_reading_needs_enough_paths() {
         node.contacts.truncate(paths);
         node.surge();
         node.assert_rates(up, down);
+    }
+}
+
+#[test]
+fn one_of_three_contacts_cannot_prevent_a_reading_by_taking_no_pieces() {
+    for (paths, rate) in [(1, DOWN), (2, 2.0 * DOWN)] {
+        let mut node = Node::new();
+        node.known = 1..4;
+        node.contacts.truncate(paths);
+        node.view.live_block_bytes = u64::MAX;
+        node.begin();
+        node.surge();
+        assert_near(node.capacity.downlink(), rate);
     }
 }
 

@@ -52,6 +52,8 @@ pub struct Model {
     pub view: View<'static>,
     /// The share of the time for which real traffic fills the link, in bursts 250 ms apart.
     pub steady: f64,
+    /// Whether all real traffic goes to the third.
+    pub is_captured: bool,
     pub padding_bytes: f64,
     cx: Cx,
     capacity: Capacity,
@@ -75,6 +77,7 @@ impl Model {
             contacts: (0..PATHS).map(contact).collect(),
             view: View::default(),
             steady: 0.0,
+            is_captured: false,
             padding_bytes: 0.0,
             capacity: Capacity::new(&mut cx, &config(ME)),
             cx,
@@ -121,8 +124,8 @@ impl Model {
             owed += share(self.cx.now) * allowed * STEP.as_secs_f64();
             while owed >= PADDED_BYTES as f64 {
                 owed -= PADDED_BYTES as f64;
-                let peer = PeerId(self.cx.rng.random_range(0..PATHS));
-                self.pass(peer, true);
+                let peer = self.cx.rng.random_range(0..PATHS);
+                self.pass(PeerId(if self.is_captured { peer - peer % 3 } else { peer }), true);
             }
             self.step();
             let is_still = self.on_the_way.is_empty() && self.asked.is_empty();

@@ -29,8 +29,14 @@ fn the_pace_is_that_of_slow_downlinks_within_bounds_that_liars_cannot_move() {
     };
     let few = (SLOW_SHARE * 100.0) as usize;
     assert_eq!([pace(0, 0), pace(few - 1, 500), pace(few + 1, 500)], [1e6, 1e6, 5e5]);
-    assert_near(pace(33, 0), MIN_PACE * 1e6);
+    assert_near(pace(33, 1), MIN_PACE * 1e6);
     assert_near(model(&[(1000, 500)]).scarcity(), 0.25);
+}
+
+#[test]
+fn downlinks_that_are_not_known_hold_the_pace_down_only_while_they_are_half_or_more() {
+    assert_near(model(&[(1000, 0), (1000, 500)]).pace, 5e5);
+    assert_near(model(&[(1000, 0), (1000, 0), (1000, u32::MAX)]).pace, MIN_PACE * 1e6);
 }
 
 #[test]

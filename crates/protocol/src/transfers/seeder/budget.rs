@@ -48,7 +48,7 @@ pub(super) struct Budget {
     layout: Layout,
     started_at: Time,
     pace: f64,
-    slow_downlink: f64,
+    slow_downlink: Option<f64>,
     allowance: f64,
     margin: f64,
     /// A healthy block must not wait for news. If it is so short that it would, this much more is risked.
@@ -104,7 +104,8 @@ impl Budget {
     pub fn least_rate(&self) -> f64 {
         let slowest = self.allowance / WINDOW.as_secs_f64();
         let affordable = self.margin / millis(self.tuning.monitor_ms).as_secs_f64();
-        (self.tuning.least_pace * self.slow_downlink.min(self.pace)).min(affordable).max(slowest)
+        let receivers = self.slow_downlink.map_or(self.pace, |slow| slow.min(self.pace));
+        (self.tuning.least_pace * receivers).min(affordable).max(slowest)
     }
 
     /// The seeds that have been given since this time are too young for any complaint.
@@ -147,5 +148,26 @@ impl Budget {
     pub fn entry_limit(&self, now: Time, share: f64, entries: usize) -> f64 {
         let part = (ONE_LIAR_IN * share / entries.max(1) as f64).min(1.0);
         part * self.margin_at(now) / chunk_cost(self.layout)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_opens_near_the_pace_while_its_receivers_downlinks_are_not_known() {
+        let (pace, tuning) = (1e6, Tuning::default());
+        let network = |slow_downlink| CostModel {
+            tuning: Default::default(),
+            max_uplink: pace,
+            mean_uplink: pace,
+            pace,
+            slow_downlink,
+        };
+        let layout = Layout::of(1_000_000).unwrap();
+        let least = |slow| Budget::new(Time::ZERO, layout, &network(slow), tuning).least_rate();
+        assert_eq!(least(None), tuning.least_pace * pace);
+        assert!(least(Some(0.1 * pace)) < least(None));
     }
 }
