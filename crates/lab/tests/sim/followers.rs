@@ -84,6 +84,24 @@ fn followers_that_take_all_that_they_can_do_not_slow_validators() {
 }
 
 #[test]
+fn a_hostile_follower_cannot_make_another_flood_its_own_uplink() {
+    let text = include_str!("../../../../scenarios/followers/hostile.toml");
+    let hostile =
+        text[text.find("[[adversaries]]").unwrap()..].replace("true", "true, class = 'bad'");
+    for queues in ["{ drop-tail-ms = 100 }", "{ drop-tail-ms = 900 }", "{ policer-ms = 50 }"] {
+        let rest = format!(
+            "{BLOCKS}\n{hostile}
+             [[followers]]\ncount = 1\nupstreams = {FOUR}
+             classes = [{{ mbps = 30, queues = [{queues}] }}]
+             [[followers]]\ncount = 2\nupstreams = [{{ followers = true }}]
+             classes = [{{ name = 'bad', mbps = 100 }}, {{ mbps = 100 }}]
+             [expect]\nfollower_deadline_s = 6"
+        );
+        served(plan(VALIDATORS, &rest)).delivers_everything();
+    }
+}
+
+#[test]
 fn blocks_that_went_by_recipe_reach_followers_whole() {
     for items in ["ahead = true", "public = 0.7, miss = 0.02"] {
         served(followed(FOUR, &format!("{BLOCKS}\nitems = {{ {items} }}"))).delivers_everything();

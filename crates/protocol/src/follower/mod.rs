@@ -8,6 +8,7 @@
 //! peers. It checks each header as a validator does, and this engine checks each piece likewise.
 
 mod grant;
+mod uplink;
 mod upstream;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use rand::seq::IteratorRandom;
 use swell_codec::{Commitment, Root};
 use tracing::debug;
 
+use self::uplink::Uplink;
 use self::upstream::{Ask, Upstream};
 use crate::catalog::Refusal;
 use crate::serving::MAX_FEEDS;
@@ -58,6 +60,9 @@ pub struct Follower {
     upstreams: Vec<Upstream>,
     /// Each is asked of some upstream, or is one of at most [`MAX_FEEDS`] that wait for the codec.
     arrivals: Vec<Arrival>,
+    uplink: Uplink,
+    /// All that its own followers had been sent at the last housekeeping.
+    served_bytes: u64,
     housekeeping_at: Time,
 }
 
@@ -139,13 +144,14 @@ impl Follower {
         now: Time,
     ) -> Self {
         assert!(upstreams.len() <= Self::MAX_UPSTREAMS);
-        let ceiling = config.max_down;
+        let (ceiling, uplink) = (config.max_down, Uplink::new(config.max_up));
         let mut swarm = Swarm::new(config, epoch, slot, now);
         let status = |&key| UpstreamStatus { key, rtt_ms: None, useful_bytes: 0 };
         swarm.become_follower(upstreams.iter().map(status).collect());
         let ceiling = ceiling.map(|rate| rate / upstreams.len() as f64);
         let upstreams = (0..upstreams.len() as u32).map(|at| Upstream::new(PeerId(at), ceiling));
-        Self { swarm, upstreams: upstreams.collect(), arrivals: Vec::new(), housekeeping_at: now }
+        let (upstreams, arrivals) = (upstreams.collect(), Vec::new());
+        Self { swarm, upstreams, arrivals, uplink, served_bytes: 0, housekeeping_at: now }
     }
 
     fn arrival(&self, root: Root) -> Option<usize> {
@@ -271,7 +277,17 @@ impl Follower {
         self.arrivals.retain(|arrival| arrival.is_gathered() || is_asked(arrival.id.root));
     }
 
+    fn review_uplink(&mut self, now: Time) {
+        let total = self.swarm.counters().sent_bytes.get(Purpose::Follower);
+        let sent = total - std::mem::replace(&mut self.served_bytes, total);
+        let elapsed = now - self.housekeeping_at + HOUSEKEEPING;
+        let words = self.upstreams.iter_mut().filter_map(|it| it.word_on_uplink(now, sent > 0));
+        self.uplink.review(sent as f64 / elapsed.as_secs_f64(), words);
+        self.swarm.set_uplink(self.uplink.rate());
+    }
+
     fn housekeeping(&mut self, now: Time) {
+        self.review_uplink(now);
         self.housekeeping_at = now + HOUSEKEEPING;
         let is_lost = |it: &mut Arrival| !it.is_gathered() && now - it.gained_at > GIVE_UP;
         for Arrival { id, .. } in Vec::from_iter(self.arrivals.extract_if(.., is_lost)) {

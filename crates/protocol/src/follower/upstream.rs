@@ -40,6 +40,8 @@ struct Connection {
     asks: Vec<Ask>,
     early: VecDeque<(Alias, Header)>,
     is_clogged: bool,
+    /// Whether its latest acknowledgement showed our uplink to be clear, until that is taken.
+    word: Option<bool>,
 }
 
 pub(super) struct Upstream {
@@ -76,7 +78,7 @@ impl Upstream {
         let mut session = Session::new(cx.now, packet_bytes);
         session.link.probe(cx.now);
         let (asks, early) = Default::default();
-        self.connection = Some(Connection { session, asks, early, is_clogged: false });
+        self.connection = Some(Connection { session, asks, early, is_clogged: false, word: None });
     }
 
     pub fn on_disconnected(&mut self, now: Time) {
@@ -114,6 +116,17 @@ impl Upstream {
             }
             _ => {}
         }
+    }
+
+    /// Whether our uplink has been clear since the last call, if it can say. One that is silent may
+    /// have died, and cannot. While the node `is_serving`, it is asked again.
+    pub fn word_on_uplink(&mut self, now: Time, is_serving: bool) -> Option<bool> {
+        let Connection { session: Session { link, .. }, word, .. } = self.connection.as_mut()?;
+        let is_overdue = link.unanswered_probes() > 1 && link.silent_since().is_none();
+        if is_serving {
+            link.probe(now);
+        }
+        word.take().or(is_overdue.then_some(false))
     }
 
     pub fn report(&self, status: &mut UpstreamStatus) {
@@ -185,9 +198,10 @@ impl Upstream {
     /// Takes in all of a packet but its piece. Gives what it shows of the path, and the messages
     /// whose turn has come. `None` means that there is no more to do, or that it will come again.
     pub fn receive(&mut self, cx: &mut Cx, packet: &mut Packet) -> Option<(Sample, Vec<Message>)> {
-        let Connection { session, asks, .. } = self.connection.as_mut()?;
+        let Connection { session, asks, word, .. } = self.connection.as_mut()?;
         if let Some(ack) = &packet.ack {
-            session.link.acknowledged(cx.now, ack, &mut Vec::new());
+            let sample = session.link.acknowledged(cx.now, ack, &mut Vec::new());
+            *word = sample.map(super::uplink::is_clear).or(*word);
         }
         let stamp = packet.stamp.filter(|_| session.affords(cx, packet))?;
         if let Some(Piece { alias, id: PieceId::Chunk(_), .. }) = packet.piece

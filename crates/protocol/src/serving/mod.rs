@@ -231,16 +231,19 @@ impl Serving {
     }
 
     /// The next packet without a piece. `allowed_at` says when the upload budget allows one.
+    /// `own_queue` is the delay in front of this node's downlink, which is not a follower's doing.
     pub fn next_control(
         &mut self,
         now: Time,
         allowed_at: impl Fn(FollowerId) -> Time,
+        own_queue: impl Fn(FollowerId) -> Duration,
     ) -> Option<(FollowerId, Packet)> {
         let is_due =
             |seat: &&mut Seat| seat.session.link.due() <= now && allowed_at(seat.id) <= now;
         self.seats.iter_mut().filter(is_due).find_map(|seat| {
             let mut lost = Vec::new();
-            let packet = seat.session.link.poll(now, NO_INTAKE, &mut lost);
+            let intake = Intake { own_queue: own_queue(seat.id), ..NO_INTAKE };
+            let packet = seat.session.link.poll(now, intake, &mut lost);
             seat.on_lost(lost);
             Some((seat.id, packet?))
         })

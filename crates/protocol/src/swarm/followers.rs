@@ -16,10 +16,6 @@ use crate::wire::{Message, Packet};
 use crate::{BlockId, FollowerId, Header, Input, Offence, Output, PeerId, Purpose};
 use crate::{Time, UpstreamStatus};
 
-/// A follower does not measure its link. Without a ceiling it takes it to carry 1 Gbps, and leaves
-/// the rest to the grants of those that it serves.
-const FOLLOWER_UPLINK: f64 = 125e6;
-
 /// Serving followers.
 impl Swarm {
     /// Takes an input that comes from a follower, and gives back any other.
@@ -108,7 +104,8 @@ impl Swarm {
         let Self { cx, serving, egress, .. } = self;
         let now = cx.now;
         let allowed_at = |id: FollowerId| egress.control_allowed_at(id.connection(), false);
-        if let Some((id, packet)) = serving.next_control(now, allowed_at) {
+        let own_queue = |id: FollowerId| self.peers.capacity.intake(now, id.connection()).own_queue;
+        if let Some((id, packet)) = serving.next_control(now, allowed_at, own_queue) {
             egress.charge_control(cx, id.connection(), packet.wire_bytes());
             return Some((id.connection(), packet));
         }
@@ -166,7 +163,11 @@ impl Swarm {
         assert!(!upstreams.is_empty(), "a follower with nobody to follow");
         self.upstreams = upstreams;
         self.peers.links.limit_dials(Some(0));
-        self.peers.capacity.guess(self.config.max_up.or(Some(FOLLOWER_UPLINK)), None);
+    }
+
+    /// With no peers, it cannot measure its own.
+    pub(crate) fn set_uplink(&mut self, rate: f64) {
+        self.peers.capacity.guess(Some(rate), None);
     }
 
     pub(crate) fn upstreams_mut(&mut self) -> &mut [UpstreamStatus] {
