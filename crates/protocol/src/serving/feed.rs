@@ -83,18 +83,18 @@ impl Feed {
         order.take(count.min(owed as usize)).collect()
     }
 
-    /// A lost proof goes again in front of one of its chunks, which may be the only ones left.
+    /// A chunk is of no use without its proof, so a lost proof counts as the loss of its group. The
+    /// feed may go on with other chunks, or from a disk that lacks that group.
     pub fn on_lost(&mut self, id: PieceId) {
-        let mut chunks = match id {
+        let chunks = match id {
             PieceId::Chunk(index) => u32::from(index)..u32::from(index) + 1,
-            PieceId::Proof(group) if self.proofs.remove(group.into()) => {
+            PieceId::Proof(group) => {
+                self.proofs.remove(group.into());
                 self.commitment.layout().chunks_of(group.into())
             }
-            PieceId::Proof(_) => return,
         };
-        if let Some(index) = chunks.find(|&i| !self.first.contains(i) && !self.rest.contains(i)) {
-            self.first.insert(index);
-            self.sent = self.sent.saturating_sub(1);
+        for index in chunks.filter(|&index| !self.rest.contains(index)) {
+            self.sent -= u32::from(self.first.insert(index));
         }
     }
 }

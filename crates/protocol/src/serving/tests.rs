@@ -42,8 +42,18 @@ fn what_is_lost_goes_again_even_after_the_last_chunk() {
     drain(&mut feed, &held, true);
     feed.on_lost(PieceId::Chunk(7));
     feed.on_lost(PieceId::Proof(1));
-    let again = [PieceId::Proof(1), PieceId::Chunk(2), PieceId::Chunk(7)];
+    let again = [PieceId::Proof(1), PieceId::Chunk(2), PieceId::Chunk(3), PieceId::Chunk(7)];
     assert_eq!(drain(&mut feed, &held, true), again);
+}
+
+#[test]
+fn chunks_whose_proof_was_lost_do_not_count_towards_k() {
+    let block = Sample::new(SLOT, 64);
+    let all = Stripe { index: 0, count: 1 };
+    let mut feed = Feed::new(World::new(4).know(block.header), true, all);
+    drain(&mut feed, &holding(&block, 100..102), false);
+    feed.on_lost(PieceId::Proof(50));
+    assert_eq!(chunks(&drain(&mut feed, &holding(&block, 0..128), true)), Vec::from_iter(0..64));
 }
 
 /// A validator that no other validator answers, and the far end of its link to a follower.
