@@ -332,7 +332,7 @@ impl Egress {
     /// Only the operator's ceiling holds them back, and they use up its time as all else does.
     pub fn charge_padding(&mut self, cx: &mut Cx, bytes: usize) {
         cx.counters.sent_bytes.add(Purpose::Train, bytes);
-        self.scavenger.on_sent(cx.now, bytes);
+        self.scavenger.on_padding(cx.now, bytes);
         if let Some(ceiling) = self.ceiling {
             self.queue.spend_at_rate(cx.now, bytes, ceiling);
         }

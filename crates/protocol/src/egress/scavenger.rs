@@ -15,6 +15,8 @@ use crate::ledbat::Ledbat;
 const MAX_SHARE: f64 = 0.9;
 /// Traffic above the share is held against the scavenger for this long at most.
 const MAX_DEBT: Duration = Duration::from_millis(50);
+/// A train overfills the uplink on purpose. Its queue is still being reported for this long.
+const TRAIN_WAKE: Duration = Duration::from_secs(1);
 
 pub(super) struct Scavenger {
     /// The queue that there would be, if the uplink carried only the share.
@@ -22,6 +24,8 @@ pub(super) struct Scavenger {
     ledbat: Ledbat,
     /// Its pieces since the last update, less the live ones.
     lead: i64,
+    /// Until when a queue may be a train's.
+    train_until: Time,
 }
 
 impl Scavenger {
@@ -30,6 +34,7 @@ impl Scavenger {
             queue: Bucket::new(MAX_SHARE * uplink, Duration::ZERO),
             ledbat: Ledbat::new(target),
             lead: 0,
+            train_until: Time::ZERO,
         }
     }
 
@@ -45,15 +50,39 @@ impl Scavenger {
         }
     }
 
+    pub fn on_padding(&mut self, now: Time, bytes: usize) {
+        self.on_sent(now, bytes);
+        self.train_until = now + TRAIN_WAKE;
+    }
+
     pub fn on_piece(&mut self, pace: Pace) {
         self.lead += if pace == Pace::Scavenger { 1 } else { -1 };
     }
 
-    /// Takes in the uplink's rate, and the queue in front of it. A queue that live pieces have made
-    /// is no reason to be slow after them.
+    /// Takes in the uplink's rate, and the queue in front of it. A queue that live pieces or a train
+    /// have made is no reason to be slow after them.
     pub fn update(&mut self, now: Time, uplink: f64, delay: Duration) {
-        let is_ours = std::mem::take(&mut self.lead) > 0;
+        let is_ours = std::mem::take(&mut self.lead) > 0 && now >= self.train_until;
         self.ledbat.update(now, if is_ours { delay } else { Duration::ZERO });
         self.queue.set_rate(MAX_SHARE * self.ledbat.share() * uplink);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{START, ms};
+
+    #[test]
+    fn a_trains_queue_is_not_held_against_it() {
+        let share = |has_train: bool| {
+            let mut scavenger = Scavenger::new(1e6, ms(25));
+            scavenger.update(START, 1e6, ms(0));
+            (0..usize::from(has_train)).for_each(|_| scavenger.on_padding(START, 1000));
+            scavenger.on_piece(Pace::Scavenger);
+            scavenger.update(START + TRAIN_WAKE / 2, 1e6, ms(300));
+            scavenger.ledbat.share()
+        };
+        assert!(share(true) == 1.0 && share(false) < 0.5);
     }
 }
