@@ -397,6 +397,7 @@ impl Builder {
 
         let workers = Workers::new(Arc::new(store), mailer.clone(), self.coding_threads.max(1))?;
         let stock = Stock::new(self.items, max_block_bytes, config::random_bytes());
+        let preparation = Preparation::new(&config);
         let items = Items::new(&config, stock, workers.coding_pool(), mailer.clone())?;
 
         let now = clock.now();
@@ -424,7 +425,7 @@ impl Builder {
             chain_slot,
             now,
             next_chores: now.real,
-            preparation: Preparation::new(max_block_bytes),
+            preparation,
         };
         let (alive, running) = watch::channel(());
         let node = Node(Arc::new(Shared {

@@ -3,27 +3,30 @@
 //! The first touch of each page is a fault, which would otherwise delay the encoding or the rebuild.
 //! Nothing depends on this but time.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use swell_codec::Layout;
-use swell_protocol::{BYTES_PER_MBIT, Header, Slot};
+use swell_protocol::{BYTES_PER_MBIT, Config, Header, Slot};
 
 use super::Driver;
 
-/// A block that takes the proposer longer than this to send once cannot arrive in 2 s.
-const TIME_ON_UPLINK_S: f64 = 1.6;
+/// A block that takes longer than this to cross a link cannot arrive in 2 s.
+const TIME_ON_LINK_S: f64 = 1.6;
 
 pub struct Preparation {
     max_block_bytes: u64,
-    /// The last of this node's turns for which memory was got ready.
+    slot_duration: Duration,
+    /// The last slot for which memory was got ready before its block.
     turn: Slot,
-    /// When to get memory ready for the block that is arriving.
-    arrival: Option<(Instant, Layout)>,
+    /// When to get memory ready for the block that is arriving, and for the next one.
+    due: [Option<(Instant, Layout)>; 2],
 }
 
 impl Preparation {
-    pub fn new(max_block_bytes: u64) -> Self {
-        Self { max_block_bytes, turn: 0, arrival: None }
+    pub fn new(config: &Config) -> Self {
+        let Config { max_block_bytes, slot_duration, .. } = *config;
+        Self { max_block_bytes, slot_duration, turn: 0, due: [None; 2] }
     }
 }
 
@@ -37,36 +40,51 @@ impl Driver {
             return;
         }
         let least_s = layout.block_bytes() as f64 / swarm.downlink();
-        let part = 0.2 + 0.6 * f64::from(crate::config::random_bytes()[0]) / 255.0;
-        let wait = Duration::from_secs_f64(least_s * part);
-        let at = self.now.real + self.clock.real(wait);
-        self.preparation.arrival = Some((at, layout));
+        let at = self.at_random(Duration::from_secs_f64(least_s), 0.2..0.8);
+        self.preparation.due[0] = Some((at, layout));
         self.next_chores = self.next_chores.min(at);
+    }
+
+    /// A moment within this part of the coming `span`.
+    fn at_random(&self, span: Duration, part: Range<f64>) -> Instant {
+        let draw = f64::from(crate::config::random_bytes()[0]) / 255.0;
+        self.now.real + self.clock.real(span.mul_f64(part.start + draw * (part.end - part.start)))
     }
 
     /// Does what is due, and brings the next chores forward for what is not.
     pub(super) fn prepare(&mut self) {
-        let arrival = &mut self.preparation.arrival;
-        if let Some((_, layout)) = arrival.take_if(|(at, _)| *at <= self.now.real) {
-            self.workers.prepare(layout);
-        } else if let Some((at, _)) = arrival {
-            self.next_chores = self.next_chores.min(*at);
-        }
-        self.prepare_for_turn();
-    }
-
-    /// Before this node's turn, gets memory ready for a block like the last, or else for the largest
-    /// that it could send on time.
-    fn prepare_for_turn(&mut self) {
-        let next = self.swarm().calendar().after(self.swarm().slot(), 1);
-        if self.preparation.turn < next && self.swarm().may_publish(next, 0, None).is_ok() {
-            self.preparation.turn = next;
-            let status = self.swarm().status();
-            let on_time = (status.up_mbps * BYTES_PER_MBIT * TIME_ON_UPLINK_S) as u64;
-            let bytes = status.blocks.last().map_or(on_time, |block| block.block_bytes);
-            if let Ok(layout) = Layout::of(bytes.min(self.preparation.max_block_bytes)) {
+        self.expect_next();
+        for due in &mut self.preparation.due {
+            if let Some((_, layout)) = due.take_if(|(at, _)| *at <= self.now.real) {
                 self.workers.prepare(layout);
+            } else if let Some((at, _)) = due {
+                self.next_chores = self.next_chores.min(*at);
             }
         }
+    }
+
+    /// The next block cannot wait for its header if it is this node's own, or may come from items.
+    /// It is taken to be like the last, or else the largest that could be on time.
+    fn expect_next(&mut self) {
+        let next = self.swarm().calendar().after(self.swarm().slot(), 1);
+        let (is_own, cache) =
+            (self.swarm().may_publish(next, 0, None).is_ok(), self.items.stock.usage());
+        if self.preparation.turn >= next || !(is_own || cache.known_bytes + cache.ahead_bytes > 0) {
+            return;
+        }
+        self.preparation.turn = next;
+        let status = self.swarm().status();
+        let rate =
+            if is_own { status.up_mbps * BYTES_PER_MBIT } else { self.swarm().slow_downlink() };
+        let bytes =
+            status.blocks.last().map_or((rate * TIME_ON_LINK_S) as u64, |block| block.block_bytes);
+        // A receiver lets this slot's block pass first.
+        let at = if is_own {
+            self.now.real
+        } else {
+            self.at_random(self.preparation.slot_duration, 0.3..0.6)
+        };
+        let layout = Layout::of(bytes.min(self.preparation.max_block_bytes));
+        self.preparation.due[1] = layout.ok().map(|layout| (at, layout));
     }
 }
