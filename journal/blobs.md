@@ -30,6 +30,19 @@ So the proposer seeds up to a *limit*, and each provider relays its lane's share
 If a quarter of the proposer's random sample say More, it seeds everything. That one message covers an empty cache, a false recipe, a lost blob, a dead provider and a network that lacks what the proposer
 took to be known. With `ahead`, a validator downloads 1.22 times the block, and the proposer sends 1.32.
 
+**A fixed margin was too thin for a storm.** With 5% lost on each hop, nearly every blob fell short, waited, and was then relayed whole after More. It was confirmed late, so the next could not leave, and more was left for the recipe.
+The margin now grows by three times the loss that the node usually sees. Waiting longer before More did not help.
+
+| `ahead-storm-64`, 3 seeds of 3 blocks | mean of the blocks' p99 | download | proposer | download when calm |
+|---|--:|--:|--:|--:|
+| a margin of 0.08 | 0.59 | 1.50 to 1.62 | 2.03 | 1.25 |
+| the same, and More after 400 ms, not 150 | 0.61 | 1.54 to 1.63 | 2.02 | |
+| 0.16 | 0.40 | 1.30 to 1.49 | 1.95 | 1.32 |
+| 0.2 | 0.37 | 1.33 | 1.59 | |
+| **0.08 and three times the loss** | **0.37** | 1.35 | 1.60 | 1.25 |
+
+At 10% loss that takes it from 0.72 to 0.41 (one seed).
+
 ## The cap
 
 The cap is 2.4 times the block and the items that it leaves unused, so each byte of an item earns 2.4 whatever the block turns out to be. But most of that must be kept,

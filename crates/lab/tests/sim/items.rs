@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use swell_lab::check::check;
 use swell_lab::history::{Answer, Event};
-use swell_lab::plan::{Action, DiskState, Plan, Step};
+use swell_lab::plan::{Action, DiskState, Overrides, Plan, Step};
+use swell_lab::scenario::Scenario;
 use swell_lab::sim::Simulation;
+use swell_lab::summary::Summary;
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Incident, Input, Output, PeerId, Purpose, Time};
 
@@ -99,6 +102,16 @@ fn a_validator_that_missed_every_blob_is_little_later_than_with_the_plain_block(
         "{plain_s}\n{}",
         outcome.summary
     );
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn in_a_storm_blobs_have_margin_enough_not_to_be_relayed_whole() {
+    let scenario = Scenario::parse(include_str!("../../../../scenarios/ahead-storm-64.toml"));
+    let overrides = Overrides { blocks: Some(3), ..Overrides::default() };
+    let history = Simulation::new(Plan::resolve(&scenario.unwrap(), overrides).unwrap()).run();
+    let summary = Summary::of(&history, &check(&history));
+    assert!(summary.download_mean.unwrap() < 1.45 && summary.p99_s.unwrap() < 0.5, "{summary}");
 }
 
 #[test]

@@ -130,6 +130,10 @@ impl Controller {
         self.rate.min(self.ceiling)
     }
 
+    pub fn usual_loss(&self) -> f64 {
+        self.judge.usual_loss()
+    }
+
     pub fn ceiling(&self) -> f64 {
         self.ceiling
     }

@@ -65,8 +65,12 @@ impl Judge {
         self.usual.sent >= KNOWN_PACKETS
     }
 
+    pub fn usual_loss(&self) -> f64 {
+        self.usual.loss().min(MAX_USUAL_LOSS)
+    }
+
     pub fn judge(&self, reading: &Reading) -> Finding {
-        let usual = self.usual.loss().min(MAX_USUAL_LOSS);
+        let usual = self.usual_loss();
         let excess = |loss: f64| ((loss - usual) / (1.0 - usual)).max(0.0);
         let beyond_chance = |counts: LossCounts| {
             // Both this loss and the usual one are only samples.

@@ -242,6 +242,11 @@ impl Capacity {
         self.down().controller.rate()
     }
 
+    /// The share of its packets that are lost while the uplink is not full.
+    pub fn usual_loss(&self) -> f64 {
+        self.up().controller.usual_loss()
+    }
+
     /// The queue in front of the uplink, by the word of whoever is being sent to. They may lie, so
     /// only work that can wait should yield to it.
     pub fn uplink_delay(&self) -> Duration {

@@ -41,7 +41,8 @@ impl Transfers {
         }
         // A recipe that needs no parity takes the place of its block, and travels as that would.
         if !matches!(header.content(), Content::Recipe { parity: 0, .. }) {
-            transfer.limit_to(header.commitment().layout().k(), self.tuning.limit);
+            let tuning = self.tuning.limit.with_loss(env.peers.capacity.usual_loss());
+            transfer.limit_to(header.commitment().layout().k(), tuning);
         }
         self.hand_on_findings(header.id());
     }

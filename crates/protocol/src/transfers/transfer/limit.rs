@@ -23,6 +23,9 @@ use crate::{Incident, IndexSet, PeerId};
 tunable! {
     /// A limit is this share more than is needed, since nodes disagree a little about the lanes' shares.
     margin = 0.08;
+    /// A blob's is larger by this many times the usual loss, since a chunk may be lost on each of three
+    /// hops. A blob that waits for resends is confirmed late, and holds up the slot's next ones.
+    per_loss = 3.0;
     /// Where a client waits, it is this share more again, so that few wait for a lost packet.
     spare = 0.3;
     /// That is so many chunks at most, which cost a slow link 25 ms.
@@ -42,6 +45,15 @@ pub(super) const PATIENCE: Duration = Duration::from_millis(1000);
 const RAISE_PART: u32 = 4;
 /// With fewer lanes, the providers do not have enough for a node that needs all k chunks.
 const MIN_LANES: usize = 3;
+
+/// Beyond this loss a margin costs too much of the proposer's cap.
+const MAX_LOSS: f64 = 0.08;
+
+impl Tuning {
+    pub fn with_loss(self, loss: f64) -> Self {
+        Self { margin: self.margin + self.per_loss * loss.min(MAX_LOSS), ..self }
+    }
+}
 
 pub(super) struct Limit {
     tuning: Tuning,
