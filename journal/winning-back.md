@@ -31,11 +31,11 @@ The review left four trial patches, which had met none of the lab's tests.
 |---|---|
 | 1, providers beyond the core | kept: the first row above |
 | 2, proofs ahead | kept: the second row. It was later [extended to small blocks](the-last-milliseconds.md) |
-| 3, ask the monitors | half kept. Trusting the entries that they vouch for is the fourth row. Asking them [gained nothing](the-first-hop.md#lone-liars) |
+| 3, ask the monitors | half kept. Preferring the entries that they vouch for is in the fourth row. Asking them [gained nothing](the-first-hop.md#lone-liars) |
 | 4, oblivious seeding | [lost](the-first-hop.md#never-listening), and can still be [run](../bench/experiments/oblivious-seeding) |
 
 With the first three, the review could not explain 110 ms among liars and 120 ms in a crash. The third row and the last account for about 110 ms in a crash, and the
-preference for vouched entries and the last row for about as much among liars. The rows were measured one after another and mostly on small scenarios, so they
+trust with proofs and the last row for about as much among liars. The rows were measured one after another and mostly on small scenarios, so they
 need not add up. [docs/performance.md](../docs/performance.md#the-present-code) has the sum at full size.
 
 ## Reordering
