@@ -299,9 +299,9 @@ impl Pest {
                         tap.say(vec![testimony(&header, share, role, rng)]);
                     }
                 }
-                Behaviour::Decoys { skip, late_ms, .. } => {
+                Behaviour::Decoys { skip, late_ms, bytes, .. } => {
                     if std::mem::replace(&mut self.notes(peer).knows_decoy, true) {
-                        let (id, bytes) = (PieceId::Chunk(0), Default::default());
+                        let (id, bytes) = (PieceId::Chunk(0), vec![0; bytes.into()].into());
                         let piece = Piece { alias: DECOY_ALIAS, id, hop: Hop::Relay, bytes };
                         tap.feign(now, piece, skip, Duration::from_secs_f64(late_ms / 1e3));
                     } else {

@@ -282,7 +282,7 @@ pub enum Behaviour {
         /// How often.
         every_ms: f64,
     },
-    /// Sends empty pieces that seem to have met loss and a queue on the victim's downlink.
+    /// Sends pieces of no block, which seem to have met loss and a queue on the victim's downlink.
     Decoys {
         /// How many packet numbers it skips before each.
         skip: u16,
@@ -290,6 +290,9 @@ pub enum Behaviour {
         late_ms: f64,
         /// How often.
         every_ms: f64,
+        /// The length of each. Long ones fill the victim's downlink.
+        #[serde(default)]
+        bytes: u16,
     },
     /// Sends requests of one kind, as long as the victim acknowledges them.
     Flood {

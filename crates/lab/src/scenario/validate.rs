@@ -433,8 +433,9 @@ fn validate_behaviour(path: &str, behaviour: Behaviour) -> Result<(), Error> {
                 .and(check("testify.honest", honest, SHARE))
                 .and(check("testify.every_ms", every_ms, MILLISECONDS))
         }
-        Behaviour::Decoys { skip, late_ms, every_ms } => {
+        Behaviour::Decoys { skip, late_ms, every_ms, bytes } => {
             check("decoys.skip", skip.into(), 0.0..=1_000.0)
+                .and(check("decoys.bytes", bytes.into(), 0.0..=16_000.0))
                 .and(check("decoys.late_ms", late_ms, MILLISECONDS))
                 .and(check("decoys.every_ms", every_ms, MILLISECONDS))
         }

@@ -244,6 +244,8 @@ impl Mutator<'_> {
                 skip: self.pick(&[0, 4, 32]),
                 late_ms: self.between(10.0, 1000.0),
                 every_ms,
+                // Filling a link is outside the threat model, and would win every search.
+                bytes: 0,
             },
             62 => DelayMs(self.between(20.0, 2000.0)),
             63 => Drip(self.between(0.05, 0.9)),
