@@ -61,6 +61,8 @@ const QUERIED_MEMBERS: usize = 3;
 const SPARES: usize = 2;
 /// A challenger that has claimed chunks begins to send them within a round trip and this long.
 const ANSWER_TIME: Duration = Duration::from_millis(50);
+/// A member that was left may be tried once more, since a liar can outrun it for a moment.
+const MAX_TRIES: usize = 2;
 /// A challenger wins when it has brought so many more new chunks than the source, and loses when it has
 /// brought so many fewer. Its first chunks may be those that the source sent while it was being asked.
 const WINNING_LEAD: i32 = 2;
@@ -226,7 +228,7 @@ impl LaneMonitor {
             lane.is_delivering = true;
         } else if let Some(challenger) = lane.challenger.as_mut().filter(|c| c.peer == peer) {
             challenger.lead.get_or_insert(0);
-        } else if let Some((_, showing)) = lane.left.iter_mut().find(|(old, _)| *old == peer) {
+        } else if let Some((_, showing)) = lane.left.iter_mut().rfind(|(old, _)| *old == peer) {
             if *showing == Showing::Silent {
                 *showing = Showing::Blameless;
             }
@@ -290,9 +292,12 @@ impl LaneMonitor {
         }
         let provider = view.overlay.provider(at).filter(|&peer| view.peers.links.answers(peer));
         let alternatives = view.overlay.alternatives(cx.now, at, &view.peers).chain(provider);
-        let best: Vec<_> =
-            alternatives.filter(|&peer| lane.may_try(peer)).take(QUERIED_MEMBERS).collect();
-        for peer in best {
+        let (mut untried, tried): (Vec<_>, Vec<_>) = alternatives
+            .filter(|&peer| lane.may_try(peer))
+            .partition(|&peer| lane.tries(peer) == 0);
+        // Liars that send a little would otherwise take turns, and keep all others from being asked.
+        untried.truncate(QUERIED_MEMBERS);
+        for &peer in untried.iter().chain(tried.first()) {
             if !lane.queried.contains(&peer) {
                 lane.queried.push(peer);
                 cx.send(peer, Message::Query(self.block));
@@ -302,9 +307,9 @@ impl LaneMonitor {
             return;
         }
         let is_short = match trouble {
-            Trouble::Slow => lane.queried.is_empty(),
-            Trouble::Withheld => lane.queried.len() < SPARES,
-            Trouble::NoSource => lane.queried.len() < SPARES || lane.attempts > 0,
+            Trouble::Slow => untried.is_empty(),
+            Trouble::Withheld => untried.len() < SPARES,
+            Trouble::NoSource => untried.len() < SPARES || lane.attempts > 0,
         };
         let count = lane.left.len() + lane.senders().count() + 1 + QUERIED_MEMBERS;
         for _ in (0..SPARES).filter(|_| is_short) {
@@ -432,7 +437,6 @@ impl LaneMonitor {
         if let Some(old) = lane.challenger.take() {
             lane.dismiss(cx, self.block, old.peer, old.showing(now, view));
         }
-        lane.left.retain(|&(old, _)| old != peer);
         let late_at = now + link.recent_rtt().unwrap_or_default() + ANSWER_TIME;
         lane.challenger =
             Some(Challenger { peer, late_at, has_claimed: ahead >= NOISE, lead: None });
@@ -485,7 +489,8 @@ impl LaneMonitor {
             }
             let challenger = lane.challenger.as_ref().map(|c| (c.peer, c.showing(cx.now, view)));
             for (peer, showing) in lane.left.iter().copied().chain(challenger) {
-                if showing == Showing::Silent || (showing == Showing::Poor && source.is_some()) {
+                let was_replaced = source.is_some_and(|source| source != peer);
+                if showing == Showing::Silent || (showing == Showing::Poor && was_replaced) {
                     cx.raise(Signal::Service(peer, Service::Withheld));
                 }
             }
@@ -509,6 +514,12 @@ impl Lane {
     fn may_try(&self, peer: PeerId) -> bool {
         !self.senders().any(|sender| sender == peer)
             && !self.left.contains(&(peer, Showing::Silent))
+            && self.tries(peer) < MAX_TRIES
+    }
+
+    /// How often a member has been told to stop.
+    fn tries(&self, peer: PeerId) -> usize {
+        self.left.iter().filter(|&&(old, _)| old == peer).count()
     }
 
     fn dismiss(&mut self, cx: &mut Cx, block: BlockId, peer: PeerId, showing: Showing) {

@@ -244,6 +244,27 @@ fn a_lane_moves_when_its_challenger_has_outrun_the_source_and_may_move_back() {
 }
 
 #[test]
+fn members_that_send_a_little_cannot_take_turns_for_ever_or_keep_others_from_being_sought() {
+    let mut rig = Rig::new(strict());
+    let (mut wants, mut is_seeking) = (Vec::new(), false);
+    let tested = rig.lane;
+    for _ in 0..120 {
+        let mut effects = vec![rig.run_with(1, |lane| 2 * usize::from(lane != tested))];
+        effects.extend(rig.others.clone().into_iter().map(|peer| rig.offer(peer, 500)));
+        for effects in effects {
+            is_seeking |= effects.signals.iter().any(|s| matches!(s, Signal::NeedContacts { .. }));
+            for peer in pick!(effects.sent(), (peer, Message::Want { .. }) => *peer) {
+                rig.monitor.on_relayed(&mut rig.world.cx, peer, rig.lane);
+                wants.push(peer);
+            }
+        }
+    }
+    assert!(is_seeking);
+    let tries = rig.others.iter().map(|peer| wants.iter().filter(|&other| other == peer).count());
+    assert_eq!(sorted(tries), [1, MAX_TRIES, MAX_TRIES], "the last has nobody to make way for");
+}
+
+#[test]
 fn a_challenger_that_the_source_outruns_is_stopped_without_blame() {
     let mut rig = Rig::new(strict());
     let member = rig.others[0];
