@@ -20,6 +20,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Liars that withhold](withholding.md), and [keeping the proposer under its cap](the-upload-cap.md).
 - [A first hop that corrects itself](the-first-hop.md), whatever the estimate or the entries do, and networks of four.
 - [A third that colludes](colluders.md): random samples, priorities, and staying with the lanes.
+- [Seeds that must be confirmed](confirmed-seeds.md): reports in place of complaints, and a vote that a lane cannot capture.
 - [Fetching by root](fetching-by-root.md), whatever else has been signed.
 - [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).
 - [Upgrading one node at a time](upgrades.md).

@@ -62,6 +62,8 @@ pub enum Dropped {
     FloodMessage,
     /// A link that was closed because its control messages were not being taken.
     ClogLink,
+    /// A report to a proposer that made room for a newer one.
+    Report,
     /// A request from a peer that has too many blocks open, or for which memory has no room.
     Request,
     /// A client's request that had to make room for a newer one.
@@ -110,7 +112,7 @@ pub enum Incident {
     ProviderChanged,
     /// One block's lane was asked of another member.
     LaneMoved,
-    /// The proposer gave up on an entry.
+    /// The proposer took seeds back from an entry.
     EntryAbandoned,
     /// A block's chunks had to be asked for by name, outside the subscriptions.
     Repair,

@@ -24,12 +24,16 @@ const NEAR_SLOTS: Slot = 3;
 /// How far ahead the next turn is looked for. One of 1,000 equal validators has no turn in so many
 /// slots once in 20,000 times, and drawing them all takes about one tick of the network thread.
 const LOOKAHEAD: Slot = 10_000;
+/// Two slots of this length give a proposer the time to draw its whole sample.
+const AMPLE_SLOT: Duration = Duration::from_millis(1500);
 
 /// How soon this node proposes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Turn {
     /// It does not propose within two slots.
     Far,
+    /// Its turn could come with too little warning to draw a whole sample.
+    Unknown,
     /// It proposes within two slots, and should link to its entries.
     Near,
     /// It proposes next, and needs its whole uplink for that.
@@ -50,6 +54,7 @@ pub(crate) struct Membership {
     slot_duration: Duration,
     calendar: Calendar,
     least_step_back: Slot,
+    slots_follow_clock: bool,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceCell<Option<Slot>>,
 }
@@ -68,6 +73,7 @@ impl Membership {
             slot_duration: config.slot_duration,
             calendar: config.calendar(),
             least_step_back: if config.slots_follow_clock { config.leeway() } else { 1 },
+            slots_follow_clock: config.slots_follow_clock,
             far_turn: OnceCell::new(),
         }
     }
@@ -297,12 +303,16 @@ impl Membership {
         };
         let is_half_over = now - self.slot_began_at >= self.slot_duration / 2;
         let has_turn = |steps| self.calendar.following(self.slot, steps).into_iter().any(is_mine);
+        let mut next = self.calendar.following(self.slot, 1).into_iter();
+        let is_next_named = next.any(|slot| self.proposer(slot).is_some());
         if has_turn(is_half_over.into()) {
             Turn::Next
         } else if (0..NEAR_SLOTS).any(has_turn) {
             Turn::Near
-        } else {
+        } else if self.slots_follow_clock && self.slot_duration >= AMPLE_SLOT && is_next_named {
             Turn::Far
+        } else {
+            Turn::Unknown
         }
     }
 

@@ -18,6 +18,8 @@ pub(crate) type Alias = u16;
 pub(crate) enum Signal {
     /// Queue this message, if the peer is connected.
     Send(PeerId, Message),
+    /// Tell a proposer, once and with no acknowledgement, which chunks have come.
+    Report(PeerId, BlockId, IndexSet),
     /// Ask the peer for a sign of life.
     Probe(PeerId),
     /// Keep the link to this peer open for this long, if there is one.

@@ -4,13 +4,11 @@ use crate::tunable::{MAX_VALUE, Value};
 use crate::{capacity, egress, overlay, transfers};
 
 /// Earlier names, which scenarios may still use, and the present ones.
-const RENAMED: [(&str, &str); 7] = [
+const RENAMED: [(&str, &str); 5] = [
     ("overlay.panel_share", "overlay.sample_share"),
     ("overlay.crowded", "overlay.flooded"),
     ("overlay.crowd_contacts", "overlay.flood_contacts"),
     ("overlay.crowd_uplink", "overlay.flood_uplink"),
-    ("seeder.wary_concentration_ms", "seeder.even_concentration_ms"),
-    ("seeder.wary_share", "seeder.liar_share"),
     ("seeder.witness_ms", "seeder.monitor_ms"),
 ];
 

@@ -27,6 +27,7 @@ const MALFORMED: &[(&str, &str)] = &[
     ("reserved bit", "80"),
     ("urgent without a stamp", "02"),
     ("messages without a stamp", "08 01 0000 0c"),
+    ("message without a stamp that is no report", "08 01 0000 00 01"),
     ("piece without a stamp", "10 0000 0000 ff"),
     ("padding of no bytes", "41 0000 0000"),
     ("padding that is not zero", "41 0000 0000 01"),
@@ -129,6 +130,13 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ("Refuse", saying(Message::Refuse(block))),
         ("WantTrain", saying(Message::WantTrain { kb_per_s: 400, wait_ms: 30, span_ms: 100 })),
         ("LimitTrains", saying(Message::LimitTrains(400))),
+        (
+            "report",
+            Packet {
+                messages: vec![(0, Message::Holding(block, (0..40).into()))],
+                ..Packet::default()
+            },
+        ),
         ("padding", Packet { padding: 3, ..stamped.clone() }),
         ("optional", saying(Message::Optional(200, Bytes::from_static(b"news")))),
     ]

@@ -62,6 +62,8 @@ pub(super) fn outgoing(
         }
         (Behaviour::CorruptChunk, Some(piece)) if is_chunk => spoil(&mut piece.bytes),
         (Behaviour::CorruptProof, Some(piece)) if !is_chunk => spoil(&mut piece.bytes),
+        // Its swarm's true reports would add to its testimony.
+        (Behaviour::Testify { .. }, _) if packet.stamp.is_none() => packet.messages.clear(),
         (Behaviour::Mute(topic), _) => mute(packet, |message| topic_of(message) == Some(topic)),
         (Behaviour::Lie { field, times, plus }, _) => {
             lie(packet, field, |truth| truth * times + plus);
@@ -101,6 +103,9 @@ pub(super) fn forge_blob(header: &mut Arc<BlobHeader>) {
 }
 
 fn mute(packet: &mut Packet, is_muted: impl Fn(&Message) -> bool) {
+    if packet.stamp.is_none() {
+        packet.messages.retain(|(_, message)| !is_muted(message));
+    }
     let muted = packet.messages.iter_mut().filter(|(_, message)| is_muted(message));
     muted.for_each(|(_, message)| *message = HARMLESS);
 }

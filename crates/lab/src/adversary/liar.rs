@@ -140,6 +140,7 @@ impl Liar {
         while let Some((_, peer, piece)) = self.delayed.pop_front_if(|(due, ..)| *due <= now) {
             self.taps.entry(peer).or_default().give(piece);
         }
+        self.pest.gossip(now, &self.role, &mut self.taps);
         self.supply.reveal(now, &mut self.taps);
         self.supply.seed(&self.role, &mut self.taps);
         for (&peer, tap) in self.taps.iter_mut().filter(|(_, tap)| tap.is_drained()) {

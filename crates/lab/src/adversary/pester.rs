@@ -30,6 +30,9 @@ const REPLAYS: usize = 8;
 const FRESH_BLOBS: usize = 4;
 /// Under this alias attackers tell each other of headers. Their swarms never see it.
 const GOSSIP_ALIAS: u16 = u16::MAX;
+/// A Want for this proof tells a fellow which chunks attackers have captured, this often at most.
+const GOSSIP_PROOF: u32 = 4095;
+const GOSSIP_GAP: Duration = Duration::from_millis(50);
 /// Decoys belong to a block of a slot so far ahead that it is ignored without blame.
 const DECOY_ALIAS: u16 = u16::MAX - 1;
 const DECOY_SLOT: Slot = 1 << 40;
@@ -41,11 +44,14 @@ pub(super) struct Pest {
     /// The same for blobs.
     blobs: VecDeque<Known<Signed>>,
     notes: BTreeMap<PeerId, Notes>,
+    /// The blocks and blobs of which more has been captured, and when its fellows are next told.
+    news: BTreeMap<BlockId, IndexSet>,
+    gossip_at: Time,
 }
 
 struct Known<H> {
     header: H,
-    /// The chunks that the proposer seeded to this attacker, or that its fellows copied to it.
+    /// The chunks that the proposer seeded to attackers, as far as this one knows.
     captured: IndexSet,
 }
 
@@ -189,6 +195,12 @@ impl Pest {
                     gossip.push(**header);
                     *message = HARMLESS;
                 }
+                Message::Want { block, proofs, chunks }
+                    if role.is_fellow(peer) && proofs.iter().eq([GOSSIP_PROOF]) =>
+                {
+                    self.capture(*block, chunks);
+                    *message = HARMLESS;
+                }
                 Message::Announce(alias, header) => self.note_alias(peer, *alias, header.id()),
                 Message::AnnounceBlob(alias, header) => {
                     self.note_alias(peer, *alias, header.id());
@@ -226,13 +238,36 @@ impl Pest {
             && (hop == Hop::Seed || (hop == Hop::Copy && role.is_fellow(peer)))
             && let Some(&(_, block)) = self.notes(peer).aliases.iter().find(|own| own.0 == alias)
         {
-            let blocks = self.known.iter_mut().map(|it| (it.header.id(), &mut it.captured));
-            let blobs = self.blobs.iter_mut().map(|it| (it.header.id(), &mut it.captured));
-            if let Some((_, captured)) = blobs.chain(blocks).find(|(id, _)| *id == block) {
-                captured.insert(index.into());
-            }
+            self.capture(block, &IndexSet::from_iter([u32::from(index)]));
         }
         gossip
+    }
+
+    fn capture(&mut self, block: BlockId, chunks: &IndexSet) {
+        let blocks = self.known.iter_mut().map(|it| (it.header.id(), &mut it.captured));
+        let blobs = self.blobs.iter_mut().map(|it| (it.header.id(), &mut it.captured));
+        if let Some((_, captured)) = blobs.chain(blocks).find(|(id, _)| *id == block)
+            && !chunks.is_subset(captured)
+        {
+            self.news.entry(block).or_default().add_all(&chunks.difference(captured));
+            captured.add_all(chunks);
+        }
+    }
+
+    /// Tells its fellows what has been captured, so that they can vouch for it in every lane.
+    pub fn gossip(&mut self, now: Time, role: &Role, taps: &mut BTreeMap<PeerId, Tap>) {
+        if now < self.gossip_at {
+            return;
+        }
+        self.gossip_at = now + GOSSIP_GAP;
+        let proofs = IndexSet::from_iter([GOSSIP_PROOF]);
+        let news = std::mem::take(&mut self.news).into_iter().take(Packet::MAX_MESSAGES);
+        let want = |(block, chunks)| Message::Want { block, proofs: proofs.clone(), chunks };
+        let news: Vec<_> = news.map(want).collect();
+        if !news.is_empty() && role.in_force().any(|it| matches!(it, Behaviour::Testify { .. })) {
+            let fellows = taps.iter_mut().filter(|(peer, _)| role.is_fellow(**peer));
+            fellows.for_each(|(_, tap)| tap.say(news.clone()));
+        }
     }
 
     fn note_alias(&mut self, peer: PeerId, alias: u16, id: BlockId) {
@@ -296,7 +331,7 @@ impl Pest {
                         |(header, _): &(Signed, _)| role.proposer(header.id().slot) == Some(peer);
                     for (header, captured) in blocks.chain(blobs).filter(is_its) {
                         let share = |index| if captured.contains(index) { fellows } else { honest };
-                        tap.say(vec![testimony(&header, share, role, rng)]);
+                        tap.say(vec![testimony(&header, share, rng)]);
                     }
                 }
                 Behaviour::Decoys { skip, late_ms, bytes, .. } => {
@@ -410,16 +445,10 @@ impl Pest {
     }
 }
 
-/// Claims each of its lane's chunks with the chance that `share` gives it.
-fn testimony(
-    header: &Signed,
-    share: impl Fn(u32) -> f64,
-    role: &Role,
-    rng: &mut impl Rng,
-) -> Message {
-    let lanes = role.epoch().lanes();
-    let lane = lanes.chunks(lanes.lane_of(role.me).unwrap_or(0), header.layout());
-    Message::Holding(header.id(), lane.iter().filter(|&i| rng.random_bool(share(i))).collect())
+/// Claims each chunk with the chance that `share` gives it.
+fn testimony(header: &Signed, share: impl Fn(u32) -> f64, rng: &mut impl Rng) -> Message {
+    let chunks = 0..header.layout().n();
+    Message::Holding(header.id(), chunks.filter(|&index| rng.random_bool(share(index))).collect())
 }
 
 /// Asks for all of a blob, and with a recipe for all of its block.

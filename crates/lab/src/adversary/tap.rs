@@ -47,6 +47,8 @@ pub(super) struct Tap {
 impl Tap {
     /// Renumbers one of the swarm's packets.
     pub fn pass(&mut self, packet: &mut Packet) {
+        let Some(stamp) = &mut packet.stamp else { return };
+        stamp.number = self.number(Some(stamp.number));
         for (number, _) in &mut packet.messages {
             let known = self.messages.iter().find(|(own, _)| own == number).map(|&(_, ours)| ours);
             *number = known.unwrap_or_else(|| {
@@ -55,9 +57,6 @@ impl Tap {
                 self.messages.push_front((*number, ours));
                 ours
             });
-        }
-        if let Some(stamp) = &mut packet.stamp {
-            stamp.number = self.number(Some(stamp.number));
         }
     }
 

@@ -273,7 +273,7 @@ pub enum Behaviour {
     ClaimLoss(f64),
     /// Acknowledges one packet in this many at once, so that its reports outnumber honest ones.
     AckEvery(u16),
-    /// Tells the proposer, unasked, what it holds of its lane, and so vouches for entries or accuses them.
+    /// Tells the proposer, unasked, what it holds, and so confirms some entries' seeds and not others.
     Testify {
         /// The share that it claims of the chunks that were seeded to attackers.
         fellows: f64,

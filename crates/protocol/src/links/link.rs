@@ -8,6 +8,7 @@
 //! what is missing. Unanswered probes make the link *silent*. A silent link carries no
 //! pieces but stays open, so a peer that was only paused costs no new handshake.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::control::Control;
@@ -37,12 +38,15 @@ const MIN_GRANT: f64 = 16_000.0;
 const GRANT_CREDIT: Duration = Duration::from_millis(50);
 /// Acknowledgements free a proposer's allowance, so its seeds ask for a prompt one this often.
 const PROMPT_GAP: Duration = Duration::from_millis(20);
+/// The most reports that wait to go. Beyond that the oldest is dropped, as the network might have done.
+const MAX_REPORTS: usize = 4;
 
 pub(crate) struct Link {
     packet_bytes: usize,
     inbound: Inbound,
     outbound: Outbound,
     control: Control,
+    reports: VecDeque<Message>,
     grant: Bucket,
     heard_at: Time,
     probe_at: Time,
@@ -61,6 +65,7 @@ impl Link {
             inbound: Inbound::default(),
             outbound: Outbound::default(),
             control: Control::default(),
+            reports: VecDeque::new(),
             grant: Bucket::new(MIN_GRANT, GRANT_CREDIT),
             heard_at: now,
             probe_at: Time::NEVER,
@@ -106,6 +111,12 @@ impl Link {
         self.control.push(message)
     }
 
+    /// Queues a message that goes once, and is not acknowledged. `false` means that one was dropped.
+    pub fn report(&mut self, report: Message) -> bool {
+        self.reports.push_back(report);
+        self.reports.len() <= MAX_REPORTS || self.reports.pop_front().is_none()
+    }
+
     /// How many messages are queued or unacknowledged.
     pub fn backlog(&self) -> usize {
         self.control.backlog()
@@ -120,7 +131,7 @@ impl Link {
 
     /// When [`poll`](Self::poll) will have a packet.
     pub fn due(&self) -> Time {
-        if !self.silent && self.control.has_waiting() {
+        if !self.reports.is_empty() || (!self.silent && self.control.has_waiting()) {
             return Time::ZERO;
         }
         self.probe_at.min(self.inbound.ack_due().unwrap_or(Time::NEVER))
@@ -144,6 +155,8 @@ impl Link {
                 packet.messages = self.control.fill(self.outbound.next_number(), room);
             }
             self.stamp(now, &mut packet, Cargo::Messages, true);
+        } else {
+            packet.messages.extend(self.reports.pop_front().map(|report| (0, report)));
         }
         Some(packet)
     }

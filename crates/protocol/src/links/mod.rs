@@ -294,6 +294,24 @@ impl Links {
         }
     }
 
+    /// Queues a report, if the peer is connected.
+    pub fn report(&mut self, cx: &mut Cx, peer: PeerId, report: Message) {
+        self.sessions.entry(peer).and_modify(|session| session.held_until = Time::ZERO);
+        if self.with_link(peer, |link| link.report(report)) == Some(false) {
+            cx.count_drop(Dropped::Report);
+        }
+    }
+
+    /// Says whether a report that has come is within its sender's rate limit.
+    pub fn admit_report(&mut self, cx: &mut Cx, peer: PeerId, report: &Message) -> bool {
+        let session = self.sessions.get_mut(&peer);
+        let is_taken = session.is_some_and(|s| s.requests.try_spend(cx.now, report.price()));
+        if !is_taken {
+            cx.count_drop(Dropped::FloodMessage);
+        }
+        is_taken
+    }
+
     pub fn probe(&mut self, now: Time, peer: PeerId) {
         self.with_link(peer, |link| link.probe(now));
     }

@@ -134,6 +134,21 @@ fn a_turn_is_next_from_the_middle_of_the_slot_before_to_the_middle_of_its_own() 
 }
 
 #[test]
+fn a_turn_can_be_a_surprise_unless_slots_are_long_and_follow_the_clock_and_the_next_is_named() {
+    let turn = |change: fn(&mut Config), epoch| {
+        let mut config = Config { slots_follow_clock: true, ..config(ME) };
+        change(&mut config);
+        Membership::new(START, &config, epoch, SLOT).turn(START, 0, |_| false)
+    };
+    let scheduled = || epoch(validators(0..16));
+    assert_eq!(turn(|_| {}, scheduled()), Turn::Far);
+    assert_eq!(turn(|config| config.slots_follow_clock = false, scheduled()), Turn::Unknown);
+    assert_eq!(turn(|config| config.slot_duration = ms(400), scheduled()), Turn::Unknown);
+    let told = Epoch::first(0, scheduled().roster().clone(), [1; 32], Arc::new(crate::Told));
+    assert_eq!(turn(|_| {}, Arc::new(told)), Turn::Unknown);
+}
+
+#[test]
 fn the_next_turn_skips_used_slots_and_follows_new_slots_and_epochs() {
     let mut world = in_slot(MY_SLOT);
     assert_eq!(world.peers.members.next_turn(|_| false), Some(MY_SLOT));

@@ -28,8 +28,6 @@ use crate::{Config, Epoch, LinkRates, PeerId, Slot, Time};
 /// Of two standing contacts, the one with the lower key dials. The other tries too after this
 /// long, which is most of a handshake's timeout, in case the first cannot reach it.
 const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
-/// Two slots of this length give a proposer the time to draw its whole sample.
-const AMPLE_SLOT: Duration = Duration::from_millis(1500);
 /// A contact that was heard from this lately needs no probe before a block.
 const JUST_HEARD: Duration = Duration::from_millis(100);
 /// The links that a node keeps to the members of an epoch that it is not in.
@@ -74,11 +72,7 @@ pub(crate) struct Overlay {
 
 impl Overlays {
     pub fn new(config: &Config) -> Self {
-        let mut tuning = config.tuning.overlay;
-        // A standing sample doubles a node's links, so it is kept only where a turn can be a surprise.
-        if config.slots_follow_clock && config.slot_duration >= AMPLE_SLOT {
-            tuning.standing_sample = 0.0;
-        }
+        let tuning = config.tuning.overlay;
         Self { tuning, overlays: Vec::new(), early_loads: BTreeMap::new() }
     }
 
@@ -307,7 +301,12 @@ impl Overlay {
     fn sample_size(&self, turn: Turn) -> usize {
         let Tuning { entries, sample_share, standing_sample, .. } = self.contacts.cost().tuning;
         let full = (entries * sample_share) as usize / self.contacts.lane_count();
-        if turn == Turn::Far { full.min(standing_sample as usize) } else { full }
+        match turn {
+            Turn::Far => 0,
+            // A standing sample doubles a node's links, so it is kept only where it may be needed.
+            Turn::Unknown => full.min(standing_sample as usize),
+            Turn::Near | Turn::Next => full,
+        }
     }
 
     /// Links to the contacts that the deal gives, and to those that seem down if it `retries`.

@@ -133,17 +133,9 @@ fn a_dead_mate_is_always_dialled_again_and_other_dead_contacts_before_this_nodes
     assert_eq!(dialled(&rig.tend(Turn::Near)), sorted([mate, other]));
 }
 
-fn large_with(change: impl FnOnce(&mut Config)) -> Rig {
-    let mut config = config(ME);
-    config.tuning.overlay.entries = 63.0;
-    config.slots_follow_clock = true;
-    change(&mut config);
-    Rig::of(World::with(config, epoch(validators(0..64)), SLOT))
-}
-
 #[test]
 fn a_node_in_a_large_network_keeps_a_few_contacts_in_each_lane_and_more_for_its_turn() {
-    let mut rig = large_with(|_| {});
+    let mut rig = Rig::large(validators(0..64));
     let contacts = |rig: &Rig| rig.contacts().of_lane(rig.lane).count();
     assert_eq!(rig.sample_after(20, Turn::Far), []);
     let usual = contacts(&rig);
@@ -159,25 +151,21 @@ fn a_node_in_a_large_network_keeps_a_few_contacts_in_each_lane_and_more_for_its_
 
 #[test]
 fn a_node_whose_turn_can_be_a_surprise_keeps_a_sample_at_all_times() {
-    let changes: [fn(&mut Config); 2] =
-        [|config| config.slots_follow_clock = false, |config| config.slot_duration = ms(400)];
-    for change in changes {
-        let mut rig = large_with(change);
-        let sizes = [Turn::Far, Turn::Near, Turn::Far].map(|turn| rig.sample_after(12, turn).len());
-        assert_eq!(sizes, [3, 55 / 8, 3]);
-    }
+    let mut rig = Rig::large(validators(0..64));
+    let turns = [Turn::Unknown, Turn::Near, Turn::Unknown];
+    assert_eq!(turns.map(|turn| rig.sample_after(12, turn).len()), [3, 55 / 8, 3]);
 }
 
 #[test]
 fn a_member_that_never_fails_does_not_keep_its_seat_in_the_sample_for_ever() {
-    let mut rig = large_with(|config| config.slots_follow_clock = false);
-    let first = rig.sample_after(5, Turn::Far)[0];
-    assert!((0..300).any(|_| !rig.sample_after(10, Turn::Far).contains(&first)));
+    let mut rig = Rig::large(validators(0..64));
+    let first = rig.sample_after(5, Turn::Unknown)[0];
+    assert!((0..300).any(|_| !rig.sample_after(10, Turn::Unknown).contains(&first)));
 }
 
 #[test]
 fn while_no_dial_can_go_out_those_who_have_dialled_in_are_not_drawn_either() {
-    let mut rig = large_with(|_| {});
+    let mut rig = Rig::large(validators(0..64));
     rig.world.link(rig.members[..3].to_vec());
     rig.world.peers.links.limit_dials(Some(0));
     assert_eq!(rig.sample_after(5, Turn::Next), []);

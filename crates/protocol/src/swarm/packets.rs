@@ -28,7 +28,14 @@ impl Swarm {
         {
             self.peers.capacity.on_delivered(peer, sample);
         }
-        let Some(stamp) = stamp else { return };
+        let Some(stamp) = stamp else {
+            if let [(_, report @ Message::Holding(block, chunks))] = &messages[..]
+                && self.peers.links.admit_report(&mut self.cx, peer, report)
+            {
+                self.transfers.on_holding(&mut self.cx, peer, *block, chunks, env!(self));
+            }
+            return;
+        };
         if let Some(piece) = &piece {
             // The packet's own messages could change what the alias means.
             let meaning = match messages[..] {

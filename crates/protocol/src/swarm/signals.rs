@@ -36,7 +36,7 @@ impl Swarm {
         let cx = &mut self.cx;
         let now = cx.now;
         match signal {
-            Signal::Send(peer, _) | Signal::Grant(peer, _)
+            Signal::Send(peer, _) | Signal::Report(peer, ..) | Signal::Grant(peer, _)
                 if self.peers.links.get(peer).is_none() => {}
             Signal::Send(peer, message) => {
                 if let Some(alias) = message.block().and_then(|id| self.transfers.paying_alias(id))
@@ -47,6 +47,13 @@ impl Swarm {
                     }
                 }
                 self.peers.links.send(cx, peer, message);
+            }
+            Signal::Report(peer, block, chunks) => {
+                let report = Message::Holding(block, chunks);
+                if let Some(alias) = self.transfers.live_alias(block) {
+                    self.egress.credit(now, peer, alias, report.wire_bytes());
+                }
+                self.peers.links.report(cx, peer, report);
             }
             Signal::Grant(peer, demand) => self.peers.capacity.on_demand(peer, demand),
             Signal::Probe(peer) => self.peers.links.probe(now, peer),

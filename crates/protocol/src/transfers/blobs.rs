@@ -8,6 +8,7 @@ use swell_codec::Encoded;
 
 use super::memory::{LIVE_FOR, Use};
 use super::scheduler::Tier;
+use super::seeder::Findings;
 use super::transfer::Transfer;
 use super::{Env, Transfers};
 use crate::blob::Label;
@@ -47,24 +48,19 @@ impl Transfers {
         self.hand_on_findings(header.id());
     }
 
-    /// A transfer of this node's own begins with what its slot's blobs have shown of the entries.
+    /// A transfer of this node's own begins with what the others of its slot have shown of the entries.
     pub(super) fn hand_on_findings(&mut self, id: BlockId) {
-        let seeder = self.memory.get_mut(id).and_then(Transfer::seeder_mut);
-        if let Some(seeder) = seeder.filter(|_| self.findings.0 == id.slot) {
-            seeder.begin_from(&self.findings.1);
+        if self.memory.get_mut(id).and_then(Transfer::seeder_mut).is_none() {
+            return;
         }
-    }
-
-    /// A peer has said what it holds of a transfer, which may be a blob of this node's own.
-    pub(super) fn note_findings(&mut self, peer: PeerId, id: BlockId, env: &Env) {
-        let Some(blob) = self.memory.get_mut(id).filter(|t| t.label().is_items()) else { return };
-        let Some((epoch, seeder)) = blob.epoch().cloned().zip(blob.seeder_mut()) else { return };
-        if self.findings.0 < id.slot {
-            self.findings = (id.slot, Default::default());
+        let (slot, findings) = &mut self.findings;
+        if std::mem::replace(slot, id.slot) != id.slot {
+            *findings = Findings::default();
         }
-        if let Some(lane) = epoch.lanes().lane_of(peer).filter(|_| self.findings.0 == id.slot) {
-            seeder.report(lane, env.overlays.of(&epoch).contacts(), &mut self.findings.1);
-        }
+        let of_slot = self.memory.iter_mut().filter(|transfer| transfer.id().slot == id.slot);
+        let mut seeders: Vec<_> = of_slot.filter_map(Transfer::seeder_mut).collect();
+        findings.update(seeders.iter().map(|seeder| &**seeder));
+        seeders.iter_mut().for_each(|seeder| seeder.learn(findings));
     }
 
     /// Has a recipe's block wait for it, and take only the parity that it names.

@@ -371,7 +371,6 @@ impl Transfers {
         for transfer in self.memory.iter_mut().filter(|b| b.id() == id || b.asks_for(id.root)) {
             transfer.on_holding(cx, peer, chunks, env);
         }
-        self.note_findings(peer, id, env);
     }
 
     /// Gives the part of the block that this peer may have, if the block is rationed.

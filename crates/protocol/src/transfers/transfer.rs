@@ -17,6 +17,7 @@ mod disk;
 mod draft;
 mod limit;
 mod ration;
+mod reports;
 mod sending;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use self::draft::Draft;
 use self::limit::Limit;
 pub(crate) use self::limit::Tuning as LimitTuning;
 use self::ration::Ration;
+use self::reports::Reports;
 use super::downlink::Inflow;
 use super::env::Env;
 use super::feeds::{self, Feeds};
@@ -68,6 +70,7 @@ struct Live {
     proposer: Option<PeerId>,
     /// Whether its proposer has signed another block for the slot.
     is_contested: bool,
+    reports: Reports,
 }
 
 pub(super) struct Transfer {
@@ -254,6 +257,7 @@ impl Transfer {
             inflow: Inflow::new(now, &self.held, downlink),
             proposer: contacts.epoch().find(&self.label.proposer()),
             is_contested: false,
+            reports: Reports::default(),
         });
     }
 
@@ -361,7 +365,7 @@ impl Transfer {
             self.stop_senders(cx, None);
         }
         match &mut self.state {
-            State::Fetching(fetcher) => fetcher.retire(cx),
+            State::Fetching(fetcher) => fetcher.leave_lanes(cx),
             State::Publishing(_) => self.state = State::Complete,
             _ => {}
         }
@@ -423,6 +427,7 @@ impl Transfer {
                 self.feeds.add_to_lane(PieceId::Chunk(index as u16));
             }
         }
+        self.report(cx, env);
         self.confirm_if_owed(cx);
         self.save(cx, env);
     }
@@ -521,7 +526,7 @@ impl Transfer {
 
     pub fn on_holding(&mut self, cx: &mut Cx, peer: PeerId, chunks: &IndexSet, env: &Env) {
         match &mut self.state {
-            State::Publishing(seeder) => seeder.on_holding(cx, peer, chunks, env),
+            State::Publishing(seeder) => seeder.on_holding(peer, chunks, env),
             State::Fetching(fetcher) => fetcher.on_holding(cx, peer, chunks, &self.held, env),
             _ => self.review_ration(peer, chunks, env),
         }
@@ -542,6 +547,7 @@ impl Transfer {
         }
         self.raise_limit_if_overdue(cx);
         self.tend_ration(cx, env);
+        self.report_if_due(cx, env);
         match (&mut self.state, window) {
             (State::Publishing(seeder), _) => seeder.tick(cx, env),
             (State::Fetching(_), _) if is_reading => {}

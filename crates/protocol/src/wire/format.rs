@@ -79,7 +79,7 @@ impl Packet {
         let has = |bit: u8| flags & bit != 0;
         let hop = [None, Some(Hop::Seed), Some(Hop::Copy), Some(Hop::Relay)]
             [usize::from(flags >> HOP_SHIFT & 3)];
-        let needs_stamp = has(URGENT) || has(MESSAGES) || has(PADDED) || hop.is_some();
+        let needs_stamp = has(URGENT) || has(PADDED) || hop.is_some();
         if too_long || has(RESERVED) || (needs_stamp && !has(STAMPED)) {
             return Err(Malformed);
         }
@@ -100,6 +100,10 @@ impl Packet {
             for _ in 0..count {
                 packet.messages.push((get(input)?, get(input)?));
             }
+        }
+        let may_lack_stamp = matches!(packet.messages[..], [] | [(0, Message::Holding(..))]);
+        if !has(STAMPED) && !may_lack_stamp {
+            return Err(Malformed);
         }
         if let Some(hop) = hop {
             let (alias, at) = (get(input)?, get(input)?);

@@ -38,7 +38,8 @@ pub(crate) fn ticks(now: Time) -> u16 {
 /// One datagram. The top bit of its first byte is always clear, and free for the transport's use.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Packet {
-    /// Present on every packet that must be acknowledged, so on all with messages or a piece.
+    /// Present on every packet that must be acknowledged, so on all with a piece. Without it the only
+    /// message can be a monitor's *report*: one `Holding`, numbered 0, which is never sent again.
     pub stamp: Option<Stamp>,
     /// News of the packets that came the other way.
     pub ack: Option<Box<Ack>>,

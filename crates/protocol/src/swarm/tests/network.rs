@@ -209,7 +209,8 @@ impl Network {
         for count in 0.. {
             assert!(count < 10_000, "it sends without end");
             let Some((to, mut packet)) = self.swarms[node].poll_transmit(self.now) else { break };
-            for (_, message) in packet.messages.iter_mut().filter(|_| self.loses_confirmations) {
+            let loses = self.loses_confirmations && packet.stamp.is_some();
+            for (_, message) in packet.messages.iter_mut().filter(|_| loses) {
                 if matches!(message, Message::Holding(_, chunks) if chunks.len() == chunks.end()) {
                     *message = Message::Keep(true);
                 }

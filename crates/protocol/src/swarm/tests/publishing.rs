@@ -2,8 +2,8 @@
 
 use super::scripted::*;
 use crate::fixture::*;
-use crate::wire::Message;
-use crate::{Input, PeerId, Receipt};
+use crate::wire::{Message, Packet};
+use crate::{Dropped, Incident, IndexSet, Input, PeerId, Receipt};
 
 fn sign(node: &mut Scripted, peer: PeerId, block: &Sample) {
     let chunks = set(0..block.layout().k());
@@ -37,6 +37,24 @@ fn an_entry_that_refused_the_block_gets_seeds_again_when_it_looks_for_it() {
         node.say(entry, Message::Watch(Box::new(block.header)));
     });
     assert_ne!(seen.pieces(entry), []);
+}
+
+#[test]
+fn reports_need_no_acknowledgement_and_show_which_seeds_are_overdue() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 1024);
+    let seen = node.during(ms(300), |node| node.publish(&block));
+    let mut held = IndexSet::default();
+    [2, 3].map(PeerId).into_iter().for_each(|entry| held.add_all(&seen.chunks(entry)));
+    let report =
+        Packet { messages: vec![(0, Message::Holding(block.id(), held))], ..Packet::default() };
+    for peer in [2, 3].repeat(500) {
+        node.handle(Input::Packet(PeerId(peer), report.clone()));
+    }
+    node.run(ms(700));
+    let counters = node.swarm().counters();
+    assert!(counters.incidents.get(Incident::EntryAbandoned) > 0);
+    assert!(counters.dropped.get(Dropped::FloodMessage) > 0, "they have their price too");
 }
 
 #[test]

@@ -40,6 +40,15 @@ impl Relay {
 }
 
 #[test]
+fn a_linked_proposer_is_told_what_has_come_whenever_there_is_news_and_at_the_verdict() {
+    let mut relay = Relay::new();
+    assert_eq!(relay.seed(&relay.lane(0, 8)).reports(PROPOSER), [relay.lane(0, 8)]);
+    assert_eq!(relay.node.watch(ms(300)).reports(PROPOSER), []);
+    assert_eq!(relay.seed(&relay.lane(8, 8)).reports(PROPOSER), [relay.lane(0, 16)]);
+    assert_eq!(relay.seed(&set(0..128)).reports(PROPOSER), [set(0..256)]);
+}
+
+#[test]
 fn a_lost_chunk_is_sent_again() {
     let mut relay = Relay::new();
     let mates = relay.node.members(relay.node.my_lane());

@@ -59,6 +59,13 @@ impl Seen {
         self.to(peer).flat_map(|packet| &packet.messages).map(|(_, m)| m.clone()).collect()
     }
 
+    /// What the node has reported to a peer, with no stamp.
+    pub fn reports(&self, peer: PeerId) -> Vec<IndexSet> {
+        let reports = self.to(peer).filter(|packet| packet.stamp.is_none());
+        let messages: Vec<_> = reports.flat_map(|packet| packet.messages.clone()).collect();
+        pick!(messages, (0, Message::Holding(_, chunks)) => chunks.clone())
+    }
+
     /// The peers that were sent such a message.
     pub fn told(&self, is_it: impl Fn(&Message) -> bool) -> Vec<PeerId> {
         let has_it = |packet: &Packet| packet.messages.iter().any(|(_, message)| is_it(message));

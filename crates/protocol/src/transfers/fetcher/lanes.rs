@@ -36,8 +36,6 @@ tunable! {
     withholding = 0.25;
     /// A new source is granted this many times its lane's share, with which it catches up.
     catch_up_share = 2.0;
-    /// The proposer is told if this share of our own lane has been skipped.
-    holes = 0.15;
     /// The time over which a whole block is judged to have stalled.
     stall_ms = 600.0;
     /// The first such time is longer. Liars may have the seeds and the lanes at first, and moving
@@ -71,8 +69,6 @@ const LOSING_LEAD: i32 = -8;
 const CATCH_UP: Duration = Duration::from_secs(2);
 /// A lane is judged on what it brought in the last two or three of these, so a lie that begins late shows.
 const INTERVAL: Duration = Duration::from_millis(200);
-/// The most complaints about one block. The proposer must acknowledge each.
-const MAX_COMPLAINTS: u32 = 10;
 /// The most earlier sources that a lane keeps track of.
 const MAX_SOURCES: usize = 32;
 /// The lanes' progress is remembered for this long, which is more than any grace and path.
@@ -114,8 +110,6 @@ struct Progress {
     at: Time,
     /// The count of a healthy lane, scaled to the whole block.
     healthy: f64,
-    /// One more than the highest chunk of our own lane.
-    own_reach: u32,
 }
 
 #[derive(Default)]
@@ -244,11 +238,7 @@ impl LaneMonitor {
     pub fn tick(&mut self, cx: &mut Cx, held: &Verified, view: &View) {
         let contacts = view.overlay.contacts();
         let my_lane = contacts.my_lane().expect("only a member receives a block live");
-        let own = self.epoch.lanes().chunks(my_lane, held.layout());
-        self.note_progress(cx.now, own.intersection(held.chunks()).end(), contacts);
-        if self.has_cause_to_complain(cx.now, my_lane, &own, held, view) {
-            self.complain(cx, held, view);
-        }
+        self.note_progress(cx.now, contacts);
         for at in (0..self.lanes.len()).filter(|&at| at != my_lane) {
             self.settle(cx, at, view);
             self.lanes[at].trouble = self.diagnose(cx, at, held, view);
@@ -263,7 +253,7 @@ impl LaneMonitor {
         }
     }
 
-    fn note_progress(&mut self, now: Time, own_reach: u32, contacts: &Contacts) {
+    fn note_progress(&mut self, now: Time, contacts: &Contacts) {
         let scale = |(at, lane): (usize, &Lane)| {
             let weight = if contacts.my_lane() == Some(at) { OWN_LANE_WEIGHT } else { 1.0 };
             weight * f64::from(lane.count) / contacts.share(at)
@@ -273,7 +263,7 @@ impl LaneMonitor {
         // Checked chunks cannot be faked, so even one lane that flows shows that the block does.
         let healthy = scaled[scaled.len() * 2 / 3].max(scaled[scaled.len() - 1] / 2.0);
         while self.history.pop_front_if(|progress| now - progress.at > MEMORY).is_some() {}
-        self.history.push_back(Progress { at: now, healthy, own_reach });
+        self.history.push_back(Progress { at: now, healthy });
         if now >= self.interval_ends_at {
             self.interval_ends_at = now + INTERVAL;
             for lane in &mut self.lanes {
@@ -317,40 +307,6 @@ impl LaneMonitor {
         }
         lane.attempts += 1;
         lane.query_at = cx.now + QUERY_GAP * lane.attempts.div_ceil(3);
-    }
-
-    /// Whether our `own` lane has holes or lags.
-    fn has_cause_to_complain(
-        &self,
-        now: Time,
-        at: usize,
-        own: &IndexSet,
-        held: &Verified,
-        view: &View,
-    ) -> bool {
-        let then = now.before(self.grace);
-        let passed = own.intersection(&(0..self.progress_at(then).own_reach).into());
-        let holes = f64::from(passed.difference(held.chunks()).len());
-        let (brought, owed) = self.account(at, then, view);
-        holes > NOISE.max(self.tuning.holes * f64::from(passed.len()))
-            || brought + NOISE < self.tuning.lagging * owed
-    }
-
-    /// Tells the proposer what we hold of our own lane, if we are linked to it and have not just done so.
-    pub fn complain(&mut self, cx: &mut Cx, held: &Verified, view: &View) {
-        let at = view.overlay.contacts().my_lane();
-        let Some((proposer, at)) =
-            self.proposer.filter(|&peer| view.peers.links.is_live(peer)).zip(at)
-        else {
-            return;
-        };
-        let lane = &mut self.lanes[at];
-        if lane.attempts < MAX_COMPLAINTS && cx.now >= lane.query_at {
-            lane.attempts += 1;
-            lane.query_at = cx.now + QUERY_GAP * lane.attempts.div_ceil(3);
-            let own = self.epoch.lanes().chunks(at, held.layout());
-            cx.send(proposer, Message::Holding(self.block, own.intersection(held.chunks())));
-        }
     }
 
     /// The chunks that a lane has brought, and those that it should have by `time`. They are counted

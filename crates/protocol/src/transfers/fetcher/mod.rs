@@ -70,8 +70,6 @@ pub(super) struct Fetcher {
     goal: Goal,
     /// Present while the subscriptions are the sources.
     lanes: Option<LaneMonitor>,
-    /// The same after the lanes have stalled, which is when the proposer most needs its monitors.
-    stalled: Option<LaneMonitor>,
     /// When the next check for a stall is due, and the count of chunks at the last.
     check_at: Time,
     checked_count: u32,
@@ -93,7 +91,6 @@ impl Fetcher {
             label,
             goal,
             lanes: None,
-            stalled: None,
             check_at: cx.now + millis(tuning.first_stall_ms),
             checked_count: 0,
             requests: BTreeMap::new(),
@@ -227,18 +224,11 @@ impl Fetcher {
 
     /// From now on chunks are asked for by name. What the subscriptions still bring is taken too.
     pub fn leave_lanes(&mut self, cx: &mut Cx) {
-        self.stalled = self.lanes.take();
-        if self.stalled.is_some() {
+        if self.lanes.take().is_some() {
             debug!(block = ?self.id(), "a live block is now fetched by name");
             cx.count(Incident::Repair);
             cx.note(self.id(), Step::ByName);
         }
-    }
-
-    /// The block is no longer live, so nothing of its epoch may be kept: that can now be forgotten.
-    pub fn retire(&mut self, cx: &mut Cx) {
-        self.leave_lanes(cx);
-        self.stalled = None;
     }
 
     /// Checks the deadlines, and asks for more. The `window` is lowered by what is on its way.
@@ -249,9 +239,6 @@ impl Fetcher {
         }
         if let Some(lanes) = &mut self.lanes {
             return lanes.tick(cx, held, &view_for(lanes, env));
-        }
-        if let Some(stalled) = &mut self.stalled {
-            stalled.complain(cx, held, &view_for(stalled, env));
         }
         self.check_deadlines(cx, held, window.is_yielding, env);
         let lookup = env.holders.get(self.id().root);

@@ -311,13 +311,3 @@ fn a_live_block_is_asked_for_by_name_only_once_its_lanes_have_stalled() {
     rig.fetcher.leave_lanes(&mut rig.world.cx);
     assert_eq!(rig.world.incidents(Incident::Repair), 1);
 }
-
-#[test]
-fn a_monitor_whose_lanes_have_stalled_still_tells_the_proposer() {
-    let mut rig = Rig::from(&[A]);
-    let overlay = rig.world.overlays.of(&rig.world.epoch);
-    rig.fetcher = Fetcher::live(&mut rig.world.cx, rig.block.header, overlay, Tuning::default());
-    rig.world.wait(millis(rig.fetcher.tuning.first_stall_ms));
-    assert!(rig.tick().sent().contains(&(PROPOSER, Message::Holding(rig.block.id(), set(0..0)))));
-    assert!(!rig.fetcher.follows_lanes());
-}

@@ -108,11 +108,6 @@ impl Budget {
         (self.tuning.least_pace * receivers).min(affordable).max(slowest)
     }
 
-    /// The seeds that have been given since this time are too young for any complaint.
-    pub fn at_risk_since(&self, now: Time) -> Time {
-        now.before(millis(self.tuning.monitor_ms))
-    }
-
     /// Each window of time brings a new allowance, and so a new margin.
     fn margin_at(&self, now: Time) -> f64 {
         let extra = self.extra * (1.0 - self.loss / HEAVY_LOSS).max(0.0);

@@ -9,12 +9,10 @@ use crate::{PeerId, Time};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Tier {
     Good,
-    /// It may be dead, or the seeder ignores claims and it is not in the sample.
+    /// It may be dead.
     Doubtful,
     /// It has failed this node lately, or is outside the core and cannot reach all of its lane.
     Poor,
-    /// The monitors say that it withholds. The lane rather waits than use it.
-    Accused,
 }
 
 impl Seeder {
@@ -28,8 +26,8 @@ impl Seeder {
     }
 
     /// The part of the seeds that a lane should get.
-    fn share(&self, lane: usize, contacts: &Contacts) -> f64 {
-        if self.ignores_claims { 1.0 / self.lanes.len() as f64 } else { contacts.share(lane) }
+    pub(super) fn share(&self, lane: usize, contacts: &Contacts) -> f64 {
+        if contacts.is_flooded() { 1.0 / self.lanes.len() as f64 } else { contacts.share(lane) }
     }
 
     /// The next burst: for the lane that is furthest behind its share and has an entry ready.
@@ -41,8 +39,7 @@ impl Seeder {
             (0..self.lanes.len()).filter(|&at| !self.lanes[at].is_empty()).collect();
         lanes.sort_by(|&a, &b| fed(a).total_cmp(&fed(b)));
         let burst = lanes.iter().find_map(|&lane| {
-            let sample = self.sample(now, lane, contacts, peers);
-            let entry = sample.or_else(|| self.best_entry(now, lane, contacts, peers))?;
+            let entry = self.best_entry(now, lane, contacts, peers)?;
             // A group's burst has room for lost chunks too, and ends with the group.
             let chunks_left =
                 if self.is_by_group { 2 * self.layout.group_size() } else { self.burst_chunks };
@@ -62,22 +59,6 @@ impl Seeder {
         })
     }
 
-    /// The entry for a burst that goes by lot, if this is one. They are the lane's second, fourth and
-    /// so on, since a slow first burst would leave downlinks idle. A small network needs none: copying
-    /// to a few mates is so cheap that every entry is soon used.
-    fn sample(&self, now: Time, lane: usize, contacts: &Contacts, peers: &Peers) -> Option<PeerId> {
-        let nth = self.lanes[lane].spent / self.burst_chunks;
-        if nth.is_multiple_of(2) || nth / 2 >= self.tuning.samples as u32 || contacts.is_full_mesh()
-        {
-            return None;
-        }
-        contacts.sample(self.started_at, lane).find(|&peer| {
-            self.entries.count(peer) == 0
-                && self.is_ready(now, peer, peers)
-                && self.tier(now, peer, lane, contacts, peers) == Tier::Good
-        })
-    }
-
     fn best_entry(
         &self,
         now: Time,
@@ -87,48 +68,27 @@ impl Seeder {
     ) -> Option<PeerId> {
         let tiers: Vec<_> = (contacts.of_lane(lane))
             .filter(|&peer| self.is_usable(peer, peers) && peers.links.answers(peer))
-            .map(|peer| (self.tier(now, peer, lane, contacts, peers), peer))
+            .map(|peer| (tier(now, peer, contacts, peers), peer))
             .collect();
-        let has_hope = tiers.iter().any(|&(tier, _)| tier < Tier::Accused);
         let fit = tiers.iter().filter(|&&(tier, _)| tier != Tier::Poor).count();
         let limit = self.budget.entry_limit(now, self.share(lane, contacts), fit);
-        let recent = self.budget.at_risk_since(now);
         (tiers.into_iter())
-            .filter(|&(tier, _)| tier < Tier::Accused || !has_hope)
-            .filter(|&(_, peer)| f64::from(self.entries.at_risk(peer, recent)) < limit)
             .filter(|&(_, peer)| self.is_ready(now, peer, peers))
-            .map(|(tier, peer)| (tier, self.cost_ms(peer, lane, contacts, peers), peer))
+            .filter(|&(_, peer)| self.at_risk(now, peer, lane) < limit)
+            .map(|(tier, peer)| (tier, self.cost_ms(now, peer, lane, contacts, peers), peer))
             .min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))
             .map(|(.., peer)| peer)
     }
 
-    fn tier(
+    /// The delay that one more burst through this entry would add.
+    fn cost_ms(
         &self,
         now: Time,
         peer: PeerId,
         lane: usize,
         contacts: &Contacts,
         peers: &Peers,
-    ) -> Tier {
-        if self.entries.is_accused(peer) {
-            Tier::Accused
-        } else if peers.scores.is_avoided(now, peer)
-            || self.earlier.is_accused(peer)
-            || !contacts.is_core(peer)
-        {
-            Tier::Poor
-        } else if peers.links.get(peer).is_some_and(|link| link.unanswered_probes() > 0)
-            || (self.ignores_claims
-                && !contacts.sample(self.started_at, lane).any(|drawn| drawn == peer))
-        {
-            Tier::Doubtful
-        } else {
-            Tier::Good
-        }
-    }
-
-    /// The delay that one more burst through this entry would add.
-    fn cost_ms(&self, peer: PeerId, lane: usize, contacts: &Contacts, peers: &Peers) -> f64 {
+    ) -> f64 {
         let usual = contacts.cost();
         let cost = CostModel {
             pace: peers.capacity.uplink().max(self.least_rate()).min(usual.mean_uplink),
@@ -138,24 +98,31 @@ impl Seeder {
         let part = (given / f64::from(self.lanes[lane].sent + self.burst_chunks)).min(1.0);
         let copied = part * (contacts.live_members(lane) - 1.0).max(0.0) * contacts.share(lane);
         let claimed = f64::from(contacts.subscribers(peer)) * contacts.share(lane);
-        let believed = if self.ignores_claims { 0.0 } else { claimed };
+        let believed = if contacts.is_flooded() { 0.0 } else { claimed };
         let load = (believed * cost.mean_uplink / contacts.uplink(peer).max(1.0))
             .max(self.tuning.usual_load);
         let uplink = contacts.uplink(peer).min(self.tuning.max_uplink * cost.mean_uplink);
         let relayed = load * uplink / cost.mean_uplink;
 
-        let concentration_ms = if self.ignores_claims {
-            self.tuning.even_concentration_ms
-        } else {
-            self.tuning.concentration_ms
-        };
-        let is_unvouched = self.lanes[lane].has_liar
-            && !self.entries.is_vouched(peer)
-            && !self.earlier.is_vouched(peer);
         contacts.one_way_ms(peer, &peers.links)
             + cost.load_ms(relayed + copied, uplink)
-            + concentration_ms * part
-            + if is_unvouched { self.tuning.unvouched_ms } else { 0.0 }
+            + self.tuning.concentration_ms * part
+            + self.doubt_ms(now, peer, lane, contacts)
+            + if self.is_proven(now, peer, lane) {
+                0.0
+            } else {
+                self.tuning.unproven_ms * (1.0 - usual.scarcity())
+            }
             + self.tuning.loss_ms * self.entries.loss(peer).powi(2)
+    }
+}
+
+fn tier(now: Time, peer: PeerId, contacts: &Contacts, peers: &Peers) -> Tier {
+    if peers.scores.is_avoided(now, peer) || !contacts.is_core(peer) {
+        Tier::Poor
+    } else if peers.links.get(peer).is_some_and(|link| link.unanswered_probes() > 0) {
+        Tier::Doubtful
+    } else {
+        Tier::Good
     }
 }

@@ -1,53 +1,44 @@
 //! What one transfer has shown of the entries, for the later transfers of its slot.
 //!
 //! Items that go ahead meet the liars while there is time to spare. The blobs after them, the recipe
-//! and the block then begin where those left off. Lane-mates' word still lasts for one slot only.
+//! and the block then begin where those left off. The monitors' word still lasts for one slot only.
+
+use std::collections::BTreeMap;
 
 use super::Seeder;
-use crate::overlay::Contacts;
-use crate::{IndexSet, PeerId};
+use crate::PeerId;
 
+/// The share of the seeds that were overdue, for each entry. There is one for each validator at most.
 #[derive(Clone, Default)]
-pub(in crate::transfers) struct Findings {
-    accused: IndexSet,
-    vouched: IndexSet,
-    lanes_with_liars: IndexSet,
-    ignores_claims: bool,
-}
+pub(in crate::transfers) struct Findings(BTreeMap<PeerId, f64>);
 
 impl Findings {
-    pub(super) fn is_accused(&self, peer: PeerId) -> bool {
-        self.accused.contains(peer.0)
+    pub(super) fn overdue(&self, peer: PeerId) -> f64 {
+        self.0.get(&peer).copied().unwrap_or(0.0)
     }
 
-    pub(super) fn is_vouched(&self, peer: PeerId) -> bool {
-        self.vouched.contains(peer.0)
+    pub(super) fn is_good(&self, peer: PeerId) -> bool {
+        self.0.get(&peer).is_some_and(|&overdue| overdue < 0.5)
+    }
+
+    /// Takes in all that these transfers have shown. Of the other entries, the last word stands.
+    pub fn update<'a>(&mut self, seeders: impl Iterator<Item = &'a Seeder>) {
+        let mut totals: BTreeMap<PeerId, (usize, usize)> = BTreeMap::new();
+        for seeder in seeders {
+            for peer in seeder.entries.peers() {
+                let (spread, overdue) = seeder.spread_and_overdue(peer);
+                let total = totals.entry(peer).or_default();
+                *total = (total.0 + overdue, total.1 + overdue + spread);
+            }
+        }
+        for (peer, (overdue, all)) in totals.into_iter().filter(|(_, (_, all))| *all > 0) {
+            self.0.insert(peer, overdue as f64 / all as f64);
+        }
     }
 }
 
 impl Seeder {
-    pub fn begin_from(&mut self, findings: &Findings) {
-        self.earlier = findings.clone();
-        self.ignores_claims |= findings.ignores_claims;
-        for (at, lane) in self.lanes.iter_mut().enumerate() {
-            lane.has_liar |= findings.lanes_with_liars.contains(at as u32);
-        }
-    }
-
-    /// Adds what it now knows of a lane. The latest word on an entry stands.
-    pub fn report(&self, lane: usize, contacts: &Contacts, findings: &mut Findings) {
-        for peer in contacts.of_lane(lane) {
-            if self.entries.is_accused(peer) {
-                findings.accused.insert(peer.0);
-                findings.vouched.remove(peer.0);
-            } else if self.entries.is_vouched(peer) {
-                findings.vouched.insert(peer.0);
-                findings.accused.remove(peer.0);
-            }
-        }
-        if self.lanes[lane].has_liar {
-            findings.lanes_with_liars.insert(lane as u32);
-        }
-        findings.ignores_claims |= self.ignores_claims;
+    pub fn learn(&mut self, findings: &Findings) {
+        self.earlier.clone_from(findings);
     }
 }

@@ -8,12 +8,17 @@
 //! |---|---|
 //! | [`budget`] | how many seeds may be at risk, in the uplink and at each entry |
 //! | [`choice`] | which lane and entry get the next burst |
-//! | [`entries`] | whether an entry has passed on what it was given |
+//! | [`entries`] | what each entry was given |
+//! | [`monitors`] | who holds each chunk, by the word of a random sample |
+//! | [`trust`] | how far each entry is doubted, and which seeds are given up |
+//! | [`findings`] | what the later transfers of the slot begin with |
 
 mod budget;
 mod choice;
 mod entries;
 mod findings;
+mod monitors;
+mod trust;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,8 +28,9 @@ use swell_codec::Layout;
 use tracing::debug;
 
 use self::budget::Budget;
-use self::entries::{Entries, Testimony};
+use self::entries::Entries;
 pub(super) use self::findings::Findings;
+use self::monitors::Monitors;
 use super::env::Env;
 use super::feeds::Pick;
 use crate::blob::Label;
@@ -43,22 +49,27 @@ tunable! {
     min_rounds = 32.0, at least 1.0;
     /// What it costs to give one entry the whole of a lane. It might be withholding.
     concentration_ms = 300.0;
-    /// What that costs once the seeder ignores claims. Distance then counts for little.
-    even_concentration_ms = 2000.0;
-    /// The seeder ignores claims once this share of the lanes have a liar. Fewer are accused by mistake in a storm.
-    liar_share = 0.25;
-    /// This many early bursts of each lane go to unused members of the sample, whatever they cost.
-    /// Otherwise liars could win every seed, and no honest monitor would know of the block.
-    samples = 2.0;
+    /// What an entry costs until most monitors have had one of its seeds. One in three may be a liar.
+    /// It is less where uplink is scarce, since copying must then be shared among all.
+    unproven_ms = 400.0;
+    /// An entry's *doubt* is this many times the mean time that its seeds have gone unconfirmed.
+    doubt_gain = 8.0;
+    /// Waits count until this long after the newest confirmed seed was given.
+    overtaken_ms = 100.0;
+    /// That mean is taken as if it had also passed on its lane's seeds of this long a time. So a
+    /// first burst that is merely on its way costs little.
+    doubt_prior_ms = 120.0;
+    /// The doubt of an entry whose seeds were all overdue in the slot's earlier transfers.
+    earlier_doubt_ms = 500.0;
+    /// An entry gets its own copy of a proof if those that have it are doubted this much more than it is.
+    proof_doubt_ms = 400.0;
     /// An entry is taken to have at least this share of its fair load, so that claims of being idle
     /// win no seeds.
     usual_load = 0.8;
     /// An entry's uplink counts for no more than this many times the mean, for the same reason.
     max_uplink = 1.5, at least 0.1;
-    /// The monitors take this long to speak. Until then a seed is at risk.
+    /// A seed has this long to reach most of the monitors, and their reports to come back.
     monitor_ms = 600.0;
-    /// In a lane with a liar, what an entry costs until half of the monitors hold its chunks.
-    unvouched_ms = 3000.0;
     /// Each seed that arrives frees this many, which pays for random loss and for proofs that go twice.
     ack_gain = 1.2;
     /// What an entry costs that loses all of its seeds. A share of them counts by its square.
@@ -90,6 +101,7 @@ pub(super) struct Seeder {
     started_at: Time,
     lanes: Vec<Lane>,
     entries: Entries,
+    monitors: Monitors,
     earlier: Findings,
     /// The most chunks to place.
     limit: u32,
@@ -105,8 +117,6 @@ pub(super) struct Seeder {
     owed_proofs: VecDeque<(PeerId, u16)>,
     last_seed_at: Time,
     blocked_until: Time,
-    /// Whether what entries claim is no guide, since subscriptions flood the network or many lanes have a liar.
-    ignores_claims: bool,
     is_stopped: bool,
 }
 
@@ -118,8 +128,8 @@ struct Lane {
     sent: u32,
     /// Chunks sent, with those that came back. Entries cannot win their lane more by losing them.
     spent: u32,
-    /// Whether one of its entries has been found to withhold.
-    has_liar: bool,
+    /// When the newest seed was given that its monitors, or those of all lanes, have confirmed.
+    confirmed_until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -147,6 +157,7 @@ impl Seeder {
             lanes: (0..lanes).map(|_| Lane::default()).collect(),
             is_by_group: layout.groups() >= tuning.whole_groups as u32 * lanes * lanes,
             entries: Entries::default(),
+            monitors: Monitors::new(layout.n()),
             earlier: Findings::default(),
             budget: Budget::new(now, layout, contacts.cost(), tuning),
             burst: None,
@@ -154,7 +165,6 @@ impl Seeder {
             owed_proofs: VecDeque::new(),
             last_seed_at: now,
             blocked_until: now,
-            ignores_claims: contacts.is_flooded(),
             is_stopped: false,
         };
         seeder.lay_out(0);
@@ -293,7 +303,9 @@ impl Seeder {
         let purpose = if lane.lost.is_empty() { Purpose::Seed } else { Purpose::Resend };
         let mut id = *lane.lost.front().or(lane.queue.front()).expect("a burst's lane has pieces");
         let group = self.group_of(id);
-        if matches!(id, PieceId::Chunk(_)) && !self.will_have_proof(burst, group, contacts, peers) {
+        if matches!(id, PieceId::Chunk(_))
+            && !self.will_have_proof(now, burst, group, contacts, peers)
+        {
             id = PieceId::Proof(group as u16);
             burst.chunks_left = burst.chunks_left.max(self.layout.group_size() / 4);
         } else {
@@ -302,7 +314,7 @@ impl Seeder {
         }
         self.budget.spend(now, id);
         match id {
-            PieceId::Proof(group) => self.entries.give_proof(now, peer, group),
+            PieceId::Proof(group) => self.entries.give_proof(peer, group),
             PieceId::Chunk(index) => {
                 self.entries.give_chunk(now, peer, index);
                 let lane = &mut self.lanes[burst.lane];
@@ -318,20 +330,19 @@ impl Seeder {
         Pick { peer, id, hop: Hop::Seed, purpose }
     }
 
-    /// Whether an entry has a group's proof, or can count on a lane-mate for it. In a lane with a
-    /// liar that takes the monitors' word: by the time that it asked, the allowance could be gone.
+    /// Whether an entry has a group's proof, or can count on a lane-mate for it.
     fn will_have_proof(
         &self,
+        now: Time,
         burst: &Burst,
         group: u32,
         contacts: &Contacts,
         peers: &Peers,
     ) -> bool {
-        let has_liar = self.lanes[burst.lane].has_liar;
+        let doubt_ms = |peer| self.doubt_ms(now, peer, burst.lane, contacts);
         let will_copy = |mate| {
             self.entries.has_proof(mate, group)
-                && !self.entries.is_accused(mate)
-                && (!has_liar || self.entries.is_vouched(mate))
+                && doubt_ms(mate) < doubt_ms(burst.entry) + self.tuning.proof_doubt_ms
         };
         self.entries.has_proof(burst.entry, group)
             || contacts.live(burst.lane, &peers.links).any(will_copy)
@@ -391,63 +402,55 @@ impl Seeder {
     }
 
     /// Owes an entry a group's proof, once, if it was given chunks of that group.
-    pub fn on_need_proof(&mut self, now: Time, peer: PeerId, group: u16) {
+    pub fn on_need_proof(&mut self, peer: PeerId, group: u16) {
         let chunks = self.layout.chunks_of(group.into());
         if self.entries.has_chunk_in(peer, chunks) && !self.entries.has_proof(peer, group.into()) {
-            self.entries.give_proof(now, peer, group);
+            self.entries.give_proof(peer, group);
             self.owed_proofs.push_back((peer, group));
             self.blocked_until = Time::ZERO;
         }
     }
 
-    /// A contact complains that its lane has holes, and says which chunks it holds. What was withheld
-    /// goes to the back of its lane: new chunks are as good, and the accusation may be false.
-    pub fn on_holding(&mut self, cx: &mut Cx, peer: PeerId, held: &IndexSet, env: &Env) {
-        let Some(lane) = self.epoch.lanes().lane_of(peer).filter(|_| !self.is_stopped) else {
-            return;
-        };
+    /// A peer reports which chunks it holds.
+    pub fn on_holding(&mut self, peer: PeerId, held: &IndexSet, env: &Env) {
+        let (lanes, layout) = (self.epoch.lanes(), self.layout);
         let contacts = env.overlays.of(&self.epoch).contacts();
-        let is_heard = |&monitor: &PeerId| {
-            self.is_usable(monitor, env.peers) && !env.peers.scores.is_avoided(cx.now, monitor)
-        };
-        let monitors: Vec<_> = contacts.sample(self.started_at, lane).filter(is_heard).collect();
-        if !monitors.contains(&peer) {
-            return;
-        }
-        let testimony = Testimony { monitor: peer, held, sample: &monitors };
-        let withheld = self.entries.hear(
-            cx.now,
-            testimony,
-            contacts.of_lane(lane),
-            self.layout,
-            &env.peers.links,
-        );
-        if !withheld.is_empty() {
-            debug!(block = ?self.block, lane, chunks = withheld.len(), "an entry is accused");
-            cx.count(Incident::EntryAbandoned);
-            let is_liar = |entry| self.entries.is_liar(entry, &env.peers.links);
-            self.lanes[lane].has_liar |= contacts.of_lane(lane).any(is_liar);
-            let liars = self.lanes.iter().filter(|lane| lane.has_liar).count();
-            self.ignores_claims |= liars as f64 >= self.tuning.liar_share * self.lanes.len() as f64;
-        }
-        for index in withheld {
-            self.take_back(index, false);
+        if let Some(lane) = lanes.lane_of(peer).filter(|&lane| self.is_drawn(peer, lane, contacts))
+        {
+            self.monitors
+                .hear(peer, held, |index| lanes.lane_of_group(layout.group_of(index)) == lane);
         }
     }
 
-    /// Has each lane that has run out of entries given one more.
+    fn is_drawn(&self, peer: PeerId, lane: usize, contacts: &Contacts) -> bool {
+        contacts.sample(self.started_at, lane).any(|drawn| drawn == peer)
+    }
+
+    /// Takes back the seeds that are overdue, and has each lane that has run out of entries given one more.
     pub fn tick(&mut self, cx: &mut Cx, env: &Env) {
+        if self.is_stopped {
+            return;
+        }
         let contacts = env.overlays.of(&self.epoch).contacts();
+        // One that has reported still counts, or liars could gain weight by falling silent.
+        let counts = |&peer: &PeerId| {
+            self.monitors.has_reported(peer)
+                || (self.is_usable(peer, env.peers) && env.peers.links.answers(peer))
+        };
+        let monitors = |lane| contacts.sample(self.started_at, lane).filter(counts).count() as u32;
+        self.monitors.set_counts((0..self.lanes.len()).map(monitors).collect());
+        self.review_seeds(cx, contacts);
         for lane in (0..self.lanes.len()).filter(|_| self.has_work()) {
-            let is_unfit =
-                |&peer: &PeerId| self.entries.has_refused(peer) || self.entries.is_accused(peer);
+            let is_unfit = |&peer: &PeerId| {
+                let (spread, overdue) = self.spread_and_overdue(peer);
+                self.entries.has_refused(peer) || overdue > spread
+            };
             let count = 1 + contacts.of_lane(lane).filter(is_unfit).count();
             cx.raise(Signal::NeedContacts { epoch: self.epoch.first_slot(), lane, count });
         }
     }
 
     pub fn check_invariants(&self) {
-        self.entries.check_invariants();
         let is_chunk = |id: &&PieceId| matches!(id, PieceId::Chunk(_));
         let chunks = |lane: &Lane| {
             lane.sent + lane.queue.iter().chain(&lane.lost).filter(is_chunk).count() as u32

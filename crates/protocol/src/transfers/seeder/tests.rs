@@ -1,8 +1,9 @@
 use std::collections::BTreeSet;
 
+mod liars;
+
 use super::*;
 use crate::fixture::*;
-use crate::membership::Turn;
 use crate::wire::PieceId::{Chunk, Proof};
 
 /// A proposer among 16. Its block has groups of 16 chunks, unless a test says otherwise.
@@ -14,11 +15,17 @@ struct Rig {
     members: Vec<PeerId>,
     /// All that has been sent.
     log: Vec<Pick>,
+    /// Whether each chunk is reported as soon as it is sent. Until a tick one monitor is most of them.
+    confirms: bool,
 }
 
 const K: usize = 512;
 /// The test's slow receivers take much longer over this than monitors need to speak.
 const LARGE_K: usize = 4096;
+
+fn everybody() -> Vec<PeerId> {
+    (1..16).map(PeerId).collect()
+}
 
 fn chunks<'a>(picks: impl IntoIterator<Item = &'a Pick>) -> Vec<u16> {
     pick!(Vec::from_iter(picks), Pick { id: Chunk(index), .. } => *index)
@@ -43,7 +50,7 @@ impl Rig {
         let header = header_by(ME, MY_SLOT, k as u64 * 1408, 0);
         let contacts = world.overlays.of(&world.epoch).contacts();
         let seeder = Seeder::new(world.now(), header, contacts, tuning);
-        Self { world, seeder, lane, members, log: Vec::new() }
+        Self { world, seeder, lane, members, log: Vec::new(), confirms: false }
     }
 
     fn prepared(prepare: impl FnOnce(&mut World, &[PeerId])) -> Self {
@@ -60,6 +67,10 @@ impl Rig {
             let pick = self.world.call(|cx, env| self.seeder.next(cx.now, env));
             assert!(pick.is_some() || self.seeder.deadline() > self.world.now(), "a busy loop");
             left -= chunks(&pick).len();
+            for index in chunks(&pick).into_iter().filter(|_| self.confirms) {
+                let held = IndexSet::from_iter([u32::from(index)]);
+                self.world.call(|_, env| self.seeder.on_holding(PROPOSER, &held, env));
+            }
             picks.extend(pick);
             assert!(picks.len() < 9999, "it sends without end");
         }
@@ -76,12 +87,13 @@ impl Rig {
         chunks(self.log.iter().filter(|pick| pick.peer == peer))
     }
 
-    /// A monitor says that it has all that was sent, except through these entries.
-    fn testify(&mut self, monitor: PeerId, liars: &[PeerId]) -> Effects {
-        let copied = chunks(self.log.iter().filter(|pick| !liars.contains(&pick.peer)));
-        let held = copied.into_iter().map(u32::from).collect();
-        self.world.call(|cx, env| self.seeder.on_holding(cx, monitor, &held, env));
-        self.world.effects()
+    /// These monitors report all that has been sent, except through those entries.
+    fn report(&mut self, monitors: &[PeerId], except: &[PeerId]) {
+        let copied = chunks(self.log.iter().filter(|pick| !except.contains(&pick.peer)));
+        let held: IndexSet = copied.into_iter().map(u32::from).collect();
+        for &monitor in monitors {
+            self.world.call(|_, env| self.seeder.on_holding(monitor, &held, env));
+        }
     }
 
     fn tick(&mut self) -> Effects {
@@ -114,6 +126,8 @@ fn every_piece_goes_once_to_a_member_of_its_lane_with_each_proof_before_its_chun
 #[test]
 fn lanes_are_fed_side_by_side_so_the_blocks_own_bytes_go_first_and_equal_entries_share_them() {
     let mut rig = Rig::new();
+    rig.confirms = true;
+    rig.seeder.tuning.unproven_ms = 0.0;
     let first = rig.send(K);
     assert_eq!(sorted(chunks(&first)), sorted(0..K as u16));
     for &peer in &rig.members {
@@ -156,7 +170,8 @@ fn unacknowledged_seeds_stop_at_the_margin_and_then_go_slowly_until_acknowledgem
 
 /// A large block, and a member of the lane that costs far less than the others.
 fn with_cheap_entry() -> (Rig, PeerId) {
-    let tuning = Tuning { concentration_ms: 0.0, loss_ms: 0.0, ..Tuning::default() };
+    let tuning =
+        Tuning { concentration_ms: 0.0, loss_ms: 0.0, doubt_gain: 0.0, ..Tuning::default() };
     let rig = Rig::with(LARGE_K, tuning, |world, members| {
         members[1..].iter().for_each(|&peer| world.measure(peer, ms(900)));
         world.measure(members[0], ms(1));
@@ -166,19 +181,18 @@ fn with_cheap_entry() -> (Rig, PeerId) {
 }
 
 #[test]
-fn an_entry_gets_only_its_part_of_the_margin_until_its_lane_has_had_time_to_complain() {
+fn an_entry_gets_only_its_part_of_the_margin_until_most_monitors_hold_its_seeds() {
     // It is one of 16 entries, of which five may lie.
     let part = 0.63 * LARGE_K as f64 * 3.0 / 16.0;
-    for is_disputed in [false, true] {
+    for reports in [0, 7, 8] {
         let (mut rig, cheap) = with_cheap_entry();
+        rig.tick();
         rig.send_within(usize::MAX, ms(500));
         assert!((part..1.15 * part).contains(&(count(&rig.log, cheap) as f64)));
         rig.world.wait(ms(1100));
-        if is_disputed {
-            rig.testify(rig.members[1], &[cheap]);
-        }
+        rig.report(&everybody()[..reports], &[]);
         let more = count(&rig.send(LARGE_K * 2 / 3), cheap) as f64;
-        assert_eq!(more < part / 3.0, is_disputed, "{more} of {part}");
+        assert_eq!(more < part / 3.0, reports < 8, "{more} of {part}");
     }
 }
 
@@ -186,6 +200,8 @@ fn an_entry_gets_only_its_part_of_the_margin_until_its_lane_has_had_time_to_comp
 fn an_entry_that_loses_its_seeds_costs_more_and_can_waste_only_its_part_of_the_margin() {
     let (mut rig, cheap) = with_cheap_entry();
     rig.seeder.tuning.loss_ms = Tuning::default().loss_ms;
+    rig.seeder.tuning.unproven_ms = 0.0;
+    rig.confirms = true;
     while let [.., pick] = rig.send(1)[..] {
         if pick.peer == cheap && matches!(pick.id, Chunk(_)) {
             rig.seeder.on_lost(cheap, pick.id);
@@ -216,31 +232,11 @@ fn a_near_entry_gets_more_than_a_far_one_but_not_everything() {
             world.measure(peer, ms(rtt));
         }
     });
+    rig.confirms = true;
+    rig.seeder.tuning.unproven_ms = 0.0;
     let picks = rig.send(K);
     let counts = pick!(rig.members, peer => count(&picks, *peer));
     assert!(counts[0] > counts[1] && counts[1] > 0 && counts[3] == 0, "{counts:?}");
-}
-
-#[test]
-fn a_few_early_bursts_go_to_other_members_of_the_sample_however_cheap_one_seems() {
-    for samples in [0, 2] {
-        let tuning = Tuning { samples: samples as f64, ..Tuning::default() };
-        let mut rig = Rig::with(K, tuning, |world, members| {
-            let mut config = config(ME);
-            config.tuning.overlay.entries = 15.0;
-            config.tuning.overlay.sample_share = 2.0;
-            *world = World::with(config, world.epoch.clone(), SLOT);
-            world.link((1..16).map(PeerId));
-            members[1..].iter().for_each(|&peer| world.measure(peer, ms(5000)));
-            world.measure(members[0], ms(1));
-            for _ in members {
-                world.tend_overlays(Turn::Near);
-            }
-        });
-        let picks = rig.send(K / 4);
-        let used = rig.members[1..].iter().filter(|&&peer| count(&picks, peer) > 0);
-        assert_eq!(used.count(), samples);
-    }
 }
 
 #[test]
@@ -328,7 +324,7 @@ fn an_entry_that_lacks_a_proof_gets_it_once_and_only_for_chunks_that_it_was_give
     let &Pick { peer, id, .. } = rig.log.iter().find(has_no_proof).unwrap();
     let group = rig.seeder.group_of(id) as u16;
     for asked in [group, group, group + 1, u16::MAX] {
-        rig.seeder.on_need_proof(rig.world.now(), peer, asked);
+        rig.seeder.on_need_proof(peer, asked);
     }
     let proof = Pick { peer, id: Proof(group), hop: Hop::Seed, purpose: Purpose::Resend };
     assert_eq!(rig.send(1), [proof]);
@@ -355,101 +351,15 @@ fn a_dead_lanes_chunks_go_to_anybody_but_only_last_and_after_time_for_a_handshak
     }
 }
 
-/// A lane in which the first member has been given chunks, and most of the others have accused it.
-fn with_liar() -> Rig {
-    let mut rig = Rig::new();
-    rig.send(K / 2);
-    rig.world.wait(ms(100));
-    let [liar, first, second, _] = rig.members[..] else { panic!() };
-    for monitor in [rig.world.mates()[0], liar, first, first] {
-        rig.testify(monitor, &[liar]);
-    }
-    assert_eq!(rig.world.incidents(Incident::EntryAbandoned), 0, "only one monitor has spoken");
-    rig.testify(second, &[liar]);
-    assert_eq!(rig.world.incidents(Incident::EntryAbandoned), 1);
-    rig
-}
-
-#[test]
-fn an_accused_entry_gets_no_more_and_its_chunks_go_again_last() {
-    let mut rig = with_liar();
-    let liar = rig.members[0];
-    let withheld = rig.given_to(liar);
-    let needs = pick!(rig.tick().signals, Signal::NeedContacts { lane, count: 2, .. } => *lane);
-    assert_eq!(needs, [rig.lane]);
-    let mut picks = rig.send(usize::MAX);
-    picks.retain(|pick| rig.lane_of(pick.id) == rig.lane);
-    assert!(chunks(&picks).ends_with(&withheld));
-    assert_eq!(count(&picks, liar), 0);
-}
-
-#[test]
-fn in_a_lane_with_a_liar_entries_that_monitors_vouch_for_get_the_seeds_and_pass_on_proofs() {
-    for are_all_vouched in [false, true] {
-        let mut rig = Rig::new();
-        rig.send(K / 2 + 24);
-        rig.world.wait(ms(100));
-        let [liar, first, second, third] = rig.members[..] else { panic!() };
-        rig.world.measure(liar, ms(2));
-        // It takes the word of two others, so at first only the third has it.
-        for &monitor in &[first, second, third][..if are_all_vouched { 3 } else { 2 }] {
-            rig.testify(monitor, &[liar]);
-        }
-        let mut picks = rig.send(K / 4);
-        picks.retain(|pick| rig.lane_of(pick.id) == rig.lane);
-        let has_proof =
-            |pick: &Pick| rig.seeder.entries.has_proof(pick.peer, rig.seeder.group_of(pick.id));
-        assert_eq!(picks.iter().all(has_proof), !are_all_vouched);
-        assert_eq!(picks.iter().all(|pick| pick.peer == third), !are_all_vouched);
-    }
-}
-
-#[test]
-fn once_many_lanes_have_a_liar_seeds_are_spread_evenly_however_near_an_entry_is() {
-    for (lying, are_heard, ignores_claims) in [(1, true, false), (2, true, true), (2, false, false)]
-    {
-        let mut rig =
-            Rig::with(K, Tuning { liar_share: 0.5, ..Tuning::default() }, |world, members| {
-                members[1..].iter().for_each(|&peer| world.measure(peer, ms(300)));
-            });
-        rig.send(K / 2);
-        rig.world.wait(ms(500));
-        let mine = rig.world.lane_of(ME);
-        let tested = rig.lane;
-        for lane in (0..4).filter(|&lane| lane != mine && lane != tested).take(lying) {
-            let members = rig.world.members(lane);
-            // An entry that is not heard from may only have crashed.
-            members.iter().filter(|_| are_heard).for_each(|&peer| rig.world.measure(peer, ms(2)));
-            members.iter().for_each(|&monitor| _ = rig.testify(monitor, &members));
-        }
-        let picks = rig.send(K / 2);
-        let counts = pick!(rig.members, peer => count(&picks, *peer));
-        assert_eq!(counts[0] <= counts[1], ignores_claims, "{counts:?}");
-    }
-}
-
-#[test]
-fn a_lane_whose_every_entry_is_accused_is_still_fed() {
-    let mut rig = Rig::new();
-    rig.send(K / 2);
-    rig.world.wait(ms(100));
-    let members = rig.members.clone();
-    for &monitor in &members {
-        let held = set(0..1024).difference(&chunks(&rig.log).into_iter().map(u32::from).collect());
-        rig.world.call(|cx, env| rig.seeder.on_holding(cx, monitor, &held, env));
-    }
-    rig.send(usize::MAX);
-    assert!(!rig.seeder.has_work());
-}
-
 #[test]
 fn a_block_that_has_spread_gets_no_more_seeds_whatever_monitors_say() {
     let mut rig = Rig::new();
     rig.send(K / 2);
     assert_eq!(rig.seeder.busy_until(), rig.world.now() + 2 * ORPHAN_AFTER);
     rig.seeder.stop();
-    rig.world.wait(ms(100));
-    assert!(rig.testify(rig.members[1], &[rig.members[0]]).is_empty());
+    rig.world.wait(ms(1000));
+    rig.report(&everybody(), &[rig.members[0]]);
+    assert!(rig.tick().is_empty());
     assert_eq!(rig.send(1), []);
 }
 

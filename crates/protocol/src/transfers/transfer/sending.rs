@@ -76,9 +76,7 @@ impl Transfer {
 
     pub fn on_need_proof(&mut self, now: Time, peer: PeerId, group: u16) {
         match &mut self.state {
-            State::Publishing(seeder) if seeder.has_work() => {
-                seeder.on_need_proof(now, peer, group)
-            }
+            State::Publishing(seeder) if seeder.has_work() => seeder.on_need_proof(peer, group),
             _ if self.held.proofs().contains(group.into()) && self.announced.contains(peer.0) => {
                 let proofs = IndexSet::from_iter([u32::from(group)]);
                 self.feeds.want(now, peer, self.held.layout(), &proofs, &IndexSet::EMPTY);

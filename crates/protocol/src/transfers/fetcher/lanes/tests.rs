@@ -389,45 +389,6 @@ fn a_block_that_waited_behind_another_is_judged_afresh() {
     assert!(rig.offer(rig.others[0], 500).is_empty() && rig.run(20, FULL).is_empty());
 }
 
-fn complaints(effects: &Effects) -> Vec<IndexSet> {
-    pick!(effects.sent(), (PROPOSER, Message::Holding(_, held)) => held.clone())
-}
-
-#[test]
-fn a_linked_proposer_is_told_a_few_times_if_this_nodes_own_lane_lags() {
-    for rate in [1, FULL / 2, FULL * 3 / 4] {
-        let mut rig = Rig::new(strict());
-        rig.lane = rig.world.lane_of(ME);
-        let lags = (rate as f64) < strict().lagging * FULL as f64;
-        let tick = |_: &u32| {
-            rig.world.wait(TICK * 2);
-            !complaints(&rig.run(1, rate)).is_empty()
-        };
-        let told_at = sorted((0..60).filter(tick));
-        assert_eq!(told_at.len(), if lags { MAX_COMPLAINTS as usize } else { 0 });
-        let gaps = told_at.windows(2).map(|pair| 3 * TICK * (pair[1] - pair[0]));
-        assert!(gaps.zip(0..).all(|(gap, nth)| gap == QUERY_GAP * (1 + nth / 3)));
-    }
-    let mut rig = Rig::new(strict());
-    rig.lane = rig.world.lane_of(ME);
-    rig.world.peers.links.end_session(&mut rig.world.cx, PROPOSER);
-    assert_eq!(rig.run(20, 0).sent(), []);
-}
-
-#[test]
-fn the_proposer_is_told_if_this_nodes_own_lane_has_enough_holes() {
-    let tuning = Tuning { holes: 0.125, ..strict() };
-    for (before, holes, is_told) in [(0, 2, false), (0, 3, true), (6, 8, false), (6, 9, true)] {
-        let mut rig = Rig::new(tuning);
-        let mine = rig.world.lane_of(ME);
-        rig.run(before, FULL);
-        rig.coming[mine].drain(..holes);
-        let told = complaints(&rig.run(1, FULL));
-        let own = rig.world.epoch.lanes().chunks(mine, rig.block.layout());
-        assert_eq!(told, Vec::from_iter(is_told.then(|| own.intersection(rig.held.chunks()))));
-    }
-}
-
 #[test]
 fn a_lane_that_is_dry_dials_ahead_and_asks_a_new_contact_at_once() {
     for (rate, dials) in [(0, SPARES), (FULL / 2, 0)] {

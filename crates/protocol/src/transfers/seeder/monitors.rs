@@ -1,0 +1,71 @@
+//! What the proposer's random sample say that they hold.
+//!
+//! An entry that acknowledges and withholds looks perfect to the proposer. Only other validators can
+//! tell, so those that the proposer drew by lot are its *monitors*, and keep reporting their chunks.
+//! That is the only evidence, and it only adds up: nobody is accused, silence helps no entry, and a
+//! liar gains nothing by speaking first or often.
+//!
+//! The monitors of a chunk's own lane have it first, but they are so few that liars are most of them in
+//! about one lane of five. So they speak for a young seed, and the whole sample for an older one.
+
+use std::collections::BTreeMap;
+
+use crate::{IndexSet, PeerId};
+
+#[derive(Default)]
+pub(super) struct Monitors {
+    /// How many of each lane's monitors are alive, and how many in all.
+    of_lane: Vec<u32>,
+    all: u32,
+    /// All that each has reported. There is one for each member of the sample at most.
+    reported: BTreeMap<PeerId, IndexSet>,
+    /// By the chunk's index.
+    holders: Vec<Holders>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Holders {
+    in_lane: u16,
+    all: u16,
+}
+
+fn lacking(holders: u16, monitors: u32) -> f64 {
+    (1.0 - f64::from(holders) / f64::from(monitors.max(1))).max(0.0)
+}
+
+impl Monitors {
+    pub fn new(chunks: u32) -> Self {
+        Self { holders: vec![Holders::default(); chunks as usize], ..Self::default() }
+    }
+
+    pub fn set_counts(&mut self, of_lane: Vec<u32>) {
+        self.all = of_lane.iter().sum();
+        self.of_lane = of_lane;
+    }
+
+    /// Takes in a monitor's report. `is_of_its_lane` is asked about each chunk that is news.
+    pub fn hear(&mut self, monitor: PeerId, held: &IndexSet, is_of_its_lane: impl Fn(u32) -> bool) {
+        let reported = self.reported.entry(monitor).or_default();
+        let news = held.intersection(&(0..self.holders.len() as u32).into()).difference(reported);
+        reported.add_all(&news);
+        for index in news.iter() {
+            let holders = &mut self.holders[index as usize];
+            holders.all = holders.all.saturating_add(1);
+            holders.in_lane = holders.in_lane.saturating_add(is_of_its_lane(index).into());
+        }
+    }
+
+    pub fn has_reported(&self, monitor: PeerId) -> bool {
+        self.reported.contains_key(&monitor)
+    }
+
+    /// The share of its lane's monitors that lack a chunk. If there are none, all of them do.
+    pub fn lacking_in(&self, lane: usize, index: u16) -> f64 {
+        lacking(self.holders[usize::from(index)].in_lane, self.of_lane.get(lane).map_or(0, |&n| n))
+    }
+
+    /// Whether most of all the monitors hold it.
+    pub fn has_spread(&self, index: u16) -> bool {
+        lacking(self.holders[usize::from(index)].all, self.all) < 0.5
+    }
+}

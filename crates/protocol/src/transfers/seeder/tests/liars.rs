@@ -1,0 +1,144 @@
+//! Entries that withhold, and monitors that lie about them.
+
+use super::*;
+use crate::membership::Turn;
+use crate::wire::Load;
+
+/// Half of the block has gone, so long ago. The lane's first member is by far the nearest.
+fn after(span: Duration) -> Rig {
+    let mut rig = Rig::prepared(|world, members| {
+        members[1..].iter().for_each(|&peer| world.measure(peer, ms(150)));
+        world.measure(members[0], ms(1));
+    });
+    rig.tick();
+    rig.send(K / 2);
+    rig.world.wait(span);
+    rig
+}
+
+fn outside(some: &[PeerId]) -> Vec<PeerId> {
+    everybody().into_iter().filter(|peer| !some.contains(peer)).collect()
+}
+
+/// The lane's part of the next seeds.
+fn next_of_lane(rig: &mut Rig, count: usize) -> Vec<Pick> {
+    let mut picks = rig.send(count);
+    picks.retain(|pick| rig.lane_of(pick.id) == rig.lane);
+    picks
+}
+
+#[test]
+fn an_entry_whose_seeds_its_lane_lacks_is_passed_over_long_before_they_are_overdue() {
+    for withholds in [false, true] {
+        let mut rig = after(ms(150));
+        let members = rig.members.clone();
+        rig.report(&members, &members[..usize::from(withholds)]);
+        assert_eq!(count(&rig.send(K / 4), members[0]) == 0, withholds);
+        rig.tick();
+        assert_eq!(rig.world.incidents(Incident::EntryAbandoned), 0);
+    }
+}
+
+#[test]
+fn an_entry_that_has_proved_itself_is_preferred_unless_uplink_is_scarce() {
+    for is_scarce in [false, true] {
+        let mut rig = Rig::prepared(|world, _| {
+            let uplink_kb_per_s = if is_scarce { 1000 } else { 5000 };
+            let (subscribers, lane_kb_per_s, downlink_kb_per_s) = (0, 4 * uplink_kb_per_s, 1000);
+            let load =
+                Load { epoch: 0, subscribers, uplink_kb_per_s, lane_kb_per_s, downlink_kb_per_s };
+            everybody().into_iter().for_each(|peer| world.overlays.on_load(peer, load));
+            world.tend_overlays(Turn::Next);
+        });
+        rig.confirms = true;
+        let picks = next_of_lane(&mut rig, K / 2);
+        assert_eq!(picks.iter().all(|pick| pick.peer == picks[0].peer), !is_scarce);
+    }
+}
+
+#[test]
+fn liars_that_are_most_of_a_lane_are_outvoted_by_the_whole_sample() {
+    let mut rig = after(ms(700));
+    let (liars, honest) = (rig.members[..3].to_vec(), rig.members[3]);
+    // Two more make a third, and saying it again adds nothing.
+    let third = [&liars[..], &outside(&rig.members)[..2]].concat();
+    for _ in 0..3 {
+        rig.report(&third, &[honest]);
+    }
+    rig.report(&outside(&third), &liars);
+    assert!(next_of_lane(&mut rig, K / 4).iter().all(|pick| pick.peer == honest));
+}
+
+#[test]
+fn liars_gain_no_weight_by_falling_silent_after_they_have_spoken() {
+    let mut rig = after(ms(700));
+    let liars = outside(&rig.members)[..6].to_vec();
+    rig.report(&liars, &[]);
+    liars.iter().for_each(|&liar| rig.world.miss_probes(liar, 2));
+    rig.tick();
+    assert_eq!(rig.seeder.spread_and_overdue(rig.members[0]).0, 0);
+}
+
+#[test]
+fn a_peer_outside_the_sample_is_not_heard() {
+    let mut rig = Rig::prepared(|world, _| {
+        let mut config = config(ME);
+        config.tuning.overlay.entries = 15.0;
+        *world = World::with(config, world.epoch.clone(), SLOT);
+        world.link(everybody());
+    });
+    let stranger = rig.members[0];
+    rig.report(&[stranger, rig.world.mates()[0]], &[]);
+    assert!(!rig.seeder.monitors.has_reported(stranger));
+    assert!(rig.seeder.monitors.has_reported(rig.world.mates()[0]));
+}
+
+#[test]
+fn overdue_seeds_go_again_last_but_only_once_later_ones_have_spread() {
+    let mut rig = after(ms(700));
+    let liar = rig.members[0];
+    rig.tick();
+    assert_eq!(rig.world.incidents(Incident::EntryAbandoned), 0, "all of it may be held up");
+    let withheld = rig.given_to(liar);
+    rig.send(8);
+    rig.report(&everybody(), &[liar]);
+    let needs = pick!(rig.tick().signals, Signal::NeedContacts { lane, count: 2, .. } => *lane);
+    assert_eq!((needs, rig.world.incidents(Incident::EntryAbandoned)), (vec![rig.lane], 1));
+    rig.tick();
+    rig.seeder.on_lost(liar, Chunk(withheld[0]));
+    assert!(chunks(&next_of_lane(&mut rig, usize::MAX)).ends_with(&withheld));
+}
+
+#[test]
+fn nobody_waits_for_a_proof_from_an_entry_that_is_doubted() {
+    let mut rig = after(ms(700));
+    let liar = rig.members[0];
+    let group = rig.seeder.group_of(rig.seeder.lanes[rig.lane].queue[1]) as u16;
+    rig.seeder.lanes[rig.lane].queue.retain(|&id| id != Proof(group));
+    rig.seeder.entries.give_proof(liar, group);
+    rig.report(&everybody(), &[liar]);
+    assert_eq!(next_of_lane(&mut rig, 32)[0].id, Proof(group));
+}
+
+#[test]
+fn a_lane_whose_seeds_nobody_confirms_is_still_fed() {
+    let mut rig = after(ms(700));
+    rig.report(&everybody(), &rig.members.clone());
+    rig.send(usize::MAX);
+    assert!(!rig.seeder.has_work());
+}
+
+#[test]
+fn a_later_transfer_begins_with_what_an_earlier_one_has_shown() {
+    let mut first = after(ms(700));
+    let liar = first.members[0];
+    first.send(8);
+    first.report(&everybody(), &[liar]);
+    first.tick();
+    let mut findings = Findings::default();
+    findings.update([&first.seeder].into_iter());
+    findings.update(std::iter::empty());
+    let mut second = Rig::prepared(|world, members| world.measure(members[0], ms(1)));
+    second.seeder.learn(&findings);
+    assert_eq!(count(&second.send(K / 4), liar), 0);
+}

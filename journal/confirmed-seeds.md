@@ -1,0 +1,65 @@
+# Seeds that must be confirmed
+
+Figures are simulated, for the first block from a proposer on the slowest link, with 250 validators unless they say otherwise.
+
+## The problem
+
+Monitors said nothing while their lane flowed, and complained when it had holes. We traced which seeds went to liars, in steps of 0.1 s, and found three faults.
+
+- **Silence passed for good news.** A seed stopped being at risk after 0.6 s whether or not anybody had it. Liars that won all of a lane's seeds met no complaint.
+- **A complaint is slow.** It had to wait out the longest way that a chunk could have taken. Lone liars got a third of the seeds for 0.5 s, which cost 0.28 s.
+- **A lane's vote can be captured.** Liars are most of seven monitors in one lane of six, and most of three in one of four. Now and then that is half of the lanes.
+  The proposer then spent its allowance, and was silent until 6.2 s.
+
+Each had been getting rules: accusers and vouchers, lanes with a liar, a mode that ignores claims, early bursts by lot, and a test for whether a liar was only dead.
+
+## What we chose
+
+Treat an entry as TCP treats a path: its seeds are outstanding until they are acknowledged, here by third parties. Monitors report all that they hold, all along.
+An entry costs more the longer its seeds go unconfirmed. There is no verdict, so the same rule covers entries that withhold, delay, are overloaded or have died.
+[The specification](../docs/protocol.md#7-when-that-is-not-enough) has the details. All the rules above are gone.
+
+Reports are not acknowledged. By our arithmetic, acknowledging only seven from each monitor would take 3% of a scaled proposer's uplink.
+
+## Lone liars
+
+| 4 paired seeds, in ms | p50 | p99 |
+|---|--:|--:|
+| complaints | 1,882 | 2,106 |
+| doubt alone | −52 ± 41 | −29 ± 63 |
+| and 150 ms for an entry that has proved nothing | −79 ± 31 | −28 ± 94 |
+| **400 ms** | −131 ± 7 | −44 ± 43 |
+| 400 ms, and doubt that weighs 2.5 times as much | −33 ± 36 | −39 ± 78 |
+
+**Wrong guess:** that an entry with no seeds outstanding should cost nothing. Whenever the good entries had a few in flight, the proposer tried a new one, and a third of those lie.
+
+The honest now have k seeds at 1.6 s instead of 1.8. The p99 gains less, since the last receivers are waiting for their own lying providers.
+
+## What honest networks pay
+
+`brief-storm`, where every uplink is full, was at first 19 ms slower and over 2 s in 4 blocks of 15. We blamed the reports' bytes, but fewer reports made it worse (+31 ms).
+Seeds that had merely not been reported yet made doubt a noise in the balance of load, and the preference for proven entries left the copying to three of seven.
+So a wait counts only as far as the lane has been confirmed, and that preference fades as uplink gets scarce: −5 ± 15 ms.
+`scaled` and `scaled-storm` are 23 ± 16 and 24 ± 20 ms faster than with complaints.
+
+## Colluders
+
+`captured-seeds`, with a proposer that learns of its turn as it begins, and so has three monitors in a lane. In seed 6, 41% of its sample were liars, and they had seven lanes of sixteen.
+
+| who confirms a seed | seed 6 | mean p99 of 6 to 8 seeds |
+|---|--:|--:|
+| its lane's monitors | 3.04 s | 2.41 |
+| the same, then after 0.6 s the whole sample, by the cube of the share that lack it | 2.69 | 2.30 to 2.36 |
+| **then the whole sample's majority** | 2.48 | 75 ± 82 ms less |
+| the second, and no entries outside the sample in a lane with a liar | 6.5 | |
+
+The last three rows met stronger attackers, who vouch for each other's seeds in every lane. Even so the whole sample tells them apart cleanly: within a second,
+every honest seed lacked exactly the liars' 41%, and every captured seed the other 59%. So the share need not be weighed, only counted.
+Liars are half of 112 monitors less than once in 10,000 draws, and half of 60 about once in 300.
+
+**Wrong guess:** that entries outside the sample are a way in for attackers, and should go once a lane is suspect. In a captured lane they are often the only honest ones.
+
+## A turn with no warning
+
+`attack-third-late-turns` still lost blocks after [the standing sample](winning-back.md#a-standing-sample). Its proposer had none: the sample stood only where the chain drives the slots,
+and this chain has slots by the clock and names its proposers late. A node now keeps one whenever it does not know who proposes next.
