@@ -41,7 +41,7 @@ The margin now grows by three times the loss that the node usually sees. Waiting
 | 0.2 | 0.37 | 1.33 | 1.59 | |
 | **0.08 and three times the loss** | **0.37** | 1.35 | 1.60 | 1.25 |
 
-At 10% loss that takes it from 0.72 to 0.41 (one seed).
+At 10% loss that takes it from 0.72 to 0.41 (one seed). Holding back small blobs while another is on its way, as Nagle's algorithm does, changed nothing.
 
 ## The cap
 
@@ -62,6 +62,26 @@ the items wait in the driver, and the protocol asks for a blob of the length tha
 
 Small blobs are poor: each chunk needs a proof, and a lane has too few chunks to show who withholds. So items wait until they have 256 kB, or 64 kB in the last second. That stranded the
 last few items of a chain that had stopped adding, which three tests on real nodes caught, so whatever is left goes after a pause.
+
+## Under attack
+
+We expected sending ahead to be the best defence that Swell has, since blobs have seconds in which to be repaired. At first it was the worst: blocks that took 2.3 s plainly took 6.5.
+
+A blob of 64 kB has four chunks in each lane, which is too few to show who withholds. So until blocks have shown the liars up, blobs are confirmed after three seconds or never, and the budget lets
+a tenth of the items go. The proposer then made a recipe that saved a tenth of the bytes. That is a blob too. It cost half a block of the allowance, it failed as the others had, and too little was left for the block.
+
+| `ahead-attack`, 120 validators, 3 or 4 seeds of 4 blocks; plain blocks take 1.9 to 2.5 | worst block | `ahead-storm`, worst block |
+|---|--:|--:|
+| always send the recipe | over 6, in 2 seeds of 3 | |
+| seed a late blob in full after 0.4 s (without the flood of subscriptions) | 3.6; but 0.3 and 0.4 in two fourth blocks | |
+| no recipe while more is unconfirmed and late than was confirmed | over 6 | |
+| the same, and a blob that is confirmed late counts against the slot for good | 2.51 | 1.78 |
+| **no recipe, and one small blob at a time, while the last blob whose fate is known was late** | 2.49 | 0.78, with the fixed margin |
+
+The fourth row fails when validators die just as the items begin. The first blobs are then late, although the network has healed long before the block.
+
+So against a third, `ahead` is as fast as a plain block and no faster. The aim of 1.0 s would need blobs that survive liars whom nobody has caught yet, which costs twice their bytes, and a cap that lets
+more than a sixth of the items be in doubt at once. `known` does gain under the same attack: 1.35 to 1.83.
 
 ## Empty caches
 

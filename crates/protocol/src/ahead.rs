@@ -4,7 +4,8 @@
 //! so a backlog makes larger blobs, and what never left simply goes into the recipe. For each blob a few
 //! validators are drawn by lot and asked to say when they have it. If most of them do, it is *confirmed*:
 //! its seeding ends, and the budget that was kept for sending its bytes again is released.
-//! It raises [`Signal::Confirmed`].
+//! If the last blob whose fate is known was late, the slot's blobs are *failing*, and only one small
+//! blob at a time is risked. It raises [`Signal::Confirmed`].
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -31,8 +32,8 @@ const LAST_CALL: Duration = Duration::from_secs(1);
 const MIN_BLOB_BYTES: u64 = 64 << 10;
 /// When no items have come for this long, whatever is left goes.
 const PAUSE: Duration = Duration::from_millis(500);
-/// A blob that is not confirmed after this long cannot be counted on.
-const OVERDUE: Duration = Duration::from_secs(1);
+/// A blob is late if it is not confirmed this long after its bytes should have come.
+const GRACE: Duration = Duration::from_secs(1);
 /// A driver that has not answered in this time has lost the items, or is far too busy. It is asked again.
 const DRIVER_TIME: Duration = Duration::from_secs(1);
 
@@ -43,6 +44,8 @@ struct Items {
     /// The length of all that the driver has taken, and of those that have gone.
     taken_bytes: u64,
     sent_bytes: u64,
+    /// When the latest of its confirmed blobs was due, and whether it was late.
+    last_confirmed: (Time, bool),
     taken_at: Time,
     ask_at: Time,
 }
@@ -54,7 +57,7 @@ impl Items {
 }
 
 struct Unconfirmed {
-    sent_at: Time,
+    due_at: Time,
     item_bytes: u64,
     awaited: IndexSet,
     /// How many more of them must have it.
@@ -84,37 +87,72 @@ impl Ahead {
         self.slots.values().any(|items| items.waiting_bytes() > 0)
     }
 
+    /// When each of a slot's unconfirmed blobs is due.
+    fn due_times(&self, slot: Slot) -> impl Iterator<Item = Time> {
+        self.unconfirmed.iter().filter(move |(id, _)| id.slot == slot).map(|(_, blob)| blob.due_at)
+    }
+
+    pub fn is_failing(&self, now: Time, slot: Slot) -> bool {
+        let late = self.due_times(slot).filter(|&due_at| now > due_at).map(|due_at| (due_at, true));
+        let confirmed = self.slots.get(&slot).map(|items| items.last_confirmed);
+        late.chain(confirmed).max().is_some_and(|(_, was_late)| was_late)
+    }
+
     pub fn on_taken(&mut self, now: Time, slot: Slot, item_bytes: u64, begins_at: Time) {
-        let new = Items { begins_at, taken_bytes: 0, sent_bytes: 0, taken_at: now, ask_at: now };
+        let new = Items {
+            begins_at,
+            taken_bytes: 0,
+            sent_bytes: 0,
+            last_confirmed: (Time::ZERO, false),
+            taken_at: now,
+            ask_at: now,
+        };
         let items = self.slots.entry(slot).or_insert(new);
         items.taken_bytes += item_bytes;
         items.taken_at = now;
     }
 
-    /// Asks the driver for each blob that is due. `room` gives the longest that a slot can have now.
-    pub fn tick(&mut self, cx: &mut Cx, room: impl Fn(Slot) -> u64) {
-        for (&slot, items) in &mut self.slots {
+    /// Asks the driver for each blob that is due. `room` gives the longest that a slot can have now,
+    /// or nothing while another slot's block goes first. That excuses the blobs that are on their way.
+    pub fn tick(&mut self, cx: &mut Cx, room: impl Fn(Slot) -> Option<u64>) {
+        for slot in Vec::from_iter(self.slots.keys().copied()) {
+            let Some(room) = room(slot) else {
+                self.excuse(cx.now, slot);
+                continue;
+            };
+            let most = match self.is_failing(cx.now, slot) {
+                false => room.min(MAX_BLOB_BYTES),
+                true if self.due_times(slot).any(|due_at| cx.now <= due_at) => 0,
+                true => room.min(MIN_BLOB_BYTES),
+            };
+            let items = self.slots.get_mut(&slot).expect("it has just been listed");
             let least = match cx.now {
                 now if now - items.taken_at >= PAUSE => 1,
                 now if now + LAST_CALL >= items.begins_at => MIN_BLOB_BYTES,
                 _ => GOOD_BLOB_BYTES,
             };
-            if cx.now >= items.ask_at
-                && items.waiting_bytes() >= least
-                && room(slot) >= MIN_BLOB_BYTES
-            {
+            if most >= MIN_BLOB_BYTES && cx.now >= items.ask_at && items.waiting_bytes() >= least {
                 items.ask_at = cx.now + DRIVER_TIME;
-                cx.output(Output::Pack(slot, room(slot).min(MAX_BLOB_BYTES) as usize));
+                cx.output(Output::Pack(slot, most as usize));
             }
         }
     }
 
-    /// A blob has begun. Draws those that are to confirm it, from a `sample` that only chance has picked.
+    fn excuse(&mut self, now: Time, slot: Slot) {
+        for (_, blob) in self.unconfirmed.iter_mut().filter(|(id, _)| id.slot == slot) {
+            if now <= blob.due_at {
+                blob.due_at = blob.due_at.max(now + GRACE);
+            }
+        }
+    }
+
+    /// A blob has begun, whose bytes `take` so long on a slow link. Draws those that are to confirm it,
+    /// from a `sample` that only chance has picked.
     pub fn on_sent(
         &mut self,
         cx: &mut Cx,
         id: BlockId,
-        item_bytes: u64,
+        (item_bytes, take): (u64, Duration),
         sample: impl Iterator<Item = PeerId>,
     ) -> Vec<PeerId> {
         if let Some(items) = self.slots.get_mut(&id.slot) {
@@ -124,7 +162,8 @@ impl Ahead {
         let drawn = sample.choose_multiple(&mut cx.rng, CONFIRMERS);
         let awaited = drawn.iter().map(|peer| peer.0).collect();
         let lacking = drawn.len() / 2 + 1;
-        self.unconfirmed.insert(id, Unconfirmed { sent_at: cx.now, item_bytes, awaited, lacking });
+        let due_at = cx.now + take + GRACE;
+        self.unconfirmed.insert(id, Unconfirmed { due_at, item_bytes, awaited, lacking });
         drawn
     }
 
@@ -134,17 +173,21 @@ impl Ahead {
         blob.lacking -= usize::from(blob.awaited.remove(peer.0));
         if blob.lacking == 0 {
             cx.raise(Signal::Confirmed(id, blob.item_bytes));
+            if let Some(items) = self.slots.get_mut(&id.slot) {
+                items.last_confirmed =
+                    items.last_confirmed.max((blob.due_at, cx.now > blob.due_at));
+            }
             self.unconfirmed.remove(&id);
         }
     }
 
-    /// The slot has its block, so what has not gone never will. Gives up the blobs that are overdue, or
+    /// The slot has its block, so what has not gone never will. Gives up the blobs that are late, or
     /// all if the block has no recipe, and returns each with the length of its items.
     pub fn on_publish(&mut self, now: Time, slot: Slot, has_recipe: bool) -> Vec<(BlockId, u64)> {
         self.slots.remove(&slot);
-        let given_up = self.unconfirmed.extract_if(.., |id, blob| {
-            id.slot == slot && (!has_recipe || now - blob.sent_at > OVERDUE)
-        });
+        let given_up = self
+            .unconfirmed
+            .extract_if(.., |id, blob| id.slot == slot && (!has_recipe || now > blob.due_at));
         given_up.map(|(id, blob)| (id, blob.item_bytes)).collect()
     }
 

@@ -1,6 +1,7 @@
 //! Where blobs go: this node's own to the network, and peers' to the driver.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use swell_codec::{Encoded, Root, Verdict};
 
@@ -43,7 +44,7 @@ impl Swarm {
             let may_go = self.peers.members.is_my_slot(slot)
                 && !self.transfers.is_other_block_arriving(now, slot);
             let room = self.egress.room_for_items(slot).min(self.catalog.room_for_items(slot));
-            if may_go { room } else { 0 }
+            may_go.then_some(room)
         });
     }
 
@@ -63,7 +64,8 @@ impl Swarm {
         let contacts = self.overlays.of(epoch).contacts();
         let sample = (0..contacts.lane_count()).flat_map(|lane| contacts.sample(now, lane));
         let sample = sample.filter(|&peer| self.peers.links.is_live(peer));
-        for peer in self.ahead.on_sent(&mut self.cx, id, item_bytes, sample) {
+        let take = Duration::from_secs_f64(bytes as f64 / contacts.cost().pace);
+        for peer in self.ahead.on_sent(&mut self.cx, id, (item_bytes, take), sample) {
             self.transfers.announce(&mut self.cx, peer, id);
             self.cx.send(peer, Message::Query(id));
         }
@@ -86,9 +88,11 @@ impl Swarm {
     }
 
     /// Seeds the recipe of a block that has just been published, unless its slot has had one.
-    /// Blobs that are given up leave holes, so more parity goes with it.
+    /// Blobs that are given up leave holes, so more parity goes with it. If they are failing, so
+    /// would the recipe, and the block needs what it would cost.
     pub(super) fn seed_recipe(&mut self, block: Header, recipe: Option<Recipe>) {
         let layout = block.commitment.layout();
+        let recipe = recipe.filter(|_| !self.ahead.is_failing(self.cx.now, block.slot));
         let mut holes = 0.0;
         for (blob, item_bytes) in self.ahead.on_publish(self.cx.now, block.slot, recipe.is_some()) {
             self.transfers.on_spread(blob);
