@@ -37,6 +37,19 @@ Simulated, 100 followers of 100 validators, three seeds of four blocks:
 The first rule cut five times before its first cut could show, and slow followers then left their links idle. Never falling is nearly as
 fast, since overfilling one's own downlink costs only the upstreams' bytes. It falls for their sake, and for a sender of rubbish.
 
+## What we got wrong
+
+All four showed only when faults were mixed, after the plain scenarios had passed.
+
+- **We thought that a follower need not know its uplink**, since its own followers' grants would do. On real processes, one hostile follower
+  made three honest ones send 1 Gbps into 30 to 60 Mbps, and a follower of those three got no block at all. A follower now goes by what most of its
+  upstreams say of its packets.
+- **A lost proof went again with one of its chunks**, to save sending the rest twice. But the feed could reach k with other chunks first, and
+  end. Behind a policer a follower then held k chunks that it could not check. A lost proof now counts as the loss of its group.
+- **A follower did not pass on a Find** for an unknown root, for fear of rings. Adding followers to 80 of the search's scenarios showed
+  a second tier that never got a block. It is passed on now, and a root rests after each search, which ends a ring.
+- **The checker** demanded a block that only a proposer had held, in memory, before it was killed.
+
 ## What it gives
 
 Simulated: `swell sim scenarios/followers.toml --blocks 3 --seed 9101`, with 1,000 followers of 1,000 validators. The validators' draws are the same in each row.
@@ -53,4 +66,4 @@ Simulated: `swell sim scenarios/followers.toml --blocks 3 --seed 9101`, with 1,0
 - **A sole good upstream must carry the whole block**, after its own verdict. Two such followers behind 12.5 Mbps take 4.5 s.
 - A follower downloads 1.33 B. A tenth is headers and proofs, and the rest is on its way when the Stop leaves.
 - The first chunk comes a round trip after the header. With short slots that is most of a block's time.
-- An upstream that is a follower does not pass on a Find for a root that it has never heard of. In a ring of followers it would go round for ever.
+- Small probes slip through a policer, so a follower behind one still sends a hostile follower two to four times what gets through.

@@ -45,7 +45,10 @@ fn answered(facts: &Facts) -> Verdict {
                 let from_s = to_s - LIMIT_S;
                 let has_verdict = |validator: usize| {
                     let reports = said.dialogues.get(&validator).map_or(&[][..], |it| &it.reports);
-                    reports.iter().any(|it| it.answer != Answer::Missing && it.t_s <= from_s)
+                    // A process that has ended since may have had it only in memory.
+                    let life = &facts.lives[validator];
+                    let mut verdicts = reports.iter().filter(|it| it.answer != Answer::Missing);
+                    verdicts.any(|it| it.t_s <= from_s && life.next_exit_s(it.t_s) >= to_s)
                 };
                 let is_starved = from_s > wait.span.start
                     && facts.is_supplied(node, (from_s, to_s), &has_verdict);

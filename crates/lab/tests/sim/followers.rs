@@ -146,6 +146,19 @@ fn a_follower_that_was_away_catches_up_even_through_an_upstream_that_was_away_to
     }
 }
 
+#[test]
+fn a_follower_finds_for_its_own_followers_a_block_that_it_never_heard_of() {
+    let rest = "[blocks]\ncount = 7\nsize_mb = 0.2
+        [[events]]\nat_s = 5\ndo = 'kill'\nfor_s = 26\nwho = { followers = true, class = 'relay' }
+        [[events]]\nat_s = 30.9\ndo = 'give-up'\nwho = { followers = true, class = 'relay' }
+        [[followers]]\ncount = 1\nclasses = [{ name = 'relay', mbps = 20 }]\nupstreams = [{}]
+        [[followers]]\ncount = 1\nclasses = [{ mbps = 20 }]\nupstreams = [{ followers = true }]";
+    let outcome = run(plan(VALIDATORS, rest)).holds(&["F2"]);
+    assert!(
+        outcome.held_at(VALIDATORS, 1).is_none() && outcome.held_at(VALIDATORS + 1, 1).is_some()
+    );
+}
+
 /// Sends followers no piece.
 struct Starve;
 

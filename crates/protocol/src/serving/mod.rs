@@ -36,8 +36,13 @@ const REQUEST_BURST: Duration = Duration::from_secs(2);
 const RUN: usize = 8;
 /// One read for a follower has this many bytes. There is one in a tick at most, for all of them.
 const READ_BYTES: usize = 512 << 10;
-/// The pause after a read that failed, and between searches for blocks that this node has missed.
+/// The pause after a read that failed.
 const PAUSE: Duration = Duration::from_secs(1);
+/// A search for a block that this node has missed lasts this long, and that root's next begins no
+/// sooner than the second. Followers have equal parts of one search in each gap.
+const SEARCH: Duration = Duration::from_secs(2);
+const SEARCH_REST: Duration = Duration::from_secs(5);
+const SEARCH_GAP: Duration = Duration::from_millis(250);
 /// Followers send no pieces.
 const NO_INTAKE: Intake = Intake { grant: 0.0, own_queue: Duration::ZERO };
 
@@ -99,6 +104,7 @@ struct Seat {
     read_at: Time,
     /// The block of which it needs more from the disk.
     waits_for: Option<Root>,
+    may_search_at: Time,
     /// Whether the node had nothing for it when it last looked. Only an input can change that.
     is_starved: bool,
     /// Whether it has let its messages pile up.
@@ -143,7 +149,8 @@ pub(crate) struct Serving {
     /// How many pieces the first has had in this turn.
     run: usize,
     may_read_at: Time,
-    may_search_at: Time,
+    /// The searches that began lately. Each seat has few, since it must wait for its next.
+    searches: Vec<(Root, Time)>,
 }
 
 /// What followers say.
@@ -165,6 +172,7 @@ impl Serving {
             read: None,
             read_at: now,
             waits_for: None,
+            may_search_at: now + SEARCH_GAP,
             is_starved: true,
             is_clogged: false,
         });
@@ -212,13 +220,16 @@ impl Serving {
         }
     }
 
-    /// Whether the node may look for one more block for its followers' sake.
-    pub fn may_search(&mut self, now: Time) -> bool {
-        let may = now >= self.may_search_at;
-        if may {
-            self.may_search_at = now + PAUSE;
-        }
-        may
+    /// Until when the node may look for this root for a follower's sake, if it may. It then lets the
+    /// root rest, or followers of each other would ask each other for ever.
+    pub fn may_search(&mut self, now: Time, id: FollowerId, root: Root) -> Option<Time> {
+        self.searches.retain(|&(_, began_at)| now - began_at < SEARCH_REST);
+        let gap = SEARCH_GAP * self.seats.len() as u32;
+        let is_resting = self.searches.iter().any(|&(searched, _)| searched == root);
+        self.seat(id).filter(|seat| !is_resting && now >= seat.may_search_at)?.may_search_at =
+            now + gap;
+        self.searches.push((root, now));
+        Some(now + SEARCH)
     }
 }
 

@@ -150,3 +150,14 @@ fn a_follower_may_have_only_so_many_blocks_open() {
     assert_eq!(cx.counters.dropped.get(Dropped::Request), 1);
     assert!(serving.seats[0].feeds.is_sorted_by_key(|feed| (!feed.is_live, feed.id)));
 }
+
+#[test]
+fn searches_for_followers_are_few_and_a_root_rests_between_them() {
+    let mut serving = Serving::default();
+    serving.on_connected(START, FOLLOWER, PACKET_BYTES);
+    let mut may = |after, number| {
+        serving.may_search(START + SEARCH_GAP + after, FOLLOWER, root(number)).is_some()
+    };
+    assert_eq!([may(ms(0), 1), may(NANO, 2), may(SEARCH_GAP, 2)], [true, false, true]);
+    assert_eq!([may(SEARCH_REST - NANO, 1), may(SEARCH_REST, 1)], [false, true]);
+}

@@ -64,12 +64,18 @@ impl Swarm {
             }
             Message::Stop(block) => self.serving.on_stop(id, block.root),
             Message::Find(root) => {
-                let Some(record) = self.catalog.with_root(root).next() else { return };
-                // This node has missed the block, and may be the only upstream that will look for it.
-                if !self.is_live(record) && self.lacks(root) && self.serving.may_search(now) {
-                    self.recovery.on_request(&mut self.cx, root, now);
+                let record = self.catalog.with_root(root).next();
+                // A validator would have been told of a block, but a follower that was away is not.
+                let is_missed = match record {
+                    Some(record) => !self.is_live(record) && self.lacks(root),
+                    None => self.is_follower(),
+                };
+                if is_missed && let Some(until) = self.serving.may_search(now, id, root) {
+                    self.recovery.on_request(&mut self.cx, root, until);
                 }
-                self.announce_to(id, record.header.id());
+                if let Some(block) = record.map(|record| record.header.id()) {
+                    self.announce_to(id, block);
+                }
             }
             _ => {}
         }
