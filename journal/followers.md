@@ -39,7 +39,7 @@ fast, since overfilling one's own downlink costs only the upstreams' bytes. It f
 
 ## What we got wrong
 
-All four showed only when faults were mixed, after the plain scenarios had passed.
+All these showed only when faults were mixed, after the plain scenarios had passed.
 
 - **We thought that a follower need not know its uplink**, since its own followers' grants would do. On real processes, one hostile follower
   made three honest ones send 1 Gbps into 30 to 60 Mbps, and a follower of those three got no block at all. A follower now goes by what most of its
@@ -48,6 +48,8 @@ All four showed only when faults were mixed, after the plain scenarios had passe
   end. Behind a policer a follower then held k chunks that it could not check. A lost proof now counts as the loss of its group.
 - **A follower did not pass on a Find** for an unknown root, for fear of rings. Adding followers to 80 of the search's scenarios showed
   a second tier that never got a block. It is passed on now, and a root rests after each search, which ends a ring.
+- **Two waits had no end.** In 140 more of those scenarios, an upstream whose clock leapt dropped a request that was never repeated, and a
+  proposer kept back for ever a block that could not be certified.
 - **The checker** demanded a block that only a proposer had held, in memory, before it was killed.
 
 ## What it gives
@@ -63,6 +65,8 @@ Simulated: `swell sim scenarios/followers.toml --blocks 3 --seed 9101`, with 1,0
 ## What is left
 
 - **The proposer is a poor upstream.** Its cap leaves about 0.2 B for followers. One whose only good upstream was the proposer took 6.3 to 8.7 s.
+  If validators are out of reach, the block is kept for them for 30 s. That breaks the checker's F2 in 3 of 225 drawn scenarios, and we prefer it so.
+- In a storm, with 250 of each, followers' p99 is 3.65 s.
 - **A sole good upstream must carry the whole block**, after its own verdict. Two such followers behind 12.5 Mbps take 4.5 s.
 - A follower downloads 1.33 B. A tenth is headers and proofs, and the rest is on its way when the Stop leaves.
 - The first chunk comes a round trip after the header. With short slots that is most of a block's time.

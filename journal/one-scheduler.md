@@ -40,4 +40,53 @@ What we learnt, in that order:
 
 The price: a small block can now be held up by one of 16 times its size. A 250 kB block behind an attacker's 4 MB takes 1.6 s, where it took 0.7.
 
+We have since moved the limit to 1.3 s and the multiple to 2. Over three seeds that changed no overlap by more than 0.08 s.
+
 We did not build an order that the receiver dictates. It would hold on the whole downlink, but needs a message and a round trip.
+
+## A proposer's own blocks
+
+A node's own block took no turn, which we had overlooked: it was overdue from the start. So a proposer's small block went in front of its own large one, with all
+its parity. With the turn, a network of 40 gained 183 ± 31 ms. But its peers' wait begins only with the first seed, so a small block
+right behind the large one then waited twice, and took 2.4 to 2.8 s. It now waits only if the large one is over 0.65 s old.
+
+| 2 MB, then 83 kB from the same proposer | never waiting | always | now |
+|---|--:|--:|--:|
+| 0.25 s later | 2.46; 0.43 | 2.32; **2.84** | 2.23; 0.46 |
+| 0.75 s later | 2.40; 1.49 | | 2.01; 1.51 |
+
+These are one seed of 60 validators. In the first row, "never" and "now" follow the same rule, so their difference is noise.
+
+## The scavenger
+
+At first it sent while all traffic stayed under 90% of the estimate. That cured the busy uplink, but trusts the estimate. It now also backs off by
+delay, as LEDBAT does, in both directions. A node that catches up and believes its downlink three times too fast had a p99 of 1.46 to 1.90 s for live blocks, and
+now has 1.03 to 1.09; its worst block still takes 2.0 to 2.2 s. The price is that it catches up in 5.7 to 7.9 s, where it took 4.5 to 6.5. Blobs lost nothing:
+`ahead` with 250 validators took 0.32 to 0.37 s before and after.
+
+We had it blame itself for any queue while it sent. But trains overfill the uplink on purpose. The search found a sole holder on 2 Mbps that
+fell to a tenth of its link after two trains, and kept everybody waiting 4 s longer. It now ignores the second after a train.
+
+## Where it stands
+
+Simulated, on three seeds that we had not used, before the two changes to a proposer's own blocks and to trains. Seconds.
+
+| | measured | beside |
+|---|--:|--:|
+| `old-blocks-fill-the-uplink`, p99 | 1.37 to 1.44 | 1.35 to 1.42 with no leeches |
+| `probe-on-a-busy-uplink`, p99 | 1.16 to 1.20 | 1.15 to 1.20 |
+| 16 MB among small blocks, 140 validators | 1.65 to 1.81 | 1.58 to 1.64 alone |
+| `never-idle`, the large blocks | 1.76, 1.77, **2.00** | an aim of 1.85 |
+| `proposers-serving-history`, one seed of three blocks | 1.64 | 2.0 |
+| `late-block-overlap`, the late block | 1.61 to 1.75 | 1.9 |
+| and the one behind it | 2.42 to **2.61** | 2.5 |
+| `catch-up`, the worst node, in floors beyond 1 s | 1.24 to 1.43 | 1.5; it was 1.37 to 2.17 |
+| `catch-up-large`, likewise | 1.10 to 1.49 | 1.5 |
+
+**What bounds the misses.** The slow seed of `never-idle` has a proposer on the slowest link that also has the next slot. More generally the order holds on each link,
+and a provider with nothing of the large block for a moment spends its grant on a small one. Where small blocks are a third of a slow downlink, the large one
+loses 0.1 to 0.5 s to that. Holding links twice as long, with a longer wait, won back only 39 ± 5 ms, so we left the values alone. The cure is the order that the
+receiver dictates. The block behind a late one is bound by the wire: the two take 2.6 s of an 80 Mbps link, the first starts 0.5 s earlier, and the path adds about 0.3.
+
+**Catching up** meets its bound, by little, and got no rule for it. The worst cases are short backlogs on fast links, with floors of about 2 s. A fixed cost
+weighs most there: linking, learning headers and finding holders. We did not trace it further.

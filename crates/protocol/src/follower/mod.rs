@@ -185,7 +185,8 @@ impl Follower {
         let (id, judged) = (header.id(), self.swarm.judge(header));
         let (cx, upstream) = (self.swarm.cx(now), &mut self.upstreams[from]);
         match judged {
-            Ok(true) if upstream.is_connected() && !upstream.is_asked_for(id.root) => {}
+            Ok(true) if upstream.is_asked_for(id.root) => return upstream.ask_again(id.root),
+            Ok(true) if upstream.is_connected() => {}
             Ok(_) => return,
             Err(Refusal::Forged) => return upstream.ban(cx, Offence::BadHeader),
             Err(Refusal::Early) => return upstream.keep_early(cx, alias, header),
@@ -209,7 +210,7 @@ impl Follower {
             self.swarm.cx(now).count_drop(Dropped::Transfer);
             self.upstreams[from].stop(root);
         }
-        self.upstreams[from].ask(Ask { id, alias, waiting: Vec::new() }, stripe);
+        self.upstreams[from].ask(Ask { id, alias, stripe, waiting: Vec::new() });
         self.forget_unasked();
     }
 

@@ -178,6 +178,8 @@ fn an_old_block_is_taken_only_for_a_client() {
     assert_eq!(pick!(rig.heard, (to, Message::Find(_)) => *to), [0, 1, 2]);
     rig.announce(0, ALIAS, old);
     assert_eq!(rig.stripes().len(), 1);
+    rig.announce(0, ALIAS, old);
+    assert_eq!(rig.stripes(), [(0, 0, 3); 2], "the upstream may have dropped the request");
 }
 
 #[test]

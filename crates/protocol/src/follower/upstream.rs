@@ -30,6 +30,7 @@ pub(super) struct Ask {
     /// As the upstream names it.
     pub id: BlockId,
     pub alias: Alias,
+    pub stripe: Stripe,
     /// Its chunks that have overtaken their proofs.
     pub waiting: Vec<Piece>,
 }
@@ -157,11 +158,19 @@ impl Upstream {
         self.connection.as_mut()?.asks.iter_mut().find(|ask| ask.alias == alias)
     }
 
-    pub fn ask(&mut self, ask: Ask, stripe: Stripe) {
-        self.send(Message::Follow(ask.id, stripe));
+    pub fn ask(&mut self, ask: Ask) {
+        self.send(Message::Follow(ask.id, ask.stripe));
         if let Some(it) = &mut self.connection {
             it.asks.push(ask);
         }
+    }
+
+    /// An upstream drops a request for a block that it has lost sight of, and ignores one that it has.
+    pub fn ask_again(&mut self, root: Root) {
+        let mut asks = self.connection.iter().flat_map(|it| &it.asks);
+        let again =
+            asks.find(|ask| ask.id.root == root).map(|ask| Message::Follow(ask.id, ask.stripe));
+        again.into_iter().for_each(|message| self.send(message));
     }
 
     pub fn stop(&mut self, root: Root) {

@@ -206,7 +206,9 @@ impl Serving {
     ) {
         let Some(Seat { feeds, .. }) = self.seat(id) else { return };
         let root = record.header.id().root;
-        if feeds.len() >= MAX_FEEDS || feeds.iter().any(|feed| feed.id.root == root) {
+        if feeds.iter().any(|feed| feed.id.root == root) {
+            return;
+        } else if feeds.len() >= MAX_FEEDS {
             return cx.count_drop(Dropped::Request);
         }
         let position = feeds.partition_point(|feed| feed.is_live || !is_live);

@@ -110,15 +110,15 @@ fn a_follower_is_no_peer_and_cannot_tell_a_node_that_it_may_sign() {
 }
 
 #[test]
-fn a_proposer_sends_followers_nothing_of_a_block_that_validators_have_yet_to_certify() {
-    let sent = |size| {
+fn a_proposer_sends_followers_nothing_of_its_block_until_that_is_certified_or_old() {
+    let sent = |(size, span_ms)| {
         let (mut rig, block) = (Rig::new(size, MY_SLOT), Sample::new(MY_SLOT, 32));
         rig.swarm.handle(START, Input::Publish(MY_SLOT, block.encoded.clone()));
-        rig.say(Message::Follow(block.id(), HALF), ms(5000));
+        rig.say(Message::Follow(block.id(), HALF), ms(span_ms));
         assert_eq!(pick!(rig.heard, Message::Announce(_, it) => it.id()), [block.id()]);
         chunks(&rig.pieces).len()
     };
-    assert_eq!([1, 4].map(sent), [32, 0]);
+    assert_eq!([(1, 5000), (4, 5000), (4, 31_000)].map(sent), [32, 0, 32]);
 }
 
 #[test]

@@ -117,8 +117,9 @@ impl Swarm {
         }
         let source = |id: BlockId| {
             let Some(record) = self.catalog.get(id) else { return Source::Nothing };
-            // The allowance of this node's own block is for validators, until they have certified it.
+            // The allowance of this node's own block is for validators, until it is certified or old.
             let is_reserved = record.header.proposer == self.peers.members.key()
+                && self.transfers.live_alias(id).is_some()
                 && (self.dispersal.is_needed() || self.transfers.askers_wait(now, id));
             let k = record.header.commitment.layout().k();
             match self.transfers.held(id.root) {
