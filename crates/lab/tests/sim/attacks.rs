@@ -55,3 +55,21 @@ fn blocks_that_nobody_can_have_cost_a_bounded_number_of_links() {
     let troubled = mean_links("{ dies-after-s = 0.02 }");
     assert!(troubled <= calm + EXTRA_LINKS, "{troubled:.0} links, against {calm:.0} with no death");
 }
+
+/// The first two blocks of an attack that the search found, at its own size and deadline.
+fn is_on_time(text: &str) {
+    let overrides = Overrides { seed: None, blocks: Some(2) };
+    run(Plan::resolve(&Scenario::parse(text).unwrap(), overrides).unwrap()).holds(&["P2a", "P2c"]);
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn peers_that_keep_asking_for_a_live_block_do_not_delay_it() {
+    is_on_time(include_str!("../../../../scenarios/attacks/found-live-block-flood.toml"));
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn peers_that_send_what_nobody_wants_do_not_keep_the_grant_to_fill_a_downlink() {
+    is_on_time(include_str!("../../../../scenarios/attacks/found-unasked-relays.toml"));
+}

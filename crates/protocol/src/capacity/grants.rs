@@ -5,7 +5,8 @@
 //! which shifts the link to those that flow, and it is forgotten with the block.
 //!
 //! A path that delivers much less of what it is offered than the others has a bottleneck of its own.
-//! Its grant is held to what it delivered. There is one entry for each link at most.
+//! Its grant is held to what it delivered. A peer of which nothing is wanted has a grant only since it
+//! may propose, and loses it by sending what is of no use. There is one entry for each link at most.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -41,6 +42,10 @@ const PATH_GAIN: f64 = 1.15;
 const MAX_CUT: f64 = 0.5;
 /// A path's limit is forgotten after this long without a new reason, however long a slot is.
 const PATH_MEMORY: Duration = Duration::from_secs(15);
+/// What was asked for may still be on its way for this long.
+const ASKED_FOR: Duration = Duration::from_secs(1);
+/// A peer loses its grant for [`PATH_MEMORY`] with so many useless pieces that nobody asked for.
+const MAX_UNASKED: u32 = 16;
 
 #[derive(Default)]
 struct Shares {
@@ -50,6 +55,11 @@ struct Shares {
     /// The most that the path carries, in bytes a second, and until when that is believed.
     limit: f64,
     limit_until: Time,
+    /// Until when its pieces may be ones that were asked for.
+    asked_until: Time,
+    /// The useless pieces that it has sent since, and until when they are held against it.
+    unasked: u32,
+    unasked_until: Time,
 }
 
 /// The state of the link as a step began.
@@ -89,6 +99,9 @@ impl Grants {
     /// A peer's grant, in bytes a second, from a downlink of this `rate`.
     pub fn grant(&self, now: Time, peer: PeerId, rate: f64) -> f64 {
         let shares = self.shares.get(&peer);
+        if shares.is_some_and(|s| s.unasked >= MAX_UNASKED && now < s.unasked_until) {
+            return 0.0;
+        }
         let request = shares.filter(|s| now < s.request_until).map(|shares| shares.request);
         let share = match (shares.and_then(|shares| shares.standing), request) {
             (Some(standing), Some(request)) => standing.max(request),
@@ -104,14 +117,30 @@ impl Grants {
         self.queue
     }
 
-    pub fn on_demand(&mut self, peer: PeerId, demand: Demand) {
+    pub fn on_demand(&mut self, now: Time, peer: PeerId, demand: Demand) {
         let shares = self.shares.entry(peer).or_default();
+        (shares.asked_until, shares.unasked) = (now + ASKED_FOR, 0);
         match demand {
             Demand::Standing(share) => shares.standing = Some(share),
             Demand::Request(share, until) => {
                 shares.request = share;
                 shares.request_until = until;
             }
+        }
+    }
+
+    /// A live block's proposer has sent a piece of it. Those that came before this node could accept
+    /// the header were no fault of its own.
+    pub fn on_proposers_piece(&mut self, peer: PeerId) {
+        self.shares.entry(peer).and_modify(|shares| shares.unasked = 0);
+    }
+
+    /// A piece of no use has come, from a peer that is not its proposer.
+    pub fn on_useless_piece(&mut self, now: Time, peer: PeerId) {
+        let shares = self.shares.entry(peer).or_default();
+        if now >= shares.asked_until.max(shares.request_until) {
+            let earlier = if now < shares.unasked_until { shares.unasked } else { 0 };
+            (shares.unasked, shares.unasked_until) = (earlier.saturating_add(1), now + PATH_MEMORY);
         }
     }
 

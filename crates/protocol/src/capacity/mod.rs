@@ -357,8 +357,16 @@ impl Capacity {
         }
     }
 
-    pub fn on_demand(&mut self, peer: PeerId, demand: Demand) {
-        self.grants.on_demand(peer, demand);
+    pub fn on_demand(&mut self, now: Time, peer: PeerId, demand: Demand) {
+        self.grants.on_demand(now, peer, demand);
+    }
+
+    pub fn on_proposers_piece(&mut self, peer: PeerId) {
+        self.grants.on_proposers_piece(peer);
+    }
+
+    pub fn on_useless_piece(&mut self, now: Time, peer: PeerId) {
+        self.grants.on_useless_piece(now, peer);
     }
 
     /// A node with a ceiling on its downlink tells each peer its part of it, since trains need no grant.

@@ -61,6 +61,11 @@ impl Swarm {
         let meaning = self.announcements.meaning(peer, piece.alias);
         let purpose = self.transfers.on_piece(cx, peer, meaning, piece, env!(self));
         cx.counters.received_bytes.add(purpose.unwrap_or(Purpose::Surplus), sample.bytes);
+        if self.transfers.is_proposer(peer, meaning) {
+            self.peers.capacity.on_proposers_piece(peer);
+        } else if purpose.is_none_or(|purpose| purpose == Purpose::Surplus) {
+            self.peers.capacity.on_useless_piece(cx.now, peer);
+        }
         match (meaning, purpose) {
             (Meaning::Block(alias), None) => {
                 self.announcements.stop(cx, peer, alias, &self.catalog)

@@ -55,7 +55,7 @@ impl Swarm {
                 }
                 self.peers.links.report(cx, peer, report);
             }
-            Signal::Grant(peer, demand) => self.peers.capacity.on_demand(peer, demand),
+            Signal::Grant(peer, demand) => self.peers.capacity.on_demand(now, peer, demand),
             Signal::Probe(peer) => self.peers.links.probe(now, peer),
             Signal::Keep(peer, span) => self.peers.links.keep(now, peer, span),
             Signal::Connect(peer, span) => self.peers.links.connect(cx, peer, span),

@@ -108,6 +108,10 @@ impl Transfers {
         self.memory.iter().any(Transfer::is_seeding)
     }
 
+    pub fn is_proposer(&self, peer: PeerId, of: Meaning) -> bool {
+        matches!(of, Meaning::Block(a) if self.memory.by_alias(a).is_some_and(|t| t.is_proposer(peer)))
+    }
+
     /// The most peers that draw on one live block here.
     pub fn takers(&self) -> usize {
         self.memory.iter().map(Transfer::takers).max().unwrap_or(0)

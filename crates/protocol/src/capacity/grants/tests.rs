@@ -28,7 +28,7 @@ struct Downlink {
 impl Downlink {
     fn new() -> Self {
         let mut grants = Grants::new(Tuning::default());
-        grants.on_demand(SMALL, Demand::Standing(SMALL_SHARE));
+        grants.on_demand(START, SMALL, Demand::Standing(SMALL_SHARE));
         Self { grants, now: START, bytes: 123_456 }
     }
 
@@ -84,7 +84,7 @@ fn a_grant_is_the_peers_latest_share_of_the_level() {
     let mut link = Downlink::new();
     assert_near(link.share(PEER), DEFAULT_SHARE * first_level());
     for share in [0.25, 0.1] {
-        link.grants.on_demand(PEER, Demand::Standing(share));
+        link.grants.on_demand(link.now, PEER, Demand::Standing(share));
         assert_near(link.share(PEER), share * first_level());
     }
 }
@@ -92,7 +92,7 @@ fn a_grant_is_the_peers_latest_share_of_the_level() {
 #[test]
 fn a_request_holds_until_its_time() {
     let mut link = Downlink::new();
-    link.grants.on_demand(PEER, Demand::Request(0.1, START + ms(100)));
+    link.grants.on_demand(link.now, PEER, Demand::Request(0.1, START + ms(100)));
     link.now += ms(100) - NANO;
     assert_near(link.share(PEER), 0.1 * first_level());
     link.now += NANO;
@@ -103,8 +103,8 @@ fn a_request_holds_until_its_time() {
 fn a_peer_with_a_standing_share_and_a_request_gets_the_greater() {
     for (request, share) in [(0.1, 0.2), (0.3, 0.3)] {
         let mut link = Downlink::new();
-        link.grants.on_demand(PEER, Demand::Standing(0.2));
-        link.grants.on_demand(PEER, Demand::Request(request, Time::NEVER));
+        link.grants.on_demand(link.now, PEER, Demand::Standing(0.2));
+        link.grants.on_demand(link.now, PEER, Demand::Request(request, Time::NEVER));
         assert_near(link.share(PEER), share * first_level());
     }
 }
@@ -112,7 +112,7 @@ fn a_peer_with_a_standing_share_and_a_request_gets_the_greater() {
 #[test]
 fn no_one_peer_is_granted_more_than_the_first_level_or_the_present_one() {
     let mut link = Downlink::new();
-    link.grants.on_demand(PEER, Demand::Standing(2.0));
+    link.grants.on_demand(link.now, PEER, Demand::Standing(2.0));
     link.hold(0.2, Duration::ZERO);
     assert_near(link.share(PEER), first_level());
     link.hold(2.0, target());
@@ -122,7 +122,7 @@ fn no_one_peer_is_granted_more_than_the_first_level_or_the_present_one() {
 #[test]
 fn a_forgotten_peer_leaves_neither_a_share_nor_a_delay() {
     let mut link = Downlink::new();
-    link.grants.on_demand(PEER, Demand::Standing(0.1));
+    link.grants.on_demand(link.now, PEER, Demand::Standing(0.1));
     link.grants.on_piece(PEER, ms(40));
     link.grants.forget(PEER);
     link.pass(STEP, 1.0, 0.0);
@@ -300,4 +300,22 @@ fn a_limit_is_forgotten_without_a_new_reason() {
     assert_near(link.share(PEER), PATH_GAIN * 0.1);
     link.now += NANO;
     assert_near(link.share(PEER), DEFAULT_SHARE * first_level());
+}
+
+#[test]
+fn useless_pieces_cost_a_peer_its_grant_for_a_while_unless_it_was_asked_or_proposes() {
+    let mut link = Downlink::new();
+    let is_cut_by = |link: &mut Downlink, pieces| {
+        (0..pieces).for_each(|_| link.grants.on_useless_piece(link.now, PEER));
+        link.share(PEER) == 0.0
+    };
+    assert!(!is_cut_by(&mut link, MAX_UNASKED - 1) && is_cut_by(&mut link, 1));
+    link.grants.on_proposers_piece(PEER);
+    assert!(!is_cut_by(&mut link, 1) && is_cut_by(&mut link, MAX_UNASKED));
+    link.grants.on_demand(link.now, PEER, Demand::Standing(0.1));
+    assert!(!is_cut_by(&mut link, 999));
+    link.now += ASKED_FOR;
+    assert!(is_cut_by(&mut link, MAX_UNASKED));
+    link.now += PATH_MEMORY;
+    assert!(!is_cut_by(&mut link, 1));
 }

@@ -168,7 +168,7 @@ fn the_ceiling_on_the_uplink_holds_whatever_the_gain() {
 #[test]
 fn grants_are_shares_of_the_ceiling_and_stop_when_arrivals_run_far_ahead_of_it() {
     let mut node = Node::with(|config| config.max_down = Some(1e6));
-    node.capacity.on_demand(PROPOSER, Demand::Standing(0.1));
+    node.capacity.on_demand(node.world.cx.now, PROPOSER, Demand::Standing(0.1));
     assert_near(node.grant(PROPOSER), 1e6 * 0.1 * tuning().first_level);
     assert_eq!(node.capacity.down_confidence(), Confidence::Ceiling);
     node.capacity.on_arrival(node.world.now(), 1_000_000);
@@ -191,7 +191,7 @@ fn a_link_that_goes_down_leaves_no_share_and_no_path() {
     let mut node = Node::in_block();
     let gone = node.contacts[0];
     let usual = node.grant(gone);
-    node.capacity.on_demand(gone, Demand::Standing(0.01));
+    node.capacity.on_demand(node.world.cx.now, gone, Demand::Standing(0.01));
     node.capacity.on_link_down(gone);
     assert_near(node.grant(gone), usual);
     node.capacity.check_invariants(|peer| peer != gone);

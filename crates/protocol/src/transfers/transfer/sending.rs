@@ -13,7 +13,7 @@ use crate::wire::{Hop, Message, Piece, PieceId};
 use crate::{Dropped, IndexSet, PeerId, Purpose, Time};
 
 impl Transfer {
-    pub(super) fn is_proposer(&self, peer: PeerId) -> bool {
+    pub fn is_proposer(&self, peer: PeerId) -> bool {
         self.live.as_ref().is_some_and(|live| live.proposer == Some(peer))
     }
 
