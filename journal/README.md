@@ -23,7 +23,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Seeds that must be confirmed](confirmed-seeds.md): reports in place of complaints, and a vote that a lane cannot capture.
 - [Fetching by root](fetching-by-root.md), whatever else has been signed.
 - [Custody on disk](custody-on-disk.md), and [clocks that leap](clocks-that-leap.md).
-- [Upgrading one node at a time](upgrades.md).
+- [Upgrading one node at a time](upgrades.md), and [getting ready to release](releasing.md).
 - [Explaining a block](explaining-a-block.md) on a live node, and [comparing rosters](comparing-rosters.md) without trusting a third.
 - [Clients that take too much](clients-that-take-too-much.md).
 - [What a certificate proves](certificates.md), and why every node keeps the whole block.

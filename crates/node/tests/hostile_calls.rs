@@ -341,6 +341,7 @@ proptest! {
     #![proptest_config(settings())]
 
     #[test]
+    #[ignore = "long: .ci/run runs it"]
     fn no_sequence_of_calls_stops_a_node(calls in vec((0..NODES, any::<bool>(), call()), 40)) {
         static HOOK: Once = Once::new();
         HOOK.call_once(count_panics);

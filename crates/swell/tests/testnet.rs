@@ -107,6 +107,7 @@ fn delivered(harness: Child) -> Value {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn two_testnets_at_once_each_deliver_every_block_and_leave_nothing() {
     let benches = [Bench::new(""), Bench::new("")];
     let harnesses = [benches[0].start(&[]), benches[1].start(&["--stretch", "1.5"])];
@@ -127,6 +128,7 @@ fn short_slots_do_not_multiply_the_traffic_of_a_block() {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn custody_survives_a_power_cut_and_a_cut_off_node_catches_up() {
     let bench = Bench::new(
         r#"
@@ -154,6 +156,7 @@ fn custody_survives_a_power_cut_and_a_cut_off_node_catches_up() {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn machines_share_a_run_and_check_merges_their_parts() {
     let bench = Bench::new("");
     let start_at = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6).to_string();
@@ -192,6 +195,7 @@ fn the_python_client_publishes_and_reads_back_on_a_kept_testnet() {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn running_nodes_take_a_new_validator_set_and_remember_it() {
     let change = "[[epochs]]\nslot = 1\nnotice_s = 7\njoin = 1\nleave = { list = [0] }\n";
     let restart = "[[events]]\nat_s = 4.5\ndo = 'stop'\nwho = { list = [1] }\nfor_s = 0.5\n";

@@ -16,6 +16,7 @@ fn shrunk(text: &str, validators: usize, size_mb: f64, seed: u64) -> Plan {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn a_dispersed_block_survives_a_third_that_withhold_its_seeds_and_sign_falsely() {
     let text = include_str!("../../../../scenarios/attacks/false-certificate.toml");
     for seed in 0..3 {
@@ -24,6 +25,7 @@ fn a_dispersed_block_survives_a_third_that_withhold_its_seeds_and_sign_falsely()
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn a_dispersed_block_survives_if_the_attackers_gave_it_to_just_one_honest_validator() {
     let text = include_str!("../../../../scenarios/attacks/one-honest-signer.toml");
     for seed in 0..3 {

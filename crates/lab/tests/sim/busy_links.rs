@@ -12,12 +12,14 @@ fn shipped(text: &str) -> Summary {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn a_proposer_that_serves_old_blocks_does_not_wait_behind_them() {
     let text = include_str!("../../../../scenarios/links/old-blocks-fill-the-uplink.toml");
     assert!(shipped(text).worst_block_s.unwrap() < 1.7);
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn a_node_that_catches_up_and_overrates_its_downlink_drains_its_queue() {
     let text = include_str!("../../../../scenarios/links/catch-up-behind-a-deep-queue.toml");
     assert!(shipped(text).p99_s.unwrap() < 1.3);
