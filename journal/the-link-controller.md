@@ -119,6 +119,27 @@ more than its guess. Unknown downlinks are now left out once most are known. The
 The first is bounded twice: 5 MB take 0.38 s at the first guess, and a proposer that knows nothing of its receivers spreads its margin over 0.3 s.
 `a64efa2` took 0.2 s because `swell init` declared 1,000 Mbit/s.
 
+### A cold start with 250 validators
+
+We had found that a guess eight times too high costs nothing. That was with 30 validators, where everybody links to everybody. With 250, on an eighth of
+the rates, the proposer has had time to dial only two entries in a lane. A slow entry that believes in 100 Mbit/s sends copies and relays alike into its router's queue, so
+that its order of priority counts for nothing. The first block, 3 s after the start:
+
+| option | seeds | its p99 | what else |
+|---|--:|--:|---|
+| none | 8 | 2.51 on average, and 3.90 at worst | |
+| a first guess of 50 Mbit/s | 4 of the worst | 2.17, and 2.37 | unscaled, `cold-start` goes from 1.7 to 2.1 s |
+| **a guess is no faster than the first long block needs** | the same 8 | 2.24, and 2.63 | blocks of 5 MB or more are untouched |
+
+On an earlier build, probing sooner gained nothing, nor did treating uplink as scarce; ignoring entries' claims gained about 0.1 s. Even a guess that was right
+for the slowest links left 2.1 to 2.2 s. What bounds it is that nobody knows yet which relays are slow, so a quarter of the load falls on them.
+
+### Shared uplinks
+
+Only the first block or two are late: 1.9 to 2.3 s, and then 1.6 to 1.9 (three seeds of 12 blocks). Twenty validators share an uplink of a quarter of their sum, and no train of one
+can show that. They learn it from the first block, and a proposer among them loses a quarter of its seeds meanwhile. Probing all at once, so that trains would meet, did not
+help: 1.8 to 2.3 s. We added no rule. Trains now refute what such relays have rightly learnt, which costs later blocks about 50 ms.
+
 ### What probes take
 
 The share of the slowest links that padding takes, among 64 validators, in either direction:

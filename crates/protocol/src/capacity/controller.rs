@@ -30,6 +30,8 @@ const MAX_LUCK: f64 = 1.05;
 /// The first train is this share of a guess, which may be a port's speed, and 3 Mbit/s at least.
 const GUESS_SHARE: f64 = 1.0 / 32.0;
 const FIRST_TRAIN: f64 = 3.0 * BYTES_PER_MBIT;
+/// A proposer that knows nothing of its receivers takes this long over a block, however fast it is.
+const COLD_BLOCK_S: f64 = 0.4;
 /// A probe ends after this many trains, not counting those of a startup that found more room.
 const MAX_TRIES: u32 = 6;
 /// A train that must empty a policer is confirmed from this share of the fastest that passed.
@@ -100,6 +102,8 @@ pub(super) struct Controller {
     state: State,
     rate: f64,
     confidence: Confidence,
+    /// Whether a guess is still the first, which rests on nothing.
+    is_bare: bool,
     /// The operator's limit.
     ceiling: f64,
     judge: Judge,
@@ -202,6 +206,7 @@ impl Controller {
             state: remembered.map_or(State::Startup { best: 0.0 }, |_| STEADY),
             rate: remembered.unwrap_or(tuning.first_guess_mbps * BYTES_PER_MBIT),
             confidence: remembered.map_or(Confidence::Guess, |_| Confidence::Remembered),
+            is_bare: true,
             ceiling: ceiling.unwrap_or(f64::INFINITY),
             judge: Judge::new(direction),
             is_policed: false,
@@ -218,7 +223,15 @@ impl Controller {
     /// Takes the roster's word, if there is nothing better.
     pub fn guess(&mut self, rate: f64) {
         if self.confidence == Confidence::Guess {
-            self.rate = rate;
+            (self.rate, self.is_bare) = (rate, false);
+        }
+    }
+
+    /// Without that word, a guess is no faster than a live block of this length needs. One that is
+    /// shorter than a train overloads no link for long.
+    pub fn on_block(&mut self, bytes: u64) {
+        if self.is_bare && bytes as f64 > self.rate * self.tuning.train_ms / 1e3 {
+            self.guess(self.rate.min(bytes as f64 / COLD_BLOCK_S));
         }
     }
 

@@ -457,6 +457,7 @@ impl Capacity {
 
     pub fn tick(&mut self, cx: &mut Cx, view: &View) {
         let now = cx.now;
+        self.gauges.iter_mut().for_each(|gauge| gauge.controller.on_block(view.live_block_bytes));
         // Live blocks that are longer than a train, or that load the link, are probe enough, and a
         // train would delay them. Others may never pause, so trains do not wait for them.
         let is_needed = |Gauge { controller, .. }: &Gauge| {

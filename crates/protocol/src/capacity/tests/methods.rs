@@ -147,6 +147,17 @@ fn the_rosters_rates_are_taken_only_where_there_is_nothing_better() {
 }
 
 #[test]
+fn a_bare_guess_is_no_faster_than_the_live_block_needs() {
+    for (live_block_bytes, guess) in [(1, 12.5e6), (2_000_000, 5e6), (16_000_000, 12.5e6)] {
+        let mut node = Node::with(|config| config.remembered = None);
+        node.capacity.guess(Some(7e6), None);
+        node.view.live_block_bytes = live_block_bytes;
+        node.tick(NANO);
+        node.assert_rates(7e6, guess);
+    }
+}
+
+#[test]
 fn a_node_sends_a_little_above_its_estimate_and_slower_to_drain_a_queue() {
     let mut node = Node::new();
     let aim = millis(tuning().up_queue_ms);
