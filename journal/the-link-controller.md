@@ -132,7 +132,8 @@ that its order of priority counts for nothing. The first block, 3 s after the st
 | **a guess is no faster than the first long block needs** | the same 8 | 2.24, and 2.63 | blocks of 5 MB or more are untouched |
 
 On an earlier build, probing sooner gained nothing, nor did treating uplink as scarce; ignoring entries' claims gained about 0.1 s. Even a guess that was right
-for the slowest links left 2.1 to 2.2 s. What bounds it is that nobody knows yet which relays are slow, so a quarter of the load falls on them.
+for the slowest links left 2.1 to 2.2 s. What bounds it is that nobody knows yet which relays are slow, so a quarter of the load falls on them. Of eight fresh seeds, seven took
+1.75 to 2.33 s. The eighth took 3.5: its proposer had lost its disk, so [its cap](the-upload-cap.md) had allowed it 23 links for 16 lanes.
 
 ### Shared uplinks
 

@@ -438,7 +438,7 @@ impl Controller {
         };
         self.confidence = match (state, event) {
             (_, Overloaded(_) | TrainFilled { .. }) => Confidence::Measured,
-            (Startup { .. }, TrainPassed(passed)) if passed > WELL_USED * old => {
+            (Startup { .. }, TrainPassed(r) | Carried(r)) if r > WELL_USED * old => {
                 Confidence::AtLeast
             }
             (Startup { .. }, _) if rate > AGREEMENT * old => Confidence::AtLeast,

@@ -71,6 +71,18 @@ fn each_event_leads_to_the_state_and_the_rate_of_the_specification() {
 }
 
 #[test]
+fn a_guess_that_has_been_carried_with_no_queue_is_a_lower_bound() {
+    for (event, offer) in
+        [(Carried(RATE), STARTUP_GAIN), (Queued(RATE), Tuning::default().probe_gain)]
+    {
+        let mut controller = Controller::new(Tuning::default(), Direction::Up, None, None);
+        controller.guess(RATE);
+        controller.step(event);
+        assert_near(controller.offer(), offer * RATE);
+    }
+}
+
+#[test]
 fn a_queue_does_not_stop_a_downlinks_estimate_from_rising() {
     let mut controller = controller(Direction::Down, STEADY);
     controller.step(Queued(1.05 * RATE));
