@@ -265,7 +265,8 @@ impl Controller {
 
     pub fn end_competing(&mut self) {
         if self.state == State::Compete {
-            self.state = STEADY;
+            let is_guess = self.confidence == Confidence::Guess;
+            self.state = if is_guess { State::Startup { best: 0.0 } } else { STEADY };
         }
     }
 

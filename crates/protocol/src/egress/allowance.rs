@@ -46,18 +46,27 @@ pub(super) struct Allowance {
     has_begun: bool,
     /// What its first window has lost to the items that went ahead.
     taken: usize,
+    /// It cannot be spent in less time than this.
+    spread: Duration,
 }
 
 impl Allowance {
     /// An allowance whose first window begins at `start`. Until then nothing may be sent.
     pub fn new(start: Time, block_bytes: u64) -> Self {
         let bytes = allowance_bytes(block_bytes);
-        Self { bytes, spent: bytes, renew_at: start, has_begun: false, taken: 0 }
+        Self { bytes, spent: bytes, renew_at: start, ..Self::once() }
     }
 
     /// An allowance that is never renewed, and has nothing until it is [set](Self::set_bytes).
     pub fn once() -> Self {
-        Self { bytes: 0, spent: 0, renew_at: Time::NEVER, has_begun: false, taken: 0 }
+        Self {
+            bytes: 0,
+            spent: 0,
+            renew_at: Time::NEVER,
+            has_begun: false,
+            taken: 0,
+            spread: Duration::ZERO,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -77,13 +86,23 @@ impl Allowance {
         self.taken += bytes;
     }
 
+    /// For a block of an earlier process. No margin guards its pieces, and the uplink's estimate may be
+    /// a guess. So it must not all be lost in the router before the first readings have corrected that.
+    pub fn spread_out(&mut self) {
+        self.spread = WINDOW / 3;
+    }
+
     pub fn has_begun(&self) -> bool {
         self.has_begun
     }
 
     /// When a piece may next be sent: at once, or else when the next window begins.
     pub fn allowed_at(&self) -> Time {
-        if self.spent < self.bytes { Time::ZERO } else { self.renew_at }
+        match self.spent as f64 / self.bytes as f64 {
+            _ if self.spent >= self.bytes => self.renew_at,
+            _ if self.spread.is_zero() => Time::ZERO,
+            part => self.renew_at.before(WINDOW) + self.spread.mul_f64(part),
+        }
     }
 
     /// A block that has still not got out when a window ends, after a partition say, gets a new
@@ -99,5 +118,19 @@ impl Allowance {
             cx.count_drop(Dropped::OverAllowance);
         }
         self.spent += bytes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::START;
+
+    #[test]
+    fn the_block_of_an_earlier_process_cannot_spend_its_allowance_at_once() {
+        let mut allowance = Allowance::new(START, 1_000_000);
+        allowance.spread_out();
+        allowance.spend(&mut Cx::new(START, [0; 32]), allowance.bytes() / 2);
+        assert!((WINDOW / 8..WINDOW / 2).contains(&(allowance.allowed_at() - START)));
     }
 }

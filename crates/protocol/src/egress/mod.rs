@@ -246,6 +246,8 @@ impl Egress {
         let start = if is_recent { self.started_at + WINDOW } else { Time::ZERO };
         self.open_allowance(record.alias, header.commitment.layout().block_bytes(), start);
         if is_recent {
+            let account = self.accounts.entry(record.alias).or_default();
+            account.allowance.iter_mut().for_each(Allowance::spread_out);
             self.has_published = true;
             self.set_may_have_published(now, true);
         }

@@ -83,6 +83,14 @@ fn a_guess_that_has_been_carried_with_no_queue_is_a_lower_bound() {
 }
 
 #[test]
+fn a_guess_is_still_probed_from_below_after_competing() {
+    let mut controller = Controller::new(Tuning::default(), Direction::Up, None, None);
+    controller.begin_competing();
+    controller.end_competing();
+    assert_eq!(controller.state(), Startup { best: 0.0 });
+}
+
+#[test]
 fn a_queue_does_not_stop_a_downlinks_estimate_from_rising() {
     let mut controller = controller(Direction::Down, STEADY);
     controller.step(Queued(1.05 * RATE));
