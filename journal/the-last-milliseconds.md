@@ -64,7 +64,8 @@ Leaving out of the request what the old source had on the way gained 33 ± 33. W
   2.58 at worst. That receiver was in Sydney, and its downlink was full from 0.2 s on. It spent 110 ms on chunks of the first block that were already on the way when it said Stop.
 - **`faults/fastest-lost`** is late in one seed of 32, and 5 of the 32 blocks that meet the crash take 2.0 to 2.15 s. A far receiver needs a round trip each to find its providers dead, to ask others, and to get
   their chunks. Trying the best contact without asking first gained nothing (−3 ± 28 ms, 32 seeds; +15 ± 71 in a scaled `tidewater-crash`), so we left it out.
-- **Catching up** misses its bound of 1.5 floors and a second at one node in some seeds, by up to 0.15 s. In `faults/catch-up` that node had just proposed, and [restarts under the cap](catching-up.md).
+- **Catching up** misses its bound of 1.5 floors and a second at one node in some seeds, by up to 0.45 s. In `faults/catch-up`, two seeds of five, that node had proposed in the four slots before it lost its disk.
+  It cannot know when it published, so it [restarts under the cap](catching-up.md), and for 6 s can afford only seven handshakes a second.
 - **`five-regions`**: the proposer sends 2.42 to 2.47 times its block of 746 kB. That keeps promise 4, which allows a small block 256 kB more. Seeds are 2.11, proofs 0.09, headers 0.045,
   and the rest is receipts' acknowledgements and reports of load to 190 links.
 
