@@ -1,5 +1,6 @@
 """A trial's record, and the facts that several checks draw from it."""
 
+import bisect
 import json
 import math
 import re
@@ -9,18 +10,24 @@ from functools import cache
 from commitment import root_of
 from statements import Roster, chunks_of
 
-CUSTODY_SLOTS = 100
+# docs/embedding.md: by default, as many slots are retained as last this long, and so many at least.
+CUSTODY_MS, CUSTODY_SLOTS = 600_000, 100
 # A get that ends so is asked again: the block is missing, or the node is overloaded.
 NO_VERDICT = (404, 429, 503)
+# docs/embedding.md: a search stops "a few seconds" after its last caller has gone.
+SEARCH_S = 6
 ROUTES = {
     "publish": r"/v1/slots/(?P<slot>\d+)/block",
     "ahead": r"/v1/slots/(?P<slot>\d+)/ahead",
+    "known": r"/v1/known",
     "get": r"/v1/blocks/(?P<root>\w{64})",
     "custody": r"/v1/blocks/(?P<root>\w{64})/custody",
     "chunk": r"/v1/blocks/(?P<root>\w{64})/chunks/(?P<index>\d+)",
     "header": r"/v1/blocks/(?P<root>\w{64})/header",
     "evidence": r"/v1/blocks/(?P<root>\w{64})/evidence",
     "status": r"/v1/status",
+    "supply": r"/v1/blocks",
+    "explain": r"/v1/(?:blocks|slots)/\w+/explain",
 }
 
 
@@ -62,7 +69,14 @@ class History:
         self.roster = Roster(self.file)
         for entry in self.all("epoch"):
             self.roster.then(entry["epoch"])
+        for entry in self.all("name"):
+            self.roster.named[entry["slot"]] = entry["node"]
         self.nodes = range(len(self.roster.keys))
+        # Followers are numbered after the validators.
+        self.upstreams = dict(enumerate(self.facts.get("upstreams", ()), len(self.nodes)))
+        self.retention = self.file.get("retained_slots") or max(
+            CUSTODY_SLOTS, CUSTODY_MS // self.file["slot_ms"]
+        )
         self.lives = defaultdict(list)
         for entry in entries:
             if entry["kind"] == "up":
@@ -129,7 +143,29 @@ class History:
             return 0
         if "genesis_unix_ms" in self.file:
             return int((t * 1000 - self.file["genesis_unix_ms"]) // self.file["slot_ms"])
-        return max((entry["slot"] for entry in self.all("advance") if entry["t"] <= t), default=0)
+        advances = self.all("advance")
+        count = bisect.bisect(advances, t, key=lambda entry: entry["t"])
+        return advances[count - 1]["slot"] if count else 0
+
+    def age(self, slot, t):
+        """How many slots old a slot is, or where there are rounds, how many heights."""
+        rounds = self.file.get("rounds_per_height", 1)
+        return self.slot_at(t) // rounds - slot // rounds
+
+    def retains(self, slot, t):
+        return self.age(slot, t) < self.retention
+
+    def kept_for(self, node, root, t):
+        """The last slot for which a node may keep a root. Where blocks can come without a header that
+        it can judge, it keeps them for the slot in which they came."""
+        calls = [e for e in self.all("get") if e["root"] == root]
+        calls += [e for e in self.all("supply") if self.root_of(e["sent"]) == root]
+        came = [
+            self.slot_at(e["t"] + SEARCH_S)
+            for e in calls
+            if "archives" in self.facts and e["node"] == node and e["began"] <= t
+        ]
+        return max([self.slot[root], *came]) if root in self.slot else None
 
     def live(self, node, start, end):
         return any(up <= start and end <= down for up, down in self.lives[node])
@@ -153,14 +189,11 @@ class History:
             entry["how"] == "flipped" for entry in self.damage(node, self.born.get(root, 0), end)
         ):
             return set()
-        now = self.slot_at(end)
         return set().union(
             *(
                 chunks
                 for earliest, t, slot, chunks in self.acknowledgements[node, root]
-                if t <= start
-                and now < slot + CUSTODY_SLOTS
-                and not self.damage(node, earliest, end)
+                if t <= start and self.retains(slot, end) and not self.damage(node, earliest, end)
             )
         )
 

@@ -49,6 +49,7 @@ def create(options):
     """Writes keys, configs and a roster, to be copied to every machine."""
     hosts = [host for host in options.hosts.split(",") for _ in range(options.per_host)]
     settings = {"validators": len(hosts), "out": options.net, "slot-ms": options.slot_ms}
+    settings["retained-slots"] = history.CUSTODY_SLOTS
     flags = [f"--{name}={value}" for name, value in settings.items()]
     subprocess.run([options.swell, "init", "--mbps=100", *flags], check=True, capture_output=True)
     roster, remaining = options.net / "roster.toml", iter(hosts)

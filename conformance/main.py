@@ -13,6 +13,7 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import chain_promises  # noqa: F401 - it adds to the promises
 import history
 import tamper
 from network import Network
@@ -22,6 +23,15 @@ from trials import TRIALS
 REPOSITORY = Path(__file__).resolve().parent.parent
 # No trial should come near this. It turns a hang into a failure.
 TRIAL_LIMIT_S = 280
+# These run after the rest, which are load enough for one machine.
+SECOND_BATCH = (
+    "rounds",
+    "old_blocks",
+    "followers",
+    "rosters",
+    "items_at_once",
+    "crooked_with_followers",
+)
 # These are there for the checks that depend on timing.
 FULL_ONLY = (
     "timed",
@@ -39,6 +49,8 @@ FULL_ONLY = (
     "overload",
     "timed_items",
     "chaos_with_items",
+    "timed_followers",
+    *SECOND_BATCH,
 )
 
 
@@ -87,7 +99,7 @@ def report(pool, out, names):
     results = dict(zip(directories, pool.map(judge, directories, [names] * len(directories))))
     passed = bool(results)
     for directory, (_, summary, finished) in results.items():
-        print(f"{directory.name:16} {summary}{'' if finished else ', DID NOT FINISH'}")
+        print(f"{directory.name:22} {summary}{'' if finished else ', DID NOT FINISH'}")
         passed &= finished
 
     forgeries = {}
@@ -102,7 +114,7 @@ def report(pool, out, names):
             shortest = min(usable, key=lambda d: (d / "record.jsonl").stat().st_size)
             forgeries[name] = pool.submit(forge, name, shortest)
 
-    print(f"\n{'':3} {'verdict':13} {'cases':>6} {'forgery':7}")
+    print(f"\n{'':4} {'verdict':13} {'cases':>6} {'forgery':7}")
     failures = []
     for name in names:
         cases = sum(verdicts[name][0] for verdicts, _, _ in results.values())
@@ -115,7 +127,7 @@ def report(pool, out, names):
             "-" if name not in forgeries else "caught" if forgeries[name].result() else "MISSED"
         )
         verdict = f"BROKEN {len(broken)}" if broken else "held" if cases else "not exercised"
-        print(f"{name:3} {verdict:13} {cases:6} {forgery:7} {PROMISES[name].__doc__}")
+        print(f"{name:4} {verdict:13} {cases:6} {forgery:7} {PROMISES[name].__doc__}")
         for case in broken[:2]:
             print(f"      {json.dumps(case)[:400]}")
         failures += broken
@@ -155,7 +167,9 @@ def main():
             chosen = options.trials or [t for t in TRIALS if not (options.quick and t in FULL_ONLY)]
             # Each timed trial has the machine to itself. The others are each other's load.
             timed = [t for t in chosen if t.startswith("timed")]
-            for batch in (*([t] for t in timed), [t for t in chosen if t not in timed]):
+            second = [t for t in chosen if t in SECOND_BATCH]
+            first = [t for t in chosen if t not in timed + second]
+            for batch in (*([t] for t in timed), first, second):
                 list(pool.map(run_trial, batch, [options] * len(batch)))
         passed = report(pool, options.out, names)
     if passed and options.quick and not options.check:

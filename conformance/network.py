@@ -18,6 +18,7 @@ import signal
 import time
 import tomllib
 from asyncio.subprocess import PIPE, STDOUT
+from collections import defaultdict
 
 import aiohttp
 from blake3 import blake3
@@ -106,6 +107,7 @@ class Network:
             output=output.decode(errors="replace")[-1000:],
             **claim,
         )
+        return output.decode(errors="replace")
 
     async def create(
         self,
@@ -115,9 +117,11 @@ class Network:
         stakes=(),
         schedule=None,
         relayed=False,
+        flags=(),
         **facts,
     ):
-        """Starts uneven validators. Without `slot_ms`, the suite advances the slots itself."""
+        """Starts uneven validators, and a follower for each list of `upstreams` among the facts.
+        Without `slot_ms`, the suite advances the slots itself."""
         await self.command(
             "init",
             "--mbps=500",
@@ -129,6 +133,7 @@ class Network:
             slot_ms or 6000,
             "--max-block-bytes",
             max_block_bytes,
+            *flags,
         )
         # An address of its own keeps this network clear of any other on the machine.
         host = "127." + ".".join(str(1 + byte % 254) for byte in os.urandom(3))
@@ -146,14 +151,36 @@ class Network:
                 r"_mbps = 500.0", lambda _: f"_mbps = {self.random.choice([100, 250, 500])}.0", text
             )
             path.write_text(text if slot_ms else re.sub(r"genesis_unix_ms.*\n", "", text))
-        self.attach([self.work / f"validator-{i}" / "config.toml" for i in range(count)], **facts)
+        configs = [self.work / f"validator-{i}" / "config.toml" for i in range(count)]
+        await self._add_followers(configs, host, facts)
+        self.attach(configs, **facts)
         if relayed:
             self.relay = Relay(self.configs, [v["address"] for v in self.roster.validators])
-        await self.each(self.start, self.nodes)
-        await self.each(self.ready, self.nodes)
+        await self.each(self.start, range(len(configs)))
+        await self.each(self.ready, set(range(len(configs))) - set(facts.get("unlisted", ())))
+
+    async def _add_followers(self, configs, host, facts):
+        roster = self.work / "roster.toml"
+        (epoch,) = tomllib.loads(roster.read_text())["epoch"]
+        names, served = [validator["key"] for validator in epoch["validators"]], defaultdict(list)
+        for node, upstreams in enumerate(facts.get("upstreams", ()), len(configs)):
+            out, address = self.work / f"follower-{node}", f"{host}:{7400 + node}"
+            said = await self.command(
+                *("join", "--out", out, "--roster", roster, "--listen", address, "--api", address),
+                *("--follow", ",".join(names[upstream] for upstream in upstreams)),
+            )
+            key = re.search(r"\b[0-9a-f]{64}\b", said)[0]
+            names.append(f"{key}@{address}")
+            configs.append(out / "config.toml")
+            for upstream in () if node in facts.get("unlisted", ()) else upstreams:
+                served[upstream].append(key)
+        for upstream, keys in served.items():
+            with configs[upstream].open("a") as config:
+                config.write(f"followers = {json.dumps(keys)}\n")
 
     def attach(self, configs, **facts):
-        self.configs, self.nodes = configs, range(len(configs))
+        count = len(configs) - len(facts.get("upstreams", ()))
+        self.configs, self.nodes, self.followers = configs, range(count), range(count, len(configs))
         settings = [tomllib.loads(path.read_text()) for path in configs]
         self.apis = [f"http://{setting['api']}" for setting in settings]
         self.tokens = [
@@ -355,9 +382,9 @@ class Network:
         status, answer = await self.call(self.roster.proposer(slot), path, block, **claim)
         return answer if status == 200 else None
 
-    async def fetch(self, node, root):
+    async def fetch(self, node, root, seconds=KEEP_ASKING_S):
         """Keeps asking a live node for a block, until there is a verdict."""
-        give_up = time.time() + KEEP_ASKING_S
+        give_up = time.time() + seconds
         while node in self.live and time.time() < give_up:
             status, _ = await self.call(node, f"/v1/blocks/{root}?timeout_ms=2000")
             if status not in NO_VERDICT:

@@ -22,7 +22,7 @@ SETTLED_S = 6
 # The documents give no figure for these. They are the suite's reading of "within" and "again".
 TIMEOUT_SLACK_S = 1
 MEND_S = 30
-# docs/storage.md: a block's file goes up to 16 slots after its custody ends.
+# docs/storage.md: of 100 retained slots, a block's file goes up to 16 after its custody ends.
 PRUNED_SLOTS = CUSTODY_SLOTS + 16 + 4
 # docs/storage.md: a node that has lost its guard refuses this much after the next slot asked for.
 DOUBTED_SLOTS, DOUBTED_MS = 8, 6000
@@ -117,17 +117,17 @@ def answers_in_time(h):
             yield is_answer and e["t"] <= answer_due(e), e
 
 
-def _answered(run, status):
-    return run[-1]["status"] == status and run[-1]["t"] <= run[0]["began"] + OWED_S
+def answered(run, status, owed_s=OWED_S):
+    return run[-1]["status"] == status and run[-1]["t"] <= run[0]["began"] + owed_s
 
 
-def _judged_askings(h):
+def judged_askings(h, nodes, owed_s=OWED_S):
     """Runs of requests that reached a verdict, or went on at a live node for the full time."""
     for run in h.askings():
         start = run[0]["began"]
-        end = min(run[-1]["t"], start + OWED_S)
+        end = min(run[-1]["t"], start + owed_s)
         is_over = run[-1]["status"] not in NO_VERDICT or end < run[-1]["t"]
-        if h.live(run[0]["node"], start, end) and is_over:
+        if run[0]["node"] in nodes and h.live(run[0]["node"], start, end) and is_over:
             yield run, run[0]["root"], start, end
 
 
@@ -135,7 +135,7 @@ def _judged_askings(h):
 def missing_is_not_final(h):
     """While live nodes hold k chunks, or the proposer lives, asking for 12 s gets the block."""
     published = {e["json"]["root"]: e for e in h.ok("publish")}
-    for run, root, start, end in _judged_askings(h):
+    for run, root, start, end in judged_askings(h, h.nodes):
         if root not in h.length or h.proposer_is("inconsistent", root):
             continue
         held = set().union(
@@ -147,9 +147,9 @@ def missing_is_not_final(h):
             or "liars" in h.facts
             or source
             and h.live(source["node"], source["began"], end)
-            and h.slot_at(end) < source["slot"] + CUSTODY_SLOTS
+            and h.retains(source["slot"], end)
         ):
-            yield _answered(run, 200), {**run[-1], "asking_since": start, "chunks_held": len(held)}
+            yield answered(run, 200), {**run[-1], "asking_since": start, "chunks_held": len(held)}
 
 
 @promise("2d")
@@ -177,7 +177,7 @@ def certificates(h):
 def proposer_may_die(h):
     """After dispersal the block outlives its proposer and as many signers as the margin."""
     dispersed = {e["json"]["root"]: (e, certificate) for e, certificate in h.certificates()}
-    for run, root, start, end in _judged_askings(h):
+    for run, root, start, end in judged_askings(h, h.nodes):
         if root in dispersed:
             e, certificate = dispersed[root]
             signers = [
@@ -192,7 +192,7 @@ def proposer_may_die(h):
                 and not h.live(e["node"], start, start)
                 and failed <= certificate["margin"]
             ):
-                yield _answered(run, 200), {**run[-1], "asking_since": start}
+                yield answered(run, 200), {**run[-1], "asking_since": start}
 
 
 @promise("2f", timing=True)
@@ -200,11 +200,11 @@ def available_counts_as_k(h):
     """A node that has said available supplies the block alone, even if its disk refused it."""
     keepers = {root: note for note in h.all("last copy") for root in note["roots"]}
     said = {(e["node"], e["root"]): e["t"] for e in reversed(h.ok("get"))}
-    for run, root, start, end in _judged_askings(h):
+    for run, root, start, end in judged_askings(h, h.nodes):
         if note := keepers.get(root):
             since = said.get((note["node"], root), math.inf)
             if since <= note["t"] <= start and h.live(note["node"], since, end):
-                yield _answered(run, 200), {**run[-1], "disk": note["disk"]}
+                yield answered(run, 200), {**run[-1], "disk": note["disk"]}
 
 
 @promise("2g", timing=True)
@@ -301,9 +301,9 @@ def verdicts_are_right(h):
 @promise("3b", timing=True)
 def invalid_everywhere(h):
     """Every honest node that is asked for an inconsistent root says invalid within 12 s."""
-    for run, root, _, _ in _judged_askings(h):
+    for run, root, _, _ in judged_askings(h, h.nodes):
         if h.proposer_is("inconsistent", root):
-            yield _answered(run, 422), run[-1]
+            yield answered(run, 422), run[-1]
 
 
 @promise("3c")
@@ -393,7 +393,7 @@ def less_travels(h):
 
 @promise("5a")
 def custody_is_served(h):
-    """An acknowledged chunk is served for 100 slots, across kills."""
+    """An acknowledged chunk is served for the retention, across kills."""
     for e in h.all("chunk"):
         node, span = e["node"], (e["began"], e["t"])
         if h.live(node, *span) and e["index"] in h.owed(node, e["root"], *span):
@@ -415,9 +415,9 @@ def custody_is_listed(h):
 def custody_is_pruned(h):
     """Older data is pruned."""
     for e in h.ok("custody"):
-        if h.slot_at(e["began"]) > h.slot.get(e["root"], math.inf) + PRUNED_SLOTS and h.live(
-            e["node"], e["began"] - 2, e["t"]
-        ):
+        slot = h.kept_for(e["node"], e["root"], e["t"])
+        is_old = slot is not None and h.age(slot, e["began"]) > h.retention * PRUNED_SLOTS / 100
+        if is_old and h.live(e["node"], e["began"] - 2, e["t"]):
             yield not e["json"]["chunks"], e
 
 
@@ -431,7 +431,7 @@ def custody_is_restored(h):
             and h.damage(node, h.born[root], since)
             and not h.damage(node, since, e["t"])
             and all(h.live(peer, since, e["t"]) for peer in h.nodes)
-            and h.slot_at(e["t"]) < h.slot[root] + CUSTODY_SLOTS
+            and h.retains(h.slot[root], e["t"])
         ):
             lacking = h.roster.lane_chunks(node, Layout(h.length[root])) - set(e["json"]["chunks"])
             yield not lacking, {"lacking": len(lacking), **e}
@@ -463,7 +463,7 @@ def signatures(h):
 @promise("6b")
 def lanes(h):
     """Lanes are dealt as documented."""
-    for e in h.ok("status"):
+    for e in (e for e in h.ok("status") if e["node"] in h.nodes):
         roster = h.roster.at(e["json"]["slot"])
         yield (
             (e["json"]["lane"], len(e["json"]["lanes"]))

@@ -27,6 +27,7 @@ class Roster:
         self.chain = blake3(file["chain"].encode(), derive_key_context="swell 1 chain").digest()
         self.seed = bytes.fromhex(epoch["seed"])
         self.schedule = epoch.get("schedule")
+        self.named = {} if epoch.get("told_proposers") else None
         self.validators = epoch["validators"]
         self.keys = [validator["key"] for validator in self.validators]
         count = len(self.keys)
@@ -48,6 +49,8 @@ class Roster:
     def proposer(self, slot):
         if self.at(slot) is not self:
             return self.at(slot).proposer(slot)
+        if self.named is not None:
+            return self.named.get(slot)
         if self.schedule:
             return self.schedule[slot % len(self.schedule)]
         draw = blake3(self.seed + struct.pack(">Q", slot), derive_key_context="swell 1 schedule")

@@ -46,7 +46,7 @@ def _never(h, case):
 
 
 def _all_late(h, _):
-    for e in h.ok("get")[::20]:
+    for e in [e for e in h.ok("get") if e["node"] in h.nodes][::20]:
         e["t"] += 2
 
 

@@ -47,7 +47,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Emulated links](emulated-links.md), and [the simulator](simulator.md).
 - [Comparing builds on paired seeds](comparing-builds.md), and [testing the connections between parts](testing-the-connections.md).
 - [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
-- [An audit of the new core](audit-of-the-new-core.md), on real processes.
+- [An audit of the new core](audit-of-the-new-core.md), and [of items, rounds and followers](audit-of-items-rounds-and-followers.md), on real processes.
 - [Aborts and stale answers](aborts.md), and why the fuzzer had missed them.
 - [Attackers that collude](attackers.md), and what each attack did to the first version.
 - [Searching for attacks](searching-for-attacks.md).

@@ -4,13 +4,15 @@ A request with `expect` names the answers that the documents allow, and `why` qu
 Everything else is left for the checker to work out from the record.
 """
 
-from .chain import epochs, lagging, partitions
-from .crooked import crooked
+from .chain import epochs, lagging, partitions, rosters
+from .crooked import crooked, crooked_with_followers
 from .delivery import chaos, disks, live_damage, outages, survivors, timed
 from .edges import clock_leap, last_copy, restarted_proposer
+from .followers import followers, timed_followers
 from .interface import interface
-from .items import chaos_with_items, items, timed_items
+from .items import chaos_with_items, items, items_at_once, timed_items
 from .overload import overload
+from .rounds import old_blocks, rounds
 from .signing import signing, signing_by_clock
 from .stake import uneven_stake, whale
 
@@ -39,5 +41,12 @@ TRIALS = {
         timed_items,
         items,
         chaos_with_items,
+        rounds,
+        old_blocks,
+        followers,
+        rosters,
+        items_at_once,
+        crooked_with_followers,
+        timed_followers,
     )
 }

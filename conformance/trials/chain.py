@@ -123,3 +123,41 @@ async def epochs(net, quick):
             await net.each(net.fetch, [late, wiped], root)
             await net.each(net.read_back, members, root, 1)
         await net.statuses()
+
+
+async def rosters(net, quick):
+    """Exactly a third of the stake lacks a set, and later has one that the others lack."""
+    await net.create(12, stakes=[1] * 12, schedule=list(range(8)))
+    most, third, first = range(8), range(8, 12), net.file["epoch"][0]
+    for stake, informed, others in ((2, most, third), (3, third, most)):
+        validators = [{**validator, "stake": stake} for validator in first["validators"]]
+        epoch = {**first, "first_slot": net.slot() + 3, "validators": validators}
+        net.add_epoch(epoch)
+        await net.each(net.call, informed, "/v1/epochs", epoch)
+        for node in third:
+            net.set_aside(node, "goes by another set")
+        for _ in range(3):
+            slot, _ = await net.next_slot()
+            await net.each(net.call, third, f"/v1/slots/{slot}", b"")
+        # One of the others restarts, and at first hears only the third.
+        restarted = net.random.choice(most)
+        await net.kill(restarted)
+        await net.each(net.pause, net.live)
+        await net.start(restarted)
+        await asyncio.sleep(SETTLED_S)
+        await net.call(restarted, "/v1/status", outvoted=False)
+        await net.each(net.resume, set(most) - {restarted})
+        await asyncio.sleep(2 * SETTLED_S)
+        for _ in range(4):
+            slot, _ = await net.next_slot()
+            await net.each(net.call, third, f"/v1/slots/{slot}", b"")
+            await spread(net, slot, 500_000)
+            for node in net.nodes:
+                await net.call(node, "/v1/status", outvoted=node in third, ready=node in most)
+            await asyncio.sleep(1)
+        await net.each(net.call, others, "/v1/epochs", epoch)
+        for node in third:
+            net.take_back(node)
+        await asyncio.sleep(2 * SETTLED_S)
+        for node in net.nodes:
+            await net.call(node, "/v1/status", outvoted=False, ready=True)

@@ -3,19 +3,20 @@
 import asyncio
 import json
 
-from network import PATIENCE_S
+from network import KEEP_ASKING_S, PATIENCE_S
+from promises import MEND_S
 
 FLAWS = ["one-bad-chunk", "bad-parity", "spliced", "false-length", "dirty-padding"]
 LIES = ["corrupt-chunk", "corrupt-proof", "corrupt-header", "withhold", "false-holdings"]
 
 
-async def crooked(net, quick):
+async def crooked(net, quick, roots=2, upstreams=()):
     """Only the testnet has liars and crooked proposers, so it runs the nodes. The clients are ours."""
     count, liars, latecomer = 16, list(range(11, 16)), 10
-    # Validator i proposes block i: five that are inconsistent, two roots at once, and honest ones.
+    # Validator i proposes block i: five that are inconsistent, several roots at once, and honest ones.
     conducts = (
         [f'{{ inconsistent = "{flaw}" }}' for flaw in FLAWS]
-        + ["{ equivocate = 2 }"]
+        + [f"{{ equivocate = {roots} }}"]
         + ['"honest"'] * 3
     )
     scenario = net.work / "crooked.toml"
@@ -24,6 +25,11 @@ async def crooked(net, quick):
         f'[network]\nregions = "world"\nloss = {{ rate = 0.05 }}\n[node]\nslot_s = 3\n'
         f"[[adversaries]]\nwho = {{ list = {liars} }}\ndo = {json.dumps(LIES)}\n"
         f'[[events]]\nat_s = -3\nfor_s = 24\ndo = "kill"\nwho = {{ list = [{latecomer}] }}\n'
+        + "".join(
+            "[[followers]]\ncount = 1\nclasses = [{ mbps = 50 }]\n"
+            f"upstreams = [{{ list = {listed}, count = {len(listed)} }}]\n"
+            for listed in upstreams
+        )
         + "".join(
             f"[[blocks.list]]\nslot = {i}\nproposer = {i}\nconduct = {conduct}\n"
             f"size_mb = {0.1 if i < len(FLAWS) else 0.6}\n"
@@ -43,11 +49,12 @@ async def crooked(net, quick):
         liars=liars,
         inconsistent=list(range(len(FLAWS))),
         equivocators=[len(FLAWS)],
+        upstreams=upstreams,
     )
     asked, last_block = {}, asyncio.Event()
 
     async def ask(node, root):
-        status = await net.fetch(node, root)
+        status = await net.fetch(node, root, MEND_S + 2 if node >= count else KEEP_ASKING_S)
         if status == 422:
             await net.call(node, f"/v1/blocks/{root}/evidence")
         elif status == 200:
@@ -65,9 +72,14 @@ async def crooked(net, quick):
                 last_block.set()
 
     net.on_event = on_event
-    await net.each(net.join, set(net.nodes) - {*liars, latecomer})
+    await net.each(net.join, {*net.nodes, *net.followers} - {*liars, latecomer})
     await asyncio.wait([net.background(last_block.wait())], timeout=2 * PATIENCE_S)
     await asyncio.gather(*asked.values())
     await net.join(latecomer)
     await asyncio.gather(*(ask(latecomer, root) for root in asked))
     await net.statuses()
+
+
+async def crooked_with_followers(net, quick):
+    """The same with five roots in one slot, and followers that have liars for upstreams."""
+    await crooked(net, quick, roots=5, upstreams=[[9, 11, 12, 13], [9], [14, 15]])

@@ -6,6 +6,7 @@ import signal
 import time
 
 from commitment import Layout, root_of
+from history import CUSTODY_SLOTS
 from statements import chunks_of
 
 
@@ -40,7 +41,8 @@ async def timed(net, quick):
 
 async def chaos(net, quick, contents=None):
     """Uneven blocks in every short slot, past the end of custody, while nodes fail without pause."""
-    await net.create(12 if quick else 20, slot_ms=300 if quick else 600)
+    retained = ["--retained-slots", CUSTODY_SLOTS]
+    await net.create(12 if quick else 20, slot_ms=300 if quick else 600, flags=retained)
     slots, published, busy, rng = 135 if quick else 200, {}, set(), net.random
     # Half of the nodes never have their disks harmed, so that their promises last to the end.
     fragile = set(net.nodes[::2])

@@ -179,6 +179,21 @@ async def bad_requests(net, published, bare):
         await net.call(proposer, path, good, token="x", expect=[401], why="it demands its token")
 
 
+async def items_at_once(net, quick):
+    """Three blocks of known items at a time, so that a node drafts one while it mends another."""
+    await net.create(4, slot_ms=300, flags=["--told-slots"], schedule=[0, 1, 2, 3])
+    for _ in range(10):
+        blocks = [draw(net, size) for size in (1_000_000, 2_000_000, 2_000_000)]
+        await gossip(net, [item for block in blocks for item in block], net.live, missed=0.01)
+        slot, _ = await net.next_slot(3)
+        answers = await asyncio.gather(
+            *(net.publish(slot - back, listed(block)) for back, block in enumerate(blocks))
+        )
+        for answer in filter(None, answers):
+            await net.each(net.fetch, net.live, answer["root"])
+    await net.statuses()
+
+
 async def chaos_with_items(net, quick):
     """The trial `chaos`, with every block on one of the paths."""
 

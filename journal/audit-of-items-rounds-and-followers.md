@@ -1,0 +1,59 @@
+# An audit of items, rounds and followers
+
+An auditor who wrote none of the code listed what the documents and the HTTP API promise, failed real nodes under load, and judged what their
+clients sent and got back. To repeat it, on a quiet machine:
+
+    conformance/run --seed 1
+
+## The promises
+
+Those of [the last audit](audit-of-the-new-core.md) still stand, and their checks apply to every new trial. These are new, and so are the checks in bold.
+
+| promise | checks | trials |
+|---|---|---|
+| `known`, `ahead` and compression change no root, verdict, custody or certificate, whatever was guessed or lost | 1 to 3, 5 | `items`, `chaos_with_items`, `rounds`, `followers` |
+| Less than the block travels, and what went ahead counts into the proposer's cap | 4c, 4d | `timed_items` |
+| A live node answers `known`, `ahead`, `supply` and `publish` | **9d** | `items_at_once`, and all others |
+| With rounds, distance and retention count heights. A proposer may be named late, and a round that was never named is fetched by root | 2c, 2g, 5a to 5c | `rounds` |
+| A name cannot be changed, and a proposer that restarts in its round signs nothing else | 7a, 7b, 9a | `rounds` |
+| Custody lasts for the network's retention, by default ten minutes | 5a to 5c | `old_blocks`, to the last of 6,000 slots |
+| *Expired* is said only past retention, and is said where the node can know, even far behind | **10a**, **10b** | `old_blocks`, `rounds` |
+| A supplied block has its own root, outlasts a kill, is served for the retention, and there is a limit | **10c**, **10d** | the same |
+| A wanted root reaches a chain that has it, at 16 a second at most | **10e**, **10f** | the same |
+| A root is fetched under any slot, however many others its slot has | 2c | `rounds`; five roots in `crooked_with_followers` |
+| A follower is never wrong, and gets each verdict that one working upstream has | 1b, 3a, **11a** | `followers`, `crooked_with_followers` |
+| It cannot publish, gives no receipt, and gets nothing unless it is listed | **11b**, 9a | `followers` |
+| Followers neither delay a block nor take its proposer over the cap | 2a, 4 | `timed_followers` |
+| `explain` names the block, its proposer and its verdict | **12a** | `followers`, `rounds` |
+| A node is not ready if most of the stake goes by another set, and a third cannot make it so | **13a** | `rosters` |
+
+The documents give no time for 9d, 10e and 11a. We took 12 s, 30 s and 30 s. Each new check has a forgery, which every run must catch.
+`rounds` and `followers` kill, stop and pause nodes throughout, and give them empty or old disks.
+
+## The first pass
+
+At c039f1c, with seed 1. All figures are real, from a release build on 32 shared cores. **The load was 44 to 240**, so timing says little.
+The old trials made 38,000 requests and the new ones 24,000. None met wrong bytes, a lost chunk, a false certificate, a second root or an abort.
+
+| broken | where | why |
+|---|---|---|
+| 2g, 9d | `rounds`, `chaos_with_items`, `items_at_once` | **A deadlock.** See below |
+| 2c, once | `interface` | A node that was short of CPU took its loopback for a downlink of 7.8 Mbps, "measured". It kept to that, and lacked a 46 MB block 36 s after its header. Load began it, but the node did not recover |
+| 4d, once | `timed_items` | A block that only compresses, to about a half, cost each receiver 1.09 of its length, and another cost 0.98. At the node that we looked at, 0.45 was surplus |
+| 5c, 193 times | both `chaos` trials | The check was out of date. It wanted pruning after 120 slots, where 1,000 are now retained |
+| 2a, 2b, 2g, 2i | seven trials | Late answers, with p99 2.80 s in `timed`. Outside `timed` nearly all fell in the same 20 s, as the other trials started and the load passed 200 |
+
+**The deadlock.** A node stopped answering `known` and `publish` for ever, while it went on relaying and said that it was ready. The thread that works on the
+cache belonged to a rayon pool. While it held the cache's lock and waited for the coding pool, rayon gave it its own next job, which took the lock again.
+It needs only one block's draft to overlap another's mending. The simulator has no threads, and `--quick` has no such overlap. `items_at_once`
+reproduces it with four nodes in seconds.
+
+**Two corrections to the suite.** Checks now take the retention from the roster, which makes 5a and 5b stricter, and `chaos` asks for 100 slots so that it still
+outlasts them. The forgery for 2a delayed followers' answers, which 2a does not count, and was missed once; it now delays validators'.
+
+## What this does not show
+
+- A power cut, more than 32 nodes, or the Rust handle other than through HTTP.
+- Hostile followers, lying recipes, or hundreds of roots in one slot. The lab has those.
+- That `explain` names the right *bound*. A client cannot know it.
+- The cap on a proposer whose items went ahead, across a restart, or when the block does not use them.
