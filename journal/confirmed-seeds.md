@@ -11,7 +11,7 @@ Monitors said nothing while their lane flowed, and complained when it had holes.
 - **A lane's vote can be captured.** Liars are most of seven monitors in one lane of six, and most of three in one of four. Now and then that is half of the lanes.
   The proposer then spent its allowance, and was silent until 6.2 s.
 
-Each had been getting rules: accusers and vouchers, lanes with a liar, a mode that ignores claims, early bursts by lot, and a test for whether a liar was only dead.
+Each had been getting rules: accusers and vouchers, lanes with a liar, a mode that ignores claims, and a test for whether a liar was only dead.
 
 ## What we chose
 
@@ -54,10 +54,29 @@ So a wait counts only as far as the lane has been confirmed, and that preference
 | the second, and no entries outside the sample in a lane with a liar | 6.5 | |
 
 The last three rows met stronger attackers, who vouch for each other's seeds in every lane. Even so the whole sample tells them apart cleanly: within a second,
-every honest seed lacked exactly the liars' 41%, and every captured seed the other 59%. So the share need not be weighed, only counted.
+every honest seed lacked exactly the liars' 41%, and every captured seed the other 59%. So what has not reached a majority counts in full.
 Liars are half of 112 monitors less than once in 10,000 draws, and half of 60 about once in 300.
 
 **Wrong guess:** that entries outside the sample are a way in for attackers, and should go once a lane is suspect. In a captured lane they are often the only honest ones.
+
+## Attacking it
+
+We then wrote three attacks against the new rules. All three worked, and they are now in `scenarios/attacks`.
+
+| mean p99 of 3 or 4 seeds, s | before | after | what mended it |
+|---|--:|--:|---|
+| `captured-short-blocks` | 6.5 or never; 6.5 with complaints too | 0.96 | entries get none of a short block's extra margin, and chance picks among them where a limit is under a burst |
+| `seeds-for-a-bare-majority` | 2.96 | 2.77 | a seed that has spread is still unconfirmed by the share that lack it |
+| `seeds-captured-by-good-conduct` | 2.74 | 2.67 | two early bursts of each lane go by lot, a rule that we had just deleted |
+
+The first was an old hole. A block of 0.5 MB has gone before any report can come. So that a healthy one need not wait, entries could have extra seeds at risk, and liars that seemed best took nearly all.
+Every attack until then had used blocks of 2 MB or more. With no evidence, only an even spread is safe.
+
+The three mends cost 8 ± 7 ms in `scaled`, 31 ± 30 ms of the median among lone liars, and 20 ± 10 ms in `ahead-64`, whose recipe is a short block. `five-regions`, `fast-rounds` and `brief-storm` moved by 5 ms at most.
+Four bursts by lot gain 75 ± 120 ms more against the third attack, and cost honest networks another 9 ms.
+
+**What is left.** Liars that claim to be near and idle get most of the first seeds, and keep them for as long as they deliver. Whenever they stop, finding that out costs about 0.5 s.
+A block of 50 kB reaches the honest entries in time, but takes up to 3.9 s: its lanes have too few chunks for a receiver to see which provider withholds.
 
 ## A turn with no warning
 

@@ -51,7 +51,8 @@ pub(super) struct Budget {
     slow_downlink: Option<f64>,
     allowance: f64,
     margin: f64,
-    /// A healthy block must not wait for news. If it is so short that it would, this much more is risked.
+    /// A healthy block must not wait for news. If it is so short that it would, this much more is
+    /// risked in the uplink. Entries get none of it, or liars could have all of a short block.
     extra: f64,
     /// The share of seeds that have been lost, of those whose fate is known.
     loss: f64,
@@ -109,9 +110,8 @@ impl Budget {
     }
 
     /// Each window of time brings a new allowance, and so a new margin.
-    fn margin_at(&self, now: Time) -> f64 {
-        let extra = self.extra * (1.0 - self.loss / HEAVY_LOSS).max(0.0);
-        self.margin * (1.0 + (now - self.started_at).div_duration_f64(WINDOW)) + extra
+    fn growth(&self, now: Time) -> f64 {
+        1.0 + (now - self.started_at).div_duration_f64(WINDOW)
     }
 
     /// When to ask again, unless the next piece may go now. `arrived_and_lost` counts the chunks that have
@@ -121,8 +121,10 @@ impl Budget {
             self.review_at = now + STEP;
             let (arrived, lost) = arrived_and_lost();
             self.loss = loss_share(arrived, lost);
-            self.limit =
-                self.margin_at(now) + self.tuning.ack_gain * arrived * chunk_cost(self.layout);
+            let extra = self.extra * (1.0 - self.loss / HEAVY_LOSS).max(0.0);
+            self.limit = self.margin * self.growth(now)
+                + extra
+                + self.tuning.ack_gain * arrived * chunk_cost(self.layout);
             // Bursts would overflow the router, and leave the link idle in between.
             let free = (self.limit - self.spent).max(chunk_cost(self.layout));
             let per_s = (1.0 / ROUND_TRIP.as_secs_f64())
@@ -142,7 +144,9 @@ impl Budget {
     /// How many chunks may be at risk at one of so many `entries`, in a lane with this `share`.
     pub fn entry_limit(&self, now: Time, share: f64, entries: usize) -> f64 {
         let part = (ONE_LIAR_IN * share / entries.max(1) as f64).min(1.0);
-        part * self.margin_at(now) / chunk_cost(self.layout)
+        // A small block has a large margin, but has only n chunks for liars to take.
+        let most = f64::from(self.layout.n()) / ONE_LIAR_IN;
+        part * (self.margin / chunk_cost(self.layout)).min(most) * self.growth(now)
     }
 }
 

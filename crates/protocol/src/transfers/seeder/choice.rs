@@ -66,18 +66,45 @@ impl Seeder {
         contacts: &Contacts,
         peers: &Peers,
     ) -> Option<PeerId> {
-        let tiers: Vec<_> = (contacts.of_lane(lane))
+        let mut tiers: Vec<_> = (contacts.of_lane(lane))
             .filter(|&peer| self.is_usable(peer, peers) && peers.links.answers(peer))
             .map(|peer| (tier(now, peer, contacts, peers), peer))
             .collect();
         let fit = tiers.iter().filter(|&&(tier, _)| tier != Tier::Poor).count();
         let limit = self.budget.entry_limit(now, self.share(lane, contacts), fit);
-        (tiers.into_iter())
-            .filter(|&(_, peer)| self.is_ready(now, peer, peers))
-            .filter(|&(_, peer)| self.at_risk(now, peer, lane) < limit)
-            .map(|(tier, peer)| (tier, self.cost_ms(now, peer, lane, contacts, peers), peer))
-            .min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))
-            .map(|(.., peer)| peer)
+        // Where a limit is less than a burst, chance decides who gets one, and nothing that they claim.
+        tiers.sort_by_key(|&(_, peer)| self.lot(peer));
+        let step = f64::from(self.burst_chunks) / tiers.len() as f64;
+        let open = tiers.into_iter().zip(0..).filter(|&((_, peer), nth)| {
+            self.is_ready(now, peer, peers)
+                && self.at_risk(now, peer, lane) + f64::from(nth) * step < limit
+        });
+        let open: Vec<_> = open.map(|(entry, _)| entry).collect();
+        let by_lot = open.iter().find(|&&(tier, peer)| {
+            self.goes_by_lot(lane, contacts)
+                && tier != Tier::Poor
+                && self.entries.count(peer) == 0
+                && self.is_drawn(peer, lane, contacts)
+        });
+        by_lot.map(|&(_, peer)| peer).or_else(|| {
+            let cost_ms = |peer| self.cost_ms(now, peer, lane, contacts, peers);
+            let costs = open.iter().map(|&(tier, peer)| (tier, cost_ms(peer), peer));
+            costs.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., peer)| peer)
+        })
+    }
+
+    /// An order of the entries that changes with each block.
+    fn lot(&self, peer: PeerId) -> u64 {
+        let root = self.block.root.as_bytes();
+        let factor = u64::from_le_bytes(*root.first_chunk().expect("a hash is longer")) | 1;
+        factor.wrapping_mul(u64::from(peer.0) + 1)
+    }
+
+    /// Whether a lane's next burst goes by lot. Those are its second, fourth and so on, since a slow
+    /// first burst would leave downlinks idle. In a small network every entry is soon tried anyway.
+    fn goes_by_lot(&self, lane: usize, contacts: &Contacts) -> bool {
+        let nth = self.lanes[lane].spent / self.burst_chunks;
+        nth % 2 == 1 && nth / 2 < self.tuning.samples as u32 && !contacts.is_full_mesh()
     }
 
     /// The delay that one more burst through this entry would add.

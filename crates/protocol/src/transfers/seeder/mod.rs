@@ -52,6 +52,9 @@ tunable! {
     /// What an entry costs until most monitors have had one of its seeds. One in three may be a liar.
     /// It is less where uplink is scarce, since copying must then be shared among all.
     unproven_ms = 400.0;
+    /// This many early bursts of each lane go to members of the sample by lot, whatever they cost.
+    /// Otherwise liars could be the only entries to prove themselves, and begin to withhold later.
+    samples = 2.0;
     /// An entry's *doubt* is this many times the mean time that its seeds have gone unconfirmed.
     doubt_gain = 8.0;
     /// Waits count until this long after the newest confirmed seed was given.

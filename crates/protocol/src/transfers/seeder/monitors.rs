@@ -64,8 +64,13 @@ impl Monitors {
         lacking(self.holders[usize::from(index)].in_lane, self.of_lane.get(lane).map_or(0, |&n| n))
     }
 
+    /// The share of all monitors that lack it.
+    pub fn lacking_overall(&self, index: u16) -> f64 {
+        lacking(self.holders[usize::from(index)].all, self.all)
+    }
+
     /// Whether most of all the monitors hold it.
     pub fn has_spread(&self, index: u16) -> bool {
-        lacking(self.holders[usize::from(index)].all, self.all) < 0.5
+        self.lacking_overall(index) < 0.5
     }
 }

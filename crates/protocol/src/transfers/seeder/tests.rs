@@ -181,10 +181,10 @@ fn with_cheap_entry() -> (Rig, PeerId) {
 }
 
 #[test]
-fn an_entry_gets_only_its_part_of_the_margin_until_most_monitors_hold_its_seeds() {
+fn an_entry_gets_only_its_part_of_the_margin_until_well_over_half_of_the_monitors_hold_its_seeds() {
     // It is one of 16 entries, of which five may lie.
     let part = 0.63 * LARGE_K as f64 * 3.0 / 16.0;
-    for reports in [0, 7, 8] {
+    for reports in [0, 8, 14] {
         let (mut rig, cheap) = with_cheap_entry();
         rig.tick();
         rig.send_within(usize::MAX, ms(500));
@@ -192,7 +192,7 @@ fn an_entry_gets_only_its_part_of_the_margin_until_most_monitors_hold_its_seeds(
         rig.world.wait(ms(1100));
         rig.report(&everybody()[..reports], &[]);
         let more = count(&rig.send(LARGE_K * 2 / 3), cheap) as f64;
-        assert_eq!(more < part / 3.0, reports < 8, "{more} of {part}");
+        assert_eq!(more < part / 3.0, reports < 14, "{more} of {part}");
     }
 }
 

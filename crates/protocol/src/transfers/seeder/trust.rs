@@ -6,7 +6,7 @@
 use tracing::debug;
 
 use super::entries::Seed;
-use super::{Seeder, Tuning};
+use super::{Lane, Seeder, Tuning};
 use crate::cx::Cx;
 use crate::overlay::Contacts;
 use crate::tunable::millis;
@@ -16,7 +16,7 @@ impl Seeder {
     /// How far a seed is unconfirmed, from 0 to 1.
     fn lacking(&self, now: Time, seed: &Seed, lane: usize) -> f64 {
         if self.monitors.has_spread(seed.index) {
-            0.0
+            self.monitors.lacking_overall(seed.index)
         } else if now - seed.given_at < millis(self.tuning.monitor_ms) {
             self.monitors.lacking_in(lane, seed.index)
         } else {
@@ -81,8 +81,11 @@ impl Seeder {
             let confirmed = self.entries.latest(contacts.of_lane(lane), is_confirmed);
             self.lanes[lane].confirmed_until = confirmed.max(spread).unwrap_or_default();
         }
-        let Some(latest) = spread else { return };
-        let before = latest.min(cx.now.before(millis(self.tuning.monitor_ms)));
+        let wait = millis(self.tuning.monitor_ms);
+        // If every chunk has gone and none has spread, liars may have them all.
+        let is_spent = self.lanes.iter().all(Lane::is_empty);
+        let Some(latest) = spread.max(is_spent.then(|| cx.now.before(2 * wait))) else { return };
+        let before = latest.min(cx.now.before(wait));
         let is_overdue =
             |seed: &Seed| seed.given_at <= before && !self.monitors.has_spread(seed.index);
         for (peer, chunks) in self.entries.take_back(is_overdue) {

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::membership::Turn;
+use crate::tunable::millis;
 use crate::wire::Load;
 
 /// Half of the block has gone, so long ago. The lane's first member is by far the nearest.
@@ -126,6 +127,49 @@ fn a_lane_whose_seeds_nobody_confirms_is_still_fed() {
     rig.report(&everybody(), &rig.members.clone());
     rig.send(usize::MAX);
     assert!(!rig.seeder.has_work());
+}
+
+#[test]
+fn a_third_that_seem_best_in_every_way_get_under_half_of_a_short_block() {
+    let liars: Vec<_> = everybody().into_iter().step_by(3).collect();
+    for k in [32, 100] {
+        let mut rig = Rig::with(k, Tuning::default(), |world, _| {
+            outside(&liars).into_iter().for_each(|peer| world.miss_probes(peer, 1));
+        });
+        rig.send_within(usize::MAX, ms(500));
+        assert!(liars.iter().map(|&liar| count(&rig.log, liar)).sum::<usize>() < k);
+    }
+}
+
+#[test]
+fn if_every_chunk_has_gone_and_none_has_spread_they_all_go_again() {
+    let mut rig = Rig::new();
+    rig.send(usize::MAX);
+    rig.tick();
+    assert!(!rig.seeder.has_work());
+    rig.world.wait(2 * millis(Tuning::default().monitor_ms));
+    rig.tick();
+    assert!(rig.seeder.lanes.iter().all(|lane| lane.sent == 0));
+}
+
+#[test]
+fn a_few_early_bursts_go_by_lot_however_cheap_one_entry_seems() {
+    for samples in [0, 2] {
+        let tuning = Tuning { samples: samples as f64, ..Tuning::default() };
+        let mut rig = Rig::with(K, tuning, |world, members| {
+            let mut config = config(ME);
+            config.tuning.overlay.entries = 15.0;
+            config.tuning.overlay.sample_share = 2.0;
+            *world = World::with(config, world.epoch.clone(), SLOT);
+            world.link(everybody());
+            members[1..].iter().for_each(|&peer| world.measure(peer, ms(5000)));
+            world.measure(members[0], ms(1));
+            members.iter().for_each(|_| world.tend_overlays(Turn::Near));
+        });
+        let picks = rig.send(K / 4);
+        let used = rig.members[1..].iter().filter(|&&peer| count(&picks, peer) > 0);
+        assert_eq!(used.count(), samples);
+    }
 }
 
 #[test]
