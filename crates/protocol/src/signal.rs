@@ -90,6 +90,8 @@ pub(crate) enum Demand {
     Standing(f64),
     /// A share for pieces that were asked for, until the given time.
     Request(f64, Time),
+    /// None until the given time, whatever else is demanded.
+    Pause(Time),
 }
 
 /// Why the holders of a block are of interest.

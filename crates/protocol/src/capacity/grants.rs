@@ -60,6 +60,7 @@ struct Shares {
     /// The useless pieces that it has sent since, and until when they are held against it.
     unasked: u32,
     unasked_until: Time,
+    paused_until: Time,
 }
 
 /// The state of the link as a step began.
@@ -99,7 +100,8 @@ impl Grants {
     /// A peer's grant, in bytes a second, from a downlink of this `rate`.
     pub fn grant(&self, now: Time, peer: PeerId, rate: f64) -> f64 {
         let shares = self.shares.get(&peer);
-        if shares.is_some_and(|s| s.unasked >= MAX_UNASKED && now < s.unasked_until) {
+        let is_cut = |s: &Shares| s.unasked >= MAX_UNASKED && now < s.unasked_until;
+        if shares.is_some_and(|s| is_cut(s) || now < s.paused_until) {
             return 0.0;
         }
         let request = shares.filter(|s| now < s.request_until).map(|shares| shares.request);
@@ -119,14 +121,15 @@ impl Grants {
 
     pub fn on_demand(&mut self, now: Time, peer: PeerId, demand: Demand) {
         let shares = self.shares.entry(peer).or_default();
-        (shares.asked_until, shares.unasked) = (now + ASKED_FOR, 0);
         match demand {
+            Demand::Pause(until) => return shares.paused_until = until,
             Demand::Standing(share) => shares.standing = Some(share),
             Demand::Request(share, until) => {
                 shares.request = share;
                 shares.request_until = until;
             }
         }
+        (shares.asked_until, shares.unasked) = (now + ASKED_FOR, 0);
     }
 
     /// A live block's proposer has sent a piece of it. Those that came before this node could accept

@@ -50,7 +50,7 @@ use crate::cx::Cx;
 use crate::ledbat::Ledbat;
 use crate::signal::{Alias, Goal, Shipment, Signal};
 use crate::tunable::millis;
-use crate::wire::{Hop, Message, Piece, PieceId};
+use crate::wire::{Hop, Piece, PieceId};
 use crate::{Answer, BlockId, Config, Dropped, IndexSet, Offence, PeerId, Purpose};
 use crate::{Slot, Time, Tuning};
 
@@ -60,8 +60,6 @@ const FLOWING: Duration = Duration::from_millis(300);
 /// subscribers finish. Otherwise one peer that kept asking could hold up all background work.
 const STRAGGLERS: Duration = Duration::from_millis(1500);
 /// A chunk's sender is asked for its proof after this long, plus a round trip with its queues.
-/// Usually the proof is only a little behind, on a path of its own.
-const PROOF_PATIENCE: Duration = Duration::from_millis(25);
 /// If the window has room for this long, no further fetch is waiting for it: one starts in two ticks.
 const WINDOW_IDLE: Duration = Duration::from_millis(75);
 /// The most blocks for which one peer may have requests open.
@@ -509,7 +507,7 @@ impl Transfers {
         }
         downlink::grant_requests(cx, &self.memory, spare);
         let is_reading = self.read_for_askers(cx, env);
-        self.ask_for_proofs(cx, env);
+        self.tend_waiting(cx, env);
         is_reading
             || !self.waiting.is_empty()
             || self.memory.iter().any(|transfer| {
@@ -535,20 +533,6 @@ impl Transfers {
             is_sending |= cx.now - transfer.used_at() < FLOWING;
         }
         reads > 0 || is_sending
-    }
-
-    fn ask_for_proofs(&mut self, cx: &mut Cx, env: &Env) {
-        let expired = self.waiting.expire(cx.now, |_| false);
-        cx.counters.dropped.add(Dropped::UncheckablePiece, expired);
-        let rtt = |peer| env.peers.links.get(peer).and_then(|link| link.recent_rtt());
-        let patience = |peer| PROOF_PATIENCE + rtt(peer).unwrap_or_default();
-        for (peer, alias, group) in self.waiting.overdue_proofs(cx.now, patience) {
-            if let Some(transfer) =
-                self.memory.by_alias(alias).filter(|transfer| transfer.fetcher().is_some())
-            {
-                cx.send(peer, Message::NeedProof(transfer.id(), group));
-            }
-        }
     }
 
     pub fn check_invariants(&self, catalog: &Catalog, env: &Env) {

@@ -1,8 +1,10 @@
 //! The rig for all of a block's life, and the tests of what blocks compete for.
 
+use super::waiting::PROOF_PATIENCE;
 use super::*;
 use crate::fixture::*;
 use crate::signal::Demand;
+use crate::wire::Message;
 use crate::wire::PieceId::{Chunk, Proof};
 use crate::{Header, Output, Slot};
 

@@ -319,3 +319,13 @@ fn useless_pieces_cost_a_peer_its_grant_for_a_while_unless_it_was_asked_or_propo
     link.now += PATH_MEMORY;
     assert!(!is_cut_by(&mut link, 1));
 }
+
+#[test]
+fn a_pause_outweighs_every_other_demand_until_it_ends() {
+    let mut link = Downlink::new();
+    link.grants.on_demand(link.now, PEER, Demand::Pause(link.now + NANO));
+    link.grants.on_demand(link.now, PEER, Demand::Standing(0.1));
+    assert_eq!(link.share(PEER), 0.0);
+    link.now += NANO;
+    assert!(link.share(PEER) > 0.0);
+}

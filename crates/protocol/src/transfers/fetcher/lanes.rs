@@ -36,6 +36,8 @@ tunable! {
     withholding = 0.25;
     /// A new source is granted this many times its lane's share, with which it catches up.
     catch_up_share = 2.0;
+    /// Until it has sent a piece that could be checked, it is granted only this many.
+    trial_share = 0.4;
     /// The time over which a whole block is judged to have stalled.
     stall_ms = 600.0;
     /// The first such time is longer. Liars may have the seeds and the lanes at first, and moving
@@ -137,6 +139,8 @@ struct Lane {
 /// A member that has been asked for a lane beside its source.
 struct Challenger {
     peer: PeerId,
+    /// Its lane's part of the block.
+    share: f64,
     /// When others may be tried instead, if it has not won.
     late_at: Time,
     /// Whether it claimed chunks that this node lacks, and so owes an answer.
@@ -221,7 +225,11 @@ impl LaneMonitor {
         if lane.source == Some(peer) {
             lane.is_delivering = true;
         } else if let Some(challenger) = lane.challenger.as_mut().filter(|c| c.peer == peer) {
-            challenger.lead.get_or_insert(0);
+            if challenger.lead.is_none() {
+                challenger.lead = Some(0);
+                let share = self.tuning.catch_up_share * challenger.share;
+                cx.raise(Signal::Grant(peer, Demand::Request(share, cx.now + CATCH_UP)));
+            }
         } else if let Some((_, showing)) = lane.left.iter_mut().rfind(|(old, _)| *old == peer) {
             if *showing == Showing::Silent {
                 *showing = Showing::Blameless;
@@ -395,11 +403,11 @@ impl LaneMonitor {
         }
         let late_at = now + link.recent_rtt().unwrap_or_default() + ANSWER_TIME;
         lane.challenger =
-            Some(Challenger { peer, late_at, has_claimed: ahead >= NOISE, lead: None });
+            Some(Challenger { peer, share, late_at, has_claimed: ahead >= NOISE, lead: None });
         lane.attempts = 0;
         lane.query_at = now;
         cx.raise(Signal::Keep(peer, view.peers.links.linger()));
-        let demand = Demand::Request(self.tuning.catch_up_share * share, now + CATCH_UP);
+        let demand = Demand::Request(self.tuning.trial_share * share, now + CATCH_UP);
         cx.raise(Signal::Grant(peer, demand));
         let missing = self.epoch.lanes().chunks(at, held.layout()).difference(held.chunks());
         cx.send(peer, held.want(self.block, missing));

@@ -222,8 +222,15 @@ fn a_member_is_tried_only_if_it_was_asked_and_is_further_on_than_the_path_explai
     let missing = rig.coming[rig.lane].iter().copied().collect();
     let want = rig.held.want(rig.block.id(), missing);
     assert_eq!(effects.sent(), [(member, want)], "a claim does not stop the source");
-    let grant = Demand::Request(strict().catch_up_share / 4.0, rig.world.now() + CATCH_UP);
-    assert_eq!(pick!(effects.signals, Signal::Grant(peer, d) => (*peer, *d)), [(member, grant)]);
+    rig.monitor.on_relayed(&mut rig.world.cx, member, rig.lane);
+    let stages = [(effects, strict().trial_share), (rig.world.effects(), strict().catch_up_share)];
+    for (effects, share) in stages {
+        let grant = Demand::Request(share / 4.0, rig.world.now() + CATCH_UP);
+        assert_eq!(
+            pick!(effects.signals, Signal::Grant(peer, d) => (*peer, *d)),
+            [(member, grant)]
+        );
+    }
     assert!(rig.offer(member, 500).is_empty());
     assert!(rig.monitor.sources().any(|peer| peer == member), "it is stopped with the rest");
 }
