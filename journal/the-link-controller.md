@@ -157,3 +157,8 @@ The share of the slowest links that padding takes, among 64 validators, in eithe
 Nodes that had started together probed together, and a slow node helps its fast peers as much as any other does. Blocks of 200 kB, which last
 for two readings, wore downlinks down by up to a quarter, and each such error cost a confirming train. That alone is 0.8% of a minute. The first minute
 takes 2.5% of the fastest links and 6.7% of the slowest, nearly all in its first 15 s.
+
+### Size
+
+`capacity/` has 1,957 lines without its tests, against 1,885 before the rewrite, so it has not shrunk. The part that decides has: the controller, the judge and
+the prober are 795 lines, where the estimate, the search and the prober were 875. It has 12 tuning values, against 22.
