@@ -108,7 +108,7 @@ Seeds 6,000,100 to 6,000,700 falsify estimates and change links. Seven broke a p
 | a small block took 2.7 s | no downlink was known yet, so the block opened at the rate that uses its allowance in 6 s | it opens near the pace |
 | a downlink of 46 MB/s was measured at 0.7 | half of the helpers refused, so trains stopped growing, which was taken for a full link | that needs a queue or loss on the median path |
 
-Two seeds still take 2.2 and 2.4 s. Both have two validators, where one path cannot tell a node's own link from its peer's. The next 600 seeds broke nothing.
+One seed, 6,000,473, still takes 2.2 s. It has two validators, where one path cannot tell a node's own link from its peer's. The next 600 seeds broke nothing.
 On a later build two more did. In each, a proposer died, came back with only a guess, and spent its block's whole allowance on its own router: the margin guards only seeds.
 Such an allowance now takes 2 s to spend, by when readings have come.
 
