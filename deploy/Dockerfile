@@ -6,7 +6,7 @@ FROM rust:1.95-slim-bookworm AS build
 WORKDIR /src
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
-RUN cargo build --release --locked -p swell --no-default-features \
+RUN cargo build --release --locked -p swell-cli --no-default-features \
  && strip --strip-debug target/release/swell
 
 FROM debian:bookworm-slim

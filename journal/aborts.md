@@ -45,6 +45,9 @@ it needs one. **We guessed wrong twice:** that a small memory was enough, and th
 shown to help, and is gone. The longer scripts stay, because a derived list ends at each item by the toss of a coin, so that random
 bytes had made two steps on average. The lesson is to make every cap small in the fuzzer, and not only the one that comes to mind.
 
+We put the bug back once more at `5538a18`, when the fuzzer had blobs too. One run of three found it, after 9,440 inputs, and the other two had not in 12 minutes. So
+one short run is no proof of absence.
+
 The wider fuzzer then found another abort within minutes. A block that had stopped being live kept the monitor of its lanes, and with it
 an epoch that the node could forget. It takes a late epoch and a leap of about 100 slots, so no peer can cause it.
 

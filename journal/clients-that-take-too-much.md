@@ -17,7 +17,7 @@ figures come from a throwaway script. The commands below repeat each fault as a 
 | makes 180 gets, and never reads | 71 MB become 364, with no limit | 71 become 225 |
 | makes 2,000 gets of absent roots, 500 at once | all 404, though few were searched for | 512 are 404, and 1,488 are 429 |
 
-    cargo test -p swell --test clients
+    cargo test -p swell-cli --test clients
     cargo test -p swell-node --test overload --test hostile_calls
 
 ## Connections

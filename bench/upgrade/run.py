@@ -37,7 +37,7 @@ def build(work, release, patch):
         shutil.copy(ROOT / name, tree)
     # In the usual target directory, cargo would later take the patched crates for up to date.
     target = ROOT / "target/upgrade"
-    cargo = ["cargo", "build", "--quiet", "--locked", "-p", "swell", "--target-dir", target]
+    cargo = ["cargo", "build", "--quiet", "--locked", "--bin", "swell", "--target-dir", target]
     cargo += ["--release"] if release else []
     program = target / ("release" if release else "debug") / "swell"
 
