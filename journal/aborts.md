@@ -51,6 +51,14 @@ one short run is no proof of absence.
 The wider fuzzer then found another abort within minutes. A block that had stopped being live kept the monitor of its lanes, and with it
 an epoch that the node could forget. It takes a late epoch and a leap of about 100 slots, so no peer can cause it.
 
+## A node that waited for itself
+
+The conformance suite found a node that never published again, and said that it was ready. The thread that works on items held the cache's lock and waited for
+the coding pool. It was itself a rayon thread, and those run their own pool's other jobs while they wait. One of these wanted the lock.
+
+Plain threads would mend that, but a job's parallel loops would then spill into rayon's global pool, on every core and at full priority. So a crew keeps its pool, and
+takes its jobs from a queue of its own. No job can now begin inside another, in any crew.
+
 ## Three answers that a late epoch or a restart made stale
 
 Each kept a conclusion after its premise had changed. Each has a test that failed first.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
@@ -38,22 +38,32 @@ pub struct QueueDrops {
     pub client: u64,
 }
 
-/// Some threads and their queue.
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Some threads and their queue. Each thread finishes one job before it begins another.
+///
+/// They are a pool's, so that a job's parallel loops stay on them. But the queue is not the pool's: a
+/// thread that waits for another pool runs its own pool's jobs meanwhile, under any lock that it holds.
 pub struct Crew {
-    pool: Arc<ThreadPool>,
+    queue: mpsc::Sender<Job>,
     jobs: Arc<AtomicUsize>,
     max_jobs: usize,
 }
 
 impl Crew {
+    /// The threads end once it has been dropped, and its jobs are done.
     pub fn new(name: &'static str, threads: usize, nice: i32, max_jobs: usize) -> io::Result<Self> {
-        let pool = ThreadPoolBuilder::new()
-            .num_threads(threads)
-            .thread_name(move |_| format!("swell-{name}"))
-            .start_handler(move |_| lower_priority(nice))
-            .build()
-            .map_err(io::Error::other)?;
-        Ok(Self { pool: Arc::new(pool), jobs: Arc::default(), max_jobs })
+        let (queue, waiting) = mpsc::channel::<Job>();
+        let (waiting, jobs) = (Mutex::new(waiting), Arc::<AtomicUsize>::default());
+        let unfinished = jobs.clone();
+        pool(name, threads, nice)?.spawn_broadcast(move |_| {
+            let next = || waiting.lock().ok()?.recv().ok();
+            while let Some(job) = next() {
+                job();
+                unfinished.fetch_sub(1, Ordering::Relaxed);
+            }
+        });
+        Ok(Self { queue, jobs, max_jobs })
     }
 
     /// Queues a job, unless the queue is full.
@@ -61,14 +71,18 @@ impl Crew {
         if self.jobs.load(Ordering::Relaxed) >= self.max_jobs {
             return false;
         }
-        let jobs = self.jobs.clone();
-        jobs.fetch_add(1, Ordering::Relaxed);
-        self.pool.spawn_fifo(move || {
-            job();
-            jobs.fetch_sub(1, Ordering::Relaxed);
-        });
-        true
+        self.jobs.fetch_add(1, Ordering::Relaxed);
+        self.queue.send(Box::new(job)).is_ok()
     }
+}
+
+fn pool(name: &'static str, threads: usize, nice: i32) -> io::Result<ThreadPool> {
+    ThreadPoolBuilder::new()
+        .num_threads(threads)
+        .thread_name(move |_| format!("swell-{name}"))
+        .start_handler(move |_| lower_priority(nice))
+        .build()
+        .map_err(io::Error::other)
 }
 
 /// Only Linux gives each thread a priority of its own.
@@ -107,7 +121,7 @@ pub struct Workers {
 
 impl Workers {
     pub fn new(store: Arc<Store>, mailer: Mailer, coding_threads: usize) -> io::Result<Self> {
-        let coding = Crew::new("coding", coding_threads, 3, usize::MAX)?.pool;
+        let coding = Arc::new(pool("coding", coding_threads, 3)?);
         coding.spawn_fifo(warm_up);
         Ok(Self {
             store,
@@ -242,5 +256,19 @@ mod tests {
         drop(release);
         workers.coding.install(|| ());
         assert_eq!(std::iter::from_fn(|| inbox.next()).count(), 3);
+    }
+
+    #[test]
+    fn a_crew_begins_no_job_while_another_waits_for_the_coding_pool() {
+        let (crew, coding) = (Crew::new("test", 1, 0, 8).unwrap(), pool("test", 1, 0).unwrap());
+        let (first, order) = mpsc::channel();
+        let second = first.clone();
+        crew.spawn(move || {
+            coding.install(|| std::thread::sleep(std::time::Duration::from_millis(200)));
+            first.send(1).unwrap();
+        });
+        crew.spawn(move || second.send(rayon::current_num_threads() + 1).unwrap());
+        drop(crew);
+        assert_eq!(Vec::from_iter(order), [1, 2]);
     }
 }
