@@ -4,7 +4,7 @@ import math
 import re
 from collections import defaultdict
 
-from promises import MEND_S, OWED_S, answered, judged_askings, promise
+from promises import MEND_S, answered, judged_askings, promise
 from tamper import FORGERIES
 
 # docs/embedding.md: a node reports so many wanted roots in a second, and holds so many supplied blocks.
@@ -20,16 +20,6 @@ def _slot_given(get):
 
 def _is_expired(get):
     return get["status"] == 404 and get["json"]["error"] == "expired"
-
-
-@promise("9d", timing=True)
-def calls_return(h):
-    """A live node answers within 12 s when it is given items or a block."""
-    for e in h.all("known") + h.all("ahead") + h.all("supply") + h.all("publish"):
-        due = e["began"] + OWED_S
-        is_plain = "expect" not in e and "wait=" not in e["path"]
-        if is_plain and h.live(e["node"], e["began"], min(e["t"], due)):
-            yield e["status"] is not None and e["t"] <= due, e
 
 
 @promise("10a")
@@ -189,7 +179,6 @@ def _receipt_of_follower(h, _):
 
 FORGERIES.update(
     {
-        "9d": lambda h, e: e.update(status=None, json={}),
         "10a": _expired_at_once,
         "10b": lambda h, e: e["json"].update(error="missing"),
         "10c": lambda h, e: e["json"].update(root="00" * 32),

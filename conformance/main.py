@@ -12,9 +12,11 @@ import time
 import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from string import ascii_lowercase
 
 import chain_promises  # noqa: F401 - it adds to the promises
 import history
+import node_promises  # noqa: F401 - so does this
 import tamper
 from network import Network
 from promises import PROMISES, delivery_times, p99, uploads
@@ -26,6 +28,7 @@ TRIAL_LIMIT_S = 280
 # These run after the rest, which are load enough for one machine.
 SECOND_BATCH = (
     "rounds",
+    "signing_in_rounds",
     "old_blocks",
     "followers",
     "rosters",
@@ -95,6 +98,7 @@ def forge(name, directory):
 
 def report(pool, out, names):
     """Prints the verdicts. Returns whether the suite passed."""
+    names = sorted(names, key=lambda name: (name.rstrip(ascii_lowercase).zfill(2), name))
     directories = sorted(path.parent for path in out.glob("*/record.jsonl"))
     results = dict(zip(directories, pool.map(judge, directories, [names] * len(directories))))
     passed = bool(results)

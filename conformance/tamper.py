@@ -153,6 +153,7 @@ FORGERIES = {
     "9a": lambda h, e: e.update(status=418),
     "9b": lambda h, e: e.update(json={}),
     "9c": lambda h, e: e.update(status=int(e["status"] == 0)),
+    "9d": lambda h, e: e.update(status=None, json={}),
 }
 
 

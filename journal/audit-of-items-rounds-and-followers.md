@@ -15,7 +15,7 @@ Those of [the last audit](audit-of-the-new-core.md) still stand, and their check
 | Less than the block travels, and what went ahead counts into the proposer's cap | 4c, 4d | `timed_items` |
 | A live node answers `known`, `ahead`, `supply` and `publish` | **9d** | `items_at_once`, and all others |
 | With rounds, distance and retention count heights. A proposer may be named late, and a round that was never named is fetched by root | 2c, 2g, 5a to 5c | `rounds` |
-| A name cannot be changed, and a proposer that restarts in its round signs nothing else | 7a, 7b, 9a | `rounds` |
+| A name cannot be changed, and a proposer that restarts in its round signs nothing else | 7a, 7b, 9a | `rounds`, `signing_in_rounds` |
 | Custody lasts for the network's retention, by default ten minutes | 5a to 5c | `old_blocks`, to the last of 6,000 slots |
 | *Expired* is said only past retention, and is said where the node can know, even far behind | **10a**, **10b** | `old_blocks`, `rounds` |
 | A supplied block has its own root, outlasts a kill, is served for the retention, and there is a limit | **10c**, **10d** | the same |
@@ -48,8 +48,11 @@ cache belonged to a rayon pool. While it held the cache's lock and waited for th
 It needs only one block's draft to overlap another's mending. The simulator has no threads, and `--quick` has no such overlap. `items_at_once`
 reproduces it with four nodes in seconds.
 
-**Two corrections to the suite.** Checks now take the retention from the roster, which makes 5a and 5b stricter, and `chaos` asks for 100 slots so that it still
+**Three corrections to the suite.** Checks now take the retention from the roster, which makes 5a and 5b stricter, and `chaos` asks for 100 slots so that it still
 outlasts them. The forgery for 2a delayed followers' answers, which 2a does not count, and was missed once; it now delays validators'.
+And in a run with seed 2, which met the deadlock again, 7b blamed a proposer that lost its disk and signed a second root. It had died before any peer saw its first header,
+and then [it may](../docs/guarantees.md#also). The check's witness held the same bytes from the next round. Where bytes are in several slots, a witness must now have announced
+that header. `signing_in_rounds` was added for the case in which peers have seen it, and held in all eight variants.
 
 ## What this does not show
 

@@ -1,6 +1,7 @@
 """A chain with heights and rounds, and blocks that are past their retention."""
 
 import asyncio
+import itertools
 import os
 import time
 
@@ -135,6 +136,42 @@ async def rounds(net, quick):
         (f"{slot + 1}/block", b"x", [403], "until it is named, nobody has a slot"),
     ]:
         await net.call(0, f"/v1/slots/{path}", body, expect=expect, why=why)
+    await net.statuses()
+
+
+async def signing_in_rounds(net, quick):
+    """A proposer comes back in its round without its disk, and is named at once or 5 s later.
+    Its peers may have restarted too, and so have forgotten the name."""
+    await net.create(8, flags=["--rounds-per-height", ROUNDS])
+
+    async def name(node, slot):
+        key = net.roster.keys[net.roster.proposer(slot)]
+        await net.call(node, f"/v1/slots/{slot}/proposer", {"key": key})
+
+    for loss, delay_s, peers_restart in itertools.product(("wipe", "roll back"), (0, 5), (0, 1)):
+        proposer = net.random.choice(net.nodes)
+        await net.kill(proposer)
+        net.snapshot(proposer)
+        await net.start(proposer)
+        slot, _ = await net.next_slot(ROUNDS + 1)
+        net.roster.named[slot] = proposer
+        net.note("name", slot=slot, node=proposer)
+        await net.each(name, net.nodes, slot)
+        await net.each(net.ready, net.nodes)
+        net.note("attack", loss=loss, delay_s=delay_s, peers_restart=peers_restart, slot=slot)
+        if first := await net.publish(slot, os.urandom(50_000), dispersed=True):
+            await net.each(net.fetch, net.live, first["root"])
+        peers = set(net.nodes) - {proposer} if peers_restart else set()
+        await net.each(net.kill, [proposer, *peers])
+        net.roll_back(proposer)
+        if loss == "wipe":
+            net.wipe(proposer)
+        await net.each(net.start, peers)
+        await net.start(proposer)
+        await asyncio.sleep(delay_s)
+        await name(proposer, slot)
+        for _ in range(2):
+            await net.publish(slot, os.urandom(5000))
     await net.statuses()
 
 
