@@ -120,12 +120,14 @@ these are the milliseconds to pack, send and unpack 16 MB on two cores, in the c
 - **We took an item that was not found to be unused.** Unused items raise the proposer's cap, so those misses let it send 3% too much, which the search caught. If the finder has skipped any bytes, only
   what cannot fit in the gaps now counts. An item that is built around another of 128 bytes or more can still be missed and counted.
 - **We priced every recipe for 100 Mbps.** The table has what compressing changed (simulated, mean p99 of four blocks, 24 validators, ms). The price now follows the slowest tenth of the proposer's contacts, and a recipe
-  must promise 10 ms. A recipe with no parity had also been priced as dearer than a block, so blocks that compress only a little were sent plainly.
+  must promise 10 ms. A recipe with no parity had also been priced as dearer than a block, so blocks that compress only a little were sent plainly. We then capped the rate at 500 Mbps, and at 100 for
+  known items, because on fast links the conformance suite rightly found every byte travelling again. That gives back one cell, which is simulated with one coding thread where a node has four.
 
   | slowest links, block, share left | 100 Mbps, 16 MB, 0.55 | the same, 0.8 | 400, 16 MB, 0.55 | 1,000, 16 MB, 0.55 | 400, 0.7 MB, 0.55 | 1,000, 0.7 MB, 0.55 |
   |---|--:|--:|--:|--:|--:|--:|
   | before | −542 | 0 | −68 | +19 | +14 | +13 |
-  | now | −542 | −146 | −68 | 0 | 0 | 0 |
+  | with the network's rate | −542 | −146 | −68 | 0 | 0 | 0 |
+  | with that capped | −542 | −146 | −68 | +19 | 0 | 0 |
 
 ## What is left
 

@@ -33,6 +33,8 @@ const PACKING_NS: f64 = 1.5;
 /// A small block's time is mostly its path's, and then less is saved than the bytes suggest.
 const MIN_GAIN: f64 = 0.03;
 const MIN_GAIN_S: f64 = 0.01;
+/// A chain that names its items wants their bytes saved, so they are priced at 100 Mbps at most.
+const KNOWN_LINK_BYTES_PER_S: f64 = 12.5e6;
 
 /// A node with an empty cache may take this many times as long as with the plain block. For 16 MB at
 /// 100 Mbps that is 0.1 s more, and it may lose a round trip before more comes.
@@ -172,7 +174,8 @@ impl Maker<'_> {
         let layout = plan.layout;
         let chunks_cost =
             |chunks: u32| CHUNK_COST * f64::from(chunks) * layout.chunk_bytes() as f64;
-        let (plain, rate) = (chunks_cost(layout.k()), self.options.link_bytes_per_s);
+        let most = if known_bytes > 0 { KNOWN_LINK_BYTES_PER_S } else { f64::INFINITY };
+        let (plain, rate) = (chunks_cost(layout.k()), self.options.link_bytes_per_s.min(most));
         let mut limits =
             LONGEST_LITERALS.into_iter().filter(|&limit| limit < block.len()).peekable();
         loop {

@@ -70,9 +70,9 @@ fn each_path_beats_the_plain_block_in_time_and_all_but_ahead_in_bytes() {
 }
 
 #[test]
-fn a_block_is_not_compressed_for_links_that_are_faster_than_that() {
+fn a_small_block_is_not_compressed_for_fast_links() {
     let seeded = |times: u64| {
-        let mut plan = plan(8, "[blocks]\ncount = 1\nsize_mb = 2\nitems.compress_to = 0.55");
+        let mut plan = plan(8, "[blocks]\ncount = 1\nsize_mb = 1\nitems.compress_to = 0.55");
         for validator in &mut plan.validators {
             validator.link.up_bps *= times;
             validator.link.down_bps *= times;
@@ -81,7 +81,7 @@ fn a_block_is_not_compressed_for_links_that_are_faster_than_that() {
         counters.map(|counters| counters.sent_bytes.get(Purpose::Seed)).sum::<u64>()
     };
     let (slow, fast) = (seeded(1), seeded(100));
-    assert!(slow < 2_000_000 && fast > 2_000_000, "{slow} {fast}");
+    assert!(slow < 1_000_000 && fast > 1_000_000, "{slow} {fast}");
 }
 
 /// Loses every blob of items, if it is so inclined.
