@@ -27,7 +27,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Explaining a block](explaining-a-block.md) on a live node, and [comparing rosters](comparing-rosters.md) without trusting a third.
 - [Clients that take too much](clients-that-take-too-much.md).
 - [What a certificate proves](certificates.md), and why every node keeps the whole block.
-- [Rounds, named proposers and old blocks](rounds-and-history.md).
+- [Rounds, named proposers and old blocks](rounds-and-history.md), and [a chain on CometBFT](cometbft.md) beside its own gossip.
 - [Followers](followers.md): full nodes that get what validators can spare, and need no failure detector.
 - [What a real chain needed](chain-api.md), and [NAT, IPv6 and small MTUs](awkward-networks.md).
 

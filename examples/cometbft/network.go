@@ -188,6 +188,7 @@ func (n *network) take(r report) error {
 	case finalised:
 		if n.hashes[r.Height] == nil {
 			n.hashes[r.Height] = r.Hash
+			n.trimLogs()
 			if r.Height%10 == 0 {
 				log.Printf("Height %d is final.", r.Height)
 			}
@@ -202,6 +203,18 @@ func (n *network) take(r report) error {
 		}
 	}
 	return nil
+}
+
+// trimLogs deletes all but the newest files of each write-ahead log, as CometBFT does only at 1 GB. It
+// writes every part of a block there as often as it comes, and a restart reads only the last height.
+func (n *network) trimLogs() {
+	const kept = 3
+	for i := range n.heights {
+		files, _ := filepath.Glob(filepath.Join(homeOf(n.folder, i), "data", "cs.wal", "wal.???"))
+		for _, file := range files[:max(len(files)-kept, 0)] {
+			_ = os.Remove(file)
+		}
+	}
 }
 
 // start runs a validator's processes: its Swell node if it has one, and CometBFT with the application.
