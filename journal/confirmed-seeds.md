@@ -40,6 +40,7 @@ The honest now have k seeds at 1.6 s instead of 1.8. The p99 gains less, since t
 `brief-storm`, where every uplink is full, was at first 19 ms slower and over 2 s in 4 blocks of 15. We blamed the reports' bytes, but fewer reports made it worse (+31 ms).
 Seeds that had merely not been reported yet made doubt a noise in the balance of load, and the preference for proven entries left the copying to three of seven.
 So a wait counts only as far as the lane has been confirmed, and that preference fades as uplink gets scarce: −5 ± 15 ms.
+The first of those also holds only where uplink is scarce. Elsewhere it gained nothing, and cost 186 ± 181 ms in `seeds-captured-by-good-conduct`.
 `scaled` and `scaled-storm` are 23 ± 16 and 24 ± 20 ms faster than with complaints.
 
 ## Colluders
@@ -67,7 +68,7 @@ We then wrote three attacks against the new rules. All three worked, and they ar
 |---|--:|--:|---|
 | `captured-short-blocks` | 6.5 or never; 6.5 with complaints too | 0.96 | entries get none of a short block's extra margin, and chance picks among them where a limit is under a burst |
 | `seeds-for-a-bare-majority` | 2.96 | 2.77 | a seed that has spread is still unconfirmed by the share that lack it |
-| `seeds-captured-by-good-conduct` | 2.74 | 2.67 | two early bursts of each lane go by lot, a rule that we had just deleted |
+| `seeds-captured-by-good-conduct` | 2.74 | 2.67, and 2.53 in other seeds with the last rule above | two early bursts of each lane go by lot, a rule that we had just deleted |
 
 The first was an old hole. A block of 0.5 MB has gone before any report can come. So that a healthy one need not wait, entries could have extra seeds at risk, and liars that seemed best took nearly all.
 Every attack until then had used blocks of 2 MB or more. With no evidence, only an even spread is safe.
@@ -82,3 +83,8 @@ A block of 50 kB reaches the honest entries in time, but takes up to 3.9 s: its 
 
 `attack-third-late-turns` still lost blocks after [the standing sample](winning-back.md#a-standing-sample). Its proposer had none: the sample stood only where the chain drives the slots,
 and this chain has slots by the clock and names its proposers late. A node now keeps one whenever it does not know who proposes next.
+
+## At full size
+
+`tidewater-liars`, 1,000 validators and 16 MB. With complaints its first block took 2.04 s (seed 101), and with reports 1.93. Eight blocks of seed 2101, five of them from the slowest
+proposers, had a p99 of 1.91 s and a worst block of 1.97, before the three mends above. After them the first block of seed 2202 took 1.86.

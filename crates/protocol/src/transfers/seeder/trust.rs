@@ -31,7 +31,8 @@ impl Seeder {
     }
 
     /// What an entry's unconfirmed seeds add to its cost. The time that all seeds need to be reported says
-    /// nothing of any entry, so waits count only as far as the lane has been confirmed.
+    /// nothing of any entry, and upsets the balance of load. So where uplink is scarce, waits count
+    /// only as far as the lane has been confirmed.
     /// The monitors that lack one count by the cube of their share, so a slow or lying few add little.
     pub(super) fn doubt_ms(
         &self,
@@ -42,7 +43,8 @@ impl Seeder {
     ) -> f64 {
         let Tuning { doubt_gain, doubt_prior_ms, earlier_doubt_ms, .. } = self.tuning;
         let overtaken = self.lanes[lane].confirmed_until + millis(self.tuning.overtaken_ms);
-        let until = overtaken.clamp(now.before(millis(self.tuning.monitor_ms) / 2), now);
+        let grace = millis(self.tuning.monitor_ms / 2.0 * contacts.cost().scarcity());
+        let until = overtaken.clamp(now.before(grace), now);
         let wait_ms = |seed: &Seed| {
             self.lacking(now, seed, lane).powi(3) * (until - seed.given_at).as_secs_f64() * 1e3
         };
