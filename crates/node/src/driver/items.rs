@@ -47,11 +47,8 @@ impl Locked<'_> {
 pub struct Items {
     pub planner: Planner<Draft>,
     pub stock: Arc<SharedStock>,
-    /// The planner gives it one job at a time, and nothing else may. While a job waits for the coding
-    /// pool its thread would start the other, which would wait for ever for the first one's lock.
-    crew: Crew,
-    /// Counts what the cache gave to each block.
-    counting: Arc<Crew>,
+    /// The planner gives it one job at a time.
+    crew: Arc<Crew>,
     coding: Arc<ThreadPool>,
     mailer: Mailer,
 }
@@ -65,9 +62,8 @@ impl Items {
     ) -> io::Result<Self> {
         let planner = Planner::new(config).with_room(stock.room_ahead());
         let stock = SharedStock { usage: stock.usage().into(), stock: stock.into() };
-        let crew = Crew::new("items", 1, 5, usize::MAX)?;
-        let counting = Arc::new(Crew::new("hits", 1, 5, usize::MAX)?);
-        Ok(Self { planner, stock: Arc::new(stock), crew, counting, coding, mailer })
+        let crew = Arc::new(Crew::new("items", 1, 5, usize::MAX)?);
+        Ok(Self { planner, stock: Arc::new(stock), crew, coding, mailer })
     }
 
     fn start(&self, work: Work<Draft>) {
@@ -76,12 +72,12 @@ impl Items {
         let report = move |done| mailer.send_blocking(|driver| driver.finish_work(done));
         match work {
             Work::Mend(header, draft, parity) => {
-                let counting = self.counting.clone();
+                let crew = self.crew.clone();
                 self.coding.spawn_fifo(move || {
                     let (done, used) = Stock::mend(&header, draft, parity);
                     report(done);
                     if let Some(used) = used {
-                        counting.spawn(move || stock.lock().with(|stock| stock.record(&used)));
+                        crew.spawn(move || stock.lock().with(|stock| stock.record(&used)));
                     }
                 });
             }
