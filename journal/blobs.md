@@ -110,3 +110,8 @@ slot, and the next busiest 5.7 to 8.2 (100 validators, three seeds).
 
 **Wrong guess:** that a ration is harmless where the block has spread, because it ends in a round trip. It dropped the requests that it refused, so a lane that moved to an honest node got an eighth of the block and then silence. And it got
 the block's own chunks first, which mend no draft. Requests now wait for the ration's end, and parity goes first. Among 20 validators of whom a fifth withhold, the worst of 36 blocks went from 3.19 s to 1.22.
+
+## On separate machines
+
+Real, at `7129259`, on the [same 32 machines](the-first-hop.md#on-separate-machines) with steady caps: `bench/machines.py run --ahead`, one run of 14 blocks of 16 MB. The p50 was 0.23 s, the p99 **0.36**, and the slowest pair 0.44.
+A validator received 1.25 times the block on average, and a proposer sent 2.01 times at most.

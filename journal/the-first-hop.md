@@ -96,3 +96,16 @@ What is left is the first half second, in which a third of the seeds go to liars
 The proposer could spread its seeds evenly over a random sample, always, and hear no monitors. That deletes 322 lines, and at `9e27627` it was 165 ± 62 ms faster
 against a tenth that collude. It was 20 to 45 ms slower among honest nodes, and 280 ms slower among lone liars, who then get a third of the whole block.
 It can be run from [bench/experiments/oblivious-seeding](../bench/experiments/oblivious-seeding).
+
+## On separate machines
+
+Real, at `7129259`: 32 machines with four cores, the production binary, 16 MB blocks and no rates declared (`bench/machines.py`). Three sites were 90 to 220 ms apart. The caps were made outside Swell:
+eight at 100 Mbps, and the rest at 300 or 400. Before 16 of the 20 blocks, the proposer's cap was changed, 2 to 20 s before its turn.
+
+| the proposer's link | blocks | it believed, as a multiple of the truth | their slowest pairs |
+|---|--:|--:|--:|
+| fell from 400 or 1,000 Mbps to 100 | 8 | 1.06 to 10.2 | 1.61 to 1.67 |
+| rose from 100 to 400 or 1,000 | 8 | 0.10 to 1.01 | 1.59 to 1.65 |
+| did not change | 4 | 1.01 | 1.56 to 1.63 |
+
+That is one run. Its p99 was 1.64 s, and nothing was undelivered. At `9e27627` one such block in eight had taken 7.7 s.
