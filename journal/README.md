@@ -50,6 +50,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [An audit of the new core](audit-of-the-new-core.md), and [of items, rounds and followers](audit-of-items-rounds-and-followers.md), on real processes.
 - [Aborts and stale answers](aborts.md), and why the fuzzer had missed them.
 - [Attackers that collude](attackers.md), and what each attack did to the first version.
+- [Relays and receivers under attack](relays-under-attack.md): levels, challengers, and grants that junk takes away.
 - [Searching for attacks](searching-for-attacks.md).
 - [A search that also draws chains and clients](wider-search.md).
 - [Late blocks, traced](late-blocks-traced.md), and how many links a node has.

@@ -1,5 +1,7 @@
 # A third that colludes
 
+[A later entry](relays-under-attack.md) changes how providers serve and how lanes move.
+
 ## The problem
 
 [Attackers that collude](attackers.md) could lose a block in two ways. They won the proposer's seeds and
