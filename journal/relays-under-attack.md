@@ -64,7 +64,8 @@ time it found, within its first 20 runs, something that no hand-made attack had.
   takes 3.4 to 3.7 s, and its second 2.0 to 2.4 s. It also hangs up and dials again, which makes a node forget that peer's grant and waiting
   pieces, and leaves it blameless. We think that this is why, and have not shown it.
 
-That is far too short a search to say that there is no third.
+After step 7, 59 more runs with `--without hang-up` found `found-headless-pieces`, which is of the same kind. Its worst block of 16 took 3.5 s, and 3.0 s on two fresh seeds. We did
+not trace it. These searches are far too short to say that there is nothing worse.
 
 ## Options that we did not take
 
