@@ -137,6 +137,26 @@ On an earlier build, probing sooner gained nothing, nor did treating uplink as s
 for the slowest links left 2.1 to 2.2 s. What bounds it is that nobody knows yet which relays are slow, so a quarter of the load falls on them. Of eight fresh seeds, seven took
 1.75 to 2.33 s. The eighth took 3.5: its proposer had lost its disk, so [its cap](the-upload-cap.md) had allowed it 23 links for 16 lanes.
 
+### A receiver that never climbed back
+
+In one real run, 8 validators shared 32 cores at a load of 140 to 250. One came to believe in a downlink of 7.8 Mbit/s, and still lacked a block of 46 MB after 36 s.
+The host stayed overloaded, so we cannot say that the node had stopped waiting for cores. But it answered most requests within 0.1 s, and the other six receivers had the block in 11 s.
+
+We multiplied one receiver's estimate by 0.02, just before a block of 8 MB on links of 100 Mbit/s. Among 8 or 12 validators it sometimes stuck.
+In the run that we traced, four peers sent pieces, a reading needed five, and no train runs beside a live block. Nothing could move the estimate, so the block kept its own pace low.
+The record of the real run does not show its paths, so this cause is likely there and not proven.
+
+The quorum guards against peers' word. What has arrived on a downlink is the node's own count, and needs none. So two periods that bring over 1.1 times the estimate
+now count as carried, on however few paths. Grants add up to 1.2 times the estimate, so a link with room does bring that. We did not lower the quorum, since a few thin paths could then cut an estimate.
+
+| the receiver's time, simulated, 6 seeds each | before, s | after, s |
+|---|--:|--:|
+| a live block, 8 validators around the world | 3.9 to 6.0, and once not within the run | 2.3 to 3.3 |
+| the same with 12 | 2.0 to 4.0, and once not within the run | 2.0 to 2.4 |
+| a fetch by name after a restart, 5 to 12 validators | 2.1 to 6.2 | 2.1 to 6.2 |
+
+`scaled-storm`, `brief-storm` and `few-validators` did not move by a millisecond (12 paired seeds of 3 blocks). What is left: waiting for a core is still read as a queue, unless a timer is 125 ms late.
+
 ### Shared uplinks
 
 Only the first block or two are late: 1.9 to 2.3 s, and then 1.6 to 1.9 (three seeds of 12 blocks). Twenty validators share an uplink of a quarter of their sum, and no train of one

@@ -182,3 +182,25 @@ fn after_the_warm_up_padding_takes_at_most_a_hundredth_of_any_link_in_any_two_mi
         }
     }
 }
+
+/// Among few validators a block may come on too few paths for a reading, and no train runs beside it.
+#[test]
+fn a_receiver_that_believes_in_a_fiftieth_of_its_downlink_recovers_within_the_block() {
+    for count in [8, 12] {
+        let text = format!(
+            "warm_up_s = 18
+             validators = {{ count = {count}, classes = [{{ mbps = 100, declared = false }}] }}
+             network.regions = 'world'
+             blocks = {{ size_mb = 8, list = [{{ slot = 0, proposer = 2 }}] }}
+             events = [{{ at_s = -0.1, do = {{ falsify-downlink = 0.02 }}, who.list = [1] }}]"
+        );
+        let scenario = Scenario::parse(&text).unwrap();
+        for seed in 0..6 {
+            let overrides = Overrides { seed: Some(seed), blocks: None };
+            let summary = run(Plan::resolve(&scenario, overrides).unwrap()).summary;
+            // At the rate that it believes in, the block would take 32 s.
+            let is_soon = summary.undelivered == 0 && summary.max_s.is_some_and(|s| s < 5.0);
+            assert!(is_soon, "{count} validators, seed {seed}: {:?}", summary.max_s);
+        }
+    }
+}

@@ -386,6 +386,15 @@ impl Controller {
         Some(finding)
     }
 
+    /// Pieces came in that period, on too few paths for a reading. A downlink needs nobody's word for
+    /// what has arrived, so two periods that brought clearly more than its estimate still count.
+    pub fn on_unread_arrivals(&mut self) {
+        let least = self.recent[0].min(self.recent[1]);
+        if least > self.rate {
+            self.step(Event::Carried(AGREEMENT * least));
+        }
+    }
+
     /// The table of states, events and actions. It alone moves an estimate on evidence.
     fn step(&mut self, event: Event) {
         use {Event::*, State::*};

@@ -506,6 +506,9 @@ impl Capacity {
             let quorum = (view.contacts.len() - view.contacts.len() / 3).min(MIN_PATHS);
             let reading = reading.filter(|reading| reading.paths >= quorum);
             gauge.end_period(now, reading, direction == Direction::Up && !view.is_proposing);
+            if direction == Direction::Down && reading.is_none() && !carriers.is_empty() {
+                gauge.controller.on_unread_arrivals();
+            }
         }
     }
 
