@@ -41,7 +41,9 @@ impl Transfers {
             None => transfer.go_live(cx, label, overlay, self.tuning.fetcher, env),
         }
         // A recipe that needs no parity takes the place of its block, and travels as that would.
-        if !matches!(header.content(), Content::Recipe { parity: 0, .. }) {
+        if matches!(header.content(), Content::Recipe { parity: 0, .. }) {
+            transfer.limit_loosely(self.tuning.limit);
+        } else {
             let tuning = self.tuning.limit.with_loss(env.peers.capacity.usual_loss());
             transfer.limit_to(header.commitment().layout().k(), tuning);
         }

@@ -46,6 +46,7 @@ const RAISE_PART: u32 = 4;
 /// With fewer lanes, the providers do not have enough for a node that needs all k chunks.
 const MIN_LANES: usize = 3;
 
+const LOOSE_MARGIN: f64 = 0.55;
 /// Beyond this loss a margin costs too much of the proposer's cap.
 const MAX_LOSS: f64 = 0.08;
 
@@ -78,6 +79,16 @@ impl Transfer {
             seeder.limit_to(chunks);
         }
         self.limit = Some(Limit { tuning, chunks, has_asked: false, askers: IndexSet::EMPTY });
+    }
+
+    /// Limits only relays, and those to what is needed when a third of the lanes fail. A very fast link
+    /// would take all n chunks before its Stop arrived, and undo what a recipe has saved.
+    pub fn limit_loosely(&mut self, tuning: Tuning) {
+        let layout = self.held.layout();
+        self.limit_to(layout.k(), Tuning { margin: LOOSE_MARGIN, ..tuning });
+        if let State::Publishing(seeder) = &mut self.state {
+            seeder.limit_to(layout.n());
+        }
     }
 
     /// Says More, once, if what comes unasked is not going to be enough.
