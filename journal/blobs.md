@@ -43,6 +43,9 @@ The margin now grows by three times the loss that the node usually sees. Waiting
 
 At 10% loss that takes it from 0.72 to 0.41 (one seed). Holding back small blobs while another is on its way, as Nagle's algorithm does, changed nothing.
 
+A recipe with no parity stands for its block, and at first had no limit. On links of 2 Gbps nearly all its n chunks came before Stop, so a block that compressed to half was downloaded 1.0 to 1.09 times (real).
+Its relays are now limited to about 1.6 times k, and its seeds are not. That left a storm and a third attacking as they were (3 seeds each).
+
 ## The cap
 
 The cap is 2.4 times the block and the items that it leaves unused, so each byte of an item earns 2.4 whatever the block turns out to be. But most of that must be kept,
