@@ -105,6 +105,37 @@ either, and the 12 s of 2c run on.
 243b202 also changed what half of the search's seeds draw (those from 500 to 999 of each thousand). No test's
 seeds are among them, but a failure that was found with such a seed must be kept as a scenario file.
 
+## Items, rounds and followers
+
+Another reader, who wrote none of the code, took the changes since 9e27627, and compared the names, bounds and waits of all tests before and after.
+No scenario that existed then was changed. Verdicts with figures were run; the rest were read, with no bug planted.
+
+| change | was the old check wrong? | as strict? |
+|---|---|---|
+| 5744a95, 020de4a: P4 for blocks of items | they are new | the limit is the same, and the window and the unused items are as [promised](../docs/guarantees.md#4-the-proposers-upload-is-bounded). But the proposer's own count, which such blocks nearly always need, **left out probe trains**. Now it has them, which changed no verdict that we saw. P4 holds for 200 kB blocks while a quarter of the peers ask for trains. The suite's 4c still takes off the trains before the last items; in the record that we read there were none |
+| the same: P2a gives an empty cache 0.3 s | new | yes: only that validator, and only if the block has public items |
+| P2c and P3d count no follower as a holder | followers are new | yes: nothing changes without them |
+| 587bab3: F2 forgets the verdict of a process that has ended | yes: nobody held the block | yes: it is P2c's rule, and a test breaks it. The system [still breaks it](followers.md#what-is-left) in 3 of 225 drawn scenarios |
+| `one-good-upstream` went from 5 to 6 s | no | **no**. Now it is 5 s again: the p99 is 4.13 s, and the worst 5.44 |
+| 1e316b9: padding is under 1% in any *two* minutes | no: the target is one minute, and the system took 1.1% | **no**. Now it is one minute, and passes. That is one seed, with little to spare |
+| 1e316b9: two tests of the link's model wait longer | they described more frequent probes | 270 s of trains on a full link is stricter. Four minutes to find a link that has grown, where it was two, is **weaker**: an idle node is slower to notice, which is the price of the 1% |
+| c57d411: 2g excuses one skipped turn after rot in the guard | yes: it excused every later refusal | stricter |
+| e250be8: 4d, less than the block travels | new | it judges the mean of the receivers, and allows twice what a block that compresses to a half needs. When it [broke](audit-of-items-rounds-and-followers.md), its limit stayed |
+| 31ee544: the suite reads the retention from the roster | yes: the default changed | yes: the same at 100 slots, and custody is owed for longer otherwise |
+| 6c95d68: 7b wants a witness of the header, if several slots have the root | yes: holding the bytes shows nothing of that slot | yes for all other roots |
+| the test of a deep queue bounds the p99, and not the worst | the worst passed by 42 ms on one seed | it tells the rule from its absence, which the worst did not. It hides that on other seeds the worst pair takes up to 2.18 s |
+| 0a0853a, b1d446a, ddf7475, 45f8930, 3068a73: tests follow new behaviour | they described the old | yes. Most unit tests of the estimator and the seeder went with their code, and we did not match them one by one |
+| 9401153, 5538a18: long tests are ignored by `cargo test` | no | yes: `.ci/run` runs them |
+
+**One test passes by its seed.** `small_blocks_wait_for_a_large_one` allows a 2 MB block to lose 0.25 s to blocks of 100 kB every 250 ms, on links of 10 to 40 Mbps.
+Over seeds 0 to 11 it loses 0.10 to 0.54 s, and 0.32 s on average. Seven seeds miss the limit, and four break P2a, with 8 to 14 of 624 pairs late. The test has seed 0,
+which loses 0.21 s. When a further random draw in the prober turned it red, the draw was taken out. That chose a seed by other means, and mended nothing.
+An honest test runs all twelve with the same limit and P2a, and it fails today. We did not fit a limit to the result. The test stays, with a warning, and the miss
+is stated [beside the promise](../docs/guarantees.md#2-on-time-or-missing). The scheduler's entry gives [the cause and the cure](one-scheduler.md).
+
+**Two long tests failed during this reading,** and neither was changed. At 2a8417e, the regression `overhead-before-items-that-never-left-5000944` breaks P4 with or without
+the trains: 400,229 bytes against 397,684, for a block of 59 kB whose items were handed over for 11 s. Search seed 6000015 broke P2c at a06a2e4 and holds at 2a8417e. We do not know that its cause was mended.
+
 ## P4 left out control traffic
 
 Whenever the proposer's own counters were used, which is in every run with liars, only pieces of the

@@ -19,8 +19,8 @@ pub use run_dir::{Error, Recorder};
 
 /// How long after the start of a publish its traffic is counted.
 pub const TRAFFIC_WINDOW_S: f64 = 6.0;
-/// What a node sends that it does not count against any one block.
-pub const ROOTLESS: [Purpose; 2] = [Purpose::Upkeep, Purpose::Transport];
+/// What a node sends that it does not count against any one block. P4 counts it against each.
+pub const ROOTLESS: [Purpose; 3] = [Purpose::Upkeep, Purpose::Transport, Purpose::Train];
 
 /// A whole run.
 #[derive(Clone, Debug, PartialEq)]

@@ -25,6 +25,8 @@ fn a_node_that_catches_up_and_overrates_its_downlink_drains_its_queue() {
     assert!(shipped(text).p99_s.unwrap() < 1.3);
 }
 
+/// This guards one seed and shows no more. Of seeds 0 to 11, seven miss this limit and four break P2a,
+/// so a change that only draws other random numbers can turn it red. See `journal/checking-the-checks.md`.
 #[test]
 fn small_blocks_wait_for_a_large_one() {
     let largest = |small_mb| {

@@ -159,7 +159,7 @@ impl Meddler for Padding {
 
 #[test]
 #[ignore = "long: .ci/run runs it"]
-fn after_the_warm_up_padding_takes_at_most_a_hundredth_of_any_link_in_any_two_minutes() {
+fn after_the_warm_up_padding_takes_at_most_a_hundredth_of_any_link_in_any_minute() {
     let text = "
         warm_up_s = 30
         network.regions = 'world'
@@ -176,8 +176,8 @@ fn after_the_warm_up_padding_takes_at_most_a_hundredth_of_any_link_in_any_two_mi
     let shared = records.clone();
     run_meddled(plan, move |validator| Padding(shared[validator].clone(), None));
     for (validator, (record, rate)) in records.iter().zip(rates).enumerate() {
-        for span in record.lock().unwrap()[30..].windows(121) {
-            let shares = [0, 1].map(|way| (span[120][way] - span[0][way]) as f64 / rate / 120.0);
+        for span in record.lock().unwrap()[30..].windows(61) {
+            let shares = [0, 1].map(|way| (span[60][way] - span[0][way]) as f64 / rate / 60.0);
             assert!(shares.iter().all(|&share| share <= 0.01), "{validator}: {shares:?}");
         }
     }
