@@ -88,3 +88,18 @@ and this chain has slots by the clock and names its proposers late. A node now k
 
 `tidewater-liars`, 1,000 validators and 16 MB. With complaints its first block took 2.04 s (seed 101), and with reports 1.93. Eight blocks of seed 2101, five of them from the slowest
 proposers, had a p99 of 1.91 s and a worst block of 1.97, before the three mends above. After them the first block of seed 2202 took 1.86.
+
+## Where that leaves it
+
+At `09b60a2`, with one fresh seed each. These show no more than that, and most are shorter than their scenario's 20 blocks.
+
+| scenario | blocks | p99 | worst block | must |
+|---|--:|--:|--:|--:|
+| `tidewater-liars` | 6 | 1.89 | 1.94 | 2.0 |
+| the six `few/one-of-` files | 20 each | 1.71 to 2.06 | 2.06 | 3.2 |
+| `attack-third` | 8 | 2.39 | 2.47 | 2.8 |
+| `attack-third-100` | 12 | 2.22 | 2.31 | 2.8 |
+| `attack-third-late-turns` | 8 | 2.59 | 2.71 | 2.8 |
+| `compressible-attack` | 3 | 1.58 | 1.68 | 2.8 |
+| `lost-seeds` | 3 | 2.22 | 2.25 | 2.8 |
+| `core-takeover` | 1 | 2.72 | 2.72 | 2.8 |
