@@ -12,7 +12,9 @@ use crate::{AheadStatus, Slot, Time};
 
 /// What a byte may cost when a third of the entries lie, with its proofs and headers.
 const WORST_COST: f64 = 2.05;
-/// What it usually costs.
+/// What the pieces of even an empty block cost.
+const LEAST_COST_BYTES: usize = 30_000;
+/// What a byte usually costs.
 const USUAL_COST: f64 = 1.25;
 /// What a byte of an item brings at once. The worst cost is kept back.
 const AT_ONCE: f64 = CAP_IN_BLOCKS - WORST_COST;
@@ -150,13 +152,14 @@ impl Egress {
     /// The slot's block has its allowance. That loses what the items and the overhead have cost, and
     /// pays for the rest of them. If none went, peers may have provoked more overhead than they were
     /// worth, and the block keeps its worst cost all the same.
-    pub fn take_over_items(&mut self, now: Time, slot: Slot, block: Alias) {
+    pub fn take_over_items(&mut self, now: Time, slot: Slot, block: Alias, block_bytes: u64) {
         let Some(budget) = self.items.get_mut(&slot).and_then(|items| items.budget.take()) else {
             return;
         };
         let overhead = (self.overhead.total() - budget.overhead_before) as usize;
         if let Some(allowance) = self.accounts.get_mut(&block).and_then(|a| a.allowance.as_mut()) {
-            let spare = (allowance.bytes() as f64 * AT_ONCE / CAP_IN_BLOCKS) as usize;
+            let kept = (WORST_COST * block_bytes as f64) as usize + LEAST_COST_BYTES;
+            let spare = allowance.bytes().saturating_sub(kept);
             let spent = budget.allowance.spent();
             allowance.take(if spent > 0 { spent + overhead } else { overhead.min(spare) });
         }

@@ -135,7 +135,7 @@ fn overhead_since_items_that_never_left_comes_off_their_block_and_cannot_starve_
             rig.be_greedy();
         }
         rig.publish(block_bytes);
-        rig.egress.take_over_items(rig.world.now(), MY_SLOT, OWN);
+        rig.egress.take_over_items(rig.world.now(), MY_SLOT, OWN, block_bytes);
         rig.send_all(ms(6000));
         rig.sent(Purpose::Seed)
     };
