@@ -25,6 +25,9 @@ tunable! {
     entries = 128.0, at least 1.0;
     /// It draws this share of them by lot. Its providers and their standbys make up the rest.
     sample_share = 0.875;
+    /// It draws more if each entry would otherwise have to copy more than this many blocks to its
+    /// lane-mates, which happens beyond about 4,000 validators.
+    max_copies = 1.4, at least 0.01;
     /// If a turn can come without warning, so many of those stand in each lane at all times. Of
     /// fewer, attackers too often have all, or enough to outvote the rest.
     standing_sample = 3.0;

@@ -299,8 +299,13 @@ impl Overlay {
 
     /// How many members of each other lane are drawn by lot.
     fn sample_size(&self, turn: Turn) -> usize {
-        let Tuning { entries, sample_share, standing_sample, .. } = self.contacts.cost().tuning;
-        let full = (entries * sample_share) as usize / self.contacts.lane_count();
+        let Tuning { entries, sample_share, standing_sample, max_copies, .. } =
+            self.contacts.cost().tuning;
+        let lanes = self.contacts.lane_count();
+        // A lane's entries copy its share of the block to every member.
+        let copies = self.contacts.epoch().roster().validators().len() as f64 / lanes.pow(2) as f64;
+        let full =
+            ((entries * sample_share) as usize / lanes).max((copies / max_copies).ceil() as usize);
         match turn {
             Turn::Far => 0,
             // A standing sample doubles a node's links, so it is kept only where it may be needed.

@@ -157,6 +157,16 @@ fn a_node_whose_turn_can_be_a_surprise_keeps_a_sample_at_all_times() {
 }
 
 #[test]
+fn a_proposer_draws_more_entries_where_each_would_have_too_much_to_copy() {
+    let mut config = config(ME);
+    config.tuning.overlay.entries = 16.0;
+    // Each of the eight lanes copies one block.
+    config.tuning.overlay.max_copies = 0.25;
+    let mut rig = Rig::of(World::with(config, epoch(validators(0..64)), SLOT));
+    assert_eq!(rig.sample_after(20, Turn::Near).len(), 4);
+}
+
+#[test]
 fn a_member_that_never_fails_does_not_keep_its_seat_in_the_sample_for_ever() {
     let mut rig = Rig::large(validators(0..64));
     let first = rig.sample_after(5, Turn::Unknown)[0];
