@@ -124,7 +124,7 @@ No scenario that existed then was changed. Verdicts with figures were run; the r
 | 31ee544: the suite reads the retention from the roster | yes: the default changed | yes: the same at 100 slots, and custody is owed for longer otherwise |
 | 6c95d68: 7b wants a witness of the header, if several slots have the root | yes: holding the bytes shows nothing of that slot | yes for all other roots |
 | the test of a deep queue bounds the p99, and not the worst | the worst passed by 42 ms on one seed | it tells the rule from its absence, which the worst did not. It hides that on other seeds the worst pair takes up to 2.18 s |
-| 0a0853a, b1d446a, ddf7475, 45f8930, 3068a73: tests follow new behaviour | they described the old | yes. Most unit tests of the estimator and the seeder went with their code, and we did not match them one by one |
+| 0a0853a, b1d446a, ddf7475, 45f8930, 3068a73, a08a4c3, 048bea0, aa71943, 560d768: tests follow new behaviour | they described the old | yes. Most unit tests of the estimator and the seeder went with their code, and we did not match them one by one |
 | 9401153, 5538a18: long tests are ignored by `cargo test` | no | yes: `.ci/run` runs them |
 
 **One test passes by its seed.** `small_blocks_wait_for_a_large_one` allows a 2 MB block to lose 0.25 s to blocks of 100 kB every 250 ms, on links of 10 to 40 Mbps.
@@ -134,7 +134,9 @@ An honest test runs all twelve with the same limit and P2a, and it fails today. 
 is stated [beside the promise](../docs/guarantees.md#2-on-time-or-missing). The scheduler's entry gives [the cause and the cure](one-scheduler.md).
 
 **Two long tests failed during this reading,** and neither was changed. At 2a8417e, the regression `overhead-before-items-that-never-left-5000944` breaks P4 with or without
-the trains: 400,229 bytes against 397,684, for a block of 59 kB whose items were handed over for 11 s. Search seed 6000015 broke P2c at a06a2e4 and holds at 2a8417e. We do not know that its cause was mended.
+the trains: 400,229 bytes against 397,684, for a block of 59 kB whose items were handed over for 11 s. It passes since dac51aa, which mended the system. The bound
+now has [a stated exception](../docs/guarantees.md#why-the-bound-holds) for items that never leave; the checker has none.
+Search seed 6000015 broke P2c at a06a2e4 and holds at 2a8417e. We do not know that its cause was mended.
 
 ## P4 left out control traffic
 
