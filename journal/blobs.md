@@ -118,3 +118,9 @@ the block's own chunks first, which mend no draft. Requests now wait for the rat
 
 Real, at `7129259`, on the [same 32 machines](the-first-hop.md#on-separate-machines) with steady caps: `bench/machines.py run --ahead`, one run of 14 blocks of 16 MB. The p50 was 0.23 s, the p99 **0.36**, and the slowest pair 0.44.
 A validator received 1.25 times the block on average, and a proposer sent 2.01 times at most.
+
+## Items that are too few to pay
+
+The cap's time begins with the first item, and upkeep goes on all the while. For a block of 100 kB whose items began 6 s earlier, that alone broke promise 4: in 3 runs of 4 among 600 validators,
+and among 12 if three were leeches. Taking it off the block's allowance cannot help, since the allowance is smaller than the excess. Nor did we want to shorten the checker's window to fit.
+So overhead that the items do not pay for goes at a quarter of the rate. The four runs then keep the promise, and such blocks take 0.16 to 0.24 s where they took 0.13 to 0.20. They gain nothing from `ahead` anyway.

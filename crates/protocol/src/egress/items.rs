@@ -6,7 +6,7 @@
 //! its blob is confirmed. The cap's time begins with the first item, so overhead is paid from it too.
 
 use super::Egress;
-use super::allowance::{Allowance, CAP_IN_BLOCKS, WINDOW, overhead_rate};
+use super::allowance::{Allowance, CAP_IN_BLOCKS, OVERHEAD_BURST, WINDOW, overhead_rate};
 use crate::signal::Alias;
 use crate::{AheadStatus, Slot, Time};
 
@@ -49,6 +49,8 @@ struct Budget {
     promised: f64,
     /// The node's total of overhead when the first item came.
     overhead_before: u64,
+    /// Whether nothing has gone, and the overhead since then is well over what the items bring.
+    is_unpaid: bool,
     /// When the slot is expected to end.
     ends_at: Time,
 }
@@ -106,6 +108,7 @@ impl Egress {
             confirmed_bytes: 0.0,
             promised: 0.0,
             overhead_before: self.overhead.total(),
+            is_unpaid: false,
             ends_at,
         });
         budget.item_bytes += item_bytes as f64;
@@ -130,6 +133,10 @@ impl Egress {
             let earned = AT_ONCE * budget.item_bytes + WHEN_CONFIRMED * budget.confirmed_bytes;
             let most = (AT_ONCE + WHEN_CONFIRMED) * budget.item_bytes - to_come;
             budget.allowance.set_bytes((earned.min(most) - so_far) as usize);
+            let is_unpaid = budget.used() == 0.0 && so_far > earned + OVERHEAD_BURST / 2.0;
+            if std::mem::replace(&mut budget.is_unpaid, is_unpaid) || is_unpaid {
+                self.overhead.set_unpaid(now, is_unpaid);
+            }
             last_end = last_end.max(Some(budget.ends_at));
         }
         self.overhead.set_has_items(now, last_end.is_some_and(|end| now < end + WINDOW));
@@ -162,6 +169,9 @@ impl Egress {
             let spare = allowance.bytes().saturating_sub(kept);
             let spent = budget.allowance.spent();
             allowance.take(if spent > 0 { spent + overhead } else { overhead.min(spare) });
+            if budget.is_unpaid {
+                self.overhead.set_unpaid(now, overhead > spare);
+            }
         }
         for payer in self.payers.values_mut().filter(|payer| **payer == Payer::Items(slot)) {
             *payer = Payer::Block(block);

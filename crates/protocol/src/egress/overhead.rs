@@ -31,6 +31,9 @@ const MAX_LEVEL: f64 = OVERHEAD_BURST * 0.75;
 const TURN_TOKENS: f64 = 1000.0;
 /// What a handshake costs if the other end does not answer, which is the worst case.
 const HANDSHAKE_BYTES: f64 = 6500.0;
+/// Overhead that nothing pays for goes at this share of the capped rate. A small block's fixed costs
+/// then last for the three slots in which its items may come, and its window.
+const UNPAID_SHARE: f64 = 0.25;
 
 struct Cap {
     rate: f64,
@@ -47,6 +50,8 @@ pub(super) struct Overhead {
     restart_cap: Option<Time>,
     /// Whether items have gone ahead of a block that is yet to come.
     has_items: bool,
+    /// Until when overhead is unpaid, since those items are too few.
+    unpaid_until: Option<Time>,
     /// All that has been charged.
     total: u64,
     /// The bytes sent to each peer since `forgotten_at`. There is one entry for each validator at most.
@@ -63,6 +68,7 @@ impl Overhead {
             cap: None,
             restart_cap: None,
             has_items: false,
+            unpaid_until: None,
             total: 0,
             used: FxHashMap::default(),
             forgotten_at: now,
@@ -71,6 +77,7 @@ impl Overhead {
 
     fn rate(&self) -> f64 {
         match &self.cap {
+            _ if self.unpaid_until.is_some() => UNPAID_SHARE * overhead_rate(0),
             _ if self.restart_cap.is_some() || self.has_items => overhead_rate(0),
             Some(cap) => cap.rate,
             None => self.uncapped_rate,
@@ -93,6 +100,7 @@ impl Overhead {
         self.uncapped_rate = (share * uplink).max(overhead_rate(0));
         self.cap.take_if(|cap| now >= cap.until);
         self.restart_cap.take_if(|until| now >= *until);
+        self.unpaid_until.take_if(|until| now >= *until);
         if now - self.forgotten_at >= WINDOW {
             self.used.clear();
             self.forgotten_at = now;
@@ -119,6 +127,12 @@ impl Overhead {
     pub fn set_has_items(&mut self, now: Time, has_items: bool) {
         self.refill(now);
         self.has_items = has_items;
+    }
+
+    /// Slows overhead for a window, or ends that.
+    pub fn set_unpaid(&mut self, now: Time, is_unpaid: bool) {
+        self.refill(now);
+        self.unpaid_until = is_unpaid.then_some(now + WINDOW);
     }
 
     pub fn total(&self) -> u64 {
