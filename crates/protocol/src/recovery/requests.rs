@@ -32,8 +32,9 @@ const FIND_PEERS: usize = 8;
 const NEWCOMER_FINDS: usize = 16;
 /// Once a root has been asked for this often, each pass also dials one stranger.
 const FINDS_BEFORE_DIALLING: u32 = 2;
-/// That link is kept for this long, unless it is of use. So a node has a dozen such at most.
-const STRANGER_LINGER: Duration = Duration::from_secs(3);
+/// That link is kept for this long, unless it is of use. So a node has eight such at most, and as many
+/// from others that are looking too.
+const STRANGER_LINGER: Duration = Duration::from_secs(2);
 
 struct Request {
     since: Time,
