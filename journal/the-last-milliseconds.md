@@ -58,6 +58,25 @@ In `faults/late-block-overlap` a slow receiver moved six of its eight lanes, and
 was its own, whose members have larger grants. Counting our own lane at half gained 58 ± 21 ms for the second block, over six seeds.
 Leaving out of the request what the old source had on the way gained 33 ± 33. We dropped that, since a new source now has to outrun the old one on the same chunks.
 
+## Ten thousand validators
+
+`ten-thousand` had not been run since the first release, which took 1.72 s. **That was our mistake: it had become slower, and we found out last.** A run of one block costs 45 minutes of a core, so we have
+only these, all with seed 9104 and the slowest proposer.
+
+| code | entries drawn in each lane | p99 | lanes moved, a node | links, median | download |
+|---|--:|--:|--:|--:|--:|
+| `2a414f2` | 3 | 2.19 | 10.6 | 229 | 1.50 |
+| `a06a2e4` | 7 | 1.98 | 2.2 | 194 | 1.33 |
+| `a6331f6` | 12 | 2.09 | | | 1.35 |
+| `a6331f6`, as it stands | 7 | **2.07** | | | 1.35 |
+
+A lane's entries together copy N / L² blocks to their mates: 3.9 at 1,000 validators and 9.8 at 10,000, less the dead. The sample was 112 whatever the size, and providers, which used to be entries too, are now mostly
+outside the core. So three entries had over two blocks each to copy. The sample now grows so that each has 1.4 at most, which changes nothing below 4,000 validators.
+
+The rows differ in other code too, so they do not prove that, and twelve entries are no better than seven. The second and last rows differ by 90 ms with the same sample. We suspect `09b60a2`, which doubts an
+entry from its first unconfirmed seed, since copying is slow here, but have not tested that. Nodes also have about twice the links that they had in the first release, and their control messages are often held back
+for want of budget. We would look there next.
+
 ## What still misses
 
 - **`faults/late-block-overlap`** breaks the promise of 2 s, as it must: the second block's bytes cannot cross 80 Mbit/s links in under 2.11 s. Its own must is 2.5 s, and six seeds gave 2.49 on average and
