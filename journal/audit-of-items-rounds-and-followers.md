@@ -54,6 +54,22 @@ And in a run with seed 2, which met the deadlock again, 7b blamed a proposer tha
 and then [it may](../docs/guarantees.md#also). The check's witness held the same bytes from the next round. Where bytes are in several slots, a witness must now have announced
 that header. `signing_in_rounds` was added for the case in which peers have seen it, and held in all eight variants.
 
+## The second pass
+
+At 0aaa311, after the round's last fixes, once, with seed 1 and a load of 7 to 26. It took 7 minutes: 30 trials, 81,084 requests, 928 stops and 189 damaged disks.
+**47 of the 48 checks held, and 10b was broken in 2 of its 236 cases.** All 48 forgeries were caught. The p99 was 1.36 s in `timed`, and the largest upload 2.33 times its block.
+
+The deadlock, 2c and 4d had each been mended in the system, and none came back. Nor did the late answers, which points to the load. This pass did not starve
+any node, so it is weak evidence for the mending of 2c.
+
+**10b.** Twice in `rounds`, a get with a timeout of zero gave the slot of a block that was 103 or 104 heights old, and the answer was *missing*, not *expired*.
+Each time the client's next get had the right bytes in 0.5 s, and no chain had supplied them. So a peer still had the block. In one case that peer kept it for a later slot, under
+a stand-in. In the other it was probably a node that was starting on an old disk, and had not been told the slot. A node that has just learnt a root's commitment does not call it expired.
+
+No client is harmed, and *missing* was true. But the documents do not give that exception, so either they and the check should, or the node should say *expired*.
+We first guessed that a chain had supplied the blocks, and the record showed otherwise. **The check is unchanged, so a full run can fail on it.**
+Whoever narrows it should excuse only a *missing* that the next get follows with the bytes, with no supply between, and have that reviewed.
+
 ## What this does not show
 
 - A power cut, more than 32 nodes, or the Rust handle other than through HTTP.
