@@ -340,3 +340,10 @@ fn calling_a_block_invalid_for_its_failed_draft_is_caught() {
     let plan = blocks(BOTH, "conduct = { misleads = { recipe = 'colliding' } }", "");
     run_meddled(plan, |_| TrustsTheDraft::default()).breaks("P3b");
 }
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn items_that_are_too_few_to_pay_for_their_time_do_not_break_the_cap() {
+    let blocks = "[blocks]\ncount = 3\nsize_mb = 0.1\nitems = { ahead = true, over_s = 11 }";
+    run(plan(400, blocks)).holds(&["P4", "P2a"]);
+}
