@@ -25,6 +25,7 @@ import machine_promises
 from main import report
 from network import Network
 from promises import PROMISES, PRUNED_SLOTS, p99
+from trials.items import prepare
 
 # A node's API is on loopback only. Its relay listens this many ports higher.
 RELAY_OFFSET = 1000
@@ -117,9 +118,13 @@ async def load(options):
         while await net.fetch(node, root) != 200 and net.slot() < slot + ASK_FOR_SLOTS:
             await asyncio.sleep(1)
 
-    async def publish(slot):
+    async def make(slot):
         least, most = SIZES
-        block = os.urandom(int(least * (most / least) ** net.random.random()))
+        size = int(least * (most / least) ** net.random.random())
+        return await prepare(net, slot, size, ahead=0.9) if options.ahead else os.urandom(size)
+
+    async def publish(slot, making):
+        block = await making
         if answer := await net.publish(slot, block):
             roots[slot] = answer["root"]
             net.background(net.each(keep_asking, net.nodes, answer["root"], slot))
@@ -130,9 +135,11 @@ async def load(options):
         for node in net.nodes:
             net.note("up", node=node)
             net.background(watch(net, node))
+        coming = {}
         while not stop.is_set():
             slot, _ = await net.next_slot()
-            net.background(publish(slot))
+            net.background(publish(slot, coming.get(slot) or make(slot)))
+            coming = {slot + 1: net.background(make(slot + 1))}
             for age in (2, net.random.randrange(3, 90), 98, PRUNED_SLOTS + 2):
                 if root := roots.get(slot - age):
                     for node in net.random.sample(net.nodes, 4):
@@ -234,7 +241,7 @@ def main():
     sub.add_argument("--slot-ms", type=int, default=2000)
     sub.add_argument("--swell", default="target/release/swell")
     command(relay).add_argument("ports", type=int, nargs="+", help="the APIs' own ports")
-    command(load)
+    command(load).add_argument("--ahead", action="store_true", help="send most of each block ahead")
     sub = command(note)
     sub.add_argument("what", choices=NOTES)
     sub.add_argument("nodes", type=int, nargs="+")
