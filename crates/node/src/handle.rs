@@ -205,8 +205,8 @@ pub enum Outcome {
     /// There was no verdict in time. There may be one later. This is never said of a block that
     /// the node holds.
     Missing,
-    /// The same, and the block is known to be past retention. It will come only if some validator's
-    /// chain [supplies](Node::supply) it.
+    /// The same, and the block is known to be past retention. It will come only if some validator
+    /// happens to have it still, or its chain [supplies](Node::supply) it.
     Expired,
 }
 

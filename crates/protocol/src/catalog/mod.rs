@@ -150,9 +150,11 @@ impl Catalog {
     }
 
     /// Whether this node remembers a block with this root, and all that it has had have expired.
+    /// A stand-in's slot says only when it was asked for.
     pub fn has_expired(&self, root: Root) -> bool {
-        let newest = self.roots.range((root, 0)..=(root, Slot::MAX)).next_back();
-        newest.map_or_else(|| self.deleted.contains(&root), |&(_, slot)| slot < self.oldest)
+        let mut expired = self.roots.range((root, 0)..(root, self.oldest));
+        self.with_root(root).all(|record| record.is_stand_in)
+            && (expired.next().is_some() || self.deleted.contains(&root))
     }
 
     /// The block or blob that has this alias.

@@ -177,6 +177,18 @@ fn a_block_is_kept_for_a_hundred_heights_and_is_then_known_to_have_expired() {
 }
 
 #[test]
+fn a_block_has_still_expired_when_a_peer_turns_out_to_have_it() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+    let root = block.id().root;
+    node.during(ms(20), |node| seed(node, &block));
+    node.handle(Input::Slot(SLOT + 105));
+    node.handle(Input::Fetch(root, node.now + ms(1000)));
+    node.say(PEER, Message::Headers(vec![stand_in(PEER, SLOT + 105, &block)]));
+    assert!(node.swarm().commitment(root).is_some());
+    assert_eq!([None, Some(SLOT)].map(|slot| node.swarm().has_expired(root, slot)), [true; 2]);
+}
+
+#[test]
 fn a_node_that_is_far_behind_learns_from_its_peers_that_a_slot_has_expired() {
     let mut node = Scripted::new(4, SLOT);
     node.answers_sync = false;
