@@ -50,6 +50,13 @@ struct Spare {
     passed_over: u32,
 }
 
+/// Ages the spares. Small blocks take none, so they must call this, or a spare could stay for ever.
+pub(crate) fn pass_over_spares() {
+    let mut spares = SPARES.lock().unwrap_or_else(PoisonError::into_inner);
+    spares.iter_mut().for_each(|spare| spare.passed_over += 1);
+    spares.retain(|spare| spare.passed_over < SPARE_LIFE);
+}
+
 impl Spare {
     /// The smallest spare that fits, unless it is far too large.
     fn take(len: usize) -> Option<Self> {
@@ -58,8 +65,8 @@ impl Spare {
         let fits = |at: &usize| (len..2 * len + 2 * HUGE_PAGE_BYTES).contains(&room(&spares[*at]));
         let best = (0..spares.len()).filter(fits).min_by_key(|&at| spares[at].map.len());
         let spare = best.map(|at| spares.remove(at));
-        spares.iter_mut().for_each(|spare| spare.passed_over += 1);
-        spares.retain(|spare| spare.passed_over < SPARE_LIFE);
+        drop(spares);
+        pass_over_spares();
         spare
     }
 
@@ -169,5 +176,14 @@ mod tests {
             drop(buffer);
             Buffer::for_overwriting(len - 50).fill(0xff);
         }
+    }
+
+    #[test]
+    fn a_chain_of_small_blocks_gives_back_the_memory_for_a_large_one() {
+        const LARGE: usize = 50_000_000;
+        let is_kept = || SPARES.lock().unwrap().iter().any(|spare| spare.map.len() > LARGE);
+        drop(Buffer::for_overwriting(LARGE));
+        (0..SPARE_LIFE).for_each(|_| crate::prepare(crate::Layout::of(1000).unwrap()));
+        assert!(!is_kept());
     }
 }

@@ -38,6 +38,7 @@ pub struct TooFew {
 /// Gets memory ready for rebuilding or encoding a block of this layout on the current rayon pool, so
 /// that neither need wait for the system to find it.
 pub fn prepare(layout: Layout) {
+    crate::buffer::pass_over_spares();
     let (k, chunk_bytes) = (layout.k() as usize, layout.chunk_bytes());
     let halves = [(); 2].map(|()| Buffer::zeroed((k + 1) * chunk_bytes));
     drop((halves, code::work_areas(k, chunk_bytes / crate::layout::COLUMN_BYTES)));
