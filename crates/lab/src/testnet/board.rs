@@ -49,6 +49,11 @@ pub enum Count {
     Poisoned,
     /// The most links that it has had at one time.
     MostLinks,
+    /// The wire bytes of the [`UplinkDrops`](Self::UplinkDrops).
+    UplinkDropBytes,
+    /// Its engine's count of bytes sent, less those that passed the uplink or were dropped there, modulo
+    /// 2^64. They are compared between turns, since the engine counts a burst before the link does.
+    CountedBeyondEgress,
 }
 
 #[derive(Clone, Copy)]
@@ -164,6 +169,11 @@ impl Board {
     /// Adds to one of a validator's counts.
     pub fn add(&self, validator: usize, count: Count, amount: usize) {
         self.row(validator)[FIRST_COUNT + count as usize].fetch_add(amount as u64, Relaxed);
+    }
+
+    /// Sets one of a validator's counts.
+    pub fn set(&self, validator: usize, count: Count, value: u64) {
+        self.row(validator)[FIRST_COUNT + count as usize].store(value, Relaxed);
     }
 
     /// Raises one of a validator's counts to this, unless it is higher already.

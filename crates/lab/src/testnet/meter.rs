@@ -49,9 +49,13 @@ impl Harness {
     fn counts(&self, block: usize) -> Result<Counts> {
         let proposer = self.setup.plan.blocks[block].proposer;
         let sent = |purpose| self.board.sent_bytes(proposer, purpose).load(Relaxed);
+        let traffic = self.traffic()?;
+        // The kernel's links count nothing on the board.
+        let egress = if self.fabric.is_some() { 0 } else { traffic[proposer].0 };
+        let beyond = self.board.count(proposer, Count::CountedBeyondEgress);
         Ok(Counts {
-            traffic: self.traffic()?,
-            proposer_bytes: Purpose::iter().map(sent).sum(),
+            traffic,
+            proposer_bytes: egress.wrapping_add(beyond),
             rootless_bytes: ROOTLESS.map(sent).iter().sum(),
         })
     }
@@ -85,7 +89,7 @@ impl Harness {
                 windows.extract_if(.., |w| w.block == block).next().expect("it was opened");
             (window.opened, window.closed.map_or_else(|| self.counts(block), Ok)?)
         };
-        let counted = closed.proposer_bytes - opened.proposer_bytes;
+        let counted = closed.proposer_bytes.saturating_sub(opened.proposer_bytes);
         for index in self.setup.local() {
             let (before, after) = (opened.traffic[index], closed.traffic[index]);
             let (egress_bytes, ingress_bytes) = (after.0 - before.0, after.1 - before.1);

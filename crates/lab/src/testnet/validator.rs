@@ -103,8 +103,18 @@ fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
         let census = Census::default();
         let falsifications = falsifications(plan, index, run_clock.now());
         let clock = run_clock;
-        let metered =
-            Metered { engine, board, index, earlier, clock, bans, census, falsifications };
+        let is_sending = false;
+        let metered = Metered {
+            engine,
+            board,
+            index,
+            earlier,
+            is_sending,
+            clock,
+            bans,
+            census,
+            falsifications,
+        };
         naming::from_lab(Box::new(metered), plan, index)
     };
     let builder = match is_follower {
@@ -206,6 +216,8 @@ struct Metered {
     index: usize,
     /// What this validator had sent in its earlier lives.
     earlier: Vec<(Purpose, u64)>,
+    /// Whether the driver is in the midst of taking packets.
+    is_sending: bool,
     clock: RunClock,
     bans: PathBuf,
     census: Census,
@@ -237,7 +249,16 @@ impl Engine for Metered {
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        if !self.is_sending {
+            let sent = &self.engine.swarm().counters().sent_bytes;
+            let counted: u64 = self.earlier.iter().map(|&(of, bytes)| bytes + sent.get(of)).sum();
+            let offered = [Count::EgressBytes, Count::UplinkDropBytes];
+            let offered = offered.map(|count| self.board.count(self.index, count));
+            let beyond = counted.wrapping_sub(offered.iter().sum());
+            self.board.set(self.index, Count::CountedBeyondEgress, beyond);
+        }
         let next = self.engine.poll_transmit(now);
+        self.is_sending = next.is_some();
         if next.is_none() {
             let sent = &self.engine.swarm().counters().sent_bytes;
             for &(purpose, earlier) in &self.earlier {

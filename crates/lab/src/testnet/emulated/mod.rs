@@ -220,6 +220,7 @@ impl Emulated {
         for &(due, datagram) in departures {
             let Some(due) = due else {
                 self.board.add(self.index, Count::UplinkDrops, 1);
+                self.board.add(self.index, Count::UplinkDropBytes, datagram.len() + HEADER_BYTES);
                 continue;
             };
             self.board.add(self.index, Count::Sent, 1);
