@@ -1,55 +1,108 @@
 #!/usr/bin/env python3
-"""Says whether a soak stayed flat: bench/soak.py RUN_DIR, after `swell testnet scenarios/soak.toml`.
+"""Says whether a soak stayed flat: memory, descriptors, disk and p99, for each hundred slots.
 
-A restart hides a leak, so footprints are those of the nodes that ran from start to end.
+    bench/soak.py runs/soak --swell target/release/swell     # runs scenarios/soak.toml first: 12 minutes
+    bench/soak.py runs/soak                                  # reads a run that has ended
+
+A restart hides a leak, so footprints are those of the nodes that ran from start to end. So are the
+followers' times. The exit status is 1 if anything grew, or if the run that it made broke a promise.
 """
 
+import argparse
 import csv
 import json
 import math
+import subprocess
 import sys
 from collections import defaultdict
 from pathlib import Path
 from statistics import mean
 
+SCENARIO = Path(__file__).resolve().parent.parent / "scenarios/soak.toml"
 WINDOW_SLOTS = 100
 # Custody is still filling until a little after slot 100, so comparisons start from here.
 SETTLED_SLOT = 200
-# How far the last window may be above the first settled one.
-GROWTH = {"rss_bytes": 1.1, "open_files": 1.1, "disk_bytes": 1.1, "p99_s": 1.25}
 
 
-def main(run):
+def p99(times):
+    return sorted(times)[math.ceil(0.99 * len(times)) - 1]
+
+
+# Each column's samples, what is made of them, and how far the last window may be above the first settled one.
+COLUMNS = {
+    "RSS, MB": ("rss_mb", mean, 1.1),
+    "largest RSS, MB": ("rss_mb", max, 1.1),
+    "open files": ("open_files", mean, 1.1),
+    "disk, MB": ("disk_mb", mean, 1.1),
+    "p50, s": ("times", lambda times: sorted(times)[len(times) // 2], None),
+    "p99, s": ("times", p99, 1.25),
+    "worst, s": ("times", max, None),
+}
+
+
+def samples(run):
+    """For validators and for followers, what was measured in each window."""
+    plan = json.loads((run / "run.json").read_text())["plan"]
     records = [json.loads(line) for path in run.glob("history-*.jsonl") for line in path.open()]
     restarted = {r["node"] for r in records if "restart" in r.get("action", ())}
-    windows = defaultdict(lambda: defaultdict(list))
-    for r in records:
-        if r["event"] == "footprint" and r["node"] not in restarted:
-            for name in ("rss_bytes", "open_files", "disk_bytes"):
-                windows[r["slot"] // WINDOW_SLOTS][name].append(r[name])
-    for pair in csv.DictReader((run / "pairs.csv").open()):
-        windows[int(pair["slot"]) // WINDOW_SLOTS]["times"].append(float(pair["latency_s"]))
+    followers = {node for node, it in enumerate(plan["validators"]) if it.get("upstreams")}
+    kinds = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
 
-    print(f"{len(restarted)} nodes were restarted, and are left out of the footprints.\n")
-    print("| slots | RSS, MB | open files | disk, MB | pairs | p50, s | p99, s | worst, s |")
-    print("|---" * 8 + "|")
-    rows = []
+    def window(node, slot):
+        return kinds["followers" if node in followers else "validators"][slot // WINDOW_SLOTS]
+
+    for pair in csv.DictReader((run / "pairs.csv").open()):
+        window(None, int(pair["slot"]))["times"].append(float(pair["latency_s"]))
+    began, blocks, came = {}, {}, {}
+    for r in sorted(records, key=lambda r: r["t_s"]):
+        if r["event"] == "pub_start":
+            began[r["block"]] = r["t_s"]
+        elif r["event"] == "pub_root":
+            blocks[r["root"]] = r["block"]
+        elif r["event"] == "get_end" and "available" in r["answer"]:
+            came.setdefault((r["node"], r["root"]), r["t_s"])
+        elif r["event"] == "footprint" and r["node"] not in restarted:
+            of = window(r["node"], r["slot"])
+            of["rss_mb"].append(r["rss_bytes"] / 1e6)
+            of["open_files"].append(r["open_files"])
+            of["disk_mb"].append(r["disk_bytes"] / 1e6)
+    for node in followers - restarted:
+        for root, block in blocks.items():
+            took_s = came.get((node, root), math.inf) - began[block]
+            window(node, plan["blocks"][block]["slot"])["times"].append(took_s)
+    return kinds
+
+
+def report(kind, windows):
+    """Prints a table, and returns the columns that grew."""
+    print(f"\n| {kind}, from slot | pairs | {' | '.join(COLUMNS)} |\n" + "|--:" * (len(COLUMNS) + 2) + "|")
+    rows = {}
     for number, window in sorted(windows.items()):
-        if not (times := sorted(window.pop("times", []))):
-            continue
-        row = {name: mean(samples) for name, samples in window.items()}
-        row["p99_s"] = times[math.ceil(0.99 * len(times)) - 1]
-        rows.append(row)
-        print(
-            f"| from {number * WINDOW_SLOTS} | {row['rss_bytes'] / 1e6:.1f} "
-            f"| {row['open_files']:.1f} | {row['disk_bytes'] / 1e6:.1f} | {len(times)} "
-            f"| {times[len(times) // 2]:.3f} | {row['p99_s']:.3f} | {times[-1]:.3f} |"
-        )
-    first, last = rows[SETTLED_SLOT // WINDOW_SLOTS], rows[-1]
-    grown = [name for name, most in GROWTH.items() if last[name] > most * first[name]]
-    print(f"\nGrew: {', '.join(grown)}." if grown else "\nFlat.")
-    return bool(grown)
+        # The slots before the first block and after the last make a window too small to judge.
+        if len(window["times"]) >= WINDOW_SLOTS and window["rss_mb"]:
+            row = rows[number] = {name: take(window[of]) for name, (of, take, _) in COLUMNS.items()}
+            cells = (f"{value:.{3 if name.endswith(', s') else 1}f}" for name, value in row.items())
+            print(f"| {number * WINDOW_SLOTS} | {len(window['times'])} | {' | '.join(cells)} |")
+    settled = [row for number, row in rows.items() if number * WINDOW_SLOTS >= SETTLED_SLOT]
+    if len(settled) < 2:
+        sys.exit(f"\nA run must last {SETTLED_SLOT + 2 * WINDOW_SLOTS} slots to be judged.")
+    first, last = settled[0], settled[-1]
+    limits = {name: most for name, (_, _, most) in COLUMNS.items() if most}
+    return [f"{kind}' {name}" for name, most in limits.items() if not last[name] / first[name] <= most]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("run", type=Path, help="the run's directory")
+    parser.add_argument("--swell", help="make the run with this program; further options go to its testnet")
+    args, options = parser.parse_known_args()
+    if options and not args.swell:
+        parser.error(f"{options[0]} needs --swell")
+    broke = args.swell and subprocess.call([args.swell, "testnet", SCENARIO, "--out", args.run, *options])
+    grown = [name for kind, windows in samples(args.run).items() for name in report(kind, windows)]
+    print(f"\nGrew: {'; '.join(grown)}." if grown else "\nFlat.")
+    return bool(grown or broke)
 
 
 if __name__ == "__main__":
-    sys.exit(main(Path(sys.argv[1])) if len(sys.argv) == 2 else __doc__)
+    sys.exit(main())
