@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::parts::{SLOT_S, event, some};
-use super::{chain, items, links};
+use super::{chain, followers, items, links};
 use crate::plan::{Epoch, Overrides, Plan};
 use crate::scenario::{
     Adversary, Amount, Behaviour, Block, Class, Conduct, Declared, Direction, DiskState, Effect,
@@ -37,6 +37,9 @@ const FIRST_ITEMS_SEED: u64 = 5_000_000;
 /// Seeds from here on, instead, have links of every kind, false estimates, and links that change just
 /// before a turn.
 const FIRST_WRONG_RATES_SEED: u64 = 6_000_000;
+/// Seeds from here on have [`followers`]. Every second one has links of every kind, and one in five
+/// has items.
+const FIRST_FOLLOWERS_SEED: u64 = 7_000_000;
 /// How often the roles of one scenario are dealt before it does without liars.
 const DEALS: u64 = 16;
 
@@ -49,14 +52,21 @@ pub fn scenario(seed: u64) -> Scenario {
     if is_wide {
         chain::widen(&mut scenario, is_calm, rng);
     }
-    let has_items = (FIRST_ITEMS_SEED..FIRST_WRONG_RATES_SEED).contains(&seed);
-    if seed >= FIRST_REAL_LINKS_SEED && (!has_items || seed % 2 == 1) {
+    let (has_real_links, has_items) = match seed {
+        ..FIRST_REAL_LINKS_SEED => (false, false),
+        FIRST_ITEMS_SEED..FIRST_WRONG_RATES_SEED => (seed % 2 == 1, true),
+        FIRST_FOLLOWERS_SEED.. => (seed % 2 == 1, seed.is_multiple_of(5)),
+        _ => (true, false),
+    };
+    if has_real_links {
         links::vary(&mut scenario, is_calm);
     }
     if has_items {
         items::vary(&mut scenario);
     }
-    if seed >= FIRST_WRONG_RATES_SEED {
+    if seed >= FIRST_FOLLOWERS_SEED {
+        followers::add(&mut scenario, is_calm);
+    } else if seed >= FIRST_WRONG_RATES_SEED {
         links::mislead(&mut scenario, is_calm);
     }
     // Stakes, liars and proposers are dealt by the scenario's own seed, so another may suit it.
@@ -205,7 +215,7 @@ fn draw_flaw(rng: &mut impl Rng) -> Flaw {
     [OneBadChunk, BadParity, Spliced, FalseLength, DirtyPadding][rng.random_range(0..5)]
 }
 
-fn draw_adversary(liars: usize, count: usize, rng: &mut impl Rng) -> Adversary {
+pub(super) fn draw_adversary(liars: usize, count: usize, rng: &mut impl Rng) -> Adversary {
     use Behaviour::*;
     let all = [
         Withhold,
@@ -234,7 +244,7 @@ fn draw_adversary(liars: usize, count: usize, rng: &mut impl Rng) -> Adversary {
 }
 
 /// One fault, which is over by `healed_s`.
-fn draw_fault(count: usize, healed_s: f64, rng: &mut impl Rng) -> Event {
+pub(super) fn draw_fault(count: usize, healed_s: f64, rng: &mut impl Rng) -> Event {
     use DiskState::*;
     use Effect::*;
     let effects = [

@@ -7,6 +7,7 @@
 pub mod attack;
 mod chain;
 mod draw;
+mod followers;
 mod items;
 mod links;
 mod parts;
@@ -36,7 +37,8 @@ thread_local! {
 pub struct Args {
     /// The seeds to try, as FIRST..END, without END. From 1000000 on, networks are larger. From
     /// 2000000 on they are small again, and all have epochs, lagging members or odd clients. From
-    /// 4000000 on, their links are of every kind instead. From 5000000 on, blocks are made of items
+    /// 4000000 on, their links are of every kind instead. From 5000000 on, blocks are made of items.
+    /// From 6000000 on, rates are misjudged. From 7000000 on, there are followers
     #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
     seeds: Range<u64>,
     /// How many to run at once [default: one for each core]

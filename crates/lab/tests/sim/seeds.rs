@@ -47,6 +47,15 @@ fn a_hundred_seeds_with_false_estimates_break_no_promise() {
 
 #[test]
 #[ignore = "long: .ci/run runs it"]
+fn a_hundred_seeds_with_followers_break_no_promise() {
+    let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
+    let findings = search(7_000_450..7_000_550, rayon::current_num_threads().min(8), report);
+    assert_eq!(findings.failed, [0; 0]);
+    assert!(["F1", "F2", "F3"].iter().all(|id| findings.exercised[id] >= 70));
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
 fn a_hundred_seeds_that_leave_nothing_but_custody_break_no_promise() {
     let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
     let findings = search(500_000..500_100, rayon::current_num_threads().min(8), report);
@@ -104,6 +113,7 @@ fn a_dumped_seed_is_the_same_scenario() {
         .chain(4_000_000..4_000_200)
         .chain(5_000_000..5_000_200)
         .chain(6_000_000..6_000_100)
+        .chain(7_000_000..7_000_100)
     {
         let dumped = toml::to_string(&scenario(seed)).unwrap();
         assert_eq!(Scenario::parse(&dumped).unwrap(), scenario(seed), "seed {seed}");
