@@ -73,6 +73,17 @@ fn one_honest_upstream_is_enough() {
 }
 
 #[test]
+fn the_proposer_alone_is_enough_for_any_number_of_followers_once_its_cap_has_ended() {
+    let rest =
+        "[blocks]\nsize_mb = 0.4\nlist = [{ slot = 0, proposer = 0 }, { slot = 4, size_mb = 0 }]";
+    let cut_off = "[[events]]\nat_s = -0.1\ndo = 'kill'\nfor_s = 15\nwho = { except = 'sole' }";
+    for fault in ["", cut_off] {
+        let rest = format!("{rest}\n[groups]\nsole = {{ list = [0] }}\n{fault}");
+        run(followed("[{ group = 'sole' }]", &rest)).holds(&["P4", "F2"]);
+    }
+}
+
+#[test]
 fn followers_that_take_all_that_they_can_do_not_slow_validators() {
     let text = include_str!("../../../../scenarios/followers/hostile.toml");
     let hostile = &text[text.find("[[adversaries]]").unwrap()..];

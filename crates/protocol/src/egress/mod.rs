@@ -70,6 +70,8 @@ struct Account {
     sent_bytes: u64,
     /// Only this node's own blocks have one.
     allowance: Option<Allowance>,
+    /// When its cap ends. Later allowances pace what goes to validators, and followers need none.
+    capped_until: Time,
     /// The peers that have been sent its pieces, if it is this node's own.
     entries: IndexSet,
 }
@@ -141,6 +143,11 @@ impl Egress {
             Some(allowance) if !allowance.has_begun() => allowance.allowed_at(),
             Some(allowance) => allowance.allowed_at().min(self.overhead.surplus_at()),
         }
+    }
+
+    /// Whether this is a block of this node's own, and all that is sent of it counts against the cap.
+    pub fn caps(&self, now: Time, block: Alias) -> bool {
+        self.accounts.get(&block).is_some_and(|account| now < account.capped_until)
     }
 
     /// When a control packet may next go to a peer. `is_needed` says that this node chose it.
@@ -245,8 +252,9 @@ impl Egress {
         let is_recent = header.slot >= members.first_slot_within(WINDOW);
         let start = if is_recent { self.started_at + WINDOW } else { Time::ZERO };
         self.open_allowance(record.alias, header.commitment.layout().block_bytes(), start);
+        let account = self.accounts.entry(record.alias).or_default();
+        account.capped_until = start;
         if is_recent {
-            let account = self.accounts.entry(record.alias).or_default();
             account.allowance.iter_mut().for_each(Allowance::spread_out);
             self.has_published = true;
             self.set_may_have_published(now, true);
@@ -260,6 +268,7 @@ impl Egress {
     /// Gives one of this node's own blocks its allowance, from `start` on, unless it has one.
     pub fn open_allowance(&mut self, block: Alias, block_bytes: u64, start: Time) {
         let account = self.accounts.entry(block).or_default();
+        account.capped_until = start + WINDOW;
         account.allowance.get_or_insert_with(|| Allowance::new(start, block_bytes));
     }
 
@@ -371,6 +380,7 @@ impl Egress {
 
     fn charge_block(&mut self, cx: &mut Cx, block: Alias, purpose: Purpose, bytes: usize) {
         self.count(cx, purpose, bytes);
+        let is_free = purpose == Purpose::Follower && !self.caps(cx.now, block);
         let (sent_bytes, allowance) = match self.payer(block) {
             Payer::Block(block) => {
                 let account = self.accounts.entry(block).or_default();
@@ -380,7 +390,7 @@ impl Egress {
             Payer::Relayed(slot) => (&mut self.items.entry(slot).or_default().relayed_bytes, None),
         };
         *sent_bytes += bytes as u64;
-        match allowance {
+        match allowance.filter(|_| !is_free) {
             Some(allowance) if cx.now >= allowance.allowed_at() => allowance.spend(cx, bytes),
             Some(_) => self.overhead.charge(cx.now, None, bytes),
             None => {}

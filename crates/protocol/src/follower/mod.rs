@@ -42,7 +42,8 @@ struct Arrival {
     id: BlockId,
     commitment: Commitment,
     held: Verified,
-    /// The upstreams that answered when it began. Each has the stripe of its position here.
+    /// The upstreams that answered when it began. Each has the stripe of its position here. The
+    /// proposer has none, since its cap leaves little for followers.
     sharers: Vec<usize>,
     first_chunk_at: Option<Time>,
     gained_at: Time,
@@ -199,9 +200,9 @@ impl Follower {
         if arrival.is_gathered() {
             return;
         }
-        let count = arrival.sharers.len();
-        let index = arrival.sharers.iter().position(|&it| it == from).unwrap_or(from % count);
-        let stripe = Stripe { index: index as u8, count: count as u8 };
+        let count = arrival.sharers.len() as u8;
+        let index = arrival.sharers.iter().position(|&it| it == from);
+        let stripe = index.map_or(Stripe::NONE, |index| Stripe { index: index as u8, count });
         // The block that is being sent is gaining, so one always finishes.
         let gained_at = |root| self.arrival(root).map(|at| self.arrivals[at].gained_at);
         let is_full = self.upstreams[from].asked().count() >= MAX_FEEDS;
@@ -218,14 +219,16 @@ impl Follower {
         if self.arrivals.iter().filter(|arrival| arrival.is_gathered()).count() >= MAX_FEEDS {
             return None;
         }
-        let sharers =
-            (0..self.upstreams.len()).filter(|&at| at == from || self.upstreams[at].answers());
+        let sharers = (self.swarm.upstreams_mut().iter().zip(&self.upstreams).enumerate()).filter(
+            |(at, (named, it))| named.key != header.proposer && (*at == from || it.answers()),
+        );
+        let sharers = sharers.map(|(at, _)| at).collect();
         self.swarm.explain_arrival(header.id());
         self.arrivals.push(Arrival {
             id: header.id(),
             commitment: header.commitment,
             held: Verified::new(header.commitment),
-            sharers: sharers.collect(),
+            sharers,
             first_chunk_at: None,
             gained_at: now,
         });

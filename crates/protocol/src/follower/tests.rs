@@ -18,7 +18,7 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let keys = [1, 2, 3].map(|number| key(PeerId(number)).public());
+        let keys = [11, 12, 13].map(|number| key(PeerId(number)).public());
         let epoch = epoch(validators(0..40));
         let follower = Follower::new(config(PeerId(99)), &keys, epoch, SLOT, START);
         let links = (0..3).map(|_| Link::new(START, PACKET_BYTES)).collect();
@@ -111,7 +111,7 @@ fn a_block_comes_in_stripes_and_is_kept_without_a_receipt() {
     assert!(pick!(rig.outputs, Output::Event(Event::Custody(..)) => ()).is_empty());
     let explained = rig.follower.swarm().explain_root(block.id().root).remove(0);
     let shares = pick!(explained.by_name.peers, it => (it.key.unwrap(), it.chunks));
-    assert_eq!(shares, [(key(PeerId(1)).public(), 20), (key(PeerId(3)).public(), 12)]);
+    assert_eq!(shares, [(key(PeerId(11)).public(), 20), (key(PeerId(13)).public(), 12)]);
     assert_eq!(explained.bound, crate::explain::Bound::Upstreams);
     rig.announce(1, ALIAS, block.header);
     assert_eq!(rig.stripes().len(), 3, "it asks for a block that it has");
@@ -130,6 +130,14 @@ fn it_dials_its_upstreams_and_nobody_else_and_is_ready_with_one() {
     }
     rig.run(ms(2500));
     assert_eq!(rig.dials(), [0, 1, 2, 0, 1, 2]);
+}
+
+#[test]
+fn the_proposer_gets_no_stripe() {
+    let mut rig = Rig::new();
+    rig.follower.swarm.upstreams_mut()[1].key = header(SLOT).proposer;
+    [1, 0, 2].into_iter().for_each(|from| rig.announce(from, ALIAS, header(SLOT)));
+    assert_eq!(rig.stripes(), [(1, 0, 0), (0, 0, 2), (2, 1, 2)]);
 }
 
 #[test]

@@ -105,6 +105,10 @@ struct Seat {
     /// The block of which it needs more from the disk.
     waits_for: Option<Root>,
     may_search_at: Time,
+    /// It keeps its turn for so many more pieces, because it has no other upstream. That is good
+    /// for a block that came after it connected, and after the last such block, so a lie gains little.
+    precedence: u32,
+    precedence_since: Time,
     /// Whether the node had nothing for it when it last looked. Only an input can change that.
     is_starved: bool,
     /// Whether it has let its messages pile up.
@@ -173,6 +177,8 @@ impl Serving {
             read_at: now,
             waits_for: None,
             may_search_at: now + SEARCH_GAP,
+            precedence: 0,
+            precedence_since: now,
             is_starved: true,
             is_clogged: false,
         });
@@ -204,12 +210,16 @@ impl Serving {
         (record, is_live): (&Record, bool),
         stripe: Stripe,
     ) {
-        let Some(Seat { feeds, .. }) = self.seat(id) else { return };
+        let Some(Seat { feeds, precedence, precedence_since, .. }) = self.seat(id) else { return };
         let root = record.header.id().root;
         if feeds.iter().any(|feed| feed.id.root == root) {
             return;
         } else if feeds.len() >= MAX_FEEDS {
             return cx.count_drop(Dropped::Request);
+        }
+        if is_live && stripe.count == 1 && record.seen_at > *precedence_since {
+            *precedence = record.header.commitment.layout().k();
+            *precedence_since = record.seen_at;
         }
         let position = feeds.partition_point(|feed| feed.is_live || !is_live);
         feeds.insert(position, Feed::new(record, is_live, stripe));
@@ -280,7 +290,8 @@ impl Serving {
             })?;
         let seat = &mut self.seats[position];
         let sent = (seat.id, seat.session.link.carry(now, piece, || NO_INTAKE));
-        self.run = if position == 0 { (self.run + 1) % RUN } else { 1 };
+        seat.precedence = seat.precedence.saturating_sub(1);
+        self.run = if position == 0 && seat.precedence == 0 { (self.run + 1) % RUN } else { 1 };
         self.seats.rotate_left(position + usize::from(self.run == 0));
         Some(sent)
     }

@@ -110,7 +110,7 @@ fn a_follower_is_no_peer_and_cannot_tell_a_node_that_it_may_sign() {
 }
 
 #[test]
-fn a_proposer_sends_followers_nothing_of_its_block_until_that_is_certified_or_old() {
+fn a_proposer_sends_followers_nothing_of_its_block_until_that_is_certified_or_the_cap_ends() {
     let sent = |(size, span_ms)| {
         let (mut rig, block) = (Rig::new(size, MY_SLOT), Sample::new(MY_SLOT, 32));
         rig.swarm.handle(START, Input::Publish(MY_SLOT, block.encoded.clone()));
@@ -118,7 +118,7 @@ fn a_proposer_sends_followers_nothing_of_its_block_until_that_is_certified_or_ol
         assert_eq!(pick!(rig.heard, Message::Announce(_, it) => it.id()), [block.id()]);
         chunks(&rig.pieces).len()
     };
-    assert_eq!([(1, 5000), (4, 5000), (4, 31_000)].map(sent), [32, 0, 32]);
+    assert_eq!([(1, 5000), (4, 6000), (4, 6500)].map(sent), [32, 0, 32]);
 }
 
 #[test]
@@ -149,6 +149,42 @@ fn a_follower_may_have_only_so_many_blocks_open() {
     }
     assert_eq!(cx.counters.dropped.get(Dropped::Request), 1);
     assert!(serving.seats[0].feeds.is_sorted_by_key(|feed| (!feed.is_live, feed.id)));
+}
+
+#[test]
+fn a_follower_with_no_other_upstream_goes_first_once_for_each_new_block() {
+    const SOLE: FollowerId = FollowerId(4);
+    let (block, mut world) = (Sample::new(SLOT, 256), World::new(4));
+    let (held, record) = (holding(&block, 0..512), world.know(block.header));
+    let (mut serving, cx) = (Serving::default(), &mut Cx::new(START, [0; 32]));
+    let earlier = record.seen_at.before(NANO);
+    [FOLLOWER, SOLE].into_iter().for_each(|id| serving.on_connected(earlier, id, PACKET_BYTES));
+    let mut pieces_of_sole = || {
+        for (id, stripe) in [(FOLLOWER, HALF), (SOLE, Stripe { index: 0, count: 1 })] {
+            serving.on_stop(id, block.id().root);
+            serving.on_follow(cx, id, (record, true), stripe);
+        }
+        let mut next = || {
+            cx.now += ms(1000);
+            serving.next_piece(cx.now, true, |_| Source::Whole(&held)).unwrap().0
+        };
+        (0..256 + RUN).filter(|_| next() == SOLE).count()
+    };
+    assert_eq!(pieces_of_sole(), 256);
+    assert!(pieces_of_sole() <= 128 + RUN);
+}
+
+#[test]
+fn a_follower_that_falls_silent_loses_its_seat() {
+    let mut rig = Rig::new(1, MY_SLOT);
+    rig.swarm.handle(START, Input::Publish(MY_SLOT, Sample::new(MY_SLOT, 32).encoded));
+    while rig.now < START + 2 * MAX_SILENCE {
+        rig.now += ms(50);
+        while rig.swarm.poll_transmit(rig.now).is_some() {}
+    }
+    let outputs = Vec::from_iter(std::iter::from_fn(|| rig.swarm.poll_output()));
+    assert_eq!(pick!(outputs, Output::Close(peer) => *peer), [FOLLOWER.connection()]);
+    rig.swarm.check_invariants();
 }
 
 #[test]

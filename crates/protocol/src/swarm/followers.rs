@@ -117,13 +117,14 @@ impl Swarm {
         }
         let source = |id: BlockId| {
             let Some(record) = self.catalog.get(id) else { return Source::Nothing };
-            // The allowance of this node's own block is for validators, until it is certified or old.
-            let is_reserved = record.header.proposer == self.peers.members.key()
-                && self.transfers.live_alias(id).is_some()
-                && (self.dispersal.is_needed() || self.transfers.askers_wait(now, id));
+            // While a proposer's cap lasts, followers get only what validators have left of it.
+            let is_reserved = egress.caps(now, record.alias)
+                && (self.dispersal.is_needed()
+                    || self.transfers.askers_wait(now, id)
+                    || egress.allowed_at(record.alias) > now);
             let k = record.header.commitment.layout().k();
             match self.transfers.held(id.root) {
-                _ if is_reserved || egress.allowed_at(record.alias) > now => Source::Nothing,
+                _ if is_reserved => Source::Nothing,
                 Some(held) if held.has_verdict() => Source::Whole(held),
                 _ if self.custody.held_of(id.root).len() >= k => Source::Disk,
                 held => arriving(id.root).or(held).map_or(Source::Nothing, Source::Arriving),

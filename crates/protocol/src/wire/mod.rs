@@ -266,6 +266,9 @@ pub struct Stripe {
 }
 
 impl Stripe {
+    /// The one with no group.
+    pub const NONE: Self = Self { index: 0, count: 0 };
+
     /// Whether this group is in it.
     pub fn has(self, group: u32) -> bool {
         group.checked_rem(self.count.into()) == Some(self.index.into())
