@@ -25,7 +25,7 @@ import machine_promises
 from main import report
 from network import Network
 from promises import PROMISES, PRUNED_SLOTS, p99
-from trials.items import prepare
+from trials.items import draw, listed, send_ahead
 
 # A node's API is on loopback only. Its relay listens this many ports higher.
 RELAY_OFFSET = 1000
@@ -34,8 +34,8 @@ SIZES = 50_000, 1_500_000
 # Long enough to outlast any fault, so that a block is asked for again once it is owed.
 ASK_FOR_SLOTS = 50
 READERS = 16
-# Each holds copies of the record, which is some GB in memory after a few minutes.
-FORGERS = 4
+# Each holds copies of the record, which is about 6 GB in memory after five minutes.
+FORGERS = max(1, min(4, os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 34))
 # The fields that each kind of note adds to the record.
 NOTES = {
     "down": {"kind": "down", "how": "fault"},
@@ -118,13 +118,18 @@ async def load(options):
         while await net.fetch(node, root) != 200 and net.slot() < slot + ASK_FOR_SLOTS:
             await asyncio.sleep(1)
 
-    async def make(slot):
+    def make(slot):
         least, most = SIZES
         size = int(least * (most / least) ** net.random.random())
-        return await prepare(net, slot, size, ahead=0.9) if options.ahead else os.urandom(size)
+        if not options.ahead:
+            return os.urandom(size)
+        # A paused proposer may leave these calls hanging, which must not hold up the publish.
+        early = draw(net, size * 0.9)
+        net.background(send_ahead(net, slot, early))
+        items = early + draw(net, size * 0.1)
+        return listed(net.random.sample(items, len(items)))
 
-    async def publish(slot, making):
-        block = await making
+    async def publish(slot, block):
         if answer := await net.publish(slot, block):
             roots[slot] = answer["root"]
             net.background(net.each(keep_asking, net.nodes, answer["root"], slot))
@@ -139,7 +144,7 @@ async def load(options):
         while not stop.is_set():
             slot, _ = await net.next_slot()
             net.background(publish(slot, coming.get(slot) or make(slot)))
-            coming = {slot + 1: net.background(make(slot + 1))}
+            coming = {slot + 1: make(slot + 1)}
             for age in (2, net.random.randrange(3, 90), 98, PRUNED_SLOTS + 2):
                 if root := roots.get(slot - age):
                     for node in net.random.sample(net.nodes, 4):

@@ -104,6 +104,15 @@ clock an hour ahead for 15 s, followed at once by one of those power losses. No 
 Every check that it exercised held. With no peer, the nodes gave back **all 205,814 chunks** that they were
 asked for, which were all that they owed, and this time the disks whose clock had leapt were not excused. The 694 pairs had a p99 of 0.25 s.
 
+## With blocks sent ahead
+
+`526b652` had ten validators on five machines, and `load --ahead`, which sends nine tenths of each block during the slot before.
+Four machines lost power, two at a time, just after a `custody` event; one had a disk held to 20 operations a second. With no peer, the eight nodes gave back
+every chunk that they owed, in 490 of 490 cases. No wrong byte came in 236,807 requests, and the 1,172 pairs had a p99 of 0.17 s.
+
+M2 broke in 3 of 311 cases, and the fault was the new load's. It published only once its calls to `ahead` had returned. Those to a frozen machine hung for a minute, so it offered
+three blocks 29 slots late, and they were rightly refused. It now publishes on time whatever became of those calls. The check is unchanged.
+
 ## What is still so
 
 - That machine was cut off while its clock was ahead. `check` wants acknowledged chunks listed even by a
