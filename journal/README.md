@@ -33,7 +33,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 
 **Speed**
 
-- [First light](first-light.md), which later versions are measured against.
+- [First light](first-light.md) and [the figures of the first release](figures-of-the-first-release.md), which later versions are measured against.
 - [Winning back what the rewrite lost](winning-back.md): probes, proofs, reordering and a standing sample.
 - [The last milliseconds](the-last-milliseconds.md) of the tightest scenario, and what fresh seeds found.
 - [One scheduler](one-scheduler.md), and scavenging in place of waiting for a pause.

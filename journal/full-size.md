@@ -15,7 +15,7 @@ emulated** in each process, on top of that network. Time was not stretched. Ever
     swell testnet scenarios/tidewater.toml --hosts ... --index I --start-at T --out out
 
 and `swell check` merged the parts. We had rehearsed on twelve machines. The figures are in
-[docs/performance.md](../docs/performance.md#real-on-separate-machines).
+[those of the first release](figures-of-the-first-release.md#real-on-separate-machines).
 
 ## Against the simulator
 
