@@ -72,3 +72,17 @@ fn four_honest_validators_get_full_blocks_on_time() {
     let text = include_str!("../../../../scenarios/few-validators.toml");
     run_seed(&text.replace("count = 20", "count = 6"), 1).holds(&["P2a", "P4"]);
 }
+
+/// The README's example. At a guess of 100 Mbps its block would take 0.4 s.
+#[test]
+fn the_first_block_of_a_local_network_does_not_wait_for_its_links_to_be_measured() {
+    let text = "
+        warm_up_s = 2
+        validators = { count = 4, classes = [{ mbps = 5000, declared = false }] }
+        network.regions = 'none'
+        node.slot_s = 1
+        blocks = { count = 1, size_mb = 5 }
+        expect.live_before_s = 0";
+    let outcome = run_seed(text, 0).holds(&["P4"]);
+    assert!(outcome.summary.p99_s.unwrap() < 0.2);
+}

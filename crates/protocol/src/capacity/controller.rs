@@ -32,6 +32,8 @@ const GUESS_SHARE: f64 = 1.0 / 32.0;
 const FIRST_TRAIN: f64 = 3.0 * BYTES_PER_MBIT;
 /// A proposer that knows nothing of its receivers takes this long over a block, however fast it is.
 const COLD_BLOCK_S: f64 = 0.4;
+/// On a local network, a guess that rests on nothing is this many times higher.
+const LOCAL_GAIN: f64 = 4.0;
 /// A probe ends after this many trains, not counting those of a startup that found more room.
 const MAX_TRIES: u32 = 6;
 /// A train that must empty a policer is confirmed from this share of the fastest that passed.
@@ -229,9 +231,10 @@ impl Controller {
 
     /// Without that word, a guess is no faster than a live block of this length needs. One that is
     /// shorter than a train overloads no link for long.
-    pub fn on_block(&mut self, bytes: u64) {
+    pub fn on_block(&mut self, bytes: u64, is_local: bool) {
         if self.is_bare && bytes as f64 > self.rate * self.tuning.train_ms / 1e3 {
-            self.guess(self.rate.min(bytes as f64 / COLD_BLOCK_S));
+            let gain = if is_local { LOCAL_GAIN } else { 1.0 };
+            self.guess(gain * self.rate.min(bytes as f64 / COLD_BLOCK_S));
         }
     }
 

@@ -84,6 +84,8 @@ const COMPETING_QUEUE: Duration = Duration::from_millis(90);
 /// If a timer runs this late, the host stalled, and the queues and losses that this caused say
 /// nothing about the link.
 const STALL: Duration = Duration::from_millis(125);
+/// If every contact is this near, the network is local.
+const LOCAL_RTT: Duration = Duration::from_millis(5);
 /// A peer's allowance of trains is meant for a node that has this many peers or more.
 const USUAL_PEERS: f64 = 16.0;
 
@@ -457,7 +459,11 @@ impl Capacity {
 
     pub fn tick(&mut self, cx: &mut Cx, view: &View) {
         let now = cx.now;
-        self.gauges.iter_mut().for_each(|gauge| gauge.controller.on_block(view.live_block_bytes));
+        let farthest = view.contacts.iter().filter_map(|contact| contact.rtt).max();
+        let is_local = farthest.is_some_and(|rtt| rtt < LOCAL_RTT);
+        for gauge in &mut self.gauges {
+            gauge.controller.on_block(view.live_block_bytes, is_local);
+        }
         // Live blocks that are longer than a train, or that load the link, are probe enough, and a
         // train would delay them. Others may never pause, so trains do not wait for them.
         let is_needed = |Gauge { controller, .. }: &Gauge| {

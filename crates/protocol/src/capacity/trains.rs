@@ -33,6 +33,7 @@ struct Train {
     /// It goes to each of these in turn.
     peers: Vec<PeerId>,
     next: usize,
+    rate: f64,
     gap: Duration,
     /// When the next packet is due, and when it goes: at random within a gap after that. Otherwise a
     /// full queue could always drop the same peers' packets.
@@ -50,6 +51,7 @@ impl Train {
         Self {
             peers,
             next: 0,
+            rate,
             gap: Duration::from_secs_f64(PADDED_BYTES as f64 / rate),
             due_at: start,
             send_at: start,
@@ -109,8 +111,8 @@ impl Trains {
         self.running.insert(None, Train { ack_gap, ..Train::new(peers, rate, now, span) });
     }
 
-    /// Starts a train that a peer asked for, if its allowance affords it. A peer that has `weight`
-    /// times the usual share of this node's attention pays that many times less.
+    /// Starts a train that a peer asked for, if its allowance affords it, at what other trains leave of
+    /// the uplink. A peer that has `weight` times the usual share of this node's attention pays that many times less.
     pub fn start_asked(
         &mut self,
         cx: &mut Cx,
@@ -119,7 +121,8 @@ impl Trains {
         uplink: f64,
         weight: f64,
     ) {
-        let rate = rate.min(uplink);
+        let others = self.running.iter().filter(|&(&asker, _)| asker != Some(peer));
+        let rate = rate.min(uplink - others.map(|(_, train)| train.rate).sum::<f64>());
         if rate < PADDED_BYTES as f64 {
             return cx.count_drop(Dropped::Train);
         }

@@ -86,7 +86,9 @@ impl Sync {
         config: &Config,
         peers: &Peers,
     ) -> bool {
-        let is_settled = self.is_synced && now - self.started_at >= HEADER_TIME;
+        // Signing twice is worse than passing the cap, so only signing waits for a peer that remembers.
+        let is_chain_new = self.informed == 0 && self.answered.len() >= INFORMED_ANSWERS;
+        let is_settled = (self.is_synced || is_chain_new) && now - self.started_at >= HEADER_TIME;
         !is_settled && (!config.slots_follow_clock || peers.members.could_have_published(span))
     }
 

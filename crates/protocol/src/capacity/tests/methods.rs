@@ -5,7 +5,9 @@ use std::time::Duration;
 use crate::capacity::controller::State;
 use crate::capacity::prober::{HELPER_RATE, MAX_HELPERS};
 use crate::capacity::{Capacity, Contact, Direction, Sample, Tuning, View};
-use crate::capacity::{DRAINING_TIME, MIN_GAIN, MIN_PATHS, PERIOD, STALL, STANDING_QUEUE};
+use crate::capacity::{
+    DRAINING_TIME, LOCAL_RTT, MIN_GAIN, MIN_PATHS, PERIOD, STALL, STANDING_QUEUE,
+};
 use crate::fixture::{ME, NANO, PROPOSER, World, assert_near, config, ms};
 use crate::signal::Demand;
 use crate::tunable::millis;
@@ -154,6 +156,18 @@ fn a_bare_guess_is_no_faster_than_the_live_block_needs() {
         node.view.live_block_bytes = live_block_bytes;
         node.tick(NANO);
         node.assert_rates(7e6, guess);
+    }
+}
+
+#[test]
+fn a_bare_guess_is_higher_if_every_contact_is_near() {
+    for (farthest, guess) in [(LOCAL_RTT / 2, 20e6), (LOCAL_RTT, 5e6)] {
+        let mut node = Node::with(|config| config.remembered = None);
+        let contacts = [(1, Duration::ZERO), (2, farthest)]
+            .map(|(peer, rtt)| Contact { peer: PeerId(peer), rtt: Some(rtt) });
+        let view = View { contacts: &contacts, live_block_bytes: 2_000_000, ..View::default() };
+        node.capacity.tick(&mut node.world.cx, &view);
+        node.assert_rates(guess, guess);
     }
 }
 

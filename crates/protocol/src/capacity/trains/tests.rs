@@ -102,6 +102,14 @@ fn a_request_is_cut_to_the_uplink_and_to_the_longest_train() {
 }
 
 #[test]
+fn the_trains_that_peers_ask_for_add_up_to_no_more_than_the_uplink() {
+    let mut rig = Rig::new();
+    let train = (0.75 * RATE, ms(0), ms(100));
+    assert_eq!([1, 2, 3].map(|peer| rig.ask(PeerId(peer), train, 1.0)), [true, true, false]);
+    assert!(rig.run().len().abs_diff(100) <= 1);
+}
+
+#[test]
 fn a_request_for_less_than_a_packet_a_second_is_refused() {
     let mut rig = Rig::new();
     assert!(!rig.ask(PEER, (PADDED_BYTES as f64 - 1.0, ms(0), ms(100)), 1.0));
@@ -146,7 +154,11 @@ fn a_peer_is_served_again_when_it_has_earned_its_debt() {
 fn all_peers_together_have_ten_seconds_of_the_uplink_from_the_start() {
     let mut rig = Rig::new();
     rig.cx.now = Time::ZERO;
-    assert_eq!((1..100).filter(|&peer| rig.ask_most(PeerId(peer))).count(), 21);
+    let mut ask_alone = |peer| {
+        rig.trains.stop();
+        rig.ask_most(PeerId(peer))
+    };
+    assert_eq!((1..100).filter(|&peer| ask_alone(peer)).count(), 21);
     rig.cx.now += LONGEST_TRAIN.div_f64(ALL_SHARE) - ms(1);
     assert!(!rig.ask_most(PeerId(99)));
     rig.cx.now += ms(2);

@@ -154,6 +154,23 @@ fn a_node_may_have_published_until_a_header_has_had_time_to_come_back() {
 }
 
 #[test]
+fn a_node_has_not_published_if_its_first_few_peers_know_of_no_block_at_all() {
+    let mut rig = Rig::new(40);
+    rig.world.config.slots_follow_clock = false;
+    let mut may_have_after = |has_blocks| {
+        let peer = PeerId(1 + rig.sync.answered.len() as u32);
+        rig.sync.asked.insert(peer);
+        rig.hear(peer, SLOT, has_blocks);
+        assert!(!rig.sync.is_synced(), "it still may not sign");
+        let World { config, peers, .. } = &rig.world;
+        rig.sync.may_have_published(START + HEADER_TIME, ms(6000), config, peers)
+    };
+    assert!((1..INFORMED_ANSWERS).all(|_| may_have_after(false)));
+    assert!(!may_have_after(false));
+    assert!(may_have_after(true));
+}
+
+#[test]
 fn an_answer_has_the_slots_that_the_peer_lacks_and_if_asked_all_that_it_signed() {
     let mut world = World::new(4);
     let peer = PeerId(2);

@@ -36,7 +36,8 @@ const ENOUGH: f64 = 1.2;
 const HEAVY_LOSS: f64 = 0.25;
 /// By this time the first acknowledgements have come from anywhere in the world.
 const ROUND_TRIP: Duration = Duration::from_millis(300);
-/// The margin may leave this many times faster than the slowest receivers take it.
+/// The margin may leave this many times faster than the slowest receivers take it. While their
+/// downlinks are not known, acknowledgements say how fast that is.
 const MAX_LEAD: f64 = 2.0;
 /// What is free is reckoned again this often. The pace may be saved up for twice as long.
 const STEP: Duration = Duration::from_millis(4);
@@ -102,10 +103,11 @@ impl Budget {
 
     /// The least rate at which to try the uplink. A slower proposer would hold up every receiver.
     /// Liars can talk it down, so it is never less than would use the allowance within its window.
+    /// While their downlinks are not known, it is all that the margin affords.
     pub fn least_rate(&self) -> f64 {
         let slowest = self.allowance / WINDOW.as_secs_f64();
         let affordable = self.margin / millis(self.tuning.monitor_ms).as_secs_f64();
-        let receivers = self.slow_downlink.map_or(self.pace, |slow| slow.min(self.pace));
+        let receivers = self.slow_downlink.map_or(f64::INFINITY, |slow| slow.min(self.pace));
         (self.tuning.least_pace * receivers).min(affordable).max(slowest)
     }
 
@@ -122,13 +124,15 @@ impl Budget {
             let (arrived, lost) = arrived_and_lost();
             self.loss = loss_share(arrived, lost);
             let extra = self.extra * (1.0 - self.loss / HEAVY_LOSS).max(0.0);
-            self.limit = self.margin * self.growth(now)
-                + extra
-                + self.tuning.ack_gain * arrived * chunk_cost(self.layout);
+            let acknowledged = arrived * chunk_cost(self.layout);
+            self.limit =
+                self.margin * self.growth(now) + extra + self.tuning.ack_gain * acknowledged;
             // Bursts would overflow the router, and leave the link idle in between.
             let free = (self.limit - self.spent).max(chunk_cost(self.layout));
-            let per_s = (1.0 / ROUND_TRIP.as_secs_f64())
-                .max(MAX_LEAD * self.pace / (self.margin + self.extra));
+            let taken = acknowledged / (now - self.started_at).max(STEP).as_secs_f64();
+            let pace = self.slow_downlink.map_or(self.pace.max(taken), |_| self.pace);
+            let per_s =
+                (1.0 / ROUND_TRIP.as_secs_f64()).max(MAX_LEAD * pace / (self.margin + self.extra));
             self.bucket.correct_rate(now, per_s * free);
         }
         let paced_at = if self.spent < self.limit { self.bucket.free_at() } else { Time::NEVER };
@@ -154,19 +158,35 @@ impl Budget {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_block_opens_near_the_pace_while_its_receivers_downlinks_are_not_known() {
-        let (pace, tuning) = (1e6, Tuning::default());
-        let network = |slow_downlink| CostModel {
+    const PACE: f64 = 1e5;
+
+    fn budget(slow_downlink: Option<f64>) -> Budget {
+        let network = CostModel {
             tuning: Default::default(),
-            max_uplink: pace,
-            mean_uplink: pace,
-            pace,
+            max_uplink: PACE,
+            mean_uplink: PACE,
+            pace: PACE,
             slow_downlink,
         };
-        let layout = Layout::of(1_000_000).unwrap();
-        let least = |slow| Budget::new(Time::ZERO, layout, &network(slow), tuning).least_rate();
-        assert_eq!(least(None), tuning.least_pace * pace);
-        assert!(least(Some(0.1 * pace)) < least(None));
+        Budget::new(Time::ZERO, Layout::of(4_000_000).unwrap(), &network, Tuning::default())
+    }
+
+    #[test]
+    fn a_block_opens_at_what_its_margin_affords_while_its_receivers_downlinks_are_not_known() {
+        let unknown = budget(None);
+        let before_news = millis(unknown.tuning.monitor_ms).as_secs_f64();
+        assert_eq!(unknown.least_rate(), unknown.margin / before_news);
+        assert!(budget(Some(PACE)).least_rate() < unknown.least_rate());
+    }
+
+    #[test]
+    fn seeds_that_are_acknowledged_at_once_are_not_held_to_a_far_round_trip() {
+        let (mut budget, mut now, mut sent) = (budget(None), Time::ZERO, 0);
+        while sent < budget.layout.k() {
+            now = now.max(budget.ready_at(now, || (sent.into(), 0.0)));
+            budget.spend(now, PieceId::Chunk(0));
+            sent += 1;
+        }
+        assert!(now < Time::ZERO + ROUND_TRIP / 2);
     }
 }
