@@ -98,7 +98,7 @@ output. What an output causes is I/O in one and a model in the other, so that wo
 ## Agreement with real processes
 
 p50 agrees within 2%, and p99 within 4%, except in `full-blocks` on one machine, where it is 10.6%
-([the table](../docs/performance.md#how-far-to-trust-it)). The simulator charges nothing for sharing
+([the table](figures-of-the-first-release.md#how-far-to-trust-it)). The simulator charges nothing for sharing
 cores, and there 64 rebuilds start together on 32. We did not add a model of that: it would describe the
 testnet, and not a network.
 
@@ -240,4 +240,4 @@ Nothing in the search, at `bc4c678`:
 
 The rest leave nobody to propose. The large seeds turned up one or two new failures after each of several
 changes, so more of them would probably find more. Some fault scenarios
-[miss their deadline with other seeds](../docs/performance.md#the-hard-cases).
+[miss their deadline with other seeds](figures-of-the-first-release.md#the-hard-cases).
