@@ -5,9 +5,10 @@ use rand_chacha::ChaCha8Rng;
 
 use super::draw::{draw_adversary, draw_fault};
 use super::parts::{SLOT_S, event, some};
+use crate::plan::{Overrides, Plan};
 use crate::scenario::{Adversary, Class, Effect, Followers, Group, Scenario};
 
-/// What a follower may take beyond a validator's deadline.
+/// What a follower may take beyond a validator's deadline, and the time for its bytes.
 const HOP_S: f64 = 1.0;
 
 fn followers(count: usize) -> Group {
@@ -30,7 +31,12 @@ pub(super) fn add(scenario: &mut Scenario, is_calm: bool) {
     let count: usize = tiers.iter().map(|(count, _)| count).sum();
     let tier = |(count, from)| Followers { count, classes: classes.clone(), upstreams: vec![from] };
     scenario.followers = tiers.into_iter().map(tier).collect();
-    scenario.expect.follower_deadline_s = scenario.expect.deadline_s + HOP_S;
+    let Ok(plan) = Plan::resolve(scenario, Overrides::default()) else { return };
+    // They may all depend on the slowest uplink.
+    let slowest_bps = plan.validators.iter().map(|node| node.link.up_bps).min().unwrap_or(1);
+    let bytes = count * plan.blocks.iter().map(|block| block.size_bytes).max().unwrap_or(0);
+    let bytes_s = 8.0 * bytes as f64 / slowest_bps as f64;
+    scenario.expect.follower_deadline_s = scenario.expect.deadline_s + HOP_S + bytes_s;
     if is_calm {
         return;
     }

@@ -220,9 +220,13 @@ impl Swarm {
 
     /// Takes the verdict on a root that came from upstreams, reports it, and saves the block.
     pub(crate) fn adopt(&mut self, root: Root, verdict: &Verdict) {
+        // It may be the answer to a rebuild from the disk, under an older header of that root.
+        let awaits = |record: &Record| {
+            self.transfers.is_decoding(record.header.id())
+                || (self.is_live(record) && record.outcome.is_none())
+        };
         let records = self.catalog.with_root(root).enumerate();
-        let records =
-            records.filter(|(age, r)| *age == 0 || (self.is_live(r) && r.outcome.is_none()));
+        let records = records.filter(|(age, record)| *age == 0 || awaits(record));
         for id in Vec::from_iter(records.map(|(_, record)| record.header.id())) {
             let record = self.catalog.get(id).expect("it has just been listed");
             self.transfers.make_room(&mut self.cx, record, env!(self));
