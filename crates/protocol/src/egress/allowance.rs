@@ -30,7 +30,7 @@ pub(super) fn overhead_rate(block_bytes: u64) -> f64 {
     21_000.0 + block_bytes as f64 / 200.0
 }
 
-/// The wire bytes that a block of this length may spend on pieces in each window.
+/// The wire bytes that a block of this length may spend on pieces while it is capped.
 pub(crate) fn allowance_bytes(block_bytes: u64) -> usize {
     let fixed = if block_bytes < SMALL_BLOCK_BYTES { FIXED_COSTS_BYTES } else { 0.0 };
     let cap = CAP_IN_BLOCKS * block_bytes as f64 + fixed;
@@ -38,35 +38,27 @@ pub(crate) fn allowance_bytes(block_bytes: u64) -> usize {
     (cap - overhead - SLACK_BYTES - block_bytes as f64 / SLACK_PART) as usize
 }
 
-/// What a block has left of that.
+/// What a block has left of that. When the cap ends, the block is sent like anybody else's.
 pub(super) struct Allowance {
     bytes: usize,
     spent: usize,
-    renew_at: Time,
-    has_begun: bool,
-    /// What its first window has lost to the items that went ahead.
-    taken: usize,
-    /// It cannot be spent in less time than this.
-    spread: Duration,
+    ends_at: Time,
 }
 
 impl Allowance {
-    /// An allowance whose first window begins at `start`. Until then nothing may be sent.
+    /// That of a block which is published at `start`.
     pub fn new(start: Time, block_bytes: u64) -> Self {
-        let bytes = allowance_bytes(block_bytes);
-        Self { bytes, spent: bytes, renew_at: start, ..Self::once() }
+        Self { bytes: allowance_bytes(block_bytes), spent: 0, ends_at: start + WINDOW }
     }
 
-    /// An allowance that is never renewed, and has nothing until it is [set](Self::set_bytes).
+    /// One that has nothing, since an earlier process may have spent it all.
+    pub fn closed(until: Time) -> Self {
+        Self { bytes: 0, spent: 0, ends_at: until }
+    }
+
+    /// One that never ends, and has nothing until it is [set](Self::set_bytes).
     pub fn once() -> Self {
-        Self {
-            bytes: 0,
-            spent: 0,
-            renew_at: Time::NEVER,
-            has_begun: false,
-            taken: 0,
-            spread: Duration::ZERO,
-        }
+        Self::closed(Time::NEVER)
     }
 
     pub fn bytes(&self) -> usize {
@@ -81,56 +73,30 @@ impl Allowance {
         self.spent
     }
 
-    /// Takes this much off the first window.
+    /// Counts what was spent before it was opened.
     pub fn take(&mut self, bytes: usize) {
-        self.taken += bytes;
+        self.spent += bytes;
     }
 
-    /// For a block of an earlier process. No margin guards its pieces, and the uplink's estimate may be
-    /// a guess. So it must not all be lost in the router before the first readings have corrected that.
-    pub fn spread_out(&mut self) {
-        self.spread = WINDOW / 3;
+    pub fn has_ended(&self, now: Time) -> bool {
+        now >= self.ends_at
     }
 
-    pub fn has_begun(&self) -> bool {
-        self.has_begun
+    /// Whether it is that of a block which this process has published.
+    pub fn is_published(&self) -> bool {
+        self.bytes > 0 && self.ends_at != Time::NEVER
     }
 
-    /// When a piece may next be sent: at once, or else when the next window begins.
+    /// When a piece may next be sent: at once, or else when the cap ends.
     pub fn allowed_at(&self) -> Time {
-        match self.spent as f64 / self.bytes as f64 {
-            _ if self.spent >= self.bytes => self.renew_at,
-            _ if self.spread.is_zero() => Time::ZERO,
-            part => self.renew_at.before(WINDOW) + self.spread.mul_f64(part),
-        }
+        if self.spent < self.bytes { Time::ZERO } else { self.ends_at }
     }
 
-    /// A block that has still not got out when a window ends, after a partition say, gets a new
-    /// allowance: a late block is better than a lost one.
     pub fn spend(&mut self, cx: &mut Cx, bytes: usize) {
-        if cx.now >= self.renew_at {
-            self.has_begun = true;
-            self.spent = std::mem::take(&mut self.taken);
-            self.renew_at = cx.now + WINDOW;
-        }
-        if self.spent < self.bytes && self.spent + bytes >= self.bytes {
+        if !self.has_ended(cx.now) && self.spent < self.bytes && self.spent + bytes >= self.bytes {
             tracing::debug!("a block's allowance is spent");
             cx.count_drop(Dropped::OverAllowance);
         }
         self.spent += bytes;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::fixture::START;
-
-    #[test]
-    fn the_block_of_an_earlier_process_cannot_spend_its_allowance_at_once() {
-        let mut allowance = Allowance::new(START, 1_000_000);
-        allowance.spread_out();
-        allowance.spend(&mut Cx::new(START, [0; 32]), allowance.bytes() / 2);
-        assert!((WINDOW / 8..WINDOW / 2).contains(&(allowance.allowed_at() - START)));
     }
 }

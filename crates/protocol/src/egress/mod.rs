@@ -70,8 +70,6 @@ struct Account {
     sent_bytes: u64,
     /// Only this node's own blocks have one.
     allowance: Option<Allowance>,
-    /// When its cap ends. Later allowances pace what goes to validators, and followers need none.
-    capped_until: Time,
     /// The peers that have been sent its pieces, if it is this node's own.
     entries: IndexSet,
 }
@@ -140,14 +138,14 @@ impl Egress {
     pub fn allowed_at(&self, block: Alias) -> Time {
         match self.allowance(block) {
             None => Time::ZERO,
-            Some(allowance) if !allowance.has_begun() => allowance.allowed_at(),
+            Some(allowance) if !allowance.is_published() => allowance.allowed_at(),
             Some(allowance) => allowance.allowed_at().min(self.overhead.surplus_at()),
         }
     }
 
     /// Whether this is a block of this node's own, and all that is sent of it counts against the cap.
     pub fn caps(&self, now: Time, block: Alias) -> bool {
-        self.accounts.get(&block).is_some_and(|account| now < account.capped_until)
+        self.allowance(block).is_some_and(|allowance| !allowance.has_ended(now))
     }
 
     /// When a control packet may next go to a peer. `is_needed` says that this node chose it.
@@ -243,19 +241,16 @@ impl Egress {
     }
 
     /// A block of this node's own that has no allowance yet is from an earlier process, which may
-    /// have spent a whole one. So a recent block waits for the next window.
+    /// have spent a whole one. So a recent block waits until its cap must have ended.
     pub fn on_header(&mut self, now: Time, record: &Record, members: &Membership) {
         let header = &record.header;
         if header.proposer != members.key() || record.is_stand_in || self.is_own(record.alias) {
             return;
         }
         let is_recent = header.slot >= members.first_slot_within(WINDOW);
-        let start = if is_recent { self.started_at + WINDOW } else { Time::ZERO };
-        self.open_allowance(record.alias, header.commitment.layout().block_bytes(), start);
-        let account = self.accounts.entry(record.alias).or_default();
-        account.capped_until = start;
+        let until = if is_recent { self.started_at + WINDOW } else { Time::ZERO };
+        self.accounts.entry(record.alias).or_default().allowance = Some(Allowance::closed(until));
         if is_recent {
-            account.allowance.iter_mut().for_each(Allowance::spread_out);
             self.has_published = true;
             self.set_may_have_published(now, true);
         }
@@ -265,11 +260,12 @@ impl Egress {
         self.allowance(block).is_some()
     }
 
-    /// Gives one of this node's own blocks its allowance, from `start` on, unless it has one.
-    pub fn open_allowance(&mut self, block: Alias, block_bytes: u64, start: Time) {
-        let account = self.accounts.entry(block).or_default();
-        account.capped_until = start + WINDOW;
-        account.allowance.get_or_insert_with(|| Allowance::new(start, block_bytes));
+    /// Gives one of this node's own blocks its allowance, unless it has one in force.
+    pub fn open_allowance(&mut self, block: Alias, block_bytes: u64, now: Time) {
+        if !self.caps(now, block) {
+            let account = self.accounts.entry(block).or_default();
+            account.allowance = Some(Allowance::new(now, block_bytes));
+        }
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
@@ -380,7 +376,6 @@ impl Egress {
 
     fn charge_block(&mut self, cx: &mut Cx, block: Alias, purpose: Purpose, bytes: usize) {
         self.count(cx, purpose, bytes);
-        let is_free = purpose == Purpose::Follower && !self.caps(cx.now, block);
         let (sent_bytes, allowance) = match self.payer(block) {
             Payer::Block(block) => {
                 let account = self.accounts.entry(block).or_default();
@@ -390,7 +385,7 @@ impl Egress {
             Payer::Relayed(slot) => (&mut self.items.entry(slot).or_default().relayed_bytes, None),
         };
         *sent_bytes += bytes as u64;
-        match allowance.filter(|_| !is_free) {
+        match allowance {
             Some(allowance) if cx.now >= allowance.allowed_at() => allowance.spend(cx, bytes),
             Some(_) => self.overhead.charge(cx.now, None, bytes),
             None => {}

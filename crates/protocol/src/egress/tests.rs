@@ -175,7 +175,7 @@ fn every_piece_of_a_block_can_be_sent_once_within_its_allowance() {
 }
 
 #[test]
-fn a_spent_allowance_is_renewed_after_a_window_and_not_by_publishing_again() {
+fn a_spent_allowance_binds_until_the_cap_ends_and_is_not_renewed_by_publishing_again() {
     let mut rig = Rig::new(FAST);
     rig.publish(0);
     rig.piece(OWN, cap(0) as usize);
@@ -194,8 +194,10 @@ fn a_spent_allowance_is_renewed_after_a_window_and_not_by_publishing_again() {
     assert_eq!(rig.egress.allowed_at(OTHER), Time::ZERO);
     assert_eq!(rig.world.dropped(Dropped::OverAllowance), 1);
     rig.wait(WINDOW, false);
-    rig.piece(OWN, PIECE_BYTES);
-    assert_eq!(rig.egress.allowed_at(OWN), Time::ZERO);
+    let overhead = rig.egress.overhead.total();
+    rig.piece(OWN, 1 << 30);
+    assert!(rig.egress.allowed_at(OWN) <= rig.world.now());
+    assert_eq!(rig.egress.overhead.total(), overhead);
 }
 
 #[test]

@@ -32,7 +32,7 @@ use crate::{PeerId, PublicKey, Purpose, Slot, Swarm, Time, UpstreamStatus};
 const HOUSEKEEPING: Duration = Duration::from_millis(250);
 /// A block that a client waits for is asked for again if it has gained nothing for this long.
 const STALLED: Duration = Duration::from_secs(1);
-/// After this long it is given up: two of its proposer's allowances.
+/// After this long it is given up: over twice the time of its proposer's cap.
 const GIVE_UP: Duration = Duration::from_secs(15);
 /// Old blocks are asked for until so many are under way, which leaves room for live ones.
 const MAX_OLD: usize = MAX_FEEDS / 2;

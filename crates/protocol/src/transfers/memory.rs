@@ -30,7 +30,7 @@ const MIN_BYTES: u64 = 16 << 20;
 const CACHE_PART: u64 = 6;
 /// A block stays live for at least this long, which is twice its deadline.
 pub(super) const LIVE_FOR: Duration = Duration::from_secs(4);
-/// A live block that gains nothing is given up after this long: two of its proposer's allowances.
+/// A live block that gains nothing is given up after this long: over twice its proposer's cap.
 const LIVE_GIVE_UP: Duration = Duration::from_secs(15);
 /// An old block that gains nothing, or that nobody uses, leaves after this long.
 const IDLE: Duration = Duration::from_millis(1500);

@@ -111,7 +111,7 @@ impl Budget {
         (self.tuning.least_pace * receivers).min(affordable).max(slowest)
     }
 
-    /// Each window of time brings a new allowance, and so a new margin.
+    /// Each window of time brings a new margin, since the cap lasts for only one.
     fn growth(&self, now: Time) -> f64 {
         1.0 + (now - self.started_at).div_duration_f64(WINDOW)
     }
