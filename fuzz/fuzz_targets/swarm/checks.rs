@@ -2,11 +2,12 @@
 //!
 //! It must not spin, or ask to be woken at once when it has nothing to do. It must not send what is
 //! not genuine, give a wrong verdict, sign for a chunk that it has not saved, or ban an honest peer.
+//! It must tell followers of blocks alone, and as a follower it must vouch for nothing.
 
-use swell_fuzz::{BLOCKS, Block, CHAIN, KEYS};
+use swell_fuzz::{BLOCKS, Block, CHAIN, KEYS, VALIDATORS};
 use swell_protocol::wire::{Message, Packet};
 use swell_protocol::{
-    Answer, BlockId, Content, Engine, Event, Header, IndexSet, Output, PeerId, ToSave,
+    Answer, BlockId, Content, Event, FollowerId, Header, IndexSet, Output, PeerId, ToSave,
 };
 
 use crate::peers::piece_bytes;
@@ -15,26 +16,36 @@ use crate::{Job, World, genuine};
 /// More packets or outputs than this at one instant mean a loop.
 const MAX_BURST: usize = 100_000;
 
+/// The tag of the message with which nodes compare their validator sets.
+pub const ROSTERS: u8 = 128;
+
 fn check_header(header: &Header) {
-    assert!(header.is_signed_by(&CHAIN, &header.proposer), "it passes on a forged header");
+    let is_signed = header.is_signed_by(&CHAIN, &header.proposer) || header.is_stand_in(&CHAIN);
+    assert!(is_signed, "it passes on a forged header");
 }
 
 impl World {
     /// Polls as a driver does, after which the driver must be able to sleep.
     pub fn poll(&mut self) {
         for sent in 0.. {
-            let Some((peer, packet)) = self.swarm.poll_transmit(self.now) else { break };
+            let Some((peer, packet)) = self.engine.poll_transmit(self.now) else { break };
             assert!(sent < MAX_BURST, "it sends without end");
             self.check_packet(peer, packet);
         }
         self.take_outputs();
-        self.swarm.check_invariants();
-        assert!(self.swarm.deadline() > self.now, "it asks to be woken with nothing to do");
+        self.swarm().check_invariants();
+        assert!(self.engine.deadline() > self.now, "it asks to be woken with nothing to do");
+    }
+
+    pub fn check_status(&self) {
+        let is_outvoted = self.swarm().status().peer_rosters.outvoted;
+        let may_be = self.epochs.len() > 1 || 3 * self.voters.len() > VALIDATORS;
+        assert!(may_be || !is_outvoted, "a third of the stake has made it unready");
     }
 
     pub fn take_outputs(&mut self) {
         for given in 0.. {
-            let Some(output) = self.swarm.poll_output() else { break };
+            let Some(output) = self.engine.poll_output() else { break };
             assert!(given < MAX_BURST, "its outputs have no end");
             self.check_output(output);
         }
@@ -49,6 +60,16 @@ impl World {
             if let Message::AnnounceBlob(_, header) = message {
                 self.blobs.insert(header.id(), header.commitment().root());
             }
+            if let Message::Optional(ROSTERS, bytes) = message {
+                self.rosters = bytes.clone();
+            }
+            let is_allowed = match message {
+                _ if FollowerId::of(peer).is_some() => matches!(message, Message::Announce(..)),
+                Message::Follow(..) => self.swarm().is_follower(),
+                Message::Stop(_) | Message::Find(_) => true,
+                _ => !self.swarm().is_follower(),
+            };
+            assert!(is_allowed, "{message:?} has no place on the link to {peer:?}");
             self.check_message(message);
         }
         let link = self.links.get_mut(&peer).expect("it sends where it has no connection");
@@ -168,7 +189,10 @@ impl World {
             Event::Available(id, _) => assert!(genuine(*id).is_good()),
             Event::Invalid(id) => assert!(!genuine(*id).is_good()),
             Event::Missing(_) | Event::Wanted(_) => {}
-            Event::Custody(id, receipt) => self.check_saved(*id, &receipt.chunks),
+            Event::Custody(id, receipt) => {
+                assert!(!self.swarm().is_follower(), "a follower gives a receipt");
+                self.check_saved(*id, &receipt.chunks)
+            }
             Event::Dispersed(certificate) => {
                 let slot = certificate.header.slot;
                 let epoch = self.epochs.iter().rfind(|epoch| epoch.first_slot() <= slot).unwrap();

@@ -1,4 +1,4 @@
-//! One `Swarm` among peers that may say anything, under a driver that keeps to its contract.
+//! One node, a validator or a follower, among peers that may say anything, under a driver that keeps to its contract.
 //!
 //! This file is the driver and its disk. [`peers`] is the other end of each connection, [`script`] is
 //! what the fuzzer chooses from, and [`checks`] says what the swarm must never do.
@@ -15,14 +15,15 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use peers::Link;
 use script::{Say, Script, Start, Step};
 use subjects::Subject;
 use swell_codec::Root;
 use swell_fuzz::{Block, CHAIN, EPOCH, KEYS, VALIDATORS, Which, roster};
 use swell_protocol::{
-    BlockId, Config, DiskError, Engine, Epoch, IndexSet, Input, Listed, Output, PeerId, Recipe,
-    Slot, Swarm, Time,
+    BlockId, Config, DiskError, Engine, Epoch, Follower, IndexSet, Input, Listed, Output, PeerId,
+    Recipe, SecretKey, Slot, Swarm, Time, Told,
 };
 
 /// More epochs in one run would only make it slower.
@@ -35,7 +36,7 @@ enum Job {
 }
 
 struct World {
-    swarm: Swarm,
+    engine: Box<dyn Engine>,
     now: Time,
     epochs: Vec<Arc<Epoch>>,
     /// The place in `KEYS` of each `PeerId`'s key.
@@ -54,6 +55,9 @@ struct World {
     /// The blocks whose recipes the driver has been given, and what each new draft needs.
     drafts: BTreeSet<BlockId>,
     need: Option<u32>,
+    /// What the swarm last said of its validator sets, and the validators that have spoken of theirs.
+    rosters: Bytes,
+    voters: BTreeSet<PeerId>,
 }
 
 fn genuine(id: BlockId) -> &'static Block {
@@ -61,10 +65,10 @@ fn genuine(id: BlockId) -> &'static Block {
 }
 
 impl World {
-    /// Validator 0, in its own slot.
+    /// Validator 0 in its own slot, or a follower of all the validators.
     fn new(start: &Start) -> Self {
         let mut config = Config::new(*CHAIN, KEYS[0].clone(), [0; 32]);
-        config.slots_follow_clock = start.slots_follow_clock;
+        config.slots_follow_clock = start.slots_follow_clock && !start.is_told;
         if start.short_slots {
             config.slot_duration = Duration::from_millis(400);
         }
@@ -72,10 +76,21 @@ impl World {
         if start.picks_contacts {
             config.tuning = swell_protocol::Tuning::with([("overlay.entries", 4.0)]).unwrap();
         }
+        let epoch = match start.is_told {
+            true => Arc::new(Epoch::first(0, roster(0..VALIDATORS), [0; 32], Arc::new(Told))),
+            false => EPOCH.clone(),
+        };
+        let engine: Box<dyn Engine> = if start.is_follower() {
+            config.key = SecretKey::from_bytes([99; 32]);
+            let upstreams = Vec::from_iter(KEYS.iter().map(SecretKey::public));
+            Box::new(Follower::new(config, &upstreams, epoch.clone(), 200, Time::ZERO))
+        } else {
+            Box::new(Swarm::new(config, epoch.clone(), 200, Time::ZERO))
+        };
         let mut world = Self {
-            swarm: Swarm::new(config, EPOCH.clone(), 200, Time::ZERO),
+            engine,
             now: Time::ZERO,
-            epochs: vec![EPOCH.clone()],
+            epochs: vec![epoch],
             keys: (0..VALIDATORS).collect(),
             links: BTreeMap::new(),
             offenders: BTreeSet::new(),
@@ -86,6 +101,8 @@ impl World {
             blobs: BTreeMap::new(),
             drafts: BTreeSet::new(),
             need: Some(3),
+            rosters: Bytes::new(),
+            voters: BTreeSet::new(),
         };
         for (which, share) in start.restored.into_iter().flatten() {
             let header = which.block().header;
@@ -99,8 +116,12 @@ impl World {
         world
     }
 
+    fn swarm(&self) -> &Swarm {
+        self.engine.swarm()
+    }
+
     fn give(&mut self, input: Input) {
-        self.swarm.handle(self.now, input);
+        self.engine.handle(self.now, input);
         // The transport acts on `Close` before it reads again.
         self.take_outputs();
     }
@@ -117,7 +138,7 @@ impl World {
     }
 
     fn step(&mut self, step: Step) {
-        let slot = self.swarm.slot();
+        let slot = self.swarm().slot();
         match step {
             Step::Overhead(peer, bytes) => {
                 let peer = peer.map(|nth| self.peer(nth));
@@ -134,6 +155,14 @@ impl World {
                 absent,
                 rotation,
             ),
+            Step::Name(which, other) => {
+                let header = which.block().header;
+                let key = other.map_or(header.proposer, |nth| self.key(self.peer(nth)).public());
+                if self.swarm().may_name_proposer(header.slot, key).is_ok() {
+                    self.give(Input::Proposer(header.slot, key));
+                }
+            }
+            Step::Supply(which) => self.supply(which.block()),
             Step::Publish(which, offset, recipe) => {
                 let recipe = recipe.map(|(bytes, parity)| Recipe {
                     blob: bytes.block().encoded.clone(),
@@ -146,7 +175,7 @@ impl World {
                 let slot = slot.saturating_add_signed((offset / 32).into());
                 let (blob, item_bytes) =
                     (which.block().encoded.clone(), u64::from(kilobytes) * 1000);
-                if which.block().genuine && self.swarm.may_send_ahead(slot, item_bytes).is_ok() {
+                if which.block().genuine && self.swarm().may_send_ahead(slot, item_bytes).is_ok() {
                     self.give(Input::Ahead { slot, blob, item_bytes });
                 }
             }
@@ -182,7 +211,7 @@ impl World {
     fn run(&mut self, rounds: u8, is_healthy: bool) {
         for _ in 0..rounds {
             let soon = self.now + Duration::from_millis(5);
-            self.now = self.swarm.deadline().clamp(soon, soon + Duration::from_secs(1));
+            self.now = self.engine.deadline().clamp(soon, soon + Duration::from_secs(1));
             self.peer_step(Step::AckAll { grant_kb_per_s: 5_000 });
             if is_healthy {
                 self.peer_step(Step::Oblige(u16::MAX));
@@ -213,6 +242,16 @@ impl World {
         self.give(Input::Epoch(epoch));
     }
 
+    fn supply(&mut self, block: &Block) {
+        let commitment = block.header.commitment;
+        let header = self.swarm().stand_in(commitment).filter(|_| block.is_good() && block.genuine);
+        if let Some(header) = header {
+            let chunks = IndexSet::from(0..commitment.layout().k());
+            self.store(header.id(), &chunks);
+            self.give(Input::Supplied(Box::new(header), chunks));
+        }
+    }
+
     fn begin_publishing(&mut self, slot: Slot, block: &'static Block, recipe: Option<Recipe>) {
         let root = block.header.commitment.root();
         let block_bytes = block.header.commitment.layout().block_bytes();
@@ -221,7 +260,7 @@ impl World {
             && recipe
                 .as_ref()
                 .is_none_or(|r| Block::with_root(r.blob.commitment().root()).is_some())
-            && self.swarm.may_publish(slot, block_bytes, Some(root)).is_ok()
+            && self.swarm().may_publish(slot, block_bytes, Some(root)).is_ok()
             && *self.published.entry(slot).or_insert(root) == root
         {
             self.give(Input::Publishing { block_bytes });
@@ -293,11 +332,11 @@ libfuzzer_sys::fuzz_target!(|script: Script| {
     for step in steps {
         let skips_poll = std::mem::replace(&mut is_batched, matches!(step, Step::Batch));
         world.step(step);
-        world.swarm.check_invariants();
+        world.swarm().check_invariants();
         if !skips_poll {
             world.poll();
         }
     }
-    world.swarm.status();
-    world.swarm.next_turn();
+    world.check_status();
+    world.swarm().next_turn();
 });

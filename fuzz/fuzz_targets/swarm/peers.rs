@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use swell_codec::Root;
 use swell_fuzz::{Block, KEYS, edited};
-use swell_protocol::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp, VERSIONS};
-use swell_protocol::{BlockId, Dropped, IndexSet, Input, PeerId, SecretKey};
+use swell_protocol::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp, Stripe, VERSIONS};
+use swell_protocol::{BlockId, Dropped, FollowerId, IndexSet, Input, PeerId, SecretKey};
 
 use crate::World;
+use crate::checks::ROSTERS;
 use crate::script::{Say, Step, receipt};
 use crate::subjects::Subject;
 
@@ -29,6 +30,10 @@ fn hop(nth: u8) -> Hop {
     [Hop::Seed, Hop::Copy, Hop::Relay][usize::from(nth) % 3]
 }
 
+fn follower(is_second: bool) -> PeerId {
+    FollowerId(is_second.into()).connection()
+}
+
 pub fn piece_bytes(block: &Block, id: PieceId) -> Option<Bytes> {
     let layout = block.header.commitment.layout();
     match id {
@@ -41,16 +46,22 @@ pub fn piece_bytes(block: &Block, id: PieceId) -> Option<Bytes> {
 }
 
 impl World {
+    /// The other validators, and two followers.
     fn peers(&self) -> impl Iterator<Item = PeerId> + use<> {
-        (1..self.keys.len() as u32).map(PeerId)
+        (1..self.keys.len() as u32).map(PeerId).chain([false, true].map(follower))
+    }
+
+    fn chosen(&self, bits: u16) -> impl Iterator<Item = PeerId> + use<> {
+        self.peers().zip(1..).filter(move |(_, nth)| bits >> nth & 1 == 1).map(|(peer, _)| peer)
     }
 
     pub fn peer(&self, nth: u8) -> PeerId {
-        PeerId(1 + u32::from(nth) % (self.keys.len() as u32 - 1))
+        self.peers().nth(usize::from(nth) % self.peers().count()).unwrap()
     }
 
-    fn key(&self, peer: PeerId) -> &'static SecretKey {
-        &KEYS[self.keys[peer.index()]]
+    /// A follower speaks with validator 1's key, which must count for nothing on its link.
+    pub fn key(&self, peer: PeerId) -> &'static SecretKey {
+        &KEYS[*self.keys.get(peer.index()).unwrap_or(&1)]
     }
 
     pub fn connect(&mut self, peer: PeerId, packet_bytes: usize) {
@@ -60,6 +71,10 @@ impl World {
 
     fn deliver(&mut self, peer: PeerId, packet: Packet) {
         if self.links.contains_key(&peer) {
+            let is_vote = |(_, it): &(u16, Message)| matches!(it, Message::Optional(ROSTERS, _));
+            if packet.messages.iter().any(is_vote) && FollowerId::of(peer).is_none() {
+                self.voters.insert(peer);
+            }
             self.give(Input::Packet(peer, packet));
         }
     }
@@ -79,9 +94,9 @@ impl World {
         let count = messages.len() as u16;
         let stamp = Some(Stamp { number: link.next_stamp, ticks, urgent: count > 0 });
         link.next_stamp = link.next_stamp.wrapping_add(1);
-        let declined = self.swarm.counters().dropped.get(Dropped::FloodMessage);
+        let declined = self.swarm().counters().dropped.get(Dropped::FloodMessage);
         self.deliver(peer, Packet { stamp, ack: None, messages, piece, padding: 0 });
-        let is_taken = self.swarm.counters().dropped.get(Dropped::FloodMessage) == declined;
+        let is_taken = self.swarm().counters().dropped.get(Dropped::FloodMessage) == declined;
         if let Some(link) = self.links.get_mut(&peer).filter(|_| is_taken) {
             link.next_message = link.next_message.wrapping_add(count);
         }
@@ -133,7 +148,7 @@ impl World {
         let holding = |id| Message::Holding(id, (0..layout(id).n()).into());
         let answer = match question {
             Message::Subscribe { epoch, .. } => Message::Subscribed { epoch, accepted: true },
-            Message::Sync { .. } => Message::Synced { slot: self.swarm.slot(), has_blocks: true },
+            Message::Sync { .. } => Message::Synced { slot: self.swarm().slot(), has_blocks: true },
             // A blob of its own that found no room in memory is asked about, and never announced.
             Message::Query(id)
                 if Block::with_root(id.root).is_some() || self.blobs.contains_key(&id) =>
@@ -142,6 +157,21 @@ impl World {
             }
             Message::Query(id) if Subject::with_id(id).is_some() => holding(id),
             Message::Watch(header) => holding(header.id()),
+            Message::Find(root) if self.swarm().is_follower() => {
+                let Some(block) = Block::with_root(root) else { return };
+                let subject = Subject::with_id(block.header.id()).unwrap();
+                subject.announce(subject.alias)
+            }
+            Message::Follow(block, _) => {
+                let all = IndexSet::from(0..layout(block).n());
+                if let Some(subject) = Subject::with_id(block) {
+                    self.stream(peer, subject, &all, &all, Hop::Relay);
+                }
+                return;
+            }
+            Message::Announce(_, header) if FollowerId::of(peer).is_some() => {
+                Message::Follow(header.id(), Stripe { index: 0, count: 1 })
+            }
             Message::Find(root) => {
                 Message::Headers(Vec::from_iter(Block::with_root(root).map(|block| block.header)))
             }
@@ -181,6 +211,22 @@ impl World {
                 self.send(peer, messages, None);
             }
             Step::Chorus(say) => self.peers().for_each(|peer| self.say(peer, &say)),
+            Step::Report(chosen, say) => {
+                for peer in self.chosen(chosen) {
+                    let messages = vec![(0, self.message(peer, &say))];
+                    self.deliver(peer, Packet { messages, ..Packet::default() });
+                }
+            }
+            Step::ReportHolding(chosen, what, chunks) => {
+                self.peer_step(Step::Report(chosen, Say::Holding(what, chunks)))
+            }
+            Step::Rosters(chosen, edits) => {
+                let message = Message::Optional(ROSTERS, edited(&self.rosters, &edits).into());
+                self.chosen(chosen).for_each(|peer| self.send(peer, Some(message.clone()), None));
+            }
+            Step::Follow(is_second, what, index, count) => {
+                self.say(follower(is_second), &Say::Follow(what, index, count))
+            }
             Step::Blurt { peer, stamp, ticks, number, say } => {
                 let peer = self.peer(peer);
                 let stamp = Some(Stamp { number: stamp, ticks, urgent: false });
@@ -188,7 +234,7 @@ impl World {
                 self.deliver(peer, Packet { stamp, messages, ..Packet::default() });
             }
             Step::Oblige(chosen) => {
-                for peer in self.peers().filter(|peer| chosen >> peer.0 & 1 == 1) {
+                for peer in self.chosen(chosen) {
                     let link = self.links.get_mut(&peer);
                     let questions = link.map(|link| std::mem::take(&mut link.unanswered));
                     for question in questions.unwrap_or_default() {

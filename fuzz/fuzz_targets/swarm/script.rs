@@ -2,7 +2,7 @@
 
 use arbitrary::{Arbitrary, Unstructured};
 use swell_fuzz::{CHAIN, Edit, KEYS, Which};
-use swell_protocol::wire::{Load, Message};
+use swell_protocol::wire::{Load, Message, Stripe};
 use swell_protocol::{BlockId, IndexSet, PublicKey, Receipt, SecretKey, Signature, Slot};
 
 use crate::subjects::What;
@@ -34,6 +34,10 @@ impl Arbitrary<'_> for Script {
 /// How the node starts.
 #[derive(Arbitrary, Clone, Debug)]
 pub struct Start {
+    /// One node in four is a follower.
+    kind: u8,
+    /// There is no schedule, and the chain names the proposers.
+    pub is_told: bool,
     pub short_slots: bool,
     pub slots_follow_clock: bool,
     /// It links only to the peers that it picks, as it does in a large network.
@@ -46,6 +50,12 @@ pub struct Start {
     pub favourites: [u8; 3],
     /// A block of which the disk holds so many 255ths.
     pub restored: [Option<(Which, u8)>; 2],
+}
+
+impl Start {
+    pub fn is_follower(&self) -> bool {
+        self.kind % 4 == 3
+    }
 }
 
 #[derive(Arbitrary, Clone, Debug)]
@@ -65,6 +75,14 @@ pub enum Step {
     SayAll(u8, [Say; 4]),
     /// Everybody says the same.
     Chorus(Say),
+    /// The peers whose bits are set send a message with no stamp, as a monitor's report is.
+    Report(u16, Say),
+    /// Those say what they hold in such a report.
+    ReportHolding(u16, What, Set),
+    /// Those say that they go by the swarm's own validator sets, with these changes.
+    Rosters(u16, Vec<Edit>),
+    /// A follower asks for a stripe of a block.
+    Follow(bool, What, u8, u8),
     /// A message with any numbers.
     Blurt {
         peer: u8,
@@ -129,6 +147,10 @@ pub enum Step {
         absent: u16,
         rotation: u8,
     },
+    /// The chain names a block's signer as its slot's proposer, or another.
+    Name(Which, Option<u8>),
+    /// The chain hands over a block from its own store.
+    Supply(Which),
     /// A client begins to publish these bytes in a slot near the current one. The rest is a job.
     /// It may have a recipe, with the bytes of some block, that leaves so much parity to send.
     Publish(Which, i8, Option<(Which, u8)>),
@@ -189,6 +211,7 @@ pub enum Say {
         others: Option<u16>,
         genuine: bool,
     },
+    Follow(What, u8, u8),
     Optional(u8, Vec<u8>),
 }
 
@@ -312,6 +335,9 @@ impl Say {
                     .collect();
                 receipts[0].1.0[0] ^= u8::from(!genuine);
                 Message::Receipts(id(which), receipts)
+            }
+            &Self::Follow(ref what, index, count) => {
+                Message::Follow(name(what), Stripe { index: index % 5, count: count % 5 })
             }
             Self::Optional(tag, bytes) => Message::Optional(tag | 128, bytes.clone().into()),
         }
