@@ -7,6 +7,8 @@
 //!
 //! In a large network a node's links hold less than a third of the stake. So while most of its
 //! lane-mates differ, whom nobody can join by dialling, it dials others to hear them too.
+//!
+//! A follower hears only its upstreams. One honest one is enough, so it is outvoted only by all of them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -78,8 +80,13 @@ impl Agreement {
         self.status
     }
 
+    /// What this node goes by.
+    pub fn message(&self) -> Message {
+        self.own.message()
+    }
+
     pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId) {
-        cx.send(peer, self.own.message());
+        cx.send(peer, self.message());
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
@@ -96,9 +103,19 @@ impl Agreement {
         }
     }
 
-    pub fn tend(&mut self, cx: &mut Cx, peers: &Peers) {
+    /// Takes the last word of each upstream that a follower is connected to.
+    pub fn on_upstreams(&mut self, words: impl Iterator<Item = Bytes>) {
+        let mut status = RosterStatus::default();
+        words.filter_map(Prints::read).for_each(|its| _ = self.own.compare(&its, &mut status));
+        status.outvoted = status.heard > 0 && status.differing == status.heard;
+        self.status = status;
+    }
+
+    /// Says whether this node's own epochs have changed.
+    pub fn tend(&mut self, cx: &mut Cx, peers: &Peers) -> bool {
         let epochs = epochs_of(&peers.members);
-        if epochs != self.own.epochs {
+        let has_changed = epochs != self.own.epochs;
+        if has_changed {
             self.own.epochs = epochs;
             peers.links.linked().iter().for_each(|&peer| self.on_link_up(cx, peer));
             // Those who have gone may have had the same news.
@@ -111,6 +128,7 @@ impl Agreement {
         if self.is_in_doubt && !self.is_decided {
             self.dial_more(cx, peers);
         }
+        has_changed
     }
 
     fn review(&mut self, peers: &Peers) {
@@ -127,14 +145,9 @@ impl Agreement {
         let mut status = RosterStatus::default();
         for (&peer, its) in self.heard.iter().filter(|(peer, _)| epoch.validator(**peer).is_some())
         {
-            status.heard += 1;
-            status.other_settings += usize::from(its.settings != self.own.settings);
-            if self.own.agrees(its) {
-                agreeing += stake(peer);
-                status.other_next_epoch += usize::from(its.newest() != self.own.newest());
-            } else {
-                differing += stake(peer);
-                status.differing += 1;
+            match self.own.compare(its, &mut status) {
+                true => agreeing += stake(peer),
+                false => differing += stake(peer),
             }
         }
         status.differing_stake = differing as f64 / epoch.total_stake() as f64;
@@ -179,8 +192,14 @@ impl Prints {
         then(self) == then(other)
     }
 
-    fn newest(&self) -> Option<&(Slot, u64)> {
-        self.epochs.last()
+    /// Counts another's word, and says whether it agrees.
+    fn compare(&self, other: &Self, status: &mut RosterStatus) -> bool {
+        let agrees = self.agrees(other);
+        status.heard += 1;
+        status.differing += usize::from(!agrees);
+        status.other_settings += usize::from(other.settings != self.settings);
+        status.other_next_epoch += usize::from(agrees && other.epochs.last() != self.epochs.last());
+        agrees
     }
 
     fn message(&self) -> Message {

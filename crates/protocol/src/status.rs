@@ -79,7 +79,7 @@ pub struct NextEpoch {
     pub is_member: bool,
 }
 
-/// What other validators say of their own validator sets. Any of them may lie.
+/// What other validators, or a follower's upstreams, say of their own validator sets. Any of them may lie.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RosterStatus {
     /// How many have said which they go by.
@@ -88,7 +88,8 @@ pub struct RosterStatus {
     pub differing: usize,
     /// Their share of all stake, from 0 to 1.
     pub differing_stake: f64,
-    /// Whether they hold over a third of the stake, and more than those that agree.
+    /// Whether they hold over a third of the stake, and more than those that agree. At a follower,
+    /// which counts no stake, whether all of them differ.
     pub outvoted: bool,
     /// Those that go by the same set now, and will not: one of the two lacks a coming epoch.
     pub other_next_epoch: usize,

@@ -2,7 +2,7 @@
 //!
 //! It must not spin, or ask to be woken at once when it has nothing to do. It must not send what is
 //! not genuine, give a wrong verdict, sign for a chunk that it has not saved, or ban an honest peer.
-//! It must tell followers of blocks alone, and as a follower it must vouch for nothing.
+//! It must tell followers only of blocks and rosters, and as a follower it must vouch for nothing.
 
 use swell_fuzz::{BLOCKS, Block, CHAIN, KEYS, VALIDATORS};
 use swell_protocol::wire::{Message, Packet};
@@ -40,7 +40,10 @@ impl World {
     pub fn check_status(&self) {
         let is_outvoted = self.swarm().status().peer_rosters.outvoted;
         let may_be = self.epochs.len() > 1 || 3 * self.voters.len() > VALIDATORS;
-        assert!(may_be || !is_outvoted, "a third of the stake has made it unready");
+        assert!(
+            may_be || self.swarm().is_follower() || !is_outvoted,
+            "a third of the stake has made it unready"
+        );
     }
 
     pub fn take_outputs(&mut self) {
@@ -64,7 +67,9 @@ impl World {
                 self.rosters = bytes.clone();
             }
             let is_allowed = match message {
-                _ if FollowerId::of(peer).is_some() => matches!(message, Message::Announce(..)),
+                _ if FollowerId::of(peer).is_some() => {
+                    matches!(message, Message::Announce(..) | Message::Optional(ROSTERS, _))
+                }
                 Message::Follow(..) => self.swarm().is_follower(),
                 Message::Stop(_) | Message::Find(_) => true,
                 _ => !self.swarm().is_follower(),

@@ -10,7 +10,7 @@ pub const SLOW_DISK: &str = "the disk is too slow, so this node's custody and it
 
 /// What they say of a node whose validator set is not its peers'.
 pub const OUTVOTED: &str = "this node's roster differs from that of validators with over a third \
-    of the stake; fetch the network's roster and reload, or have the chain give its validator set";
+    of the stake, or of all its upstreams; fetch the network's roster and reload, or have the chain give its validator set";
 
 impl Status {
     pub(crate) fn of(driver: &Driver, max_block_bytes: u64, settings: String) -> Self {

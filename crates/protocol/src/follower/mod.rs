@@ -20,6 +20,7 @@ use tracing::debug;
 
 use self::uplink::Uplink;
 use self::upstream::{Ask, Upstream};
+use crate::agreement::ROSTERS;
 use crate::catalog::Refusal;
 use crate::serving::MAX_FEEDS;
 use crate::signal::{Alias, Signal};
@@ -166,8 +167,10 @@ impl Follower {
             return;
         };
         for message in messages {
-            if let Message::Announce(alias, header) = message {
-                self.on_announce(now, from, alias, *header);
+            match message {
+                Message::Announce(alias, header) => self.on_announce(now, from, alias, *header),
+                Message::Optional(ROSTERS, bytes) => self.upstreams[from].on_rosters(bytes),
+                _ => {}
             }
         }
         let Some(piece) = packet.piece else {
@@ -312,6 +315,7 @@ impl Follower {
             sought.iter().for_each(|&root| upstream.find(root));
             upstream.report(&mut self.swarm.upstreams_mut()[at]);
         }
+        self.swarm.compare_rosters(self.upstreams.iter().filter_map(Upstream::rosters));
         self.forget_unasked();
     }
 }

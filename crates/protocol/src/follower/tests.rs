@@ -133,6 +133,20 @@ fn it_dials_its_upstreams_and_nobody_else_and_is_ready_with_one() {
 }
 
 #[test]
+fn it_is_not_ready_while_all_of_its_upstreams_go_by_another_validator_set() {
+    let word = |size| {
+        let world = World::new(size);
+        crate::agreement::Agreement::new(&config(ME), &world.peers.members).message()
+    };
+    let mut rig = Rig::new();
+    for (from, size, is_ready) in [(0, 40, true), (1, 41, true), (2, 41, true), (0, 41, false)] {
+        rig.links[from].send(word(size));
+        rig.run(2 * HOUSEKEEPING);
+        assert_eq!(rig.follower.swarm().is_ready(), is_ready);
+    }
+}
+
+#[test]
 fn the_proposer_gets_no_stripe() {
     let mut rig = Rig::new();
     rig.follower.swarm.upstreams_mut()[1].key = header(SLOT).proposer;

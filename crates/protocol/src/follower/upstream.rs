@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use swell_codec::Root;
 
 use super::grant::Grant;
@@ -43,6 +44,8 @@ struct Connection {
     is_clogged: bool,
     /// Whether its latest acknowledgement showed our uplink to be clear, until that is taken.
     word: Option<bool>,
+    /// Its last word on the validator sets that it goes by.
+    rosters: Bytes,
 }
 
 pub(super) struct Upstream {
@@ -78,8 +81,8 @@ impl Upstream {
         }
         let mut session = Session::new(cx.now, packet_bytes);
         session.link.probe(cx.now);
-        let (asks, early) = Default::default();
-        self.connection = Some(Connection { session, asks, early, is_clogged: false, word: None });
+        let (asks, early, is_clogged, word, rosters) = Default::default();
+        self.connection = Some(Connection { session, asks, early, is_clogged, word, rosters });
     }
 
     pub fn on_disconnected(&mut self, now: Time) {
@@ -128,6 +131,16 @@ impl Upstream {
             link.probe(now);
         }
         word.take().or(is_overdue.then_some(false))
+    }
+
+    pub fn on_rosters(&mut self, bytes: Bytes) {
+        if let Some(it) = &mut self.connection {
+            it.rosters = bytes;
+        }
+    }
+
+    pub fn rosters(&self) -> Option<Bytes> {
+        self.connection.as_ref().map(|it| it.rosters.clone())
     }
 
     pub fn report(&self, status: &mut UpstreamStatus) {

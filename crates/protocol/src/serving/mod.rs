@@ -253,6 +253,10 @@ impl Serving {
         }
     }
 
+    pub fn send_to_all(&mut self, message: Message) {
+        Vec::from_iter(self.ids()).into_iter().for_each(|id| self.send(id, message.clone()));
+    }
+
     /// The next packet without a piece. `allowed_at` says when the upload budget allows one.
     /// `own_queue` is the delay in front of this node's downlink, which is not a follower's doing.
     pub fn next_control(

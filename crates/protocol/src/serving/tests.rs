@@ -1,4 +1,5 @@
 use super::*;
+use crate::agreement::ROSTERS;
 use crate::fixture::*;
 use crate::wire::PieceId;
 use crate::{Engine, Input, PublishError, Swarm};
@@ -105,7 +106,8 @@ fn a_follower_is_no_peer_and_cannot_tell_a_node_that_it_may_sign() {
     rig.say(Message::Synced { slot: MY_SLOT, has_blocks: true }, ms(500));
     let status = rig.swarm.status();
     assert_eq!((status.followers, status.peers.len(), status.subscribers), (1, 0, 0));
-    assert!(rig.heard.is_empty() && status.blocks.is_empty());
+    assert!(rig.heard.iter().all(|it| matches!(it, Message::Optional(ROSTERS, _))));
+    assert!(status.blocks.is_empty());
     assert_eq!(rig.swarm.may_publish(MY_SLOT, 1, None), Err(PublishError::CatchingUp));
 }
 
@@ -119,6 +121,16 @@ fn a_proposer_sends_followers_nothing_of_its_block_until_that_is_certified_or_th
         chunks(&rig.pieces).len()
     };
     assert_eq!([(1, 5000), (4, 6000), (4, 6500)].map(sent), [32, 0, 32]);
+}
+
+#[test]
+fn a_follower_is_told_again_what_its_upstream_goes_by_when_that_changes() {
+    let (mut rig, first) = (Rig::new(2, SLOT), epoch(validators(0..2)));
+    let roster = crate::Roster::new(validators(0..3)).unwrap();
+    let next = first.next(SLOT + 9, roster, [1; 32], std::sync::Arc::new(crate::Told));
+    rig.swarm.handle(START, Input::Epoch(next.into()));
+    rig.say(Message::Keep(true), ms(500));
+    assert_eq!(pick!(rig.heard, Message::Optional(ROSTERS, it) => it.len()), [24, 40]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! A follower's inputs turn off here, before any other part sees them. Only the upload's ledger hears
 //! of its connection, since every byte must be paid for.
 
+use bytes::Bytes;
 use swell_codec::{Root, Verdict};
 
 use super::Swarm;
@@ -31,6 +32,7 @@ impl Swarm {
         match input {
             Input::Connected { packet_bytes, .. } => {
                 self.serving.on_connected(self.cx.now, id, packet_bytes);
+                self.serving.send(id, self.agreement.message());
                 let live = self.catalog.in_slots(self.peers.members.live_slots());
                 let live = live.filter(|record| record.is_for_all()).map(|r| r.header.id());
                 Vec::from_iter(live).into_iter().for_each(|block| self.announce_to(id, block));
@@ -176,6 +178,10 @@ impl Swarm {
     /// With no peers, it cannot measure its own.
     pub(crate) fn set_uplink(&mut self, rate: f64) {
         self.peers.capacity.guess(Some(rate), None);
+    }
+
+    pub(crate) fn compare_rosters(&mut self, words: impl Iterator<Item = Bytes>) {
+        self.agreement.on_upstreams(words);
     }
 
     pub(crate) fn upstreams_mut(&mut self) -> &mut [UpstreamStatus] {

@@ -443,7 +443,9 @@ impl Swarm {
         };
         self.overlays.tend(&mut self.cx, turn, self.transfers.takers(), &self.peers.for_overlay());
         self.sync.tend(&mut self.cx, &self.catalog, &self.peers);
-        self.agreement.tend(&mut self.cx, &self.peers);
+        if self.agreement.tend(&mut self.cx, &self.peers) {
+            self.serving.send_to_all(self.agreement.message());
+        }
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
         self.watchers.tend(&mut self.cx, |root| {
             let record = self.transfers.source(root, &self.catalog)?;

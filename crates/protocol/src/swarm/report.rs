@@ -140,7 +140,8 @@ impl Swarm {
     /// outvoted, and has a disk that keeps up. A slow disk delays its receipts, and the blocks that it publishes.
     pub fn is_ready(&self) -> bool {
         if self.is_follower() {
-            return self.upstreams.iter().any(|it| it.rtt_ms.is_some()) && !self.is_disk_slow();
+            let is_in_touch = self.upstreams.iter().any(|it| it.rtt_ms.is_some());
+            return is_in_touch && !self.is_outvoted() && !self.is_disk_slow();
         }
         let links = &self.peers.links;
         let epoch = self.peers.members.current_epoch();

@@ -148,10 +148,11 @@ pub fn check_rosters(findings: &mut Findings, status: &Status) {
             if status.swarm.next_epoch.is_some() { "see that they have it too" } else { FETCH };
         if 2 * count > heard { format!("compare fingerprints; {own}") } else { FEW.into() }
     };
-    let found = format!(
-        "{} of {heard} peers, with {percent:.0}% of all stake, go by another validator set",
-        rosters.differing
-    );
+    let who = match status.swarm.upstreams[..] {
+        [] => format!("peers, with {percent:.0}% of all stake,"),
+        _ => "upstreams".into(),
+    };
+    let found = format!("{} of {heard} {who} go by another validator set", rosters.differing);
     if rosters.outvoted {
         findings.fail("roster", found, FETCH);
     } else if rosters.differing > 0 {
