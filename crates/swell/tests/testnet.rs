@@ -270,7 +270,10 @@ fn kernel_links_carry_blocks_or_say_what_they_need() {
     let possible = Command::new("sh").args(["-c", probe]).output().unwrap().status.success();
     let harness = bench.start(&["--links", "kernel", "--blocks", "1"]);
     if possible {
-        assert_eq!(delivered(harness)["runner"], "kernel_testnet");
+        let summary = delivered(harness);
+        assert_eq!(summary["runner"], "kernel_testnet");
+        // The block crosses the line five times, in over a hundred packets each.
+        assert!(summary["delay_line"]["packets"].as_u64().unwrap() > 500, "{summary}");
     } else {
         let text = printed(&harness.wait_with_output().unwrap());
         assert!(text.contains("as root") || text.contains("iproute2 and nftables"), "{text}");

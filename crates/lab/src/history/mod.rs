@@ -99,6 +99,25 @@ pub struct Record {
     pub event: Event,
 }
 
+/// What the delay line of kernel links did. Its times are real, however the run is stretched.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Delayed {
+    /// How many packets it passed on.
+    pub packets: u64,
+    /// How many it had no room for, which is loss outside the plan.
+    pub dropped: u64,
+    /// How much longer than its delay the median packet was held.
+    pub late_p50_ms: f64,
+    /// The same for the 99th percentile.
+    pub late_p99_ms: f64,
+    /// The same for the latest packet, up to 100.
+    pub late_max_ms: f64,
+    /// The CPU time of its threads, which also run the receivers' network stacks.
+    pub cpu_s: f64,
+    /// Whether it dropped packets, or was late enough to show in the times.
+    pub fell_behind: bool,
+}
+
 /// Something that happened. `block` is always an index into [`Plan::blocks`].
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
@@ -174,6 +193,8 @@ pub enum Event {
     /// How many packets one machine's emulated links `sent` in the whole run, `lost` at random, and
     /// dropped from a full `uplink` or `downlink` queue; and how many the `host` itself dropped.
     Packets { sent: u64, lost: u64, uplink: u64, downlink: u64, host: u64 },
+    /// How well the kernel's links kept the plan's delays.
+    Delayed(Delayed),
     /// A sample of one machine: the share of its CPU in use, whether that distorts the timings,
     /// and a bound on its clock's error.
     Host { cpu_busy: f64, saturated: bool, clock_error_s: Option<f64> },

@@ -19,7 +19,7 @@ pub use self::footprint::Footprint;
 pub use self::workload::Kind;
 use crate::check::{Status, Verdicts};
 use crate::facts::{Delivery, Facts, LIVE_AFTER_S, Pair};
-use crate::history::{Event, History, Runner};
+use crate::history::{Delayed, Event, History, Runner};
 pub(crate) use table::{seconds, size, times};
 
 /// The figures of a run.
@@ -115,6 +115,8 @@ pub struct Summary {
     pub host_saturated: bool,
     /// How often a machine's own buffers dropped datagrams, which is loss outside the plan.
     pub host_drops: u64,
+    /// On kernel links, how well the delays were kept.
+    pub delay_line: Option<Delayed>,
     /// The greatest error of any machine's clock.
     pub clock_error_s: Option<f64>,
     /// What a node held, every few slots.
@@ -306,6 +308,7 @@ impl Summary {
             host_cpu_max: None,
             host_saturated: false,
             host_drops: 0,
+            delay_line: None,
             clock_error_s: None,
             footprints: footprint::over_time(facts),
             per_block,
@@ -327,6 +330,7 @@ impl Summary {
                     raise(&mut self.rss_mb_max, (rss_bytes > 0).then_some(rss_bytes as f64 / 1e6));
                 }
                 Event::Packets { host, .. } => self.host_drops += host,
+                Event::Delayed(report) => self.delay_line = Some(report),
                 Event::Host { cpu_busy, saturated, clock_error_s } => {
                     self.host_saturated |= saturated;
                     raise(&mut self.host_cpu_max, Some(cpu_busy));

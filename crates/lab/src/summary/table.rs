@@ -61,10 +61,13 @@ impl Summary {
                          Use fewer validators, or --stretch.";
         let overflowed = "The host's socket buffers overflowed. Unless nodes were paused, that is \
                           loss outside the scenario: raise net.core.rmem_max, or use --stretch.";
+        let behind = "The links' delay line fell behind, so packets were late or lost outside the \
+                      plan. Use a quieter machine, fewer validators or --stretch.";
         let warnings = [
             (!self.complete, cut_short),
             (self.host_saturated, saturated),
             (self.host_drops > 0, overflowed),
+            (self.delay_line.is_some_and(|line| line.fell_behind), behind),
         ];
         warnings.into_iter().filter(|&(applies, _)| applies).map(|(_, text)| text).collect()
     }

@@ -2,9 +2,11 @@
 //!
 //! Each validator's UDP socket lives in a network namespace of its own, joined by a veth pair to a
 //! hub that routes between them and has no other link. A packet meets the sender's `tbf`, then the
-//! hub's nftables rules for cuts and loss, then the receiver's `tbf`. Byte counts are those of the
-//! hub's devices. The namespaces have no names: only this process's descriptors and the validators'
-//! sockets keep them alive, so the kernel removes everything however the run ends.
+//! hub's nftables rules for cuts and loss, its delay line, and the receiver's `tbf`. Byte counts are
+//! those of the hub's devices. The namespaces have no names: only this process's descriptors and the
+//! validators' sockets keep them alive, so the kernel removes everything however the run ends.
+
+mod delay_line;
 
 use std::collections::BTreeMap;
 use std::fmt::Write as _;
@@ -20,8 +22,10 @@ use anyhow::{Context, Result, ensure};
 use nix::sched::{CloneFlags, setns, unshare};
 use rayon::prelude::*;
 
+use crate::history::Delayed;
 use crate::links::{MAX_WIRE_BYTES, MIN_QUEUE_BYTES};
 use crate::plan::{Condition, Link, Loss, Plan, Queue, Queues};
+use delay_line::DelayLine;
 
 const HUB_ADDRESS: &str = "198.18.255.254";
 const HUB_MAC: &str = "02:77:00:00:00:01";
@@ -88,19 +92,22 @@ pub struct Fabric {
     validators: Vec<File>,
     queues: Vec<Queues>,
     stretch: f64,
+    delay_line: Option<DelayLine>,
 }
 
 impl Fabric {
     /// Builds the plan's links, all healthy.
     pub fn build(plan: &Plan, stretch: f64) -> Result<Self> {
         check_support(plan).context("run this scenario without --links kernel")?;
-        let fabric = Self {
+        let mut fabric = Self {
             hub: new_namespace()?,
             validators: plan.validators.iter().map(|_| new_namespace()).collect::<Result<_>>()?,
             queues: (0..plan.validators.len()).map(|index| plan.queues(index)).collect(),
             stretch,
+            delay_line: None,
         };
         within(&fabric.hub, || fabric.wire_hub(plan.network.loss.rate))?;
+        fabric.delay_line = within(&fabric.hub, || DelayLine::start(plan, stretch))?;
         let namespaces = fabric.validators.par_iter().enumerate();
         namespaces.try_for_each(|(index, namespace)| {
             within(namespace, || wire_validator(index, plan.queues(index).up))
@@ -122,6 +129,10 @@ impl Fabric {
 
     fn wire_hub(&self, loss_rate: f64) -> Result<()> {
         fs::write("/proc/sys/net/ipv4/ip_forward", "1").context("cannot turn on forwarding")?;
+        // With a delay line, the way back to a sender is not the way that its packets came.
+        for devices in ["all", "default"] {
+            fs::write(format!("/proc/sys/net/ipv4/conf/{devices}/rp_filter"), "0")?;
+        }
         let mut text = format!("link set lo up\naddress add {HUB_ADDRESS}/32 dev lo\n");
         for (index, namespace) in self.namespaces().iter().enumerate() {
             let address = address(index);
@@ -182,6 +193,11 @@ impl Fabric {
     /// Replaces the hub's black holes and partitions with those of these conditions.
     pub fn set_cuts(&self, conditions: &[Condition]) -> Result<()> {
         within(&self.hub, || script("nft", &cut_rules(conditions)))
+    }
+
+    /// How well the plan's delays, if it has any, have been kept since this was last asked.
+    pub fn take_delay_report(&self) -> Option<Delayed> {
+        self.delay_line.as_ref().map(DelayLine::take_report)
     }
 
     /// Every namespace's `/proc/net/udp`, one after another.

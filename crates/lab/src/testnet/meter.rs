@@ -244,6 +244,9 @@ impl Harness {
         let (sent, lost) = (total(Count::Sent), total(Count::Lost));
         let (uplink, downlink) = (total(Count::UplinkDrops), total(Count::DownlinkDrops));
         self.record(self.setup.part, Event::Packets { sent, lost, uplink, downlink, host });
+        if let Some(report) = self.fabric.as_ref().and_then(|fabric| fabric.take_delay_report()) {
+            self.record(self.setup.part, Event::Delayed(report));
+        }
         if self.fabric.is_none() {
             eprintln!(
                 "Links: {sent} packets sent, {lost} lost at random; \

@@ -145,18 +145,10 @@ fn probe(plan: &Plan, index: usize) -> Option<Probe> {
 fn link(setup: &Setup, index: usize, board: &Arc<Board>) -> Result<Box<dyn Socket>> {
     let address = setup.listen(index);
     let bind = || UdpSocket::bind(address).with_context(|| format!("cannot bind {address}"));
-    let plan = &setup.plan;
-    let delayed = !plan.network.jitter.is_zero()
-        || (0..plan.validators.len()).any(|peer| !plan.delay(peer, index).is_zero());
-    let socket = match setup.links {
-        Links::Emulated => bind()?,
+    Ok(match setup.links {
+        Links::Emulated => Box::new(Emulated::new(bind()?, setup, index, board.clone())),
         // A socket stays in the namespace in which it was made, wherever its process is.
-        Links::Kernel => kernel::within(&File::open(&setup.namespaces[index])?, bind)?,
-    };
-    Ok(if setup.links == Links::Kernel && !delayed {
-        Box::new(socket)
-    } else {
-        Box::new(Emulated::new(socket, setup, index, board.clone()))
+        Links::Kernel => Box::new(kernel::within(&File::open(&setup.namespaces[index])?, bind)?),
     })
 }
 

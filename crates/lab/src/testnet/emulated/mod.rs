@@ -29,7 +29,6 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use swell_node::{Burst, Route, Socket, UdpSocket};
 
-use super::Links;
 use super::board::{Board, Count, monotonic};
 use super::setup::Setup;
 use crate::links::{
@@ -48,7 +47,7 @@ const DELIVERY_BATCH: usize = 128;
 /// Datagrams for another machine that depart this close together wait for each other.
 const RUN_SPAN: Duration = Duration::from_micros(500);
 
-/// A validator's link. On kernel links it adds only the delay, which not every kernel can.
+/// A validator's link.
 pub struct Emulated {
     socket: UdpSocket,
     index: usize,
@@ -57,7 +56,8 @@ pub struct Emulated {
     board: Arc<Board>,
     paths: Vec<Path>,
     jitter: Duration,
-    caps: Option<(Shaper<Outgoing>, Downlink<Held>)>,
+    uplink: Shaper<Outgoing>,
+    downlink: Downlink<Held>,
     routes: Routes,
     /// The rule of each shared bottleneck. Its queue is on the board.
     bottlenecks: Vec<Cap>,
@@ -140,10 +140,9 @@ impl Emulated {
     /// Puts validator `index`'s link in front of its socket.
     pub fn new(socket: UdpSocket, setup: &Setup, index: usize, board: Arc<Board>) -> Self {
         let (plan, stretch) = (&setup.plan, setup.stretch);
-        let emulates_caps = setup.links == Links::Emulated;
         let path = |peer| Path {
             delay: plan.delay(peer, index).mul_f64(stretch),
-            stamped: emulates_caps && setup.is_local(peer),
+            stamped: setup.is_local(peer),
         };
         let network = &plan.network;
         let link = true_link(&board, index, stretch);
@@ -165,7 +164,8 @@ impl Emulated {
             board,
             paths: (0..plan.validators.len()).map(path).collect(),
             jitter: network.jitter.mul_f64(stretch),
-            caps: emulates_caps.then_some((uplink, downlink)),
+            uplink,
+            downlink,
             routes: Routes::new(plan),
             bottlenecks: network.bottlenecks.iter().map(bottleneck).collect(),
             rng,
@@ -179,16 +179,13 @@ impl Emulated {
     }
 
     fn send_at(&mut self, now: Duration, burst: Burst<'_>) -> io::Result<()> {
-        let Some((uplink, _)) = &mut self.caps else {
-            return self.socket.send(Instant::now(), burst);
-        };
         let route = burst.route;
         let peer = validator_at(route.remote, self.first_port, &self.paths)
             .ok_or(io::ErrorKind::HostUnreachable)?;
-        uplink.set_rate(true_link(&self.board, self.index, self.stretch).up_bps);
+        self.uplink.set_rate(true_link(&self.board, self.index, self.stretch).up_bps);
         let datagrams = burst.bytes.chunks(burst.segment_bytes);
         let datagrams = datagrams.filter(|datagram| datagram.len() <= MAX_DATAGRAM_BYTES);
-        match uplink {
+        match &mut self.uplink {
             Shaper::Fifo(cap) => {
                 let mut offer = |datagram: &[u8]| cap.offer(now, datagram.len() + HEADER_BYTES);
                 let departures: Vec<_> = datagrams.map(|bytes| (offer(bytes), bytes)).collect();
@@ -255,11 +252,9 @@ impl Emulated {
     }
 
     fn flush_at(&mut self, now: Duration) {
-        if let Some((uplink, _)) = &mut self.caps {
-            let mut settled = Vec::new();
-            uplink.advance(now, |sent, fate| settled.push((sent, fate)));
-            self.depart_each(settled);
-        }
+        let mut settled = Vec::new();
+        self.uplink.advance(now, |sent, fate| settled.push((sent, fate)));
+        self.depart_each(settled);
         while let Some(run) = self.departing.pop_front_if(|run| run.due <= now) {
             let Departing { route, segment_bytes, .. } = run;
             let burst = Burst { route, bytes: &run.bytes, segment_bytes };
@@ -314,9 +309,7 @@ impl Emulated {
             Fate::Lost => board.add(index, Count::Lost, 1),
             Fate::Overflowed => board.add(index, Count::DownlinkDrops, 1),
         };
-        let Some((_, downlink)) = &mut self.caps else {
-            return self.queued.extend(std::iter::from_fn(|| pop_due(&mut self.in_flight, now)));
-        };
+        let downlink = &mut self.downlink;
         downlink.shaper.set_rate(own.link.scaled(1.0 / self.stretch).down_bps);
         while let Some(held) = pop_due(&mut self.in_flight, now) {
             if let Some(shared) = held.bottleneck {
@@ -362,17 +355,13 @@ impl Emulated {
     fn due(&self) -> Option<Duration> {
         let first = self.in_flight.peek();
         // Nothing can be delivered before its own bits have passed the cap.
-        let landing = first.map(|held| match &self.caps {
-            Some((_, downlink)) => held.due + downlink.shaper.time_for(held.wire_bytes()),
-            None => held.due,
-        });
+        let landing = first.map(|held| held.due + self.downlink.shaper.time_for(held.wire_bytes()));
         let receiving = self.queued.front().map(|held| held.due).or(landing);
         // Others must see this receiver's share of a bottleneck when it is used, and not later.
         let sharing = first.filter(|_| !self.bottlenecks.is_empty()).map(|held| held.due);
-        let shapers =
-            self.caps.iter().flat_map(|(up, down)| [up.next_due(), down.shaper.next_due()]);
+        let (up, down) = (self.uplink.next_due(), self.downlink.shaper.next_due());
         let departing = self.departing.front().map(|run| run.due);
-        shapers.chain([receiving, sharing, departing]).flatten().min()
+        [up, down, receiving, sharing, departing].into_iter().flatten().min()
     }
 }
 

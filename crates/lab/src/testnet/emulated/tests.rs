@@ -7,6 +7,7 @@ use nix::poll::{PollFd, PollFlags, poll};
 use super::*;
 use crate::plan::{Action, Carries, Condition, Direction, Overrides, Plan, Queue, Queues};
 use crate::scenario::Scenario;
+use crate::testnet::Links;
 use crate::testnet::setup::own_loopback;
 
 const MS: Duration = Duration::from_millis(1);
