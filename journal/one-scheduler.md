@@ -42,7 +42,8 @@ The price: a small block can now be held up by one of 16 times its size. A 250 k
 
 We have since moved the limit to 1.3 s and the multiple to 2. Over three seeds that changed no overlap by more than 0.08 s.
 
-We did not build an order that the receiver dictates. It would hold on the whole downlink, but needs a message and a round trip.
+We did not build an order that the receiver dictates then. It would hold on the whole downlink, but needs a message and a round trip.
+[It came later](#the-receiver-reserves-its-downlink), and replaced the holds, the two ratios and the rule for a proposer's own blocks below.
 
 ## A proposer's own blocks
 
@@ -67,7 +68,7 @@ now has 1.03 to 1.09; its worst block still takes 2.0 to 2.2 s. The price is tha
 We had it blame itself for any queue while it sent. But trains overfill the uplink on purpose. The search found a sole holder on 2 Mbps that
 fell to a tenth of its link after two trains, and kept everybody waiting 4 s longer. It now ignores the second after a train.
 
-## Where it stands
+## Where it stood
 
 Simulated, on three seeds that we had not used, before the two changes to a proposer's own blocks and to trains. Seconds.
 
@@ -90,3 +91,54 @@ receiver dictates. The block behind a late one is bound by the wire: the two tak
 
 **Catching up** meets its bound, by little, and got no rule for it. The worst cases are short backlogs on fast links, with floors of about 2 s. A fixed cost
 weighs most there: linking, learning headers and finding holders. We did not trace it further.
+
+## The receiver reserves its downlink
+
+**The problem.** A test put a 2 MB block among blocks of 100 kB every 250 ms, on links of 10 to 40 Mbps. It passed [only on its own seed](checking-the-checks.md#items-rounds-and-followers).
+We counted the pieces that reached the slowest receiver in each 100 ms. Its link was full throughout, and a third of it went to later blocks. Three things let them in:
+
+- A lane-mate's copies and a bursty lane have gaps that no hold covers, and a grant rises threefold when the link is not full, which shrinks the hold.
+- With short slots providers change all the time. A new one has no feed of the large block, and cannot know to wait.
+- A feed that had sent its lane's share gave way to later blocks. But the parity after it is what makes up for a slow lane. We had taken it for surplus.
+
+All figures are simulated, in seconds. The first two columns are means of seeds 0 to 11; with blocks of 1 kB around it, the large one takes 1.93.
+The last two are `late-block-overlap`, on four seeds.
+
+| | large block | worst small one | seeds that break P2a | late block | the one behind |
+|---|--:|--:|--:|--:|--:|
+| before | 2.27 | 1.80 | 5 | 1.70 | 2.45 |
+| holds 50 times as long, and a wait of 1.75 s | 2.19 | 2.01 | 5 | | |
+| senders hold a slow peer's link until its Stop | 2.11 | 2.15 | 3 | | |
+| the receiver reserves for the whole of a large block; small ones overdue at 1.6 s | 2.24 | 2.14 | 11 | | |
+| only slow receivers do; overdue at 1.9 s | 1.96 | 2.34 | 6 | | |
+| any receiver does, once a block has no time to lose | 1.98 | 2.02 | 3 | 1.74 | 2.45 |
+| and parity no longer gives way | 1.95 | 1.81 | 0 | 1.63 | 2.46 |
+| the same with no reservations | 2.29 | 1.60 | 5 | | |
+| **and the reservation moves on 0.7 round trips early** | **1.95** | **1.79** | **0** | **1.69** | **2.37** |
+| 0.9 round trips early | 1.95 | 1.78 | 0 | 1.78 | 2.39 |
+
+**What we chose.** One message, Reserve. A block is pressed when its age and its missing bytes leave no room for sharing. So a fast receiver
+reserves for the last moments at most, and goes on relaying small blocks, and a slow one reserves from the start. Nothing is sent where blocks are over 4 s apart.
+
+What we learnt:
+
+- **Holding everywhere is as bad as holding nowhere.** The small blocks all became overdue together, just as the large one needed its last chunks.
+- **After a block's last chunk, a round trip of its parity is still to come**: 0.25 s for Sydney. That, and not the wire, was most of what the block behind lost.
+  Moving the reservation early turns it into useful pieces. It moves back at the next tick if the rest does not come, which a Stop could not.
+- **Our first early move made the late block take 3.0 s.** The block behind was pressed first, and so got the link. Now a pressed block queues behind those before it,
+  and one that lacks an eighth at most goes first.
+- **Waiting and then overtaking is the worst of both.** A block now decides when it begins: it waits if the earlier ones should be through in time, and otherwise not at all.
+  That replaced the two ratios of size, which had a cliff between them.
+
+| simulated, mean of 4 to 8 seeds | before | after |
+|---|--:|--:|
+| 2 MB among blocks of 300 kB every 750 ms | 2.77 | 1.94 |
+| an honest 2 MB, 0.1 s behind an attacker's 4 MB (125 validators) | 2.39 | 1.83 |
+| behind 2.4 MB, which the ratio let go first | 2.97 | 1.77 |
+| 0.4 s behind 2 MB | 2.65 | 2.63 |
+| the last, with 2 MB sent ahead of the next slot too | 2.94 | 2.89 |
+
+We also tried the uplink's order with the turn before the rank, and with blocks ahead of their slot behind all ranks. Neither changed the last row, so the order stayed.
+
+**What is left.** The wait goes by the slowest tenth of downlinks, as peers report them. Liars can lower that, and later blocks then overtake a large one, as they did
+before there was any order. And in two of the test's seeds the large block takes 2.0 s alone, since its proposer has 10.1 Mbps, so there is little to spare.

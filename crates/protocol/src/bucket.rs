@@ -34,11 +34,6 @@ impl Bucket {
         self.set_rate(rate);
     }
 
-    /// Units a second.
-    pub fn rate(&self) -> f64 {
-        self.rate
-    }
-
     /// When the bucket is next out of debt.
     pub fn free_at(&self) -> Time {
         self.free_at

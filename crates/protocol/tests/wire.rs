@@ -103,6 +103,7 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ("Announce", saying(Message::Announce(9, Box::new(header)))),
         ("AnnounceBlob, of items", saying(blob(Content::Items))),
         ("AnnounceBlob, a recipe", saying(blob(Content::Recipe { block: header, parity: 600 }))),
+        ("Reserve", saying(Message::Reserve(block, true))),
         ("More", saying(Message::More(block))),
         ("Follow", saying(Message::Follow(block, wire::Stripe { index: 2, count: 4 }))),
         ("Stop", saying(Message::Stop(block))),
@@ -259,7 +260,7 @@ fn header() -> impl Strategy<Value = Header> {
 }
 
 fn message() -> impl Strategy<Value = Message> {
-    (header(), set(), set(), any::<(bool, u16, u32, u32)>(), 0..22usize).prop_map(
+    (header(), set(), set(), any::<(bool, u16, u32, u32)>(), 0..23usize).prop_map(
         |(header, one, other, (flag, short, uplink_kb_per_s, lane_kb_per_s), kind)| {
             let (block, epoch) = (header.id(), header.slot);
             let all = [
@@ -293,6 +294,7 @@ fn message() -> impl Strategy<Value = Message> {
                 Message::Refuse(block),
                 Message::WantTrain { kb_per_s: lane_kb_per_s, wait_ms: short, span_ms: !short },
                 Message::LimitTrains(lane_kb_per_s),
+                Message::Reserve(block, flag),
                 Message::Optional(short as u8 | 128, header.to_bytes().into()),
             ];
             all[kind].clone()

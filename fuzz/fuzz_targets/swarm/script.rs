@@ -195,6 +195,7 @@ pub enum Say {
     NeedProof(What, u16),
     Refuse(What),
     More(What),
+    Reserve(What, bool),
     LimitTrains(u32),
     WantTrain(u32, u16, u16),
     Find(Which),
@@ -293,6 +294,7 @@ impl Say {
             Self::Unsubscribe(epoch) => Message::Unsubscribe(epoch.slot(epochs)),
             Self::Announce(alias, what) => what.subject().announce((*alias).into()),
             Self::Stop(what) => Message::Stop(name(what)),
+            Self::Reserve(what, is_reserved) => Message::Reserve(name(what), *is_reserved),
             Self::More(what) => Message::More(name(what)),
             Self::Want(what, proofs, chunks) => Message::Want {
                 block: name(what),

@@ -189,6 +189,7 @@ fn slot_in(message: &mut Message) -> Option<&mut u64> {
         | Message::Sync { first: slot, .. }
         | Message::Stop(BlockId { slot, .. })
         | Message::More(BlockId { slot, .. })
+        | Message::Reserve(BlockId { slot, .. }, _)
         | Message::Follow(BlockId { slot, .. }, _)
         | Message::Want { block: BlockId { slot, .. }, .. }
         | Message::NeedProof(BlockId { slot, .. }, _)

@@ -487,6 +487,7 @@ fn wrong_slot(near: Slot, role: &Role, rng: &mut impl Rng) -> Vec<Message> {
         Message::Holding(block, some.clone()),
         Message::Stop(block),
         Message::More(block),
+        Message::Reserve(block, true),
         Message::Sync { first: near, known: some, own: false },
         subscribe(near),
     ];

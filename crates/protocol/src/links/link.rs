@@ -183,11 +183,6 @@ impl Link {
         })
     }
 
-    /// The peer's grant, in bytes a second.
-    pub fn grant(&self) -> f64 {
-        self.grant.rate()
-    }
-
     /// When the peer's grant next allows a piece; `None` while the link takes none at all.
     pub fn ready_at(&self) -> Option<Time> {
         (!self.silent && self.outbound.in_flight() < MAX_IN_FLIGHT).then(|| self.grant.free_at())

@@ -39,7 +39,7 @@ use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, Ind
 use crate::{Input, LinkRates, Offence, Output, PeerId, PublicKey, Purpose, Slot, Time};
 
 /// The timers of moving blocks run this often, and only while there are any.
-const TICK: Duration = Duration::from_millis(25);
+pub(crate) const TICK: Duration = Duration::from_millis(25);
 /// Links, subscriptions and lookups are looked after this often: about once round the world.
 const HOUSEKEEPING: Duration = Duration::from_millis(250);
 /// Trains end this long before this node's slot, so that the queue that they leave has drained.

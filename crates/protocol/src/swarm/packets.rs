@@ -106,6 +106,9 @@ impl Swarm {
             Message::Query(blob) if self.catalog.blob(blob).is_some() => {
                 self.transfers.on_blob_query(cx, peer, blob)
             }
+            Message::Reserve(block, is_reserved) => {
+                self.transfers.on_reserve(peer, is_reserved.then_some(block.slot))
+            }
             Message::Stop(block) => self.transfers.on_stop(peer, block),
             Message::Refuse(block) => self.transfers.on_refuse(cx, peer, block),
             Message::Want { block, proofs, chunks } => {

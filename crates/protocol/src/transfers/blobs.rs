@@ -68,9 +68,9 @@ impl Transfers {
     /// Has a recipe's block wait for it, and take only the parity that it names.
     pub fn tie_to_block(&mut self, recipe: &BlobHeader) {
         let Content::Recipe { block, parity } = recipe.content() else { return };
-        let until = self.memory.get(block.id()).and_then(Transfer::waits_until);
-        if let Some((recipe, until)) = self.memory.get_mut(recipe.id()).zip(until) {
-            recipe.wait_until(until);
+        let wait = self.memory.get(block.id()).and_then(Transfer::wait);
+        if let Some((recipe, wait)) = self.memory.get_mut(recipe.id()).zip(wait) {
+            recipe.set_wait(wait);
         }
         let Some(transfer) = self.memory.get_mut(block.id()) else { return };
         transfer.expect_recipe();
@@ -129,7 +129,7 @@ impl Transfers {
     pub fn is_other_block_arriving(&self, now: Time, slot: Slot) -> bool {
         self.memory.iter().any(|other| {
             let is_fresh = other.tier() == Tier::Live && other.age(now) < LIVE_FOR;
-            other.id().slot != slot && is_fresh && other.inflow() > 0.0
+            other.id().slot != slot && is_fresh && other.inflow().rate > 0.0
         })
     }
 

@@ -6,57 +6,73 @@
 //! proposer has most of its downlink to spare, and a slow node has none.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::FLOWING;
 use super::memory::Memory;
-use super::scheduler::Order;
+use super::scheduler::{DEADLINE, Order};
 use super::transfer::Transfer;
 use super::verified::Verified;
 use crate::cx::Cx;
 use crate::signal::{Demand, Signal};
+use crate::swarm::TICK;
 use crate::{PeerId, Time};
 
 /// Live transfers are left this many times what they use, so that they can speed up, and meet no queue.
 const HEADROOM: f64 = 1.5;
 /// Their rate is averaged over about this long, which is the time that a grant takes to act.
 const AVERAGING_S: f64 = 0.2;
-/// A block needs the rate that brings it in this long.
-const DEADLINE_S: f64 = 2.0;
-/// Traffic of less than this share of that rate is too thin to hold it up.
+/// Traffic of less than this share of what brings a block by its deadline is too thin to matter.
 const TRICKLE: f64 = 0.25;
 
-/// How fast a live transfer is coming in.
+/// How a live transfer is coming in. It is all zero for any other, and for one that is in.
+#[derive(Clone, Copy, Default)]
 pub(super) struct Inflow {
-    /// Bytes a second.
-    rate: f64,
+    /// Bytes a second, on average and since the measurement before.
+    pub rate: f64,
+    latest_rate: f64,
+    /// The bytes that it still needs.
+    pub missing: f64,
     measured_at: Time,
-    /// The chunks that were held then.
-    count: u32,
     gained_at: Time,
 }
 
 impl Inflow {
-    /// A new transfer is taken to come as fast as it can, until it is seen not to.
-    pub fn new(now: Time, held: &Verified, downlink: f64) -> Self {
-        let rate = downlink.min(held.layout().block_bytes() as f64 / AVERAGING_S);
-        Self { rate, measured_at: now, count: held.count(), gained_at: now }
+    /// A transfer that begins, or has been waiting, is taken to come as fast as it can, until it is seen not to.
+    pub fn expect(&mut self, now: Time, held: &Verified, downlink: f64) {
+        self.rate = downlink.min(held.layout().block_bytes() as f64 / AVERAGING_S);
+        (self.missing, self.measured_at, self.gained_at) = (missing(held), now, now);
     }
 
     pub fn measure(&mut self, now: Time, held: &Verified) {
-        let elapsed = now - std::mem::replace(&mut self.measured_at, now);
-        let chunks = held.count().saturating_sub(std::mem::replace(&mut self.count, held.count()));
-        let bytes = f64::from(chunks) * held.layout().chunk_bytes() as f64;
-        self.rate = (self.rate * AVERAGING_S + bytes) / (AVERAGING_S + elapsed.as_secs_f64());
-        if chunks > 0 {
+        let elapsed_s = (now - std::mem::replace(&mut self.measured_at, now)).as_secs_f64();
+        let bytes = (std::mem::replace(&mut self.missing, missing(held)) - self.missing).max(0.0);
+        self.rate = (self.rate * AVERAGING_S + bytes) / (AVERAGING_S + elapsed_s);
+        self.latest_rate = bytes / elapsed_s.max(TICK.as_secs_f64());
+        if bytes > 0.0 {
             self.gained_at = now;
         } else if now - self.gained_at >= FLOWING {
             self.rate = 0.0;
         }
     }
 
-    pub fn rate(&self) -> f64 {
-        self.rate
+    pub fn is_more_than_a_trickle(&self, downlink: f64) -> bool {
+        self.rate > trickle(self.missing, downlink)
     }
+
+    /// Whether it will be in so soon, if it goes on as at this moment.
+    pub fn ends_within(&self, span: Duration) -> bool {
+        self.missing <= self.latest_rate * span.as_secs_f64()
+    }
+}
+
+fn missing(held: &Verified) -> f64 {
+    f64::from(held.layout().k().saturating_sub(held.count())) * held.layout().chunk_bytes() as f64
+}
+
+/// The rate that is too thin to matter to so many bytes, or to the `downlink`.
+fn trickle(bytes: f64, downlink: f64) -> f64 {
+    TRICKLE * downlink.min(bytes / DEADLINE.as_secs_f64())
 }
 
 /// Whether those that go before a live transfer bring enough to matter, to it or to the `downlink`.
@@ -68,13 +84,13 @@ pub(super) fn is_held_up(
     downlink: f64,
 ) -> bool {
     let before = memory.iter().filter(|other| order.standing(other) < order.standing(transfer));
-    let own_rate = transfer.held().layout().block_bytes() as f64 / DEADLINE_S;
-    before.map(Transfer::inflow).sum::<f64>() > TRICKLE * own_rate.min(downlink)
+    let rate: f64 = before.map(|other| other.inflow().rate).sum();
+    rate > trickle(transfer.held().layout().block_bytes() as f64, downlink)
 }
 
 /// The share of a `downlink` of this rate that old blocks may have.
 pub(super) fn spare_share(memory: &Memory, downlink: f64) -> f64 {
-    let used: f64 = memory.iter().map(Transfer::inflow).sum();
+    let used: f64 = memory.iter().map(|transfer| transfer.inflow().rate).sum();
     (1.0 - HEADROOM * used / downlink).max(0.0)
 }
 

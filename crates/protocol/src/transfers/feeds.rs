@@ -15,7 +15,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use swell_codec::Layout;
 
-use super::scheduler::{Need, Rank};
+use super::scheduler::Rank;
 use super::verified::Verified;
 use crate::links::Links;
 use crate::tunable::{millis, tunable};
@@ -29,7 +29,7 @@ tunable! {
     /// A feed that has used up its grant sleeps for this much longer, so that it resumes in a burst.
     batching_ms = 8.0;
     /// A portion is this many times what a subscriber expects, so that it can make up for other lanes.
-    portion = 1.5, at least 1.0;
+    portion = 1.6, at least 1.0;
     /// But it is at most this many times the log that its feed follows, which allows for losses. So
     /// nobody can draw a whole portion ahead of those who keep pace with the lane.
     with_losses = 1.2, at least 1.0;
@@ -38,13 +38,6 @@ tunable! {
     /// From this level on, a feed gets only what the uplink has to spare. With a third lying, one lane
     /// in 700 has no honest member at which a subscriber's level is lower.
     spare_level = 6.0;
-    /// Once a feed has sent this many times its lane's share of a block, other blocks go first. The
-    /// rest is parity that the peer has probably said stop to already.
-    overrun = 1.05;
-    /// A piece keeps later blocks off its link for this many times what it takes of the grant. So a
-    /// block that nearly fills a downlink has it alone, although its pieces come with gaps, and
-    /// grants add up to more than the link carries.
-    headroom = 2.0;
 }
 
 /// How often a feed to a silent peer looks again. Its probes are further apart than this.
@@ -54,8 +47,6 @@ const MIN_SLEEP: Duration = Duration::from_millis(1);
 /// In this long a peer is sent by name what rebuilds a block, and a quarter more for losses. Only a
 /// leech wants more.
 const QUOTA_PERIOD: Duration = Duration::from_secs(4);
-/// A feed keeps others off its link for no longer than this after its last piece.
-const MAX_HOLD: Duration = Duration::from_millis(100);
 
 /// A piece that is to be sent now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,9 +75,6 @@ struct Feed {
     drawn: u32,
     /// How many chunks of the lane it has been sent, until it says More.
     unasked: Option<u32>,
-    /// How many chunks it has been sent for the first time, and until when those hold its link.
-    sent: u32,
-    holds_until: Time,
     /// No longer than the link's packets in flight.
     lost: VecDeque<(PieceId, Hop)>,
     /// Whether it is in a queue to be served, or asleep.
@@ -140,7 +128,7 @@ pub(super) struct Feeds {
     room: usize,
     /// How many chunks of the lane a subscriber is sent unasked.
     relay_limit: u32,
-    /// The chunks that a subscriber needs from this lane, with a margin.
+    /// The chunks that a subscriber needs from this lane.
     expected: u32,
     is_live: bool,
     /// Of the chunks that are asked for, these go first.
@@ -175,7 +163,7 @@ impl Feeds {
 
     /// The block is live, and a subscriber expects so many of its chunks from this lane.
     pub fn go_live(&mut self, chunks: f64) {
-        self.expected = (self.tuning.overrun * chunks).ceil() as u32;
+        self.expected = chunks.ceil() as u32;
         self.is_live = true;
         self.requeue();
     }
@@ -217,8 +205,6 @@ impl Feeds {
             quota_renews_at: Time::ZERO,
             drawn: 0,
             unasked: Some(0),
-            sent: 0,
-            holds_until: Time::ZERO,
             lost: VecDeque::new(),
             is_scheduled: false,
             is_stopped: false,
@@ -391,16 +377,10 @@ impl Feeds {
         ]
     }
 
-    /// What a peer needs of this block, if its feed has pieces to send or has just been using the link.
-    pub fn need(&self, now: Time, peer: PeerId) -> Option<Need> {
-        let feed = self.feeds.get(&peer).filter(|feed| !feed.is_stopped)?;
-        if self.standing(feed).0 == Rank::Spare {
-            None
-        } else if feed.sent < self.expected.min(self.relay_limit) {
-            (feed.is_scheduled || now < feed.holds_until).then_some(Need::Share)
-        } else {
-            feed.is_scheduled.then_some(Need::Spare)
-        }
+    /// Whether a peer's feed has pieces to send, other than spare ones.
+    pub fn has_pieces_for(&self, peer: PeerId) -> bool {
+        let feed = self.feeds.get(&peer).filter(|feed| feed.is_scheduled && !feed.is_stopped);
+        feed.is_some_and(|feed| self.standing(feed).0 != Rank::Spare)
     }
 
     /// Wakes the feeds whose sleep is over, and gives the ranks that may have something to send.
@@ -422,14 +402,13 @@ impl Feeds {
         rank: Rank,
         held: &Verified,
         links: &Links,
-        must_wait: impl Fn(PeerId, Need) -> bool,
+        must_wait: impl Fn(PeerId) -> bool,
     ) -> Option<Pick> {
         loop {
             let (level, peer) = *self.ready[rank as usize].front()?;
             let link = links.get(peer).expect("a feed has a link");
-            let is_behind = || must_wait(peer, self.need(now, peer).unwrap_or(Need::Spare));
             let pick = match link.ready_at() {
-                Some(at) if at <= now && !is_behind() => self.take(peer, held),
+                Some(at) if at <= now && !must_wait(peer) => self.take(peer, held),
                 not_yet => {
                     let batching = millis(self.tuning.batching_ms).max(MIN_SLEEP);
                     let until = not_yet.map_or(now + SILENT_SLEEP, |at| at.max(now) + batching);
@@ -438,7 +417,7 @@ impl Feeds {
                 }
             };
             if let Some(pick) = pick {
-                self.count_sent(now, pick, held.layout().chunk_bytes() as f64 / link.grant());
+                self.feeds.get_mut(&pick.peer).expect("a served feed exists").drawn += 1;
             }
             self.sent_in_burst += 1;
             let standing = pick.map(|_| self.standing(&self.feeds[&peer]));
@@ -453,16 +432,6 @@ impl Feeds {
                 return pick;
             }
         }
-    }
-
-    /// Notes a piece that takes `grant_s` of its peer's grant.
-    fn count_sent(&mut self, now: Time, pick: Pick, grant_s: f64) {
-        let feed = self.feeds.get_mut(&pick.peer).expect("a served feed exists");
-        let is_new = matches!(pick.id, PieceId::Chunk(_)) && pick.purpose != Purpose::Resend;
-        feed.sent += u32::from(is_new);
-        feed.drawn += 1;
-        let hold = Duration::from_secs_f64(self.tuning.headroom * grant_s);
-        feed.holds_until = (feed.holds_until.max(now) + hold).min(now + MAX_HOLD);
     }
 
     /// A feed's next piece: what was lost, then what was asked for, then its log. If there is none

@@ -11,7 +11,7 @@
 //! | [`fetcher`] | if it does not come, it gets another source |
 //!
 //! This module also shares out what the blocks compete for: their order on each link, in the [`scheduler`], the
-//! [`downlink`], reads from the disk, and [`memory`]. Blocks that have the same root are [`twins`].
+//! [`downlink`] and its [`reservations`], reads from the disk, and [`memory`]. Blocks that have the same root are [`twins`].
 
 mod blobs;
 mod downlink;
@@ -19,6 +19,7 @@ mod env;
 mod feeds;
 mod fetcher;
 mod memory;
+mod reservations;
 mod scheduler;
 mod seeder;
 mod storage;
@@ -37,6 +38,7 @@ pub(crate) use self::feeds::Tuning as FeedTuning;
 pub(crate) use self::fetcher::Tuning as FetcherTuning;
 use self::fetcher::{Fetcher, Window};
 use self::memory::{LIVE_FOR, Memory, Use};
+use self::reservations::Reservations;
 use self::scheduler::{Candidate, Order, Tier};
 pub(crate) use self::scheduler::{Outgoing, Priority, Tuning as SchedulerTuning};
 pub(crate) use self::seeder::Tuning as SeederTuning;
@@ -59,7 +61,6 @@ const FLOWING: Duration = Duration::from_millis(300);
 /// Sending alone counts for this long after the last chunk came, which is when the slowest
 /// subscribers finish. Otherwise one peer that kept asking could hold up all background work.
 const STRAGGLERS: Duration = Duration::from_millis(1500);
-/// A chunk's sender is asked for its proof after this long, plus a round trip with its queues.
 /// If the window has room for this long, no further fetch is waiting for it: one starts in two ticks.
 const WINDOW_IDLE: Duration = Duration::from_millis(75);
 /// The most blocks for which one peer may have requests open.
@@ -73,6 +74,7 @@ pub(crate) struct Transfers {
     /// What this node's blobs have shown of the entries, in the last slot for which it sent any.
     findings: (Slot, seeder::Findings),
     waiting: Waiting,
+    reservations: Reservations,
     /// The scheduler's scratch list, kept so that a piece costs no allocation.
     candidates: Vec<Candidate>,
     /// Steers the window of old blocks by the queue in front of the downlink.
@@ -198,6 +200,7 @@ impl Transfers {
                 .with_ceiling(config.max_memory_bytes),
             findings: Default::default(),
             waiting: Waiting::default(),
+            reservations: Reservations::default(),
             candidates: Vec::new(),
             ledbat: Ledbat::new(millis(config.tuning.scheduler.old_delay_ms)),
             has_spare_window: true,
@@ -229,7 +232,7 @@ impl Transfers {
             .open(cx, record.named(), Use::Live, env)
             .expect("a live block always has room");
         transfer.go_live(cx, record.header.into(), overlay, self.tuning.fetcher, env);
-        self.begin_turn(cx.now, id.slot);
+        self.begin_turn(cx.now, id.slot, env);
         if catalog.blocks_of(id.slot).count() > 1 {
             self.contest(id.slot);
         }
@@ -257,7 +260,7 @@ impl Transfers {
                 self.tuning.seeder,
             );
             self.hand_on_findings(record.header.id());
-            self.begin_own_turn(cx.now, record.header.slot);
+            self.begin_turn(cx.now, record.header.slot, env);
         }
     }
 
@@ -271,7 +274,7 @@ impl Transfers {
     /// A slot has begun. Closes the blocks that have expired, and retires those whose epoch has.
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         self.memory.prune(cx, env);
-        self.begin_turn(cx.now, env.peers.members.slot());
+        self.begin_turn(cx.now, env.peers.members.slot(), env);
     }
 }
 
@@ -393,6 +396,11 @@ impl Transfers {
         }
     }
 
+    /// A peer has reserved its downlink for a slot's block, or for none.
+    pub fn on_reserve(&mut self, peer: PeerId, slot: Option<Slot>) {
+        self.reservations.on_reserve(peer, slot);
+    }
+
     /// This node had refused a peer's header, and has now been told that it stands.
     pub fn on_refusal_ends(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId) {
         if let Some(transfer) = self.memory.get_mut(id) {
@@ -419,6 +427,7 @@ impl Transfers {
         for transfer in self.memory.iter_mut() {
             transfer.on_link_down(peer);
         }
+        self.reservations.on_link_down(peer);
         let dropped = self
             .waiting
             .expire(cx.now, |awaited| matches!(awaited, Awaited::Header(from, _) if from == peer));
@@ -471,6 +480,7 @@ impl Transfers {
         let held_up =
             live.filter(|transfer| downlink::is_held_up(transfer, &self.memory, order, downlink));
         let held_up: Vec<_> = held_up.map(Transfer::alias).collect();
+        self.reservations.review(cx, &self.memory, order, self.tuning.scheduler, env);
         let spare = downlink::spare_share(&self.memory, downlink);
         // A queue that live blocks have made is no reason to be slow after them.
         let is_ours = spare > 0.5 && self.is_fetching_old();
@@ -494,7 +504,11 @@ impl Transfers {
             let window = match transfer.tier() {
                 Tier::Old => (spare > 0.0).then_some(&mut old_window),
                 Tier::Items => items_in_turn.contains(alias.into()).then_some(&mut live_window),
-                _ => (!held_up.contains(&alias)).then_some(&mut live_window),
+                _ if held_up.contains(&alias) => {
+                    transfer.expect_inflow(now, downlink);
+                    None
+                }
+                _ => Some(&mut live_window),
             };
             if window.is_none() && transfer.fetcher().is_some() {
                 cx.records.on_held_up(now, transfer.id());
@@ -509,6 +523,7 @@ impl Transfers {
         let is_reading = self.read_for_askers(cx, env);
         self.tend_waiting(cx, env);
         is_reading
+            || self.reservations.has_made_any()
             || !self.waiting.is_empty()
             || self.memory.iter().any(|transfer| {
                 transfer.fetcher().is_some() || transfer.is_spreading() || transfer.is_rationing()

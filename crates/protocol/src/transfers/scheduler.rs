@@ -11,14 +11,14 @@
 //! A peer of the spare rank waits with the old blocks, whatever the transfer's tier.
 //!
 //! A peer's downlink is shared by tier and turn alone, which together are a transfer's [`Standing`].
-//! Blocks that shared a slow downlink would all be late, so they take it one after the other. Every
-//! sender works out the same order, and so does the receiver ([`downlink`](super::downlink)), with no
-//! message. A transfer waits only while one before it has pieces for that peer, or is using most of
-//! the peer's grant, so a stalled block holds up nothing.
+//! Blocks that shared a slow downlink would all be late, so they take it one after the other. A transfer
+//! waits while one before it has pieces for that peer, or has the peer's
+//! [reservation](super::reservations). So a stalled block holds up nothing.
 //!
 //! Nothing is chosen before it can leave. `egress` says when that is, for each [`Pace`].
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use super::memory::LIVE_FOR;
 use super::transfer::Transfer;
@@ -31,16 +31,24 @@ use crate::wire::{Piece, PieceId};
 use crate::{PeerId, Purpose, Slot, Time};
 
 tunable! {
-    /// A live block waits this long at most for those of earlier slots, which lets a late one finish.
-    max_wait_ms = 1300.0;
-    /// It waits only for blocks of up to this many times its size, so waiting at most doubles its time.
-    max_ratio = 1.25;
-    /// Or for blocks of at least this many times its size, since it then has time to spare.
-    min_ratio = 16.0;
+    /// A live block may wait for those of earlier slots, if it can then still be in this long after its header.
+    slack_ms = 1900.0;
+    /// And for this long in any case, which lets a late one finish.
+    least_wait_ms = 1150.0;
+    /// A block reserves the downlink once it could not be in this long after its header, if it had it alone.
+    /// The rest of its time is for the header's way here, the reservation's round trip and decoding.
+    pressed_ms = 1400.0;
+    /// A reservation moves on when its block will be in after this share of the sender's round trip.
+    lead = 0.7;
     /// Fewer old chunks are asked for if they wait longer in front of the downlink. Grants aim at a
     /// shorter queue, so this acts only if they have failed.
     old_delay_ms = 90.0, at least 1.0;
 }
+
+/// A live block is late after this long.
+pub(super) const DEADLINE: Duration = Duration::from_secs(2);
+/// A block takes this many times as long as its bare bytes, with its proofs, framing and hops.
+const OVERHEAD: f64 = 1.2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Tier {
@@ -91,7 +99,7 @@ impl Priority {
 enum Turn {
     /// It has waited as long as it may. The latest slot goes first.
     Overdue(Reverse<Slot>, Part),
-    /// It waits until this time, so these go in the order in which they began.
+    /// It has waited since this time.
     Waiting(Time, Part),
     /// Its slot has not begun.
     Early(Slot, Part),
@@ -105,13 +113,11 @@ enum Part {
     Block,
 }
 
-/// How much a peer needs what a transfer still has for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Need {
-    /// It has yet to be sent this lane's share of the block.
-    Share,
-    /// It needs more only if another lane falls short.
-    Spare,
+/// The time for which a live transfer lets those that began before it go first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Wait {
+    pub since: Time,
+    pub until: Time,
 }
 
 /// A transfer goes before those with a higher standing.
@@ -129,19 +135,16 @@ impl Order {
     pub fn standing(self, transfer: &Transfer) -> Standing {
         let slot = transfer.id().slot;
         let part = if transfer.label().block().is_some() { Part::Block } else { Part::Recipe };
-        let turn = match transfer.waits_until().filter(|_| transfer.tier() != Tier::Items) {
+        let turn = match transfer.wait().filter(|_| transfer.tier() != Tier::Items) {
             None => Turn::Any,
             Some(_) if slot > self.slot => Turn::Early(slot, part),
-            Some(until) if until <= self.now => Turn::Overdue(Reverse(slot), part),
-            Some(until) => Turn::Waiting(until, part),
+            // An own block's first seed goes at once. Its peers' wait begins only with that.
+            Some(wait) if wait.until <= self.now || transfer.is_unannounced() => {
+                Turn::Overdue(Reverse(slot), part)
+            }
+            Some(wait) => Turn::Waiting(wait.since, part),
         };
         Standing(transfer.tier(), turn)
-    }
-
-    /// A transfer's position on one peer's link. Once its slot is over, it gives way when that peer has
-    /// had its share.
-    fn on_link(self, Standing(tier, turn): Standing, slot: Slot, need: Need) -> (Tier, Need, Turn) {
-        (tier, if slot < self.slot { need } else { Need::Share }, turn)
     }
 }
 
@@ -156,38 +159,22 @@ pub(crate) struct Outgoing {
 impl Transfers {
     /// Gives a slot's transfers their turn, when its block has come and again when the slot begins.
     /// So a block gains nothing by coming ahead of its slot.
-    pub(super) fn begin_turn(&mut self, now: Time, slot: Slot) {
-        let Tuning { max_wait_ms, max_ratio, min_ratio, .. } = self.tuning.scheduler;
-        for transfer in self.memory.iter_mut().filter(|t| t.id().slot == slot) {
-            transfer.wait_until(now + millis(max_wait_ms));
-        }
-        let blocks = self.memory.iter().filter(|t| t.tier() == Tier::Live && t.age(now) < LIVE_FOR);
-        let sizes: Vec<_> = blocks
-            .filter_map(|t| {
-                Some((t.id().slot, t.label().block()?.commitment.layout().block_bytes()))
-            })
-            .collect();
-        let cannot_wait = |&&(slot, own): &&(Slot, u64)| {
-            let mut ratios =
-                sizes.iter().filter(|other| other.0 < slot).map(|o| o.1 as f64 / own as f64);
-            ratios.any(|ratio| max_ratio < ratio && ratio < min_ratio)
-        };
-        for &(slot, _) in sizes.iter().filter(cannot_wait) {
-            for transfer in self.memory.iter_mut().filter(|t| t.id().slot == slot) {
-                transfer.wait_until(now);
-            }
-        }
-    }
-
-    /// The same for a block that this node has just published. Its peers' wait begins only with its
-    /// first seed, and two whole waits would make it late. So it does not wait for an earlier block
-    /// of its own that has most of its time still to go.
-    pub(super) fn begin_own_turn(&mut self, now: Time, slot: Slot) {
-        let half = millis(self.tuning.scheduler.max_wait_ms) / 2;
-        let is_young = |t: &Transfer| t.id().slot < slot && t.is_seeding() && t.age(now) < half;
-        if !self.memory.iter().any(|t| t.tier() == Tier::Live && is_young(t)) {
-            self.begin_turn(now, slot);
-        }
+    ///
+    /// It waits only if the earlier blocks should be through the slowest downlinks by the time that its
+    /// wait would end. Otherwise it would be late, and they would be no sooner.
+    pub(super) fn begin_turn(&mut self, now: Time, slot: Slot, env: &Env) {
+        let Tuning { slack_ms, least_wait_ms, .. } = self.tuning.scheduler;
+        let cost = env.overlays.of(env.peers.members.current_epoch()).contacts().cost();
+        let pace = if cost.slow_downlink.is_some() { cost.pace } else { cost.mean_uplink };
+        let takes =
+            |t: &Transfer| millis(1e3 * OVERHEAD * t.held().layout().block_bytes() as f64 / pace);
+        let live = || self.memory.iter().filter(|t| t.tier() == Tier::Live);
+        let own = live().filter(|t| t.id().slot == slot).map(takes).max().unwrap_or_default();
+        let most = millis(slack_ms).saturating_sub(own).max(millis(least_wait_ms));
+        let is_earlier = |t: &&Transfer| t.id().slot < slot && t.age(now) < LIVE_FOR;
+        let is_worth_it = live().filter(is_earlier).all(|t| takes(t) <= t.age(now) + most);
+        let wait = Wait { since: now, until: if is_worth_it { now + most } else { now } };
+        self.memory.iter_mut().filter(|t| t.id().slot == slot).for_each(|t| t.set_wait(wait));
     }
 
     /// When a piece may next be sent, if each transfer and priority may send from `open_at` on.
@@ -227,12 +214,16 @@ impl Transfers {
         self.candidates.iter().find_map(|&Candidate { priority, turn, position, .. }| {
             let Priority(tier, rank) = priority;
             let (transfer, others) = self.memory.split_at(position);
-            let (now, slot, standing) = (cx.now, transfer.id().slot, Standing(tier, turn));
-            let must_wait = |peer, need| {
-                let own = order.on_link(standing, slot, need);
+            let slot = transfer.id().slot;
+            let must_wait = |peer| {
+                let is_reserved = |slot, tier| self.reservations.has(peer, slot, tier);
                 others.iter().any(|other| {
-                    let theirs = |need| order.on_link(order.standing(other), other.id().slot, need);
-                    other.need(now, peer).is_some_and(|need| theirs(need) < own)
+                    let is_before = order.standing(other) < Standing(tier, turn);
+                    match (is_reserved(slot, tier), is_reserved(other.id().slot, other.tier())) {
+                        (true, false) => false,
+                        (false, true) => is_before || other.has_pieces_for(peer),
+                        _ => is_before && other.has_pieces_for(peer),
+                    }
                 })
             };
             let (pick, piece) = transfer.next(cx, rank, must_wait, env)?;

@@ -35,7 +35,7 @@ use super::downlink::Inflow;
 use super::env::Env;
 use super::feeds::{self, Feeds};
 use super::fetcher::{self, Fetcher, Window};
-use super::scheduler::Tier;
+use super::scheduler::{Tier, Wait};
 use super::seeder::{self, Seeder};
 use super::storage::Storage;
 use super::verified::{Checked, Verified};
@@ -64,8 +64,7 @@ struct Live {
     my_lane: usize,
     /// The part of the block that a subscriber expects from that lane.
     share: f64,
-    /// Until when it lets the blocks of earlier slots go first.
-    waits_until: Time,
+    wait: Wait,
     inflow: Inflow,
     proposer: Option<PeerId>,
     /// Whether its proposer has signed another block for the slot.
@@ -135,14 +134,13 @@ impl Transfer {
         }
     }
 
-    pub fn waits_until(&self) -> Option<Time> {
-        self.live.as_ref().map(|live| live.waits_until)
+    pub fn wait(&self) -> Option<Wait> {
+        self.live.as_ref().map(|live| live.wait)
     }
 
-    /// The bytes a second at which it is coming in, if it is live.
-    pub fn inflow(&self) -> f64 {
+    pub fn inflow(&self) -> Inflow {
         let live = self.live.as_ref().filter(|_| self.fetcher().is_some());
-        live.map_or(0.0, |live| live.inflow.rate())
+        live.map(|live| live.inflow).unwrap_or_default()
     }
 
     pub fn fetcher(&self) -> Option<&Fetcher> {
@@ -239,7 +237,7 @@ impl Transfer {
         }
     }
 
-    fn join(&mut self, now: Time, label: Label, overlay: &Overlay, downlink: f64) {
+    fn join(&mut self, now: Time, label: Label, overlay: &Overlay) {
         let contacts = overlay.contacts();
         if let Some((storage, header)) = self.storage.as_mut().zip(label.block()) {
             storage.set_header(*header);
@@ -253,8 +251,8 @@ impl Transfer {
             epoch: contacts.epoch().clone(),
             my_lane,
             share: contacts.share(my_lane),
-            waits_until: now,
-            inflow: Inflow::new(now, &self.held, downlink),
+            wait: Wait { since: now, until: now },
+            inflow: Inflow::default(),
             proposer: contacts.epoch().find(&self.label.proposer()),
             is_contested: false,
             reports: Reports::default(),
@@ -271,7 +269,8 @@ impl Transfer {
         env: &Env,
     ) {
         debug!(block = ?self.id(), "a block is live");
-        self.join(cx.now, label, overlay, env.peers.capacity.downlink());
+        self.join(cx.now, label, overlay);
+        self.expect_inflow(cx.now, env.peers.capacity.downlink());
         if self.label.block().is_some() {
             explain::open(cx, self.id(), Origin::Live, env.peers);
             cx.records.on_live(self.id(), overlay);
@@ -330,7 +329,7 @@ impl Transfer {
         tuning: seeder::Tuning,
     ) {
         self.stop_senders(cx, None);
-        self.join(cx.now, label, overlay, 0.0);
+        self.join(cx.now, label, overlay);
         self.held.complete(encoded);
         self.limit = None;
         let seeder = Seeder::new(cx.now, self.label.clone(), overlay.contacts(), tuning);
@@ -341,22 +340,20 @@ impl Transfer {
         self.state = State::Publishing(Box::new(seeder));
     }
 
-    pub fn wait_until(&mut self, until: Time) {
-        if let Some(live) = &mut self.live {
-            live.waits_until = until;
-        }
+    pub fn set_wait(&mut self, wait: Wait) {
+        self.live.iter_mut().for_each(|live| live.wait = wait);
+    }
+
+    pub fn expect_inflow(&mut self, now: Time, downlink: f64) {
+        self.live.iter_mut().for_each(|live| live.inflow.expect(now, &self.held, downlink));
     }
 
     pub fn measure_inflow(&mut self, now: Time) {
-        if let Some(live) = &mut self.live {
-            live.inflow.measure(now, &self.held);
-        }
+        self.live.iter_mut().for_each(|live| live.inflow.measure(now, &self.held));
     }
 
     pub fn contest(&mut self) {
-        if let Some(live) = &mut self.live {
-            live.is_contested = true;
-        }
+        self.live.iter_mut().for_each(|live| live.is_contested = true);
     }
 
     /// From now on it is an old block. Whoever still wants it is catching up.

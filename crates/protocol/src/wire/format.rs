@@ -192,6 +192,7 @@ impl Field for Message {
             Self::Follow(block, Stripe { index, count }) => {
                 sink.put(&23u8).put(block).put(index).put(count)
             }
+            Self::Reserve(block, is_reserved) => sink.put(&24u8).put(block).put(is_reserved),
             Self::Optional(tag, bytes) => sink.put(tag).put(bytes),
         };
     }
@@ -232,6 +233,7 @@ impl Field for Message {
             21 => Self::AnnounceBlob(get(input)?, Arc::new(get(input)?)),
             22 => Self::More(get(input)?),
             23 => Self::Follow(get(input)?, Stripe { index: get(input)?, count: get(input)? }),
+            24 => Self::Reserve(get(input)?, get(input)?),
             tag @ FIRST_OPTIONAL_TAG.. => Self::Optional(tag, get(input)?),
             _ => return Err(Malformed),
         })

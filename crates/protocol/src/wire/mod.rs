@@ -211,6 +211,9 @@ pub enum Message {
     /// From a follower: send me this stripe of the block as you come to hold it, and the others once
     /// you have its verdict, until I have had k chunks or say `Stop`.
     Follow(BlockId, Stripe),
+    /// Whether this block needs my whole downlink. While it does, send it first, and nothing that comes
+    /// after it in the order of sending. This replaces any earlier reservation.
+    Reserve(BlockId, bool),
     /// A message that may be ignored: its tag, from 128 on, and its bytes. Tag 128 has the
     /// fingerprints of the sender's epochs, and the others are for later releases.
     Optional(u8, Bytes),
@@ -228,6 +231,7 @@ impl Message {
             Self::AnnounceBlob(_, header) => Some(header.id()),
             Self::Stop(block)
             | Self::More(block)
+            | Self::Reserve(block, _)
             | Self::Want { block, .. }
             | Self::NeedProof(block, _)
             | Self::Query(block)

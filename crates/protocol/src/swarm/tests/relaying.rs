@@ -61,6 +61,19 @@ fn a_lost_chunk_is_sent_again() {
 }
 
 #[test]
+fn a_subscriber_that_reserves_its_downlink_gets_no_later_block_until_it_lifts_that() {
+    let Relay { mut node, block, subscriber } = Relay::new();
+    let later = Sample::new(SLOT + 1, 128);
+    let seeds: IndexSet = node.lane_chunks(node.my_lane(), &later).iter().take(8).collect();
+    node.say(subscriber, Message::Reserve(block.id(), true));
+    node.announce(PROPOSER, &later);
+    let seen = node.during(ms(150), |n| n.send_chunks(PROPOSER, &later, &seeds, Hop::Seed));
+    assert_eq!(seen.pieces(subscriber), []);
+    let seen = node.during(ms(150), |n| n.say(subscriber, Message::Reserve(block.id(), false)));
+    assert_eq!(seen.chunks(subscriber), seeds);
+}
+
+#[test]
 fn a_subscriber_that_stops_or_refuses_a_block_gets_no_more_of_it() {
     for message in [Message::Stop, Message::Refuse] {
         let mut relay = Relay::new();

@@ -44,8 +44,7 @@ impl Rig {
     fn next(&mut self, rank: Rank) -> Option<Pick> {
         _ = self.feeds.ready_ranks(self.world.now());
         let pick =
-            self.feeds
-                .next(self.world.now(), rank, &self.held, &self.world.peers.links, |_, _| false);
+            self.feeds.next(self.world.now(), rank, &self.held, &self.world.peers.links, |_| false);
         self.feeds.check_invariants(&self.world.peers.links);
         pick
     }
@@ -180,10 +179,9 @@ fn a_peer_is_sent_by_name_a_little_more_than_rebuilds_the_block_in_each_period()
 
 #[test]
 fn a_feed_falls_behind_with_each_portion_that_it_draws_and_in_the_end_gets_only_what_is_spare() {
-    let Tuning { portion, with_losses, portion_levels, spare_level, overrun, .. } =
-        Tuning::default();
+    let Tuning { portion, with_losses, portion_levels, spare_level, .. } = Tuning::default();
     let of = |pieces: f64| pieces as usize + FREE_PIECES as usize;
-    let (as_mate, as_subscriber) = (of(with_losses * 4.0), of(portion * (overrun * 20.0).ceil()));
+    let (as_mate, as_subscriber) = (of(with_losses * 4.0), of(portion * 20.0));
     let unspared = as_subscriber * (spare_level / portion_levels).ceil() as usize;
     for (hop, mate) in [(Hop::Copy, as_mate), (Hop::Relay, 0)] {
         let mut rig = Rig::new();
@@ -195,7 +193,7 @@ fn a_feed_falls_behind_with_each_portion_that_it_draws_and_in_the_end_gets_only_
         let later = if hop == Hop::Copy { Rank::Asker } else { Rank::Subscriber };
         assert_eq!([Rank::Mate, later].map(|rank| rig.picks(rank).len()), [mate, unspared - mate]);
         assert_eq!(rig.feeds.deadlines(), [Time::NEVER, Time::ZERO]);
-        assert_eq!(rig.feeds.need(rig.world.now(), A), None, "no other block waits for it");
+        assert!(!rig.feeds.has_pieces_for(A), "no other block waits for it");
         assert!(rig.picks(Rank::Spare).len() >= 300 - unspared);
     }
 }

@@ -8,8 +8,15 @@ use crate::transfers::downlink::spare_share;
 use crate::transfers::tests::{OLD, Rig};
 use crate::wire::Hop;
 
+/// The bytes a second at which the slowest downlinks are taken to bring a block.
+fn pace(rig: &Rig) -> f64 {
+    let overlay = rig.world.overlays.of(rig.world.peers.members.current_epoch());
+    overlay.contacts().cost().pace / OVERHEAD
+}
+
+/// How long a block may wait, less its own time.
 fn max_wait() -> Duration {
-    millis(Tuning::default().max_wait_ms)
+    millis(Tuning::default().slack_ms)
 }
 
 fn follows_lanes(rig: &Rig, header: Header) -> bool {
@@ -44,7 +51,7 @@ fn live_blocks_go_as_they_began_then_one_ahead_of_its_slot_then_old_ones() {
 #[test]
 fn a_block_waits_only_so_long_for_earlier_slots_and_never_for_them_again() {
     for (waited, expected) in [
-        (max_wait() - NANO, [SLOT - 1, SLOT, SLOT - 2]),
+        (max_wait() - ms(60), [SLOT - 1, SLOT, SLOT - 2]),
         (max_wait() + NANO, [SLOT, SLOT - 1, SLOT - 2]),
     ] {
         let mut rig = Rig::new();
@@ -58,28 +65,34 @@ fn a_block_waits_only_so_long_for_earlier_slots_and_never_for_them_again() {
 }
 
 #[test]
-fn a_block_waits_for_one_that_is_no_larger_or_far_larger_and_for_no_other() {
-    for (k, waits) in [(32, true), (64, false), (1024, true)] {
+fn a_block_waits_only_for_those_that_should_be_through_before_its_wait_ends() {
+    let Tuning { slack_ms, least_wait_ms, .. } = Tuning::default();
+    for (earlier_ms, ahead_ms, own_ms, wait_ms) in [
+        (1700.0, 0, 100.0, slack_ms - 100.0),
+        (1700.0, 0, 400.0, 0.0),
+        (1500.0, 500, 1500.0, least_wait_ms),
+        (1500.0, 100, 1500.0, 0.0),
+    ] {
         let mut rig = Rig::new();
-        let earlier = Sample::new(SLOT - 1, k);
-        rig.announce(earlier.header);
-        rig.verdict(&earlier);
-        rig.world.wait(NANO);
-        let later = rig.complete(SLOT);
-        assert_eq!(order(&mut rig, &[earlier, later])[0], SLOT - u64::from(waits));
+        let pace = pace(&rig);
+        let of = |slot, takes_ms: f64| header_by(PROPOSER, slot, (pace * takes_ms / 1e3) as u64, 0);
+        rig.announce(of(SLOT - 1, earlier_ms));
+        rig.world.wait(ms(ahead_ms));
+        rig.announce(of(SLOT, own_ms));
+        let Wait { since, until } = rig.get(of(SLOT, own_ms)).unwrap().wait().unwrap();
+        assert!((until - since).abs_diff(millis(wait_ms)) < ms(1), "{earlier_ms} ms, {own_ms} ms");
     }
 }
 
 #[test]
-fn this_nodes_own_block_waits_for_an_earlier_one_unless_that_has_only_just_begun() {
-    for (age, waits) in [(max_wait() / 2, max_wait()), (max_wait() / 2 - NANO, Duration::ZERO)] {
-        let mut rig = Rig::new();
-        let [earlier, later] = [MY_SLOT + 100, MY_SLOT + 200].map(|slot| Sample::new(slot, 32));
-        rig.publish(&earlier);
-        rig.world.wait(age);
-        rig.publish(&later);
-        assert_eq!(rig.get(later.header).unwrap().waits_until(), Some(rig.world.now() + waits));
+fn this_nodes_own_block_sends_one_seed_and_then_waits_for_an_earlier_one() {
+    let mut rig = Rig::new();
+    rig.world.begin_slot(MY_SLOT + 200);
+    for slot in [MY_SLOT + 100, MY_SLOT + 200] {
+        rig.world.wait(NANO);
+        rig.publish(&Sample::new(slot, 32));
     }
+    assert_eq!([(); 4].map(|()| rig.next().unwrap().piece.alias), [2, 1, 1, 1]);
 }
 
 #[test]
@@ -155,46 +168,34 @@ fn a_block_that_waits_for_a_peers_grant_is_not_overtaken_by_a_later_one() {
 }
 
 #[test]
-fn a_block_keeps_a_link_through_the_gaps_between_its_pieces_only_if_the_grant_is_nearly_used() {
-    for (grant_kb_per_s, is_overtaken) in [(100, false), (10_000, true)] {
+fn a_reserved_block_goes_first_and_keeps_later_ones_off_the_link_until_they_are_overdue() {
+    let served = |reserved, asked: &[usize], waited| {
         let mut rig = Rig::new();
-        rig.world.grant(rig.stranger, grant_kb_per_s);
-        let first = rig.complete(SLOT);
-        let second = rig.complete(SLOT + 1);
-        rig.want(rig.stranger, first.header, set(0..1));
-        assert!(rig.next().is_some() && rig.next().is_none());
-        rig.world.wait(ms(20));
-        rig.want(rig.stranger, second.header, set(0..1));
-        assert_eq!(rig.next().is_some(), is_overtaken);
-    }
-}
-
-#[test]
-fn a_block_whose_slot_is_over_gives_way_to_a_peer_that_has_had_its_share() {
-    for (slot, gives_way) in [(SLOT - 1, true), (SLOT, false)] {
-        let mut rig = Rig::new();
-        let first = rig.complete(slot);
-        rig.world.wait(NANO);
-        let second = rig.complete(slot + 1);
-        for block in [&first, &second] {
-            rig.want(rig.stranger, block.header, rig.own_lane(block));
-        }
-        let aliases = std::iter::from_fn(|| rig.next().map(|next| next.piece.alias));
-        let sent = aliases.take_while(|&alias| alias == 1).count() as u32;
-        assert_eq!(sent < rig.own_lane(&first).len(), gives_way);
-        assert!(sent > first.layout().k() / 5);
-    }
+        let blocks = [SLOT - 1, SLOT].map(|slot| {
+            rig.world.wait(NANO);
+            rig.complete(slot)
+        });
+        rig.world.wait(waited);
+        rig.transfers.on_reserve(rig.stranger, reserved);
+        asked.iter().for_each(|&at| _ = rig.want(rig.stranger, blocks[at].header, set(0..1)));
+        rig.next().map(|next| usize::from(next.piece.alias) - 1)
+    };
+    assert_eq!(served(None, &[1], NANO), Some(1));
+    assert_eq!(served(Some(SLOT - 1), &[1], NANO), None);
+    assert_eq!(served(Some(SLOT - 1), &[1], max_wait()), Some(1));
+    assert_eq!(served(Some(SLOT), &[0, 1], NANO), Some(1));
+    assert_eq!(served(Some(SLOT), &[0], NANO), Some(0));
 }
 
 #[test]
 fn a_large_block_is_not_taken_to_have_stalled_while_the_current_slots_overtakes_it() {
     let mut rig = Rig::new();
-    let large = Sample::new(SLOT - 1, 512);
-    let current = Sample::new(SLOT, 256);
+    let large = Sample::new(SLOT - 1, 1024);
+    let current = Sample::new(SLOT, 512);
     rig.announce(large.header);
     rig.announce(current.header);
     for step in 0..20 {
-        rig.give(PROPOSER, &current, set(step * 8..step * 8 + 8), Hop::Seed);
+        rig.give(PROPOSER, &current, set(step * 16..step * 16 + 16), Hop::Seed);
         rig.tick_after(ms(100));
     }
     assert!(rig.get(large.header).unwrap().fetcher().unwrap().follows_lanes());

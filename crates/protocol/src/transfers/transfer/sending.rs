@@ -8,7 +8,7 @@ use super::{Live, State, Transfer};
 use crate::cx::Cx;
 use crate::transfers::env::Env;
 use crate::transfers::feeds::Pick;
-use crate::transfers::scheduler::{Need, Priority, Rank};
+use crate::transfers::scheduler::{Priority, Rank};
 use crate::wire::{Hop, Message, Piece, PieceId};
 use crate::{Dropped, IndexSet, PeerId, Purpose, Time};
 
@@ -180,10 +180,15 @@ impl Transfer {
         seeds.into_iter().chain(feeds.into_iter().flatten())
     }
 
-    /// What a peer needs of it, if others should wait for that. Nothing waits for the feeds of this
+    /// Whether it has pieces for a peer that others should wait for. Nothing waits for the feeds of this
     /// node's own block, which may themselves be waiting for its allowance.
-    pub fn need(&self, now: Time, peer: PeerId) -> Option<Need> {
-        (self.is_live() && !self.is_own()).then(|| self.feeds.need(now, peer))?
+    pub fn has_pieces_for(&self, peer: PeerId) -> bool {
+        self.is_live() && !self.is_own() && self.feeds.has_pieces_for(peer)
+    }
+
+    /// Whether it is this node's own, and no peer has been told of it.
+    pub fn is_unannounced(&self) -> bool {
+        self.is_own() && self.announced.is_empty()
     }
 
     /// Its next piece for a peer of this rank, on whose link it need not wait for another transfer.
@@ -192,7 +197,7 @@ impl Transfer {
         &mut self,
         cx: &mut Cx,
         rank: Rank,
-        must_wait: impl Fn(PeerId, Need) -> bool,
+        must_wait: impl Fn(PeerId) -> bool,
         env: &Env,
     ) -> Option<(Pick, Piece)> {
         let pick = match &mut self.state {

@@ -1,0 +1,128 @@
+//! A downlink that is reserved for one live block.
+//!
+//! A sender can order only what it sends itself. While it has nothing of an early block for a peer, it
+//! would fill the gap with a later one, and a slow downlink never makes up for that. Only the receiver
+//! sees its whole link. So when a block has no more time to lose, it tells all its senders, and they
+//! keep later blocks back. A reservation delays nobody but the peer that made it, and only until the
+//! later blocks are overdue.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use super::Env;
+use super::memory::{LIVE_FOR, Memory};
+use super::scheduler::{DEADLINE, Order, Tier, Tuning};
+use super::transfer::Transfer;
+use crate::cx::Cx;
+use crate::tunable::millis;
+use crate::wire::Message;
+use crate::{BlockId, PeerId, Slot};
+
+/// A block that lacks no more than this share goes first, whatever its turn.
+const LAST_PART: f64 = 0.125;
+
+/// Each map has one entry for each link at most.
+#[derive(Default)]
+pub(super) struct Reservations {
+    /// The slot for which each peer has reserved its downlink.
+    theirs: FxHashMap<PeerId, Slot>,
+    /// The block for which this node has reserved its own, at each peer that it has told.
+    ours: BTreeMap<PeerId, BlockId>,
+}
+
+impl Reservations {
+    /// Whether a peer has reserved its downlink for the transfers of this slot and tier.
+    pub fn has(&self, peer: PeerId, slot: Slot, tier: Tier) -> bool {
+        tier == Tier::Live && self.theirs.get(&peer) == Some(&slot)
+    }
+
+    pub fn has_made_any(&self) -> bool {
+        !self.ours.is_empty()
+    }
+
+    pub fn on_reserve(&mut self, peer: PeerId, slot: Option<Slot>) {
+        match slot {
+            Some(slot) => self.theirs.insert(peer, slot),
+            None => self.theirs.remove(&peer),
+        };
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.theirs.remove(&peer);
+        self.ours.remove(&peer);
+    }
+
+    /// Tells each sender which block has the downlink, if that has changed. It moves on to the next block
+    /// when the rest of one is on its way, which comes sooner for a far sender.
+    pub fn review(
+        &mut self,
+        cx: &mut Cx,
+        memory: &Memory,
+        order: Order,
+        tuning: Tuning,
+        env: &Env,
+    ) {
+        let queue = self.queue(memory, order, tuning, env.peers.capacity.downlink());
+        let mut ours = BTreeMap::new();
+        if let Some(&last) = queue.last() {
+            for peer in senders(last, memory, env) {
+                if let Some(rtt) = env.peers.links.get(peer).and_then(|link| link.recent_rtt()) {
+                    let lead = rtt.mul_f64(tuning.lead);
+                    let next = queue.iter().find(|t| !t.inflow().ends_within(lead));
+                    ours.insert(peer, next.unwrap_or(&last).id());
+                }
+            }
+        }
+        for (&peer, &block) in self.ours.iter().filter(|(peer, _)| !ours.contains_key(peer)) {
+            cx.send(peer, Message::Reserve(block, false));
+        }
+        for (&peer, &block) in &ours {
+            if self.ours.get(&peer).is_none_or(|old| old.slot != block.slot) {
+                cx.send(peer, Message::Reserve(block, true));
+            }
+        }
+        self.ours = ours;
+    }
+
+    /// The blocks that are coming in and can still be on time, in order, as far as the last that has no
+    /// time to lose. There are none unless blocks follow each other closely.
+    fn queue<'a>(
+        &self,
+        memory: &'a Memory,
+        order: Order,
+        tuning: Tuning,
+        downlink: f64,
+    ) -> Vec<&'a Transfer> {
+        let age = |transfer: &Transfer| transfer.age(order.now);
+        let live = || memory.iter().filter(|t| t.tier() == Tier::Live && age(t) < LIVE_FOR);
+        let is_coming = |t: &&Transfer| {
+            age(t) < DEADLINE
+                && t.inflow().is_more_than_a_trickle(downlink)
+                && live().any(|other| other.id().slot != t.id().slot)
+        };
+        let has_far_to_go =
+            |t: &Transfer| t.inflow().missing > LAST_PART * t.held().layout().block_bytes() as f64;
+        let is_pressed = |t: &&Transfer| {
+            age(t) + millis(1e3 * t.inflow().missing / downlink) > millis(tuning.pressed_ms)
+                || self.ours.values().any(|block| block.slot == t.id().slot)
+        };
+        let mut queue: Vec<_> = live().filter(is_coming).collect();
+        queue.sort_by_key(|transfer| (has_far_to_go(transfer), order.standing(transfer)));
+        queue.truncate(queue.iter().rposition(is_pressed).map_or(0, |last| last + 1));
+        queue
+    }
+}
+
+/// The peers that send live pieces to this node, or will when another block of this one's epoch comes.
+fn senders(transfer: &Transfer, memory: &Memory, env: &Env) -> Vec<PeerId> {
+    let overlay = env.overlays.of(transfer.epoch().expect("a live block has an epoch"));
+    let contacts = overlay.contacts();
+    let mates = contacts.my_lane().into_iter().flat_map(|lane| contacts.of_lane(lane));
+    let providers = (0..contacts.lane_count()).filter_map(|lane| overlay.provider(lane));
+    let fetchers = memory.iter().filter(|t| t.is_live()).filter_map(Transfer::fetcher);
+    mates.chain(providers).chain(fetchers.flat_map(|fetcher| fetcher.sources())).collect()
+}
+
+#[cfg(test)]
+mod tests;
