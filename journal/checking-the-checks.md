@@ -127,11 +127,11 @@ No scenario that existed then was changed. Verdicts with figures were run; the r
 | 0a0853a, b1d446a, ddf7475, 45f8930, 3068a73, a08a4c3, 048bea0, aa71943, 560d768: tests follow new behaviour | they described the old | yes. Most unit tests of the estimator and the seeder went with their code, and we did not match them one by one |
 | 9401153, 5538a18: long tests are ignored by `cargo test` | no | yes: `.ci/run` runs them |
 
-**One test passes by its seed.** `small_blocks_wait_for_a_large_one` allows a 2 MB block to lose 0.25 s to blocks of 100 kB every 250 ms, on links of 10 to 40 Mbps.
+**One test passed by its seed.** `small_blocks_wait_for_a_large_one` allows a 2 MB block to lose 0.25 s to blocks of 100 kB every 250 ms, on links of 10 to 40 Mbps.
 Over seeds 0 to 11 it loses 0.10 to 0.54 s, and 0.32 s on average. Seven seeds miss the limit, and four break P2a, with 8 to 14 of 624 pairs late. The test has seed 0,
 which loses 0.21 s. When a further random draw in the prober turned it red, the draw was taken out. That chose a seed by other means, and mended nothing.
-An honest test runs all twelve with the same limit and P2a, and it fails today. We did not fit a limit to the result. The test stays, with a warning, and the miss
-is stated [beside the promise](../docs/guarantees.md#2-on-time-or-missing). The scheduler's entry gives [the cause and the cure](one-scheduler.md).
+An honest test runs all twelve with the same limit and P2a. It failed, and we did not fit a limit to the result. It has since replaced the old one, and passes
+now that [a receiver can reserve its downlink](one-scheduler.md#the-receiver-reserves-its-downlink).
 
 **Two long tests failed during this reading,** and neither was changed. At 2a8417e, the regression `overhead-before-items-that-never-left-5000944` breaks P4 with or without
 the trains: 400,229 bytes against 397,684, for a block of 59 kB whose items were handed over for 11 s. It passes since dac51aa, which mended the system. The bound
