@@ -377,6 +377,9 @@ pub struct Expect {
     /// Another deadline for the later blocks, such as those after an attack has stopped.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub later: Option<Later>,
+    /// Other deadlines for single blocks, such as one that must wait behind another.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub slots: Vec<SlotDeadline>,
     /// A p99 to compare with in the summary. Missing it breaks no promise.
     pub target_p99_s: Option<f64>,
     /// No pair at all may be later than its deadline by more than this.
@@ -406,10 +409,22 @@ pub struct Later {
     pub deadline_s: f64,
 }
 
+/// The deadline of one slot's block.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct SlotDeadline {
+    /// The slot, counting from 0.
+    pub slot: u64,
+    /// Its deadline.
+    pub deadline_s: f64,
+}
+
 impl Expect {
     /// The deadline of a slot's block, where its links allow it. Slots count from 0.
     pub fn deadline_s_in(&self, slot: u64) -> f64 {
-        self.later.filter(|later| slot >= later.from_slot).map_or(self.deadline_s, |l| l.deadline_s)
+        let own = self.slots.iter().find(|own| own.slot == slot).map(|own| own.deadline_s);
+        let later = self.later.filter(|later| slot >= later.from_slot).map(|l| l.deadline_s);
+        own.or(later).unwrap_or(self.deadline_s)
     }
 }
 
@@ -419,6 +434,7 @@ impl Default for Expect {
             deadline_s: 2.0,
             follower_deadline_s: 3.0,
             later: None,
+            slots: Vec::new(),
             target_p99_s: None,
             max_late_s: None,
             max_offline: 0.35,

@@ -85,6 +85,9 @@ impl Scenario {
         within("node.get_timeout_s", self.node.get_timeout_s, 0.1..=60.0)?;
         within("expect.deadline_s", self.expect.deadline_s, SECONDS)?;
         within("expect.later.deadline_s", self.expect.later.map(|l| l.deadline_s), SECONDS)?;
+        for own in &self.expect.slots {
+            within("expect.slots.deadline_s", own.deadline_s, SECONDS)?;
+        }
         within("expect.target_p99_s", self.expect.target_p99_s, SECONDS)?;
         within("expect.max_late_s", self.expect.max_late_s, SECONDS)?;
         within("expect.live_before_s", self.expect.live_before_s, 0.0..=6.0)?;
