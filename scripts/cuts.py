@@ -155,7 +155,8 @@ def main():
     if args.list:
         return print(*cuts.values(), sep="\n")
     program = build(cuts, ROOT / "target/cuts")
-    listed = subprocess.check_output([program, "--list", "swarm::"], text=True)
+    # The tests of serving and of followers drive a whole engine too.
+    listed = subprocess.check_output([program, "--list", "swarm::", "serving::", "follower::"], text=True)
     tests = re.findall(r"^(.*): test$", listed, re.MULTILINE)
 
     with concurrent.futures.ThreadPoolExecutor(args.jobs) as pool:

@@ -37,6 +37,7 @@ enum Job {
 
 struct World {
     engine: Box<dyn Engine>,
+    is_told: bool,
     now: Time,
     epochs: Vec<Arc<Epoch>>,
     /// The place in `KEYS` of each `PeerId`'s key.
@@ -89,6 +90,7 @@ impl World {
         };
         let mut world = Self {
             engine,
+            is_told: start.is_told,
             now: Time::ZERO,
             epochs: vec![epoch],
             keys: (0..VALIDATORS).collect(),
@@ -176,6 +178,7 @@ impl World {
                 let (blob, item_bytes) =
                     (which.block().encoded.clone(), u64::from(kilobytes) * 1000);
                 if which.block().genuine && self.swarm().may_send_ahead(slot, item_bytes).is_ok() {
+                    self.give(Input::Waiting { slot, item_bytes });
                     self.give(Input::Ahead { slot, blob, item_bytes });
                 }
             }
@@ -185,6 +188,8 @@ impl World {
                 id if is_finished => self.assemble(id, true),
                 id => self.give(Input::Drafted(id, self.need)),
             },
+            // For a slot whose proposer it was not told, a node takes the client's word and needs no header.
+            Step::Fetch(which, _) if self.is_told && !which.block().genuine => {}
             Step::Fetch(which, ms) => {
                 let until = self.now + Duration::from_millis(ms.into());
                 self.give(Input::Fetch(which.block().header.id().root, until));

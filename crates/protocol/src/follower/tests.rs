@@ -50,7 +50,7 @@ impl Rig {
                 }
             }
             while let Some((to, packet)) = self.follower.poll_transmit(self.now) {
-                let link = &mut self.links[to.index()];
+                let Some(link) = self.links.get_mut(to.index()) else { continue };
                 packet.ack.and_then(|ack| link.acknowledged(self.now, &ack, &mut Vec::new()));
                 let taken =
                     packet.stamp.and_then(|it| link.receive(self.now, it, 0, packet.messages));
@@ -144,6 +144,20 @@ fn it_is_not_ready_while_all_of_its_upstreams_go_by_another_validator_set() {
         rig.run(2 * HOUSEKEEPING);
         assert_eq!(rig.follower.swarm().is_ready(), is_ready);
     }
+}
+
+#[test]
+fn it_looks_for_a_block_that_its_own_follower_asks_for() {
+    let (mut rig, own) = (Rig::new(), crate::FollowerId(0).connection());
+    rig.handle(Input::Connected { peer: own, packet_bytes: PACKET_BYTES, version: 2 });
+    rig.now += ms(300);
+    let mut link = Link::new(rig.now, PACKET_BYTES);
+    link.send(Message::Find(root(1)));
+    let packet = link.poll(rig.now, Intake { grant: 0.0, own_queue: ms(0) }, &mut Vec::new());
+    rig.follower.handle(rig.now, Input::Packet(own, packet.unwrap()));
+    rig.follower.handle(rig.now, Input::Disconnected(own));
+    rig.run(HOUSEKEEPING);
+    assert_eq!(pick!(rig.heard, (to, Message::Find(it)) if *it == root(1) => *to)[..3], [0, 1, 2]);
 }
 
 #[test]

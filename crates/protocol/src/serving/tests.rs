@@ -200,6 +200,21 @@ fn a_follower_that_falls_silent_loses_its_seat() {
 }
 
 #[test]
+fn a_follower_that_says_stop_gets_no_more_and_one_that_goes_leaves_nothing_behind() {
+    let (mut rig, block) = (Rig::new(1, MY_SLOT), Sample::new(MY_SLOT, 1024));
+    rig.swarm.handle(START, Input::Publish(MY_SLOT, block.encoded.clone()));
+    rig.say(Message::Follow(block.id(), HALF), ms(10));
+    while rig.pieces.is_empty() {
+        rig.say(Message::Keep(true), ms(50));
+    }
+    rig.say(Message::Stop(block.id()), ms(3000));
+    assert!(chunks(&rig.pieces).len() < 512);
+    rig.swarm.handle(rig.now, Input::Disconnected(FOLLOWER.connection()));
+    assert_eq!(rig.swarm.status().followers, 0);
+    rig.swarm.check_invariants();
+}
+
+#[test]
 fn searches_for_followers_are_few_and_a_root_rests_between_them() {
     let mut serving = Serving::default();
     serving.on_connected(START, FOLLOWER, PACKET_BYTES);

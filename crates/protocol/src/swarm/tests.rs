@@ -12,6 +12,7 @@ mod epochs;
 mod explaining;
 mod fetching;
 mod network;
+mod own_blobs;
 mod publishing;
 mod rates;
 mod relaying;

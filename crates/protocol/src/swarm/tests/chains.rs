@@ -257,6 +257,18 @@ fn the_chain_hears_what_a_peer_wants_and_what_it_supplies_is_offered_and_takes_n
 }
 
 #[test]
+fn a_client_that_waits_for_a_block_has_it_as_soon_as_its_own_chain_supplies_it() {
+    at_any_time(|offset| {
+        let (mut node, old) = (Scripted::ready(4, SLOT), Sample::new(3, 32));
+        node.during(offset, |node| node.handle(Input::Fetch(old.id().root, node.now + ms(2000))));
+        let header = node.swarm().stand_in(old.header.commitment).unwrap();
+        let seen =
+            node.during(ms(10), |node| node.handle(Input::Supplied(header.into(), set(0..32))));
+        assert_eq!(pick!(seen.outputs, Output::Load(id, _) => *id), [header.id()]);
+    });
+}
+
+#[test]
 fn a_peer_that_makes_up_roots_cannot_flood_the_chain_or_crowd_out_another_peer() {
     let mut node = Scripted::ready(4, SLOT);
     let seen = node.during(ms(1000), |node| {
