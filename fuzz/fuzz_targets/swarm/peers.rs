@@ -103,6 +103,10 @@ impl World {
     }
 
     fn message(&mut self, peer: PeerId, say: &Say) -> Message {
+        // The node may pass a follower's question on, as it would a client's.
+        if matches!(say, Say::Find(which) if self.is_told && !which.block().genuine) {
+            return Message::Keep(true);
+        }
         if say.may_offend() {
             self.offenders.insert(peer);
         }

@@ -29,7 +29,17 @@ impl Catalog {
 
     /// Whether the chain may hand over one more block.
     pub fn has_room_for_supplied(&self, members: &Membership) -> bool {
-        let max = (SUPPLIED_PER_SLOT * members.calendar().retained()).min(MAX_SUPPLIED);
+        self.has_fewer_stand_ins(1, members)
+    }
+
+    /// Whether one more may be sought for a follower, who can make up roots with a hostile upstream.
+    pub fn has_room_for_followers(&self, members: &Membership) -> bool {
+        self.has_fewer_stand_ins(2, members)
+    }
+
+    /// Whether there are fewer than one `part` of those that the chain may supply.
+    fn has_fewer_stand_ins(&self, part: u64, members: &Membership) -> bool {
+        let max = (SUPPLIED_PER_SLOT * members.calendar().retained()).min(MAX_SUPPLIED) / part;
         let held = self.iter().filter(|record| record.is_stand_in).count();
         held < max as usize && self.records.len() < MAX_RECORDS
     }

@@ -215,6 +215,22 @@ fn a_follower_that_says_stop_gets_no_more_and_one_that_goes_leaves_nothing_behin
 }
 
 #[test]
+fn the_chain_hears_what_a_follower_wants_until_half_of_the_room_for_supplied_blocks_is_taken() {
+    let mut rig = Rig::new(1, SLOT);
+    rig.say(Message::Keep(true), ms(300));
+    for number in 0..200 {
+        if number == 0 || number == 199 {
+            rig.say(Message::Find(root(number)), ms(600));
+        }
+        let header = rig.swarm.stand_in(header_by(ME, 0, number as u64, 0).commitment).unwrap();
+        rig.swarm.handle(rig.now, Input::Supplied(header.into(), IndexSet::EMPTY));
+    }
+    rig.say(Message::Find(root(200)), ms(600));
+    let wanted = pick!(rig.outputs, Output::Event(crate::Event::Wanted(root)) => *root);
+    assert_eq!(wanted, [root(0), root(199)]);
+}
+
+#[test]
 fn searches_for_followers_are_few_and_a_root_rests_between_them() {
     let mut serving = Serving::default();
     serving.on_connected(START, FOLLOWER, PACKET_BYTES);

@@ -56,7 +56,6 @@ impl Swarm {
     }
 
     fn on_follower_message(&mut self, id: FollowerId, message: Message) {
-        let now = self.cx.now;
         match message {
             Message::Follow(block, stripe) => {
                 if let Some(record) = self.catalog.unexpired(block) {
@@ -65,22 +64,31 @@ impl Swarm {
                 }
             }
             Message::Stop(block) => self.serving.on_stop(id, block.root),
-            Message::Find(root) => {
-                let record = self.catalog.with_root(root).next();
-                // A validator would have been told of a block, but a follower that was away is not.
-                let is_missed = match record {
-                    Some(record) => !self.is_live(record) && self.lacks(root),
-                    None => self.is_follower(),
-                };
-                if is_missed && let Some(until) = self.serving.may_search(now, id, root) {
-                    self.recovery.on_request(&mut self.cx, root, until);
-                }
-                if let Some(block) = record.map(|record| record.header.id()) {
-                    self.announce_to(id, block);
-                }
-            }
+            Message::Find(root) => self.on_followers_find(id, root),
             _ => {}
         }
+    }
+
+    /// A follower asks for a root. If this node lacks the block, it asks its own peers or its chain.
+    fn on_followers_find(&mut self, id: FollowerId, root: Root) {
+        let record = self.catalog.with_root(root).next();
+        let known = record.map(|record| record.header.id());
+        let is_missed = record.is_none_or(|record| !self.is_live(record) && self.lacks(root));
+        // A root of which there is no record will take a stand-in's room on the disk.
+        if is_missed
+            && let Some(until) = self.serving.may_search(self.cx.now, id, root)
+            && (known.is_some() || self.catalog.has_room_for_followers(&self.peers.members))
+        {
+            // A validator would have been told of a block, but a follower that was away is not.
+            if known.is_some() || self.is_follower() {
+                self.recovery.on_request(&mut self.cx, root, until);
+            }
+            // All followers together have one link's turn.
+            if known.is_none() {
+                self.wanted.on_find(&mut self.cx, FollowerId(0).connection(), root);
+            }
+        }
+        known.into_iter().for_each(|block| self.announce_to(id, block));
     }
 
     fn is_live(&self, record: &Record) -> bool {
