@@ -161,6 +161,14 @@ fn it_looks_for_a_block_that_its_own_follower_asks_for() {
 }
 
 #[test]
+fn its_own_followers_are_served_at_the_rate_that_it_has_found() {
+    let mut rig = Rig::new();
+    rig.follower.uplink = Uplink::new(Some(1e6));
+    rig.run(2 * HOUSEKEEPING);
+    assert_eq!(rig.follower.swarm().status().up_mbps, 8.0);
+}
+
+#[test]
 fn the_proposer_gets_no_stripe() {
     let mut rig = Rig::new();
     rig.follower.swarm.upstreams_mut()[1].key = header(SLOT).proposer;

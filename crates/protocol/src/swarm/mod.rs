@@ -395,8 +395,9 @@ impl Swarm {
         let capacity = &self.peers.capacity;
         self.egress.update(now, capacity.send_rate(), is_flowing);
         self.egress.steer_scavenger(now, capacity.uplink(), capacity.uplink_delay());
-        let dials = if self.is_follower() { Some(0) } else { self.egress.affordable_dials(now) };
-        self.peers.links.limit_dials(dials);
+        if !self.is_follower() {
+            self.peers.links.limit_dials(self.egress.affordable_dials(now));
+        }
         self.retry_announcements();
         self.route();
         self.ask_for_blobs();

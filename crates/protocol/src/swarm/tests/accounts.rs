@@ -36,6 +36,30 @@ fn a_live_block_pays_for_its_header_to_a_subscriber() {
 }
 
 #[test]
+fn a_live_block_pays_for_its_header_to_a_follower() {
+    let (mut node, peer) = (Scripted::ready(4, SLOT), crate::FollowerId(0).connection());
+    node.connect(peer);
+    node.run(ms(2000));
+    assert_block_pays(&mut node, |node| node.announce(PROPOSER, &Sample::new(SLOT, 32)));
+}
+
+#[test]
+fn a_live_block_pays_for_its_reports_to_a_proposer_that_has_sent_nothing() {
+    let mut node = Scripted::ready(4, SLOT);
+    let (block, mate) = (Sample::new(SLOT, 512), PeerId(2));
+    node.announce(mate, &block);
+    node.send_chunks(mate, &block, &set(0..100), Hop::Copy);
+    let upkeep = |node: &Scripted| node.swarm().counters().sent_bytes.get(Purpose::Upkeep);
+    let has_reported = (0..200).any(|_| {
+        let before = upkeep(&node);
+        let has_reported = !node.watch(ms(2)).reports(PROPOSER).is_empty();
+        assert!(!has_reported || upkeep(&node) == before);
+        has_reported
+    });
+    assert!(has_reported);
+}
+
+#[test]
 fn what_the_transport_sends_by_itself_is_counted() {
     let mut node = Scripted::new(4, SLOT);
     node.handle(Input::Overhead { peer: None, wire_bytes: 1234 });
