@@ -35,13 +35,19 @@ pub(super) struct Inflow {
     pub missing: f64,
     measured_at: Time,
     gained_at: Time,
+    excused_until: Time,
 }
 
 impl Inflow {
-    /// A transfer that begins, or has been waiting, is taken to come as fast as it can, until it is seen not to.
-    pub fn expect(&mut self, now: Time, held: &Verified, downlink: f64) {
-        self.rate = downlink.min(held.layout().block_bytes() as f64 / AVERAGING_S);
-        (self.missing, self.measured_at, self.gained_at) = (missing(held), now, now);
+    /// A new transfer is taken to come as fast as it can, until it is seen not to.
+    pub fn new(now: Time, held: &Verified, downlink: f64) -> Self {
+        let rate = downlink.min(held.layout().block_bytes() as f64 / AVERAGING_S);
+        Self { rate, missing: missing(held), measured_at: now, gained_at: now, ..Self::default() }
+    }
+
+    /// It is slow because others go first.
+    pub fn excuse(&mut self, now: Time) {
+        self.excused_until = now + FLOWING;
     }
 
     pub fn measure(&mut self, now: Time, held: &Verified) {
@@ -56,8 +62,9 @@ impl Inflow {
         }
     }
 
-    pub fn is_more_than_a_trickle(&self, downlink: f64) -> bool {
-        self.rate > trickle(self.missing, downlink)
+    /// Whether it brings more than a trickle, or has just been waiting its turn.
+    pub fn is_coming(&self, downlink: f64) -> bool {
+        self.rate > trickle(self.missing, downlink) || self.measured_at < self.excused_until
     }
 
     /// Whether it will be in so soon, if it goes on as at this moment.

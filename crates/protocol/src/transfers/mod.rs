@@ -505,7 +505,7 @@ impl Transfers {
                 Tier::Old => (spare > 0.0).then_some(&mut old_window),
                 Tier::Items => items_in_turn.contains(alias.into()).then_some(&mut live_window),
                 _ if held_up.contains(&alias) => {
-                    transfer.expect_inflow(now, downlink);
+                    transfer.on_held_up(now);
                     None
                 }
                 _ => Some(&mut live_window),

@@ -98,7 +98,7 @@ impl Reservations {
         let live = || memory.iter().filter(|t| t.tier() == Tier::Live && age(t) < LIVE_FOR);
         let is_coming = |t: &&Transfer| {
             age(t) < DEADLINE
-                && t.inflow().is_more_than_a_trickle(downlink)
+                && t.inflow().is_coming(downlink)
                 && live().any(|other| other.id().slot != t.id().slot)
         };
         let has_far_to_go =

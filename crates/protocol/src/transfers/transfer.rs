@@ -237,7 +237,7 @@ impl Transfer {
         }
     }
 
-    fn join(&mut self, now: Time, label: Label, overlay: &Overlay) {
+    fn join(&mut self, now: Time, label: Label, overlay: &Overlay, downlink: f64) {
         let contacts = overlay.contacts();
         if let Some((storage, header)) = self.storage.as_mut().zip(label.block()) {
             storage.set_header(*header);
@@ -252,7 +252,7 @@ impl Transfer {
             my_lane,
             share: contacts.share(my_lane),
             wait: Wait { since: now, until: now },
-            inflow: Inflow::default(),
+            inflow: Inflow::new(now, &self.held, downlink),
             proposer: contacts.epoch().find(&self.label.proposer()),
             is_contested: false,
             reports: Reports::default(),
@@ -269,8 +269,7 @@ impl Transfer {
         env: &Env,
     ) {
         debug!(block = ?self.id(), "a block is live");
-        self.join(cx.now, label, overlay);
-        self.expect_inflow(cx.now, env.peers.capacity.downlink());
+        self.join(cx.now, label, overlay, env.peers.capacity.downlink());
         if self.label.block().is_some() {
             explain::open(cx, self.id(), Origin::Live, env.peers);
             cx.records.on_live(self.id(), overlay);
@@ -329,7 +328,7 @@ impl Transfer {
         tuning: seeder::Tuning,
     ) {
         self.stop_senders(cx, None);
-        self.join(cx.now, label, overlay);
+        self.join(cx.now, label, overlay, 0.0);
         self.held.complete(encoded);
         self.limit = None;
         let seeder = Seeder::new(cx.now, self.label.clone(), overlay.contacts(), tuning);
@@ -344,8 +343,8 @@ impl Transfer {
         self.live.iter_mut().for_each(|live| live.wait = wait);
     }
 
-    pub fn expect_inflow(&mut self, now: Time, downlink: f64) {
-        self.live.iter_mut().for_each(|live| live.inflow.expect(now, &self.held, downlink));
+    pub fn on_held_up(&mut self, now: Time) {
+        self.live.iter_mut().for_each(|live| live.inflow.excuse(now));
     }
 
     pub fn measure_inflow(&mut self, now: Time) {
