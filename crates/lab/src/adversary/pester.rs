@@ -36,6 +36,8 @@ const GOSSIP_GAP: Duration = Duration::from_millis(50);
 /// Decoys belong to a block of a slot so far ahead that it is ignored without blame.
 const DECOY_ALIAS: u16 = u16::MAX - 1;
 const DECOY_SLOT: Slot = 1 << 40;
+/// The tag of the message that compares rosters.
+const ROSTERS: u8 = 128;
 
 #[derive(Default)]
 pub(super) struct Pest {
@@ -312,6 +314,13 @@ impl Pest {
                     }
                 }
                 Behaviour::RefuseAfterMs(ms) => self.refuse(now, peer, ms, tap),
+                Behaviour::Junk => tap.fill_grant(now),
+                Behaviour::FalseRoster => {
+                    // Its settings, and then a first slot and a fingerprint for many epochs.
+                    let words = (0..41).map(|at| if at % 2 == 1 { at / 2 } else { rng.random() });
+                    let bytes = Vec::from_iter(words.flat_map(u64::to_be_bytes));
+                    tap.say(vec![Message::Optional(ROSTERS, bytes.into())]);
+                }
                 Behaviour::Replay => self.replay(peer, tap, rng),
                 Behaviour::StaleSlots => {
                     let age = rng.random_range(2..2 * RETAINED_SLOTS);

@@ -164,7 +164,8 @@ impl Role {
     }
 
     pub fn does(&self, behaviour: Behaviour, peer: PeerId) -> bool {
-        self.towards(peer).any(|other| other == behaviour)
+        let is_it = |order: &&Order| order.is_on && order.tactic.behaviour == behaviour;
+        self.orders.iter().filter(is_it).any(|order| self.hits(order, peer))
     }
 
     /// Whether it is time to look for victims that it has no link to.
@@ -177,6 +178,7 @@ impl Role {
         self.colludes() || self.orders.iter().any(|order| period(order.tactic.behaviour).is_some())
     }
 
+    #[inline]
     fn hits(&self, order: &Order, peer: PeerId) -> bool {
         order.marked[peer.index()]
             && match order.tactic.on {
@@ -224,14 +226,14 @@ fn parts(tactic: &Tactic) -> Vec<Tactic> {
 fn period(behaviour: Behaviour) -> Option<Duration> {
     use Behaviour::*;
     match behaviour {
-        RequestFlood | Give { .. } | RefuseAfterMs(_) => Some(Duration::ZERO),
+        RequestFlood | Junk | Give { .. } | RefuseAfterMs(_) => Some(Duration::ZERO),
         Testify { every_ms, .. }
         | Decoys { every_ms, .. }
         | Flood { every_ms, .. }
         | HangUp { every_ms }
         | DripSeeds { every_ms, .. } => Some(Duration::from_secs_f64(every_ms / 1e3)),
         Dial | Subscribe | Leech | Replay | StaleSlots | FutureSlots | DelayMs(_) => Some(PERIOD),
-        CorruptHeader | FalseHoldings | FalseReceipts | AskMore => Some(PERIOD),
+        CorruptHeader | FalseHoldings | FalseReceipts | FalseRoster | AskMore => Some(PERIOD),
         _ => None,
     }
 }

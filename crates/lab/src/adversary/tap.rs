@@ -7,8 +7,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use swell_codec::PACKET_CHUNK_BYTES;
 use swell_protocol::Time;
-use swell_protocol::wire::{Ack, Message, Packet, Piece, Stamp};
+use swell_protocol::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp};
 
 /// How many of the latest packets, and of the swarm's messages, keep their translation.
 const REMEMBERED: usize = 4096;
@@ -19,6 +20,12 @@ const BACKLOG: usize = 4096;
 const MESSAGE_WINDOW: usize = 24;
 /// Longer than any round trip.
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
+/// Junk is of the greatest length, and under an alias that is never announced.
+static JUNK: [u8; PACKET_CHUNK_BYTES] = [0; _];
+const JUNK_ALIAS: u16 = u16::MAX - 2;
+const PACKET_BYTES: f64 = 1500.0;
+/// A swarm saves up unused grant for this long.
+const GRANT_CREDIT: Duration = Duration::from_millis(50);
 
 /// What a packet carries, without its numbers.
 pub(super) type Content = (Vec<Message>, Option<Piece>);
@@ -42,6 +49,11 @@ pub(super) struct Tap {
     unacknowledged: VecDeque<Added>,
     /// A piece to send just once, how many numbers to skip before it, and its false time of sending.
     feint: Option<(Piece, u16, u16)>,
+    /// The peer's last grant, and when what was sent under it has been paid for.
+    grant_kb_per_s: u32,
+    granted_at: Time,
+    /// Junk that waits to go, just once.
+    junk: usize,
 }
 
 impl Tap {
@@ -78,6 +90,17 @@ impl Tap {
         self.feint = Some((piece, skip, ticks(now).wrapping_sub(ticks(Time::ZERO + late))));
     }
 
+    /// Adds as much junk as the peer's grant allows. Like a swarm, it takes a grant to be 1 kB/s at least.
+    pub fn fill_grant(&mut self, now: Time) {
+        let piece_s = PACKET_BYTES / (1e3 * f64::from(self.grant_kb_per_s.max(1)));
+        self.granted_at = self.granted_at.max(now);
+        self.junk = 0;
+        while self.granted_at <= now + GRANT_CREDIT && self.junk < WINDOW {
+            self.granted_at += Duration::from_secs_f64(piece_s);
+            self.junk += 1;
+        }
+    }
+
     /// Whether all that was added has been sent at least once.
     pub fn is_drained(&self) -> bool {
         self.waiting.is_empty()
@@ -89,6 +112,13 @@ impl Tap {
             (0..skip).for_each(|_| _ = self.number(None));
             let stamp = Some(Stamp { number: self.number(None), ticks, urgent: false });
             return Some(Packet { stamp, piece: Some(piece), ..Packet::default() });
+        }
+        if self.junk > 0 {
+            self.junk -= 1;
+            let stamp = Some(Stamp { number: self.number(None), ticks: ticks(now), urgent: false });
+            let (id, bytes) = (PieceId::Chunk(0), (&JUNK[..]).into());
+            let piece = Some(Piece { alias: JUNK_ALIAS, id, hop: Hop::Relay, bytes });
+            return Some(Packet { stamp, piece, ..Packet::default() });
         }
         let overdue = self.unacknowledged.pop_front_if(|added| now >= added.sent + REPEAT_AFTER);
         let mut packet = match overdue {
@@ -114,6 +144,7 @@ impl Tap {
 
     /// Takes in the peer's acknowledgement, and gives what it says of the swarm's own packets.
     pub fn acknowledge(&mut self, ack: &Ack) -> Option<Ack> {
+        self.grant_kb_per_s = ack.grant_kb_per_s;
         let is_set = |bit: usize| ack.earlier.get(bit / 8).is_some_and(|b| b >> (bit % 8) & 1 == 1);
         let arrived = |back: usize| back == 0 || is_set(back - 1);
         self.unacknowledged.retain(|added| !arrived(ack.newest.wrapping_sub(added.number).into()));

@@ -294,6 +294,10 @@ pub enum Behaviour {
         #[serde(default)]
         bytes: u16,
     },
+    /// Fills whatever each victim grants it, asked or not, with pieces whose header never comes.
+    Junk,
+    /// Says that it goes by another validator set, and by a new one each time.
+    FalseRoster,
     /// Sends requests of one kind, as long as the victim acknowledges them.
     Flood {
         /// What it asks for.

@@ -224,7 +224,7 @@ impl Mutator<'_> {
         let (share, other_share) = (self.share(), self.share());
         let slot_s = self.arena.honest.node.slot_s;
         // A behaviour has about as many tickets as it has forms.
-        match self.rng.random_range(0..72) {
+        match self.rng.random_range(0..75) {
             0..30 => self.lie(),
             30..42 => {
                 let count = self.pick(&[1, 1, 4, 16]);
@@ -256,6 +256,8 @@ impl Mutator<'_> {
             68 => FalseReceipts,
             69 => DelayRivalsS(self.between(0.1 * slot_s, slot_s)),
             70 => DripSeeds { slots: 2, size_mb: 0.5, every_ms: every_ms.max(10.0 * MIN_GAP_MS) },
+            71..73 => Junk,
+            73 => FalseRoster,
             _ => self.pick(&[Leech, AskMore, StaleSlots, FutureSlots, CorruptChunk, CorruptProof]),
         }
     }
