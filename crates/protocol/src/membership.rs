@@ -177,9 +177,19 @@ impl Membership {
     /// Whether items may be sent ahead for `slot`: this one, the next round, or the first of a coming
     /// height. A cache has room for no more, so the proposers of other rounds could push these out.
     pub fn is_open_to_items(&self, slot: Slot) -> bool {
-        let mut firsts =
+        self.open_slots().any(|open| open == slot)
+    }
+
+    fn open_slots(&self) -> impl Iterator<Item = Slot> {
+        let firsts =
             (1..=crate::AHEAD_SLOTS).map(|heights| self.calendar.after(self.slot, heights));
-        matches!(slot.checked_sub(self.slot), Some(0 | 1)) || firsts.any(|first| first == slot)
+        [self.slot, self.slot.saturating_add(1)].into_iter().chain(firsts)
+    }
+
+    /// Those who may send items now, or a block that is on time or a slot late.
+    pub fn near_proposers(&self) -> impl Iterator<Item = PeerId> {
+        let slots = self.open_slots().chain(self.slot.checked_sub(1));
+        slots.filter_map(|slot| self.epoch_of(slot)?.find(&self.proposer(slot)?))
     }
 
     /// Whether a block that is published now for `slot` is live at peers that are a slot apart.

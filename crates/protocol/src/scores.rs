@@ -20,12 +20,16 @@ const MAX_BAN_DOUBLINGS: u32 = 6;
 /// a minute after withholding once, and 17 minutes at most.
 const WITHHOLDING_STRIKES: u32 = 3;
 const MAX_STRIKES: u32 = 5;
+/// Withholders are taken to be about for as long as one is avoided.
+const WARY_FOR: Duration = Duration::from_secs(4u64.pow(WITHHOLDING_STRIKES));
 
 #[derive(Default)]
 struct Conduct {
     /// Each failure adds some, and each delivery takes one away.
     strikes: u32,
     struck_at: Time,
+    /// Whether it has delivered since it last failed.
+    is_proven: bool,
     bans: u32,
     banned_until: Time,
 }
@@ -33,21 +37,22 @@ struct Conduct {
 #[derive(Default)]
 pub(crate) struct Scores {
     records: FxHashMap<PeerId, Conduct>,
+    /// Until when withholders are taken to be about.
+    wary_until: Time,
 }
 
 impl Scores {
     pub fn observe(&mut self, now: Time, peer: PeerId, service: Service) {
-        let strikes = match service {
-            Service::Delivered => {
-                if let Some(record) = self.records.get_mut(&peer) {
-                    record.strikes = record.strikes.saturating_sub(1);
-                }
-                return;
-            }
-            Service::Late => 1,
-            Service::Withheld => WITHHOLDING_STRIKES,
-        };
         let record = self.records.entry(peer).or_default();
+        record.is_proven = service == Service::Delivered;
+        let strikes = match service {
+            Service::Delivered => return record.strikes = record.strikes.saturating_sub(1),
+            Service::Late => 1,
+            Service::Withheld => {
+                self.wary_until = now + WARY_FOR;
+                WITHHOLDING_STRIKES
+            }
+        };
         record.strikes = (record.strikes + strikes).min(MAX_STRIKES);
         record.struck_at = now;
         debug!(?peer, ?service, record.strikes, "a peer is avoided");
@@ -80,6 +85,11 @@ impl Scores {
 
     pub fn is_avoided(&self, now: Time, peer: PeerId) -> bool {
         self.strikes(now, peer) > 0
+    }
+
+    /// Whether it may well be another withholder: one has been seen lately, and this peer has yet to deliver.
+    pub fn is_doubted(&self, now: Time, peer: PeerId) -> bool {
+        now < self.wary_until && !self.records.get(&peer).is_some_and(|record| record.is_proven)
     }
 
     pub fn check_invariants(&self) {

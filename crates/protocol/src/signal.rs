@@ -36,6 +36,8 @@ pub(crate) enum Signal {
     Service(PeerId, Service),
     /// The peer should get a share of the downlink.
     Grant(PeerId, Demand),
+    /// A piece that this peer sent has been checked, and was new.
+    Useful(PeerId),
     /// The lane needs at least this many contacts.
     NeedContacts { epoch: Slot, lane: usize, count: usize },
     /// A header was admitted to the catalog, or became its slot's block.
@@ -86,12 +88,12 @@ pub(crate) enum Service {
 /// The share of the downlink that a peer should fill.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Demand {
-    /// A provider's or a lane-mate's share, which stands until it is changed.
+    /// A provider's or a lane-mate's share, which housekeeping renews.
     Standing(f64),
     /// A share for pieces that were asked for, until the given time.
     Request(f64, Time),
-    /// None until the given time, whatever else is demanded.
-    Pause(Time),
+    /// A share for a validator that may send seeds now, which is renewed likewise.
+    Seeds,
 }
 
 /// Why the holders of a block are of interest.

@@ -5,13 +5,17 @@
 //! which shifts the link to those that flow, and it is forgotten with the block.
 //!
 //! A path that delivers much less of what it is offered than the others has a bottleneck of its own.
-//! Its grant is held to what it delivered. A peer of which nothing is wanted has a grant only since it
-//! may propose, and loses it by sending what is of no use. There is one entry for each link at most.
+//! Its grant is held to what it delivered.
+//!
+//! A peer has a share only while something is wanted of it, and keeps it only by using it well. Each
+//! piece puts its sender in *debt*, and one that proves new and true pays that back with a margin. So
+//! it does not matter why a piece is useless. Debts outlast links, and there is one for each validator at most.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use swell_codec::PACKET_CHUNK_BYTES;
 
 use super::Tuning;
 use super::meter::{Meter, median};
@@ -25,8 +29,12 @@ const STEP: Duration = Duration::from_millis(50);
 const HISTORY: usize = 6;
 /// A new level takes about this many steps to reach the senders and come back as traffic.
 const LAG: usize = 3;
-/// The share of the downlink granted to a peer that is no provider or lane-mate, such as a proposer.
-const DEFAULT_SHARE: f64 = 0.5;
+/// The share of the downlink granted to a proposer that is no provider or lane-mate.
+const PROPOSER_SHARE: f64 = 0.5;
+/// A share that is not renewed ends after this long. Housekeeping renews it several times meanwhile.
+const STANDING_FOR: Duration = Duration::from_secs(1);
+/// A peer counts as flowing for this long after a useful piece, which spans the gaps between bursts.
+const FLOWS_FOR: Duration = Duration::from_millis(500);
 /// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
 const MIN_LEVEL: f64 = 0.6;
 /// While some lanes are dry, the others may flow this many times faster than their share.
@@ -42,25 +50,29 @@ const PATH_GAIN: f64 = 1.15;
 const MAX_CUT: f64 = 0.5;
 /// A path's limit is forgotten after this long without a new reason, however long a slot is.
 const PATH_MEMORY: Duration = Duration::from_secs(15);
-/// What was asked for may still be on its way for this long.
-const ASKED_FOR: Duration = Duration::from_secs(1);
-/// A peer loses its grant for [`PATH_MEMORY`] with so many useless pieces that nobody asked for.
-const MAX_UNASKED: u32 = 16;
+/// A useful piece repays so many, so a peer whose pieces are over a third useless gets into debt.
+const REPAID: f64 = 1.5;
+/// A debt of this many pieces is always allowed: those that a slow link brings while a lost proof is resent.
+const FREE_PIECES: f64 = 16.0;
+/// A debt grows to this many times what is allowed, at most.
+const MAX_DEBT: f64 = 2.0;
+/// Beyond what is allowed, a grant falls with this power of the debt. It never ends, so a debt can be repaid.
+const DEBT_POWER: i32 = 5;
+/// A debt halves in this long, so that an attacker cannot run up a fresh one in each block.
+const DEBT_HALF_LIFE: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 struct Shares {
-    standing: Option<f64>,
+    standing: f64,
+    standing_until: Time,
+    proposes_until: Time,
+    /// Until when it counts as flowing, and so has the part of the level that dry lanes leave.
+    flows_until: Time,
     request: f64,
     request_until: Time,
     /// The most that the path carries, in bytes a second, and until when that is believed.
     limit: f64,
     limit_until: Time,
-    /// Until when its pieces may be ones that were asked for.
-    asked_until: Time,
-    /// The useless pieces that it has sent since, and until when they are held against it.
-    unasked: u32,
-    unasked_until: Time,
-    paused_until: Time,
 }
 
 /// The state of the link as a step began.
@@ -74,6 +86,9 @@ struct Mark {
 pub(super) struct Grants {
     tuning: Tuning,
     shares: FxHashMap<PeerId, Shares>,
+    /// In pieces.
+    debts: FxHashMap<PeerId, f64>,
+    debts_at: Time,
     /// The level in each of the last steps, the present one last.
     levels: [f64; HISTORY + LAG],
     marks: VecDeque<Mark>,
@@ -89,6 +104,8 @@ impl Grants {
         Self {
             tuning,
             shares: FxHashMap::default(),
+            debts: FxHashMap::default(),
+            debts_at: Time::ZERO,
             levels: [tuning.first_level; HISTORY + LAG],
             marks: VecDeque::new(),
             delays: BTreeMap::new(),
@@ -99,19 +116,22 @@ impl Grants {
 
     /// A peer's grant, in bytes a second, from a downlink of this `rate`.
     pub fn grant(&self, now: Time, peer: PeerId, rate: f64) -> f64 {
-        let shares = self.shares.get(&peer);
-        let is_cut = |s: &Shares| s.unasked >= MAX_UNASKED && now < s.unasked_until;
-        if shares.is_some_and(|s| is_cut(s) || now < s.paused_until) {
-            return 0.0;
-        }
-        let request = shares.filter(|s| now < s.request_until).map(|shares| shares.request);
-        let share = match (shares.and_then(|shares| shares.standing), request) {
-            (Some(standing), Some(request)) => standing.max(request),
-            (standing, request) => standing.or(request).unwrap_or(DEFAULT_SHARE),
-        };
-        let level = self.levels[HISTORY + LAG - 1];
-        let limit = shares.filter(|s| now < s.limit_until).map_or(f64::INFINITY, |s| s.limit);
+        let Some(shares) = self.shares.get(&peer) else { return 0.0 };
+        let until = |until: Time, share: f64| (now < until).then_some(share);
+        let usual = until(shares.standing_until, shares.standing)
+            .or(until(shares.proposes_until, PROPOSER_SHARE));
+        let share =
+            usual.unwrap_or(0.0).max(until(shares.request_until, shares.request).unwrap_or(0.0));
+        let most = until(shares.flows_until, MAX_LEVEL).unwrap_or(self.tuning.first_level);
+        let level = self.levels[HISTORY + LAG - 1].min(most);
+        let limit = until(shares.limit_until, shares.limit).unwrap_or(f64::INFINITY);
+        let excess = self.debts.get(&peer).map_or(0.0, |debt| debt / self.allowed_debt());
         (rate * (level * share).min(level.min(self.tuning.first_level))).min(limit)
+            / excess.clamp(1.0, MAX_DEBT).powi(DEBT_POWER)
+    }
+
+    fn allowed_debt(&self) -> f64 {
+        (self.rate * self.tuning.debt_ms / 1e3 / PACKET_CHUNK_BYTES as f64).max(FREE_PIECES)
     }
 
     /// The delay that most paths show.
@@ -122,29 +142,31 @@ impl Grants {
     pub fn on_demand(&mut self, now: Time, peer: PeerId, demand: Demand) {
         let shares = self.shares.entry(peer).or_default();
         match demand {
-            Demand::Pause(until) => return shares.paused_until = until,
-            Demand::Standing(share) => shares.standing = Some(share),
-            Demand::Request(share, until) => {
-                shares.request = share;
-                shares.request_until = until;
+            Demand::Standing(share) => {
+                (shares.standing, shares.standing_until) = (share, now + STANDING_FOR)
             }
+            Demand::Request(share, until) => {
+                (shares.request, shares.request_until) = (share, until)
+            }
+            Demand::Seeds => shares.proposes_until = now + STANDING_FOR,
         }
-        (shares.asked_until, shares.unasked) = (now + ASKED_FOR, 0);
     }
 
-    /// A live block's proposer has sent a piece of it. Those that came before this node could accept
-    /// the header were no fault of its own.
-    pub fn on_proposers_piece(&mut self, peer: PeerId) {
-        self.shares.entry(peer).and_modify(|shares| shares.unasked = 0);
+    /// A piece has taken up the downlink.
+    pub fn charge(&mut self, peer: PeerId) {
+        let most = MAX_DEBT * self.allowed_debt();
+        let debt = self.debts.entry(peer).or_default();
+        *debt = (*debt + 1.0).min(most);
     }
 
-    /// A piece of no use has come, from a peer that is not its proposer.
-    pub fn on_useless_piece(&mut self, now: Time, peer: PeerId) {
-        let shares = self.shares.entry(peer).or_default();
-        if now >= shares.asked_until.max(shares.request_until) {
-            let earlier = if now < shares.unasked_until { shares.unasked } else { 0 };
-            (shares.unasked, shares.unasked_until) = (earlier.saturating_add(1), now + PATH_MEMORY);
-        }
+    /// A piece has been checked, and was new.
+    pub fn repay(&mut self, now: Time, peer: PeerId) {
+        self.shares.entry(peer).and_modify(|shares| shares.flows_until = now + FLOWS_FOR);
+        self.debts.entry(peer).and_modify(|debt| *debt = (*debt - REPAID).max(0.0));
+    }
+
+    pub fn forgive(&mut self, peer: PeerId) {
+        self.debts.remove(&peer);
     }
 
     pub fn on_piece(&mut self, peer: PeerId, delay: Duration) {
@@ -187,6 +209,10 @@ impl Grants {
         if self.marks.back().is_some_and(|mark| now - mark.at < STEP) {
             return;
         }
+        let elapsed = now - std::mem::replace(&mut self.debts_at, now);
+        let kept = 0.5f64.powf(elapsed.div_duration_f64(DEBT_HALF_LIFE));
+        self.debts.values_mut().for_each(|debt| *debt *= kept);
+        self.debts.retain(|_, debt| *debt > 0.1);
         let first_level = self.tuning.first_level;
         let is_stale = self.marks.back().is_some_and(|mark| now - mark.at > 4 * STEP);
         if is_stale || (self.delays.is_empty() && self.queue.is_zero()) {

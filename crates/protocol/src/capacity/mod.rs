@@ -55,6 +55,8 @@ tunable! {
     down_queue_ms = 55.0;
     /// Grants add up to this many times the downlink when a block starts.
     first_level = 1.2;
+    /// A peer's useless pieces may take up the downlink for this long before they cost it its grant.
+    debt_ms = 15.0;
     /// A path that delivers less than this share of what the others do has a bottleneck of its own.
     thin_path = 0.7;
     /// The length of a short train.
@@ -363,12 +365,18 @@ impl Capacity {
         self.grants.on_demand(now, peer, demand);
     }
 
-    pub fn on_proposers_piece(&mut self, peer: PeerId) {
-        self.grants.on_proposers_piece(peer);
+    /// A piece has come. It counts against its sender until it is repaid.
+    pub fn charge(&mut self, peer: PeerId) {
+        self.grants.charge(peer);
     }
 
-    pub fn on_useless_piece(&mut self, now: Time, peer: PeerId) {
-        self.grants.on_useless_piece(now, peer);
+    pub fn repay(&mut self, now: Time, peer: PeerId) {
+        self.grants.repay(now, peer);
+    }
+
+    /// The peer's pieces were refused only because this node lagged.
+    pub fn forgive(&mut self, peer: PeerId) {
+        self.grants.forgive(peer);
     }
 
     /// A node with a ceiling on its downlink tells each peer its part of it, since trains need no grant.

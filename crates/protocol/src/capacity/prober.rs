@@ -56,6 +56,9 @@ struct Schedule {
     /// The estimate before the last probe, and after it.
     expected: f64,
     found: f64,
+    /// The share of the helpers that took part in the last train. The others' part is asked for on top,
+    /// or a third that send nothing would keep every train from growing.
+    turnout: f64,
 }
 
 /// A train that has been sent or asked for.
@@ -83,7 +86,8 @@ impl Prober {
         let paid_at = cx.now + FIRST_WAIT + millis(tuning.start_spread_ms * lot);
         // Nodes that started together would otherwise all ask a slow peer for help in the same minute.
         let wait = ROUTINE_WAIT.mul_f64(0.1 + 1.3 * lot);
-        let schedule = Schedule { probes: 0, paid_at, wait, expected: 0.0, found: 0.0 };
+        let schedule =
+            Schedule { probes: 0, paid_at, wait, expected: 0.0, found: 0.0, turnout: 1.0 };
         Self { tuning, schedules: [schedule; 2], trial: None, limits: FxHashMap::default() }
     }
 
@@ -186,7 +190,8 @@ impl Prober {
             Direction::Down => {
                 // The nearer helpers wait, so that all the trains arrive together.
                 for &(peer, rtt) in &helpers {
-                    let kb_per_s = (rate / helpers.len() as f64 / 1e3).ceil() as u32;
+                    let senders = self.schedules[direction as usize].turnout * helpers.len() as f64;
+                    let kb_per_s = ((rate / senders).min(each) / 1e3).ceil() as u32;
                     let wait_ms = (farthest - rtt).as_millis() as u16;
                     let span_ms = span.as_millis() as u16;
                     cx.send(peer, Message::WantTrain { kb_per_s, wait_ms, span_ms });
@@ -209,6 +214,7 @@ impl Prober {
         let reading = reading.filter(|reading| 2 * reading.paths >= trial.helpers.len());
         gauge.controller.on_train(reading, trial.is_fastest);
         let schedule = &mut self.schedules[trial.direction as usize];
+        schedule.turnout = reading.map_or(1.0, |it| it.paths as f64 / trial.helpers.len() as f64);
         schedule.found = gauge.controller.rate();
         let cost = Duration::from_secs_f64(trial.bytes / schedule.found);
         schedule.paid_at = match schedule.probes {

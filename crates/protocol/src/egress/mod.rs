@@ -156,6 +156,11 @@ impl Egress {
         self.overhead.allowed_at(peer, is_needed).min(paid_at)
     }
 
+    /// The bytes of control for a peer that a block has paid for.
+    pub fn paid_bytes(&self, now: Time, peer: PeerId) -> usize {
+        self.credits.get(&peer).filter(|credit| now < credit.until).map_or(0, |it| it.control_bytes)
+    }
+
     /// How many handshakes may be under way, if the upload is capped at present.
     pub fn affordable_handshakes(&self, now: Time) -> Option<usize> {
         self.overhead.affordable_handshakes(now)

@@ -41,6 +41,10 @@ impl Control {
         self.outgoing.len()
     }
 
+    pub fn undelivered_bytes(&self) -> usize {
+        self.outgoing.iter().take(WINDOW).map(|(message, _)| message.encoded_len()).sum()
+    }
+
     pub fn has_waiting(&self) -> bool {
         self.outgoing.iter().take(WINDOW).any(|(_, progress)| *progress == Progress::Waiting)
     }

@@ -103,7 +103,7 @@ impl Inbound {
     }
 
     pub fn hurry(&mut self, now: Time) {
-        self.ack_due = Some(now);
+        self.ack_due = (self.end > 0).then_some(now);
     }
 
     /// An acknowledgement of all that has come.

@@ -18,12 +18,14 @@ use crate::Time;
 use crate::bucket::Bucket;
 use crate::capacity::{Intake, PADDED_BYTES, Sample};
 use crate::signal::Shipment;
-use crate::wire::{Ack, Hop, Message, Packet, Piece, Stamp, ticks};
+use crate::wire::{Ack, FRAMING_BYTES, Hop, Message, Packet, Piece, Stamp, ticks};
 
 /// A grant that has changed by this factor is not kept waiting for the next acknowledgement.
 const GRANT_STEP: f64 = 1.12;
 /// The most that an acknowledgement adds to a packet.
 const ACK_BYTES: usize = 12 + Ack::MAX_EARLIER_BYTES;
+const BARE_ACK_BYTES: usize = FRAMING_BYTES + ACK_BYTES;
+const STAMP_BYTES: usize = 6;
 /// Silence takes this many unanswered probes, which 5% loss fakes once in 10,000 times.
 const SILENT_PROBES: u32 = 3;
 /// Silence also takes this long, which outlasts most stalls of a busy host.
@@ -32,8 +34,11 @@ const SILENT_AFTER: Duration = Duration::from_millis(400);
 const MAX_PROBE_GAP: Duration = Duration::from_secs(1);
 /// Packet numbers are 16 bits on the wire, and must not be ambiguous.
 const MAX_IN_FLIGHT: usize = 8192;
-/// A grant, in bytes a second, is never taken to be less. It is also the grant until one is heard.
-const MIN_GRANT: f64 = 16_000.0;
+/// One that has changed by this factor, as it does when it begins or ends, is told even to an idle peer.
+const GRANT_LEAP: f64 = 4.0;
+/// A grant, in bytes a second, is never taken to be less, so that the loss of a better one stalls no link
+/// for good. It is also the grant until one is heard. Every validator has it, so it is under a piece a second.
+const MIN_GRANT: f64 = 1_000.0;
 /// Unused grant is saved up for this long, since pieces reach a provider in bursts.
 const GRANT_CREDIT: Duration = Duration::from_millis(50);
 /// Acknowledgements free a proposer's allowance, so its seeds ask for a prompt one this often.
@@ -150,7 +155,7 @@ impl Link {
         let ack = self.inbound.ack(now, intake).map(Box::new);
         let mut packet = Packet { ack, ..Packet::default() };
         if probing || (!self.silent && self.control.has_waiting()) {
-            let room = self.packet_bytes.saturating_sub(ACK_BYTES + 6);
+            let room = self.packet_bytes.saturating_sub(ACK_BYTES + STAMP_BYTES);
             if !self.silent {
                 packet.messages = self.control.fill(self.outbound.next_number(), room);
             }
@@ -159,6 +164,18 @@ impl Link {
             packet.messages.extend(self.reports.pop_front().map(|report| (0, report)));
         }
         Some(packet)
+    }
+
+    /// The most that the next packet without a piece will take on the wire.
+    pub fn control_bytes(&self) -> usize {
+        let report = self.reports.front().map_or(0, Message::encoded_len);
+        BARE_ACK_BYTES + STAMP_BYTES + self.control.undelivered_bytes().max(report)
+    }
+
+    /// A packet with nothing but an acknowledgement, if one is due and would fit in `room` bytes.
+    pub fn bare_ack(&mut self, now: Time, intake: Intake, room: usize) -> Option<Packet> {
+        self.inbound.ack_due().filter(|&due| due <= now && room >= BARE_ACK_BYTES)?;
+        Some(Packet { ack: Some(Box::new(self.inbound.ack(now, intake)?)), ..Packet::default() })
     }
 
     fn count_probe(&mut self, now: Time, lost: &mut Vec<Shipment>) {
@@ -271,11 +288,15 @@ impl Link {
         progress.then_some(settled)
     }
 
-    /// Hurries the next acknowledgement if the peer is held by a grant that is now out of date, or
-    /// is using one that has been cut.
+    /// Hurries the next acknowledgement if the peer is held by a grant that is now out of date, is
+    /// using one that has been cut, or has one that is far from the truth.
     pub fn review_grant(&mut self, now: Time, grant: f64) {
         let (old, used) = self.inbound.grant_in_force(now);
-        if (grant > old * GRANT_STEP && used > 0.7 * old) || (grant * GRANT_STEP < used.min(old)) {
+        let (old, grant) = (old.max(MIN_GRANT), grant.max(MIN_GRANT));
+        if (grant > old * GRANT_STEP && used > 0.7 * old)
+            || grant * GRANT_STEP < used.min(old)
+            || grant.max(old) > GRANT_LEAP * grant.min(old)
+        {
             self.inbound.hurry(now);
         }
     }

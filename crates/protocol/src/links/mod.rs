@@ -347,6 +347,8 @@ impl Links {
                 return None;
             }
         }
+        // The packet may pay for its acknowledgement.
+        session.held_until = Time::ZERO;
         let taken = session.link.receive(cx.now, stamp, wire_bytes, messages);
         if taken.is_none() {
             cx.count_drop(Dropped::EarlyMessage);
@@ -388,12 +390,14 @@ impl Links {
     /// The next acknowledgement, probe or packet of messages that is due on any link.
     ///
     /// `allowed_at` is given a peer and whether this node has a use for it, and says when the
-    /// upload budget next allows it a packet.
+    /// upload budget next allows it a packet. The bytes that a block has `paid` for need not wait for
+    /// that. Otherwise attackers could hold up a block's requests, and the cuts of their own grants.
     pub fn poll_control(
         &mut self,
         cx: &mut Cx,
         intake: impl Fn(PeerId) -> Intake,
         allowed_at: impl Fn(PeerId, bool) -> Time,
+        paid: impl Fn(PeerId) -> usize,
     ) -> Option<(PeerId, Packet)> {
         let now = cx.now;
         while self.deadline() <= now || self.is_next_timer_stale() {
@@ -404,6 +408,9 @@ impl Links {
             };
             session.armed = Time::NEVER;
             session.held_until = allowed_at(peer, is_needed);
+            if session.held_until > now && paid(peer) >= session.link.control_bytes() {
+                session.held_until = Time::ZERO;
+            }
             let mut packet = None;
             if session.due() <= now {
                 let was_silent = session.link.silent_since().is_some();
@@ -420,6 +427,7 @@ impl Links {
                 }
             } else if session.link.due() <= now {
                 cx.count(Incident::ControlHeld);
+                packet = session.link.bare_ack(now, intake(peer), paid(peer));
             }
             arm(&mut self.timers, peer, session);
             if let Some(packet) = packet {

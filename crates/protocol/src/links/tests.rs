@@ -274,11 +274,29 @@ fn control_that_the_budget_holds_back_goes_when_it_is_allowed() {
     let allowed_at = |_, is_needed| if is_needed { START + ms(50) } else { Time::NEVER };
     let Peers { links, capacity, .. } = &mut world.peers;
     let intake = |peer| capacity.intake(START, peer);
-    assert!(links.poll_control(&mut world.cx, intake, allowed_at).is_none());
+    assert!(links.poll_control(&mut world.cx, intake, allowed_at, |_| 0).is_none());
     assert_eq!(links.deadline(), START + ms(50));
     world.cx.now = links.deadline();
-    assert!(links.poll_control(&mut world.cx, intake, allowed_at).is_some());
+    assert!(links.poll_control(&mut world.cx, intake, allowed_at, |_| 0).is_some());
     assert_eq!(world.incidents(Incident::ControlHeld), 1);
+}
+
+#[test]
+fn control_that_a_block_has_paid_for_does_not_wait_for_the_budget() {
+    let sent_for = |paid_bytes| {
+        let mut world = one_link();
+        let Peers { links, capacity, .. } = &mut world.peers;
+        links.send(&mut world.cx, PEER, Message::Optional(200, vec![0; 500].into()));
+        let stamp = Stamp { number: 0, ticks: 0, urgent: true };
+        links.on_stamped(&mut world.cx, PEER, stamp, 1500, Vec::new());
+        let intake = |peer| capacity.intake(START, peer);
+        let sent = links.poll_control(&mut world.cx, intake, |_, _| Time::NEVER, |_| paid_bytes);
+        sent.map(|(_, packet)| {
+            assert!(packet.wire_bytes() <= paid_bytes && packet.ack.is_some());
+            packet.messages.len()
+        })
+    };
+    assert_eq!([50, 200, 1000].map(sent_for), [None, Some(0), Some(1)]);
 }
 
 #[test]

@@ -17,6 +17,9 @@ tunable! {
     /// A member is taken to have at least this share of its fair load, whatever it claims. So a
     /// liar that says it is idle gains little, and neither does one that everybody avoids.
     usual_load = 0.7;
+    /// What a member costs that has yet to deliver, while withholders are about. Otherwise a liar's
+    /// successor would be the next that claims to be idle.
+    unproven_ms = 200.0;
     /// A subscription moves only if that gains this much.
     worth_moving_ms = 8.0;
     /// Contacts kept in each lane: a provider, and others to fall back on.

@@ -249,6 +249,7 @@ fn price(
         let blocks = cost.relayed(f64::from(subscribers) * contacts.share(lane), uplink);
         contacts.one_way_ms(peer, view.links) + cost.load_ms(blocks, uplink)
     };
+    let ms = ms + if view.scores.is_doubted(now, peer) { cost.tuning.unproven_ms } else { 0.0 };
     Price { is_suspect: view.scores.is_avoided(now, peer) || !view.links.answers(peer), ms }
 }
 

@@ -43,3 +43,13 @@ fn each_ban_lasts_twice_as_long_as_the_last_up_to_a_limit() {
         assert!(scores.is_banned(now.before(NANO), PEER) && !scores.is_banned(now, PEER));
     }
 }
+
+#[test]
+fn while_withholders_are_about_a_peer_is_doubted_until_it_has_delivered() {
+    let (mut scores, [good, new, liar]) = (Scores::default(), [4, 5, 6].map(PeerId));
+    scores.observe(START, good, Service::Delivered);
+    assert!(!scores.is_doubted(START, new));
+    scores.observe(START, liar, Service::Withheld);
+    assert_eq!([good, new].map(|peer| scores.is_doubted(START, peer)), [false, true]);
+    assert!(!scores.is_doubted(START + WARY_FOR, new));
+}

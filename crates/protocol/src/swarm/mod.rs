@@ -32,7 +32,7 @@ use crate::rates::Reminder;
 use crate::recovery::{Recovery, Wanted, Watchers, servable};
 use crate::scores::Scores;
 use crate::serving::Serving;
-use crate::signal::Signal;
+use crate::signal::{Demand, Signal};
 use crate::transfers::{Env, Outgoing, Priority, Transfers, Verified};
 use crate::wire::Packet;
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
@@ -275,6 +275,7 @@ impl Swarm {
         if self.peers.members.is_my_slot(slot) {
             self.housekeeping_at = self.cx.now;
         }
+        self.grant_proposers();
         self.retry_announcements();
     }
 
@@ -299,6 +300,7 @@ impl Swarm {
             self.peers.capacity.guess(bytes(seat.up_mbps), bytes(seat.down_mbps));
         }
         self.review_restart();
+        self.grant_proposers();
         self.retry_announcements();
     }
 
@@ -341,6 +343,12 @@ impl Swarm {
             self.custody.restore(&header, chunks);
             self.recovery.review_custody(header.id());
             self.egress.on_header(self.cx.now, record, &self.peers.members);
+        }
+    }
+
+    fn grant_proposers(&mut self) {
+        for peer in self.peers.members.near_proposers() {
+            self.cx.raise(Signal::Grant(peer, Demand::Seeds));
         }
     }
 
@@ -455,8 +463,10 @@ impl Swarm {
         });
         self.wanted.tend(&mut self.cx, |root| self.catalog.with_root(root).next().is_none());
         self.holders.tend(now);
+        self.grant_proposers();
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));
         self.route();
+        self.peers.links.linked().to_vec().into_iter().for_each(|peer| self.review_grant(peer));
         self.peers.links.tend(&mut self.cx);
         self.tend_followers();
         let capacity = &self.peers.capacity;
@@ -474,7 +484,8 @@ impl Swarm {
         let allowed_at = |peer, is_needed| self.egress.control_allowed_at(peer, is_needed);
         let now = self.cx.now;
         let intake = |peer| self.peers.capacity.intake(now, peer);
-        let next = self.peers.links.poll_control(&mut self.cx, intake, allowed_at);
+        let paid = |peer| self.egress.paid_bytes(now, peer);
+        let next = self.peers.links.poll_control(&mut self.cx, intake, allowed_at, paid);
         if let Some((peer, packet)) = &next {
             self.egress.charge_control(&mut self.cx, *peer, packet.wire_bytes());
         }

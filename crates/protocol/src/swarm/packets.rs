@@ -9,6 +9,7 @@ use crate::agreement::ROSTERS;
 use crate::blob::Label;
 use crate::catalog::{Meaning, Sync};
 use crate::recovery::{Watchers, servable};
+use crate::signal::{Demand, Signal};
 use crate::transfers::Env;
 use crate::wire::{Message, Packet, Piece};
 use crate::{Dropped, PeerId, Purpose, capacity};
@@ -42,6 +43,10 @@ impl Swarm {
                 [] => self.announcements.meaning(peer, piece.alias),
                 _ => Meaning::Unknown,
             };
+            // A node that is behind refuses good pieces.
+            if !self.transfers.is_trailing(now, meaning) && !self.sync.is_behind(&self.peers) {
+                self.peers.capacity.charge(peer);
+            }
             if !self.transfers.can_take(peer, meaning, piece) {
                 return self.cx.count_drop(Dropped::UncheckablePiece);
             }
@@ -51,9 +56,15 @@ impl Swarm {
         self.peers.capacity.on_received(peer, sample);
         self.one_by_one(peer, messages, |swarm, message| swarm.on_message(peer, message));
         if let Some(piece) = piece.filter(|_| self.peers.links.get(peer).is_some()) {
-            self.peers.links.review_grant(now, peer, self.peers.capacity.intake(now, peer).grant);
             self.on_piece(peer, piece, sample);
+            self.route();
+            self.review_grant(peer);
         }
+    }
+
+    pub(super) fn review_grant(&mut self, peer: PeerId) {
+        let now = self.cx.now;
+        self.peers.links.review_grant(now, peer, self.peers.capacity.intake(now, peer).grant);
     }
 
     fn on_piece(&mut self, peer: PeerId, piece: Piece, sample: capacity::Sample) {
@@ -62,19 +73,22 @@ impl Swarm {
         let purpose = self.transfers.on_piece(cx, peer, meaning, piece, env!(self));
         cx.counters.received_bytes.add(purpose.unwrap_or(Purpose::Surplus), sample.bytes);
         if self.transfers.is_proposer(peer, meaning) {
-            self.peers.capacity.on_proposers_piece(peer);
-        } else if purpose.is_none_or(|purpose| purpose == Purpose::Surplus) {
-            self.peers.capacity.on_useless_piece(cx.now, peer);
+            cx.raise(Signal::Grant(peer, Demand::Seeds));
         }
-        match (meaning, purpose) {
+        let payer = match (meaning, purpose) {
             (Meaning::Block(alias), None) => {
-                self.announcements.stop(cx, peer, alias, &self.catalog)
+                self.announcements.stop(cx, peer, alias, &self.catalog);
+                None
             }
             (Meaning::Block(alias), Some(purpose)) if purpose != Purpose::Surplus => {
                 self.peers.capacity.on_useful_piece(peer, sample);
-                self.egress.credit(cx.now, peer, alias, 0);
+                Some(alias)
             }
-            _ => {}
+            _ => None,
+        };
+        // A block that a useless piece has held up pays to tell its sender of a smaller grant.
+        if let Some(alias) = payer.or_else(|| self.transfers.any_fetched()) {
+            self.egress.credit(cx.now, peer, alias, 0);
         }
         self.wake();
     }

@@ -55,7 +55,11 @@ impl Swarm {
                 }
                 self.peers.links.report(cx, peer, report);
             }
-            Signal::Grant(peer, demand) => self.peers.capacity.on_demand(now, peer, demand),
+            Signal::Grant(peer, demand) => {
+                self.peers.capacity.on_demand(now, peer, demand);
+                self.review_grant(peer);
+            }
+            Signal::Useful(peer) => self.peers.capacity.repay(now, peer),
             Signal::Probe(peer) => self.peers.links.probe(now, peer),
             Signal::Keep(peer, span) => self.peers.links.keep(now, peer, span),
             Signal::Connect(peer, span) => self.peers.links.connect(cx, peer, span),

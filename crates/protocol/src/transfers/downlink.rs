@@ -8,16 +8,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::FLOWING;
+use super::env::Env;
 use super::memory::Memory;
 use super::scheduler::{DEADLINE, Order};
 use super::transfer::Transfer;
 use super::verified::Verified;
+use super::{FLOWING, Transfers};
+use crate::catalog::Meaning;
 use crate::cx::Cx;
-use crate::signal::{Demand, Signal};
+use crate::signal::{Alias, Demand, Signal};
 use crate::swarm::TICK;
 use crate::{PeerId, Time};
 
+/// A share for what was asked for ends after this long, unless a tick renews it.
+pub(super) const REQUEST_LIFE: Duration = Duration::from_millis(80);
 /// Live transfers are left this many times what they use, so that they can speed up, and meet no queue.
 const HEADROOM: f64 = 1.5;
 /// Their rate is averaged over about this long, which is the time that a grant takes to act.
@@ -82,6 +86,20 @@ fn trickle(bytes: f64, downlink: f64) -> f64 {
     TRICKLE * downlink.min(bytes / DEADLINE.as_secs_f64())
 }
 
+/// Who answers for a piece that was of no use.
+impl Transfers {
+    /// Whether a piece is of a block that has only just ended here, which its sender cannot have heard.
+    pub fn is_trailing(&self, now: Time, meaning: Meaning) -> bool {
+        let has_ended = |t: &Transfer| t.fetcher().is_none() && now - t.gained_at() < 2 * FLOWING;
+        matches!(meaning, Meaning::Block(a) if self.memory.by_alias(a).is_some_and(has_ended))
+    }
+
+    /// Our alias for some block that is being fetched.
+    pub fn any_fetched(&self) -> Option<Alias> {
+        self.memory.iter().find(|transfer| transfer.fetcher().is_some()).map(Transfer::alias)
+    }
+}
+
 /// Whether those that go before a live transfer bring enough to matter, to it or to the `downlink`.
 /// It must then seek no other sources, which would not know to wait.
 pub(super) fn is_held_up(
@@ -102,8 +120,8 @@ pub(super) fn spare_share(memory: &Memory, downlink: f64) -> f64 {
 }
 
 /// Divides the downlink among the holders that were asked by name, by how much each owes. Those of
-/// old blocks divide only the `spare` share of it.
-pub(super) fn grant_requests(cx: &mut Cx, memory: &Memory, spare: f64) {
+/// old blocks divide only the `spare` share of it. Members that were asked for a lane have shares of their own.
+pub(super) fn grant_requests(cx: &mut Cx, memory: &Memory, spare: f64, env: &Env) {
     let mut shares: BTreeMap<PeerId, f64> = BTreeMap::new();
     let mut total = 0.0;
     for transfer in memory.iter() {
@@ -115,7 +133,14 @@ pub(super) fn grant_requests(cx: &mut Cx, memory: &Memory, spare: f64) {
             total += bytes;
         }
     }
-    for (peer, bytes) in shares {
-        cx.raise(Signal::Grant(peer, Demand::Request(bytes / total, cx.now + FLOWING)));
+    shares.values_mut().for_each(|bytes| *bytes /= total);
+    for (peer, share) in
+        memory.iter().filter_map(Transfer::fetcher).flat_map(|it| it.lane_shares(cx.now, env))
+    {
+        let most = shares.entry(peer).or_default();
+        *most = most.max(share);
+    }
+    for (peer, share) in shares {
+        cx.raise(Signal::Grant(peer, Demand::Request(share, cx.now + REQUEST_LIFE)));
     }
 }

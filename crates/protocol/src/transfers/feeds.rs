@@ -40,8 +40,8 @@ tunable! {
     spare_level = 6.0;
 }
 
-/// How often a feed to a silent peer looks again. Its probes are further apart than this.
-const SILENT_SLEEP: Duration = Duration::from_millis(100);
+/// A feed sleeps no longer than this, since a silent peer may answer, and a grant may grow.
+const MAX_SLEEP: Duration = Duration::from_millis(50);
 /// A feed that waits for another block looks again no sooner than this, however it is tuned.
 const MIN_SLEEP: Duration = Duration::from_millis(1);
 /// In this long a peer is sent by name what rebuilds a block, and a quarter more for losses. Only a
@@ -411,7 +411,8 @@ impl Feeds {
                 Some(at) if at <= now && !must_wait(peer) => self.take(peer, held),
                 not_yet => {
                     let batching = millis(self.tuning.batching_ms).max(MIN_SLEEP);
-                    let until = not_yet.map_or(now + SILENT_SLEEP, |at| at.max(now) + batching);
+                    let until =
+                        not_yet.unwrap_or(Time::NEVER).clamp(now, now + MAX_SLEEP) + batching;
                     self.asleep.push(Reverse((until, peer)));
                     None
                 }

@@ -519,7 +519,7 @@ impl Transfers {
         if !self.has_spare_window {
             self.window_full_at = now;
         }
-        downlink::grant_requests(cx, &self.memory, spare);
+        downlink::grant_requests(cx, &self.memory, spare, env);
         let is_reading = self.read_for_askers(cx, env);
         self.tend_waiting(cx, env);
         is_reading
@@ -570,7 +570,11 @@ fn accept(
     env: &Env,
 ) -> bool {
     let is_needed = transfer.fetcher().is_some();
-    match (transfer.accept(cx, peer, &piece, env), piece.id) {
+    let checked = transfer.accept(cx, peer, &piece, env);
+    if checked == Ok(Checked::New) {
+        cx.raise(Signal::Useful(peer));
+    }
+    match (checked, piece.id) {
         (Err(offence), _) => {
             cx.raise(Signal::Offence(peer, offence));
             return false;

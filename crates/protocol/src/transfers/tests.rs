@@ -265,21 +265,6 @@ fn when_a_peers_room_is_full_only_what_would_have_to_wait_is_declined() {
 }
 
 #[test]
-fn a_peer_whose_pieces_wait_in_vain_has_its_grant_paused() {
-    let mut rig = Rig::new();
-    let block = Sample::new(SLOT, 32);
-    let peer = rig.stranger;
-    rig.announce(block.header);
-    for index in 0..64 {
-        rig.piece(peer, rig.meaning(&block), block.piece(Chunk(index), Hop::Relay));
-    }
-    let paused = [ms(10), ms(1000)].map(
-        |wait| pick!(rig.tick_after(wait).signals, Signal::Grant(peer, Demand::Pause(_)) => *peer),
-    );
-    assert_eq!(paused, [vec![], vec![peer]]);
-}
-
-#[test]
 fn a_chunks_sender_is_asked_for_an_overdue_proof_and_at_last_the_chunk_is_dropped() {
     let mut rig = Rig::new();
     let block = Sample::new(SLOT, 32);

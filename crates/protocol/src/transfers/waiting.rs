@@ -2,8 +2,6 @@
 //!
 //! They have been acknowledged, so they must not be dropped lightly. When there is no room, the
 //! packet is not acknowledged in the first place, and its sender will send it again.
-//!
-//! They also take up the downlink. So a peer that leaves many of them waiting has its grant paused.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +10,7 @@ use swell_codec::PACKET_CHUNK_BYTES;
 
 use super::{Env, Transfers};
 use crate::cx::Cx;
-use crate::signal::{Alias, Demand, Signal};
+use crate::signal::Alias;
 use crate::wire::{Message, Piece};
 use crate::{Dropped, PeerId, Time};
 
@@ -26,11 +24,6 @@ const CROWDED_PEER_BYTES: usize = 24 << 10;
 const EXPIRY: Duration = Duration::from_secs(2);
 /// Usually the proof is only a little behind, on a path of its own.
 pub(super) const PROOF_PATIENCE: Duration = Duration::from_millis(25);
-/// A peer clogs the link if more pieces than a group has have waited for two round trips and this long.
-const CLOG_PIECES: usize = 32;
-const CLOG_PATIENCE: Duration = Duration::from_millis(50);
-/// Its grant is then paused for this long, which is until the next look and a little more.
-const PAUSE: Duration = Duration::from_millis(60);
 
 /// What a piece waits for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -124,21 +117,6 @@ impl Waiting {
         overdue.collect()
     }
 
-    /// The peers of which too many pieces have waited for longer than `patience`.
-    pub fn clogging(&self, now: Time, patience: impl Fn(PeerId) -> Duration) -> Vec<PeerId> {
-        let many =
-            self.peer_bytes.iter().filter(|(_, bytes)| **bytes > CLOG_PIECES * PACKET_CHUNK_BYTES);
-        let clogs = |&peer: &PeerId| {
-            let patience = patience(peer);
-            let old = self.queues.values().filter(|queue| now - queue.since > patience);
-            old.flat_map(|queue| &queue.pieces)
-                .filter(|(from, _)| *from == peer)
-                .nth(CLOG_PIECES)
-                .is_some()
-        };
-        many.map(|(&peer, _)| peer).filter(clogs).collect()
-    }
-
     pub fn check_invariants(&self) {
         let pieces = self.queues.values().flat_map(|queue| &queue.pieces);
         assert_eq!(self.bytes, pieces.map(|(_, piece)| weight(piece)).sum::<usize>());
@@ -147,7 +125,7 @@ impl Waiting {
 }
 
 impl Transfers {
-    /// Asks for overdue proofs, and holds back the peers whose pieces cannot be checked.
+    /// Asks for overdue proofs.
     pub(super) fn tend_waiting(&mut self, cx: &mut Cx, env: &Env) {
         let expired = self.waiting.expire(cx.now, |_| false);
         cx.counters.dropped.add(Dropped::UncheckablePiece, expired);
@@ -159,9 +137,6 @@ impl Transfers {
             {
                 cx.send(peer, Message::NeedProof(transfer.id(), group));
             }
-        }
-        for peer in self.waiting.clogging(cx.now, |peer| 2 * patience(peer) + CLOG_PATIENCE) {
-            cx.raise(Signal::Grant(peer, Demand::Pause(cx.now + PAUSE)));
         }
     }
 }

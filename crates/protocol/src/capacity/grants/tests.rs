@@ -28,7 +28,7 @@ struct Downlink {
 impl Downlink {
     fn new() -> Self {
         let mut grants = Grants::new(Tuning::default());
-        grants.on_demand(START, SMALL, Demand::Standing(SMALL_SHARE));
+        grants.on_demand(START, SMALL, Demand::Request(SMALL_SHARE, Time::NEVER));
         Self { grants, now: START, bytes: 123_456 }
     }
 
@@ -44,6 +44,7 @@ impl Downlink {
         self.now += span;
         self.bytes += (load * RATE * span.as_secs_f64()).round() as u64;
         self.grants.tick(self.now, self.bytes, RATE, overflow, |peer| peer != STRANGER);
+        self.grants.repay(self.now, SMALL);
         self.share(SMALL) / SMALL_SHARE
     }
 
@@ -66,6 +67,7 @@ impl Downlink {
     fn review(&mut self, rate: f64, lost: u32, usual: u32) {
         let mut meter = Meter::new();
         for (peer, lost) in [(PEER, lost), (PeerId(2), usual), (PeerId(3), usual)] {
+            self.grants.on_demand(self.now, peer, Demand::Seeds);
             meter.observe(peer, Sample { arrived: 1, ..Sample::default() });
             let sent_at = Time::ZERO + ms(250);
             let bytes = (rate / 4.0) as usize;
@@ -82,7 +84,9 @@ impl Downlink {
 #[test]
 fn a_grant_is_the_peers_latest_share_of_the_level() {
     let mut link = Downlink::new();
-    assert_near(link.share(PEER), DEFAULT_SHARE * first_level());
+    assert_eq!(link.share(PEER), 0.0, "nothing is wanted of it");
+    link.grants.on_demand(link.now, PEER, Demand::Seeds);
+    assert_near(link.share(PEER), PROPOSER_SHARE * first_level());
     for share in [0.25, 0.1] {
         link.grants.on_demand(link.now, PEER, Demand::Standing(share));
         assert_near(link.share(PEER), share * first_level());
@@ -96,7 +100,7 @@ fn a_request_holds_until_its_time() {
     link.now += ms(100) - NANO;
     assert_near(link.share(PEER), 0.1 * first_level());
     link.now += NANO;
-    assert_near(link.share(PEER), DEFAULT_SHARE * first_level());
+    assert_eq!(link.share(PEER), 0.0);
 }
 
 #[test]
@@ -112,7 +116,7 @@ fn a_peer_with_a_standing_share_and_a_request_gets_the_greater() {
 #[test]
 fn no_one_peer_is_granted_more_than_the_first_level_or_the_present_one() {
     let mut link = Downlink::new();
-    link.grants.on_demand(link.now, PEER, Demand::Standing(2.0));
+    link.grants.on_demand(link.now, PEER, Demand::Request(2.0, Time::NEVER));
     link.hold(0.2, Duration::ZERO);
     assert_near(link.share(PEER), first_level());
     link.hold(2.0, target());
@@ -126,7 +130,7 @@ fn a_forgotten_peer_leaves_neither_a_share_nor_a_delay() {
     link.grants.on_piece(PEER, ms(40));
     link.grants.forget(PEER);
     link.pass(STEP, 1.0, 0.0);
-    assert_near(link.share(PEER), DEFAULT_SHARE * first_level());
+    assert_eq!(link.share(PEER), 0.0);
     assert_eq!(link.grants.queue(), Duration::ZERO);
 }
 
@@ -259,7 +263,7 @@ fn the_level_is_forgotten_after_a_pause_of_more_than_four_steps() {
 
 #[test]
 fn only_a_path_that_fares_much_worse_than_the_others_is_held_to_what_it_delivered() {
-    let free = DEFAULT_SHARE * first_level();
+    let free = PROPOSER_SHARE * first_level();
     // The others deliver half of their packets.
     let edge = 1000 - (Tuning::default().thin_path * 500.0).round() as u32;
     for (lost, share) in [(edge - 1, free), (edge, free), (edge + 1, PATH_GAIN * 0.1)] {
@@ -286,7 +290,7 @@ fn a_limit_grows_while_its_path_keeps_up_and_falls_only_when_it_does_not() {
 fn one_bad_period_only_halves_a_grant() {
     let mut link = Downlink::new();
     link.step(1.0, target());
-    let free = link.share(PEER);
+    let free = PROPOSER_SHARE * first_level();
     link.review(0.001 * RATE, 900, 0);
     assert_near(link.share(PEER), MAX_CUT * free);
 }
@@ -299,33 +303,60 @@ fn a_limit_is_forgotten_without_a_new_reason() {
     link.review(0.01 * RATE, 0, 0);
     assert_near(link.share(PEER), PATH_GAIN * 0.1);
     link.now += NANO;
-    assert_near(link.share(PEER), DEFAULT_SHARE * first_level());
+    assert_near(link.share(PEER), PROPOSER_SHARE * first_level());
 }
 
 #[test]
-fn useless_pieces_cost_a_peer_its_grant_for_a_while_unless_it_was_asked_or_proposes() {
-    let mut link = Downlink::new();
-    let is_cut_by = |link: &mut Downlink, pieces| {
-        (0..pieces).for_each(|_| link.grants.on_useless_piece(link.now, PEER));
-        link.share(PEER) == 0.0
-    };
-    assert!(!is_cut_by(&mut link, MAX_UNASKED - 1) && is_cut_by(&mut link, 1));
-    link.grants.on_proposers_piece(PEER);
-    assert!(!is_cut_by(&mut link, 1) && is_cut_by(&mut link, MAX_UNASKED));
-    link.grants.on_demand(link.now, PEER, Demand::Standing(0.1));
-    assert!(!is_cut_by(&mut link, 999));
-    link.now += ASKED_FOR;
-    assert!(is_cut_by(&mut link, MAX_UNASKED));
-    link.now += PATH_MEMORY;
-    assert!(!is_cut_by(&mut link, 1));
+fn a_share_that_is_not_renewed_ends() {
+    for demand in [Demand::Standing(0.1), Demand::Seeds] {
+        let mut link = Downlink::new();
+        link.grants.on_demand(link.now, PEER, demand);
+        link.now += STANDING_FOR - NANO;
+        assert!(link.share(PEER) > 0.0);
+        link.now += NANO;
+        assert_eq!(link.share(PEER), 0.0);
+    }
 }
 
 #[test]
-fn a_pause_outweighs_every_other_demand_until_it_ends() {
+fn only_a_peer_that_delivers_gains_from_dry_lanes() {
     let mut link = Downlink::new();
-    link.grants.on_demand(link.now, PEER, Demand::Pause(link.now + NANO));
-    link.grants.on_demand(link.now, PEER, Demand::Standing(0.1));
-    assert_eq!(link.share(PEER), 0.0);
-    link.now += NANO;
-    assert!(link.share(PEER) > 0.0);
+    link.grants.on_demand(link.now, PEER, Demand::Request(0.1, Time::NEVER));
+    assert_near(link.hold(0.2, Duration::ZERO), MAX_LEVEL);
+    assert_near(link.share(PEER), 0.1 * first_level());
+    link.grants.repay(link.now, PEER);
+    assert_near(link.share(PEER), 0.1 * MAX_LEVEL);
+}
+
+/// The part of its grant that a peer has after so many rounds of useless pieces, and then of useful ones.
+fn part_after(link: &mut Downlink, rounds: usize, useless: usize, useful: usize) -> f64 {
+    link.grants.on_demand(link.now, PEER, Demand::Request(0.1, Time::NEVER));
+    for _ in 0..rounds {
+        (0..useless + useful).for_each(|_| link.grants.charge(PEER));
+        (0..useful).for_each(|_| link.grants.repay(link.now, PEER));
+    }
+    link.share(PEER) / (0.1 * first_level())
+}
+
+#[test]
+fn a_peer_loses_its_grant_if_over_a_third_of_its_pieces_are_useless_and_can_earn_it_back() {
+    let (mut link, least) = (Downlink::new(), MAX_DEBT.powi(-DEBT_POWER));
+    assert_near(part_after(&mut link, 1000, 1, 2), 1.0);
+    assert_near(part_after(&mut link, 1, FREE_PIECES as usize, 0), 1.0);
+    assert!(part_after(&mut link, 1000, 1, 1) < 2.0 * least);
+    assert_near(part_after(&mut link, 1000, 1, 0), least);
+    assert_near(part_after(&mut link, 2 * FREE_PIECES as usize, 0, 1), 1.0);
+}
+
+#[test]
+fn a_debt_outlasts_the_link_and_fades_slowly_however_slowly_it_was_run_up() {
+    let mut link = Downlink::new();
+    for _ in 0..100 {
+        link.grants.charge(PEER);
+        link.pass(STEP, 1.0, 0.0);
+    }
+    link.grants.forget(PEER);
+    assert!(part_after(&mut link, 0, 0, 0) < 0.1);
+    link.pass(DEBT_HALF_LIFE, 0.0, 0.0);
+    assert_near(part_after(&mut link, 0, 0, 0), 1.0);
 }

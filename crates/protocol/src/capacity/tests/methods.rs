@@ -345,6 +345,9 @@ fn a_thin_path_is_held_back_only_during_a_live_block() {
         node.view.live_block_bytes = live_block_bytes;
         node.begin();
         node.tick(PERIOD / 2);
+        for &peer in &node.contacts {
+            node.capacity.on_demand(node.world.cx.now, peer, Demand::Standing(0.5));
+        }
         let thin = node.contacts.pop().unwrap();
         node.carry(1e5, Duration::ZERO, 0);
         let others = std::mem::replace(&mut node.contacts, vec![thin]);

@@ -13,6 +13,36 @@ fn pieces_that_overtake_their_header_are_used_when_it_comes() {
     assert!(node.during(ms(0), |node| node.announce(PROPOSER, &block)).has(&block));
 }
 
+#[test]
+fn a_stranger_has_no_grant_and_a_provider_keeps_its_own_only_with_useful_pieces() {
+    let Relay { mut node, block, .. } = Relay::new();
+    let lane = node.far_lane();
+    let provider = node.provider(lane).unwrap();
+    let is_stranger = |peer: &PeerId| ![provider, PROPOSER].contains(peer);
+    let stranger = node.members(lane).into_iter().find(is_stranger).unwrap();
+    let chunks = node.lane_chunks(lane, &block);
+    node.announce(provider, &block);
+    let mut grant_after = |peer, chunks: &IndexSet, times| {
+        let seen = node.during(ms(10), |node| {
+            (0..times).for_each(|_| node.send_chunks(peer, &block, chunks, Hop::Relay));
+            node.say(peer, Message::Keep(true));
+        });
+        seen.grant(peer).unwrap()
+    };
+    assert_eq!(grant_after(stranger, &chunks, 0), 0.0);
+    let full = grant_after(provider, &chunks, 1);
+    assert!(full > 1e6 && grant_after(provider, &chunks, 5) < full / 10.0);
+}
+
+#[test]
+fn a_proposer_is_told_of_its_grant_before_its_turn() {
+    let mut node = Scripted::ready(16, SLOT);
+    let (next, turn) = (node.add_subscriber(), SLOT + 10);
+    node.add_epoch(turn, 16, next);
+    let seen = node.during(ms(10), |node| node.handle(Input::Slot(turn - 1)));
+    assert!(seen.grant(next).unwrap() > 1e6);
+}
+
 /// A node with a subscriber, that has just had the header of a live block.
 struct Relay {
     node: Scripted,
@@ -125,7 +155,7 @@ fn starve(node: &mut Scripted, starved: usize) -> Option<PeerId> {
         for peer in seen.told(|message| matches!(message, Message::Query(_))) {
             node.say(peer, Message::Holding(block.id(), node.lane_chunks(starved, &block)));
         }
-        if let [peer] = seen.told(|message| matches!(message, Message::Want { .. }))[..] {
+        if let [peer, ..] = seen.told(|message| matches!(message, Message::Want { .. }))[..] {
             node.announce(peer, &block);
             sources[starved] = Some(peer);
         }
@@ -144,7 +174,7 @@ fn a_provider_that_withholds_loses_the_lane_of_this_block_and_then_the_subscript
     let helper = starve(&mut node, lane).expect("the lane moves");
     assert!(helper != liar && node.members(lane).contains(&helper));
     node.run(ms(2500));
-    assert!(node.provider(lane).is_some_and(|provider| provider != liar));
+    assert_eq!(node.provider(lane), Some(helper), "it has delivered, and the others have not");
 }
 
 #[test]

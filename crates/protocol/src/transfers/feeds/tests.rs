@@ -256,14 +256,14 @@ fn an_old_block_is_sent_only_by_name_and_to_all_askers_alike() {
 fn a_feed_sleeps_while_its_grant_is_used_up_or_its_link_is_silent_and_holds_up_nobody() {
     let mut rig = Rig::new();
     rig.world.silence(B);
-    rig.world.grant(A, 0);
+    rig.world.grant(A, 20);
     rig.world.carry(A, rig.block.piece(Chunk(0), Hop::Relay));
     let ready_at = rig.world.peers.links.get(A).unwrap().ready_at().unwrap();
     for peer in [B, A, PeerId(4)] {
         rig.want(peer, set(0..0), set(0..1));
     }
     assert_eq!(pick!(rig.picks(Rank::Asker), pick => pick.peer), [PeerId(4)]);
-    let looks_again_at = rig.world.now() + SILENT_SLEEP;
+    let looks_again_at = rig.world.now() + MAX_SLEEP + millis(Tuning::default().batching_ms);
     assert_eq!(rig.deadline(), ready_at + millis(Tuning::default().batching_ms));
     rig.world.cx.now = rig.deadline();
     assert_eq!(pick!(rig.picks(Rank::Asker), pick => pick.peer), [A]);

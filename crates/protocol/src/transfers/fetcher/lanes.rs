@@ -4,7 +4,8 @@
 //! When one lags, other contacts in it are asked what they hold. If they are no further on, the
 //! trouble is upstream and moving would not help. One that says it is further on is asked for the lane,
 //! beside the source. The lane moves, for this block, only when that *challenger* has outrun the source.
-//! So a claim can make this node try a member, and cannot make it leave one.
+//! So a claim can make this node try a member, and cannot make it leave one. Nor can it make the node
+//! wait: once anybody has failed the lane, challengers are tried side by side.
 
 use std::cmp::max_by;
 use std::collections::VecDeque;
@@ -18,6 +19,7 @@ use crate::cx::Cx;
 use crate::explain::{Step, Trouble};
 use crate::overlay::{self, Contacts, Overlay};
 use crate::signal::{Demand, Service, Signal};
+use crate::transfers::downlink::REQUEST_LIFE;
 use crate::transfers::verified::Verified;
 use crate::tunable::{millis, tunable};
 use crate::wire::Message;
@@ -38,6 +40,8 @@ tunable! {
     catch_up_share = 2.0;
     /// Until it has sent a piece that could be checked, it is granted only this many.
     trial_share = 0.4;
+    /// All such members together are granted this share of the downlink at most.
+    all_trials_share = 0.2;
     /// The time over which a whole block is judged to have stalled.
     stall_ms = 600.0;
     /// The first such time is longer. Liars may have the seeds and the lanes at first, and moving
@@ -51,8 +55,9 @@ tunable! {
     holders = 6.0;
 }
 
-/// Differences of fewer chunks than this are noise.
+/// Differences of fewer chunks than this are noise, or of less than this share of a short lane.
 const NOISE: f64 = 2.0;
+const NOISE_SHARE: f64 = 0.125;
 /// A lagging lane's contacts are asked this often, which is a usual round trip.
 const QUERY_GAP: Duration = Duration::from_millis(150);
 /// So many contacts are asked at once. With a third lying, all three lie once in 27 times.
@@ -63,12 +68,11 @@ const SPARES: usize = 2;
 const ANSWER_TIME: Duration = Duration::from_millis(50);
 /// A member that was left may be tried once more, since a liar can outrun it for a moment.
 const MAX_TRIES: usize = 2;
-/// A challenger wins when it has brought so many more new chunks than the source, and loses when it has
-/// brought so many fewer. Its first chunks may be those that the source sent while it was being asked.
-const WINNING_LEAD: i32 = 2;
+/// A challenger wins when it has brought more new chunks than the source, beyond the noise, and loses when
+/// it has brought so many fewer. Its first chunks may be those that the source sent while it was being asked.
 const LOSING_LEAD: i32 = -8;
-/// A new source's larger grant lasts for a block's time.
-const CATCH_UP: Duration = Duration::from_secs(2);
+/// The most challengers that a lane has at once: two rounds of those who are asked.
+const MAX_CHALLENGERS: usize = 2 * QUERIED_MEMBERS;
 /// A lane is judged on what it brought in the last two or three of these, so a lie that begins late shows.
 const INTERVAL: Duration = Duration::from_millis(200);
 /// The most earlier sources that a lane keeps track of.
@@ -101,6 +105,8 @@ pub(super) struct LaneMonitor {
     proposer: Option<PeerId>,
     started_at: Time,
     grace: Duration,
+    noise: f64,
+    is_items: bool,
     interval_ends_at: Time,
     lanes: Vec<Lane>,
     history: VecDeque<Progress>,
@@ -119,7 +125,9 @@ struct Lane {
     source: Option<PeerId>,
     /// Whether any source has sent anything.
     is_delivering: bool,
-    challenger: Option<Challenger>,
+    has_moved: bool,
+    /// Oldest first.
+    challengers: Vec<Challenger>,
     count: u32,
     /// When the present source took over.
     moved: Mark,
@@ -139,8 +147,6 @@ struct Lane {
 /// A member that has been asked for a lane beside its source.
 struct Challenger {
     peer: PeerId,
-    /// Its lane's part of the block.
-    share: f64,
     /// When others may be tried instead, if it has not won.
     late_at: Time,
     /// Whether it claimed chunks that this node lacks, and so owes an answer.
@@ -172,6 +178,7 @@ impl LaneMonitor {
         let label = label.into();
         let contacts = overlay.contacts();
         let proposer = contacts.epoch().find(&label.proposer());
+        let lane_chunks = f64::from(label.commitment().layout().n()) / contacts.lane_count() as f64;
         let lane = |lane| Lane {
             source: overlay.provider(lane).filter(|&provider| Some(provider) != proposer),
             ..Lane::default()
@@ -183,6 +190,8 @@ impl LaneMonitor {
             proposer,
             started_at: now,
             grace: millis(tuning.grace_ms + tuning.scarce_grace_ms * contacts.cost().scarcity()),
+            noise: NOISE.min(NOISE_SHARE * lane_chunks),
+            is_items: label.is_items(),
             interval_ends_at: now + INTERVAL,
             lanes: (0..contacts.lane_count()).map(lane).collect(),
             history: VecDeque::new(),
@@ -197,12 +206,37 @@ impl LaneMonitor {
         self.lanes.iter().flat_map(Lane::senders)
     }
 
+    /// What is granted to those senders that have no standing share, or need more than that. A claim
+    /// earns a small share, of a small whole, and only until the answer is due.
+    pub fn shares(&self, now: Time, overlay: &Overlay) -> Vec<(PeerId, f64)> {
+        let Tuning { catch_up_share, trial_share, all_trials_share, .. } = self.tuning;
+        let (mut shares, mut trials) = (Vec::new(), Vec::new());
+        for (at, lane) in self.lanes.iter().enumerate() {
+            let share = overlay.contacts().share(at);
+            let source =
+                lane.source.filter(|&it| lane.has_moved || overlay.provider(at) != Some(it));
+            let times = if lane.has_moved { catch_up_share } else { 1.0 };
+            shares.extend(source.map(|peer| (peer, times * share)));
+            for it in &lane.challengers {
+                if it.lead.is_some() {
+                    shares.push((it.peer, catch_up_share * share));
+                } else if !it.is_overdue(now) {
+                    trials.push((it.peer, trial_share * share));
+                }
+            }
+        }
+        let scale = (all_trials_share / trials.iter().map(|(_, it)| it).sum::<f64>()).min(1.0);
+        shares.extend(trials.into_iter().map(|(peer, share)| (peer, scale * share)));
+        shares
+    }
+
     /// A new chunk of a lane has come.
     pub fn on_chunk(&mut self, peer: PeerId, lane: usize) {
         let lane = &mut self.lanes[lane];
         lane.count += 1;
-        if let Some(Challenger { peer: challenger, lead: Some(lead), .. }) = &mut lane.challenger {
-            *lead += i32::from(peer == *challenger) - i32::from(Some(peer) == lane.source);
+        for challenger in &mut lane.challengers {
+            let gain = i32::from(peer == challenger.peer) - i32::from(Some(peer) == lane.source);
+            challenger.lead = challenger.lead.map(|lead| lead + gain);
         }
     }
 
@@ -213,7 +247,7 @@ impl LaneMonitor {
             lane.count = 0;
             lane.moved = Mark::default();
             lane.marks = Default::default();
-            lane.challenger.iter_mut().for_each(|challenger| challenger.has_claimed = false);
+            lane.challengers.iter_mut().for_each(|challenger| challenger.has_claimed = false);
             lane.trouble = None;
         }
     }
@@ -224,12 +258,8 @@ impl LaneMonitor {
         let lane = &mut self.lanes[lane];
         if lane.source == Some(peer) {
             lane.is_delivering = true;
-        } else if let Some(challenger) = lane.challenger.as_mut().filter(|c| c.peer == peer) {
-            if challenger.lead.is_none() {
-                challenger.lead = Some(0);
-                let share = self.tuning.catch_up_share * challenger.share;
-                cx.raise(Signal::Grant(peer, Demand::Request(share, cx.now + CATCH_UP)));
-            }
+        } else if let Some(challenger) = lane.challengers.iter_mut().find(|c| c.peer == peer) {
+            challenger.lead.get_or_insert(0);
         } else if let Some((_, showing)) = lane.left.iter_mut().rfind(|(old, _)| *old == peer) {
             if *showing == Showing::Silent {
                 *showing = Showing::Blameless;
@@ -341,17 +371,21 @@ impl LaneMonitor {
         if link.unanswered_probes() >= if is_unheard { 2 } else { 3 } {
             return Some(Trouble::NoSource);
         }
-        let (brought, owed) =
-            self.account(at, now.before(self.grace + link.rtt().unwrap_or_default() / 2), view);
+        let then = now.before(self.grace + link.rtt().unwrap_or_default() / 2);
+        let (brought, owed) = self.account(at, then, view);
         let most = NEARLY_DONE * f64::from(held.layout().n()) / self.lanes.len() as f64;
-        let is_lagging =
-            brought + NOISE < self.tuning.lagging * owed && f64::from(lane.count) < most;
+        // Liars may have every lane, and leave nothing to compare with. Items may be waiting behind a block.
+        let is_dry = !self.is_items
+            && lane.count == 0
+            && self.history.front().is_some_and(|it| it.at + self.grace < then);
+        let is_lagging = is_dry
+            || (brought + self.noise < self.tuning.lagging * owed && f64::from(lane.count) < most);
         if (is_unheard && now - self.started_at >= millis(self.tuning.probe_after_ms))
             || (is_lagging && now - link.heard_at() > self.grace)
         {
             cx.raise(Signal::Probe(source));
         }
-        let is_withheld = brought < self.tuning.withholding * owed && !is_unheard;
+        let is_withheld = (is_dry || brought < self.tuning.withholding * owed) && !is_unheard;
         // On a full downlink, what one lane gained the others would lose, and they would move in turn.
         let could_gain = is_withheld || !view.is_downlink_full;
         let trouble = if is_withheld { Trouble::Withheld } else { Trouble::Slow };
@@ -377,82 +411,90 @@ impl LaneMonitor {
         }
     }
 
-    /// Asks the first member whose claim would help for a troubled lane, unless one is being tried.
+    /// Asks the members whose claims would help for a troubled lane, as far as it is open to them.
     fn challenge(&mut self, cx: &mut Cx, at: usize, held: &Verified, view: &View) {
         let now = cx.now;
         let share = view.share(at);
         let healthy = self.progress_at(now).healthy;
         let in_transit = (healthy - self.progress_at(now.before(self.grace)).healthy) * share;
         let lane = &mut self.lanes[at];
-        let Some(trouble) = lane.trouble.filter(|_| lane.is_open(now)) else { return };
-        let takes_any = trouble == Trouble::NoSource && lane.challenger.is_none();
-        let least = if takes_any { 0.0 } else { NOISE.max(in_transit) };
-        let (peer, link, ahead) = loop {
-            let Some((peer, theirs)) = lane.claims.pop_front() else { return };
+        while let Some(trouble) = lane.trouble.filter(|_| lane.is_open(now))
+            && let Some((peer, theirs)) = lane.claims.pop_front()
+        {
+            let takes_any = trouble == Trouble::NoSource && lane.challengers.is_empty();
+            let least = if takes_any { 0.0 } else { self.noise.max(in_transit) };
             let ahead = f64::from(theirs.difference(held.chunks()).len());
-            if let Some(link) = view.peers.links.get(peer)
-                && ahead >= least
-                && lane.may_try(peer)
-            {
-                break (peer, link, ahead);
+            let link = view.peers.links.get(peer).filter(|_| ahead >= least && lane.may_try(peer));
+            let Some(link) = link else { continue };
+            debug!(block = ?self.block, lane = at, ?trouble, source = ?lane.source, ?peer, "a member is tried");
+            if lane.challengers.len() == MAX_CHALLENGERS {
+                let old = lane.challengers.remove(0);
+                lane.dismiss(cx, self.block, old.peer, old.showing(now, view));
             }
-        };
-        debug!(block = ?self.block, lane = at, ?trouble, source = ?lane.source, ?peer, "a member is tried");
-        if let Some(old) = lane.challenger.take() {
-            lane.dismiss(cx, self.block, old.peer, old.showing(now, view));
+            let late_at = now + link.recent_rtt().unwrap_or_default() + ANSWER_TIME;
+            let has_claimed = ahead >= self.noise;
+            lane.challengers.push(Challenger { peer, late_at, has_claimed, lead: None });
+            lane.attempts = 0;
+            lane.query_at = now;
+            cx.raise(Signal::Keep(peer, view.peers.links.linger()));
+            let demand = Demand::Request(self.tuning.trial_share * share, now + REQUEST_LIFE);
+            cx.raise(Signal::Grant(peer, demand));
+            let missing = self.epoch.lanes().chunks(at, held.layout()).difference(held.chunks());
+            cx.send(peer, held.want(self.block, missing));
         }
-        let late_at = now + link.recent_rtt().unwrap_or_default() + ANSWER_TIME;
-        lane.challenger =
-            Some(Challenger { peer, share, late_at, has_claimed: ahead >= NOISE, lead: None });
-        lane.attempts = 0;
-        lane.query_at = now;
-        cx.raise(Signal::Keep(peer, view.peers.links.linger()));
-        let demand = Demand::Request(self.tuning.trial_share * share, now + CATCH_UP);
-        cx.raise(Signal::Grant(peer, demand));
-        let missing = self.epoch.lanes().chunks(at, held.layout()).difference(held.chunks());
-        cx.send(peer, held.want(self.block, missing));
     }
 
-    /// Stops a lane's source or its challenger, if the other has outrun it.
+    /// Stops the challengers that a lane's source has outrun, or all but one that has outrun the source.
     fn settle(&mut self, cx: &mut Cx, at: usize, view: &View) {
         let healthy = self.progress_at(cx.now).healthy;
         let lane = &mut self.lanes[at];
-        let Some(Challenger { peer, lead: Some(lead), .. }) = lane.challenger else { return };
-        if lead <= LOSING_LEAD {
-            lane.challenger = None;
-            lane.dismiss(cx, self.block, peer, Showing::Blameless);
-        } else if lead >= WINNING_LEAD {
-            debug!(block = ?self.block, lane = at, trouble = ?lane.trouble, from = ?lane.source, to = ?peer, "a lane moves");
-            cx.count(Incident::LaneMoved);
-            let trouble = lane.trouble.unwrap_or(Trouble::Slow);
-            cx.note(self.block, Step::LaneMoved { lane: at, trouble, to: peer });
-            lane.challenger = None;
-            if let Some(old) = lane.source.replace(peer) {
-                let showing = match lane.trouble.filter(|_| view.peers.links.answers(old)) {
-                    Some(Trouble::Withheld) if lane.is_delivering => Showing::Poor,
-                    Some(Trouble::Withheld) => Showing::Silent,
-                    _ => Showing::Blameless,
-                };
-                lane.dismiss(cx, self.block, old, showing);
+        let best = lane.challengers.iter().max_by_key(|challenger| challenger.lead);
+        let has_won = |best: &&Challenger| f64::from(best.lead.unwrap_or(0)) >= self.noise;
+        let winner = best.filter(has_won).map(|best| best.peer);
+        let is_over = |it: &mut Challenger| winner.is_some() || it.lead.unwrap_or(0) <= LOSING_LEAD;
+        for over in Vec::from_iter(lane.challengers.extract_if(.., is_over)) {
+            if Some(over.peer) != winner {
+                lane.dismiss(cx, self.block, over.peer, over.showing(cx.now, view));
             }
-            lane.is_delivering = true;
-            lane.moved = Mark { count: lane.count, healthy };
-            lane.marks = [lane.moved; 3];
         }
+        let Some(peer) = winner else { return };
+        debug!(block = ?self.block, lane = at, trouble = ?lane.trouble, from = ?lane.source, to = ?peer, "a lane moves");
+        cx.count(Incident::LaneMoved);
+        let trouble = lane.trouble.unwrap_or(Trouble::Slow);
+        cx.note(self.block, Step::LaneMoved { lane: at, trouble, to: peer });
+        if let Some(old) = lane.source.replace(peer) {
+            let showing = match lane.trouble.filter(|_| view.peers.links.answers(old)) {
+                Some(Trouble::Withheld) if lane.is_delivering => Showing::Poor,
+                Some(Trouble::Withheld) => Showing::Silent,
+                _ => Showing::Blameless,
+            };
+            lane.dismiss(cx, self.block, old, showing);
+        }
+        (lane.is_delivering, lane.has_moved) = (true, true);
+        lane.trouble = None;
+        lane.moved = Mark { count: lane.count, healthy };
+        lane.marks = [lane.moved; 3];
     }
 
-    /// Once the block is in: says who delivered, and who did not though somebody else could.
+    /// Once the block is in: says who delivered, and who did not though somebody else could. If no seeds
+    /// came to our own lane, the proposer may have sent none, and nobody is blamed.
     pub fn finish(&self, cx: &mut Cx, view: &View) {
         let healthy = self.progress_at(cx.now.before(self.grace)).healthy;
+        let is_seeded =
+            view.overlay.contacts().my_lane().is_some_and(|at| self.lanes[at].count > 0);
         for (at, lane) in self.lanes.iter().enumerate() {
             let owed = (healthy - lane.moved.healthy) * view.share(at);
             let brought = f64::from(lane.count - lane.moved.count);
-            let source = lane.source.filter(|_| brought >= NOISE.max(self.tuning.lagging * owed));
+            let source =
+                lane.source.filter(|_| brought >= self.noise.max(self.tuning.lagging * owed));
             if let Some(source) = source {
                 cx.raise(Signal::Service(source, Service::Delivered));
             }
-            let challenger = lane.challenger.as_ref().map(|c| (c.peer, c.showing(cx.now, view)));
-            for (peer, showing) in lane.left.iter().copied().chain(challenger) {
+            let now = cx.now;
+            let challengers = lane.challengers.iter().map(|c| (c.peer, c.showing(now, view)));
+            for (peer, showing) in
+                lane.left.iter().copied().chain(challengers).filter(|_| is_seeded)
+            {
                 let was_replaced = source.is_some_and(|source| source != peer);
                 if showing == Showing::Silent || (showing == Showing::Poor && was_replaced) {
                     cx.raise(Signal::Service(peer, Service::Withheld));
@@ -464,15 +506,17 @@ impl LaneMonitor {
 
 impl Lane {
     /// The members that have been told to send.
-    fn senders(&self) -> impl Iterator<Item = PeerId> + use<> {
-        self.source.into_iter().chain(self.challenger.as_ref().map(|challenger| challenger.peer))
+    fn senders(&self) -> impl Iterator<Item = PeerId> {
+        self.source.into_iter().chain(self.challengers.iter().map(|challenger| challenger.peer))
     }
 
-    /// Whether another member may be tried now.
+    /// Whether another member may be tried now. Two honest ones would send the same chunks, so a lane
+    /// whose source is dead or slow waits for its first challenger. No lane waits for a second.
     fn is_open(&self, now: Time) -> bool {
-        let is_late =
-            |c: &Challenger| now > c.late_at && c.lead.is_none() || now > c.late_at + QUERY_GAP;
-        self.challenger.as_ref().is_none_or(is_late)
+        let is_racing = |c: &Challenger| c.lead.is_some() && now <= c.late_at + QUERY_GAP;
+        let has_waited = self.challengers.first().is_none_or(|first| now > first.late_at);
+        (has_waited || self.trouble == Some(Trouble::Withheld))
+            && !self.challengers.iter().any(is_racing)
     }
 
     fn may_try(&self, peer: PeerId) -> bool {
@@ -493,9 +537,12 @@ impl Lane {
 }
 
 impl Challenger {
+    fn is_overdue(&self, now: Time) -> bool {
+        self.has_claimed && self.lead.is_none() && now > self.late_at
+    }
+
     fn showing(&self, now: Time, view: &View) -> Showing {
-        let is_overdue = self.has_claimed && self.lead.is_none() && now > self.late_at;
-        if is_overdue && view.peers.links.answers(self.peer) {
+        if self.is_overdue(now) && view.peers.links.answers(self.peer) {
             Showing::Silent
         } else {
             Showing::Blameless

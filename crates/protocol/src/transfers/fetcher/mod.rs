@@ -135,6 +135,11 @@ impl Fetcher {
         self.requests.iter().map(|(&peer, request)| (peer, request.chunks.len()))
     }
 
+    /// The members that were asked for a lane and are not its provider, and the share of the downlink for each.
+    pub fn lane_shares(&self, now: Time, env: &Env) -> impl Iterator<Item = (PeerId, f64)> {
+        self.lanes.iter().flat_map(move |lanes| lanes.shares(now, env.overlays.of(lanes.epoch())))
+    }
+
     /// The holders that owe chunks, and that nothing waits for.
     pub fn slow_holders(&self) -> impl Iterator<Item = PeerId> {
         self.requests.iter().filter(|(_, request)| !request.is_trusted).map(|(&peer, _)| peer)

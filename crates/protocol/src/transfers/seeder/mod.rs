@@ -391,7 +391,8 @@ impl Seeder {
         if is_urgent { &mut lane.lost } else { &mut lane.queue }.push_back(id);
     }
 
-    /// An entry cannot accept the header, so it gets no more, and its chunks go to others.
+    /// An entry cannot accept the header, so it gets no more. Its chunks go to the back of their lane,
+    /// since a liar may have passed them on, and would have them all sent twice.
     pub fn on_refuse(&mut self, cx: &mut Cx, peer: PeerId) {
         let chunks = self.entries.on_refuse(peer);
         if !chunks.is_empty() {
@@ -400,7 +401,7 @@ impl Seeder {
             cx.raise(Signal::Service(peer, Service::Late));
         }
         for index in chunks {
-            self.take_back(index, true);
+            self.take_back(index, false);
         }
     }
 

@@ -308,11 +308,13 @@ fn what_an_entry_refuses_goes_to_others_and_it_gets_no_more_until_it_is_readmitt
     assert_eq!(rig.world.effects().services(), [(entry, Service::Late)]);
     let needs = pick!(rig.tick().signals, Signal::NeedContacts { lane, count: 2, .. } => *lane);
     assert_eq!(needs, [rig.lane]);
+    let refused = rig.given_to(entry);
     let picks = rig.send(K / 2);
-    assert!(rig.given_to(entry).iter().all(|index| chunks(&picks).contains(index)));
+    assert!(!refused.iter().any(|index| chunks(&picks).contains(index)), "new chunks go first");
     assert_eq!(count(&picks, entry), 0);
     rig.seeder.readmit(entry);
-    assert!(count(&rig.send(K), entry) > 0);
+    let picks = rig.send(2 * K);
+    assert!(count(&picks, entry) > 0 && refused.iter().all(|index| chunks(&picks).contains(index)));
 }
 
 #[test]

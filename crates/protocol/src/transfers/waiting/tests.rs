@@ -65,15 +65,3 @@ fn an_overdue_proof_is_asked_of_the_latest_sender_once_in_each_wait() {
     let overdue = [50, 51, 101, 102].map(|at| waiting.overdue_proofs(START + ms(at), |_| ms(50)));
     assert_eq!(overdue, [vec![], vec![(PEER, 1, 5)], vec![], vec![(PEER, 1, 5)]]);
 }
-
-#[test]
-fn a_peer_clogs_the_link_while_more_than_a_group_of_its_pieces_have_waited_too_long() {
-    let mut waiting = Waiting::default();
-    let clogging = |waiting: &Waiting, after| waiting.clogging(START + after, |_| ms(100));
-    (0..CLOG_PIECES).for_each(|_| waiting.add(START, Awaited::Proof(0, 0), PEER, piece(1)));
-    waiting.add(START, Awaited::Proof(0, 0), PeerId(3), piece(1));
-    waiting.add(START + ms(50), Awaited::Header(PEER, 1), PEER, piece(1));
-    assert_eq!([ms(150), ms(151)].map(|after| clogging(&waiting, after)), [vec![], vec![PEER]]);
-    waiting.release(Awaited::Proof(0, 0));
-    assert_eq!(clogging(&waiting, ms(151)), []);
-}

@@ -43,12 +43,17 @@ fn queried(effects: &Effects) -> Vec<PeerId> {
 
 impl Rig {
     fn new(tuning: Tuning) -> Self {
-        let mut world = World::new(16);
-        world.link((2..16).map(PeerId));
+        Self::of(1024, 16, tuning)
+    }
+
+    /// For a block of `k` chunks, among so many `validators`.
+    fn of(k: u32, validators: u32, tuning: Tuning) -> Self {
+        let mut world = World::new(validators as _);
+        world.link((2..validators).map(PeerId));
         world.subscribe();
         world.link([PROPOSER]);
         world.wait(NANO);
-        let block = Sample::new(SLOT, 1024);
+        let block = Sample::new(SLOT, k as _);
         let lane = world.far_lane();
         let source = world.provider(lane);
         let chunks = |lane| world.epoch.lanes().chunks(lane, block.layout()).iter().collect();
@@ -56,7 +61,7 @@ impl Rig {
         Self {
             monitor: LaneMonitor::new(world.now(), block.header, overlay, tuning),
             held: Verified::new(block.header.commitment),
-            coming: (0..4).map(chunks).collect(),
+            coming: (0..world.epoch.lanes().count()).map(chunks).collect(),
             others: sorted(world.members(lane).into_iter().filter(|&peer| peer != source)),
             is_source_heard: true,
             sender: None,
@@ -71,7 +76,7 @@ impl Rig {
     fn run_with(&mut self, ticks: usize, rate: impl Fn(usize) -> usize) -> Effects {
         for _ in 0..ticks {
             self.world.wait(TICK);
-            for lane in 0..4 {
+            for lane in 0..self.coming.len() {
                 let chunks: IndexSet = self.coming[lane].drain(..rate(lane)).collect();
                 self.held.add(&self.block.pieces(&chunks));
                 let sender =
@@ -100,6 +105,10 @@ impl Rig {
         self.run_with(ticks, |lane| if lane == tested { rate } else { FULL })
     }
 
+    fn shares(&self) -> Vec<(PeerId, f64)> {
+        self.monitor.shares(self.world.now(), self.world.overlays.of(&self.world.epoch))
+    }
+
     fn trouble(&self) -> Option<Trouble> {
         self.monitor.lanes[self.lane].trouble
     }
@@ -125,13 +134,31 @@ impl Rig {
 
 #[test]
 fn lanes_that_keep_pace_with_each_other_blame_nobody_however_slow_they_are() {
-    for rate in [0, 1, FULL] {
+    for rate in [1, FULL] {
         let mut rig = Rig::new(Tuning::default());
         assert!(rig.run_with(50, |_| rate).is_empty());
-        assert_eq!(rig.finish().len(), usize::from(rate > 0));
+        assert_eq!(rig.finish().len(), 1);
         assert_eq!(rig.monitor.sources().count(), 3);
         assert!(rig.monitor.history.len() as u32 <= 1 + MEMORY.div_duration_f64(TICK) as u32);
     }
+}
+
+#[test]
+fn lanes_that_all_bring_nothing_are_in_trouble_after_twice_the_grace_and_blame_nobody() {
+    let mut rig = Rig::new(graced(100.0));
+    assert!(rig.run_with(9, |_| 0).is_empty());
+    assert!(queried(&rig.run_with(1, |_| 0)).contains(&rig.others[0]));
+    assert_eq!(rig.finish(), []);
+}
+
+#[test]
+fn a_short_lane_moves_for_one_chunk() {
+    let mut rig = Rig::of(32, 128, strict());
+    let member = queried(&rig.run_with(3, |_| 0)).into_iter().find(|it| rig.others.contains(it));
+    let member = member.unwrap();
+    assert!(!rig.offer(member, 1).is_empty());
+    rig.sender = Some(member);
+    assert_eq!(rig.run_with(1, |_| 1).stopped(), [rig.source]);
 }
 
 #[test]
@@ -153,8 +180,9 @@ fn a_lane_is_slow_or_withheld_by_its_share_of_what_the_others_brought() {
 fn a_difference_of_a_few_chunks_is_noise() {
     let mut rig = Rig::new(Tuning { lagging: 0.5, ..strict() });
     let tested = rig.lane;
+    rig.run_with(1, |_| 1);
     let ticks = (1..20).find(|_| !rig.run_with(1, |lane| usize::from(lane != tested)).is_empty());
-    assert_eq!(ticks, Some(2 * NOISE as usize + 1));
+    assert_eq!(ticks, Some(2 * NOISE as usize + 2));
 }
 
 #[test]
@@ -222,15 +250,12 @@ fn a_member_is_tried_only_if_it_was_asked_and_is_further_on_than_the_path_explai
     let missing = rig.coming[rig.lane].iter().copied().collect();
     let want = rig.held.want(rig.block.id(), missing);
     assert_eq!(effects.sent(), [(member, want)], "a claim does not stop the source");
+    let trial = strict().trial_share / 4.0;
+    let grant = Demand::Request(trial, rig.world.now() + REQUEST_LIFE);
+    assert_eq!(pick!(effects.signals, Signal::Grant(peer, d) => (*peer, *d)), [(member, grant)]);
+    assert_eq!(rig.shares(), [(member, trial)]);
     rig.monitor.on_relayed(&mut rig.world.cx, member, rig.lane);
-    let stages = [(effects, strict().trial_share), (rig.world.effects(), strict().catch_up_share)];
-    for (effects, share) in stages {
-        let grant = Demand::Request(share / 4.0, rig.world.now() + CATCH_UP);
-        assert_eq!(
-            pick!(effects.signals, Signal::Grant(peer, d) => (*peer, *d)),
-            [(member, grant)]
-        );
-    }
+    assert_eq!(rig.shares(), [(member, strict().catch_up_share / 4.0)]);
     assert!(rig.offer(member, 500).is_empty());
     assert!(rig.monitor.sources().any(|peer| peer == member), "it is stopped with the rest");
 }
@@ -242,7 +267,7 @@ fn a_lane_moves_when_its_challenger_has_outrun_the_source_and_may_move_back() {
     rig.run(12, 1);
     rig.offer(member, 500);
     rig.sender = Some(member);
-    assert_eq!(rig.run(WINNING_LEAD as usize - 1, 1).stopped(), []);
+    assert_eq!(rig.run(NOISE as usize - 1, 1).stopped(), []);
     assert_eq!(rig.run(1, 1).stopped(), [source]);
     assert_eq!(rig.world.incidents(Incident::LaneMoved), 1);
     assert!(rig.run(20, FULL).is_empty(), "the new source is not blamed for the old one's lag");
@@ -268,7 +293,7 @@ fn members_that_send_a_little_cannot_take_turns_for_ever_or_keep_others_from_bei
     }
     assert!(is_seeking);
     let tries = rig.others.iter().map(|peer| wants.iter().filter(|&other| other == peer).count());
-    assert_eq!(sorted(tries), [1, MAX_TRIES, MAX_TRIES], "the last has nobody to make way for");
+    assert_eq!(sorted(tries), [1, 1, 1]);
 }
 
 #[test]
@@ -283,18 +308,31 @@ fn a_challenger_that_the_source_outruns_is_stopped_without_blame() {
 }
 
 #[test]
-fn false_claims_are_tried_one_after_the_other_and_cost_their_makers_and_not_the_source() {
+fn a_withheld_lane_tries_all_claims_at_once_and_false_ones_cost_their_makers_and_not_the_source() {
     let mut rig = Rig::new(strict());
     let liars = [rig.others[0], rig.others[1]];
     rig.run(4, 1);
-    assert!(!rig.offer(liars[0], 500).is_empty() && rig.offer(liars[1], 500).is_empty());
+    assert!(liars.iter().all(|&liar| !rig.offer(liar, 500).is_empty()));
+    let granted: f64 = rig.shares().iter().map(|(_, share)| share).sum();
+    assert!(granted > 0.0 && granted <= strict().all_trials_share);
     let effects = rig.run(10, 1);
-    assert_eq!(pick!(effects.sent(), (peer, Message::Want { .. }) => *peer), [liars[1]]);
-    assert_eq!(effects.stopped(), [liars[0]]);
-    assert!(!queried(&rig.run(10, 1)).contains(&liars[0]));
+    assert!(effects.stopped().is_empty() && !queried(&rig.run(10, 1)).contains(&liars[0]));
+    assert_eq!(rig.shares(), [], "their answers are overdue");
     rig.run(30, 2 * FULL);
     let blamed = liars.map(|liar| (liar, Service::Withheld));
     assert_eq!(rig.finish(), [&[(rig.source, Service::Delivered)], &blamed[..]].concat());
+}
+
+#[test]
+fn a_slow_lane_waits_for_its_first_challenger_but_one_that_is_late_can_still_win() {
+    let mut rig = Rig::new(strict());
+    let [late, liar] = [rig.others[0], rig.others[1]];
+    rig.run(20, FULL / 2);
+    assert!(!rig.offer(late, 500).is_empty() && rig.offer(liar, 500).is_empty());
+    let effects = rig.run(4, FULL / 2);
+    assert_eq!(pick!(effects.sent(), (peer, Message::Want { .. }) => *peer), [liar]);
+    rig.sender = Some(late);
+    assert_eq!(sorted(rig.run(1, FULL).stopped()), sorted([liar, rig.source]));
 }
 
 #[test]
