@@ -67,8 +67,8 @@ Each time the client's next get had the right bytes in 0.5 s, and no chain had s
 a stand-in. In the other it was probably a node that was starting on an old disk, and had not been told the slot. A node that has just learnt a root's commitment does not call it expired.
 
 No client is harmed, and *missing* was true. But the documents do not give that exception, so either they and the check should, or the node should say *expired*.
-We first guessed that a chain had supplied the blocks, and the record showed otherwise. **The check is unchanged, so a full run can fail on it.**
-Whoever narrows it should excuse only a *missing* that the next get follows with the bytes, with no supply between, and have that reviewed.
+We first guessed that a chain had supplied the blocks, and the record showed otherwise. The check is unchanged, and the node now says *expired* by the block's age alone,
+even while it fetches the block under a stand-in.
 
 ## What this does not show
 

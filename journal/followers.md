@@ -68,12 +68,52 @@ cost 1.4% over 15 blocks. Blocks of items sent ahead, whose blobs share the scav
 Real, on a saturated machine: `swell testnet scenarios/followers/tiers.toml --blocks 5`, with 24 validators and two tiers of 12 followers. The followers' p99 was 2.29 s,
 where the simulator gives 2.21. With six upstreams lying, three followers hostile and three killed, every timed block came, and 2 of 96 took over 3 s (3.6 at most).
 
+## The proposer as the only upstream
+
+It broke F2 in 3 of 225 drawn scenarios. A follower had to wait for the block's next allowance, share it with all the others, and stand back for
+30 s if the block could not be certified. But promise 4 is about the first 6 s alone, so [the allowance now ends with the cap](the-upload-cap.md#when-the-cap-ends).
+Six seconds remain, and nothing that keeps the promise can remove them: a fast proposer has sent 2.2 of its 2.4 B before it hears that any arrived.
+Such a follower took 6.36 s on real processes. A slow proposer has about 1.2 B left, which serves one follower at once.
+
+A follower also gives the proposer no stripe now, so the other upstreams send all that it needs as that comes.
+
+## In a storm
+
+Simulated: 100 followers of 100 validators on scaled links, 30% of those killed, 5% loss, four seeds of three blocks. We guessed that dead upstreams kept their
+stripes. They did not. All the slow followers had one live upstream of 12.5 Mbps, which gave them no more than it gave to three others that had a choice.
+
+| an upstream's turns | followers' p99 | worst |
+|---|--:|--:|
+| equal | 3.76 to 4.21 s | 4.61 s |
+| longer for a follower's own stripe than for the others | 3.77 to 4.12 | 4.58 |
+| in proportion to the stripe | 3.62 to 3.88 | 4.47 |
+| in proportion to its square | 3.24 to 3.49 | 3.74 |
+| one with no other upstream goes first, once for each block | 3.11 to 3.44 | 4.00 |
+| **that, and no stripe for the proposer** | 3.09 to 3.37 | 3.50 |
+| equal, with six upstreams | 2.80 to 3.16 | 3.51 |
+
+Validators' p99 was 1.66 to 1.71 s in every row. Weights would give a follower that lies about its stripe sixteen times an honest one's share, for ever. Going first is
+worth one block to it, and reconnecting does not renew that.
+
+**What bounds it.** Of followers with four upstreams, 7.6% have only one left, and a quarter of those are the slowest. That upstream is busy with validators until about 1.5 s, and its
+spare uplink then needs 1.6 s for the block. So the p99 cannot be much under 3.1 s while validators come first. The remedy is to name more upstreams.
+Upstreams that take a stripe and withhold it have the same bound, and a follower that learnt from the last block whom to trust would only teach them to alternate.
+
+## What a second reader found
+
+The search now draws followers, from seed 7,000,000 on, and the swarm's fuzzer has them at both ends. Those, and a chain tried by hand on real processes, found:
+
+| by | what | now |
+|---|---|---|
+| the search, 2 seeds in 3,000 | A follower was reading a block from its disk when the same bytes came in a new slot. The verdict went to the new slot, and the root never answered again. | it goes to both |
+| the fuzzer | A hostile follower could ask for any root, and a hostile upstream announce it under a stand-in. Together they could put 4,096 blocks on the disk of the follower between them. | such searches stop at half of the room for supplied blocks |
+| by hand | A follower that had been away for longer than the retention was stuck, as validators once were. No chain heard what it wanted. | its upstreams' chains do, within that same room |
+| by hand | A follower on another roster stayed ready. | upstreams send their fingerprints, and all of them together can outvote it |
+
 ## What is left
 
-- **The proposer is a poor upstream.** Its cap leaves about 0.2 B for followers. One whose only good upstream was the proposer took 6.3 to 8.7 s.
-  If validators are out of reach, the block is kept for them for 30 s. That breaks the checker's F2 in 3 of 225 drawn scenarios, and we prefer it so.
-- In a storm, with 250 of each, followers' p99 is 3.65 s.
-- **A sole good upstream must carry the whole block**, after its own verdict. Two such followers behind 12.5 Mbps take 4.5 s.
-- A follower downloads 1.33 B. A tenth is headers and proofs, and the rest is on its way when the Stop leaves.
+- **A sole good upstream must carry the whole block**, and behind liars only after its own verdict. Two such followers behind 12.5 Mbps take 4.5 s.
+- A follower downloads 1.33 B. A tenth is headers and proofs, and the rest is on its way when the Stop leaves. With four upstreams, a block that crosses a link
+  within a round trip costs it 3.2 B (real, 300 kB).
 - The first chunk comes a round trip after the header. With short slots that is most of a block's time.
 - Small probes slip through a policer, so a follower behind one still sends a hostile follower two to four times what gets through.

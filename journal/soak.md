@@ -109,5 +109,48 @@ With that fix (`bc4c678`), on an 8-core machine of its own, the short slots **br
 101,616 was late, and p99 was 0.22 s. Memory was flat, at 57 to 58 MB from slot 600 on. That level is
 three times the first soak's, and we have not traced why. The one P4 window was not traced either.
 
+Both are traced below.
+
 The summary's bytes for each validator are counted over the same 6 s, so they are too high whenever
 slots are shorter than that.
+
+## Why memory was three times the first level
+
+We suspected the allocator's thresholds, which had been raised in between. But a node's memory rose in one step, just before its first turn, and by more on a faster uplink:
+from 18 MB to 33 at 25 Mbps, and to 99 at 118 Mbps. Its map showed two regions of 22 MB and four of 8.
+
+A proposer that has seen no block [gets memory ready](../crates/node/src/driver/prepare.rs) for the largest that could be on time. Those buffers went back to the system after 64 others had been asked for. But blocks under
+1 MB use the heap, so a chain of them never asked. Every block now ages the spares. In the short soak the mean fell from 70 MB to 28 at slot 200 (real).
+
+## Why the counters were 2.6% out
+
+The node counted rightly, and the testnet compared the wrong things, in two ways.
+
+| real processes | windows | least and greatest error |
+|---|--:|--:|
+| as it was, in short slots | 1,200 | -1.3%, +1.0% |
+| compared between turns, on a saturated host | 1,200 | -0.14%, +0.13%, but for +0.7% and +5.0% at one node |
+| and allowing for the uplink's drops, in the soak below | 700 | -0.11%, +0.04% |
+
+The engine counts a turn's packets before the link does, so a reading in mid-turn was out by a burst, of up to 90 kB, either way. And the engine counts packets that its
+uplink's queue then drops, which the link does not. We infer the second from its sign, since the history has no drops for each node and window. Kernel links still have both errors.
+
+## With followers and full caches
+
+    bench/soak.py runs/soak --swell target/release/swell
+
+The scenario now has eight followers, of which four are killed in turn, and every second block is of items. Its caches of 8 MB turn over in about 25 slots.
+Real processes, at `25b763f`. These are the nodes that were never restarted:
+
+| from slot | 100 | 200 | 300 | 400 | 500 | 600 |
+|---|--:|--:|--:|--:|--:|--:|
+| a validator's RSS, MB | 35.6 | 40.4 | 41.9 | 42.9 | 44.0 | 44.5 |
+| a follower's RSS, MB | 27.7 | 32.4 | 32.9 | 32.9 | 33.0 | 33.1 |
+| a validator's open files | 24.7 | 24.6 | 24.5 | 24.5 | 24.5 | 24.8 |
+| its disk, MB | 45.5 | 46.6 | 46.7 | 46.4 | 46.6 | 46.3 |
+| validators' p99, s | 4.29 | 2.86 | 0.74 | 0.35 | 0.39 | 2.81 |
+
+**The host's load was 40 to 120 on 32 cores, and the run broke P2a, P2b, P2e and F1.** The late blocks came in a few spells, in other slots than in an earlier run of the same seed. It says nothing about time.
+
+RSS rose by 10.1% from slot 200, just over the script's limit. This time we read the allocator's own figures (`mallinfo2`, from a preloaded library). The heap *in use* was
+flat from 240 s on, at 13 to 14 MB in validators and 9.2 MB in followers. What grew was freed memory that glibc keeps, from 13 to about 18 MB, most of it during those spells.

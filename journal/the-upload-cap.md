@@ -89,3 +89,15 @@ Figures are the median delivery in seconds, simulated: those 48 blocks among 48 
 **Wrong guess:** that a bucket which no longer paid for headers would have room for them. Receipts and their acknowledgements for so many blocks want
 twice its rate, so it is always short. With the last option they travel in the header's packet. An entry can fill that packet, but it could already
 cost the block as much by losing one seed.
+
+## When the cap ends
+
+A block used to get a new allowance every 6.2 s. The promise covers only the first, and the search found three ways in which the later ones broke promises:
+
+- Six followers of a proposer shared each allowance, and none had the block in 12 s (seed 7000485).
+- Eight validators asked a block's only holder for k chunks each, and shared two allowances likewise (7000629).
+- A restarted proposer, with a guess for its uplink, lost a whole allowance in its router (7002355).
+
+We first exempted followers alone. The other two showed that the renewal itself was wrong. It protected nothing: any other holder serves the same block without limit, as a scavenger.
+So the allowance now ends, and its renewal and the slower pace after a restart are gone. Publishing the block again opens a new one.
+`attack-third-100` moved by -15 ± 41 ms (simulated, six paired seeds).
