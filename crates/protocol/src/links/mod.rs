@@ -129,6 +129,11 @@ impl Links {
         self.get(peer).is_some_and(|link| link.unanswered_probes() < 2)
     }
 
+    /// Whether a connected peer says that it has a use for the link.
+    pub fn is_kept_by(&self, peer: PeerId) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.they_keep)
+    }
+
     /// The least round trip to a connected peer.
     pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
         self.get(peer)?.rtt()

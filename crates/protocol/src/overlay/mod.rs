@@ -107,7 +107,8 @@ impl Overlays {
         self.overlays.retain(|overlay| is_known(overlay.first_slot()));
     }
 
-    pub fn on_link_up(
+    /// Reports to a peer that has connected, or has found a use for its link.
+    pub fn report_to(
         &self,
         cx: &mut Cx,
         peer: PeerId,

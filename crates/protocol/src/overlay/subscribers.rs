@@ -105,14 +105,16 @@ impl Subscribers {
         self.peers.retain(|&(other, _)| other != peer);
     }
 
-    /// Tells every link of this node's load, if it has changed.
+    /// Tells of this node's load, if it has changed, to the peers that have a use for their link.
+    /// The others have not picked this node for anything.
     ///
-    /// That the uplink `is_reserved` is told at once. It sends the subscribers away, and the
-    /// acknowledgements show which entries are alive.
+    /// That the uplink `is_reserved` is told at once, and to all. It sends the subscribers away, frees
+    /// a place at each provider, and the acknowledgements show which entries are alive. Nothing more is
+    /// told until that ends, since the uplink is the block's.
     pub fn report(&mut self, cx: &mut Cx, is_reserved: bool, contacts: &Contacts, view: &View) {
         let is_urgent = is_reserved && !self.is_reserved;
         self.is_reserved = is_reserved;
-        if !is_urgent && cx.now - self.reported_at < REPORT_GAP {
+        if !is_urgent && (is_reserved || cx.now - self.reported_at < REPORT_GAP) {
             return;
         }
         let load = self.load(contacts, view);
@@ -128,7 +130,8 @@ impl Subscribers {
         {
             self.reported = load;
             self.reported_at = cx.now;
-            for peer in view.links.live() {
+            let is_for_all = is_urgent || old.uplink_kb_per_s == 0;
+            for peer in view.links.live().filter(|&peer| is_for_all || view.links.is_kept_by(peer)) {
                 cx.send(peer, Message::Load(load));
             }
         }

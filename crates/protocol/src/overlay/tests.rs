@@ -243,7 +243,7 @@ fn an_epoch_that_is_over_gives_up_its_subscriptions_and_is_no_longer_reported_on
     let reported = |rig: &mut Rig| {
         let World { overlays, cx, peers, .. } = &mut rig.world;
         let is_active = |epoch| peers.members.is_active(epoch);
-        overlays.on_link_up(cx, provider, is_active, &peers.for_overlay());
+        overlays.report_to(cx, provider, is_active, &peers.for_overlay());
         pick!(rig.world.sent(), (_, Message::Load(load)) => load.epoch)
     };
     assert_eq!(reported(&mut rig), [0, SLOT + 1]);

@@ -237,7 +237,7 @@ impl Swarm {
         }
         self.peers.links.on_connected(cx.now, peer, packet_bytes);
         let is_active = |epoch| self.peers.members.is_active(epoch);
-        self.overlays.on_link_up(cx, peer, is_active, &self.peers.for_overlay());
+        self.overlays.report_to(cx, peer, is_active, &self.peers.for_overlay());
         self.transfers.on_link_up(cx, peer);
         self.recovery.on_link_up(cx, peer, &self.catalog);
         self.peers.capacity.on_link_up(cx, peer);

@@ -97,7 +97,13 @@ impl Swarm {
         let cx = &mut self.cx;
         let peers = &self.peers;
         match message {
-            Message::Keep(keep) => self.peers.links.on_keep(peer, keep),
+            Message::Keep(keep) => {
+                if keep {
+                    let is_active = |epoch| peers.members.is_active(epoch);
+                    self.overlays.report_to(cx, peer, is_active, &peers.for_overlay());
+                }
+                self.peers.links.on_keep(peer, keep)
+            }
             Message::Load(load) => self.overlays.on_load(peer, load),
             Message::Subscribe { epoch, limit } => {
                 self.overlays.on_subscribe(cx, peer, epoch, limit, &peers.for_overlay())

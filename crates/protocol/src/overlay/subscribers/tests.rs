@@ -111,12 +111,13 @@ fn a_member_outside_the_core_reports_for_the_mates_that_it_cannot_see() {
 }
 
 #[test]
-fn a_change_is_reported_to_all_but_not_too_often() {
+fn a_change_is_reported_to_those_that_have_a_use_for_the_link_but_not_too_often() {
     let mut rig = Rig::mesh(16);
     assert_eq!(reports(&mut rig, NANO, Turn::Far), 15);
     rig.world.add_subscriber(rig.members[0]);
+    rig.world.peers.links.on_keep(rig.members[1], false);
     assert_eq!(reports(&mut rig, REPORT_GAP - NANO, Turn::Far), 0);
-    assert_eq!(reports(&mut rig, NANO, Turn::Far), 15);
+    assert_eq!(reports(&mut rig, NANO, Turn::Far), 14);
     assert_eq!(reports(&mut rig, REPORT_GAP, Turn::Far), 0);
 }
 
@@ -143,9 +144,12 @@ fn only_a_change_beyond_its_step_is_worth_a_report() {
 fn a_node_that_proposes_next_says_at_once_that_it_offers_nothing_and_takes_no_new_subscribers() {
     let mut rig = Rig::mesh(16);
     let peer = rig.members[0];
+    rig.tend(Turn::Far);
+    rig.world.peers.links.on_keep(rig.members[1], false);
     assert_eq!([(); 2].map(|()| reports(&mut rig, NANO, Turn::Next)), [15, 0]);
     assert_eq!(load(&rig).uplink_kb_per_s, 0);
     assert!(!subscribe(&mut rig, peer, 9) && subscribe(&mut rig, peer, INSIST));
-    assert_eq!(reports(&mut rig, REPORT_GAP, Turn::Far), 15);
+    assert_eq!(reports(&mut rig, REPORT_GAP, Turn::Next), 0, "its uplink is the block's");
+    assert_eq!(reports(&mut rig, NANO, Turn::Far), 15);
     assert_eq!(load(&rig).uplink_kb_per_s, rig.usual_load().uplink_kb_per_s);
 }

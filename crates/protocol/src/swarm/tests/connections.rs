@@ -46,6 +46,16 @@ fn a_link_is_closed_only_when_neither_end_has_a_use_for_it() {
 }
 
 #[test]
+fn a_peer_that_finds_a_use_for_its_link_again_is_told_the_load() {
+    let mut node = Scripted::ready(4, SLOT);
+    let reports = [false, true].map(|keep| {
+        let seen = node.during(ms(0), |node| node.say(PROPOSER, Message::Keep(keep)));
+        pick!(seen.messages, (_, Message::Load(_)) => ()).len()
+    });
+    assert_eq!(reports, [0, 1]);
+}
+
+#[test]
 fn a_peer_whose_link_ended_before_it_answered_is_asked_again_for_headers() {
     let mut node = Scripted::new(2, SLOT);
     node.answers_sync = false;
