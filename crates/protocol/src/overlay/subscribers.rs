@@ -131,7 +131,8 @@ impl Subscribers {
             self.reported = load;
             self.reported_at = cx.now;
             let is_for_all = is_urgent || old.uplink_kb_per_s == 0;
-            for peer in view.links.live().filter(|&peer| is_for_all || view.links.is_kept_by(peer)) {
+            for peer in view.links.live().filter(|&peer| is_for_all || view.links.is_kept_by(peer))
+            {
                 cx.send(peer, Message::Load(load));
             }
         }

@@ -50,7 +50,7 @@ fn a_peer_that_finds_a_use_for_its_link_again_is_told_the_load() {
     let mut node = Scripted::ready(4, SLOT);
     let reports = [false, true].map(|keep| {
         let seen = node.during(ms(0), |node| node.say(PROPOSER, Message::Keep(keep)));
-        pick!(seen.messages, (_, Message::Load(_)) => ()).len()
+        pick!(seen.messages(PROPOSER), Message::Load(_) => ()).len()
     });
     assert_eq!(reports, [0, 1]);
 }

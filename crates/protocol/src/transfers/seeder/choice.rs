@@ -1,6 +1,6 @@
 //! Choosing the lane and the entry for the next burst.
 
-use super::{Burst, ORPHAN_AFTER, Seeder};
+use super::{Burst, ORPHAN_AFTER, Seeder, copy_time};
 use crate::overlay::{Contacts, CostModel};
 use crate::peers::Peers;
 use crate::{PeerId, Time};
@@ -41,8 +41,7 @@ impl Seeder {
         let burst = lanes.iter().find_map(|&lane| {
             let entry = self.best_entry(now, lane, contacts, peers)?;
             // A group's burst has room for lost chunks too, and ends with the group.
-            let chunks_left =
-                if self.is_by_group { 2 * self.layout.group_size() } else { self.burst_chunks };
+            let chunks_left = if self.is_by_group { 2 } else { 1 } * self.burst_chunks;
             Some(Burst { lane, entry, chunks_left })
         });
         burst.or_else(|| {
@@ -108,7 +107,7 @@ impl Seeder {
     }
 
     /// The delay that one more burst through this entry would add.
-    fn cost_ms(
+    pub(super) fn cost_ms(
         &self,
         now: Time,
         peer: PeerId,
@@ -130,8 +129,13 @@ impl Seeder {
             .max(self.tuning.usual_load);
         let uplink = contacts.uplink(peer).min(self.tuning.max_uplink * cost.mean_uplink);
         let relayed = load * uplink / cost.mean_uplink;
+        let each = copy_time(self.layout, &self.epoch, uplink);
+        let seeds = self.entries.seeds(peer).iter();
+        let idle_at = seeds.fold(Time::ZERO, |at, seed| at.max(seed.given_at) + each);
+        let copying = (idle_at - now) + each * self.burst_chunks / 2;
 
         contacts.one_way_ms(peer, &peers.links)
+            + self.tuning.copy_gain * copying.as_secs_f64() * 1e3
             + cost.load_ms(relayed + copied, uplink)
             + self.tuning.concentration_ms * part
             + self.doubt_ms(now, peer, lane, contacts)

@@ -38,7 +38,7 @@ use crate::cx::Cx;
 use crate::overlay::Contacts;
 use crate::peers::Peers;
 use crate::signal::{Service, Signal};
-use crate::tunable::tunable;
+use crate::tunable::{millis, tunable};
 use crate::wire::{Hop, PieceId};
 use crate::{BlockId, Epoch, Incident, IndexSet, PeerId, Purpose, Time};
 
@@ -47,6 +47,12 @@ tunable! {
     scarce_rounds = 160.0;
     /// Where uplink is plentiful, they go in this many. Longer bursts cost less CPU at every hop.
     min_rounds = 32.0, at least 1.0;
+    /// A burst has no more chunks than a usual entry copies to its lane in this long. If that is a whole
+    /// group, the group is the burst: the last of it then waits less than a proof would take to cross.
+    burst_copy_ms = 35.0;
+    /// The time until an entry would have copied a burst counts this many times, since it holds up the
+    /// entry's subscribers too.
+    copy_gain = 3.0;
     /// What it costs to give one entry the whole of a lane. It might be withholding.
     concentration_ms = 300.0;
     /// What an entry costs until most monitors have had one of its seeds. One in three may be a liar.
@@ -112,8 +118,10 @@ pub(super) struct Seeder {
     rounds: u32,
     budget: Budget,
     burst_chunks: u32,
-    /// Whether a burst is a group with its proof. Where lanes are few, copies from different entries
-    /// fall far out of step, and a chunk would wait long for a proof that took another way.
+    /// How many chunks a usual entry copies to its lane in the time that a burst may take.
+    copyable: u32,
+    /// Whether a burst is a group with its proof, so that no chunk waits for a proof that took another
+    /// way. That wait is long where lanes are few, since copies from different entries fall out of step.
     is_by_group: bool,
     burst: Option<Burst>,
     /// Proofs for entries that got chunks of a group, and not its proof from their lane-mate.
@@ -148,6 +156,8 @@ impl Seeder {
         let layout = label.commitment().layout();
         let lanes = contacts.lane_count() as u32;
         let rounds = (tuning.scarce_rounds * contacts.cost().scarcity()).max(tuning.min_rounds);
+        let each = copy_time(layout, contacts.epoch(), contacts.cost().mean_uplink);
+        let copyable = millis(tuning.burst_copy_ms).div_duration_f64(each) as u32;
         let mut seeder = Self {
             tuning,
             block: label.id(),
@@ -157,14 +167,15 @@ impl Seeder {
             rounds: rounds as u32,
             limit: layout.n(),
             burst_chunks: 1,
+            copyable,
             lanes: (0..lanes).map(|_| Lane::default()).collect(),
-            is_by_group: layout.groups() >= tuning.whole_groups as u32 * lanes * lanes,
+            is_by_group: layout.group_size() <= copyable.max(SMALL_GROUP)
+                || layout.groups() >= tuning.whole_groups as u32 * lanes * lanes,
             entries: Entries::default(),
             monitors: Monitors::new(layout.n()),
             earlier: Findings::default(),
             budget: Budget::new(now, layout, contacts.cost(), tuning),
             burst: None,
-
             owed_proofs: VecDeque::new(),
             last_seed_at: now,
             blocked_until: now,
@@ -213,9 +224,9 @@ impl Seeder {
     /// Seeds stop when so many chunks have been placed.
     pub fn limit_to(&mut self, chunks: u32) {
         let Self { layout, rounds, .. } = *self;
-        let least = if layout.group_size() <= SMALL_GROUP { layout.group_size() } else { 1 };
         let burst = chunks.min(layout.k()).div_ceil(self.lanes.len() as u32 * rounds);
-        self.burst_chunks = burst.clamp(least, MAX_BURST);
+        let burst = burst.min(self.copyable).clamp(1, MAX_BURST);
+        self.burst_chunks = if self.is_by_group { layout.group_size() } else { burst };
         self.limit = chunks;
     }
 
@@ -310,7 +321,6 @@ impl Seeder {
             && !self.will_have_proof(now, burst, group, contacts, peers)
         {
             id = PieceId::Proof(group as u16);
-            burst.chunks_left = burst.chunks_left.max(self.layout.group_size() / 4);
         } else {
             let lane = &mut self.lanes[burst.lane];
             lane.lost.pop_front().or_else(|| lane.queue.pop_front());
@@ -348,6 +358,7 @@ impl Seeder {
                 && doubt_ms(mate) < doubt_ms(burst.entry) + self.tuning.proof_doubt_ms
         };
         self.entries.has_proof(burst.entry, group)
+            || self.monitors.holds_any(burst.entry, self.layout.chunks_of(group))
             || contacts.live(burst.lane, &peers.links).any(will_copy)
     }
 
@@ -465,6 +476,12 @@ impl Seeder {
             "a chunk has vanished"
         );
     }
+}
+
+/// How long an entry with this `uplink` takes to copy one chunk to its lane. Lanes are of one size.
+fn copy_time(layout: Layout, epoch: &Epoch, uplink: f64) -> Duration {
+    let bytes = epoch.lanes().members(0).len() * layout.chunk_bytes();
+    Duration::from_secs_f64(bytes as f64 / uplink.max(1.0))
 }
 
 impl Lane {

@@ -9,6 +9,7 @@
 //! about one lane of five. So they speak for a young seed, and the whole sample for an older one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::{IndexSet, PeerId};
 
@@ -57,6 +58,11 @@ impl Monitors {
 
     pub fn has_reported(&self, monitor: PeerId) -> bool {
         self.reported.contains_key(&monitor)
+    }
+
+    /// Whether a monitor says that it holds any of these chunks.
+    pub fn holds_any(&self, monitor: PeerId, mut chunks: Range<u32>) -> bool {
+        self.reported.get(&monitor).is_some_and(|held| chunks.any(|index| held.contains(index)))
     }
 
     /// The share of its lane's monitors that lack a chunk. If there are none, all of them do.

@@ -23,6 +23,12 @@ const K: usize = 512;
 /// The test's slow receivers take much longer over this than monitors need to speak.
 const LARGE_K: usize = 4096;
 
+/// Bursts are a little shorter than groups, as they are in larger lanes. The time for copying
+/// is left out, since nothing here paces the seeds.
+fn tuning() -> Tuning {
+    Tuning { burst_copy_ms: 80.0, copy_gain: 0.0, ..Tuning::default() }
+}
+
 fn everybody() -> Vec<PeerId> {
     (1..16).map(PeerId).collect()
 }
@@ -37,7 +43,7 @@ fn count(picks: &[Pick], peer: PeerId) -> usize {
 
 impl Rig {
     fn new() -> Self {
-        Self::with(K, Tuning::default(), |_, _| {})
+        Self::with(K, tuning(), |_, _| {})
     }
 
     /// `prepare` is given the members of the lane before the block begins.
@@ -54,7 +60,7 @@ impl Rig {
     }
 
     fn prepared(prepare: impl FnOnce(&mut World, &[PeerId])) -> Self {
-        Self::with(K, Tuning::default(), prepare)
+        Self::with(K, tuning(), prepare)
     }
 
     /// Sends so many more chunks, each as soon as it may go, unless that takes longer than `span`.
@@ -109,7 +115,7 @@ impl Rig {
 #[test]
 fn every_piece_goes_once_to_a_member_of_its_lane_with_each_proof_before_its_chunks() {
     for k in [32, 100, K] {
-        let mut rig = Rig::with(k, Tuning::default(), |_, _| {});
+        let mut rig = Rig::with(k, tuning(), |_, _| {});
         let picks = rig.send(usize::MAX);
         assert_eq!(sorted(chunks(&picks)), sorted(0..2 * k as u16));
         let mut proofs = IndexSet::default();
@@ -136,11 +142,12 @@ fn lanes_are_fed_side_by_side_so_the_blocks_own_bytes_go_first_and_equal_entries
 }
 
 #[test]
-fn bursts_grow_with_the_block_up_to_a_limit_and_a_small_group_is_not_split() {
-    let tuning = Tuning { scarce_rounds: 0.0, min_rounds: 32.0, ..Tuning::default() };
+fn bursts_grow_with_the_block_while_they_are_soon_copied_and_a_small_group_is_not_split() {
+    let tuning = Tuning { scarce_rounds: 0.0, min_rounds: 32.0, ..tuning() };
     let scarce = Tuning { scarce_rounds: 1000.0, ..tuning };
-    let cases = [(128, tuning, 4), (640, tuning, 5), (640, scarce, 1), (9000, tuning, MAX_BURST)];
-    for (k, tuning, burst) in cases {
+    let slow = Tuning { burst_copy_ms: 12.0, ..tuning };
+    let cases = [(128, slow, 4), (640, tuning, 5), (640, scarce, 1), (9000, slow, 2)];
+    for (k, tuning, burst) in cases.into_iter().chain([(9000, tuning, MAX_BURST)]) {
         let picks = Rig::with(k, tuning, |_, _| {}).send(MAX_BURST as usize + 1);
         let first = picks.iter().take_while(|pick| pick.peer == picks[0].peer);
         assert_eq!(chunks(first).len(), burst as usize);
@@ -149,7 +156,7 @@ fn bursts_grow_with_the_block_up_to_a_limit_and_a_small_group_is_not_split() {
 
 #[test]
 fn unacknowledged_seeds_stop_at_the_margin_and_then_go_slowly_until_acknowledgements_come() {
-    let mut rig = Rig::with(LARGE_K, Tuning::default(), |_, _| {});
+    let mut rig = Rig::with(LARGE_K, tuning(), |_, _| {});
     let piece = Sample::new(SLOT, 32).piece(Chunk(0), Hop::Seed);
     let peers: Vec<_> = (1..16).map(PeerId).collect();
     let packets = pick!(peers, peer => rig.world.carry(*peer, piece.clone()));
@@ -170,8 +177,7 @@ fn unacknowledged_seeds_stop_at_the_margin_and_then_go_slowly_until_acknowledgem
 
 /// A large block, and a member of the lane that costs far less than the others.
 fn with_cheap_entry() -> (Rig, PeerId) {
-    let tuning =
-        Tuning { concentration_ms: 0.0, loss_ms: 0.0, doubt_gain: 0.0, ..Tuning::default() };
+    let tuning = Tuning { concentration_ms: 0.0, loss_ms: 0.0, doubt_gain: 0.0, ..tuning() };
     let rig = Rig::with(LARGE_K, tuning, |world, members| {
         members[1..].iter().for_each(|&peer| world.measure(peer, ms(900)));
         world.measure(members[0], ms(1));
@@ -199,7 +205,7 @@ fn an_entry_gets_only_its_part_of_the_margin_until_well_over_half_of_the_monitor
 #[test]
 fn an_entry_that_loses_its_seeds_costs_more_and_can_waste_only_its_part_of_the_margin() {
     let (mut rig, cheap) = with_cheap_entry();
-    rig.seeder.tuning.loss_ms = Tuning::default().loss_ms;
+    rig.seeder.tuning.loss_ms = tuning().loss_ms;
     rig.seeder.tuning.unproven_ms = 0.0;
     rig.confirms = true;
     while let [.., pick] = rig.send(1)[..] {
@@ -216,13 +222,45 @@ fn an_entry_that_loses_its_seeds_costs_more_and_can_waste_only_its_part_of_the_m
 }
 
 #[test]
-fn where_lanes_are_few_a_group_goes_whole_to_one_entry_behind_its_proof() {
-    let tuning = Tuning { whole_groups: 4.0, ..Tuning::default() };
-    let picks = Rig::with(LARGE_K, tuning, |_, _| {}).send(LARGE_K);
-    for group in picks.chunks(33) {
-        assert!(matches!(group[0].id, Proof(_)));
-        assert!(group.iter().all(|pick| pick.peer == group[0].peer));
+fn where_lanes_are_few_or_copying_is_quick_a_group_goes_whole_to_one_entry_behind_its_proof() {
+    for tuning in
+        [Tuning { whole_groups: 4.0, ..tuning() }, Tuning { burst_copy_ms: 200.0, ..tuning() }]
+    {
+        let picks = Rig::with(LARGE_K, tuning, |_, _| {}).send(LARGE_K);
+        for group in picks.chunks(33) {
+            assert!(matches!(group[0].id, Proof(_)));
+            assert!(group.iter().all(|pick| pick.peer == group[0].peer));
+        }
     }
+}
+
+#[test]
+fn an_entry_that_is_still_copying_its_last_seeds_costs_more_until_it_is_done() {
+    let (mut rig, cheap) = with_cheap_entry();
+    rig.seeder.tuning.copy_gain = Tuning::default().copy_gain;
+    let cost_ms = |rig: &Rig| {
+        let contacts = rig.world.overlays.of(&rig.world.epoch).contacts();
+        rig.seeder.cost_ms(rig.world.now(), cheap, rig.lane, contacts, &rig.world.peers)
+    };
+    (0..200).for_each(|index| rig.seeder.entries.give_chunk(rig.world.now(), cheap, index));
+    let costs = [2000, 1000, 0].map(|wait| (cost_ms(&rig), rig.world.wait(ms(wait))).0);
+    assert!(costs[0] > costs[1] + 200.0 && costs[1] == costs[2], "{costs:?}");
+}
+
+#[test]
+fn an_entry_that_reports_a_chunk_of_a_group_is_not_sent_its_proof() {
+    let mut rig = Rig::new();
+    let (entry, lane) = (rig.members[0], rig.lane);
+    let has_proofs = |rig: &Rig| {
+        let contacts = rig.world.overlays.of(&rig.world.epoch).contacts();
+        let (burst, World { cx, peers, .. }) = (Burst { lane, entry, chunks_left: 1 }, &rig.world);
+        [0, 4]
+            .map(|at| rig.seeder.will_have_proof(cx.now, &burst, lane as u32 + at, contacts, peers))
+    };
+    assert_eq!(has_proofs(&rig), [false, false]);
+    let held = IndexSet::from_iter([16 * lane as u32]);
+    rig.world.call(|_, env| rig.seeder.on_holding(entry, &held, env));
+    assert_eq!(has_proofs(&rig), [true, false]);
 }
 
 #[test]
@@ -334,7 +372,7 @@ fn an_entry_that_lacks_a_proof_gets_it_once_and_only_for_chunks_that_it_was_give
 
 #[test]
 fn a_dead_lanes_chunks_go_to_anybody_but_only_last_and_after_time_for_a_handshake() {
-    let mut rig = Rig::with(K, Tuning::default(), |world, members| {
+    let mut rig = Rig::with(K, tuning(), |world, members| {
         members.iter().for_each(|&peer| world.peers.links.end_session(&mut world.cx, peer));
     });
     let mut early = rig.send_within(usize::MAX, ORPHAN_AFTER - NANO);
@@ -368,7 +406,7 @@ fn a_block_that_has_spread_gets_no_more_seeds_whatever_monitors_say() {
 #[test]
 fn a_proof_goes_some_chunks_before_its_own() {
     let lead = 8;
-    let tuning = Tuning { proof_lead: lead as f64 / 8192.0, ..Tuning::default() };
+    let tuning = Tuning { proof_lead: lead as f64 / 8192.0, ..tuning() };
     let mut rig = Rig::with(4096, tuning, |_, _| {});
     let picks = rig.send(1024);
     let lane: Vec<_> =

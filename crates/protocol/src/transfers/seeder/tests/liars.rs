@@ -133,7 +133,7 @@ fn a_lane_whose_seeds_nobody_confirms_is_still_fed() {
 fn a_third_that_seem_best_in_every_way_get_under_half_of_a_short_block() {
     let liars: Vec<_> = everybody().into_iter().step_by(3).collect();
     for k in [32, 100] {
-        let mut rig = Rig::with(k, Tuning::default(), |world, _| {
+        let mut rig = Rig::with(k, tuning(), |world, _| {
             outside(&liars).into_iter().for_each(|peer| world.miss_probes(peer, 1));
         });
         rig.send_within(usize::MAX, ms(500));
@@ -147,7 +147,7 @@ fn if_every_chunk_has_gone_and_none_has_spread_they_all_go_again() {
     rig.send(usize::MAX);
     rig.tick();
     assert!(!rig.seeder.has_work());
-    rig.world.wait(2 * millis(Tuning::default().monitor_ms));
+    rig.world.wait(2 * millis(tuning().monitor_ms));
     rig.tick();
     assert!(rig.seeder.lanes.iter().all(|lane| lane.sent == 0));
 }
@@ -155,7 +155,7 @@ fn if_every_chunk_has_gone_and_none_has_spread_they_all_go_again() {
 #[test]
 fn a_few_early_bursts_go_by_lot_however_cheap_one_entry_seems() {
     for samples in [0, 2] {
-        let tuning = Tuning { samples: samples as f64, ..Tuning::default() };
+        let tuning = Tuning { samples: samples as f64, ..tuning() };
         let mut rig = Rig::with(K, tuning, |world, members| {
             let mut config = config(ME);
             config.tuning.overlay.entries = 15.0;
