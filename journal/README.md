@@ -36,6 +36,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [First light](first-light.md) and [the figures of the first release](figures-of-the-first-release.md), which later versions are measured against.
 - [Winning back what the rewrite lost](winning-back.md): probes, proofs, reordering and a standing sample.
 - [The last milliseconds](the-last-milliseconds.md) of the tightest scenario, and what fresh seeds found.
+- [The time that copying takes](the-time-to-copy.md): what slowed ten thousand validators, and gigabit links too.
 - [One scheduler](one-scheduler.md), scavenging in place of waiting for a pause, and reserving a downlink.
 - [Catching up beside live blocks](catching-up.md), and [overlapping blocks](overlapping-blocks.md).
 - [Where the CPU goes](cpu.md), and why a block does not [start before it is encoded](starting-early.md).

@@ -21,6 +21,26 @@ So the aim of 1.90 s is what a network with no backlog and no bad luck would tak
 router, three weights in the choice of entries, larger grants, and probing later for a seed that is not acknowledged. None moved the median by more than 8 ms, and the first two give up
 insurance that real processes need.
 
+We later looked for 40 ms more, packet by packet, and did not find them. This is all that is not a chunk, on one block's uplinks.
+
+| ms of the uplink | the proposer | a relay |
+|---|--:|--:|
+| proofs | 66, of which 16 are second copies or for groups that are hardly begun | 59 |
+| headers | 13 | 1 |
+| probes: as it begins, of the dead, and after a lost packet | 14 | 6 |
+| acknowledgements and reports | 0 | 13 |
+
+The relays' uplinks are 97% full, so half of what the proposer saves comes back as backlog. A chunk takes 50 ms from the proposer's wire to the median receiver at first, and 75 at the end.
+Each hop has the pacer's queue, and about 8 ms in front of a downlink that is 90% full. On ten paired seeds:
+
+| | p50 | p99 |
+|---|--:|--:|
+| probes of silent links back off, and a seed's lost acknowledgement waits for the next seed | −6 ± 5 | −1 ± 5 |
+| and a pacer's queue of 4 ms instead of 12 | −13 ± 3 | −12 ± 4 |
+| [the backlog in an entry's cost](the-time-to-copy.md), on eight seeds | −2 ± 7 | +1 ± 9 |
+
+We kept neither of the first two. Hashes of 20 bytes would save 22 ms, but a proposer could then find two chunks with one hash in 2^80 steps, and split the verdict.
+
 ## The blocks that broke the must
 
 The usual block was in time. About one in fifty was not, and that is enough for a p99. Listing each late block with its proposer's counters showed two kinds.
@@ -75,7 +95,7 @@ outside the core. So three entries had over two blocks each to copy. The sample 
 
 The rows differ in other code too, so they do not prove that, and twelve entries are no better than seven. The second and last rows differ by 90 ms with the same sample. We suspect `09b60a2`, which doubts an
 entry from its first unconfirmed seed, since copying is slow here, but have not tested that. Nodes also have about twice the links that they had in the first release, and their control messages are often held back
-for want of budget. We would look there next.
+for want of budget. [The cause was neither](the-time-to-copy.md): seeds queued at slow entries.
 
 ## What still misses
 
@@ -86,7 +106,7 @@ for want of budget. We would look there next.
 - **Catching up** misses its bound of 1.5 floors and a second at one node in some seeds, by up to 0.45 s. In `faults/catch-up`, two seeds of five, that node had proposed in the four slots before it lost its disk.
   It cannot know when it published, so it [restarts under the cap](catching-up.md), and for 6 s can afford only seven handshakes a second.
 - **`five-regions`**: the proposer sends 2.42 to 2.47 times its block of 746 kB. That keeps promise 4, which allows a small block 256 kB more. Seeds are 2.11, proofs 0.09, headers 0.045,
-  and the rest is receipts' acknowledgements and reports of load to 190 links.
+  and the rest is receipts' acknowledgements and reports of load to 190 links. [Those now go to fewer](the-time-to-copy.md#reports-of-load).
 
 ## The simulator's speed
 
