@@ -9,10 +9,10 @@
 //! one chunk depends on is there twice, so a flipped bit costs one chunk at most. Both manifests
 //! start on a page: recovery knows where to look, and no save rewrites a page of an earlier one.
 //!
-//! A batch is usually a whole block. It is written straight from the block's buffers, and a read
-//! takes only the chunks that it names.
+//! A batch is usually a whole block. It is written in whole pages, which bypass the page cache, and a
+//! read takes only the chunks that it names.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
@@ -22,8 +22,9 @@ use swell_protocol::{Header, IndexSet, ToSave};
 use crate::disk::{File, PAGE_BYTES};
 use crate::frame::Seal;
 
-/// Small parts are gathered into writes of this size, which stay in the processor's cache.
-const WRITE_BYTES: usize = 256 << 10;
+/// A batch is gathered into writes of this size: few, since each waits for the disk, and small enough
+/// to stay in the processor's cache.
+const WRITE_BYTES: usize = 1 << 20;
 /// A whole batch is checked this much at a time, so that starting a node takes little memory.
 const CHECK_BYTES: usize = 512 << 10;
 
@@ -85,14 +86,14 @@ impl Batch {
         let padding = |from: u64, to: u64| &[0; PAGE_BYTES][..(to - from) as usize];
         let second = self.second_manifest();
 
-        let mut out = BufWriter::with_capacity(WRITE_BYTES, Appender { file, at: self.start });
+        let mut out = Appender::new(file, self.start..self.end());
         out.write_all(&seal.frame(name, self.start, &manifest))?;
         proofs().chain(chunks).chain(proofs()).try_for_each(|part| out.write_all(part))?;
         out.write_all(padding(self.body() + self.body_bytes() as u64, second))?;
         out.write_all(&seal.frame(name, second, &manifest))?;
         out.write_all(padding(second + self.manifest_bytes as u64, self.end()))?;
         out.flush()?;
-        assert_eq!(out.get_ref().at, self.end(), "a batch is not as long as its manifest says");
+        assert_eq!(out.at, self.end(), "a batch is not as long as its manifest says");
         Ok(())
     }
 
@@ -228,20 +229,37 @@ impl Batch {
     }
 }
 
-/// Writes to a file from an offset on.
+/// Appends to a file from memory that starts on a page.
 struct Appender<'a> {
     file: &'a dyn File,
     at: u64,
+    /// What has yet to be written is from `start` on. It never grows beyond its first allocation.
+    buffer: Vec<u8>,
+    start: usize,
+}
+
+impl<'a> Appender<'a> {
+    fn new(file: &'a dyn File, place: Range<u64>) -> Self {
+        let bytes = WRITE_BYTES.min((place.end - place.start) as usize);
+        let mut buffer = Vec::<u8>::with_capacity(PAGE_BYTES + bytes);
+        let start = buffer.as_ptr().align_offset(PAGE_BYTES);
+        buffer.resize(start, 0);
+        Self { file, at: place.start, buffer, start }
+    }
 }
 
 impl Write for Appender<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.write_at(self.at, bytes)?;
-        self.at += bytes.len() as u64;
-        Ok(bytes.len())
+        let end = self.start + WRITE_BYTES;
+        if self.buffer.len() == end {
+            self.flush()?;
+        }
+        self.buffer.write(&bytes[..bytes.len().min(end - self.buffer.len())])
     }
 
     fn flush(&mut self) -> io::Result<()> {
+        self.file.write_at(self.at, &self.buffer[self.start..])?;
+        self.at += self.buffer.drain(self.start..).len() as u64;
         Ok(())
     }
 }

@@ -72,8 +72,21 @@ impl Directory {
     fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
         let path = self.0.join(name);
         let file = OpenOptions::new().read(true).write(true).create(create).open(&path)?;
-        Ok(Box::new(Named { file, path }))
+        let direct = create.then(|| open_direct(&path)).flatten();
+        Ok(Box::new(Named { file, direct, path }))
     }
+}
+
+/// Opens a file for writes that bypass the page cache, if its file system has those.
+fn open_direct(path: &Path) -> Option<fs::File> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{Mode, OFlags, open};
+        let flags = OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+        open(path, flags, Mode::empty()).ok().map(fs::File::from)
+    }
+    #[cfg(not(target_os = "linux"))]
+    None
 }
 
 fn make_directory(path: &Path) -> io::Result<()> {
@@ -121,6 +134,9 @@ impl Disk for Directory {
 #[derive(Debug)]
 struct Named {
     file: fs::File,
+    /// The same file, for writing whole pages. Most blocks are never read again, so in the page cache
+    /// they would only cost a copy and fresh memory, and push out what the chain has there.
+    direct: Option<fs::File>,
     path: PathBuf,
 }
 
@@ -134,6 +150,16 @@ impl File for Named {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let edges = [offset as usize, bytes.as_ptr().addr(), bytes.len()];
+        if let Some(direct) = &self.direct
+            && edges.iter().all(|edge| edge.is_multiple_of(PAGE_BYTES))
+        {
+            match direct.write_all_at(bytes, offset) {
+                // The device's blocks are larger than a page, or a write stopped within one.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                outcome => return outcome,
+            }
+        }
         self.file.write_all_at(bytes, offset)
     }
 
