@@ -112,7 +112,7 @@ impl Budget {
 
         // This is where a block will be coded. The server holds a body to its declared length.
         hold.grow_to(length)?;
-        let mut whole = Buffer::zeroed(length);
+        let mut whole = Buffer::for_overwriting(length);
         let mut filled = 0;
         let mut next = Some(Bytes::from(start));
         while let Some(part) = next {
@@ -122,7 +122,7 @@ impl Budget {
             drop(part);
             next = next_part().await?;
         }
-        Ok((whole.freeze(), hold))
+        Ok((whole.freeze().slice(..filled), hold))
     }
 }
 

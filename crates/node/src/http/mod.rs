@@ -40,6 +40,9 @@ use scrapes::Scrapes;
 /// backlog of blocks at once, and each one beyond them is retried only after a second.
 const BACKLOG: i32 = 1024;
 
+/// So little of an answer waits in the kernel that the client finds it still in the processor's cache.
+const SEND_BUFFER_BYTES: usize = 256 << 10;
+
 /// A chain needs one stream of events, and each costs a copy of every event.
 const MAX_EVENT_STREAMS: usize = 64;
 
@@ -146,7 +149,13 @@ impl Server {
             setting,
             cause,
         })?;
-        socket2::SockRef::from(&listener).listen(BACKLOG)?;
+        let socket = socket2::SockRef::from(&listener);
+        // Connections inherit both settings, and are only slower without them. Loopback has no
+        // congestion, so a system's default that paces, such as BBR, would cost timers for nothing.
+        socket.set_send_buffer_size(SEND_BUFFER_BYTES).ok();
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_congestion(b"reno").ok();
+        socket.listen(BACKLOG)?;
         listener.set_nonblocking(true)?;
         Ok(Self { listener, token })
     }
