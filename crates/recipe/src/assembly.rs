@@ -169,19 +169,18 @@ fn find_known(ids: &ShortIds, steps: &[Step], known: &Shelf, sources: &mut [Sour
         return Vec::new();
     }
     wanted.sort_unstable();
-    // Most cached items are not wanted, and a bit for each id shows that at once.
-    let shift = 8 * ID_BYTES as u32 - (32 * wanted.len()).ilog2().max(6);
-    let bit = |id: u64| ((id >> shift) as usize / 64, 1u64 << ((id >> shift) % 64));
-    let mut filter = vec![0; 1 << (8 * ID_BYTES as u32 - shift - 6)];
-    wanted.iter().map(|&((id, _), _)| bit(id)).for_each(|(word, bit)| filter[word] |= bit);
+    // Honest ids are spread evenly, so their first bits lead to one or two of them, or more often to none.
+    let shift = 8 * ID_BYTES as u32 - (2 * wanted.len()).ilog2();
+    let mut starts = vec![0u32; (1 << (8 * ID_BYTES as u32 - shift)) + 1];
+    wanted.iter().for_each(|&((id, _), _)| starts[(id >> shift) as usize + 1] += 1);
+    (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
 
     let first_wanting = |place: usize| {
         let item = known.at(place);
-        let id = ids.of(item.digest());
-        Some(bit(id)).filter(|&(word, bit)| filter[word] & bit != 0)?;
-        let key = (id, item.bytes().len() as u32);
-        let first = wanted.partition_point(|(wanted, _)| *wanted < key);
-        (wanted.get(first)?.0 == key).then_some((first, place))
+        let key = (ids.of(item.digest()), item.bytes().len() as u32);
+        let [start, end] = [0, 1].map(|next| starts[(key.0 >> shift) as usize + next] as usize);
+        let first = start + wanted[start..end].partition_point(|(wanted, _)| *wanted < key);
+        (first < end && wanted[first].0 == key).then_some((first, place))
     };
     let places = (0..known.len()).into_par_iter().with_min_len(MIN_TASK_ITEMS);
     let mut matches: Vec<_> = places.filter_map(first_wanting).collect();
