@@ -83,13 +83,15 @@ enum Command {
 }
 
 /// A block's packets are all freed at once, and as many are allocated again a few seconds later. Left
-/// to itself glibc gives that memory back in between, and each page is then faulted in afresh.
+/// to itself glibc gives that memory back in between, and each page is then faulted in afresh. It
+/// would also grow each thread's heap a few pages at a time, under a lock that stops all their faults.
 #[allow(unsafe_code)]
 fn keep_freed_memory() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: this only sets two thresholds of the allocator, and no other thread has started.
+    // SAFETY: this only sets thresholds of the allocator, and no other thread has started.
     unsafe {
         libc::mallopt(libc::M_TRIM_THRESHOLD, 64 << 20);
+        libc::mallopt(libc::M_TOP_PAD, 64 << 20);
         libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
     }
 }
