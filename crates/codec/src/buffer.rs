@@ -183,7 +183,7 @@ mod tests {
         const LARGE: usize = 50_000_000;
         let is_kept = || SPARES.lock().unwrap().iter().any(|spare| spare.map.len() > LARGE);
         drop(Buffer::for_overwriting(LARGE));
-        (0..SPARE_LIFE).for_each(|_| crate::prepare(crate::Layout::of(1000).unwrap()));
+        (0..SPARE_LIFE).for_each(|_| crate::prepare(&[crate::Layout::of(1000).unwrap()]));
         assert!(!is_kept());
     }
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 
 use crate::{
-    Chunk, Commitment, Encoded, Layout, MIN_TASK_BYTES, Pieces,
+    Chunk, Commitment, Encoded, Layout, Pieces,
     buffer::Buffer,
     code::{self, Row},
     encoded::Chunks,
@@ -114,10 +114,12 @@ impl Draft {
         }
         self.complete(parity.get(..self.need() as usize)?);
 
-        let chunks = Chunks { head: self.originals.freeze(), tail: self.parity.freeze() };
         // A strip with fewer holes computes some of the given parity afresh, and to other bytes if the
-        // draft is wrong. So only the originals are sure to be as they were checked.
-        Encoded::verify(commitment, chunks, originals).map(Arc::new)
+        // draft is wrong. So only what every strip has used is sure to be as it was checked.
+        let used_by_all = self.holes.by_strip().into_iter().min().unwrap_or(0) as usize;
+        let unchanged = &chunks[..originals.len() + used_by_all];
+        let chunks = Chunks { head: self.originals.freeze(), tail: self.parity.freeze() };
+        Encoded::verify(commitment, chunks, unchanged).map(Arc::new)
     }
 
     /// Computes the holes and the rest of the parity. Each strip uses as much of `given` as it needs.
@@ -127,33 +129,46 @@ impl Draft {
         if given.is_empty() {
             let originals = self.originals.chunks(chunk_bytes).map(Row::Known);
             let parity = self.parity.chunks_mut(chunk_bytes).map(Row::Missing);
-            return code::complete(originals.chain(parity).collect());
+            return code::complete(k, originals, parity);
         }
 
-        let needs = self.holes.by_strip();
-        let mut strips = Vec::from_iter(needs.iter().map(|_| Vec::with_capacity(2 * k)));
-        let holes = self.holes.cells.chunks(needs.len());
-        for (chunk, holes) in self.originals.chunks_mut(chunk_bytes).zip(holes) {
-            for ((cell, &hole), strip) in chunk.chunks_mut(STRIP_BYTES).zip(holes).zip(&mut strips)
-            {
-                strip.push(if hole { Row::Missing(cell) } else { Row::Known(cell) });
-            }
+        // For each parity chunk, how many of those given come before it.
+        let mut ranks = vec![u32::MAX; k];
+        for (rank, chunk) in (0..).zip(given) {
+            let row = chunk.index() as usize - k;
+            self.parity[row * chunk_bytes..][..chunk_bytes].copy_from_slice(chunk.bytes());
+            ranks[row] = rank;
         }
-        let mut given = (0..).zip(given).peekable();
-        for (index, chunk) in (layout.k()..).zip(self.parity.chunks_mut(chunk_bytes)) {
-            let nth = given.next_if(|(_, given)| given.index() == index).map(|(nth, given)| {
-                chunk.copy_from_slice(given.bytes());
-                nth
-            });
-            for ((cell, &need), strip) in chunk.chunks_mut(STRIP_BYTES).zip(&needs).zip(&mut strips)
-            {
-                let is_used = nth.is_some_and(|nth: u32| nth < need);
-                strip.push(if is_used { Row::Known(cell) } else { Row::Missing(cell) });
+
+        // Each task takes neighbouring strips, and cuts them off its part of the chunks one by one.
+        let (needs, holes) = (self.holes.by_strip(), &self.holes.cells);
+        let halves = [&mut self.originals, &mut self.parity];
+        let mut rest = Vec::from_iter(halves.into_iter().flat_map(|it| it.chunks_mut(chunk_bytes)));
+        let count = code::tasks(k, chunk_bytes / COLUMN_BYTES).min(needs.len());
+        let tasks = Vec::from_iter((0..count).map(|task| {
+            let strips = task * needs.len() / count..(task + 1) * needs.len() / count;
+            let parts = rest.iter_mut().map(|chunk| cut(chunk, strips.len()));
+            (Vec::from_iter(parts), strips)
+        }));
+        tasks.into_par_iter().for_each(|(mut parts, strips)| {
+            for strip in strips {
+                let row = |(part, is_known)| match cut(part, 1) {
+                    cell if is_known => Row::Known(cell),
+                    cell => Row::Missing(cell),
+                };
+                let is_whole = holes[strip..].iter().step_by(needs.len()).map(|&hole| !hole);
+                let is_used = ranks.iter().map(|&rank| rank < needs[strip]);
+                let (originals, parity) = parts.split_at_mut(k);
+                let originals = originals.iter_mut().zip(is_whole).map(row);
+                code::complete(k, originals, parity.iter_mut().zip(is_used).map(row));
             }
-        }
-        let strips_in_a_task = (MIN_TASK_BYTES / (2 * k * STRIP_BYTES)).max(1);
-        strips.into_par_iter().with_min_len(strips_in_a_task).for_each(code::complete);
+        });
     }
+}
+
+/// Takes so many strips from the start of `part`. A chunk's last strip may be narrow.
+fn cut<'a>(part: &mut &'a mut [u8], strips: usize) -> &'a mut [u8] {
+    part.split_off_mut(..part.len().min(strips * STRIP_BYTES)).expect("it is that long")
 }
 
 impl fmt::Debug for Holes {

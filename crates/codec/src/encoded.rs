@@ -45,7 +45,11 @@ pub fn encode(block: Bytes) -> Result<Encoded, TooLarge> {
     padded.fill(0);
     padded[..block.len() - head.len()].copy_from_slice(&block[head.len()..]);
     let originals = head.chunks(chunk_bytes).chain(padded.chunks(chunk_bytes)).map(Row::Known);
-    code::complete(originals.chain(parity.chunks_mut(chunk_bytes).map(Row::Missing)).collect());
+    code::complete(
+        layout.k() as usize,
+        originals,
+        parity.chunks_mut(chunk_bytes).map(Row::Missing),
+    );
 
     Ok(Encoded::commit(layout, block, Chunks { head, tail: tail.freeze() }, &[]))
 }

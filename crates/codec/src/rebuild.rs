@@ -35,13 +35,15 @@ pub struct TooFew {
     pub need: u32,
 }
 
-/// Gets memory ready for rebuilding or encoding a block of this layout on the current rayon pool, so
-/// that neither need wait for the system to find it.
-pub fn prepare(layout: Layout) {
+/// Gets memory ready for rebuilding or encoding blocks of these layouts, one after another, on the
+/// current rayon pool. Then none need wait for the system to find it.
+pub fn prepare(layouts: &[Layout]) {
     crate::buffer::pass_over_spares();
-    let (k, chunk_bytes) = (layout.k() as usize, layout.chunk_bytes());
-    let halves = [(); 2].map(|()| Buffer::zeroed((k + 1) * chunk_bytes));
-    drop((halves, code::work_areas(k, chunk_bytes / crate::layout::COLUMN_BYTES)));
+    let Some(&largest) = layouts.iter().max_by_key(|layout| layout.block_bytes()) else { return };
+    let half =
+        |layout: &Layout| Buffer::for_overwriting((layout.k() as usize + 1) * layout.chunk_bytes());
+    let halves = Vec::from_iter(layouts.iter().chain(layouts).map(half));
+    drop((halves, code::work_areas(largest)));
 }
 
 /// Reaches the verdict on a block from `k` or more of its chunks, on the current rayon pool.
@@ -96,6 +98,8 @@ fn decode(layout: Layout, checked: &[Chunk]) -> Chunks {
             place.copy_from_slice(bytes);
             Row::Known(place)
         });
-    code::complete(rows.collect());
+    let mut originals: Vec<_> = rows.collect();
+    let parity = originals.split_off(layout.k() as usize);
+    code::complete(parity.len(), originals.into_iter(), parity.into_iter());
     Chunks { head: head.freeze(), tail: tail.freeze() }
 }

@@ -13,6 +13,7 @@ use std::{
         __m128i, __m256i, _mm256_and_si256, _mm256_broadcastsi128_si256, _mm256_set1_epi8,
         _mm256_shuffle_epi8, _mm256_srli_epi64, _mm256_xor_si256,
     },
+    ops::Range,
     sync::LazyLock,
 };
 
@@ -21,6 +22,7 @@ use bytemuck::cast;
 use super::{
     field::{self, Element},
     kernel::{self, Column, Kernel},
+    transform::{Known, Missing},
 };
 
 /// So many columns of each part go through every level of a transform while in the nearest cache.
@@ -33,12 +35,11 @@ type Halves = [__m256i; 2];
 type Lookups = [[__m128i; 4]; 2];
 
 /// The lookups for each value of a constant's low byte, and then of its high byte.
-static LOOKUPS: LazyLock<Vec<Lookups>> = LazyLock::new(|| {
-    [0, 8].iter().flat_map(|shift| (0..256).map(move |byte| lookups(byte << shift))).collect()
-});
+static LOOKUPS: LazyLock<[[Lookups; 256]; 2]> =
+    LazyLock::new(|| [0, 8].map(|shift| std::array::from_fn(|i| lookups((i as Element) << shift))));
 
 pub(super) struct Avx2 {
-    lookups: &'static [Lookups],
+    lookups: &'static [[Lookups; 256]; 2],
 }
 
 impl Avx2 {
@@ -49,8 +50,8 @@ impl Avx2 {
     #[inline]
     #[target_feature(enable = "avx2")]
     fn multiplier(&self, factor: Element) -> Multiplier {
-        let low = &self.lookups[usize::from(factor & 0xFF)];
-        let high = &self.lookups[256 + usize::from(factor >> 8)];
+        let low = &self.lookups[0][usize::from(factor & 0xFF)];
+        let high = &self.lookups[1][usize::from(factor >> 8)];
         let mut lookups = [[_mm256_set1_epi8(0); 4]; 2];
         for half in 0..2 {
             for nibble in 0..4 {
@@ -66,31 +67,101 @@ impl Avx2 {
     /// One multiplier fills half of the registers, so the levels take turns, on a tile at a time.
     #[target_feature(enable = "avx2")]
     fn transform<const INVERSE: bool>(&self, work: &mut [Column], parts: usize, coset: usize) {
+        if let (8, Ok(rows)) = (parts, work.try_into()) {
+            return self.single_columns::<INVERSE>(rows, coset);
+        }
         let (len, levels) = (work.len() >> parts.ilog2(), parts.ilog2());
         for start in (0..len).step_by(TILE_COLUMNS) {
             let end = len.min(start + TILE_COLUMNS);
             for step in 0..levels {
                 let depth = if INVERSE { levels - 1 - step } else { step };
-                let pairs = parts >> (depth + 1);
+                let half = work.len() >> (depth + 1);
                 for node in 0..1 << depth {
-                    let multiplier = self.multiplier((2 * ((coset << depth) + node)) as Element);
-                    let (xs, ys) = work[2 * node * pairs * len..].split_at_mut(pairs * len);
-                    for pair in 0..pairs {
-                        let tile = pair * len + start..pair * len + end;
-                        for (x, y) in xs[tile.clone()].iter_mut().zip(&mut ys[tile]) {
-                            multiplier.butterfly::<INVERSE>(x, y);
-                        }
+                    let factor = (2 * ((coset << depth) + node)) as Element;
+                    let (xs, ys) = work[2 * node * half..][..2 * half].split_at_mut(half);
+                    if len <= TILE_COLUMNS {
+                        self.butterflies::<INVERSE>(xs, ys, factor);
+                        continue;
+                    }
+                    for first in (0..half).step_by(len) {
+                        let tile = first + start..first + end;
+                        self.butterflies::<INVERSE>(&mut xs[tile.clone()], &mut ys[tile], factor);
                     }
                 }
             }
         }
     }
 
+    /// The bottom of a large block's transform, where a loop would cost more than its body.
+    #[target_feature(enable = "avx2")]
+    fn single_columns<const INVERSE: bool>(&self, rows: &mut [Column; 8], coset: usize) {
+        macro_rules! level {
+            ($depth:literal) => {
+                for (node, rows) in rows.as_chunks_mut::<{ 8 >> $depth }>().0.iter_mut().enumerate()
+                {
+                    let multiplier = self.multiplier((2 * ((coset << $depth) + node)) as Element);
+                    let (xs, ys) = rows.split_at_mut(4 >> $depth);
+                    for (x, y) in xs.iter_mut().zip(ys) {
+                        multiplier.butterfly::<INVERSE, false>(x, y);
+                    }
+                }
+            };
+        }
+        if INVERSE {
+            level!(2);
+            level!(1);
+            level!(0);
+        } else {
+            level!(0);
+            level!(1);
+            level!(2);
+        }
+    }
+
+    /// In the upper levels of a transform the factor is zero, or else in the subfield of 256 elements.
+    /// Inlined, these loops would run out of registers.
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    fn butterflies<const INVERSE: bool>(
+        &self,
+        xs: &mut [Column],
+        ys: &mut [Column],
+        factor: Element,
+    ) {
+        let pairs = xs.iter_mut().zip(ys);
+        if factor == 0 {
+            for (x, y) in pairs {
+                *y = cast(add(cast(*x), cast(*y)));
+            }
+        } else if factor < 256 {
+            let multiplier = self.multiplier(factor);
+            for (x, y) in pairs {
+                multiplier.butterfly::<INVERSE, true>(x, y);
+            }
+        } else {
+            let multiplier = self.multiplier(factor);
+            for (x, y) in pairs {
+                multiplier.butterfly::<INVERSE, false>(x, y);
+            }
+        }
+    }
+
+    #[target_feature(enable = "avx2")]
+    fn gather(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>) {
+        kernel::read(work, terms, columns, |to, from, factor| self.scale(to, from, factor));
+    }
+
+    #[target_feature(enable = "avx2")]
+    fn scatter(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>) {
+        kernel::write(work, terms, columns, |to, from, factor| self.scale(to, from, factor));
+    }
+
+    #[inline]
     #[target_feature(enable = "avx2")]
     fn scale(&self, to: &mut [Column], from: &[Column], factor: Element) {
         let multiplier = self.multiplier(factor);
         for (to, from) in to.iter_mut().zip(from) {
-            *to = cast(multiplier.times(cast(*from)));
+            *to = cast(multiplier.times::<false>(cast(*from)));
         }
     }
 
@@ -112,9 +183,14 @@ impl Kernel for Avx2 {
         unsafe { self.transform::<true>(work, parts, coset) }
     }
 
-    fn multiply(&self, to: &mut [Column], from: &[Column], factor: Element) {
+    fn read(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>) {
         // SAFETY: as in `fft`.
-        unsafe { self.scale(to, from, factor) }
+        unsafe { self.gather(work, terms, columns) }
+    }
+
+    fn write(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>) {
+        // SAFETY: as in `fft`.
+        unsafe { self.scatter(work, terms, columns) }
     }
 
     fn differentiate(&self, work: &mut [Column], width: usize) {
@@ -127,29 +203,35 @@ impl Kernel for Avx2 {
 struct Multiplier([[__m256i; 4]; 2]);
 
 impl Multiplier {
+    /// The low bytes span the subfield. So with a constant from there, they add nothing to the high.
     #[inline]
     #[target_feature(enable = "avx2")]
-    fn times(&self, [low, high]: Halves) -> Halves {
+    fn times<const SUBFIELD: bool>(&self, [low, high]: Halves) -> Halves {
         let mask = _mm256_set1_epi8(0x0F);
         let nibbles = [low, _mm256_srli_epi64::<4>(low), high, _mm256_srli_epi64::<4>(high)];
         let mut product = [_mm256_set1_epi8(0); 2];
         for (place, nibble) in nibbles.into_iter().enumerate() {
             let nibble = _mm256_and_si256(nibble, mask);
-            let [low, high] = [self.0[0][place], self.0[1][place]];
-            product =
-                add(product, [_mm256_shuffle_epi8(low, nibble), _mm256_shuffle_epi8(high, nibble)]);
+            for half in 0..if SUBFIELD && place < 2 { 1 } else { 2 } {
+                let part = _mm256_shuffle_epi8(self.0[half][place], nibble);
+                product[half] = _mm256_xor_si256(product[half], part);
+            }
         }
         product
     }
 
     #[inline]
     #[target_feature(enable = "avx2")]
-    fn butterfly<const INVERSE: bool>(&self, first: &mut Column, second: &mut Column) {
+    fn butterfly<const INVERSE: bool, const SUBFIELD: bool>(
+        &self,
+        first: &mut Column,
+        second: &mut Column,
+    ) {
         let (mut x, mut y): (Halves, Halves) = (cast(*first), cast(*second));
         if INVERSE {
             y = add(y, x);
         }
-        x = add(x, self.times(y));
+        x = add(x, self.times::<SUBFIELD>(y));
         if !INVERSE {
             y = add(y, x);
         }

@@ -13,6 +13,7 @@ use std::{
         __m512i, _mm256_xor_si256, _mm512_castsi256_si512, _mm512_gf2p8affine_epi64_epi8,
         _mm512_permutexvar_epi64, _mm512_shuffle_i64x2, _mm512_xor_si512,
     },
+    ops::Range,
     sync::LazyLock,
 };
 
@@ -21,6 +22,7 @@ use bytemuck::cast;
 use super::{
     field::{self, Element},
     kernel::{self, Column, Kernel},
+    transform::{Known, Missing},
 };
 
 /// Four 8 x 8 matrices: low byte to low, high to high, high to low, and low to high.
@@ -106,6 +108,17 @@ impl Gfni {
     }
 
     #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn gather(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>) {
+        kernel::read(work, terms, columns, |to, from, factor| self.scale(to, from, factor));
+    }
+
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn scatter(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>) {
+        kernel::write(work, terms, columns, |to, from, factor| self.scale(to, from, factor));
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
     fn scale(&self, to: &mut [Column], from: &[Column], factor: Element) {
         let multiplier = self.multiplier(factor);
         for (to, from) in to.iter_mut().zip(from) {
@@ -131,9 +144,14 @@ impl Kernel for Gfni {
         unsafe { self.transform::<true>(work, parts, coset) }
     }
 
-    fn multiply(&self, to: &mut [Column], from: &[Column], factor: Element) {
+    fn read(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>) {
         // SAFETY: as in `fft`.
-        unsafe { self.scale(to, from, factor) }
+        unsafe { self.gather(work, terms, columns) }
+    }
+
+    fn write(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>) {
+        // SAFETY: as in `fft`.
+        unsafe { self.scatter(work, terms, columns) }
     }
 
     fn differentiate(&self, work: &mut [Column], width: usize) {

@@ -1,8 +1,11 @@
 //! The few loops in which coding spends its time, behind a trait so that the processor can choose.
 
+use std::ops::Range;
+
 use reed_solomon_simd::engine::{DefaultEngine, Engine, ShardsRefMut};
 
 use super::field::{self, Element};
+use super::transform::{Known, Missing};
 use crate::layout::COLUMN_BYTES;
 
 /// 32 symbols: their low bytes, then their high bytes.
@@ -21,8 +24,11 @@ pub(super) trait Kernel {
     /// Undoes [`fft`](Self::fft).
     fn ifft(&self, work: &mut [Column], parts: usize, coset: usize);
 
-    /// Sets `to` to `from` times `factor`, which is not zero.
-    fn multiply(&self, to: &mut [Column], from: &[Column], factor: Element);
+    /// See [`read`].
+    fn read(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>);
+
+    /// See [`write`].
+    fn write(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>);
 
     /// See [`differentiate`]. A kernel overrides this only to compile it for wider registers.
     fn differentiate(&self, work: &mut [Column], width: usize) {
@@ -49,11 +55,61 @@ impl Kernel for Portable {
         self.0.ifft(&mut shards, 0, parts, parts, coset * parts);
     }
 
-    fn multiply(&self, to: &mut [Column], from: &[Column], factor: Element) {
+    fn read(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>) {
+        read(work, terms, columns, |to, from, factor| self.scale(to, from, factor));
+    }
+
+    fn write(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>) {
+        write(work, terms, columns, |to, from, factor| self.scale(to, from, factor));
+    }
+}
+
+impl Portable {
+    fn scale(&self, to: &mut [Column], from: &[Column], factor: Element) {
         to.copy_from_slice(from);
-        if factor != 1 {
-            self.0.mul(to, field::log(factor));
-        }
+        self.0.mul(to, field::log(factor));
+    }
+}
+
+/// Puts these columns of each chunk, times its factor, in its row of `work`, which has [`MAX_PARTS`].
+#[inline(always)]
+pub(super) fn read(
+    work: &mut [Column],
+    terms: &[Known],
+    columns: Range<usize>,
+    scale: impl Fn(&mut [Column], &[Column], Element),
+) {
+    for term in terms {
+        let row = &mut work[term.point % MAX_PARTS * columns.len()..][..columns.len()];
+        multiply(row, &term.columns[columns.clone()], term.factor, &scale);
+    }
+}
+
+/// The same, from the rows to the chunks.
+#[inline(always)]
+pub(super) fn write(
+    work: &[Column],
+    terms: &mut [Missing],
+    columns: Range<usize>,
+    scale: impl Fn(&mut [Column], &[Column], Element),
+) {
+    for term in terms {
+        let row = &work[term.point % MAX_PARTS * columns.len()..][..columns.len()];
+        multiply(&mut term.columns[columns.clone()], row, term.factor, &scale);
+    }
+}
+
+#[inline(always)]
+fn multiply(
+    to: &mut [Column],
+    from: &[Column],
+    factor: Element,
+    scale: impl Fn(&mut [Column], &[Column], Element),
+) {
+    match (to, from, factor) {
+        ([to], [from], 1) => *to = *from,
+        (to, from, 1) => to.copy_from_slice(from),
+        (to, from, _) => scale(to, from, factor),
     }
 }
 
@@ -64,7 +120,8 @@ pub(super) fn prefetch(columns: &[Column]) {
     use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 
     // A block that we did not allocate may be unaligned, and then reaches into one more line.
-    let last = columns.as_flattened().last();
+    let is_aligned = columns.as_ptr().addr().is_multiple_of(COLUMN_BYTES);
+    let last = columns.as_flattened().last().filter(|_| !is_aligned);
     for byte in columns.iter().map(|column| &column[0]).chain(last) {
         // SAFETY: every x86-64 processor has the instruction, and it neither reads nor writes.
         unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(byte).cast()) }

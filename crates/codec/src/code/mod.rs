@@ -34,14 +34,10 @@ use self::{
     kernel::{Column, Kernel},
     transform::{Evaluation, Interpolation, Known, Missing, Term},
 };
-use crate::{MIN_TASK_BYTES, buffer::Buffer, layout::COLUMN_BYTES};
+use crate::{Layout, MIN_TASK_BYTES, buffer::Buffer, layout::COLUMN_BYTES};
 
 /// A slice's work area should stay in the second-level cache, beside the chunks passing through.
 const WORK_AREA_BYTES: usize = 512 << 10;
-
-/// In a large block even one column overflows the cache. Two at a time is then cheaper, because
-/// memory is fetched in pairs of lines and each multiplier is used twice.
-const MIN_SLICE_COLUMNS: usize = 2;
 
 /// One chunk of a codeword.
 pub(crate) enum Row<'a> {
@@ -49,27 +45,35 @@ pub(crate) enum Row<'a> {
     Missing(&'a mut [u8]),
 }
 
-/// Fills in the missing rows. There must be `2k` rows in order of index, exactly `k` of them known,
+/// Fills in the missing rows. There must be `k` of each kind, exactly `k` in all of them known, and
 /// all of one length that is a multiple of 64.
-pub(crate) fn complete(rows: Vec<Row<'_>>) {
-    let (job, missing) = Job::new(rows);
-    let tasks = tasks(missing.len(), job.columns());
+pub(crate) fn complete<'a>(
+    k: usize,
+    originals: impl Iterator<Item = Row<'a>>,
+    parity: impl Iterator<Item = Row<'a>>,
+) {
+    let (job, missing) = Job::new(k, originals, parity);
+    let tasks = tasks(k, job.columns());
     job.run(missing, tasks, choice::fastest);
 }
 
-/// The work areas that decoding `k` chunks of this many columns takes.
-pub(crate) fn work_areas(k: usize, columns: usize) -> Vec<Buffer> {
+/// The work areas that decoding a block of this layout takes.
+pub(crate) fn work_areas(layout: Layout) -> Vec<Buffer> {
+    let (k, columns) = (layout.k() as usize, layout.chunk_bytes() / COLUMN_BYTES);
     let points = 2 * k.next_power_of_two();
-    let area = |_| Buffer::zeroed(points * slice_columns(points) * COLUMN_BYTES);
+    let area = |_| Buffer::for_overwriting(points * slice_columns(points) * COLUMN_BYTES);
     (0..tasks(k, columns)).map(area).collect()
 }
 
-fn tasks(k: usize, columns: usize) -> usize {
+/// How many threads should share the coding of `k` chunks of this many columns.
+pub(crate) fn tasks(k: usize, columns: usize) -> usize {
     (2 * k * columns * COLUMN_BYTES / MIN_TASK_BYTES).clamp(1, rayon::current_num_threads())
 }
 
+/// In a large block even one column overflows the cache. Two would need fewer multipliers, but are
+/// slower wherever other threads want the last-level cache too.
 fn slice_columns(points: usize) -> usize {
-    (WORK_AREA_BYTES / COLUMN_BYTES / points).max(MIN_SLICE_COLUMNS)
+    (WORK_AREA_BYTES / COLUMN_BYTES / points).max(1)
 }
 
 /// What all the slices of one codeword share.
@@ -88,22 +92,20 @@ enum Method {
 }
 
 impl<'a> Job<'a> {
-    fn new(mut rows: Vec<Row<'a>>) -> (Self, Vec<Missing<'a>>) {
-        let k = rows.len() / 2;
+    fn new(
+        k: usize,
+        originals: impl Iterator<Item = Row<'a>>,
+        parity: impl Iterator<Item = Row<'a>>,
+    ) -> (Self, Vec<Missing<'a>>) {
         let m = k.next_power_of_two();
         let (mut known, mut missing) = (Vec::with_capacity(k), Vec::with_capacity(k));
-        rows.rotate_left(k);
-        for (point, row) in (0..k).chain(m..m + k).zip(rows) {
-            match row {
-                Row::Known(row) => {
-                    known.push(Term { point, factor: 1, columns: row.as_chunks().0 })
-                }
-                Row::Missing(row) => {
-                    missing.push(Term { point, factor: 1, columns: row.as_chunks_mut().0 });
-                }
+        (0..).zip(parity).chain((m..).zip(originals)).for_each(|(point, row)| match row {
+            Row::Known(row) => known.push(Term { point, factor: 1, columns: row.as_chunks().0 }),
+            Row::Missing(row) => {
+                missing.push(Term { point, factor: 1, columns: row.as_chunks_mut().0 });
             }
-        }
-        assert_eq!(known.len(), k, "exactly half of the rows are known");
+        });
+        assert_eq!([known.len(), missing.len()], [k; 2], "exactly half of the rows are known");
         if known[0].point == m {
             return (Self { known, m, method: Method::Encode }, missing);
         }
@@ -188,7 +190,9 @@ mod tests {
                         chunk.fill(0xAA);
                         Row::Missing(chunk)
                     });
-                    let (job, missing) = Job::new(rows.collect());
+                    let mut originals = Vec::from_iter(rows);
+                    let parity = originals.split_off(k);
+                    let (job, missing) = Job::new(k, originals.into_iter(), parity.into_iter());
                     job.run(missing, tasks, kernel);
                     assert!(chunks == codeword, "k = {k}, {columns} columns, {tasks} tasks");
                 }

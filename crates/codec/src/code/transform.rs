@@ -53,30 +53,24 @@ impl Interpolation<'_> {
             return work.fill([0; _]);
         }
         let (parts, part_points) = split(&points);
-        let mut rest = &mut *work;
-        for part in 0..parts {
-            let start = points.start + part * part_points;
-            let rows;
-            (rows, rest) = rest.split_at_mut(part_points * self.columns.len());
-            match part_points {
-                1 => self.read(rows, start),
-                _ => self.run(rows, start..start + part_points),
+        if part_points == 1 {
+            let count = self.known.iter().take_while(|term| term.point < points.end).count();
+            for later in self.known.iter().skip(PREFETCH_CHUNKS).take(count) {
+                prefetch(&later.columns[self.columns.clone()]);
+            }
+            let terms;
+            (terms, self.known) = self.known.split_at(count);
+            if count < parts {
+                work.fill([0; _]);
+            }
+            self.kernel.read(work, terms, self.columns.clone());
+        } else {
+            let rows = work.chunks_exact_mut(part_points * self.columns.len());
+            for (rows, start) in rows.zip(points.clone().step_by(part_points)) {
+                self.run(rows, start..start + part_points);
             }
         }
         self.kernel.ifft(work, parts, coset(&points));
-    }
-
-    fn read(&mut self, row: &mut [Column], point: usize) {
-        match self.known {
-            [term, rest @ ..] if term.point == point => {
-                if let Some(later) = rest.get(PREFETCH_CHUNKS) {
-                    prefetch(&later.columns[self.columns.clone()]);
-                }
-                self.kernel.multiply(row, &term.columns[self.columns.clone()], term.factor);
-                self.known = rest;
-            }
-            _ => row.fill([0; _]),
-        }
     }
 }
 
@@ -96,26 +90,18 @@ impl Evaluation<'_, '_> {
         }
         let (parts, part_points) = split(&points);
         self.kernel.fft(work, parts, coset(&points));
-        let mut rest = work;
-        for part in 0..parts {
-            let start = points.start + part * part_points;
-            let rows;
-            (rows, rest) = rest.split_at_mut(part_points * self.columns.len());
-            match part_points {
-                1 => self.write(rows, start),
-                _ => self.run(rows, start..start + part_points),
-            }
-        }
-    }
-
-    fn write(&mut self, row: &[Column], point: usize) {
-        if self.missing.first().is_some_and(|term| term.point == point)
-            && let Some(term) = self.missing.split_off_first_mut()
-        {
-            if let Some(later) = self.missing.get(PREFETCH_CHUNKS) {
+        if part_points == 1 {
+            let count = self.missing.iter().take_while(|term| term.point < points.end).count();
+            for later in self.missing.iter().skip(PREFETCH_CHUNKS).take(count) {
                 prefetch(&later.columns[self.columns.clone()]);
             }
-            self.kernel.multiply(&mut term.columns[self.columns.clone()], row, term.factor);
+            let terms = self.missing.split_off_mut(..count).expect("they have been counted");
+            self.kernel.write(work, terms, self.columns.clone());
+        } else {
+            let rows = work.chunks_exact_mut(part_points * self.columns.len());
+            for (rows, start) in rows.zip(points.step_by(part_points)) {
+                self.run(rows, start..start + part_points);
+            }
         }
     }
 }

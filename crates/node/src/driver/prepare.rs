@@ -20,13 +20,13 @@ pub struct Preparation {
     /// The last slot for which memory was got ready before its block.
     turn: Slot,
     /// When to get memory ready for the block that is arriving, and for the next one.
-    due: [Option<(Instant, Layout)>; 2],
+    due: [Option<(Instant, Vec<Layout>)>; 2],
 }
 
 impl Preparation {
     pub fn new(config: &Config) -> Self {
         let Config { max_block_bytes, slot_duration, .. } = *config;
-        Self { max_block_bytes, slot_duration, turn: 0, due: [None; 2] }
+        Self { max_block_bytes, slot_duration, turn: 0, due: [None, None] }
     }
 }
 
@@ -39,9 +39,11 @@ impl Driver {
         {
             return;
         }
-        let least_s = layout.block_bytes() as f64 / swarm.downlink();
+        // A recipe is rebuilt before its block, and is still in memory then.
+        let layouts = Vec::from_iter(swarm.recipe_layout(header.slot).into_iter().chain([layout]));
+        let least_s = layouts[0].block_bytes() as f64 / swarm.downlink();
         let at = self.at_random(Duration::from_secs_f64(least_s), 0.2..0.8);
-        self.preparation.due[0] = Some((at, layout));
+        self.preparation.due[0] = Some((at, layouts));
         self.next_chores = self.next_chores.min(at);
     }
 
@@ -55,8 +57,8 @@ impl Driver {
     pub(super) fn prepare(&mut self) {
         self.expect_next();
         for due in &mut self.preparation.due {
-            if let Some((_, layout)) = due.take_if(|(at, _)| *at <= self.now.real) {
-                self.workers.prepare(layout);
+            if let Some((_, layouts)) = due.take_if(|(at, _)| *at <= self.now.real) {
+                self.workers.prepare(layouts);
             } else if let Some((at, _)) = due {
                 self.next_chores = self.next_chores.min(*at);
             }
@@ -72,12 +74,15 @@ impl Driver {
         if self.preparation.turn >= next || !(is_own || cache.known_bytes + cache.ahead_bytes > 0) {
             return;
         }
-        self.preparation.turn = next;
         let status = self.swarm().status();
-        let rate =
-            if is_own { status.up_mbps * BYTES_PER_MBIT } else { self.swarm().slow_downlink() };
-        let bytes =
-            status.blocks.last().map_or((rate * TIME_ON_LINK_S) as u64, |block| block.block_bytes);
+        let uplink = if is_own { status.up_mbps * BYTES_PER_MBIT } else { f64::INFINITY };
+        let on_time = uplink.min(self.swarm().slow_downlink()) * TIME_ON_LINK_S;
+        let bytes = status.blocks.last().map_or(on_time as u64, |block| block.block_bytes);
+        // Links that have not been measured yet give no guess. One too high would be kept for long.
+        if status.blocks.is_empty() && bytes == 0 {
+            return;
+        }
+        self.preparation.turn = next;
         // A receiver lets this slot's block pass first.
         let at = if is_own {
             self.now.real
@@ -85,6 +90,6 @@ impl Driver {
             self.at_random(self.preparation.slot_duration, 0.3..0.6)
         };
         let layout = Layout::of(bytes.min(self.preparation.max_block_bytes));
-        self.preparation.due[1] = layout.ok().map(|layout| (at, layout));
+        self.preparation.due[1] = layout.ok().map(|layout| (at, vec![layout]));
     }
 }

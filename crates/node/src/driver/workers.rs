@@ -21,6 +21,11 @@ use super::inbox::Mailer;
 /// has stopped altogether fills these queues.
 const MAX_DISK_JOBS: usize = 512;
 
+/// A coding thread works in megabytes of cache, and on a busy host must fill them again after every
+/// turn of another thread. This is long enough for its part of a 16 MB block.
+#[cfg(target_os = "linux")]
+const CODING_SLICE: std::time::Duration = std::time::Duration::from_millis(30);
+
 /// Work that found its queue full, and clients that were turned away.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
@@ -92,6 +97,28 @@ fn lower_priority(nice: i32) {
     }
 }
 
+/// Asks that this thread, when it has a core, keep it for [`CODING_SLICE`]. Its share of the core is
+/// the same, and a thread with the usual slice may still interrupt it. Linux heeds this from 6.12 on.
+#[cfg_attr(target_os = "linux", expect(unsafe_code, reason = "no crate of ours wraps this call"))]
+fn lengthen_slice() {
+    #[cfg(target_os = "linux")]
+    if let Ok(sched_nice) = rustix::process::getpriority_process(None) {
+        const KEEP_POLICY: u64 = 0x08;
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: 0,
+            sched_flags: KEEP_POLICY,
+            sched_nice,
+            sched_priority: 0,
+            sched_runtime: CODING_SLICE.as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel only reads the struct, which states its own size.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+}
+
 /// The rebuilds that have not begun, oldest first. Each holds a block's chunks.
 #[derive(Clone, Default)]
 struct Rebuilds(Arc<Mutex<VecDeque<(BlockId, Commitment, Pieces)>>>);
@@ -122,6 +149,7 @@ pub struct Workers {
 impl Workers {
     pub fn new(store: Arc<Store>, mailer: Mailer, coding_threads: usize) -> io::Result<Self> {
         let coding = Arc::new(pool("coding", coding_threads, 3)?);
+        coding.broadcast(|_| lengthen_slice());
         coding.spawn_fifo(warm_up);
         Ok(Self {
             store,
@@ -143,8 +171,8 @@ impl Workers {
     }
 
     /// Gets memory ready for a block that is on its way, or that this node is about to publish.
-    pub fn prepare(&self, layout: Layout) {
-        self.coding.spawn_fifo(move || swell_codec::prepare(layout));
+    pub fn prepare(&self, layouts: Vec<Layout>) {
+        self.coding.spawn_fifo(move || swell_codec::prepare(&layouts));
     }
 
     /// Queues a rebuild, and drops those that are no longer awaited. The protocol bounds the blocks

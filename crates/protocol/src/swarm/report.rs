@@ -1,6 +1,6 @@
 //! The questions that a driver can ask. None of them changes anything.
 
-use swell_codec::{Commitment, Root};
+use swell_codec::{Commitment, Layout, Root};
 
 use super::Swarm;
 use crate::NextEpoch;
@@ -113,6 +113,11 @@ impl Swarm {
     /// [`header`](Self::header), says whether the node knows of a root.
     pub fn commitment(&self, root: Root) -> Option<Commitment> {
         self.catalog.with_root(root).next().map(|record| record.header.commitment)
+    }
+
+    /// The layout of the recipe that has been announced for this slot's block.
+    pub fn recipe_layout(&self, slot: Slot) -> Option<Layout> {
+        self.catalog.recipe_of(slot).map(|header| header.commitment().layout())
     }
 
     /// Whether this node would send items of this length ahead.
