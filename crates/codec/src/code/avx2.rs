@@ -212,9 +212,9 @@ impl Multiplier {
         let mut product = [_mm256_set1_epi8(0); 2];
         for (place, nibble) in nibbles.into_iter().enumerate() {
             let nibble = _mm256_and_si256(nibble, mask);
-            for half in 0..if SUBFIELD && place < 2 { 1 } else { 2 } {
-                let part = _mm256_shuffle_epi8(self.0[half][place], nibble);
-                product[half] = _mm256_xor_si256(product[half], part);
+            let halves = if SUBFIELD && place < 2 { 1 } else { 2 };
+            for (sum, lookups) in product[..halves].iter_mut().zip(&self.0) {
+                *sum = _mm256_xor_si256(*sum, _mm256_shuffle_epi8(lookups[place], nibble));
             }
         }
         product
