@@ -37,6 +37,23 @@ All figures are simulated: `swell sim scenarios/faults/NAME.toml`, and `--blocks
 The seed that misses the aim has a node that starts under the proposer's cap, it seems: its requests wait behind its
 questions, and it blames the holders.
 
+## Clients before custody
+
+**The problem.** In `catch-up`, a node that had lately proposed missed its bound, in three seeds of five. It restarts under the cap, with few links. We had blamed the
+handshakes. Counting the pieces that reached it showed a downlink that was mostly full, of the wrong things, and idle at the wrong time:
+
+- Fetches for custody *started* after clients', but then shared the link with them. With few links a node finds nobody who has its lane, and so fetches whole blocks for custody.
+- A new live block was taken to come at full speed, so all old ones were called off for half a second. It could not come, since the node had no providers.
+
+| simulated, the worst node, in floors beyond 1 s; the bound is 1.5 | seed 21 | 2 | 4 |
+|---|--:|--:|--:|
+| before | 1.65 | 1.67 | |
+| no fetch for custody starts while a client's is under way | 1.51 | 1.56 | |
+| fetches of a lane wait for those of whole blocks, and a node without providers expects no inflow | 1.14 | 1.34 | 1.77 |
+| **every fetch for custody waits for clients', and the same** | **1.21** | **1.35** | **1.12** |
+
+Five more seeds gave 1.09 to 1.18. Custody now comes after a client's backlog, so the checker of promise 4 expects other roots on a proposer's link for 12 s after one, as it does after a restart.
+
 ## Roots that nobody can supply
 
 Links stay bounded, and CPU does not yet. These runs had 250 validators and slots of 2 s, and each root's proposer died

@@ -37,7 +37,9 @@ impl Facts<'_> {
         // Liars, and nodes that restore their custody, read old roots with no call in the history.
         let recent = publish.window.start - RESTORE_S..publish.window.end;
         let mut returns = self.lives.iter().flat_map(|life| life.spans(can_keep_custody));
-        let restoring = returns.any(|live| recent.contains(&live.start));
+        // Custody comes after the old blocks that a client wants.
+        let restoring = returns.any(|live| recent.contains(&live.start))
+            || self.backlogs().iter().any(|backlog| recent.contains(&backlog.span.end));
         let has_liars = self.plan.validators.iter().any(|v| v.adversary.is_some())
             || self.plan.blocks.iter().any(|block| block.conduct.misleading().is_some());
         // So do nodes whose clients have given up, and a block that is published again is sent again.

@@ -198,7 +198,7 @@ fn a_fetch_that_waits_for_the_window_is_planned_when_there_is_room() {
     assert_eq!((fetches(&effects).len(), seeks(&effects).len()), (0, 1));
     rig.recovery.on_tick(START, &rig.transfers);
     assert_eq!(rig.recovery.deadline(), Time::NEVER);
-    rig.world.call(|cx, env| rig.transfers.tick(cx, env));
+    rig.world.call(|cx, env| rig.transfers.tick(cx, |_| true, env));
     rig.recovery.on_tick(START, &rig.transfers);
     assert_eq!(rig.recovery.deadline(), START + PLAN_GAP);
 }

@@ -409,7 +409,9 @@ impl Swarm {
         self.retry_announcements();
         self.route();
         self.ask_for_blobs();
-        let is_busy = self.transfers.tick(&mut self.cx, env!(self)) || self.ahead.is_waiting();
+        let is_busy =
+            self.transfers.tick(&mut self.cx, |root| self.recovery.is_requested(root), env!(self))
+                || self.ahead.is_waiting();
         let is_busy = is_busy || is_flowing || self.announcements.held().next().is_some();
         self.tick_at = if is_busy { now + TICK } else { Time::NEVER };
         self.route();

@@ -8,9 +8,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use swell_codec::Root;
+
 use super::env::Env;
+use super::fetcher::{Fetcher, Window};
 use super::memory::Memory;
-use super::scheduler::{DEADLINE, Order};
+use super::scheduler::{DEADLINE, Order, Tier};
 use super::transfer::Transfer;
 use super::verified::Verified;
 use super::{FLOWING, Transfers};
@@ -18,7 +21,8 @@ use crate::catalog::Meaning;
 use crate::cx::Cx;
 use crate::signal::{Alias, Demand, Signal};
 use crate::swarm::TICK;
-use crate::{PeerId, Time};
+use crate::tunable::millis;
+use crate::{IndexSet, PeerId, Time};
 
 /// A share for what was asked for ends after this long, unless a tick renews it.
 pub(super) const REQUEST_LIFE: Duration = Duration::from_millis(80);
@@ -28,6 +32,71 @@ const HEADROOM: f64 = 1.5;
 const AVERAGING_S: f64 = 0.2;
 /// Traffic of less than this share of what brings a block by its deadline is too thin to matter.
 const TRICKLE: f64 = 0.25;
+/// If the window has room for this long, no further fetch is waiting for it: one starts in two ticks.
+const WINDOW_IDLE: Duration = Duration::from_millis(75);
+
+impl Transfers {
+    /// Runs each transfer's timers, with the part of the downlink that it may ask for. Old blocks for
+    /// custody wait for those that clients want.
+    pub(super) fn share_downlink(
+        &mut self,
+        cx: &mut Cx,
+        is_requested: impl Fn(Root) -> bool,
+        env: &Env,
+    ) {
+        let now = cx.now;
+        self.memory.iter_mut().for_each(|transfer| transfer.measure_inflow(now));
+        let downlink = env.peers.capacity.downlink();
+        let order = Order { now, slot: env.peers.members.slot() };
+        let live = self.memory.iter().filter(|t| t.is_live() && t.fetcher().is_some());
+        let held_up = live.filter(|transfer| is_held_up(transfer, &self.memory, order, downlink));
+        let held_up: Vec<_> = held_up.map(Transfer::alias).collect();
+        self.reservations.review(cx, &self.memory, order, self.tuning.scheduler, env);
+        let spare = spare_share(&self.memory, downlink);
+        // A queue that live blocks have made is no reason to be slow after them.
+        let is_ours = spare > 0.5 && self.is_fetching_old();
+        let delay = if is_ours { env.peers.capacity.downlink_delay() } else { Duration::ZERO };
+        self.ledbat.update(now, delay);
+        let spare = spare * self.ledbat.share();
+        let full = downlink * millis(self.tuning.fetcher.window_ms).as_secs_f64();
+        let fetchers = self.memory.iter().filter_map(Transfer::fetcher);
+        let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();
+        let mut live_window =
+            Window { bytes: full as usize, is_yielding: false, may_hedge: true, slow: &slow };
+        let mut old_window = Window {
+            bytes: (spare * full) as usize,
+            is_yielding: self.is_flowing(now),
+            may_hedge: now - self.window_full_at >= WINDOW_IDLE,
+            slow: &slow,
+        };
+        let items_in_turn = self.items_in_turn(now);
+        let is_asking = |t: &Transfer| t.fetcher().is_some_and(|f| f.requests().next().is_some());
+        let clients_wait =
+            self.memory.iter().any(|t| !t.is_live() && is_asking(t) && is_requested(t.id().root));
+        for transfer in self.memory.iter_mut() {
+            let alias = transfer.alias();
+            let window = match transfer.tier() {
+                Tier::Old if clients_wait && !is_requested(transfer.id().root) => None,
+                Tier::Old => (spare > 0.0).then_some(&mut old_window),
+                Tier::Items => items_in_turn.contains(alias.into()).then_some(&mut live_window),
+                _ if held_up.contains(&alias) => {
+                    transfer.on_held_up(now);
+                    None
+                }
+                _ => Some(&mut live_window),
+            };
+            if window.is_none() && transfer.fetcher().is_some() {
+                cx.records.on_held_up(now, transfer.id());
+            }
+            transfer.tick(cx, window, env);
+        }
+        self.has_spare_window = old_window.bytes as f64 > spare * full / 4.0;
+        if !self.has_spare_window {
+            self.window_full_at = now;
+        }
+        grant_requests(cx, &self.memory, spare, env);
+    }
+}
 
 /// How a live transfer is coming in. It is all zero for any other, and for one that is in.
 #[derive(Clone, Copy, Default)]
@@ -102,12 +171,7 @@ impl Transfers {
 
 /// Whether those that go before a live transfer bring enough to matter, to it or to the `downlink`.
 /// It must then seek no other sources, which would not know to wait.
-pub(super) fn is_held_up(
-    transfer: &Transfer,
-    memory: &Memory,
-    order: Order,
-    downlink: f64,
-) -> bool {
+fn is_held_up(transfer: &Transfer, memory: &Memory, order: Order, downlink: f64) -> bool {
     let before = memory.iter().filter(|other| order.standing(other) < order.standing(transfer));
     let rate: f64 = before.map(|other| other.inflow().rate).sum();
     rate > trickle(transfer.held().layout().block_bytes() as f64, downlink)
@@ -121,7 +185,7 @@ pub(super) fn spare_share(memory: &Memory, downlink: f64) -> f64 {
 
 /// Divides the downlink among the holders that were asked by name, by how much each owes. Those of
 /// old blocks divide only the `spare` share of it. Members that were asked for a lane have shares of their own.
-pub(super) fn grant_requests(cx: &mut Cx, memory: &Memory, spare: f64, env: &Env) {
+fn grant_requests(cx: &mut Cx, memory: &Memory, spare: f64, env: &Env) {
     let mut shares: BTreeMap<PeerId, f64> = BTreeMap::new();
     let mut total = 0.0;
     for transfer in memory.iter() {

@@ -36,10 +36,9 @@ use swell_codec::{Encoded, Pieces, Root, Verdict};
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::Tuning as FeedTuning;
 pub(crate) use self::fetcher::Tuning as FetcherTuning;
-use self::fetcher::{Fetcher, Window};
 use self::memory::{LIVE_FOR, Memory, Use};
 use self::reservations::Reservations;
-use self::scheduler::{Candidate, Order, Tier};
+use self::scheduler::Candidate;
 pub(crate) use self::scheduler::{Outgoing, Priority, Tuning as SchedulerTuning};
 pub(crate) use self::seeder::Tuning as SeederTuning;
 pub(crate) use self::transfer::LimitTuning;
@@ -61,8 +60,6 @@ const FLOWING: Duration = Duration::from_millis(300);
 /// Sending alone counts for this long after the last chunk came, which is when the slowest
 /// subscribers finish. Otherwise one peer that kept asking could hold up all background work.
 const STRAGGLERS: Duration = Duration::from_millis(1500);
-/// If the window has room for this long, no further fetch is waiting for it: one starts in two ticks.
-const WINDOW_IDLE: Duration = Duration::from_millis(75);
 /// The most blocks for which one peer may have requests open.
 const MAX_OPEN_REQUESTS: usize = 16;
 /// The most reads under way for askers. A client's read waits behind them.
@@ -469,57 +466,10 @@ impl Transfers {
 /// Timers.
 impl Transfers {
     /// Runs every block's timers, and says whether any needs them again soon.
-    pub fn tick(&mut self, cx: &mut Cx, env: &Env) -> bool {
-        let now = cx.now;
+    pub fn tick(&mut self, cx: &mut Cx, is_requested: impl Fn(Root) -> bool, env: &Env) -> bool {
         self.ticks += 1;
         self.memory.tend(cx, env);
-        self.memory.iter_mut().for_each(|transfer| transfer.measure_inflow(now));
-        let downlink = env.peers.capacity.downlink();
-        let order = Order { now, slot: env.peers.members.slot() };
-        let live = self.memory.iter().filter(|t| t.is_live() && t.fetcher().is_some());
-        let held_up =
-            live.filter(|transfer| downlink::is_held_up(transfer, &self.memory, order, downlink));
-        let held_up: Vec<_> = held_up.map(Transfer::alias).collect();
-        self.reservations.review(cx, &self.memory, order, self.tuning.scheduler, env);
-        let spare = downlink::spare_share(&self.memory, downlink);
-        // A queue that live blocks have made is no reason to be slow after them.
-        let is_ours = spare > 0.5 && self.is_fetching_old();
-        let delay = if is_ours { env.peers.capacity.downlink_delay() } else { Duration::ZERO };
-        self.ledbat.update(now, delay);
-        let spare = spare * self.ledbat.share();
-        let full = downlink * millis(self.tuning.fetcher.window_ms).as_secs_f64();
-        let fetchers = self.memory.iter().filter_map(Transfer::fetcher);
-        let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();
-        let mut live_window =
-            Window { bytes: full as usize, is_yielding: false, may_hedge: true, slow: &slow };
-        let mut old_window = Window {
-            bytes: (spare * full) as usize,
-            is_yielding: self.is_flowing(now),
-            may_hedge: now - self.window_full_at >= WINDOW_IDLE,
-            slow: &slow,
-        };
-        let items_in_turn = self.items_in_turn(now);
-        for transfer in self.memory.iter_mut() {
-            let alias = transfer.alias();
-            let window = match transfer.tier() {
-                Tier::Old => (spare > 0.0).then_some(&mut old_window),
-                Tier::Items => items_in_turn.contains(alias.into()).then_some(&mut live_window),
-                _ if held_up.contains(&alias) => {
-                    transfer.on_held_up(now);
-                    None
-                }
-                _ => Some(&mut live_window),
-            };
-            if window.is_none() && transfer.fetcher().is_some() {
-                cx.records.on_held_up(now, transfer.id());
-            }
-            transfer.tick(cx, window, env);
-        }
-        self.has_spare_window = old_window.bytes as f64 > spare * full / 4.0;
-        if !self.has_spare_window {
-            self.window_full_at = now;
-        }
-        downlink::grant_requests(cx, &self.memory, spare, env);
+        self.share_downlink(cx, is_requested, env);
         let is_reading = self.read_for_askers(cx, env);
         self.tend_waiting(cx, env);
         is_reading

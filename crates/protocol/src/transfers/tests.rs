@@ -149,11 +149,11 @@ impl Rig {
 
     pub fn tick_after(&mut self, span: Duration) -> Effects {
         self.world.wait(span);
-        self.call(|transfers, cx, env| _ = transfers.tick(cx, env))
+        self.call(|transfers, cx, env| _ = transfers.tick(cx, |_| true, env))
     }
 
     pub fn needs_ticks(&mut self) -> bool {
-        let is_busy = self.world.call(|cx, env| self.transfers.tick(cx, env));
+        let is_busy = self.world.call(|cx, env| self.transfers.tick(cx, |_| true, env));
         self.settle();
         is_busy
     }
@@ -348,6 +348,23 @@ fn old_blocks_share_one_window_and_holders_share_the_downlink_by_what_they_owe()
     assert_eq!(rig.tick_after(NANO).stopped(), [], "relaying a live block takes no downlink");
     rig.announce(header_by(PROPOSER, SLOT, 4_000_000, 0));
     assert_eq!(rig.tick_after(NANO).stopped(), [PeerId(2), PeerId(3)], "receiving one does");
+}
+
+#[test]
+fn an_old_block_for_custody_waits_while_one_that_a_client_wants_is_coming() {
+    let mut rig = Rig::new();
+    let [custody, client] = [OLD, OLD + 1].map(header);
+    for (header, holder) in [(custody, PeerId(2)), (client, PeerId(3))] {
+        rig.world.claim(&header, &[(holder, set(0..64))]);
+        rig.fetch(header, Goal::Block);
+    }
+    let mut tick = |wanted: Header| {
+        rig.call(|transfers, cx, env| _ = transfers.tick(cx, |root| root == wanted.id().root, env))
+    };
+    assert_eq!(wanted(&tick(client)).len(), 2);
+    assert_eq!(tick(client).stopped(), [PeerId(2)]);
+    assert_eq!(wanted(&tick(client)), []);
+    assert_eq!(wanted(&tick(header(SLOT))), [(OLD, 32)]);
 }
 
 #[test]

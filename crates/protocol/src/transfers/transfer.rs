@@ -269,7 +269,9 @@ impl Transfer {
         env: &Env,
     ) {
         debug!(block = ?self.id(), "a block is live");
-        self.join(cx.now, label, overlay, env.peers.capacity.downlink());
+        // At a node that was away the block cannot come fast, so old ones need not make room for it.
+        let inflow = if overlay.has_most_providers() { env.peers.capacity.downlink() } else { 0.0 };
+        self.join(cx.now, label, overlay, inflow);
         if self.label.block().is_some() {
             explain::open(cx, self.id(), Origin::Live, env.peers);
             cx.records.on_live(self.id(), overlay);

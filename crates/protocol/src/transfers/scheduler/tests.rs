@@ -238,6 +238,15 @@ fn a_tiny_block_of_a_neighbouring_slot_does_not_pause_the_current_blocks_repair(
 }
 
 #[test]
+fn a_node_that_has_lost_its_providers_does_not_expect_a_live_block_to_fill_its_downlink() {
+    let mut world = World::new(16);
+    world.link([PROPOSER]);
+    let mut rig = Rig { world, ..Rig::new() };
+    rig.announce(Sample::new(SLOT, 2048).header);
+    assert_eq!(spare_share(&rig.transfers.memory, rig.world.peers.capacity.downlink()), 1.0);
+}
+
+#[test]
 fn old_blocks_get_what_live_ones_are_seen_to_leave() {
     let spare = |k, chunks_per_tick: u32| {
         let mut rig = Rig::new();
