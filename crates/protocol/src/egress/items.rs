@@ -3,17 +3,21 @@
 //! They are part of its block's cap, of 2.4 times the block and the items that it does not use. So
 //! each byte of an item brings at least 2.4, whatever the block turns out to be. Most of that is kept
 //! back, to send the byte in the block by the safest route if nobody has kept it. It is released when
-//! its blob is confirmed. The cap's time begins with the first item, so overhead is paid from it too.
+//! its blob is confirmed.
+//!
+//! The cap's time begins with the first item, so overhead is paid from it too. What the items cannot pay is
+//! a *debt*. It is borrowed from the overhead of the block's own window, whose rate falls by as much. It
+//! falls at once, so the debt never outgrows what there is to borrow.
 
 use super::Egress;
-use super::allowance::{Allowance, CAP_IN_BLOCKS, OVERHEAD_BURST, WINDOW, overhead_rate};
+use super::allowance::{Allowance, CAP_IN_BLOCKS, WINDOW, overhead_rate};
 use crate::signal::Alias;
 use crate::{AheadStatus, Slot, Time};
 
 /// What a byte may cost when a third of the entries lie, with its proofs and headers.
 const WORST_COST: f64 = 2.05;
 /// What the pieces of even an empty block cost.
-const LEAST_COST_BYTES: usize = 30_000;
+const LEAST_COST_BYTES: f64 = 30_000.0;
 /// What a byte usually costs.
 const USUAL_COST: f64 = 1.25;
 /// What a byte of an item brings at once. The worst cost is kept back.
@@ -39,6 +43,9 @@ pub(super) struct Items {
     pub relayed_bytes: u64,
     /// Only this node's own have one, until their block is published.
     budget: Option<Budget>,
+    debt: f64,
+    /// Until when overhead is capped for them.
+    capped_until: Time,
 }
 
 struct Budget {
@@ -47,17 +54,22 @@ struct Budget {
     confirmed_bytes: f64,
     /// What the blobs that have begun may cost.
     promised: f64,
-    /// The node's total of overhead when the first item came.
-    overhead_before: u64,
-    /// Whether nothing has gone, and the overhead since then is well over what the items bring.
-    is_unpaid: bool,
-    /// When the slot is expected to end.
-    ends_at: Time,
+    /// What the overhead's bucket had gained when the first item came.
+    gained_before: f64,
 }
 
 impl Budget {
+    fn earned(&self) -> f64 {
+        AT_ONCE * self.item_bytes + WHEN_CONFIRMED * self.confirmed_bytes
+    }
+
     fn used(&self) -> f64 {
         self.promised.max(self.allowance.spent() as f64)
+    }
+
+    /// What the blobs and the overhead have cost, now that its bucket has `gained` so much.
+    fn cost(&self, gained: f64) -> f64 {
+        self.allowance.spent() as f64 + gained - self.gained_before
     }
 }
 
@@ -102,14 +114,14 @@ impl Egress {
 
     /// The driver has handed over items for a slot that is expected to end at this time.
     pub fn on_items(&mut self, now: Time, slot: Slot, item_bytes: u64, ends_at: Time) {
-        let budget = self.items.entry(slot).or_default().budget.get_or_insert(Budget {
+        let items = self.items.entry(slot).or_default();
+        items.capped_until = ends_at + WINDOW;
+        let budget = items.budget.get_or_insert(Budget {
             allowance: Allowance::once(),
             item_bytes: 0.0,
             confirmed_bytes: 0.0,
             promised: 0.0,
-            overhead_before: self.overhead.total(),
-            is_unpaid: false,
-            ends_at,
+            gained_before: self.overhead.gained(now),
         });
         budget.item_bytes += item_bytes as f64;
         self.review_items(now);
@@ -123,23 +135,18 @@ impl Egress {
         self.review_items(now);
     }
 
-    /// Sets each allowance to what is earned, less the overhead so far. What is kept back must also
-    /// cover the overhead that is to come, in case the block turns out to be no more than the items.
+    /// Sets each allowance to what is earned, less the overhead so far, and slows overhead by the debts.
     pub(super) fn review_items(&mut self, now: Time) {
-        let mut last_end = None;
-        for budget in self.items.values_mut().filter_map(|items| items.budget.as_mut()) {
-            let so_far = (self.overhead.total() - budget.overhead_before) as f64;
-            let to_come = overhead_rate(0) * (budget.ends_at - now).as_secs_f64();
-            let earned = AT_ONCE * budget.item_bytes + WHEN_CONFIRMED * budget.confirmed_bytes;
-            let most = (AT_ONCE + WHEN_CONFIRMED) * budget.item_bytes - to_come;
-            budget.allowance.set_bytes((earned.min(most) - so_far) as usize);
-            let is_unpaid = budget.used() == 0.0 && so_far > earned + OVERHEAD_BURST / 2.0;
-            if std::mem::replace(&mut budget.is_unpaid, is_unpaid) || is_unpaid {
-                self.overhead.set_unpaid(now, is_unpaid);
-            }
-            last_end = last_end.max(Some(budget.ends_at));
+        let gained = self.overhead.gained(now);
+        for items in self.items.values_mut() {
+            let Some(budget) = &mut items.budget else { continue };
+            budget.allowance.set_bytes((budget.earned() + budget.gained_before - gained) as usize);
+            items.debt = budget.cost(gained) - budget.earned();
         }
-        self.overhead.set_has_items(now, last_end.is_some_and(|end| now < end + WINDOW));
+        let capped = self.items.values().filter(|items| now < items.capped_until);
+        let debt = capped.map(|items| items.debt.max(0.0)).reduce(f64::max);
+        let rate = |debt: f64| (overhead_rate(0) - debt / WINDOW.as_secs_f64()).max(1.0);
+        self.overhead.set_items_cap(now, debt.map(rate));
     }
 
     /// The length of the longest blob that a slot can afford.
@@ -156,27 +163,31 @@ impl Egress {
         self.budget(slot).map(begin).is_some()
     }
 
-    /// The slot's block has its allowance. That loses what the items and the overhead have cost, and
-    /// pays for the rest of them. If none went, peers may have provoked more overhead than they were
-    /// worth, and the block keeps its worst cost all the same.
-    pub fn take_over_items(&mut self, now: Time, slot: Slot, block: Alias, block_bytes: u64) {
-        let Some(budget) = self.items.get_mut(&slot).and_then(|items| items.budget.take()) else {
-            return;
-        };
-        let overhead = (self.overhead.total() - budget.overhead_before) as usize;
-        if let Some(allowance) = self.accounts.get_mut(&block).and_then(|a| a.allowance.as_mut()) {
-            let kept = (WORST_COST * block_bytes as f64) as usize + LEAST_COST_BYTES;
-            let spare = allowance.bytes().saturating_sub(kept);
-            let spent = budget.allowance.spent();
-            allowance.take(if spent > 0 { spent + overhead } else { overhead.min(spare) });
-            if budget.is_unpaid {
-                self.overhead.set_unpaid(now, overhead > spare);
-            }
-        }
+    /// The slot's block has its allowance, which pays for the rest of the blobs. It loses what they and
+    /// the overhead have cost, as far as the items have earned that or the block can spare it.
+    /// Gives what is left of it, and the length of the confirmed items, if there were any items.
+    pub fn take_over_items(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        block: Alias,
+        block_bytes: u64,
+    ) -> Option<(f64, f64)> {
+        let items = self.items.get_mut(&slot)?;
+        let budget = items.budget.take()?;
+        let allowance = self.accounts.get_mut(&block)?.allowance.as_mut()?;
+        let spare = allowance.bytes() as f64 - WORST_COST * block_bytes as f64 - LEAST_COST_BYTES;
+        let cost = budget.cost(self.overhead.gained(now));
+        let paid = cost.min(budget.earned().max(spare));
+        let left = allowance.bytes() as f64 - paid;
+        allowance.take(paid as usize);
+        items.debt = cost - paid;
+        items.capped_until = if items.debt > 0.0 { now + WINDOW } else { now };
         for payer in self.payers.values_mut().filter(|payer| **payer == Payer::Items(slot)) {
             *payer = Payer::Block(block);
         }
         self.review_items(now);
+        Some((left, budget.confirmed_bytes))
     }
 
     pub fn prune_items(&mut self, oldest: Slot) {

@@ -31,9 +31,6 @@ const MAX_LEVEL: f64 = OVERHEAD_BURST * 0.75;
 const TURN_TOKENS: f64 = 1000.0;
 /// What a handshake costs if the other end does not answer, which is the worst case.
 const HANDSHAKE_BYTES: f64 = 6500.0;
-/// Overhead that nothing pays for goes at this share of the capped rate. A small block's fixed costs
-/// then last for the three slots in which its items may come, and its window.
-const UNPAID_SHARE: f64 = 0.25;
 
 struct Cap {
     rate: f64,
@@ -48,12 +45,10 @@ pub(super) struct Overhead {
     cap: Option<Cap>,
     /// When the cap ends for a block that was perhaps published before the restart.
     restart_cap: Option<Time>,
-    /// Whether items have gone ahead of a block that is yet to come.
-    has_items: bool,
-    /// Until when overhead is unpaid, since those items are too few.
-    unpaid_until: Option<Time>,
-    /// All that has been charged.
-    total: u64,
+    /// The rate while the cap of a block with items is in force.
+    items_cap: Option<f64>,
+    /// All that the bucket has gained. No span of time costs more than the burst and its gains.
+    gained: f64,
     /// The bytes sent to each peer since `forgotten_at`. There is one entry for each validator at most.
     used: FxHashMap<PeerId, usize>,
     forgotten_at: Time,
@@ -67,21 +62,17 @@ impl Overhead {
             uncapped_rate: overhead_rate(0),
             cap: None,
             restart_cap: None,
-            has_items: false,
-            unpaid_until: None,
-            total: 0,
+            items_cap: None,
+            gained: 0.0,
             used: FxHashMap::default(),
             forgotten_at: now,
         }
     }
 
     fn rate(&self) -> f64 {
-        match &self.cap {
-            _ if self.unpaid_until.is_some() => UNPAID_SHARE * overhead_rate(0),
-            _ if self.restart_cap.is_some() || self.has_items => overhead_rate(0),
-            Some(cap) => cap.rate,
-            None => self.uncapped_rate,
-        }
+        let restart = self.restart_cap.map(|_| overhead_rate(0));
+        let caps = [self.cap.as_ref().map(|cap| cap.rate), restart, self.items_cap];
+        caps.into_iter().flatten().reduce(f64::min).unwrap_or(self.uncapped_rate)
     }
 
     fn tokens_at(&self, now: Time) -> f64 {
@@ -90,7 +81,8 @@ impl Overhead {
 
     /// Brings the count up to date. This must come before any change of rate.
     fn refill(&mut self, now: Time) {
-        self.tokens = self.tokens_at(now);
+        let tokens = self.tokens_at(now);
+        self.gained += tokens - std::mem::replace(&mut self.tokens, tokens);
         self.counted_at = now;
     }
 
@@ -100,7 +92,6 @@ impl Overhead {
         self.uncapped_rate = (share * uplink).max(overhead_rate(0));
         self.cap.take_if(|cap| now >= cap.until);
         self.restart_cap.take_if(|until| now >= *until);
-        self.unpaid_until.take_if(|until| now >= *until);
         if now - self.forgotten_at >= WINDOW {
             self.used.clear();
             self.forgotten_at = now;
@@ -124,23 +115,18 @@ impl Overhead {
         self.restart_cap = until;
     }
 
-    pub fn set_has_items(&mut self, now: Time, has_items: bool) {
+    pub fn set_items_cap(&mut self, now: Time, rate: Option<f64>) {
         self.refill(now);
-        self.has_items = has_items;
+        self.items_cap = rate;
     }
 
-    /// Slows overhead for a window, or ends that.
-    pub fn set_unpaid(&mut self, now: Time, is_unpaid: bool) {
+    pub fn gained(&mut self, now: Time) -> f64 {
         self.refill(now);
-        self.unpaid_until = is_unpaid.then_some(now + WINDOW);
-    }
-
-    pub fn total(&self) -> u64 {
-        self.total
+        self.gained
     }
 
     pub fn is_capped(&self) -> bool {
-        self.cap.is_some() || self.restart_cap.is_some() || self.has_items
+        self.cap.is_some() || self.restart_cap.is_some() || self.items_cap.is_some()
     }
 
     pub fn allowed_at(&self, peer: PeerId, is_needed: bool) -> Time {
@@ -172,7 +158,6 @@ impl Overhead {
     pub fn charge(&mut self, now: Time, peer: Option<PeerId>, bytes: usize) {
         self.refill(now);
         self.tokens -= bytes as f64;
-        self.total += bytes as u64;
         if let Some(peer) = peer {
             *self.used.entry(peer).or_default() += bytes;
         }

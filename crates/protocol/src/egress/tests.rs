@@ -125,22 +125,31 @@ fn a_proposer_keeps_its_cap_and_can_use_most_of_it_however_greedy_its_peers_are(
 }
 
 #[test]
-fn overhead_since_items_that_never_left_comes_off_their_block_and_cannot_starve_it() {
-    let block_bytes = 60_000;
-    let seeds_after = |greedy_steps| {
-        let mut rig = Rig::new(FAST);
-        rig.egress.on_items(START, MY_SLOT, block_bytes, START + ms(18_000));
-        for _ in 0..greedy_steps {
-            rig.wait(ms(100), false);
-            rig.be_greedy();
+fn items_keep_the_cap_and_cannot_starve_their_block_however_long_peers_flood() {
+    let sizes = [(16, 60_000), (60_000, 60_000), (1_999_999, 1_999_999), (2_000_000, 2_000_000)];
+    for (item_bytes, block_bytes) in sizes {
+        for (greedy_steps, blobs_go) in [(0, false), (120, false), (180, false), (180, true)] {
+            let mut rig = Rig::new(FAST);
+            rig.egress.on_items(START, MY_SLOT, item_bytes, START + ms(18_000));
+            rig.egress.on_blob(OTHER, MY_SLOT, None, true);
+            while blobs_go && rig.egress.allowed_at(OTHER) <= rig.world.now() {
+                rig.piece(OTHER, PIECE_BYTES);
+            }
+            for _ in 0..greedy_steps {
+                rig.wait(ms(100), false);
+                rig.be_greedy();
+            }
+            let blobs = rig.sent(Purpose::Seed);
+            rig.publish(block_bytes);
+            rig.egress.take_over_items(rig.world.now(), MY_SLOT, OWN, block_bytes);
+            rig.send_all(ms(6000));
+            let case = format!("{item_bytes} in {block_bytes}, {greedy_steps}, {blobs_go}");
+            assert!(rig.total() <= cap(block_bytes), "{case}: {} in all", rig.total());
+            let (seeds, least) = (rig.sent(Purpose::Seed) - blobs, 1.8 * block_bytes as f64);
+            let least = if block_bytes < 1_000_000 { 2.0 * block_bytes as f64 } else { least };
+            assert!(seeds as f64 >= least, "{case}: {seeds} of seeds");
         }
-        rig.publish(block_bytes);
-        rig.egress.take_over_items(rig.world.now(), MY_SLOT, OWN, block_bytes);
-        rig.send_all(ms(6000));
-        rig.sent(Purpose::Seed)
-    };
-    let (calm, beset) = (seeds_after(0), seeds_after(120));
-    assert!((2 * block_bytes..calm * 9 / 10).contains(&beset), "{beset} of {calm}");
+    }
 }
 
 #[test]

@@ -320,9 +320,10 @@ impl Swarm {
         // Items that never left are either in the block or unused, and have paid for others.
         let capped_bytes = (block_bytes + unused_bytes).max(self.ahead.taken_bytes(slot));
         self.egress.open_allowance(record.alias, capped_bytes, cx.now);
-        self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
+        let items = self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
         self.peers.capacity.on_publishing(cx.now);
         self.transfers.publish(cx, record, block.clone(), env!(self));
+        self.transfers.after_items(header.id(), items);
         self.dispersal.on_publish(cx, header, &self.peers);
         self.seed_recipe(header, hint.and_then(|hint| hint.recipe));
         self.on_verdict(header.id(), &Verdict::Available(block));

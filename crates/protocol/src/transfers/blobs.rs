@@ -65,6 +65,15 @@ impl Transfers {
         seeders.iter_mut().for_each(|seeder| seeder.learn(findings));
     }
 
+    /// Tells a block's seeder how much of its allowance its `items` have left, and how many of their
+    /// bytes are confirmed.
+    pub fn after_items(&mut self, id: BlockId, items: Option<(f64, f64)>) {
+        let seeder = self.memory.get_mut(id).and_then(Transfer::seeder_mut);
+        if let Some((seeder, (left, confirmed_bytes))) = seeder.zip(items) {
+            seeder.after_items(left, confirmed_bytes);
+        }
+    }
+
     /// Has a recipe's block wait for it, and take only the parity that it names.
     pub fn tie_to_block(&mut self, recipe: &BlobHeader) {
         let Content::Recipe { block, parity } = recipe.content() else { return };

@@ -52,9 +52,9 @@ pub(super) struct Budget {
     slow_downlink: Option<f64>,
     allowance: f64,
     margin: f64,
-    /// A healthy block must not wait for news. If it is so short that it would, this much more is
-    /// risked in the uplink. Entries get none of it, or liars could have all of a short block.
-    extra: f64,
+    /// A healthy block must not wait for news, so this much is risked in the uplink even if the margin is
+    /// less. Entries get only the margin, or liars could have all of a short block.
+    before_news: f64,
     /// The share of seeds that have been lost, of those whose fate is known.
     loss: f64,
     spent: f64,
@@ -83,7 +83,6 @@ impl Budget {
         let need = f64::from(layout.k()) * chunk_cost(layout);
         let allowance = allowance_bytes(layout.block_bytes()) as f64;
         let before_news = pace * millis(tuning.monitor_ms).as_secs_f64();
-        let margin = allowance - SAFEST * need;
         Self {
             tuning,
             layout,
@@ -91,14 +90,21 @@ impl Budget {
             pace,
             slow_downlink,
             allowance,
-            margin,
-            extra: (before_news.min(ENOUGH * need) - margin).max(0.0),
+            margin: allowance - SAFEST * need,
+            before_news: before_news.min(ENOUGH * need),
             loss: 0.0,
             spent: 0.0,
             limit: 0.0,
             review_at: now,
             bucket: Bucket::new(pace, 2 * STEP),
         }
+    }
+
+    /// Items have `left` only so much of the allowance. Those that are confirmed need not go again.
+    pub fn after_items(&mut self, left: f64, confirmed_bytes: f64) {
+        let to_go = (1.0 - confirmed_bytes / self.layout.block_bytes() as f64).max(0.0);
+        let margin = left - to_go * (self.allowance - self.margin);
+        self.margin = margin.clamp(chunk_cost(self.layout).min(self.margin), self.margin);
     }
 
     /// The least rate at which to try the uplink. A slower proposer would hold up every receiver.
@@ -123,7 +129,8 @@ impl Budget {
             self.review_at = now + STEP;
             let (arrived, lost) = arrived_and_lost();
             self.loss = loss_share(arrived, lost);
-            let extra = self.extra * (1.0 - self.loss / HEAVY_LOSS).max(0.0);
+            let at_once = self.margin.max(self.before_news);
+            let extra = (at_once - self.margin) * (1.0 - self.loss / HEAVY_LOSS).max(0.0);
             let acknowledged = arrived * chunk_cost(self.layout);
             self.limit =
                 self.margin * self.growth(now) + extra + self.tuning.ack_gain * acknowledged;
@@ -131,8 +138,7 @@ impl Budget {
             let free = (self.limit - self.spent).max(chunk_cost(self.layout));
             let taken = acknowledged / (now - self.started_at).max(STEP).as_secs_f64();
             let pace = self.slow_downlink.map_or(self.pace.max(taken), |_| self.pace);
-            let per_s =
-                (1.0 / ROUND_TRIP.as_secs_f64()).max(MAX_LEAD * pace / (self.margin + self.extra));
+            let per_s = (1.0 / ROUND_TRIP.as_secs_f64()).max(MAX_LEAD * pace / at_once);
             self.bucket.correct_rate(now, per_s * free);
         }
         let paced_at = if self.spent < self.limit { self.bucket.free_at() } else { Time::NEVER };
@@ -188,5 +194,16 @@ mod tests {
             sent += 1;
         }
         assert!(now < Time::ZERO + ROUND_TRIP / 2);
+    }
+
+    #[test]
+    fn what_unconfirmed_items_have_cost_is_not_put_at_risk_again() {
+        let at_risk = |spent: f64, confirmed_bytes| {
+            let mut budget = budget(None);
+            budget.after_items(budget.allowance - spent, confirmed_bytes);
+            budget.entry_limit(Time::ZERO, 1.0, 1) * chunk_cost(budget.layout)
+        };
+        assert!((at_risk(0.0, 0.0) - at_risk(1.4e6, 0.0)) > 5e5);
+        assert_eq!(at_risk(1.4e6, 1e6), at_risk(0.0, 0.0));
     }
 }

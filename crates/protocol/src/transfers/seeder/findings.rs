@@ -38,6 +38,10 @@ impl Findings {
 }
 
 impl Seeder {
+    pub fn after_items(&mut self, left: f64, confirmed_bytes: f64) {
+        self.budget.after_items(left, confirmed_bytes);
+    }
+
     pub fn learn(&mut self, findings: &Findings) {
         self.earlier.clone_from(findings);
     }
