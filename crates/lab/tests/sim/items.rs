@@ -41,6 +41,14 @@ impl Outcome {
         self.summary.per_block[block].p99_s.unwrap()
     }
 
+    /// All that it sends for the block and its recipe counts: relays, answers and messages.
+    fn first_holder_keeps_a_proposers_cap(&self, block: usize) {
+        let mut blocks = self.remains[&self.holders(block)[0].1].status.blocks.iter();
+        let sent = blocks.find(|it| self.root(block) == it.root.into()).unwrap().sent_bytes;
+        println!("it sent {sent} bytes; {:?}", self.holders(block).last());
+        assert!(sent as f64 <= 2.4 * SIZE_BYTES + 256e3, "it sent {sent} bytes");
+    }
+
     /// How long after its publish each honest validator that got a block had it, in order.
     fn holders(&self, block: usize) -> Vec<(f64, usize)> {
         let held = |&v: &usize| Some((self.held_at(v, block)? - 6.0 * block as f64, v));
@@ -235,23 +243,31 @@ fn items_or_a_recipe_for_some_only_delay_its_own_block() {
 }
 
 #[test]
-fn a_block_that_one_node_can_assemble_reaches_all_and_harms_no_other() {
+fn a_block_that_one_node_can_assemble_reaches_all_within_a_proposers_cap() {
     for one in ["items_to = 1", "recipe_to = 1", "items_to = 1, recipe_to = 1"] {
         let outcome = misled(&format!("{{ misleads = {{ {one}, withholds = true }} }}"));
         let holders = outcome.holders(1);
         assert_eq!(holders.len(), VALIDATORS - 1, "{one}");
         assert!(holders[holders.len() - 1].0 <= holders[0].0 + 12.0, "{one}: {holders:?}");
+        outcome.first_holder_keeps_a_proposers_cap(1);
     }
 }
 
 #[test]
-fn that_node_sends_no_more_beyond_its_lane_than_a_proposer_may() {
-    let block = "[blocks]\nsize_mb = 1\nitems.ahead = true
-        list = [{ slot = 0, conduct.misleads = { items_to = 1, withholds = true } }]";
-    let outcome = run(plan(80, block)).holds(&["P2c"]).delivers_everything();
-    let counters = &outcome.remains[&outcome.holders(0)[0].1].counters;
-    let by_name = counters.sent_bytes.get(Purpose::Repair);
-    assert!(by_name as f64 <= 2.4 * SIZE_BYTES, "it sent {by_name} bytes");
+fn that_node_keeps_the_cap_among_many_askers_however_fast_it_is_and_though_some_lie() {
+    let liars = "[[adversaries]]\nwho = { share = 0.2 }\ndo = ['withhold', 'leech']";
+    for (one, liars) in [("items_to", ""), ("recipe_to", ""), ("items_to", liars)] {
+        let block = format!(
+            "[blocks]\ncount = 1\nsize_mb = 1\nitems.ahead = true
+            list = [{{ slot = 0, conduct.misleads = {{ {one} = 1, withholds = true }} }}]\n{liars}"
+        );
+        let mut plan = plan(80, &block);
+        let honest = plan.honest().iter().position(|&is_honest| is_honest).unwrap();
+        plan.validators[honest].link.up_bps *= 5;
+        let outcome = run(plan).holds(&["P2c"]).delivers_everything();
+        assert_eq!(outcome.holders(0)[0].1, honest);
+        outcome.first_holder_keeps_a_proposers_cap(0);
+    }
 }
 
 #[test]

@@ -117,6 +117,10 @@ impl Swarm {
                     self.transfers.on_spread(recipe.id());
                 }
             }
+            Signal::StandingIn(block, seeded_bytes) => {
+                let Some(record) = self.catalog.get(block) else { return };
+                self.egress.stand_in(now, record, seeded_bytes);
+            }
             Signal::Confirmed(blob, item_bytes) => {
                 self.transfers.on_spread(blob);
                 self.egress.on_confirmed(now, blob.slot, item_bytes);

@@ -66,15 +66,16 @@ struct Feed {
     cursor: Option<(Hop, usize)>,
     wanted_proofs: IndexSet,
     wanted_chunks: IndexSet,
-    /// Whether those wait for a ration to end.
+    /// Whether what it has asked for, by name or with More, waits for a ration to end.
     is_rationed: bool,
     /// How many more pieces it may be sent by name.
     quota: u32,
     quota_renews_at: Time,
     /// How many pieces it has been sent in all.
     drawn: u32,
-    /// How many chunks of the lane it has been sent, until it says More.
-    unasked: Option<u32>,
+    /// How many chunks of its log it has been sent, and whether it has said More.
+    relayed: u32,
+    wants_more: bool,
     /// No longer than the link's packets in flight.
     lost: VecDeque<(PieceId, Hop)>,
     /// Whether it is in a queue to be served, or asleep.
@@ -189,7 +190,7 @@ impl Feeds {
 
     /// A subscriber wants the lane beyond the limit.
     pub fn on_more(&mut self, peer: PeerId) {
-        self.feeds.entry(peer).and_modify(|feed| feed.unasked = None);
+        self.feeds.entry(peer).and_modify(|feed| feed.wants_more = true);
         self.wake([peer]);
     }
 
@@ -204,7 +205,8 @@ impl Feeds {
             quota: 0,
             quota_renews_at: Time::ZERO,
             drawn: 0,
-            unasked: Some(0),
+            relayed: 0,
+            wants_more: false,
             lost: VecDeque::new(),
             is_scheduled: false,
             is_stopped: false,
@@ -274,14 +276,21 @@ impl Feeds {
         askers
     }
 
-    /// Drops what a peer has asked for by name.
-    pub fn forget_wants(&mut self, peer: PeerId) {
-        if let Some(feed) = self.feeds.get_mut(&peer) {
-            (feed.wanted_proofs, feed.wanted_chunks, feed.is_rationed) = Default::default();
-        }
+    /// Whether a piece goes only because its peer has asked, by name or with More.
+    pub fn was_asked_for(&self, pick: Pick) -> bool {
+        let is_beyond =
+            self.feeds.get(&pick.peer).is_some_and(|feed| feed.relayed > self.relay_limit);
+        pick.purpose == Purpose::Repair || (pick.hop == Hop::Relay && is_beyond)
     }
 
-    /// Makes that wait until the ration [ends](Self::end_ration).
+    /// From now on a peer gets only what it asks for anew, and copies of seeds.
+    pub fn begin_part(&mut self, peer: PeerId) {
+        let feed = self.feed(peer);
+        (feed.wanted_proofs, feed.wanted_chunks, feed.is_rationed) = Default::default();
+        feed.cursor.take_if(|(hop, _)| *hop == Hop::Relay);
+    }
+
+    /// Makes a peer wait until the ration [ends](Self::end_ration).
     pub fn ration(&mut self, peer: PeerId) {
         self.feeds.entry(peer).and_modify(|feed| feed.is_rationed = true);
     }
@@ -449,7 +458,8 @@ impl Feeds {
         if let Some(id) = feed.take_wanted(held, &self.preferred) {
             return pick(id, Hop::Relay, Purpose::Repair);
         }
-        let is_at_limit = feed.unasked.is_some_and(|sent| sent >= self.relay_limit);
+        let is_at_limit =
+            feed.relayed >= self.relay_limit && (feed.is_rationed || !feed.wants_more);
         let may_go_on = |(hop, _): &&mut (Hop, usize)| *hop == Hop::Copy || !is_at_limit;
         if let Some((hop, position)) = feed.cursor.as_mut().filter(may_go_on) {
             let (log, purpose) = match hop {
@@ -458,7 +468,7 @@ impl Feeds {
             };
             if let Some(&id) = log.order.get(*position) {
                 *position += 1;
-                feed.unasked = feed.unasked.map(|n| n + u32::from(matches!(id, PieceId::Chunk(_))));
+                feed.relayed += u32::from(matches!(id, PieceId::Chunk(_)));
                 return pick(id, *hop, purpose);
             }
             push_once(&mut log.idle, peer);

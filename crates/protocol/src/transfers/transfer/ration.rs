@@ -2,11 +2,12 @@
 //!
 //! A proposer can give its items, or a usable recipe, to one node. All others would then ask that
 //! node for the same chunks. So until most of its providers have the block too, it *rations* what it
-//! sends by name. Each contact is offered its own part of its own lane, which it relays, so every chunk
-//! leaves once, as from a proposer. Other askers share a small reserve.
+//! is asked for. Each contact is offered its own part of its own lane, which it relays, so every chunk
+//! leaves once, as from a proposer. Other askers, and subscribers that say More, share a reserve. Once more contacts have
+//! taken a part than can be liars, it *stands in* for the proposer, and has a proposer's cap.
 //!
-//! Only peers that this node picked get a part or are believed. Askers can use up the reserve, but
-//! where the block has spread, that ends the ration in one round trip, and their requests are then served.
+//! Only peers that this node picked get a part or are believed. Leeches can use up the reserve, but
+//! where the block has spread, that ends the ration in one round trip, and all are then served.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,12 +17,15 @@ use tracing::debug;
 use super::Transfer;
 use crate::cx::Cx;
 use crate::overlay::Overlay;
+use crate::signal::Signal;
 use crate::transfers::env::Env;
 use crate::wire::Message;
 use crate::{Incident, IndexSet, PeerId, Time};
 
-/// The reserve is one part in this many of k. It covers the lanes that move here in a storm.
-const RESERVE_PART: u32 = 8;
+/// The reserve is one part in this many of k. It covers a few empty caches, and the lanes that move here in a storm.
+const RESERVE_PART: u32 = 4;
+/// A node that has dealt this share of the chunks stands in for the proposer.
+const STAND_IN_SHARE: f64 = 0.4;
 /// A contact may be sent one part in this many more than its own, for losses.
 const LOSS_PART: u32 = 8;
 /// While anybody is refused, the providers are asked this often whether they have the block.
@@ -36,6 +40,8 @@ pub(super) struct Ration {
     /// Each contact's part, and the pieces that it may still be sent. No chunk is in two.
     parts: BTreeMap<PeerId, (IndexSet, u32)>,
     dealt: IndexSet,
+    /// The pieces of parts that have gone.
+    seeded: u32,
     /// The providers that have the block.
     holders: IndexSet,
     /// When it first held anybody back, and when the providers are next asked.
@@ -52,6 +58,7 @@ impl Ration {
     }
 
     pub fn charge(&mut self, peer: PeerId) {
+        self.seeded += u32::from(self.parts.contains_key(&peer));
         let left = self.parts.get_mut(&peer).map_or(&mut self.reserve, |(_, left)| left);
         *left = left.saturating_sub(1);
     }
@@ -73,7 +80,7 @@ impl Transfer {
         self.ration.as_ref().is_some_and(|ration| ration.binds.is_some())
     }
 
-    /// Makes a peer's requests wait, if it has had what the ration allows.
+    /// Makes a peer wait, if it has had what the ration allows.
     pub(super) fn hold_back(&mut self, cx: &mut Cx, peer: PeerId) {
         if let Some(ration) = self.ration.as_mut().filter(|ration| !ration.allows(peer)) {
             ration.bind(cx);
@@ -104,7 +111,11 @@ impl Transfer {
             let pieces = part.len() + part.len().div_ceil(layout.group_size()) + 1;
             ration.dealt.add_all(&part);
             ration.parts.insert(peer, (part, pieces + pieces / LOSS_PART));
-            self.feeds.forget_wants(peer);
+            self.feeds.begin_part(peer);
+            if f64::from(ration.dealt.len()) > STAND_IN_SHARE * f64::from(layout.n()) {
+                let seeded_bytes = ration.seeded as usize * layout.chunk_bytes();
+                cx.raise(Signal::StandingIn(self.label.id(), seeded_bytes));
+            }
         }
         Some(ration.parts.get(&peer).map(|(part, _)| part.clone()).unwrap_or_default())
     }

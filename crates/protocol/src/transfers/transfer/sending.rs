@@ -10,7 +10,7 @@ use crate::transfers::env::Env;
 use crate::transfers::feeds::Pick;
 use crate::transfers::scheduler::{Priority, Rank};
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{Dropped, IndexSet, PeerId, Purpose, Time};
+use crate::{Dropped, IndexSet, PeerId, Time};
 
 impl Transfer {
     pub fn is_proposer(&self, peer: PeerId) -> bool {
@@ -204,7 +204,7 @@ impl Transfer {
             State::Publishing(seeder) if rank == Rank::Entry => seeder.next(cx.now, env)?,
             _ => self.feeds.next(cx.now, rank, &self.held, &env.peers.links, must_wait)?,
         };
-        if let Some(ration) = self.ration.as_mut().filter(|_| pick.purpose == Purpose::Repair) {
+        if let Some(ration) = self.ration.as_mut().filter(|_| self.feeds.was_asked_for(pick)) {
             ration.charge(pick.peer);
             self.hold_back(cx, pick.peer);
         }
