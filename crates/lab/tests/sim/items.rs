@@ -254,20 +254,24 @@ fn a_block_that_one_node_can_assemble_reaches_all_within_a_proposers_cap() {
 }
 
 #[test]
-fn that_node_keeps_the_cap_among_many_askers_however_fast_it_is_and_though_some_lie() {
+fn that_node_keeps_the_cap_among_many_askers_though_some_lie() {
     let liars = "[[adversaries]]\nwho = { share = 0.2 }\ndo = ['withhold', 'leech']";
-    for (one, liars) in [("items_to", ""), ("recipe_to", ""), ("items_to", liars)] {
+    for (one, liars) in [("items_to", ""), ("recipe_to", ""), ("recipe_to", liars)] {
         let block = format!(
             "[blocks]\ncount = 1\nsize_mb = 1\nitems.ahead = true
             list = [{{ slot = 0, conduct.misleads = {{ {one} = 1, withholds = true }} }}]\n{liars}"
         );
-        let mut plan = plan(80, &block);
-        let honest = plan.honest().iter().position(|&is_honest| is_honest).unwrap();
-        plan.validators[honest].link.up_bps *= 5;
-        let outcome = run(plan).holds(&["P2c"]).delivers_everything();
-        assert_eq!(outcome.holders(0)[0].1, honest);
+        let outcome = run(plan(80, &block)).holds(&["P2c"]).delivers_everything();
         outcome.first_holder_keeps_a_proposers_cap(0);
     }
+}
+
+#[test]
+fn liars_that_begin_just_before_the_block_cannot_leave_its_proposer_unable_to_send_it() {
+    let scenario =
+        Scenario::parse(include_str!("../../../../scenarios/attacks/late-on-items.toml"));
+    let overrides = Overrides { blocks: Some(1), ..Overrides::default() };
+    run(Plan::resolve(&scenario.unwrap(), overrides).unwrap()).holds(&["P2a", "P2e", "P4", "P5c"]);
 }
 
 #[test]

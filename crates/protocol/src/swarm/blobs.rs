@@ -44,7 +44,7 @@ impl Swarm {
             let may_go = self.peers.members.is_my_slot(slot)
                 && !self.transfers.is_other_block_arriving(now, slot);
             let room = self.egress.room_for_items(slot).min(self.catalog.room_for_items(slot));
-            may_go.then_some(room)
+            if may_go { room } else { 0 }
         });
     }
 
@@ -88,11 +88,10 @@ impl Swarm {
     }
 
     /// Seeds the recipe of a block that has just been published, unless its slot has had one.
-    /// Blobs that are given up leave holes, so more parity goes with it. If they are failing, so
-    /// would the recipe, and the block needs what it would cost.
+    /// Blobs that are given up leave holes, so more parity goes with it. It goes even if blobs are
+    /// failing, since the cap has no room to send the confirmed items again.
     pub(super) fn seed_recipe(&mut self, block: Header, recipe: Option<Recipe>) {
         let layout = block.commitment.layout();
-        let recipe = recipe.filter(|_| !self.ahead.is_failing(self.cx.now, block.slot));
         let mut holes = 0.0;
         for (blob, item_bytes) in self.ahead.on_publish(self.cx.now, block.slot, recipe.is_some()) {
             self.transfers.on_spread(blob);

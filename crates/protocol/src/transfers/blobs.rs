@@ -3,10 +3,11 @@
 //! A blob is in memory only while it is live. It is never fetched by name or read from a disk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use swell_codec::Encoded;
 
-use super::memory::{LIVE_FOR, Use};
+use super::memory::Use;
 use super::scheduler::Tier;
 use super::seeder::Findings;
 use super::transfer::Transfer;
@@ -134,10 +135,10 @@ impl Transfers {
         }
     }
 
-    /// Whether the block of a slot other than this one is coming in.
+    /// Whether the block of a slot other than this one is coming in, and can still be on time.
     pub fn is_other_block_arriving(&self, now: Time, slot: Slot) -> bool {
         self.memory.iter().any(|other| {
-            let is_fresh = other.tier() == Tier::Live && other.age(now) < LIVE_FOR;
+            let is_fresh = other.tier() == Tier::Live && other.age(now) < DEADLINE;
             other.id().slot != slot && is_fresh && other.inflow().rate > 0.0
         })
     }
@@ -157,5 +158,8 @@ impl Transfers {
     }
 }
 
+/// Items wait for a block no longer than this. A proposer that made its own block late would otherwise
+/// keep the next one's items from going ahead.
+const DEADLINE: Duration = Duration::from_secs(2);
 /// So many blobs of one slot have their lanes watched at once: a second's worth.
 const MAX_WATCHED: usize = 4;

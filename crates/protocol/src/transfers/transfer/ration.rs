@@ -22,8 +22,8 @@ use crate::transfers::env::Env;
 use crate::wire::Message;
 use crate::{Incident, IndexSet, PeerId, Time};
 
-/// The reserve is one part in this many of k. It covers a few empty caches, and the lanes that move here in a storm.
-const RESERVE_PART: u32 = 4;
+/// The reserve is one part in this many of k. With less, a network in which half of the caches are empty is slower.
+const RESERVE_PART: u32 = 3;
 /// A node that has dealt this share of the chunks stands in for the proposer.
 const STAND_IN_SHARE: f64 = 0.4;
 /// A contact may be sent one part in this many more than its own, for losses.
