@@ -52,9 +52,9 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Edit>, Vec<Edit>, u8, Vec<Part>)| {
         }
         edits = &[];
     }
-    let counters = receiver.counters();
-    assert!(counters.known_bytes <= LIMITS.known_bytes as u64);
-    assert!(counters.ahead_bytes <= LIMITS.ahead_bytes as u64);
+    let usage = receiver.usage();
+    assert!(usage.known_bytes <= LIMITS.known_bytes as u64);
+    assert!(usage.ahead_bytes <= LIMITS.ahead_bytes as u64);
 
     let options = Options { link_bytes_per_s: 1.0, ..Options::new([3; 16]) };
     let Some(made) = proposer.make(0, &block, &options).recipe else { return };

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::batch::{self, space_for};
 use crate::finder::Finder;
@@ -61,32 +62,35 @@ impl Limits {
     }
 }
 
-/// What a cache holds, and totals since it was made.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Counters {
+/// What is in the cache, and what it has saved of the blocks that came from drafts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Usage {
+    /// The size of the cache.
+    pub cache_bytes: u64,
     /// Known items that it holds.
     pub known_items: u64,
-    /// What they take of [`Limits::known_bytes`].
+    /// What they take of it.
     pub known_bytes: u64,
-    /// What all slots' items take, this node's own included.
+    /// What items that went ahead take of it, this node's own included.
     pub ahead_bytes: u64,
     /// Known items that made way for newer ones.
     pub evicted_items: u64,
-    /// Batches that found no room, or lost it to a later slot before their block came.
-    pub dropped_batches: u64,
-    /// References to known items that this node had.
+    /// Blobs of items that were malformed or found no room, this node's own included.
+    pub refused_blobs: u64,
+    /// Items of blocks that the proposer took to be known, and that this node had.
     pub known_hits: u64,
     /// Those that it lacked.
     pub known_misses: u64,
-    /// References to items sent ahead that it had.
+    /// Items of blocks that went ahead, and that this node had.
     pub ahead_hits: u64,
     /// Those that it lacked.
     pub ahead_misses: u64,
-    /// Bytes of blocks that it took from known items.
+    /// Bytes of blocks that did not travel, because they were known.
     pub known_saved_bytes: u64,
-    /// Those that it took from items sent ahead, which came earlier.
+    /// Those that had come ahead.
     pub ahead_saved_bytes: u64,
-    /// Those that compression took off the recipes.
+    /// Those that compression took off.
     pub compression_saved_bytes: u64,
 }
 
@@ -147,7 +151,7 @@ pub struct Cache {
     known_bytes: usize,
     spaces: BTreeMap<Slot, Space>,
     miss_rates: VecDeque<f64>,
-    counters: Counters,
+    usage: Usage,
 }
 
 /// Known items, and the cache as a whole.
@@ -162,7 +166,7 @@ impl Cache {
             known_bytes: 0,
             spaces: BTreeMap::new(),
             miss_rates: VecDeque::new(),
-            counters: Counters::default(),
+            usage: Usage::default(),
         }
     }
 
@@ -172,12 +176,14 @@ impl Cache {
     }
 
     /// What it holds, and what it has saved.
-    pub fn counters(&self) -> Counters {
-        Counters {
+    pub fn usage(&self) -> Usage {
+        let spaces = (self.limits.ahead_bytes as u64).saturating_mul(AHEAD_SLOTS as u64);
+        Usage {
+            cache_bytes: (self.limits.known_bytes as u64).saturating_add(spaces),
             known_items: self.known.len() as u64,
             known_bytes: self.known_bytes as u64,
             ahead_bytes: self.spaces.values().map(|space| space.used_bytes as u64).sum(),
-            ..self.counters
+            ..self.usage
         }
     }
 
@@ -195,7 +201,7 @@ impl Cache {
             self.known_bytes += size(&item);
             while self.known_bytes > self.limits.known_bytes {
                 self.known_bytes -= size(&self.known.pop_oldest().expect("the item fits alone"));
-                self.counters.evicted_items += 1;
+                self.usage.evicted_items += 1;
             }
             self.known.push(item);
             added += 1;
@@ -214,7 +220,7 @@ impl Cache {
         if self.spaces.len() > AHEAD_SLOTS
             && let Some((_, earliest)) = self.spaces.pop_first()
         {
-            self.counters.dropped_batches += earliest.received.len() as u64;
+            self.usage.refused_blobs += earliest.received.len() as u64;
         }
         self.spaces.get_mut(&slot)
     }
@@ -312,7 +318,7 @@ impl Cache {
                 true
             }
             _ => {
-                self.counters.dropped_batches += 1;
+                self.usage.refused_blobs += 1;
                 false
             }
         }
@@ -327,14 +333,14 @@ impl Cache {
     /// Counts an assembly's hits and misses, and learns from them how much parity to predict. Call it
     /// once for a block, when its draft has given the root.
     pub fn record(&mut self, assembly: &Assembly) {
-        let ([known, ahead], counters) = (assembly.tallies(), &mut self.counters);
-        counters.known_hits += known.hits;
-        counters.known_misses += known.misses;
-        counters.known_saved_bytes += known.bytes;
-        counters.ahead_hits += ahead.hits;
-        counters.ahead_misses += ahead.misses;
-        counters.ahead_saved_bytes += ahead.bytes;
-        counters.compression_saved_bytes += assembly.compression_savings();
+        let ([known, ahead], usage) = (assembly.tallies(), &mut self.usage);
+        usage.known_hits += known.hits;
+        usage.known_misses += known.misses;
+        usage.known_saved_bytes += known.bytes;
+        usage.ahead_hits += ahead.hits;
+        usage.ahead_misses += ahead.misses;
+        usage.ahead_saved_bytes += ahead.bytes;
+        usage.compression_saved_bytes += assembly.compression_savings();
         if known.hits + known.misses > 0 {
             self.miss_rates.push_front(known.misses as f64 / (known.hits + known.misses) as f64);
             self.miss_rates.truncate(RECENT_RECIPES);
@@ -344,6 +350,6 @@ impl Cache {
 
 impl fmt::Debug for Cache {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Cache").field(&self.counters()).finish()
+        f.debug_tuple("Cache").field(&self.usage()).finish()
     }
 }

@@ -53,7 +53,7 @@ mod shelf;
 
 pub use assembly::Assembly;
 pub use batch::{Batch, BatchId};
-pub use cache::{Cache, Counters, DEFAULT_CACHE_BYTES, Limits, NoRoom, Packed};
+pub use cache::{Cache, DEFAULT_CACHE_BYTES, Limits, NoRoom, Packed, Usage};
 pub use column::Malformed;
 pub use item::{Item, MAX_ITEM_BYTES, MIN_ITEM_BYTES};
 pub use make::{Made, Options, Outcome};

@@ -14,4 +14,5 @@ mod stock;
 
 pub use batch::{BadItems, Batch, MAX_ITEM_BYTES};
 pub use planner::{Done, Planner, Tally, Work};
-pub use stock::{Draft, Hint, Settings, Stock, Usage};
+pub use stock::{Draft, Hint, Settings, Stock};
+pub use swell_recipe::Usage;

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use swell_codec::{Encoded, Pieces};
 use swell_protocol::{BlockId, Header, Input, Slot};
-use swell_recipe::{Assembly, Cache, DEFAULT_CACHE_BYTES, Item, Limits, Options, Recipe, Salt};
+use swell_recipe::{
+    Assembly, Cache, DEFAULT_CACHE_BYTES, Item, Limits, Options, Recipe, Salt, Usage,
+};
 
 use super::{Batch, Done, Work};
 
@@ -26,38 +27,6 @@ impl Default for Settings {
     fn default() -> Self {
         Self { cache_bytes: DEFAULT_CACHE_BYTES as u64, compress: true }
     }
-}
-
-/// What is in the cache, and what it has saved of the blocks that came from drafts.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
-pub struct Usage {
-    /// The size of the cache.
-    pub cache_bytes: u64,
-    /// Known items that it holds.
-    pub known_items: u64,
-    /// What they take of it.
-    pub known_bytes: u64,
-    /// What items that went ahead take of it, this node's own included.
-    pub ahead_bytes: u64,
-    /// Known items that made way for newer ones.
-    pub evicted_items: u64,
-    /// Blobs of items that were malformed or found no room, this node's own included.
-    pub refused_blobs: u64,
-    /// Items of blocks that the proposer took to be known, and that this node had.
-    pub known_hits: u64,
-    /// Those that it lacked.
-    pub known_misses: u64,
-    /// Items of blocks that went ahead, and that this node had.
-    pub ahead_hits: u64,
-    /// Those that it lacked.
-    pub ahead_misses: u64,
-    /// Bytes of blocks that did not travel, because they were known.
-    pub known_saved_bytes: u64,
-    /// Those that had come ahead.
-    pub ahead_saved_bytes: u64,
-    /// Those that compression took off.
-    pub compression_saved_bytes: u64,
 }
 
 /// What a proposer knows of its block beside the bytes.
@@ -107,22 +76,8 @@ impl Stock {
 
     /// Its size, contents and totals.
     pub fn usage(&self) -> Usage {
-        let counters = self.cache.counters();
-        Usage {
-            cache_bytes: self.settings.cache_bytes,
-            known_items: counters.known_items,
-            known_bytes: counters.known_bytes,
-            ahead_bytes: counters.ahead_bytes,
-            evicted_items: counters.evicted_items,
-            refused_blobs: counters.dropped_batches + self.refused_blobs,
-            known_hits: counters.known_hits,
-            known_misses: counters.known_misses,
-            ahead_hits: counters.ahead_hits,
-            ahead_misses: counters.ahead_misses,
-            known_saved_bytes: counters.known_saved_bytes,
-            ahead_saved_bytes: counters.ahead_saved_bytes,
-            compression_saved_bytes: counters.compression_saved_bytes,
-        }
+        let usage = self.cache.usage();
+        Usage { refused_blobs: usage.refused_blobs + self.refused_blobs, ..usage }
     }
 
     /// The slow half of taking in items, which needs no cache.

@@ -30,11 +30,11 @@ fn the_oldest_known_items_make_way_and_the_rest_are_still_found() {
         let items = items(round, 150_000);
         added += cache.add_known(items.clone());
         assert_eq!(cache.add_known(items), 0);
-        assert!(cache.counters().known_bytes <= LIMITS.known_bytes as u64);
+        assert!(cache.usage().known_bytes <= LIMITS.known_bytes as u64);
     }
-    let counters = cache.counters();
-    assert_eq!(counters.known_items + counters.evicted_items, added as u64);
-    assert!(counters.known_bytes > 480_000);
+    let usage = cache.usage();
+    assert_eq!(usage.known_items + usage.evicted_items, added as u64);
+    assert!(usage.known_bytes > 480_000);
 
     let block = join_items([items(28, 150_000), items(29, 150_000)].concat());
     let made = make(&cache, &block);
@@ -55,15 +55,15 @@ fn no_proposer_pushes_out_anothers_items_or_the_chains() {
         assert_eq!(taken.count(), 3);
     }
     assert!(!receiver.add_batch(SLOT - 2, batch(1, 1000)));
-    assert_eq!(receiver.counters().dropped_batches, 3 * 7 + 1);
-    assert!(receiver.counters().ahead_bytes <= 4 * LIMITS.ahead_bytes as u64);
+    assert_eq!(receiver.usage().refused_blobs, 3 * 7 + 1);
+    assert!(receiver.usage().ahead_bytes <= 4 * LIMITS.ahead_bytes as u64);
     let block = join_items([public, private].concat());
     assert_eq!(deliver(&receiver, &make(&proposer, &block), &block), 0);
 
     assert!(receiver.add_batch(SLOT + 3, batch(1, 1000)), "the earliest slot gives way");
     assert_eq!(deliver(&receiver, &make(&proposer, &block), &block), 0);
     (SLOT..=SLOT + 3).for_each(|slot| receiver.forget(slot));
-    assert_eq!(receiver.counters().ahead_bytes, 0);
+    assert_eq!(receiver.usage().ahead_bytes, 0);
 }
 
 #[test]

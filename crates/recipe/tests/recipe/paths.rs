@@ -129,10 +129,10 @@ fn a_proposer_expects_others_to_lack_as_much_as_it_has_lately() {
     node.record(&assembly);
     assert!(make(&node, &block).parity > 3 * first);
 
-    let (counters, held) = (node.counters(), some(1, &items, 0.9));
-    assert_eq!(counters.known_saved_bytes as usize, 2 * bytes_of(&held));
-    assert_eq!(counters.known_hits, 2 * counters.known_items);
-    assert_eq!(counters.known_misses, 2 * other.counters().known_items - counters.known_hits);
+    let (usage, held) = (node.usage(), some(1, &items, 0.9));
+    assert_eq!(usage.known_saved_bytes as usize, 2 * bytes_of(&held));
+    assert_eq!(usage.known_hits, 2 * usage.known_items);
+    assert_eq!(usage.known_misses, 2 * other.usage().known_items - usage.known_hits);
 }
 
 #[test]
@@ -162,7 +162,7 @@ fn bytes_that_compress_need_no_cache_and_no_parity() {
     let mut receiver = cache(2);
     assert_eq!((made.parity, deliver(&receiver, &made, &block)), (0, 0));
     receiver.record(&look_up(&receiver, &made, &block));
-    let saved = receiver.counters().compression_saved_bytes as usize;
+    let saved = receiver.usage().compression_saved_bytes as usize;
     assert!((block.len()..block.len() + 100).contains(&(made.bytes.len() + saved)));
 }
 
