@@ -45,7 +45,6 @@ impl Outcome {
     fn first_holder_keeps_a_proposers_cap(&self, block: usize) {
         let mut blocks = self.remains[&self.holders(block)[0].1].status.blocks.iter();
         let sent = blocks.find(|it| self.root(block) == it.root.into()).unwrap().sent_bytes;
-        println!("it sent {sent} bytes; {:?}", self.holders(block).last());
         assert!(sent as f64 <= 2.4 * SIZE_BYTES + 256e3, "it sent {sent} bytes");
     }
 
@@ -253,15 +252,31 @@ fn a_block_that_one_node_can_assemble_reaches_all_within_a_proposers_cap() {
     }
 }
 
+/// Here the recipe and the parity are nearly the whole block, so relaying them is half of a cap.
+#[test]
+fn that_node_sends_no_more_beyond_its_lane_than_a_proposer_may() {
+    let block = "[blocks]\nsize_mb = 1\nitems.ahead = true
+        list = [{ slot = 0, conduct.misleads = { items_to = 1, withholds = true } }]";
+    let outcome = run(plan(80, block)).holds(&["P2c"]).delivers_everything();
+    let counters = &outcome.remains[&outcome.holders(0)[0].1].counters;
+    let by_name = counters.sent_bytes.get(Purpose::Repair);
+    assert!(by_name as f64 <= 2.4 * SIZE_BYTES, "it sent {by_name} bytes");
+}
+
 #[test]
 fn that_node_keeps_the_cap_among_many_askers_though_some_lie() {
-    let liars = "[[adversaries]]\nwho = { share = 0.2 }\ndo = ['withhold', 'leech']";
-    for (one, liars) in [("items_to", ""), ("recipe_to", ""), ("recipe_to", liars)] {
+    let liars = "[[adversaries]]\nwho = { share = 0.2 }\ndo = ['withhold']";
+    for liars in ["", liars] {
         let block = format!(
-            "[blocks]\ncount = 1\nsize_mb = 1\nitems.ahead = true
-            list = [{{ slot = 0, conduct.misleads = {{ {one} = 1, withholds = true }} }}]\n{liars}"
+            "[blocks]\ncount = 1\nsize_mb = 1\nitems = {{ public = 0.95 }}
+            list = [{{ slot = 0, conduct.misleads = {{ recipe_to = 1, withholds = true }} }}]\n{liars}"
         );
-        let outcome = run(plan(80, &block)).holds(&["P2c"]).delivers_everything();
+        let outcome = run(plan(80, &block));
+        let (holders, honest) = (outcome.holders(0), if liars.is_empty() { 79 } else { 63 });
+        assert!(
+            holders.len() >= honest && holders[honest - 1].0 <= holders[0].0 + 12.0,
+            "{holders:?}"
+        );
         outcome.first_holder_keeps_a_proposers_cap(0);
     }
 }

@@ -54,8 +54,6 @@ tunable! {
 const ACK_BYTES: usize = 96;
 /// Splitting a piece for a narrow path adds less than one part in this many.
 const FRAGMENT_PART: usize = 8;
-/// What a block's byte costs if it is seeded through entries of which a third lie.
-const SAFEST_COST: f64 = 1.65;
 /// A block's credit on a link lapses after this long, which is a few delayed acknowledgements.
 const CREDIT_LIFE: Duration = Duration::from_secs(1);
 
@@ -275,15 +273,13 @@ impl Egress {
         }
     }
 
-    /// Puts another's block under a proposer's cap. What has gone for it counts into that, but
-    /// relaying does so only as far as it leaves enough to seed the block among liars.
-    pub fn stand_in(&mut self, now: Time, record: &Record, seeded_bytes: usize) {
+    /// Puts another's block under a proposer's cap, from when it was first seen.
+    pub fn stand_in(&mut self, now: Time, record: &Record) {
         let block_bytes = record.header.commitment.layout().block_bytes();
         let account = self.accounts.entry(record.alias).or_default();
         if account.allowance.is_none() {
-            let allowance = account.allowance.insert(Allowance::new(now, block_bytes));
-            let spare = allowance.bytes() - (SAFEST_COST * block_bytes as f64) as usize;
-            allowance.take((account.sent_bytes as usize).min(seeded_bytes + spare));
+            let allowance = account.allowance.insert(Allowance::new(record.seen_at, block_bytes));
+            allowance.take(account.sent_bytes as usize);
             self.overhead.cap(now, block_bytes);
         }
     }

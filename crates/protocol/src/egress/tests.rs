@@ -203,10 +203,10 @@ fn a_spent_allowance_binds_until_the_cap_ends_and_is_not_renewed_by_publishing_a
     assert_eq!(rig.egress.allowed_at(OTHER), Time::ZERO);
     assert_eq!(rig.world.dropped(Dropped::OverAllowance), 1);
     rig.wait(WINDOW, false);
-    let overhead = rig.egress.overhead.total();
+    let overhead = rig.egress.overhead.surplus_at();
     rig.piece(OWN, 1 << 30);
     assert!(rig.egress.allowed_at(OWN) <= rig.world.now());
-    assert_eq!(rig.egress.overhead.total(), overhead);
+    assert_eq!(rig.egress.overhead.surplus_at(), overhead);
 }
 
 #[test]

@@ -117,9 +117,9 @@ impl Swarm {
                     self.transfers.on_spread(recipe.id());
                 }
             }
-            Signal::StandingIn(block, seeded_bytes) => {
+            Signal::StandingIn(block) => {
                 let Some(record) = self.catalog.get(block) else { return };
-                self.egress.stand_in(now, record, seeded_bytes);
+                self.egress.stand_in(now, record);
             }
             Signal::Confirmed(blob, item_bytes) => {
                 self.transfers.on_spread(blob);

@@ -3,12 +3,11 @@
 //! A blob is in memory only while it is live. It is never fetched by name or read from a disk.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use swell_codec::Encoded;
 
 use super::memory::Use;
-use super::scheduler::Tier;
+use super::scheduler::{DEADLINE, Tier};
 use super::seeder::Findings;
 use super::transfer::Transfer;
 use super::{Env, Transfers};
@@ -135,7 +134,8 @@ impl Transfers {
         }
     }
 
-    /// Whether the block of a slot other than this one is coming in, and can still be on time.
+    /// Whether the block of a slot other than this one is coming in, and can still be on time. Otherwise a
+    /// proposer that made its own block late would keep the next one's items from going ahead.
     pub fn is_other_block_arriving(&self, now: Time, slot: Slot) -> bool {
         self.memory.iter().any(|other| {
             let is_fresh = other.tier() == Tier::Live && other.age(now) < DEADLINE;
@@ -158,8 +158,5 @@ impl Transfers {
     }
 }
 
-/// Items wait for a block no longer than this. A proposer that made its own block late would otherwise
-/// keep the next one's items from going ahead.
-const DEADLINE: Duration = Duration::from_secs(2);
 /// So many blobs of one slot have their lanes watched at once: a second's worth.
 const MAX_WATCHED: usize = 4;

@@ -403,8 +403,9 @@ impl Transfer {
         if self.is_own() {
             return;
         }
-        let is_drafted = self.is_live() && self.draft.is_some() && self.fetcher().is_some();
-        self.ration = is_drafted.then(|| Ration::new(self.held.layout().k()));
+        if self.is_live() && self.draft.is_some() && self.fetcher().is_some() {
+            self.begin_ration(env);
+        }
         self.stop_senders(cx, None);
         self.state = State::Complete;
         self.used_at = cx.now;
@@ -427,6 +428,7 @@ impl Transfer {
         }
         self.report(cx, env);
         self.confirm_if_owed(cx);
+        self.deal_parts(cx, env);
         self.save(cx, env);
     }
 

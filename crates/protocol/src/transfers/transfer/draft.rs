@@ -49,6 +49,9 @@ impl Transfer {
         self.draft = Some(need.map_or(Draft::Useless, Draft::Needs));
         cx.note(self.id(), need.map_or(Step::DraftFailed, |parity| Step::Drafted { parity }));
         self.gained_at = cx.now;
+        if need.is_some() && self.is_live() && self.fetcher().is_some() {
+            self.begin_ration(env);
+        }
         self.mend_if_ready(cx);
         self.ask_if_short(cx, env);
     }

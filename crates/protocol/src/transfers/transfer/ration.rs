@@ -1,6 +1,6 @@
-//! A block that came from a draft, and that this node may be alone in having.
+//! A block that comes from a draft, and that this node may be alone in having.
 //!
-//! A proposer can give its items, or a usable recipe, to one node. All others would then ask that
+//! A proposer can give its items, or a usable recipe and its parity, to one node. All others would then ask that
 //! node for the same chunks. So until most of its providers have the block too, it *rations* what it
 //! is asked for. Each contact is offered its own part of its own lane, which it relays, so every chunk
 //! leaves once, as from a proposer. Other askers, and subscribers that say More, share a reserve. Once more contacts have
@@ -40,8 +40,8 @@ pub(super) struct Ration {
     /// Each contact's part, and the pieces that it may still be sent. No chunk is in two.
     parts: BTreeMap<PeerId, (IndexSet, u32)>,
     dealt: IndexSet,
-    /// The pieces of parts that have gone.
-    seeded: u32,
+    /// The peers that have looked for the block, and are offered their parts when this node has it.
+    watchers: IndexSet,
     /// The providers that have the block.
     holders: IndexSet,
     /// When it first held anybody back, and when the providers are next asked.
@@ -49,16 +49,11 @@ pub(super) struct Ration {
 }
 
 impl Ration {
-    pub fn new(k: u32) -> Self {
-        Self { reserve: k.div_ceil(RESERVE_PART), ..Self::default() }
-    }
-
     fn allows(&self, peer: PeerId) -> bool {
         self.parts.get(&peer).map_or(self.reserve, |&(_, left)| left) > 0
     }
 
     pub fn charge(&mut self, peer: PeerId) {
-        self.seeded += u32::from(self.parts.contains_key(&peer));
         let left = self.parts.get_mut(&peer).map_or(&mut self.reserve, |(_, left)| left);
         *left = left.saturating_sub(1);
     }
@@ -88,6 +83,20 @@ impl Transfer {
         }
     }
 
+    /// Begins a ration, or goes on with it. What this node alone has had, it has relayed from its reserve.
+    pub(super) fn begin_ration(&mut self, env: &Env) {
+        let rare = if self.has_rare_chunks(env) { self.held.count() } else { 0 };
+        let reserve = self.held.layout().k().div_ceil(RESERVE_PART).saturating_sub(rare);
+        let ration = self.ration.get_or_insert_with(|| Ration { reserve, ..Ration::default() });
+        ration.reserve = ration.reserve.min(reserve);
+    }
+
+    /// Whether most of its providers have sent it nothing, so that others may lack what it has had.
+    fn has_rare_chunks(&self, env: &Env) -> bool {
+        let providers = self.epoch().into_iter().flat_map(|it| providers(env.overlays.of(it)));
+        providers.map(|peer| if self.senders.contains(peer.0) { 1 } else { -1 }).sum::<i32>() < 0
+    }
+
     pub(super) fn end_ration(&mut self) {
         self.ration = None;
         self.feeds.end_ration();
@@ -97,6 +106,10 @@ impl Transfer {
     pub(super) fn part_for(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) -> Option<IndexSet> {
         let (ration, live) = self.ration.as_mut().zip(self.live.as_ref())?;
         ration.bind(cx);
+        if !self.held.has_verdict() {
+            ration.watchers.insert(peer.0);
+            return Some(IndexSet::EMPTY);
+        }
         let (lanes, contacts) = (live.epoch.lanes(), env.overlays.of(&live.epoch).contacts());
         let lane = lanes.lane_of(peer).filter(|_| contacts.contains(peer));
         let lane = lane.filter(|_| live.proposer != Some(peer));
@@ -113,11 +126,21 @@ impl Transfer {
             ration.parts.insert(peer, (part, pieces + pieces / LOSS_PART));
             self.feeds.begin_part(peer);
             if f64::from(ration.dealt.len()) > STAND_IN_SHARE * f64::from(layout.n()) {
-                let seeded_bytes = ration.seeded as usize * layout.chunk_bytes();
-                cx.raise(Signal::StandingIn(self.label.id(), seeded_bytes));
+                cx.raise(Signal::StandingIn(self.label.id()));
             }
         }
         Some(ration.parts.get(&peer).map(|(part, _)| part.clone()).unwrap_or_default())
+    }
+
+    /// The block has come. Those who have looked for it are offered their parts.
+    pub(super) fn deal_parts(&mut self, cx: &mut Cx, env: &Env) {
+        let watchers = self.ration.as_mut().map(|ration| std::mem::take(&mut ration.watchers));
+        for peer in watchers.unwrap_or_default().iter().map(PeerId) {
+            if let Some(part) = env.peers.links.get(peer).and_then(|_| self.part_for(cx, peer, env))
+            {
+                cx.send(peer, Message::Holding(self.id(), part));
+            }
+        }
     }
 
     /// What it owns up to of the chunks that it `held`. A lane must not move here to be refused.
@@ -131,8 +154,12 @@ impl Transfer {
         }
     }
 
-    /// Asks the providers when that is due, and ends a ration that has lasted too long.
+    /// Asks the providers when that is due, and ends a ration that has lasted too long. Before the
+    /// verdict it is needed only for rare chunks.
     pub(super) fn tend_ration(&mut self, cx: &mut Cx, env: &Env) {
+        if self.ration.is_some() && !self.held.has_verdict() && !self.has_rare_chunks(env) {
+            return self.end_ration();
+        }
         let id = self.id();
         let Some((ration, live)) = self.ration.as_mut().zip(self.live.as_ref()) else { return };
         let Some((since, ask_at)) = &mut ration.binds else { return };
