@@ -64,8 +64,8 @@ pub(crate) enum Signal {
     Spread(BlockId),
     /// Most of those who were asked have this node's own blob, whose items have this length.
     Confirmed(BlockId, u64),
-    /// This node alone has another's block, and is sending it in its proposer's place.
-    StandingIn(BlockId),
+    /// This node alone has another's block, and is sending it in its proposer's place. That needs so many more bytes.
+    StandingIn(BlockId, usize),
 }
 
 /// Enough to send a piece again.

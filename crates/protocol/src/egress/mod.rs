@@ -273,13 +273,15 @@ impl Egress {
         }
     }
 
-    /// Puts another's block under a proposer's cap, from when it was first seen.
-    pub fn stand_in(&mut self, now: Time, record: &Record) {
+    /// Puts another's block under a proposer's cap, from when it was first seen. What has gone for it
+    /// counts, as far as that leaves the bytes that are `needed`.
+    pub fn stand_in(&mut self, now: Time, record: &Record, needed: usize) {
         let block_bytes = record.header.commitment.layout().block_bytes();
         let account = self.accounts.entry(record.alias).or_default();
         if account.allowance.is_none() {
             let allowance = account.allowance.insert(Allowance::new(record.seen_at, block_bytes));
-            allowance.take(account.sent_bytes as usize);
+            allowance
+                .take((account.sent_bytes as usize).min(allowance.bytes().saturating_sub(needed)));
             self.overhead.cap(now, block_bytes);
         }
     }

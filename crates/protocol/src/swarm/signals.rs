@@ -117,9 +117,9 @@ impl Swarm {
                     self.transfers.on_spread(recipe.id());
                 }
             }
-            Signal::StandingIn(block) => {
+            Signal::StandingIn(block, needed_bytes) => {
                 let Some(record) = self.catalog.get(block) else { return };
-                self.egress.stand_in(now, record);
+                self.egress.stand_in(now, record, needed_bytes);
             }
             Signal::Confirmed(blob, item_bytes) => {
                 self.transfers.on_spread(blob);

@@ -393,6 +393,7 @@ impl Transfer {
         fetcher.finish(cx, &self.held, env);
         cx.output(Output::Rebuild(self.id(), self.label.commitment(), self.held.pieces()));
         cx.raise(Signal::Gathered(self.id(), self.first_chunk_at.unwrap_or(cx.now)));
+        self.ration_rare_recipe(env);
         // Our own lane goes on until the verdict, because subscribers still wait for it.
         self.stop_senders(cx, self.live.as_ref().map(|live| live.my_lane));
         self.state = State::Decoding;

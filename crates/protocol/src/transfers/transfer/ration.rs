@@ -26,6 +26,8 @@ use crate::{Incident, IndexSet, PeerId, Time};
 const RESERVE_PART: u32 = 3;
 /// A node that has dealt this share of the chunks stands in for the proposer.
 const STAND_IN_SHARE: f64 = 0.4;
+/// Parts of this many times the block go whatever the cap. Held until it ends, they would meet the next block.
+const NEEDED: f64 = 1.2;
 /// A contact may be sent one part in this many more than its own, for losses.
 const LOSS_PART: u32 = 8;
 /// While anybody is refused, the providers are asked this often whether they have the block.
@@ -40,6 +42,8 @@ pub(super) struct Ration {
     /// Each contact's part, and the pieces that it may still be sent. No chunk is in two.
     parts: BTreeMap<PeerId, (IndexSet, u32)>,
     dealt: IndexSet,
+    /// The pieces of parts that have gone.
+    seeded: u32,
     /// The peers that have looked for the block, and are offered their parts when this node has it.
     watchers: IndexSet,
     /// The providers that have the block.
@@ -54,6 +58,7 @@ impl Ration {
     }
 
     pub fn charge(&mut self, peer: PeerId) {
+        self.seeded += u32::from(self.parts.contains_key(&peer));
         let left = self.parts.get_mut(&peer).map_or(&mut self.reserve, |(_, left)| left);
         *left = left.saturating_sub(1);
     }
@@ -91,6 +96,13 @@ impl Transfer {
         ration.reserve = ration.reserve.min(reserve);
     }
 
+    /// A recipe that this node alone has is of no use to others, and would use up its block's cap.
+    pub(super) fn ration_rare_recipe(&mut self, env: &Env) {
+        if self.label.block().is_none() && !self.label.is_items() && self.has_rare_chunks(env) {
+            self.begin_ration(env);
+        }
+    }
+
     /// Whether most of its providers have sent it nothing, so that others may lack what it has had.
     fn has_rare_chunks(&self, env: &Env) -> bool {
         let providers = self.epoch().into_iter().flat_map(|it| providers(env.overlays.of(it)));
@@ -126,7 +138,9 @@ impl Transfer {
             ration.parts.insert(peer, (part, pieces + pieces / LOSS_PART));
             self.feeds.begin_part(peer);
             if f64::from(ration.dealt.len()) > STAND_IN_SHARE * f64::from(layout.n()) {
-                cx.raise(Signal::StandingIn(self.label.id()));
+                let pieces = (NEEDED * f64::from(layout.k())) as u32;
+                let bytes = pieces.saturating_sub(ration.seeded) as usize * layout.chunk_bytes();
+                cx.raise(Signal::StandingIn(self.label.id(), bytes));
             }
         }
         Some(ration.parts.get(&peer).map(|(part, _)| part.clone()).unwrap_or_default())
@@ -157,7 +171,7 @@ impl Transfer {
     /// Asks the providers when that is due, and ends a ration that has lasted too long. Before the
     /// verdict it is needed only for rare chunks.
     pub(super) fn tend_ration(&mut self, cx: &mut Cx, env: &Env) {
-        if self.ration.is_some() && !self.held.has_verdict() && !self.has_rare_chunks(env) {
+        if self.ration.is_some() && self.fetcher().is_some() && !self.has_rare_chunks(env) {
             return self.end_ration();
         }
         let id = self.id();

@@ -91,7 +91,8 @@ impl Transfer {
             self.owes_confirmation = true;
             self.confirm_if_owed(cx);
         } else if !self.is_own() {
-            cx.send(peer, Message::Holding(self.id(), self.held.chunks().clone()));
+            let held = self.rationed(self.held.chunks().clone(), false);
+            cx.send(peer, Message::Holding(self.id(), held));
         }
     }
 
