@@ -103,3 +103,55 @@ doubles what a node keeps on disk, to an eighth of each block. We took it.
 At about 90 ms a node that is 63 CPU-seconds, and 32 cores have 64 in 2 s. No function holds more than
 a few per cent: it is QUIC, system calls and cold caches. The next step would be bare UDP under a
 lighter cipher, which the transport's seam allows.
+
+## Sixty-four blocks at one moment
+
+The scenarios with 16 MB blocks and 64 validators were 0.2 to 0.4 s slower on real processes than
+simulated. Everything in this section is real, on a quiet EPYC, with temporary timestamps at each stage
+and each thread's CPU time from `/proc`. Its speed varied by a third from one session to the next,
+so only figures in one table or sentence compare.
+
+| at `526b652`, one block | the last piece is in, median | the last client has it | CPU in between, ms a node: coding | hand-over | custody |
+|---|--:|--:|--:|--:|--:|
+| `ahead-64` | 219 ms | 563 | 85 | 19 | 14, and 61 to 83 in two blocks of three |
+| `known-64` | 753 | 1,201 | 168, some of it earlier | 28 | 12, or 79 |
+| `compressible-64` | 1,025 | 1,374 | 104 | 19 | 12 |
+| `full-blocks` | 1,532 | 1,932 | 104 | 20 | 8 |
+
+The network was on time, and the proposer took 30 to 60 ms. The rest is a sum: all 63 get their last piece
+together, so **each millisecond of a node's CPU is two of delay.** And these milliseconds are long. The 32
+processors behave as 16 cores of two threads: a rebuild takes 66 ms alone, and 135 ms beside 31 others.
+Copying 16 MB takes 2 ms alone, and 12 in that crowd. The example `crowd` in the codec times it so.
+
+**Slices.** The benchmark had chosen them two columns wide, with all the cache to itself.
+
+| columns in a slice | 1 | 2 | 4 | 8 | 22 |
+|---|--:|--:|--:|--:|--:|
+| a rebuild alone, ms | 69 | 59 | 60 | 52 | 51 |
+| among 32 | **115** | 134 | 187 | 219 | 237 |
+
+So a slice is one column, and the AVX2 kernel was made for that. It reads and writes eight chunks in a call, skips
+factors of zero, and has a shorter product for those in the subfield. A draft no longer lists all its strips'
+cells at once (6 MB), nor hashes again the parity that every strip took as it came. Among 32, a rebuild went from 102 ms to 85, a draft with holes
+from 115 to 86, and a whole draft from 50 to 47. We had counted instructions and expected half. But a third of the time is fetching
+chunks 64 bytes at a time, and hashing cannot shrink. Alone, the GFNI kernel is about as fast as before, and the portable one 5 to 15% slower.
+
+| also kept | what it was | gain |
+|---|---|---|
+| Custody bypasses the page cache | every save took 18 MB of memory that the guest had never touched | 8 to 83 ms of CPU, now 6 to 10, and half of that after the hand-over |
+| Coding threads ask for slices of 30 ms | 256 of them took turns every 3 ms, and each refilled 2 MB of cache | 64 drafts: 200 ms, then 171 to 186, with 50 ms. Against ordinary busy threads it changes nothing |
+| The API's sockets use Reno and a send buffer of 256 kB | megabytes waited in the kernel, and BBR paced loopback | 64 hand-overs: 69 to 87 ms, then 52 to 57 |
+| Getting memory ready no longer clears it, and is timed by the recipe | it came in the middle of the draft, and took two more buffers | 148 MB to 118 in `compressible-64` |
+| No guess at a block's size until links are measured | slot 1's proposer got 40 MB ready, and kept it | 79 MB to 33, with 2 MB blocks and followers |
+
+The first block's slow hand-over, which we could not explain above, is largely glibc growing the *harness's* heaps. With
+`M_TOP_PAD` it went from 37-45 ms to 7 in `brief-storm`. **That is no gain of Swell's.** In `scaled-storm` 57 ms remain.
+
+| did not help | |
+|---|---|
+| Stores that bypass the cache; prefetching that does; prefetching further, or before hashing; other tiles | all within the noise, or worse |
+| One coding thread for each node | 196 and 219 ms for 64 drafts, against 200 and 201 with four |
+| A tick of 0.5 ms in `brief-storm` | 2.010 s against 2.011, for 1.7 times the CPU |
+| `vmsplice` for the hand-over | 28 to 49 ms against 52 to 57, but the kernel then holds pages that the next block reuses. Not built |
+| Encoding a draft first, and mending it from the syndrome | by count, 3.0 transforms against 3.4. Not built |
+| Delivering before the parity is hashed | an inconsistent root would have two verdicts |
