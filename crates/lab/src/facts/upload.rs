@@ -51,8 +51,8 @@ impl Facts<'_> {
             (Some((own, other)), shared) if shared || has_liars || restoring || has_odd_clients => {
                 let agree =
                     (own + other).abs_diff(egress) as f64 <= COUNTER_TOLERANCE * egress as f64;
-                // An equivocator's further roots are sent from outside its node, and not counted.
-                if agree || (own + other < egress && has_equivocated(self, block)) {
+                // An equivocator's further roots, and a flood of blobs, are sent from outside the node.
+                if agree || (own + other < egress && has_sent_from_outside(self, block)) {
                     (own, Attribution::Sound)
                 } else {
                     (egress, Attribution::Miscounted)
@@ -68,12 +68,14 @@ fn can_keep_custody(state: &Condition) -> bool {
     state.is_live() && !matches!(state.disk_fault, Some(DiskFault::Full | DiskFault::FailedSync))
 }
 
-/// Whether a block's proposer signed several roots for some slot, before the block's window closed.
-fn has_equivocated(facts: &Facts, block: usize) -> bool {
+/// Whether a block's proposer signed several roots for some slot, or flooded it with blobs, before the
+/// block's window closed.
+fn has_sent_from_outside(facts: &Facts, block: usize) -> bool {
     let proposer = facts.plan.blocks[block].proposer;
     let end_s = facts.publishes[block].start_s + TRAFFIC_WINDOW_S;
     facts.plan.blocks.iter().zip(&facts.publishes).any(|(other, publish)| {
-        other.proposer == proposer && other.variants() > 1 && publish.start_s < end_s
+        let floods = other.conduct.misleading().is_some_and(|it| it.flood > 0);
+        other.proposer == proposer && (other.variants() > 1 || floods) && publish.start_s < end_s
     })
 }
 

@@ -31,11 +31,12 @@ pub(super) fn add(scenario: &mut Scenario, is_calm: bool) {
     let count: usize = tiers.iter().map(|(count, _)| count).sum();
     let tier = |(count, from)| Followers { count, classes: classes.clone(), upstreams: vec![from] };
     scenario.followers = tiers.into_iter().map(tier).collect();
-    let Ok(plan) = Plan::resolve(scenario, Overrides::default()) else { return };
     // They may all depend on the slowest uplink.
-    let slowest_bps = plan.validators.iter().map(|node| node.link.up_bps).min().unwrap_or(1);
-    let bytes = count * plan.blocks.iter().map(|block| block.size_bytes).max().unwrap_or(0);
-    let bytes_s = 8.0 * bytes as f64 / slowest_bps as f64;
+    let bytes_s = Plan::resolve(scenario, Overrides::default()).map_or(0.0, |plan| {
+        let slowest_bps = plan.validators.iter().map(|node| node.link.up_bps).min().unwrap_or(1);
+        let bytes = count * plan.blocks.iter().map(|block| block.size_bytes).max().unwrap_or(0);
+        8.0 * bytes as f64 / slowest_bps as f64
+    });
     scenario.expect.follower_deadline_s = scenario.expect.deadline_s + HOP_S + bytes_s;
     if is_calm {
         return;
