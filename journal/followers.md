@@ -35,7 +35,19 @@ Simulated, 100 followers of 100 validators, three seeds of four blocks:
 | never | 2.25 to 2.38 s | 2.82 B |
 
 The first rule cut five times before its first cut could show, and slow followers then left their links idle. Never falling is nearly as
-fast, since overfilling one's own downlink costs only the upstreams' bytes. It falls for their sake, and for a sender of rubbish.
+fast, since overfilling one's own downlink costs only the upstreams' bytes. We let it fall for their sake.
+
+**That was a mistake.** A hostile follower keeps a queue in front of its upstream's uplink. The honest one beside it took that for its own, fell to its least grant, and left it the rest.
+The test's one seed hid this. Here is the slowest block behind a queue of 900 ms, on eight seeds:
+
+| the grant falls | s |
+|---|---|
+| with delay or loss | 1.3 to 4.3, and once never |
+| the same, with the upstream aiming at a shorter queue | 1.3 to 4.3, and once never |
+| with delay, to half of its best at most | 1.5 to 3.6 |
+| **with loss alone; delay only stops its growth** | 1.3 to 1.8 |
+
+Without liars the times are the same. A follower downloads 1% more, or 3 to 12% behind queues of 900 ms.
 
 ## What we got wrong
 

@@ -1,8 +1,10 @@
 //! How fast one upstream may send.
 //!
 //! Each upstream is a flow of its own, steered by the queue and the loss on its own path. So one that
-//! lies in its stamps changes only its own grant. A grant grows only with chunks that were new, so
-//! one that sends rubbish gives way to the others.
+//! lies in its stamps changes only its own grant. A grant grows only with chunks that were new.
+//!
+//! A queue stops its growth, and only loss lowers it. The queue may be at the upstream, and of a hostile
+//! follower's making, who would get all that this one gave up.
 
 use std::time::Duration;
 
@@ -17,9 +19,9 @@ const PERIOD: Duration = Duration::from_millis(60);
 const PERIOD_PACKETS: i64 = 8;
 /// A pause of this length is the upstream's, and says nothing about the path.
 const PAUSE: Duration = Duration::from_millis(250);
-/// The grant grows while the queue is below the first, and falls while it is above the second.
-const QUEUE: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(40)];
-/// It also falls if more than one packet in this many is lost. That is well above a bad path's loss.
+/// The grant grows while the queue is below this.
+const QUEUE: Duration = Duration::from_millis(20);
+/// It falls if more than one packet in this many is lost. That is well above a bad path's loss.
 const LOSS_PART: i64 = 4;
 /// It grows to this many times what has been of use.
 const GAIN: f64 = 1.5;
@@ -73,11 +75,11 @@ impl Grant {
             return;
         }
         let useful = period.useful_bytes as f64 / (now - period.began_at).as_secs_f64();
-        let is_full = queue > QUEUE[1] || period.lost * LOSS_PART > period.arrived + period.lost;
+        let is_full = period.lost * LOSS_PART > period.arrived + period.lost;
         if is_full && now >= self.may_fall_at {
             self.rate = (DRAIN * useful).clamp(MAX_FALL * self.rate, self.rate);
             self.may_fall_at = now + FALL_GAP;
-        } else if !is_full && queue < QUEUE[0] {
+        } else if !is_full && queue < QUEUE {
             self.rate = self.rate.max(GAIN * useful);
         }
         self.rate = self.rate.max(LEAST).min(self.ceiling);
@@ -106,8 +108,8 @@ mod tests {
     }
 
     #[test]
-    fn it_falls_with_a_queue_or_heavy_loss_and_only_once_in_a_round_trip() {
-        assert_eq!([after(None, 50, 0, true), after(None, 0, 1, true)], [DRAIN; 2]);
-        assert_eq!(after(None, 50, 0, false), 0.49);
+    fn it_falls_with_heavy_loss_alone_and_only_once_in_a_round_trip() {
+        assert_eq!([after(None, 500, 0, true), after(None, 0, 1, true)], [1.0, DRAIN]);
+        assert_eq!(after(None, 0, 1, false), 0.49);
     }
 }

@@ -10,8 +10,8 @@ use crate::capacity::Sample;
 /// The first rate and the least, in bytes a second: 100 Mbps, and 1.
 const FIRST: f64 = 12.5e6;
 const LEAST: f64 = 125e3;
-/// A packet that waited longer shows that the uplink is full. This is above the queue that honest
-/// followers' grants leave.
+/// A packet that waited longer shows that the uplink is full. This is above the queue at which
+/// honest followers' grants stop growing.
 const FULL: Duration = Duration::from_millis(50);
 /// The rate grows to this many times what was sent, or falls by the second factor.
 const GAIN: f64 = 1.5;
