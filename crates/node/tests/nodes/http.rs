@@ -1,11 +1,9 @@
 //! The HTTP API of real nodes on loopback, as a client with no knowledge of Swell's types sees it.
 
-mod common;
-
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
-use common::{Cluster, MAX_BLOCK_BYTES, block, next_named};
+use crate::common::{Cluster, MAX_BLOCK_BYTES, block, next_named};
 use serde_json::{Value, json};
 use swell_codec::Commitment;
 use swell_node::http::Server;
@@ -48,7 +46,7 @@ impl Api {
             .uri(format!("http://{}{path}", self.0))
             .header("Authorization", format!("Bearer {}", self.1))
             .header("Content-Type", "application/json");
-        let agent = agent.timeout_global(Some(2 * common::PATIENCE)).build().new_agent();
+        let agent = agent.timeout_global(Some(2 * crate::common::PATIENCE)).build().new_agent();
         match method {
             "GET" => agent.run(request.body(()).unwrap()).unwrap(),
             _ => agent.run(request.body(body).unwrap()).unwrap(),

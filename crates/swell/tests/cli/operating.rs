@@ -1,14 +1,12 @@
 //! An operator's life, on real processes: joining, finding faults, watching and restarting.
 
-mod common;
-
 use std::fs;
 use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use common::{Network, Running, eventually};
+use crate::common::{Network, Running, eventually};
 use rustix::process::Signal;
 use serde_json::Value;
 use swell_node::Confidence;
@@ -361,7 +359,7 @@ fn a_rolling_restart_under_load_loses_no_block() {
 #[test]
 fn validators_behind_nat_get_every_block_on_time() {
     let network = Network::empty();
-    let scenario = include_str!("../../../scenarios/faults/behind-nat.toml");
+    let scenario = include_str!("../../../../scenarios/faults/behind-nat.toml");
     fs::write(network.path("nat.toml"), scenario).unwrap();
     let printed = network.succeeds("sim nat.toml --json");
     let summary: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();

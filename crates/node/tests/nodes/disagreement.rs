@@ -1,10 +1,8 @@
 //! Honest nodes that disagree for a while: about whose slot it is, or about which slot it is.
 
-mod common;
-
 use std::time::Duration;
 
-use common::{Cluster, advance, assert_everywhere, block, eventually, ready};
+use crate::common::{Cluster, advance, assert_everywhere, block, eventually, ready};
 use swell_node::{Node, Turns, ValidatorSet};
 
 /// With one validator fewer there are three lanes in place of four.

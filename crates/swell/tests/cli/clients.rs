@@ -2,14 +2,12 @@
 
 #![cfg(target_os = "linux")]
 
-mod common;
-
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 use std::time::Duration;
 
-use common::{Network, Running, eventually};
+use crate::common::{Network, Running, eventually};
 use serde_json::Value;
 
 const MAX_BLOCK_BYTES: usize = 12_000_000;

@@ -1,14 +1,12 @@
 //! Nodes that are asked too much, or cannot answer: they say so, and recover.
 
-mod common;
-
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use crate::common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, ready};
 use bytes::Bytes;
-use common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, ready};
 use swell_node::{Answer, Builder, Clock, Node, Outcome, Root, Turns};
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};

@@ -1,11 +1,9 @@
 //! Disks that rot, or are emptied, under nodes that go on running.
 
-mod common;
-
 use std::fs;
 use std::sync::Arc;
 
-use common::{Cluster, PATIENCE, block, eventually, next_named};
+use crate::common::{Cluster, PATIENCE, block, eventually, next_named};
 use swell_codec::Root;
 use swell_node::Node;
 use swell_protocol::{ChainId, IndexSet};
@@ -31,7 +29,7 @@ async fn unreadable(node: &Node, root: Root, chunks: &IndexSet) -> usize {
 
 fn open(cluster: &Cluster, index: usize) -> Result<Store, OpenError> {
     let disk = Arc::new(Directory::new(cluster.data_dir(index)).unwrap());
-    Store::open(disk, &ChainId::named("test"), &common::key(index), Options::default())
+    Store::open(disk, &ChainId::named("test"), &crate::common::key(index), Options::default())
 }
 
 #[tokio::test]

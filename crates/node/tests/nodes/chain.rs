@@ -1,10 +1,8 @@
 //! Real nodes under a chain that has rounds, names its proposers, and keeps its own history.
 
-mod common;
-
 use std::time::Duration;
 
-use common::*;
+use crate::common::*;
 use swell_node::{
     BadEpoch, Builder, Error, Event, Node, Outcome, ProposerError, StartError, Turns, ValidatorSet,
 };

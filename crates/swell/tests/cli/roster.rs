@@ -1,8 +1,6 @@
 //! `swell roster` catches an operator's mistakes before they reach a validator.
 
-mod common;
-
-use common::Network;
+use crate::common::Network;
 use swell_node::RosterFile;
 
 fn join(network: &Network, name: &str, address: &str) {

@@ -1,13 +1,11 @@
 //! Sidecars under a chain that has rounds and its own history. They are set up by flags alone, and
 //! driven over HTTP.
 
-mod common;
-
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::time::Duration;
 
-use common::{Network, Running, eventually};
+use crate::common::{Network, Running, eventually};
 use serde_json::{Value, json};
 use swell_node::RosterFile;
 use swell_node::config::random_bytes;

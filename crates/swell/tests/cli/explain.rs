@@ -1,10 +1,8 @@
 //! A running node says why a block was late, and that its roster is not its peers'.
 
-mod common;
-
 use std::fs;
 
-use common::{Network, Running, eventually};
+use crate::common::{Network, Running, eventually};
 use rustix::process::Signal;
 use swell_node::explain::{Explanation, Origin};
 

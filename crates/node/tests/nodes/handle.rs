@@ -1,15 +1,12 @@
 //! What a chain sees of real nodes on loopback.
 
-mod common;
-#[path = "handle/epochs.rs"]
 mod epochs;
-#[path = "handle/items.rs"]
 mod items;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use common::{
+use crate::common::{
     Cluster, MAX_BLOCK_BYTES, PATIENCE, advance, assert_everywhere, block, eventually, key,
     next_named, ready,
 };

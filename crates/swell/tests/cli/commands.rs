@@ -1,11 +1,9 @@
 //! The commands, as a user runs them.
 
-mod common;
-
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use common::{Network, eventually};
+use crate::common::{Network, eventually};
 use swell_codec::Encoded;
 use swell_node::config;
 use swell_node::items::Batch;

@@ -1,8 +1,6 @@
 //! A follower, as its operator sets it up.
 
-mod common;
-
-use common::{Network, Running};
+use crate::common::{Network, Running};
 
 #[test]
 fn a_follower_joins_is_let_in_and_gets_a_block() {

@@ -1,10 +1,8 @@
 //! Nodes that get every block and count for nothing: followers, and roster entries with no stake.
 
-mod common;
-
 use std::time::Duration;
 
-use common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, key, ready};
+use crate::common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, key, ready};
 use swell_node::{BadFollowing, Builder, Error, Outcome, StartError, Upstream};
 
 const STAKED: usize = 4;
@@ -34,7 +32,7 @@ async fn members_without_stake_get_the_block_and_cannot_certify_it() {
     let (root, k) = (publication.root(), publication.commitment.layout().k());
     for node in &nodes {
         assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes.clone()));
-        common::eventually(async || node.custody(root).unwrap().len() >= k).await;
+        crate::common::eventually(async || node.custody(root).unwrap().len() >= k).await;
     }
     let dispersal = publication.dispersed(Duration::from_secs(2)).await;
     assert!(matches!(dispersal, Err(Error::NotDispersed)), "{dispersal:?}");
@@ -61,7 +59,7 @@ async fn followers_get_live_and_old_blocks_from_validators_and_from_each_other()
     let mut events = nodes[4].events();
     let old = block(0, 2_000_000);
     let old_root = nodes[0].publish(0, old.clone()).await.unwrap().root();
-    common::next_named(&mut events, "available").await;
+    crate::common::next_named(&mut events, "available").await;
     assert_everywhere(&nodes, old_root, &old).await;
     assert!(matches!(nodes[4].publish(0, "a block").await, Err(Error::Refused(_))));
     let has_its_key = nodes[4].set_validators(Cluster::set(50, &cluster.validators)).await;

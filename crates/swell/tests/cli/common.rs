@@ -1,7 +1,5 @@
 //! Networks made by `swell init`, run by `swell run`.
 
-#![allow(dead_code, reason = "each test binary uses its own part")]
-
 use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};

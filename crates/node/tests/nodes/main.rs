@@ -1,0 +1,14 @@
+//! Real nodes in the test's process. These tests are one program, so that it is linked once and they
+//! wait side by side.
+
+mod chain;
+#[path = "../common/mod.rs"]
+mod common;
+mod damage;
+mod disagreement;
+mod followers;
+mod handle;
+#[cfg(feature = "http")]
+mod http;
+#[cfg(feature = "http")]
+mod overload;

@@ -1,0 +1,11 @@
+//! The commands, run as an operator runs them. They are one program, so that it is linked once and
+//! its tests wait side by side.
+
+mod chain;
+mod clients;
+mod commands;
+mod common;
+mod explain;
+mod following;
+mod operating;
+mod roster;
