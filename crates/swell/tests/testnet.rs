@@ -280,3 +280,13 @@ fn kernel_links_carry_blocks_or_say_what_they_need() {
     }
     bench.assert_nothing_is_left();
 }
+
+#[test]
+fn the_first_proposer_gets_no_memory_ready_on_a_guess_at_its_link() {
+    let bench = Bench::new("");
+    let unmeasured = SCENARIO.replace("mbps = 8 }", "mbps = 8, declared = false }");
+    fs::write(bench.path("small.toml"), unmeasured).unwrap();
+    let summary = delivered(bench.start(&[]));
+    let usual_mb = summary["footprints"][0]["rss_mb"].as_f64().unwrap();
+    assert!(summary["rss_mb_max"].as_f64().unwrap() < usual_mb + 20.0, "{summary}");
+}

@@ -18,8 +18,8 @@ fn saves_add_up_and_come_back_from_a_real_directory() {
         let disk = Arc::new(Directory::new(path.path().join("a/b")).unwrap());
         Store::open(disk, &chain(), &key(), Options::default())
     };
-    // The last of these has a short last group.
-    let blocks = [0, 1, 5_000, 1_000_001].map(|len| Block::new(len as u64, len));
+    // In order of slot. The fourth has a short last group, and the fifth takes several writes.
+    let blocks = [0, 1, 5_000, 1_000_001, 4_000_000].map(|len| Block::new(len as u64, len));
     let kept = |block: &Block| {
         let n = block.header.commitment.layout().n();
         (0..n).filter(move |index| index % 3 == 0 || *index == n - 1)
