@@ -140,5 +140,10 @@ What we learnt:
 
 We also tried the uplink's order with the turn before the rank, and with blocks ahead of their slot behind all ranks. Neither changed the last row, so the order stayed.
 
+We switched off each small rule in turn. Keeping a block pressed once it had been changed nothing, and went. Without the last eighth going first, a block that is 0.12 s later still took 2.83 s in one seed of four, against 1.77.
+Without counting a block that waits its turn as coming, the worst small block took 2.07 s against 1.88.
+
+`never-idle` now takes 1.75, 1.72 and 1.66 s, on the seeds that took 1.76, 1.77 and 2.00. With 1,000 validators its large block took 1.64 s (one block).
+
 **What is left.** The wait goes by the slowest tenth of downlinks, as peers report them. Liars can lower that, and later blocks then overtake a large one, as they did
 before there was any order. And in two of the test's seeds the large block takes 2.0 s alone, since its proposer has 10.1 Mbps, so there is little to spare.

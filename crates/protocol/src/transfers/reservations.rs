@@ -63,7 +63,7 @@ impl Reservations {
         tuning: Tuning,
         env: &Env,
     ) {
-        let queue = self.queue(memory, order, tuning, env.peers.capacity.downlink());
+        let queue = queue(memory, order, tuning, env.peers.capacity.downlink());
         let mut ours = BTreeMap::new();
         if let Some(&last) = queue.last() {
             for peer in senders(last, memory, env) {
@@ -84,34 +84,27 @@ impl Reservations {
         }
         self.ours = ours;
     }
+}
 
-    /// The blocks that are coming in and can still be on time, in order, as far as the last that has no
-    /// time to lose. There are none unless blocks follow each other closely.
-    fn queue<'a>(
-        &self,
-        memory: &'a Memory,
-        order: Order,
-        tuning: Tuning,
-        downlink: f64,
-    ) -> Vec<&'a Transfer> {
-        let age = |transfer: &Transfer| transfer.age(order.now);
-        let live = || memory.iter().filter(|t| t.tier() == Tier::Live && age(t) < LIVE_FOR);
-        let is_coming = |t: &&Transfer| {
-            age(t) < DEADLINE
-                && t.inflow().is_coming(downlink)
-                && live().any(|other| other.id().slot != t.id().slot)
-        };
-        let has_far_to_go =
-            |t: &Transfer| t.inflow().missing > LAST_PART * t.held().layout().block_bytes() as f64;
-        let is_pressed = |t: &&Transfer| {
-            age(t) + millis(1e3 * t.inflow().missing / downlink) > millis(tuning.pressed_ms)
-                || self.ours.values().any(|block| block.slot == t.id().slot)
-        };
-        let mut queue: Vec<_> = live().filter(is_coming).collect();
-        queue.sort_by_key(|transfer| (has_far_to_go(transfer), order.standing(transfer)));
-        queue.truncate(queue.iter().rposition(is_pressed).map_or(0, |last| last + 1));
-        queue
-    }
+/// The blocks that are coming in and can still be on time, in order, as far as the last that has no
+/// time to lose. There are none unless blocks follow each other closely.
+fn queue<'a>(memory: &'a Memory, order: Order, tuning: Tuning, downlink: f64) -> Vec<&'a Transfer> {
+    let age = |transfer: &Transfer| transfer.age(order.now);
+    let live = || memory.iter().filter(|t| t.tier() == Tier::Live && age(t) < LIVE_FOR);
+    let is_coming = |t: &&Transfer| {
+        age(t) < DEADLINE
+            && t.inflow().is_coming(downlink)
+            && live().any(|other| other.id().slot != t.id().slot)
+    };
+    let has_far_to_go =
+        |t: &Transfer| t.inflow().missing > LAST_PART * t.held().layout().block_bytes() as f64;
+    let is_pressed = |t: &&Transfer| {
+        age(t) + millis(1e3 * t.inflow().missing / downlink) > millis(tuning.pressed_ms)
+    };
+    let mut queue: Vec<_> = live().filter(is_coming).collect();
+    queue.sort_by_key(|transfer| (has_far_to_go(transfer), order.standing(transfer)));
+    queue.truncate(queue.iter().rposition(is_pressed).map_or(0, |last| last + 1));
+    queue
 }
 
 /// The peers that send live pieces to this node, or will when another block of this one's epoch comes.
