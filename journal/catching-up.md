@@ -54,6 +54,10 @@ handshakes. Counting the pieces that reached it showed a downlink that was mostl
 
 Five more seeds gave 1.09 to 1.18. Custody now comes after a client's backlog, so the checker of promise 4 expects other roots on a proposer's link for 12 s after one, as it does after a restart.
 
+`region-returns` missed in one seed of eight, for another reason. Most of a returning node's links lead to peers that were away too, so its first questions find two or three
+holders. It looked for more only once a fetch had begun, and by then one thin uplink had been asked for the whole block. A fetch that waits for room now looks meanwhile.
+The four worst seeds went from 1.55, 1.39, 1.36 and 1.31 floors to 1.43, 1.17, 1.33 and 1.18. A window of 600 ms gave 1.57 for the first.
+
 ## Roots that nobody can supply
 
 Links stay bounded, and CPU does not yet. These runs had 250 validators and slots of 2 s, and each root's proposer died

@@ -99,10 +99,14 @@ for want of budget. [The cause was neither](the-time-to-copy.md): seeds queued a
 
 ## What still misses
 
+The [overlap](one-scheduler.md#the-receiver-reserves-its-downlink) and [catching up](catching-up.md#clients-before-custody) have since been mended.
+
 - **`faults/late-block-overlap`** breaks the promise of 2 s, as it must: the second block's bytes cannot cross 80 Mbit/s links in under 2.11 s. Its own must is 2.5 s, and six seeds gave 2.49 on average and
   2.58 at worst. That receiver was in Sydney, and its downlink was full from 0.2 s on. It spent 110 ms on chunks of the first block that were already on the way when it said Stop.
 - **`faults/fastest-lost`** is late in one seed of 32, and 5 of the 32 blocks that meet the crash take 2.0 to 2.15 s. A far receiver needs a round trip each to find its providers dead, to ask others, and to get
   their chunks. Trying the best contact without asking first gained nothing (−3 ± 28 ms, 32 seeds; +15 ± 71 in a scaled `tidewater-crash`), so we left it out.
+  We later tried five tunings on 24 seeds: less grace, a larger grant on trial, a stricter test of lagging, earlier probes and shorter bursts. The block took 1.92 to 1.97 s on average against 1.94, and the worst seed broke P2a in each.
+  There one receiver had lost every provider, the proposer had 12.5 Mbps and had given 6% of the block to dead entries, and nobody was known to be dead for 0.7 s or more, so lanes kept shares that their survivors could not carry.
 - **Catching up** misses its bound of 1.5 floors and a second at one node in some seeds, by up to 0.45 s. In `faults/catch-up`, two seeds of five, that node had proposed in the four slots before it lost its disk.
   It cannot know when it published, so it [restarts under the cap](catching-up.md), and for 6 s can afford only seven handshakes a second.
 - **`five-regions`**: the proposer sends 2.42 to 2.47 times its block of 746 kB. That keeps promise 4, which allows a small block 256 kB more. Seeds are 2.11, proofs 0.09, headers 0.045,

@@ -75,6 +75,12 @@ impl HolderLookup {
         &self.offered
     }
 
+    /// The peers that claim the whole block.
+    pub fn whole_holders(&self) -> impl Iterator<Item = PeerId> {
+        let k = self.header.commitment.layout().k();
+        self.claims().filter(move |(_, claim)| claim.len() >= k).map(|(peer, _)| peer)
+    }
+
     /// Whether every link has been asked, and has had a wave's time to answer.
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted

@@ -175,7 +175,10 @@ impl Recovery {
                 }
             } else if since.is_some() && catalog.with_root(id.root).any(is_invalid) {
                 self.answer(cx, id.root, Answer::Invalid(None));
-            } else if let Some(goal) = self.pursue(cx, record, env) {
+            } else {
+                // One that must wait looks for holders meanwhile, or the first would get its whole window.
+                let holders = if may_start { 0 } else { transfers.holders_sought() };
+                let Some(goal) = self.pursue(cx, record, holders, env) else { continue };
                 if std::mem::take(&mut may_start) {
                     self.start(cx, id, goal);
                 } else {
@@ -185,16 +188,18 @@ impl Recovery {
         }
     }
 
-    /// Has a block's holders sought, and gives the goal of a fetch that could start now.
-    fn pursue(&self, cx: &mut Cx, record: &Record, env: &Env) -> Option<Goal> {
+    /// Has a block's holders sought, for a client so many at least, and gives the goal of a fetch that could start now.
+    fn pursue(&self, cx: &mut Cx, record: &Record, holders: usize, env: &Env) -> Option<Goal> {
         let id = record.header.id();
         let is_urgent = self.is_requested(id.root);
         let goal = reachable_goal(record, is_urgent, env);
         let attempts = self.attempts.get(&id).copied().unwrap_or_default();
         // Custody can wait for the disk.
         let may_go = is_urgent || !env.custody.is_busy(cx.now);
+        let found = env.holders.get(id.root).map_or(0, |lookup| lookup.whole_holders().count());
+        let has_few = is_urgent && found < holders;
         // After a failure the claims are in doubt, so the lookup goes on.
-        let is_short = may_go && (goal.is_none() || attempts.count > 0);
+        let is_short = may_go && (goal.is_none() || has_few || attempts.count > 0);
         cx.raise(Signal::Seek(id, Seek { is_urgent, is_short }));
         let doublings = if is_urgent { CLIENT_DOUBLINGS } else { CUSTODY_DOUBLINGS };
         let is_due = attempts.count.checked_sub(1).is_none_or(|failures| {

@@ -195,7 +195,8 @@ fn a_fetch_that_waits_for_the_window_is_planned_when_there_is_room() {
     }
     rig.start(header(OLD), Goal::Block);
     let effects = rig.plan();
-    assert_eq!((fetches(&effects).len(), seeks(&effects).len()), (0, 1));
+    assert_eq!(fetches(&effects), []);
+    assert_eq!(seeks(&effects), [(true, true)], "meanwhile it looks for more holders");
     rig.recovery.on_tick(START, &rig.transfers);
     assert_eq!(rig.recovery.deadline(), Time::NEVER);
     rig.world.call(|cx, env| rig.transfers.tick(cx, |_| true, env));

@@ -169,6 +169,11 @@ impl Transfers {
         (self.has_spare_window || !self.is_fetching_old()) && self.has_room_to_read(now)
     }
 
+    /// How many holders a fetch of a whole block looks for.
+    pub fn holders_sought(&self) -> usize {
+        self.tuning.fetcher.holders as usize
+    }
+
     fn is_fetching_old(&self) -> bool {
         self.memory.iter().any(|transfer| !transfer.is_live() && transfer.fetcher().is_some())
     }

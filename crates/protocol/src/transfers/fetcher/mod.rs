@@ -249,10 +249,8 @@ impl Fetcher {
         let lookup = env.holders.get(self.id().root);
         let is_short = lookup.is_none_or(|lookup| self.ask(cx, lookup, held, window, env));
         let is_urgent = self.goal == Goal::Block;
-        let claims = lookup.into_iter().flat_map(HolderLookup::claims);
-        let whole = claims.filter(|&(peer, claim)| {
-            claim.len() >= held.layout().k() && !window.slow.contains(peer.0)
-        });
+        let whole = lookup.into_iter().flat_map(HolderLookup::whole_holders);
+        let whole = whole.filter(|peer| !window.slow.contains(peer.0));
         let is_short = is_short || (is_urgent && whole.count() < self.tuning.holders as usize);
         cx.raise(Signal::Seek(self.id(), Seek { is_urgent, is_short }));
     }
