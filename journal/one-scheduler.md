@@ -136,9 +136,10 @@ What we learnt:
 | an honest 2 MB, 0.1 s behind an attacker's 4 MB (125 validators) | 2.39 | 1.83 |
 | behind 2.4 MB, which the ratio let go first | 2.97 | 1.77 |
 | 0.4 s behind 2 MB | 2.65 | 2.63 |
-| the last, with 2 MB sent ahead of the next slot too | 2.94 | 2.89 |
+| the last, with 2 MB sent ahead of the next slot too | 2.94 | 2.73 |
 
 We also tried the uplink's order with the turn before the rank, and with blocks ahead of their slot behind all ranks. Neither changed the last row, so the order stayed.
+That row was 2.92 until we saw that a block lost its reservation at its deadline, which one that has waited passes. It now keeps it while it takes half of the link.
 
 We switched off each small rule in turn. Keeping a block pressed once it had been changed nothing, and went. Without the last eighth going first, a block that is 0.12 s later still took 2.83 s in one seed of four, against 1.77.
 Without counting a block that waits its turn as coming, the worst small block took 2.07 s against 1.88.

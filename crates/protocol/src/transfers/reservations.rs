@@ -86,13 +86,13 @@ impl Reservations {
     }
 }
 
-/// The blocks that are coming in and can still be on time, in order, as far as the last that has no
-/// time to lose. There are none unless blocks follow each other closely.
-fn queue<'a>(memory: &'a Memory, order: Order, tuning: Tuning, downlink: f64) -> Vec<&'a Transfer> {
+/// The blocks that are coming in, and can still be on time or take most of the downlink. They are in order,
+/// as far as the last that has no time to lose. There are none unless blocks follow each other closely.
+fn queue(memory: &Memory, order: Order, tuning: Tuning, downlink: f64) -> Vec<&Transfer> {
     let age = |transfer: &Transfer| transfer.age(order.now);
     let live = || memory.iter().filter(|t| t.tier() == Tier::Live && age(t) < LIVE_FOR);
     let is_coming = |t: &&Transfer| {
-        age(t) < DEADLINE
+        (age(t) < DEADLINE || t.inflow().rate > downlink / 2.0)
             && t.inflow().is_coming(downlink)
             && live().any(|other| other.id().slot != t.id().slot)
     };

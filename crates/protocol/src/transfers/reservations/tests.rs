@@ -50,6 +50,17 @@ fn a_block_reserves_the_downlink_once_it_is_pressed_and_lets_go_when_it_is_in() 
 }
 
 #[test]
+fn a_block_that_is_late_keeps_the_downlink_only_if_it_takes_most_of_it() {
+    for (chunks, keeps) in [(15, true), (6, false)] {
+        let mut node = Receiver::new();
+        node.receive(40, 0);
+        node.rig.announce(header(SLOT));
+        let [near, _] = node.receive(48, chunks);
+        assert_eq!((near[0], near.last()), ((SLOT - 1, true), Some(&(SLOT - 1, keeps))));
+    }
+}
+
+#[test]
 fn a_block_that_has_the_network_to_itself_reserves_nothing() {
     assert_eq!(Receiver::new().receive(59, 15), [[], []]);
 }
