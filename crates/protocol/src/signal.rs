@@ -36,7 +36,7 @@ pub(crate) enum Signal {
     Service(PeerId, Service),
     /// The peer should get a share of the downlink.
     Grant(PeerId, Demand),
-    /// A piece that this peer sent has been checked, and was new.
+    /// A piece that this peer sent has been checked, and was new and wanted of it.
     Useful(PeerId),
     /// The lane needs at least this many contacts.
     NeedContacts { epoch: Slot, lane: usize, count: usize },

@@ -22,6 +22,7 @@ use crate::cx::Cx;
 use crate::signal::{Alias, Demand, Signal};
 use crate::swarm::TICK;
 use crate::tunable::millis;
+use crate::wire::PieceId;
 use crate::{IndexSet, PeerId, Time};
 
 /// A share for what was asked for ends after this long, unless a tick renews it.
@@ -166,6 +167,18 @@ impl Transfers {
     /// Our alias for some block that is being fetched.
     pub fn any_fetched(&self) -> Option<Alias> {
         self.memory.iter().find(|transfer| transfer.fetcher().is_some()).map(Transfer::alias)
+    }
+}
+
+impl Transfer {
+    /// While the lanes are the sources, only a lane's own members are wanted for it. Others could send its
+    /// chunks just ahead of an honest provider, which would then be the one in debt.
+    pub(super) fn is_wanted_of(&self, peer: PeerId, id: PieceId) -> bool {
+        let epoch = self.epoch().filter(|_| self.fetcher().is_some_and(Fetcher::follows_lanes));
+        epoch.zip(self.held().group_of(id)).is_none_or(|(epoch, group)| {
+            let lanes = epoch.lanes();
+            lanes.lane_of(peer) == Some(lanes.lane_of_group(group)) || self.is_proposer(peer)
+        })
     }
 }
 

@@ -526,7 +526,7 @@ fn accept(
 ) -> bool {
     let is_needed = transfer.fetcher().is_some();
     let checked = transfer.accept(cx, peer, &piece, env);
-    if checked == Ok(Checked::New) {
+    if checked == Ok(Checked::New) && transfer.is_wanted_of(peer, piece.id) {
         cx.raise(Signal::Useful(peer));
     }
     match (checked, piece.id) {

@@ -35,6 +35,22 @@ fn a_stranger_has_no_grant_and_a_provider_keeps_its_own_only_with_useful_pieces(
 }
 
 #[test]
+fn a_provider_earns_nothing_by_sending_another_lanes_chunks() {
+    let Relay { mut node, block, .. } = Relay::new();
+    let provider = node.provider(node.far_lane()).unwrap();
+    let chunks = node.lane_chunks(node.my_lane(), &block);
+    let [before, after] = [IndexSet::EMPTY, chunks].map(|chunks| {
+        let seen = node.during(ms(10), |node| {
+            node.announce(provider, &block);
+            node.send_chunks(provider, &block, &chunks, Hop::Relay);
+            node.say(provider, Message::Keep(true));
+        });
+        seen.grant(provider).unwrap()
+    });
+    assert!(after < before / 2.0, "{after} of {before}");
+}
+
+#[test]
 fn a_proposer_is_told_of_its_grant_before_its_turn() {
     let mut node = Scripted::ready(16, SLOT);
     let (next, turn) = (node.add_subscriber(), SLOT + 10);
