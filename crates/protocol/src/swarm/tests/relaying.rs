@@ -36,7 +36,7 @@ fn a_stranger_has_no_grant_and_a_provider_keeps_its_own_only_with_useful_pieces(
 
 #[test]
 fn a_provider_earns_nothing_by_sending_another_lanes_chunks() {
-    let Relay { mut node, block, .. } = Relay::new();
+    let (mut node, block) = (Scripted::ready(16, SLOT), Sample::new(SLOT, 1024));
     let provider = node.provider(node.far_lane()).unwrap();
     let chunks = node.lane_chunks(node.my_lane(), &block);
     let [before, after] = [IndexSet::EMPTY, chunks].map(|chunks| {

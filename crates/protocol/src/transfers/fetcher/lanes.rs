@@ -1,6 +1,6 @@
 //! Watching the lanes of a live block, and moving one that does not flow.
 //!
-//! A lane is judged against the other lanes, so a slow proposer or a slow downlink blames nobody.
+//! A lane is judged against the other lanes and the network's pace, and only a better source blames it.
 //! When one lags, other contacts in it are asked what they hold. If they are no further on, the
 //! trouble is upstream and moving would not help. One that says it is further on is asked for the lane,
 //! beside the source. The lane moves, for this block, only when that *challenger* has outrun the source.
@@ -17,7 +17,7 @@ use tracing::debug;
 use crate::blob::Label;
 use crate::cx::Cx;
 use crate::explain::{Step, Trouble};
-use crate::overlay::{self, Contacts, Overlay};
+use crate::overlay::{self, Overlay};
 use crate::signal::{Demand, Service, Signal};
 use crate::transfers::downlink::REQUEST_LIFE;
 use crate::transfers::verified::Verified;
@@ -36,6 +36,9 @@ tunable! {
     lagging = 0.6;
     /// A source that brought less than this share was not merely slow.
     withholding = 0.25;
+    /// However slow the others are, a healthy lane flows at this share of the network's pace. Otherwise
+    /// liars that had every lane could all be slow together.
+    least_pace = 0.75;
     /// A new source is granted this many times its lane's share, with which it catches up.
     catch_up_share = 2.0;
     /// Until it has sent a piece that could be checked, it is granted only this many.
@@ -90,6 +93,8 @@ pub(super) struct View<'a> {
     pub overlay: &'a Overlay,
     pub peers: overlay::View<'a>,
     pub is_downlink_full: bool,
+    /// The bytes a second at which all of this transfer should come, or zero if it is not meant to.
+    pub pace: f64,
 }
 
 impl View<'_> {
@@ -100,13 +105,13 @@ impl View<'_> {
 
 pub(super) struct LaneMonitor {
     tuning: Tuning,
-    block: BlockId,
+    pub block: BlockId,
     epoch: Arc<Epoch>,
     proposer: Option<PeerId>,
     started_at: Time,
     grace: Duration,
     noise: f64,
-    is_items: bool,
+    pub is_items: bool,
     interval_ends_at: Time,
     lanes: Vec<Lane>,
     history: VecDeque<Progress>,
@@ -118,6 +123,8 @@ struct Progress {
     at: Time,
     /// The count of a healthy lane, scaled to the whole block.
     healthy: f64,
+    /// The least that the network's pace should have brought. It begins below zero, by the grace.
+    paced: f64,
 }
 
 #[derive(Default)]
@@ -276,7 +283,7 @@ impl LaneMonitor {
     pub fn tick(&mut self, cx: &mut Cx, held: &Verified, view: &View) {
         let contacts = view.overlay.contacts();
         let my_lane = contacts.my_lane().expect("only a member receives a block live");
-        self.note_progress(cx.now, contacts);
+        self.note_progress(cx.now, held, view);
         for at in (0..self.lanes.len()).filter(|&at| at != my_lane) {
             self.settle(cx, at, view);
             self.lanes[at].trouble = self.diagnose(cx, at, held, view);
@@ -291,7 +298,8 @@ impl LaneMonitor {
         }
     }
 
-    fn note_progress(&mut self, now: Time, contacts: &Contacts) {
+    fn note_progress(&mut self, now: Time, held: &Verified, view: &View) {
+        let contacts = view.overlay.contacts();
         let scale = |(at, lane): (usize, &Lane)| {
             let weight = if contacts.my_lane() == Some(at) { OWN_LANE_WEIGHT } else { 1.0 };
             weight * f64::from(lane.count) / contacts.share(at)
@@ -300,8 +308,13 @@ impl LaneMonitor {
         scaled.sort_by(f64::total_cmp);
         // Checked chunks cannot be faked, so even one lane that flows shows that the block does.
         let healthy = scaled[scaled.len() * 2 / 3].max(scaled[scaled.len() - 1] / 2.0);
+        let rate = self.tuning.least_pace * view.pace / held.layout().chunk_bytes() as f64;
+        let paced = self.history.back().map_or(-rate * self.grace.as_secs_f64(), |last| {
+            (last.paced + rate * (now - last.at).as_secs_f64()).min(held.layout().k().into())
+        });
+        let healthy = healthy.max(paced);
         while self.history.pop_front_if(|progress| now - progress.at > MEMORY).is_some() {}
-        self.history.push_back(Progress { at: now, healthy });
+        self.history.push_back(Progress { at: now, healthy, paced });
         if now >= self.interval_ends_at {
             self.interval_ends_at = now + INTERVAL;
             for lane in &mut self.lanes {

@@ -440,8 +440,14 @@ impl Fetcher {
 type Claims<'a> = Vec<(PeerId, &'a IndexSet)>;
 
 fn view_for<'a>(monitor: &LaneMonitor, env: &Env<'a>) -> lanes::View<'a> {
+    let overlay = env.overlays.of(monitor.epoch());
+    // Items wait behind blocks, and little is sent of a block that has a recipe.
+    let recipe = env.catalog.recipe_of(monitor.block.slot);
+    let is_paced = !monitor.is_items && recipe.is_none_or(|recipe| recipe.id() == monitor.block);
+    let pace = overlay.contacts().cost().pace.min(env.peers.capacity.downlink());
     lanes::View {
-        overlay: env.overlays.of(monitor.epoch()),
+        overlay,
+        pace: if is_paced { pace } else { 0.0 },
         peers: env.peers.for_overlay(),
         is_downlink_full: env.peers.capacity.is_downlink_full(),
     }

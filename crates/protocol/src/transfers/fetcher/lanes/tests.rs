@@ -27,6 +27,7 @@ fn strict() -> Tuning {
     Tuning {
         grace_ms: 0.0,
         scarce_grace_ms: 0.0,
+        least_pace: 0.0,
         lagging: 0.6,
         withholding: 0.25,
         ..Tuning::default()
@@ -133,9 +134,9 @@ impl Rig {
 }
 
 #[test]
-fn lanes_that_keep_pace_with_each_other_blame_nobody_however_slow_they_are() {
+fn lanes_that_keep_pace_with_each_other_blame_nobody() {
     for rate in [1, FULL] {
-        let mut rig = Rig::new(Tuning::default());
+        let mut rig = Rig::new(Tuning { least_pace: 0.0, ..Tuning::default() });
         assert!(rig.run_with(50, |_| rate).is_empty());
         assert_eq!(rig.finish().len(), 1);
         assert_eq!(rig.monitor.sources().count(), 3);
@@ -149,6 +150,19 @@ fn lanes_that_all_bring_nothing_are_in_trouble_after_twice_the_grace_and_blame_n
     assert!(rig.run_with(9, |_| 0).is_empty());
     assert!(queried(&rig.run_with(1, |_| 0)).contains(&rig.others[0]));
     assert_eq!(rig.finish(), []);
+}
+
+#[test]
+fn lanes_that_are_all_far_below_the_networks_pace_are_in_trouble() {
+    let world = World::new(16);
+    let pace = world.overlays.of(&world.epoch).contacts().cost().pace;
+    let chunk_bytes = Sample::new(SLOT, 1024).layout().chunk_bytes();
+    let least_pace = (4 * FULL * chunk_bytes) as f64 / TICK.as_secs_f64() / pace;
+    for (rate, trouble) in [(FULL, None), (FULL / 2, Some(Trouble::Slow))] {
+        let mut rig = Rig::new(Tuning { least_pace, ..strict() });
+        rig.run_with(20, |_| rate);
+        assert_eq!(rig.trouble(), trouble);
+    }
 }
 
 #[test]
