@@ -38,6 +38,8 @@ pub(crate) enum Signal {
     Grant(PeerId, Demand),
     /// A piece that this peer sent has been checked, and was new and wanted of it.
     Useful(PeerId),
+    /// The peer's useless pieces may have been no fault of its own.
+    Forgive(PeerId),
     /// The lane needs at least this many contacts.
     NeedContacts { epoch: Slot, lane: usize, count: usize },
     /// A header was admitted to the catalog, or became its slot's block.

@@ -374,7 +374,6 @@ impl Capacity {
         self.grants.repay(now, peer);
     }
 
-    /// The peer's pieces were refused only because this node lagged.
     pub fn forgive(&mut self, peer: PeerId) {
         self.grants.forgive(peer);
     }

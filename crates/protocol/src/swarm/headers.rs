@@ -92,7 +92,7 @@ impl Swarm {
             self.egress.credit(cx.now, peer, alias, 0);
         }
         if was == Meaning::Refused && judged.is_ok() {
-            self.peers.capacity.forgive(peer);
+            cx.raise(Signal::Forgive(peer));
             self.transfers.on_refusal_ends(cx, peer, id);
         }
         self.transfers.on_meaning(cx, peer, theirs, meaning, env!(self));

@@ -59,6 +59,7 @@ impl Swarm {
                 self.peers.capacity.on_demand(now, peer, demand);
                 self.review_grant(peer);
             }
+            Signal::Forgive(peer) => self.peers.capacity.forgive(peer),
             Signal::Useful(peer) => self.peers.capacity.repay(now, peer),
             Signal::Probe(peer) => self.peers.links.probe(now, peer),
             Signal::Keep(peer, span) => self.peers.links.keep(now, peer, span),

@@ -391,6 +391,10 @@ impl Transfer {
             return self.mend_if_ready(cx);
         };
         fetcher.finish(cx, &self.held, env);
+        // Honest senders that raced for a lane have sent duplicates, which must not slow the next block.
+        for peer in self.senders.iter().filter(|_| !self.label.is_items()) {
+            cx.raise(Signal::Forgive(PeerId(peer)));
+        }
         cx.output(Output::Rebuild(self.id(), self.label.commitment(), self.held.pieces()));
         cx.raise(Signal::Gathered(self.id(), self.first_chunk_at.unwrap_or(cx.now)));
         self.ration_rare_recipe(env);

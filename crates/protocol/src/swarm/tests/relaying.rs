@@ -32,6 +32,8 @@ fn a_stranger_has_no_grant_and_a_provider_keeps_its_own_only_with_useful_pieces(
     assert_eq!(grant_after(stranger, &chunks, 0), 0.0);
     let full = grant_after(provider, &chunks, 1);
     assert!(full > 1e6 && grant_after(provider, &chunks, 5) < full / 10.0);
+    grant_after(PROPOSER, &set(0..128), 1);
+    assert!(grant_after(provider, &chunks, 0) > full / 2.0, "it was one of the block's sources");
 }
 
 #[test]

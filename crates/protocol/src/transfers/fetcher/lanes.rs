@@ -74,8 +74,6 @@ const MAX_TRIES: usize = 2;
 /// A challenger wins when it has brought more new chunks than the source, beyond the noise, and loses when
 /// it has brought so many fewer. Its first chunks may be those that the source sent while it was being asked.
 const LOSING_LEAD: i32 = -8;
-/// The most challengers that a lane has at once: two rounds of those who are asked.
-const MAX_CHALLENGERS: usize = 2 * QUERIED_MEMBERS;
 /// A lane is judged on what it brought in the last two or three of these, so a lie that begins late shows.
 const INTERVAL: Duration = Duration::from_millis(200);
 /// The most earlier sources that a lane keeps track of.
@@ -133,7 +131,7 @@ struct Lane {
     /// Whether any source has sent anything.
     is_delivering: bool,
     has_moved: bool,
-    /// Oldest first.
+    /// Oldest first. Each is a contact in the lane. A silent one costs nothing, and may be honest and busy.
     challengers: Vec<Challenger>,
     count: u32,
     /// When the present source took over.
@@ -440,10 +438,6 @@ impl LaneMonitor {
             let link = view.peers.links.get(peer).filter(|_| ahead >= least && lane.may_try(peer));
             let Some(link) = link else { continue };
             debug!(block = ?self.block, lane = at, ?trouble, source = ?lane.source, ?peer, "a member is tried");
-            if lane.challengers.len() == MAX_CHALLENGERS {
-                let old = lane.challengers.remove(0);
-                lane.dismiss(cx, self.block, old.peer, old.showing(now, view));
-            }
             let late_at = now + link.recent_rtt().unwrap_or_default() + ANSWER_TIME;
             let has_claimed = ahead >= self.noise;
             lane.challengers.push(Challenger { peer, late_at, has_claimed, lead: None });
