@@ -141,6 +141,10 @@ What we learnt:
 We also tried the uplink's order with the turn before the rank, and with blocks ahead of their slot behind all ranks. Neither changed the last row, so the order stayed.
 That row was 2.92 until we saw that a block lost its reservation at its deadline, which one that has waited passes. It now keeps it while it takes half of the link.
 
+The worst moment for an attacker's block is where nodes disagree on whether to wait, 0.24 s ahead. There the honest block took 3.69 s in one seed. It was overdue, and so watched its lanes, while the
+reservation was still the other's: it found every provider withholding, tried twenty others, and got a quarter of its chunks twice. A block in the queue now blames nobody, and the worst of six seeds is 3.01 s.
+We then cut the least wait from 1.15 to 1.1 s; at 1.08 s `late-block-overlap` did not change.
+
 We switched off each small rule in turn. Keeping a block pressed once it had been changed nothing, and went. Without the last eighth going first, a block that is 0.12 s later still took 2.83 s in one seed of four, against 1.77.
 Without counting a block that waits its turn as coming, the worst small block took 2.07 s against 1.88.
 

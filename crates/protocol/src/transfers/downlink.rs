@@ -50,9 +50,10 @@ impl Transfers {
         let downlink = env.peers.capacity.downlink();
         let order = Order { now, slot: env.peers.members.slot() };
         let live = self.memory.iter().filter(|t| t.is_live() && t.fetcher().is_some());
-        let held_up = live.filter(|transfer| is_held_up(transfer, &self.memory, order, downlink));
-        let held_up: Vec<_> = held_up.map(Transfer::alias).collect();
-        self.reservations.review(cx, &self.memory, order, self.tuning.scheduler, env);
+        let is_behind = |t: &&Transfer| is_held_up(t, &self.memory, order, downlink);
+        let mut held_up =
+            self.reservations.review(cx, &self.memory, order, self.tuning.scheduler, env);
+        held_up.extend(live.filter(is_behind).map(Transfer::alias));
         let spare = spare_share(&self.memory, downlink);
         // A queue that live blocks have made is no reason to be slow after them.
         let is_ours = spare > 0.5 && self.is_fetching_old();

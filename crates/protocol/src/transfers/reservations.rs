@@ -15,6 +15,7 @@ use super::memory::{LIVE_FOR, Memory};
 use super::scheduler::{DEADLINE, Order, Tier, Tuning};
 use super::transfer::Transfer;
 use crate::cx::Cx;
+use crate::signal::Alias;
 use crate::tunable::millis;
 use crate::wire::Message;
 use crate::{BlockId, PeerId, Slot};
@@ -55,6 +56,7 @@ impl Reservations {
 
     /// Tells each sender which block has the downlink, if that has changed. It moves on to the next block
     /// when the rest of one is on its way, which comes sooner for a far sender.
+    /// Gives the blocks that are queued behind the first.
     pub fn review(
         &mut self,
         cx: &mut Cx,
@@ -62,7 +64,7 @@ impl Reservations {
         order: Order,
         tuning: Tuning,
         env: &Env,
-    ) {
+    ) -> Vec<Alias> {
         let queue = queue(memory, order, tuning, env.peers.capacity.downlink());
         let mut ours = BTreeMap::new();
         if let Some(&last) = queue.last() {
@@ -83,6 +85,7 @@ impl Reservations {
             }
         }
         self.ours = ours;
+        queue.iter().filter(|t| t.id().slot != queue[0].id().slot).map(|t| t.alias()).collect()
     }
 }
 

@@ -34,7 +34,7 @@ tunable! {
     /// A live block may wait for those of earlier slots, if it can then still be in this long after its header.
     slack_ms = 1900.0;
     /// And for this long in any case, which lets a late one finish.
-    least_wait_ms = 1150.0;
+    least_wait_ms = 1100.0;
     /// A block reserves the downlink once it could not be in this long after its header, if it had it alone.
     /// The rest of its time is for the header's way here, the reservation's round trip and decoding.
     pressed_ms = 1400.0;

@@ -61,6 +61,16 @@ fn a_block_that_is_late_keeps_the_downlink_only_if_it_takes_most_of_it() {
 }
 
 #[test]
+fn an_overdue_block_is_not_taken_to_have_stalled_while_the_last_of_another_has_the_downlink() {
+    let mut node = Receiver::new();
+    node.receive(8, 100);
+    let later = Sample::new(SLOT, 900);
+    node.rig.announce(later.header);
+    node.receive(60, 1);
+    assert!(node.rig.get(later.header).unwrap().fetcher().unwrap().follows_lanes());
+}
+
+#[test]
 fn a_block_that_has_the_network_to_itself_reserves_nothing() {
     assert_eq!(Receiver::new().receive(59, 15), [[], []]);
 }
