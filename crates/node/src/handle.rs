@@ -557,6 +557,9 @@ fn encode_and_reserve(
     link_bytes_per_s: f64,
 ) -> Result<(Encoded, Hint), Error> {
     let (mut encoded, mut hint) = (None, Hint::default());
+    // With threads to spare, a recipe costs little time, so faster links are priced as 500 Mbps to save their bytes.
+    let most = if coding.current_num_threads() > 1 { 62.5e6 } else { f64::INFINITY };
+    let link_bytes_per_s = link_bytes_per_s.min(most);
     coding.in_place_scope(|scope| {
         scope.spawn(|_| encoded = Some(swell_codec::encode(block.clone())));
         let (stock, salt) = (stock.lock(), crate::config::random_bytes());

@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
+use tracing::debug;
 
 use crate::blob::{AHEAD_SLOTS, MAX_ITEM_BLOBS};
 use crate::cx::Cx;
@@ -120,6 +121,7 @@ impl Ahead {
             items.sent_bytes += item_bytes;
             items.ask_at = cx.now + self.gap;
         }
+        debug!(blob = ?id, item_bytes, "a blob goes");
         let drawn = sample.choose_multiple(&mut cx.rng, CONFIRMERS);
         let awaited = drawn.iter().map(|peer| peer.0).collect();
         let lacking = drawn.len() / 2 + 1;
@@ -133,6 +135,7 @@ impl Ahead {
         let Some(blob) = self.unconfirmed.get_mut(&id) else { return };
         blob.lacking -= usize::from(blob.awaited.remove(peer.0));
         if blob.lacking == 0 {
+            debug!(blob = ?id, "a blob is confirmed");
             cx.raise(Signal::Confirmed(id, blob.item_bytes));
             self.unconfirmed.remove(&id);
         }

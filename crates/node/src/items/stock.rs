@@ -11,9 +11,6 @@ use swell_recipe::{
 
 use super::{Batch, Done, Work};
 
-/// Faster links are priced as 500 Mbps. A large block then loses little, and its bytes are still worth saving.
-const MAX_LINK_BYTES_PER_S: f64 = 62.5e6;
-
 /// What an operator may choose.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -94,7 +91,6 @@ impl Stock {
     /// Makes and encodes the recipe of this node's own block, if one pays on links of this rate. `salt`
     /// must be fresh.
     pub fn hint(&self, slot: Slot, block: &[u8], salt: Salt, link_bytes_per_s: f64) -> Hint {
-        let link_bytes_per_s = link_bytes_per_s.min(MAX_LINK_BYTES_PER_S);
         let options =
             Options { compress: self.settings.compress, link_bytes_per_s, ..Options::new(salt) };
         let outcome = self.cache.make(slot, block, &options);
