@@ -18,7 +18,7 @@ use crate::{AheadStatus, Slot, Time};
 const WORST_COST: f64 = 2.05;
 /// What the pieces of even an empty block cost.
 const LEAST_COST_BYTES: f64 = 30_000.0;
-/// What a byte usually costs.
+/// What a byte usually costs, and so what is set aside for a blob. One that costs more waits for later items to pay.
 const USUAL_COST: f64 = 1.25;
 /// What a byte of an item brings at once. The worst cost is kept back.
 const AT_ONCE: f64 = CAP_IN_BLOCKS - WORST_COST;
@@ -52,7 +52,7 @@ struct Budget {
     allowance: Allowance,
     item_bytes: f64,
     confirmed_bytes: f64,
-    /// What the blobs that have begun may cost.
+    /// What the blobs that have begun are expected to cost.
     promised: f64,
     /// What the overhead's bucket had gained when the first item came.
     gained_before: f64,
@@ -130,7 +130,6 @@ impl Egress {
     pub fn on_confirmed(&mut self, now: Time, slot: Slot, item_bytes: u64) {
         if let Some(budget) = self.budget(slot) {
             budget.confirmed_bytes += item_bytes as f64;
-            budget.promised -= (WORST_COST - USUAL_COST) * item_bytes as f64;
         }
         self.review_items(now);
     }
@@ -152,14 +151,14 @@ impl Egress {
     /// The length of the longest blob that a slot can afford.
     pub fn room_for_items(&self, slot: Slot) -> u64 {
         let budget = self.items.get(&slot).and_then(|items| items.budget.as_ref());
-        budget.map_or(0.0, |budget| (budget.allowance.bytes() as f64 - budget.used()) / WORST_COST)
+        budget.map_or(0.0, |budget| (budget.allowance.bytes() as f64 - budget.used()) / USUAL_COST)
             as u64
     }
 
     /// Sets the cost of a blob aside, and says whether its slot has a budget.
     pub fn begin_items(&mut self, slot: Slot, blob_bytes: u64) -> bool {
         let begin =
-            |budget: &mut Budget| budget.promised = budget.used() + WORST_COST * blob_bytes as f64;
+            |budget: &mut Budget| budget.promised = budget.used() + USUAL_COST * blob_bytes as f64;
         self.budget(slot).map(begin).is_some()
     }
 
