@@ -4,7 +4,8 @@
 //! so a backlog makes larger blobs, and what never left simply goes into the recipe. For each blob a few
 //! validators are drawn by lot and asked to say when they have it. If most of them do, it is *confirmed*:
 //! its seeding ends, and the budget that was kept for sending its bytes again is released.
-//! That budget alone bounds what failing blobs can cost. It raises [`Signal::Confirmed`].
+//! If the last blob whose fate is known was late, the slot's blobs are *failing*, and only one small
+//! blob at a time is risked. It raises [`Signal::Confirmed`].
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -44,6 +45,10 @@ struct Items {
     /// The length of all that the driver has taken, and of those that have gone.
     taken_bytes: u64,
     sent_bytes: u64,
+    /// When the latest of its confirmed blobs was due, and whether it was late.
+    last_confirmed: (Time, bool),
+    /// Whether any was.
+    was_late: bool,
     taken_at: Time,
     ask_at: Time,
 }
@@ -85,17 +90,52 @@ impl Ahead {
         self.slots.values().any(|items| items.waiting_bytes() > 0)
     }
 
+    /// When each of a slot's unconfirmed blobs is due.
+    fn due_times(&self, slot: Slot) -> impl Iterator<Item = Time> {
+        self.unconfirmed.iter().filter(move |(id, _)| id.slot == slot).map(|(_, blob)| blob.due_at)
+    }
+
+    pub fn is_failing(&self, now: Time, slot: Slot) -> bool {
+        let late = self.due_times(slot).filter(|&due_at| now > due_at).map(|due_at| (due_at, true));
+        let confirmed = self.slots.get(&slot).map(|items| items.last_confirmed);
+        late.chain(confirmed).max().is_some_and(|(_, was_late)| was_late)
+    }
+
+    /// Whether any blob of the slot has been late.
+    pub fn has_been_late(&self, now: Time, slot: Slot) -> bool {
+        self.due_times(slot).any(|due_at| now > due_at)
+            || self.slots.get(&slot).is_some_and(|items| items.was_late)
+    }
+
     pub fn on_taken(&mut self, now: Time, slot: Slot, item_bytes: u64, begins_at: Time) {
-        let new = Items { begins_at, taken_bytes: 0, sent_bytes: 0, taken_at: now, ask_at: now };
+        let new = Items {
+            begins_at,
+            taken_bytes: 0,
+            sent_bytes: 0,
+            last_confirmed: (Time::ZERO, false),
+            was_late: false,
+            taken_at: now,
+            ask_at: now,
+        };
         let items = self.slots.entry(slot).or_insert(new);
         items.taken_bytes += item_bytes;
         items.taken_at = now;
     }
 
-    /// Asks the driver for each blob that is due. `room` gives the longest that a slot can have now.
-    pub fn tick(&mut self, cx: &mut Cx, room: impl Fn(Slot) -> u64) {
-        for (&slot, items) in &mut self.slots {
-            let most = room(slot).min(MAX_BLOB_BYTES);
+    /// Asks the driver for each blob that is due. `room` gives the longest that a slot can have now,
+    /// or nothing while another slot's block goes first. That excuses the blobs that are on their way.
+    pub fn tick(&mut self, cx: &mut Cx, room: impl Fn(Slot) -> Option<u64>) {
+        for slot in Vec::from_iter(self.slots.keys().copied()) {
+            let Some(room) = room(slot) else {
+                self.excuse(cx.now, slot);
+                continue;
+            };
+            let most = match self.is_failing(cx.now, slot) {
+                false => room.min(MAX_BLOB_BYTES),
+                true if self.due_times(slot).any(|due_at| cx.now <= due_at) => 0,
+                true => room.min(MIN_BLOB_BYTES),
+            };
+            let items = self.slots.get_mut(&slot).expect("it has just been listed");
             let least = match cx.now {
                 now if now - items.taken_at >= PAUSE => 1,
                 now if now + LAST_CALL >= items.begins_at => MIN_BLOB_BYTES,
@@ -104,6 +144,14 @@ impl Ahead {
             if most >= MIN_BLOB_BYTES && cx.now >= items.ask_at && items.waiting_bytes() >= least {
                 items.ask_at = cx.now + DRIVER_TIME;
                 cx.output(Output::Pack(slot, most as usize));
+            }
+        }
+    }
+
+    fn excuse(&mut self, now: Time, slot: Slot) {
+        for (_, blob) in self.unconfirmed.iter_mut().filter(|(id, _)| id.slot == slot) {
+            if now <= blob.due_at {
+                blob.due_at = blob.due_at.max(now + GRACE);
             }
         }
     }
@@ -137,6 +185,11 @@ impl Ahead {
         if blob.lacking == 0 {
             debug!(blob = ?id, "a blob is confirmed");
             cx.raise(Signal::Confirmed(id, blob.item_bytes));
+            if let Some(items) = self.slots.get_mut(&id.slot) {
+                items.was_late |= cx.now > blob.due_at;
+                items.last_confirmed =
+                    items.last_confirmed.max((blob.due_at, cx.now > blob.due_at));
+            }
             self.unconfirmed.remove(&id);
         }
     }

@@ -14,6 +14,8 @@ use crate::{BlobHeader, BlockId, Content, Dropped, Header, Output, Recipe, Slot}
 
 /// Holes are spread unevenly over a draft's columns, so they need this many times their length in parity.
 const PARITY_PER_HOLE: f64 = 1.25;
+/// What a byte of a plain block costs when a third of the entries lie.
+const PLAIN_COST: f64 = 1.7;
 
 /// What the driver has said of the block that it is about to publish.
 pub(super) struct Hint {
@@ -44,7 +46,7 @@ impl Swarm {
             let may_go = self.peers.members.is_my_slot(slot)
                 && !self.transfers.is_other_block_arriving(now, slot);
             let room = self.egress.room_for_items(slot).min(self.catalog.room_for_items(slot));
-            if may_go { room } else { 0 }
+            may_go.then_some(room)
         });
     }
 
@@ -88,10 +90,23 @@ impl Swarm {
     }
 
     /// Seeds the recipe of a block that has just been published, unless its slot has had one.
-    /// Blobs that are given up leave holes, so more parity goes with it. It goes even if blobs are
-    /// failing, since the cap has no room to send the confirmed items again.
-    pub(super) fn seed_recipe(&mut self, block: Header, recipe: Option<Recipe>) {
+    /// Blobs that are given up leave holes, so more parity goes with it.
+    ///
+    /// Where late blobs have kept most items from going ahead, a recipe would fare as they did, and the
+    /// block goes plainly. That is only if its `items` have left enough of its allowance.
+    pub(super) fn seed_recipe(
+        &mut self,
+        block: Header,
+        recipe: Option<Recipe>,
+        items: Option<(f64, f64)>,
+    ) {
         let layout = block.commitment.layout();
+        let goes_plainly = items.is_some_and(|(left, confirmed_bytes)| {
+            self.ahead.has_been_late(self.cx.now, block.slot)
+                && 2.0 * confirmed_bytes < self.ahead.taken_bytes(block.slot) as f64
+                && left >= PLAIN_COST * layout.block_bytes() as f64
+        });
+        let recipe = recipe.filter(|_| !goes_plainly);
         let mut holes = 0.0;
         for (blob, item_bytes) in self.ahead.on_publish(self.cx.now, block.slot, recipe.is_some()) {
             self.transfers.on_spread(blob);

@@ -325,7 +325,7 @@ impl Swarm {
         self.transfers.publish(cx, record, block.clone(), env!(self));
         self.transfers.after_items(header.id(), items);
         self.dispersal.on_publish(cx, header, &self.peers);
-        self.seed_recipe(header, hint.and_then(|hint| hint.recipe));
+        self.seed_recipe(header, hint.and_then(|hint| hint.recipe), items);
         self.on_verdict(header.id(), &Verdict::Available(block));
     }
 

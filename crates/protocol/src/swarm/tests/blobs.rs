@@ -128,6 +128,25 @@ fn confirmed_items_are_not_sent_again_for_a_later_blob_having_failed() {
 }
 
 #[test]
+fn while_blobs_fail_little_is_risked_on_them_and_the_block_goes_without_its_recipe() {
+    let block = Sample::new(SLOT, 8 * K);
+    let mut network = drafting(&block, 0);
+    network.loses_confirmations = true;
+    send_ahead(&mut network, SLOT, &blob(1, 2 * K));
+    network.run(ms(1500));
+    let before = network.items[2].len();
+    send_ahead(&mut network, SLOT, &blob(2, 16 * K));
+    network.run(ms(2000));
+    let probes = &network.items[2][before..];
+    assert!((1..=2).contains(&probes.len()));
+    assert!(probes.iter().all(|(_, blob)| blob.len() <= 64 << 10));
+    publish_with_recipe(&mut network, &block, 0);
+    network.run(ms(2000));
+    assert!(RECEIVERS.into_iter().all(|node| network.has(node, &block)));
+    assert!(network.swarm(P).catalog.recipe_of(SLOT).is_none());
+}
+
+#[test]
 fn once_blobs_work_again_one_that_was_never_confirmed_is_replaced_by_parity() {
     let block = Sample::new(SLOT, 8 * K);
     let mut network = drafting(&block, 300);
@@ -143,6 +162,21 @@ fn once_blobs_work_again_one_that_was_never_confirmed_is_replaced_by_parity() {
     network.run(ms(900));
     assert!(RECEIVERS.into_iter().all(|node| network.has(node, &block)));
     assert!(RECEIVERS.map(|node| asked_for_more(&network, node)).eq(asked));
+}
+
+#[test]
+fn a_blob_is_not_late_for_having_waited_behind_another_slots_block() {
+    let mut cx = World::new(SIZE as u32).cx;
+    let mut ahead = crate::ahead::Ahead::new(ms(6000));
+    let id = blob(SLOT, 1).id();
+    ahead.on_taken(cx.now, SLOT, 1000, cx.now);
+    ahead.on_sent(&mut cx, id, (1000, ms(0)), [PeerId(2)].into_iter());
+    for _ in 0..4 {
+        cx.now += ms(500);
+        ahead.tick(&mut cx, |_| None);
+    }
+    assert!(!ahead.is_failing(cx.now + ms(500), SLOT));
+    assert!(ahead.is_failing(cx.now + ms(1500), SLOT));
 }
 
 #[test]
