@@ -39,6 +39,8 @@ const ROUND_TRIP: Duration = Duration::from_millis(300);
 /// The margin may leave this many times faster than the slowest receivers take it. While their
 /// downlinks are not known, acknowledgements say how fast that is.
 const MAX_LEAD: f64 = 2.0;
+/// Until receivers' downlinks are known, the slowest are taken to need no longer than this for a block.
+const USUAL_BLOCK_S: f64 = 1.4;
 /// What is free is reckoned again this often. The pace may be saved up for twice as long.
 const STEP: Duration = Duration::from_millis(4);
 /// What a packet has beside its piece's bytes and its framing.
@@ -109,11 +111,11 @@ impl Budget {
 
     /// The least rate at which to try the uplink. A slower proposer would hold up every receiver.
     /// Liars can talk it down, so it is never less than would use the allowance within its window.
-    /// While their downlinks are not known, it is all that the margin affords.
     pub fn least_rate(&self) -> f64 {
         let slowest = self.allowance / WINDOW.as_secs_f64();
         let affordable = self.margin / millis(self.tuning.monitor_ms).as_secs_f64();
-        let receivers = self.slow_downlink.map_or(f64::INFINITY, |slow| slow.min(self.pace));
+        let unknown = self.pace.max(self.layout.block_bytes() as f64 / USUAL_BLOCK_S);
+        let receivers = self.slow_downlink.map_or(unknown, |slow| slow.min(self.pace));
         (self.tuning.least_pace * receivers).min(affordable).max(slowest)
     }
 
@@ -178,11 +180,10 @@ mod tests {
     }
 
     #[test]
-    fn a_block_opens_at_what_its_margin_affords_while_its_receivers_downlinks_are_not_known() {
-        let unknown = budget(None);
-        let before_news = millis(unknown.tuning.monitor_ms).as_secs_f64();
-        assert_eq!(unknown.least_rate(), unknown.margin / before_news);
-        assert!(budget(Some(PACE)).least_rate() < unknown.least_rate());
+    fn a_block_opens_fast_enough_for_usual_receivers_while_their_downlinks_are_not_known() {
+        let least = Tuning::default().least_pace * (4e6 / USUAL_BLOCK_S);
+        assert_eq!(budget(None).least_rate(), least);
+        assert!(budget(Some(PACE)).least_rate() < least);
     }
 
     #[test]
