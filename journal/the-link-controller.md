@@ -134,7 +134,7 @@ that its order of priority counts for nothing. The first block, 3 s after the st
 | **a guess is no faster than the first long block needs** | the same 8 | 2.24, and 2.63 | blocks of 5 MB or more are untouched |
 
 On an earlier build, probing sooner gained nothing, nor did treating uplink as scarce; ignoring entries' claims gained about 0.1 s. Even a guess that was right
-for the slowest links left 2.1 to 2.2 s. What bounds it is that nobody knows yet which relays are slow, so a quarter of the load falls on them. Of eight fresh seeds, seven took
+for the slowest links left 2.1 to 2.2 s. We took the bound to be that nobody knows yet which relays are slow, which [was wrong](#the-first-block-again). Of eight fresh seeds, seven took
 1.75 to 2.33 s. The eighth took 3.5: its proposer had lost its disk, so [its cap](the-upload-cap.md) had allowed it 23 links for 16 lanes.
 
 ### A receiver that never climbed back
@@ -178,7 +178,84 @@ Nodes that had started together probed together, and a slow node helps its fast 
 for two readings, wore downlinks down by up to a quarter, and each such error cost a confirming train. That alone is 0.8% of a minute. The first minute
 takes 2.5% of the fastest links and 6.7% of the slowest, nearly all in its first 15 s.
 
+## The first block, again
+
+Figures are simulated unless they say real.
+
+**A wrong explanation.** We had said that a cold start with 250 validators is bound by not knowing which relays are slow, and that one seed was unlucky with its cap.
+A trace showed that every seed was. A node may sign one slot early, so the next proposer always *may* have published before it started, and
+[its cap](the-upload-cap.md) allowed it three handshakes a second until 16 peers had answered. It began with some 30 links.
+
+| `cold-start`, 8 seeds | mean p99, s | worst |
+|---|--:|--:|
+| before | 2.09 | 2.29 |
+| no cap after a restart, which breaks promise 4 | 1.76 | 1.81 |
+| **three answers lift it, if none knows of any block** | 1.76 | 1.85 |
+
+Signing still waits for 16. The cap now also assumes that one of the first three peers has kept its disk. With the proposer and 30% of 70 validators wiped
+just after a block of 1 kB, it sent 155 kB of the 258 allowed, against 152 before (8 seeds).
+
+**The README's example** was bound twice, so two things had to change.
+
+| | the first block of 5 MB, s | 50 validators on 12.5 to 62.5 Mbit/s, with no delay, cold |
+|---|--:|--:|
+| before | 0.43 | 1.70 |
+| while receivers are unknown, the margin leaves at twice the rate that is acknowledged | 0.39 | 1.69 |
+| that, and readings every 50 ms in Startup | 0.22 | 1.68 |
+| that, and a first guess of 300 Mbit/s for any block, anywhere | 0.13 | 2.2, and 2.2 around the world |
+| **that, and four times the guess if every contact is within 5 ms** | 0.11 | 1.67 |
+
+The guess is still no faster than the block needs, which is what keeps it harmless on slow links with no delay.
+
+**Seed 6,000,473** was not about having one path. Its two validators propose so often that they had not measured their downlinks, so the pace was a fifth of the mean uplink,
+and the floor under a false estimate was too low to act. Unknown receivers are now taken to need 1.4 s for a block. We first opened at all that the margin affords. That
+overloaded a proposer on 10 Mbit/s that knew better, and cost it 58 ± 17 ms.
+
+## What the rules are worth
+
+Each rule was switched off, on 4 to 8 paired seeds of seven scenarios cut to about 50 validators, and in the model link. Changes are of a block's p99, in ms.
+
+| deleted | what it had bought |
+|---|---|
+| the state ProbeUp, its growing gain and its way back to Startup | nothing. Steady offers 1.12 times the estimate once it is calm, and then rises on one reading |
+| one ample reading overturns a guess | nothing: -27 ± 21 behind short queues |
+| a path with a bad score loses its say | nothing in `attack-third`, now that trains check claims |
+| the level's model of its own lag, over nine steps | nothing. The level is a straight line in the queue, times a boost while lanes are dry |
+| the first train follows the roster's rate; two stalled trains in place of one; loss is ignored until its usual share is known; heavy loss on other paths; losses with no arrival; no gain while competing | nothing, alone or together |
+| stopping trains on `publish` | nothing: the cap does that |
+
+| kept | without it |
+|---|--:|
+| limits on thin paths | +260 ± 269 among 7 validators with one, and the worst block 3.2 s for 2.4. It is also the only answer to congestion on one path |
+| a large fall needs more overload | +61 ± 22 behind short queues |
+| a block that begins to compete keeps its offer | +109 ± 37 beside TCP |
+| light traffic teaches the usual loss | +27 ± 26 behind short queues |
+| a short flow cannot lower a downlink slightly | +22 ± 16 there, and more confirming trains |
+| a train that bears out the roster needs no second | one more train wherever the roster is right |
+
+**The boost took three tries.** A plain integrator in place of the whole level cost 383 ± 69 beside TCP, since it yields without end. A boost that stopped at 0.9 of the
+link and fell as fast as it rose matched the old level in every honest scenario, and cost 88 ± 37 in `attack-third` (22 seeds): while lanes are dry it left a tenth of the link idle.
+It now rises until the queue is as long as is wanted.
+
+**Eight seeds had hidden two faults.** The model's test of liars that have a relay to themselves went red after a change that only moved random draws. Over hundreds of seeds,
+the old code failed it too.
+
+| liars | what happened | seeds | the change | after |
+|---|---|--:|---|--:|
+| acknowledge everything | the check ran at twice the claim, was unreadable, and ended nearer to the claim than to the truth. The estimate then grew without bound | 2 of 100 | check at twice what trains had found; a rise is borne out only if all of it is found | 0 of 200 |
+| report loss | they were most of a slow train's eight helpers, so its median was strained | 4 of 200 | only the reference paths bear out a fall | 1 of 200, for two blocks |
+
+**Probes had no margin** under 1% of a minute. A slow node paid 0.33% for its own routine train and up to 0.68% for its peers', and a lucky reading added 0.77% for a confirming train.
+A routine train is now 1.5 times the estimate, it is confirmed only if it finds a quarter more, and a confirming train lasts 250 ms. The worst minute of 64 links is 0.88%.
+
+That is after the first 30 s. A node is ready before its first probe begins, so all of the first minute's padding comes after that. Doubling up to a link's rate and confirming it takes
+0.7 s of the link, or 1.2%, before any peer is helped. So that minute cannot be under 1%, unless *ready* waits for the probes, which would hold a new network up for about 10 s. We left it.
+
+**A wait for a core still reads as a queue.** The kernel's receive timestamps would tell the two apart. But `quinn-udp` 0.5 does not give them, so we would need our own `recvmmsg`, and a
+time on every datagram through QUIC to the protocol. A sender's wait, between the stamp and the wire, would remain. We did not build it. An estimate falls no lower than what
+the node has handled in the last second, and a train checks a fall of a fifth.
+
 ### Size
 
-`capacity/` has 1,957 lines without its tests, against 1,885 before the rewrite, so it has not shrunk. The part that decides has: the controller, the judge and
-the prober are 795 lines, where the estimate, the search and the prober were 875. It has 12 tuning values, against 22.
+`capacity/` had 1,885 lines without its tests before the rewrite, and 2,023 before these deletions. It has 1,938, so it has not shrunk: it has gained the checks on claims, and debts for useless pieces.
+The controller, the judge and the prober are 787 lines, where the estimate, the search and the prober were 875. It has four states, and 13 tuning values against 22.

@@ -20,6 +20,8 @@ use crate::{BYTES_PER_MBIT, Confidence, LinkRates};
 
 /// A link that has not been full is offered this many times what it has carried, as in slow start.
 const STARTUP_GAIN: f64 = 2.0;
+/// A train that only checks an estimate is this many times faster, which bounds what helpers pay.
+pub(super) const ROUTINE_GAIN: f64 = 1.5;
 /// A train that delivers this many times the best so far has found more room, as in BBR.
 const GROWTH: f64 = 1.25;
 /// Two rates within this factor of each other agree.
@@ -27,8 +29,7 @@ const AGREEMENT: f64 = 1.1;
 /// The reference paths are partly just lucky, so they may say this much more than the median path. It is
 /// well within [`AGREEMENT`], or luck alone could overturn a measured rate.
 const MAX_LUCK: f64 = 1.05;
-/// The first train is this share of a guess, which may be a port's speed, and 3 Mbit/s at least.
-const GUESS_SHARE: f64 = 1.0 / 32.0;
+/// The first train is slow enough to show a slow link's usual loss before one fills it.
 const FIRST_TRAIN: f64 = 3.0 * BYTES_PER_MBIT;
 /// A proposer that knows nothing of its receivers takes this long over a block, however fast it is.
 const COLD_BLOCK_S: f64 = 0.4;
@@ -49,8 +50,6 @@ const CALM_READINGS: u32 = 3;
 const RECENT_PERIODS: usize = 5;
 /// If a third of the peers acknowledge nothing, the link delivers this many times what is acknowledged.
 const MAX_HIDDEN: f64 = 1.5;
-/// A reading of this many packets can stand alone. In one of four, a single loss looks like overload.
-const AMPLE_PACKETS: f64 = 100.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum State {
@@ -58,10 +57,9 @@ pub(super) enum State {
     Startup { best: f64 },
     /// A short train has filled the link. A long one, at this rate, is to check what it found.
     Confirm { train: f64 },
-    /// The link is offered its estimate. It has carried that with no queue for `calm` readings.
+    /// The link is offered its estimate. Once it has carried that with no queue for enough `calm`
+    /// readings, it is offered more.
     Steady { calm: u32 },
-    /// Real traffic is offered more than the estimate, and ever more as that grows past `from`.
-    ProbeUp { from: f64 },
     /// A block shares the link's queue with other flows, and does not yield to them.
     Compete,
 }
@@ -91,8 +89,6 @@ struct Probe {
     /// The claim that it checks, and what trains had found before.
     dispute: Option<(f64, f64)>,
     tries: u32,
-    /// Whether the last train delivered no more than those before it.
-    has_stalled: bool,
     /// What the last train delivered and lost, if it met no queue. Once a faster train has delivered
     /// more, that loss is known to be random.
     last: Option<(f64, LossCounts)>,
@@ -171,8 +167,8 @@ impl Controller {
                 self.rate * self.tuning.probe_gain
             }
             State::Startup { .. } => self.rate * STARTUP_GAIN,
+            State::Steady { calm: CALM_READINGS } => self.rate * self.tuning.probe_gain,
             State::Confirm { .. } | State::Steady { .. } => self.rate,
-            State::ProbeUp { from } => self.rate * (self.rate / from).max(self.tuning.probe_gain),
             State::Compete => self.rate * self.tuning.compete_gain,
         };
         offer.min(self.ceiling)
@@ -180,17 +176,16 @@ impl Controller {
 
     /// The rate and the length of the next train, while a probe is under way.
     pub fn train(&self) -> Option<(f64, Duration)> {
-        let (claim, proven) = self.probe.as_ref()?.dispute.unwrap_or((self.rate, 0.0));
+        let (claim, proven) = self.probe.as_ref()?.dispute.unwrap_or((self.rate, self.rate));
         let (short, long) = (millis(self.tuning.train_ms), millis(self.tuning.confirm_ms));
         Some(match self.state {
-            State::Startup { best } => {
-                ((STARTUP_GAIN * best).max(GUESS_SHARE * self.rate).max(FIRST_TRAIN), short)
-            }
+            State::Startup { best } => ((STARTUP_GAIN * best).max(FIRST_TRAIN), short),
             State::Confirm { train } => (train, long),
+            _ if claim == proven => (ROUTINE_GAIN * self.rate, short),
             // A fall that was not believed is real if twice the claim fills the link.
             _ if claim < self.rate => (STARTUP_GAIN * claim, short),
             // That overfills the link even if a third of the helpers send nothing.
-            _ => ((STARTUP_GAIN * self.rate).max(proven), short),
+            _ => ((STARTUP_GAIN * claim.min(proven)).max(proven), short),
         })
     }
 }
@@ -290,22 +285,17 @@ impl Controller {
             self.judge.learn_loss(counts);
         }
         let finding = self.judge.judge(&reading);
-        // Loss may be random. Until slower trains have shown the usual loss, only a queue is clear.
-        let overload = if self.judge.knows_loss() { finding.overload } else { reading.dispersion };
-        let (before, growth) = match self.state {
-            State::Startup { best } => (best, GROWTH),
-            State::Confirm { .. } => (self.rate, AGREEMENT),
-            _ => (self.rate, GROWTH),
-        };
-        let has_grown = finding.least > growth * before;
-        let is_clear = overload > self.tuning.confirm_gain || is_fastest;
+        let before = if let State::Startup { best } = self.state { best } else { self.rate };
+        let has_grown = finding.least > GROWTH * before;
+        let is_clear = finding.overload > self.tuning.confirm_gain || is_fastest;
         let is_full = finding.is_full && (is_clear || !has_grown);
         let is_startup = matches!(self.state, State::Startup { .. });
         // Peers that acknowledge what never came can hide that the link is full, but not its rate.
         // With no strain, a train that brought little had helpers that sent little.
-        let is_hidden = finding.is_strained && (!is_startup || (!has_grown && probe.has_stalled));
+        // A slow train has few helpers, so the median is too easily had to bear out a claimed fall.
         let dispute = probe.dispute;
-        probe.has_stalled = !has_grown;
+        let is_fall = dispute.is_some_and(|(claim, proven)| claim < proven);
+        let is_hidden = finding.is_strained && !is_fall && (!is_startup || !has_grown);
         probe.tries += u32::from(!is_startup || !has_grown);
         let is_over = probe.tries >= MAX_TRIES || (is_fastest && !is_full);
         self.step(if is_full {
@@ -320,7 +310,9 @@ impl Controller {
         });
         self.proven = Some(self.rate);
         if let Some((claim, proven)) = dispute {
-            self.is_misled = (self.rate < (claim * proven).sqrt()) == (proven < claim);
+            // A link that really carried more is found to carry all of that.
+            let bar = if proven < claim { claim / AGREEMENT } else { (claim * proven).sqrt() };
+            self.is_misled = (self.rate < bar) == (proven < claim);
         }
         if is_over || matches!(self.state, State::Steady { .. }) {
             self.end_probe();
@@ -335,8 +327,8 @@ impl Controller {
     }
 
     /// Takes in a period of real traffic, in which all peers together were `delivered` this rate.
-    /// It takes two readings in a row to move the estimate, so that one burst of loss does not. In
-    /// startup the second alone counts, if it is ample. `is_relayed` says that peers chose the paths.
+    /// It takes two readings in a row to move the estimate, so that one burst of loss does not. But a
+    /// link that is offered more than its estimate rises on one. `is_relayed` says that peers chose the paths.
     pub fn on_traffic(
         &mut self,
         reading: Option<Reading>,
@@ -349,7 +341,6 @@ impl Controller {
         self.readings = reading.map_or(0, |_| self.readings.saturating_add(1));
         let reading = reading?;
         let finding = self.judge.judge(&reading);
-        let is_ample = reading.all.sent >= AMPLE_PACKETS;
         let is_near = |rate: f64| rate > LIGHT_LOAD * self.rate;
         if !finding.is_full && !is_near(reading.rate) {
             self.judge.learn_loss(reading.fair());
@@ -357,11 +348,10 @@ impl Controller {
         self.recent[0] = self.recent[0].max(finding.least);
         self.last = Some(finding);
         // The first reading of a flow covers some time before it began.
-        let last = match (self.state, last) {
-            (State::Startup { .. }, Some(_)) if is_ample => finding,
-            _ => last.unwrap_or_default(),
-        };
-        let least = finding.least.min(last.least);
+        let is_probing = self.readings > 1
+            && matches!(self.state, State::Startup { .. } | State::Steady { calm: CALM_READINGS });
+        let last = last.unwrap_or_default();
+        let least = if is_probing { finding.least } else { finding.least.min(last.least) };
         // Heavy loss comes in bursts, which spare some paths. What a third can hide bounds that error.
         let is_inferred = self.direction == Direction::Up && finding.dropped > 0.0;
         let bound = if is_inferred { MAX_HIDDEN * delivered } else { f64::INFINITY };
@@ -403,7 +393,7 @@ impl Controller {
         use {Event::*, State::*};
         let old = self.rate;
         let floor = self.probe.as_ref().map_or(0.0, |probe| probe.floor);
-        let is_disputed = self.probe.as_ref().is_some_and(|probe| probe.dispute.is_some());
+        let is_routine = floor > 0.0 && self.probe.as_ref().is_some_and(|it| it.dispute.is_none());
         let confirm_gain = self.tuning.confirm_gain;
         let confirm = |rate: f64| Confirm { train: confirm_gain * rate };
         let (state, rate) = match (self.state, event) {
@@ -424,25 +414,16 @@ impl Controller {
                 (STEADY, rate.max(floor))
             }
             (_, TrainFilled { rate, .. }) if rate < AGREEMENT * floor => (STEADY, floor),
-            (_, TrainFilled { rate, .. }) if agree(rate, old) && !is_disputed => {
-                (STEADY, rate.midpoint(old))
+            (Startup { .. }, TrainFilled { rate, .. }) if agree(rate, old) => (STEADY, rate),
+            (Steady { .. }, TrainFilled { rate, .. }) if is_routine && rate < GROWTH * old => {
+                (STEADY, rate.min(old))
             }
             (_, TrainFilled { rate, .. }) => (confirm(rate), rate),
             (_, TrainPassed(rate)) if rate > AGREEMENT * old => (Startup { best: rate }, rate),
             (_, TrainPassed(_)) => (STEADY, old),
 
             (Steady { calm }, Carried(rate)) if rate > WELL_USED * old => {
-                let is_due = calm + 1 >= CALM_READINGS;
-                (
-                    if is_due { ProbeUp { from: old } } else { Steady { calm: calm + 1 } },
-                    old.max(rate),
-                )
-            }
-            (ProbeUp { from }, Carried(rate)) if rate > STARTUP_GAIN * from => {
-                (Startup { best: rate }, old.max(rate))
-            }
-            (ProbeUp { .. }, Carried(rate)) if rate > WELL_USED * old => {
-                (self.state, old.max(rate))
+                (Steady { calm: CALM_READINGS.min(calm + 1) }, old.max(rate))
             }
             (Compete | Confirm { .. }, Carried(rate) | Queued(rate)) => (self.state, old.max(rate)),
             // Grants keep a queue on purpose. One in front of the uplink is a sign of excess.

@@ -1,8 +1,8 @@
 //! Dividing the downlink among the peers that send to it.
 //!
 //! Every grant is a fixed share of one *level*, in units of the downlink's estimate. The level is
-//! set so that the link is offered a little more than it carries. It rises while some lanes are dry,
-//! which shifts the link to those that flow, and it is forgotten with the block.
+//! above 1 while the queue is shorter than wanted, and below 1 while it is longer. It is boosted while
+//! some lanes are dry, which shifts the link to those that flow.
 //!
 //! A path that delivers much less of what it is offered than the others has a bottleneck of its own.
 //! Its grant is held to what it delivered.
@@ -11,7 +11,7 @@
 //! piece puts its sender in *debt*, and one that proves new and true pays that back with a margin. So
 //! it does not matter why a piece is useless. Debts outlast links, and there is one for each validator at most.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -25,10 +25,6 @@ use crate::{PeerId, Time};
 
 /// How often the level is reconsidered.
 const STEP: Duration = Duration::from_millis(50);
-/// Arrivals are measured over this many steps, which spans a couple of acknowledgements.
-const HISTORY: usize = 6;
-/// A new level takes about this many steps to reach the senders and come back as traffic.
-const LAG: usize = 3;
 /// The share of the downlink granted to a proposer that is no provider or lane-mate.
 const PROPOSER_SHARE: f64 = 0.5;
 /// A share that is not renewed ends after this long. Housekeeping renews it several times meanwhile.
@@ -37,12 +33,13 @@ const STANDING_FOR: Duration = Duration::from_secs(1);
 const FLOWS_FOR: Duration = Duration::from_millis(500);
 /// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
 const MIN_LEVEL: f64 = 0.6;
-/// While some lanes are dry, the others may flow this many times faster than their share.
-const MAX_LEVEL: f64 = 3.0;
-/// Below 1, the level falls by at most this much in a step.
-const MAX_YIELD: f64 = 0.02;
-/// A queue that is not of the length wanted is brought to it in this time.
-const CLOSING_TIME: Duration = Duration::from_millis(500);
+/// While some lanes are dry, the others may flow this many times faster.
+const MAX_BOOST: f64 = 2.5;
+/// What a step does to that boost while the link has room, and otherwise.
+const BOOST_RISE: f64 = 1.25;
+const BOOST_FALL: f64 = 0.9;
+/// A link that brings this many times its rate has no room, though a policer may not yet have said so.
+const MAX_LOAD: f64 = 1.08;
 /// A path is held to this many times what it delivered, and the limit grows by that in each period.
 const PATH_GAIN: f64 = 1.15;
 /// One period cuts a grant to this share at most. A full downlink can drop a path's only burst, and
@@ -75,23 +72,16 @@ struct Shares {
     limit_until: Time,
 }
 
-/// The state of the link as a step began.
-#[derive(Clone, Copy)]
-struct Mark {
-    at: Time,
-    link_bytes: u64,
-    queue: Duration,
-}
-
 pub(super) struct Grants {
     tuning: Tuning,
     shares: FxHashMap<PeerId, Shares>,
     /// In pieces.
     debts: FxHashMap<PeerId, f64>,
-    debts_at: Time,
-    /// The level in each of the last steps, the present one last.
-    levels: [f64; HISTORY + LAG],
-    marks: VecDeque<Mark>,
+    level: f64,
+    /// How many times the level is raised for peers that flow, because others are dry.
+    boost: f64,
+    /// When the step began, and all the bytes that had arrived by then.
+    mark: (Time, u64),
     /// The latest delay on each path, in this step.
     delays: BTreeMap<PeerId, Duration>,
     queue: Duration,
@@ -105,9 +95,9 @@ impl Grants {
             tuning,
             shares: FxHashMap::default(),
             debts: FxHashMap::default(),
-            debts_at: Time::ZERO,
-            levels: [tuning.first_level; HISTORY + LAG],
-            marks: VecDeque::new(),
+            level: tuning.first_level,
+            boost: 1.0,
+            mark: (Time::ZERO, 0),
             delays: BTreeMap::new(),
             queue: Duration::ZERO,
             rate: 0.0,
@@ -122,11 +112,10 @@ impl Grants {
             .or(until(shares.proposes_until, PROPOSER_SHARE));
         let share =
             usual.unwrap_or(0.0).max(until(shares.request_until, shares.request).unwrap_or(0.0));
-        let most = until(shares.flows_until, MAX_LEVEL).unwrap_or(self.tuning.first_level);
-        let level = self.levels[HISTORY + LAG - 1].min(most);
+        let boost = until(shares.flows_until, self.boost).unwrap_or(1.0);
         let limit = until(shares.limit_until, shares.limit).unwrap_or(f64::INFINITY);
         let excess = self.debts.get(&peer).map_or(0.0, |debt| debt / self.allowed_debt());
-        (rate * (level * share).min(level.min(self.tuning.first_level))).min(limit)
+        (rate * self.level * (boost * share).min(1.0)).min(limit)
             / excess.clamp(1.0, MAX_DEBT).powi(DEBT_POWER)
     }
 
@@ -195,58 +184,35 @@ impl Grants {
         }
     }
 
-    /// Sets the level. `link_bytes` counts all that has arrived, the link carries `rate`, and
-    /// `overflow` is the share of packets that it drops.
+    /// Sets the level. `link_bytes` counts all that has arrived, and the link carries `rate`.
     pub fn tick(
         &mut self,
         now: Time,
         link_bytes: u64,
         rate: f64,
-        overflow: f64,
+        is_dropping: bool,
         is_picked: impl Fn(PeerId) -> bool,
     ) {
         self.rate = rate;
-        if self.marks.back().is_some_and(|mark| now - mark.at < STEP) {
+        if now - self.mark.0 < STEP {
             return;
         }
-        let elapsed = now - std::mem::replace(&mut self.debts_at, now);
-        let kept = 0.5f64.powf(elapsed.div_duration_f64(DEBT_HALF_LIFE));
+        let (began_at, bytes) = std::mem::replace(&mut self.mark, (now, link_bytes));
+        let load = (link_bytes - bytes) as f64 / (now - began_at).as_secs_f64() / rate;
+        let kept = 0.5f64.powf((now - began_at).div_duration_f64(DEBT_HALF_LIFE));
         self.debts.values_mut().for_each(|debt| *debt *= kept);
         self.debts.retain(|_, debt| *debt > 0.1);
-        let first_level = self.tuning.first_level;
-        let is_stale = self.marks.back().is_some_and(|mark| now - mark.at > 4 * STEP);
-        if is_stale || (self.delays.is_empty() && self.queue.is_zero()) {
-            self.levels.fill(first_level);
-            self.marks.clear();
-        }
         let delays = std::mem::take(&mut self.delays).into_iter();
-        let delays: Vec<_> = delays.filter(|&(peer, _)| is_picked(peer)).collect();
-        let queue = median(delays.iter().map(|(_, delay)| delay.as_secs_f64()));
+        let queue = median(delays.filter(|it| is_picked(it.0)).map(|it| it.1.as_secs_f64()));
         self.queue = queue.map_or(Duration::ZERO, Duration::from_secs_f64);
-        let first = self.marks.front().copied();
-        self.marks.push_back(Mark { at: now, link_bytes, queue: self.queue });
-        if self.marks.len() > HISTORY {
-            self.marks.pop_front();
-        }
-        let Some(first) = first else { return };
 
-        let span_s = (now - first.at).as_secs_f64();
-        let growth = (self.queue.as_secs_f64() - first.queue.as_secs_f64()) / span_s;
-        let arrived = (link_bytes - first.link_bytes) as f64 / span_s / rate;
-        let offered = (arrived + growth) / (1.0 - overflow).max(0.1);
-        let target = millis(self.tuning.down_queue_ms);
-        let gap_s = target.as_secs_f64() - self.queue.as_secs_f64();
-        let wanted = 1.0 + gap_s / CLOSING_TIME.as_secs_f64();
-        // What has just arrived answers to the levels of a while ago, so it is those that are
-        // corrected. Correcting the newest level would count the same error several times over.
-        let cause = self.levels[..HISTORY].iter().sum::<f64>() / HISTORY as f64;
-        let correction = (wanted / offered.max(0.1)).clamp(0.5, 1.3);
-        let has_room = self.queue < target / 2 && overflow == 0.0;
-        let yielded = self.levels[HISTORY + LAG - 1].min(1.0) - MAX_YIELD;
-        let floor = if has_room { first_level } else { yielded };
-        self.levels.rotate_left(1);
-        self.levels[HISTORY + LAG - 1] =
-            (cause * correction).max(floor).clamp(MIN_LEVEL, MAX_LEVEL);
+        let fill = self.queue.div_duration_f64(millis(self.tuning.down_queue_ms));
+        let has_room = queue.is_some() && fill < 1.0 && !is_dropping && load < MAX_LOAD;
+        let step = if has_room { BOOST_RISE } else { BOOST_FALL };
+        self.boost = (self.boost * step).clamp(1.0, MAX_BOOST);
+        // A router that drops packets is well filled, however short its queue.
+        let fill = if is_dropping { fill.max(0.5) } else { fill };
+        self.level = (1.0 + (self.tuning.first_level - 1.0) * (1.0 - fill)).max(MIN_LEVEL);
     }
 }
 

@@ -60,11 +60,6 @@ impl Judge {
         self.usual = LossCounts { sent: self.usual.sent * kept, lost: self.usual.lost * kept };
     }
 
-    /// Whether enough packets have shown what the usual loss is.
-    pub fn knows_loss(&self) -> bool {
-        self.usual.sent >= KNOWN_PACKETS
-    }
-
     pub fn usual_loss(&self) -> f64 {
         self.usual.loss().min(MAX_USUAL_LOSS)
     }
@@ -79,9 +74,7 @@ impl Judge {
             let deviation = (pooled * weight).sqrt();
             Some(excess(counts.loss())).filter(|&excess| excess > FULL_LOSS + 2.0 * deviation)
         };
-        // A standing queue on the reference paths bears out heavy loss on the others.
-        let is_heavy = reading.queue > STANDING_QUEUE && excess(reading.fair().loss()) > HEAVY_LOSS;
-        let dropped = beyond_chance(if is_heavy { reading.fair() } else { reading.reference });
+        let dropped = beyond_chance(reading.reference);
         let has_queue = reading.queue > MIN_QUEUE;
         let is_full = dropped.is_some() || (has_queue && reading.dispersion > FULL_DISPERSION);
         // Once the link is known to be full, all the paths say how much it dropped.

@@ -21,9 +21,6 @@ const MAX_GAP: Duration = Duration::from_millis(500);
 const MIN_SPAN: Duration = Duration::from_millis(15);
 /// The part of a path's score that outlives a reading. One bad reading counts for several.
 const SCORE_KEPT: f64 = 0.85;
-/// A path with a worse score has no say until it has fared as well as the others for a while.
-/// Otherwise liars would decide whenever the honest are quiet. It takes two very bad readings.
-const DISCREDITED: f64 = -0.8;
 /// No reference path has a score this far below the second best. Luck seldom makes such a gap, and a path
 /// that loses half of its packets makes it in one reading.
 const REFERENCE_GAP: f64 = 0.4;
@@ -147,15 +144,7 @@ impl Meter {
     }
 
     pub fn observe(&mut self, peer: PeerId, sample: Sample) {
-        if sample.arrived == 0 {
-            // These losses lie between packets that have been counted, if any have.
-            if let Some(path) = self.paths.get_mut(&peer).filter(|p| p.tally.counts.sent > 0.0) {
-                let lost = f64::from(sample.lost);
-                path.tally.counts.add(LossCounts { sent: lost, lost });
-            }
-            return;
-        }
-        if !self.window.contains(&sample.sent_at) {
+        if sample.arrived == 0 || !self.window.contains(&sample.sent_at) {
             return;
         }
         let path = self.paths.entry(peer).or_default();
@@ -197,15 +186,10 @@ impl Meter {
                 heard.push((path, tally));
             }
         }
-        let trusted = heard.iter().filter(|(path, _)| path.score > DISCREDITED);
-        let usual = median(trusted.map(|(_, tally)| tally.yielded()))?;
-        heard.retain_mut(|(path, tally)| {
-            let was_trusted = path.score > DISCREDITED;
-            path.score = SCORE_KEPT * path.score + tally.yielded() - usual;
-            was_trusted
-        });
+        let usual = median(heard.iter().map(|(_, tally)| tally.yielded()))?;
         let mut reading = Reading { paths: heard.len(), ..Reading::default() };
-        for (_, tally) in &heard {
+        for (path, tally) in &mut heard {
+            path.score = SCORE_KEPT * path.score + tally.yielded() - usual;
             reading.all.add(tally.counts);
         }
         reading.median_rate = median(heard.iter().map(|(_, tally)| tally.link_rate()))?;

@@ -62,7 +62,7 @@ tunable! {
     /// The length of a short train.
     train_ms = 100.0;
     /// The length of a confirming train.
-    confirm_ms = 400.0;
+    confirm_ms = 250.0;
     /// A confirming train is this many times faster than the rate that it tests.
     confirm_gain = 1.15;
     /// Nodes begin their first probes at random times within this span.
@@ -86,6 +86,8 @@ const COMPETING_QUEUE: Duration = Duration::from_millis(90);
 /// If a timer runs this late, the host stalled, and the queues and losses that this caused say
 /// nothing about the link.
 const STALL: Duration = Duration::from_millis(125);
+/// A block that takes the slowest validators this long leaves them no room to help with trains.
+const LONG_BLOCK_MS: f64 = 400.0;
 /// If every contact is this near, the network is local.
 const LOCAL_RTT: Duration = Duration::from_millis(5);
 /// A peer's allowance of trains is meant for a node that has this many peers or more.
@@ -167,9 +169,9 @@ struct Gauge {
     /// When the first pieces of a flow passed the link, and the queue that they met. It is `None` from
     /// the flow's first reading until it ends.
     first_pieces: Option<Vec<(Time, Duration)>>,
-    /// What the last period showed: the queue, and the share of packets dropped.
+    /// What the last period showed.
     queue: Duration,
-    dropped: f64,
+    is_dropping: bool,
 }
 
 impl Gauge {
@@ -206,7 +208,7 @@ impl Gauge {
             self.controller.begin_competing();
         }
         self.queue = reading.map_or(Duration::ZERO, |reading| reading.queue);
-        self.dropped = finding.map_or(0.0, |finding| finding.dropped);
+        self.is_dropping = finding.is_some_and(|finding| finding.dropped > 0.0);
     }
 }
 
@@ -264,7 +266,7 @@ impl Capacity {
 
     /// Whether the downlink holds a block back, so that no sender could bring it sooner.
     pub fn is_downlink_full(&self) -> bool {
-        self.down().queue > STANDING_QUEUE || self.down().dropped > 0.0
+        self.down().queue > STANDING_QUEUE || self.down().is_dropping
     }
 
     pub fn up_confidence(&self) -> Confidence {
@@ -292,7 +294,6 @@ impl Capacity {
         let is_competing = controller.state() == State::Compete;
         let aim = if is_competing { COMPETING_QUEUE } else { millis(self.tuning.up_queue_ms) };
         let gain = 1.0 + (aim.as_secs_f64() - queue.as_secs_f64()) / DRAINING_TIME.as_secs_f64();
-        let gain = if is_competing { gain.min(1.0) } else { gain };
         (controller.offer() * gain).max(controller.rate() * MIN_GAIN).min(controller.ceiling())
     }
 
@@ -324,7 +325,7 @@ impl Capacity {
             carriers: IndexSet::default(),
             first_pieces: None,
             queue: Duration::ZERO,
-            dropped: 0.0,
+            is_dropping: false,
         };
         Self {
             tuning,
@@ -447,21 +448,9 @@ impl Capacity {
         self.trains.next(cx)
     }
 
-    /// This node is about to send a block of its own.
-    pub fn on_publishing(&mut self, now: Time) {
-        self.reserve(now);
-    }
-
     /// Offers the uplink this rate at least, until it is seen to be full.
     pub fn open_at(&mut self, rate: f64) {
         self.gauges[Direction::Up as usize].controller.open_at(rate);
-    }
-
-    /// A block needs the link, so all trains end.
-    fn reserve(&mut self, now: Time) {
-        self.is_reserved = true;
-        self.trains.stop();
-        self.prober.interrupt(now, &mut self.gauges);
     }
 
     pub fn tick(&mut self, cx: &mut Cx, view: &View) {
@@ -477,11 +466,12 @@ impl Capacity {
             view.live_block_bytes as f64 > controller.rate() * self.tuning.train_ms / 1e3
                 || (view.live_block_bytes > 0 && controller.load() > controller.rate() / 2.0)
         };
-        // A block that is short here may fill the links of slower helpers.
-        let are_helpers_busy = view.live_block_ms > self.tuning.confirm_ms;
-        self.is_reserved = false;
-        if view.is_proposing || are_helpers_busy || self.gauges.iter().any(is_needed) {
-            self.reserve(now);
+        let are_helpers_busy = view.live_block_ms > LONG_BLOCK_MS;
+        self.is_reserved =
+            view.is_proposing || are_helpers_busy || self.gauges.iter().any(is_needed);
+        if self.is_reserved {
+            self.trains.stop();
+            self.prober.interrupt(now, &mut self.gauges);
         } else {
             self.prober.tick(cx, view.contacts, &mut self.gauges, &mut self.trains);
         }
@@ -491,8 +481,8 @@ impl Capacity {
             self.end_period(now, view);
         }
 
-        let (offer, dropped) = (self.down().controller.offer(), self.down().dropped);
-        self.grants.tick(now, self.received_bytes, offer, dropped, |peer| view.is_contact(peer));
+        let (offer, drops) = (self.down().controller.offer(), self.down().is_dropping);
+        self.grants.tick(now, self.received_bytes, offer, drops, |peer| view.is_contact(peer));
     }
 
     /// Reads both directions of the link, unless a train has their meter.

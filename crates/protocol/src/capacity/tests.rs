@@ -100,6 +100,28 @@ fn liars_that_are_all_of_the_busy_paths_mislead_a_relay_only_until_its_next_trai
     }
 }
 
+/// With these seeds, most of the few helpers of a checking train are liars.
+#[test]
+fn a_fall_is_borne_out_only_by_the_reference_paths() {
+    for seed in [40, 85, 141, 196] {
+        let mut model = measured(Model::new(Up, 25.0, QUEUE, seed));
+        (model.link.third, model.is_captured) = (Third::Worse, true);
+        (0..14).for_each(|_| model.block());
+        assert_close(&model, 0.8..1.25);
+    }
+}
+
+/// With these seeds the checking trains overstate the link too, though by less than the liars.
+#[test]
+fn a_rise_is_borne_out_only_by_a_train_that_finds_all_of_it() {
+    for seed in [85, 89, 97] {
+        let mut model = measured(Model::new(Up, 25.0, QUEUE, seed));
+        (model.link.third, model.is_captured) = (Third::Better, true);
+        (0..4).for_each(|_| model.block());
+        assert_close(&model, 0.8..1.25);
+    }
+}
+
 #[test]
 fn a_relay_that_has_been_misled_still_learns_of_a_real_fall() {
     let mut model = measured(Model::new(Up, 25.0, QUEUE, 0));

@@ -115,7 +115,6 @@ impl Engine for Swarm {
             Input::Epoch(epoch) => self.on_epoch(epoch),
             Input::Publishing { block_bytes } => {
                 self.egress.on_publishing(now, block_bytes);
-                self.peers.capacity.on_publishing(now);
                 self.overlays.on_publishing(cx, &self.peers.links);
             }
             Input::Publish(slot, block) => self.on_publish(slot, block),
@@ -321,7 +320,6 @@ impl Swarm {
         let capped_bytes = (block_bytes + unused_bytes).max(self.ahead.taken_bytes(slot));
         self.egress.open_allowance(record.alias, capped_bytes, cx.now);
         let items = self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
-        self.peers.capacity.on_publishing(cx.now);
         self.transfers.publish(cx, record, block.clone(), env!(self));
         self.transfers.after_items(header.id(), items);
         self.dispersal.on_publish(cx, header, &self.peers);

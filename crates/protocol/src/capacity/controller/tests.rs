@@ -38,12 +38,12 @@ fn lucky_reference_paths_do_not_overturn_a_measured_rate() {
 fn each_event_leads_to_the_state_and_the_rate_of_the_specification() {
     let startup = |share| Startup { best: share * RATE };
     let confirm = |share| Confirm { train: Tuning::default().confirm_gain * (share * RATE) };
-    let probe_up = ProbeUp { from: RATE };
+    let probe_up = Steady { calm: CALM_READINGS };
     let rows = [
         (startup(0.1), TrainPassed(0.2 * RATE), startup(0.2), 1.0),
         (startup(1.0), Carried(2.0 * RATE), startup(2.0), 2.0),
         (startup(0.4), filled(0.5), confirm(0.5), 0.5),
-        (startup(0.8), filled(1.04), STEADY, 1.02),
+        (startup(0.8), filled(1.04), STEADY, 1.04),
         (startup(0.4), Overloaded(0.5 * RATE), STEADY, 0.5),
         (startup(1.0), Overloaded(1.5 * RATE), STEADY, 1.5),
         (confirm(1.0), filled(0.7), STEADY, 0.7),
@@ -58,7 +58,6 @@ fn each_event_leads_to_the_state_and_the_rate_of_the_specification() {
         (STEADY, Overloaded(0.5 * RATE), STEADY, 0.5),
         (STEADY, Overloaded(1.5 * RATE), STEADY, 1.0),
         (probe_up, Carried(1.5 * RATE), probe_up, 1.5),
-        (probe_up, Carried(2.5 * RATE), startup(2.5), 2.5),
         (probe_up, Carried(0.5 * RATE), STEADY, 1.0),
         (probe_up, Queued(RATE), STEADY, 1.0),
     ];
@@ -110,6 +109,17 @@ fn no_train_lowers_a_rate_that_this_process_has_measured() {
 }
 
 #[test]
+fn a_routine_probe_costs_one_train_unless_it_finds_far_more_room() {
+    for (share, is_over) in [(1.2, true), (1.3, false)] {
+        let mut controller = controller(Direction::Up, STEADY);
+        controller.begin_probe();
+        controller.step(filled(share));
+        assert_eq!(controller.state() == STEADY, is_over);
+        assert_eq!(controller.rate() == RATE, is_over);
+    }
+}
+
+#[test]
 fn a_probe_ends_if_its_trains_show_nothing() {
     for reading in [None, reading(0.0, 100.0, 1.0), reading(1e4, 100.0, 0.0)] {
         let mut controller = Controller::new(Tuning::default(), Direction::Up, None, None);
@@ -144,13 +154,14 @@ fn it_takes_two_readings_in_a_row_to_move_an_estimate() {
 }
 
 #[test]
-fn one_ample_reading_overturns_a_guess_and_one_lost_packet_does_not() {
-    for (packets, rate) in [(4.0, RATE), (AMPLE_PACKETS, RATE / 2.0)] {
-        let mut controller = Controller::new(Tuning::default(), Direction::Up, None, None);
-        controller.guess(RATE);
-        controller.on_traffic(reading(RATE / 4.0, packets, 0.0), RATE / 2.0, false);
-        controller.on_traffic(reading(RATE, packets, 0.5), RATE / 2.0, false);
-        assert_near(controller.rate(), rate);
+fn a_link_that_is_offered_more_than_its_estimate_rises_on_any_reading_but_a_flows_first() {
+    for state in [Startup { best: 0.0 }, Steady { calm: CALM_READINGS }] {
+        let mut controller = controller(Direction::Up, state);
+        controller.on_traffic(reading(1.05 * RATE, 200.0, 0.0), 0.0, false);
+        assert_near(controller.rate(), RATE);
+        controller.state = state;
+        controller.on_traffic(reading(1.1 * RATE, 200.0, 0.0), 0.0, false);
+        assert_near(controller.rate(), 1.1 * RATE);
     }
 }
 

@@ -35,22 +35,22 @@ impl Downlink {
     /// A downlink whose first step has met this queue.
     fn with_queue(queue: Duration) -> Self {
         let mut link = Self::new();
-        link.step(1.0, queue);
+        link.step(1.2, queue);
         link
     }
 
     /// Lets `span` pass, in which `load` times the link's rate arrives, and returns the level.
-    fn pass(&mut self, span: Duration, load: f64, overflow: f64) -> f64 {
+    fn pass(&mut self, span: Duration, load: f64, is_dropping: bool) -> f64 {
         self.now += span;
         self.bytes += (load * RATE * span.as_secs_f64()).round() as u64;
-        self.grants.tick(self.now, self.bytes, RATE, overflow, |peer| peer != STRANGER);
+        self.grants.tick(self.now, self.bytes, RATE, is_dropping, |peer| peer != STRANGER);
         self.grants.repay(self.now, SMALL);
         self.share(SMALL) / SMALL_SHARE
     }
 
     fn step(&mut self, load: f64, queue: Duration) -> f64 {
         self.grants.on_piece(PEER, queue);
-        self.pass(STEP, load, 0.0)
+        self.pass(STEP, load, false)
     }
 
     fn hold(&mut self, load: f64, queue: Duration) -> f64 {
@@ -119,7 +119,7 @@ fn no_one_peer_is_granted_more_than_the_first_level_or_the_present_one() {
     link.grants.on_demand(link.now, PEER, Demand::Request(2.0, Time::NEVER));
     link.hold(0.2, Duration::ZERO);
     assert_near(link.share(PEER), first_level());
-    link.hold(2.0, target());
+    link.hold(2.0, 20 * target());
     assert_near(link.share(PEER), MIN_LEVEL);
 }
 
@@ -129,7 +129,7 @@ fn a_forgotten_peer_leaves_neither_a_share_nor_a_delay() {
     link.grants.on_demand(link.now, PEER, Demand::Standing(0.1));
     link.grants.on_piece(PEER, ms(40));
     link.grants.forget(PEER);
-    link.pass(STEP, 1.0, 0.0);
+    link.pass(STEP, 1.0, false);
     assert_eq!(link.share(PEER), 0.0);
     assert_eq!(link.grants.queue(), Duration::ZERO);
 }
@@ -140,7 +140,7 @@ fn the_queue_is_the_median_of_the_picked_paths_latest_delays() {
     for (peer, delay_ms) in [(1, 5), (1, 90), (2, 10), (3, 30), (STRANGER.0, 1)] {
         link.grants.on_piece(PeerId(peer), ms(delay_ms));
     }
-    link.pass(STEP, 1.0, 0.0);
+    link.pass(STEP, 1.0, false);
     assert_eq!(link.grants.queue(), ms(30));
 }
 
@@ -148,116 +148,47 @@ fn the_queue_is_the_median_of_the_picked_paths_latest_delays() {
 fn nothing_is_reconsidered_within_a_step() {
     let mut link = Downlink::with_queue(ms(10));
     link.grants.on_piece(PEER, ms(20));
-    link.pass(STEP - NANO, 1.0, 0.0);
+    link.pass(STEP - NANO, 1.0, false);
     assert_eq!(link.grants.queue(), ms(10));
-    link.pass(NANO, 1.0, 0.0);
+    link.pass(NANO, 1.0, false);
     assert_eq!(link.grants.queue(), ms(20));
 }
 
 #[test]
-fn a_full_link_with_the_queue_that_is_wanted_keeps_its_level() {
-    assert_near(Downlink::new().hold(1.0, target()), first_level());
-}
-
-#[test]
-fn the_level_is_corrected_by_how_much_the_link_was_offered() {
-    for load in [0.9, 1.1] {
-        assert_near(Downlink::with_queue(target()).step(load, target()), first_level() / load);
+fn the_longer_the_queue_the_lower_the_level_as_far_as_its_least() {
+    let excess = first_level() - 1.0;
+    for (targets, level) in [(0, 1.0 + excess), (1, 1.0), (2, 1.0 - excess), (20, MIN_LEVEL)] {
+        assert_near(Downlink::new().hold(1.2, targets * target()), level);
     }
 }
 
 #[test]
-fn what_went_into_the_queue_was_offered_too() {
-    let mut link = Downlink::with_queue(target() - STEP / 10);
-    assert_near(link.step(1.0, target()), first_level() / 1.1);
-}
-
-#[test]
-fn what_the_link_dropped_was_offered_too() {
-    let mut link = Downlink::with_queue(target());
-    link.grants.on_piece(PEER, target());
-    assert_near(link.pass(STEP, 1.0, 0.1), first_level() * 0.9);
-}
-
-#[test]
-fn a_queue_of_the_wrong_length_is_put_right_in_the_closing_time() {
-    let gap = CLOSING_TIME / 25;
-    for (queue, factor) in [(target() - gap, 1.04), (target() + gap, 0.96)] {
-        assert_near(Downlink::with_queue(queue).step(1.0, queue), first_level() * factor);
-    }
-}
-
-#[test]
-fn arrivals_are_averaged_over_the_last_steps() {
+fn a_link_that_drops_packets_is_offered_less_and_gets_no_boost() {
     let mut link = Downlink::new();
-    link.hold(1.0, target());
-    assert_near(link.step(1.0 + 0.1 * HISTORY as f64, target()), first_level() / 1.1);
-}
-
-#[test]
-fn an_error_is_corrected_once_until_the_new_level_comes_back_as_traffic() {
-    let mut link = Downlink::with_queue(target());
-    let corrected = first_level() / 0.8;
-    for _ in 0..=LAG {
-        assert_near(link.step(0.8, target()), corrected);
-    }
-    let cause = first_level() + (corrected - first_level()) / HISTORY as f64;
-    assert_near(link.step(0.8, target()), cause / 0.8);
+    link.hold(1.2, Duration::ZERO);
+    link.grants.on_piece(PEER, Duration::ZERO);
+    assert_near(link.pass(STEP, 0.5, true), first_level().midpoint(1.0));
 }
 
 #[test]
 fn while_lanes_are_dry_the_level_rises_by_steps_to_its_most() {
-    let mut link = Downlink::with_queue(Duration::ZERO);
-    assert_near(link.step(0.2, Duration::ZERO), 1.3 * first_level());
-    assert_near(link.hold(0.2, Duration::ZERO), MAX_LEVEL);
-}
-
-#[test]
-fn a_high_level_falls_by_half_at_most() {
     let mut link = Downlink::new();
-    link.hold(0.2, target());
-    assert_near(link.step(50.0, target()), MAX_LEVEL / 2.0);
+    link.hold(1.2, Duration::ZERO);
+    assert_near(link.step(0.2, Duration::ZERO), BOOST_RISE * first_level());
+    assert_near(link.hold(0.2, Duration::ZERO), MAX_BOOST * first_level());
 }
 
 #[test]
-fn below_one_the_level_yields_slowly_and_only_to_its_least() {
-    let mut link = Downlink::with_queue(target());
-    for steps in [1.0, 2.0, 3.0] {
-        assert_near(link.step(2.0, target()), 1.0 - steps * MAX_YIELD);
-    }
-    assert_near(link.hold(2.0, target()), MIN_LEVEL);
-}
-
-#[test]
-fn a_link_with_a_short_queue_and_no_drops_keeps_the_first_level() {
-    let short = target() / 2 - ms(1);
-    let cases = [
-        (short, 0.0, first_level()),
-        (short, 0.1, 1.0 - MAX_YIELD),
-        (target() / 2, 0.0, 1.0 - MAX_YIELD),
-    ];
-    for (queue, overflow, level) in cases {
-        let mut link = Downlink::with_queue(queue);
-        link.grants.on_piece(PEER, queue);
-        assert_near(link.pass(STEP, 2.0, overflow), level);
-    }
-}
-
-#[test]
-fn the_level_is_forgotten_once_pieces_and_the_queue_are_gone() {
-    let mut link = Downlink::new();
-    link.hold(0.2, target());
-    assert_near(link.pass(STEP, 0.0, 0.0), MAX_LEVEL);
-    assert_near(link.pass(STEP, 0.0, 0.0), first_level());
-}
-
-#[test]
-fn the_level_is_forgotten_after_a_pause_of_more_than_four_steps() {
-    for (pause, level) in [(4 * STEP, MAX_LEVEL), (4 * STEP + NANO, first_level())] {
+fn that_boost_goes_once_the_link_is_full_or_has_a_queue_or_pieces_end() {
+    let cases = [(1.2, Some(Duration::ZERO)), (0.2, Some(target())), (0.0, None)];
+    for ((load, queue), level) in cases.into_iter().zip([first_level(), 1.0, first_level()]) {
         let mut link = Downlink::new();
-        link.hold(0.2, target());
-        link.grants.on_piece(PEER, target());
-        assert_near(link.pass(pause, 0.2, 0.0), level);
+        link.hold(0.2, Duration::ZERO);
+        for _ in 0..10 {
+            queue.inspect(|&queue| link.grants.on_piece(PEER, queue));
+            link.pass(STEP, load, false);
+        }
+        assert_near(link.share(SMALL), SMALL_SHARE * level);
     }
 }
 
@@ -289,7 +220,7 @@ fn a_limit_grows_while_its_path_keeps_up_and_falls_only_when_it_does_not() {
 #[test]
 fn one_bad_period_only_halves_a_grant() {
     let mut link = Downlink::new();
-    link.step(1.0, target());
+    link.step(1.2, Duration::ZERO);
     let free = PROPOSER_SHARE * first_level();
     link.review(0.001 * RATE, 900, 0);
     assert_near(link.share(PEER), MAX_CUT * free);
@@ -322,10 +253,10 @@ fn a_share_that_is_not_renewed_ends() {
 fn only_a_peer_that_delivers_gains_from_dry_lanes() {
     let mut link = Downlink::new();
     link.grants.on_demand(link.now, PEER, Demand::Request(0.1, Time::NEVER));
-    assert_near(link.hold(0.2, Duration::ZERO), MAX_LEVEL);
+    assert_near(link.hold(0.2, Duration::ZERO), MAX_BOOST * first_level());
     assert_near(link.share(PEER), 0.1 * first_level());
     link.grants.repay(link.now, PEER);
-    assert_near(link.share(PEER), 0.1 * MAX_LEVEL);
+    assert_near(link.share(PEER), 0.1 * MAX_BOOST * first_level());
 }
 
 /// The part of its grant that a peer has after so many rounds of useless pieces, and then of useful ones.
@@ -353,10 +284,10 @@ fn a_debt_outlasts_the_link_and_fades_slowly_however_slowly_it_was_run_up() {
     let mut link = Downlink::new();
     for _ in 0..100 {
         link.grants.charge(PEER);
-        link.pass(STEP, 1.0, 0.0);
+        link.pass(STEP, 1.0, false);
     }
     link.grants.forget(PEER);
     assert!(part_after(&mut link, 0, 0, 0) < 0.1);
-    link.pass(DEBT_HALF_LIFE, 0.0, 0.0);
+    link.pass(DEBT_HALF_LIFE, 0.0, false);
     assert_near(part_after(&mut link, 0, 0, 0), 1.0);
 }

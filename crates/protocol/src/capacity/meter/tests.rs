@@ -200,23 +200,3 @@ fn a_bad_reading_counts_against_a_path_in_the_next_but_for_less() {
         assert_counts(reading.reference, 100.0, reference.into());
     }
 }
-
-#[test]
-fn a_path_that_fared_much_worse_has_no_say_until_it_has_fared_well_for_a_while() {
-    let mut meter = Meter::new();
-    for _ in 0..2 {
-        assert_eq!(read(&mut meter, 0.5, &[55, 0, 0]).paths, 3);
-    }
-    lose(&mut meter, &[0]);
-    assert!(meter.read(0.5, |_| true).is_none(), "it decided while the others were quiet");
-    let paths = [(); 3].map(|()| read(&mut meter, 0.5, &[0, 0, 0]).paths);
-    assert_eq!(paths, [2, 2, 3]);
-}
-
-#[test]
-fn loss_that_every_path_shares_discredits_none() {
-    let mut meter = Meter::new();
-    for _ in 0..10 {
-        assert_eq!(read(&mut meter, 0.5, &[90, 90, 90]).paths, 3);
-    }
-}

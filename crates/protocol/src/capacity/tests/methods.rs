@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::capacity::controller::State;
+use crate::capacity::controller::{ROUTINE_GAIN, State};
 use crate::capacity::prober::{HELPER_RATE, MAX_HELPERS};
 use crate::capacity::{Capacity, Contact, Direction, Sample, Tuning, View};
 use crate::capacity::{
@@ -306,7 +306,8 @@ fn an_idle_node_sends_the_train_that_a_peer_asks_for_until_it_publishes() {
     assert_eq!(node.capacity.padding_at(), node.world.now() + ms(10));
     node.tick(ms(10));
     assert_eq!(node.capacity.next_padding(&mut node.world.cx), Some((PROPOSER, false)));
-    node.capacity.on_publishing(node.world.now());
+    node.view.is_proposing = true;
+    node.tick(NANO);
     assert_eq!(node.capacity.padding_at(), Time::NEVER);
 }
 
@@ -360,7 +361,7 @@ fn a_thin_path_is_held_back_only_during_a_live_block() {
 #[test]
 fn trains_give_way_to_a_proposer_and_to_a_block_that_is_longer_than_they_are() {
     let train_bytes = (UP * tuning().train_ms / 1e3) as u64;
-    let long_ms = tuning().confirm_ms;
+    let long_ms = crate::capacity::LONG_BLOCK_MS;
     let cases = [
         (true, 0, 0.0, true),
         (false, train_bytes + 1, 0.0, true),
@@ -424,7 +425,7 @@ fn helpers_are_asked_for_equal_parts_that_arrive_together() {
     let asked = node.world.sent();
     assert_eq!(asked.len(), CONTACTS.len());
     for (peer, message) in asked {
-        let kb_per_s = (2.0 * DOWN / CONTACTS.len() as f64 / 1e3).ceil() as u32;
+        let kb_per_s = (ROUTINE_GAIN * DOWN / CONTACTS.len() as f64 / 1e3).ceil() as u32;
         let wait_ms = (CONTACTS.end - 1 - peer.0) as u16;
         assert_eq!(message, Message::WantTrain { kb_per_s, wait_ms, span_ms: 100 });
     }

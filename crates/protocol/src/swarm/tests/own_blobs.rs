@@ -42,7 +42,7 @@ fn a_blob_is_served_to_a_peer_that_asks_for_its_chunks_or_a_proof() {
     let commitment = items.header.commitment;
     let blob = BlobHeader::sign(&signer.chain, &signer.key, SLOT, commitment, Content::Items);
     let block = blob.id();
-    node.during(ms(100), |node| {
+    node.during(ms(500), |node| {
         node.say(PROPOSER, Message::AnnounceBlob(ALIAS, blob.into()));
         node.send_chunks(PROPOSER, &items, &set(0..32), crate::wire::Hop::Seed);
     });
