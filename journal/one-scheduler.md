@@ -150,5 +150,7 @@ Without counting a block that waits its turn as coming, the worst small block to
 
 `never-idle` now takes 1.75, 1.72 and 1.66 s, on the seeds that took 1.76, 1.77 and 2.00. With 1,000 validators its large block took 1.64 s (one block).
 
+**The price.** Small blocks wait longer at slow receivers, even where they would cost the large one nothing. With blocks of 1 kB the worst of them takes 1.76 s on average, where it took 1.26.
+
 **What is left.** The wait goes by the slowest tenth of downlinks, as peers report them. Liars can lower that, and later blocks then overtake a large one, as they did
 before there was any order. And in two of the test's seeds the large block takes 2.0 s alone, since its proposer has 10.1 Mbps, so there is little to spare.
