@@ -172,6 +172,15 @@ impl Transfers {
 }
 
 impl Transfer {
+    /// Whether this group is awaited from a member of another lane than this node's.
+    pub(super) fn is_relayed(&self, group: u16, env: &Env) -> bool {
+        let epoch = self.epoch().filter(|_| self.fetcher().is_some_and(Fetcher::follows_lanes));
+        epoch.is_some_and(|epoch| {
+            env.overlays.of(epoch).contacts().my_lane()
+                != Some(epoch.lanes().lane_of_group(group.into()))
+        })
+    }
+
     /// While the lanes are the sources, only a lane's own members are wanted for it. Others could send its
     /// chunks just ahead of an honest provider, which would then be the one in debt.
     pub(super) fn is_wanted_of(&self, peer: PeerId, id: PieceId) -> bool {

@@ -304,7 +304,7 @@ impl Transfers {
                     return Some(if is_useful { purpose } else { Purpose::Surplus });
                 }
                 let transfer = self.memory.by_alias_mut(alias)?;
-                accept(cx, transfer, &mut self.waiting, peer, piece, env)
+                accept(cx, transfer, &mut self.waiting, [peer; 2], piece, env)
             }
             Meaning::Unknown => {
                 self.waiting.add(cx.now, Awaited::Header(peer, piece.alias), peer, piece);
@@ -515,12 +515,13 @@ impl Transfers {
     }
 }
 
-/// Gives a piece to its block, and says whether it was, or may yet be, of use.
+/// Gives a piece to its block, and says whether it was, or may yet be, of use. The `sender` answers
+/// for its truth, and the `peer` has the credit.
 fn accept(
     cx: &mut Cx,
     transfer: &mut Transfer,
     waiting: &mut Waiting,
-    peer: PeerId,
+    [sender, peer]: [PeerId; 2],
     piece: Piece,
     env: &Env,
 ) -> bool {
@@ -531,7 +532,7 @@ fn accept(
     }
     match (checked, piece.id) {
         (Err(offence), _) => {
-            cx.raise(Signal::Offence(peer, offence));
+            cx.raise(Signal::Offence(sender, offence));
             return false;
         }
         (Ok(Checked::Held), _) => return false,
@@ -541,7 +542,9 @@ fn accept(
         }
         (Ok(Checked::New), PieceId::Proof(group)) => {
             for (sender, chunk) in waiting.release(Awaited::Proof(transfer.alias(), group)) {
-                accept(cx, transfer, waiting, sender, chunk, env);
+                // A relay owes its own proofs, and must not win a race with those of its challenger.
+                let earner = if transfer.is_relayed(group, env) { peer } else { sender };
+                accept(cx, transfer, waiting, [sender, earner], chunk, env);
             }
         }
         (Ok(Checked::New), PieceId::Chunk(_)) => {}

@@ -79,7 +79,7 @@ impl Transfers {
             let has_room = self.can_take(peer, Meaning::Block(twin), piece);
             let transfer = self.memory.by_alias_mut(twin).filter(|_| has_room);
             let is_taken = transfer.is_some_and(|transfer| {
-                accept(cx, transfer, &mut self.waiting, peer, piece.clone(), env)
+                accept(cx, transfer, &mut self.waiting, [peer; 2], piece.clone(), env)
             });
             *is_useful.get_or_insert(false) |= is_taken;
         }

@@ -53,6 +53,31 @@ fn a_provider_earns_nothing_by_sending_another_lanes_chunks() {
 }
 
 #[test]
+fn a_relay_earns_nothing_for_chunks_that_waited_for_anothers_proof() {
+    let [own, anothers] = [true, false].map(|is_own_proof| {
+        let (mut node, block) = (Scripted::ready(16, SLOT), Sample::new(SLOT, 1024));
+        let lane = node.far_lane();
+        let provider = node.provider(lane).unwrap();
+        let other = node.members(lane).into_iter().find(|&peer| peer != provider).unwrap();
+        let seen = node.during(ms(10), |node| {
+            [provider, other].into_iter().for_each(|peer| node.announce(peer, &block));
+            let chunks = node.lane_chunks(lane, &block);
+            for index in chunks.iter() {
+                node.send_piece(provider, block.piece(PieceId::Chunk(index as u16), Hop::Relay));
+            }
+            for index in chunks.iter().step_by(block.layout().group_size() as usize) {
+                let proof = PieceId::Proof(block.layout().group_of(index) as u16);
+                let giver = if is_own_proof { provider } else { other };
+                node.send_piece(giver, block.piece(proof, Hop::Relay));
+            }
+            node.say(provider, Message::Keep(true));
+        });
+        seen.grant(provider).unwrap()
+    });
+    assert!(anothers < own / 2.0, "{anothers} against {own}");
+}
+
+#[test]
 fn a_proposer_is_told_of_its_grant_before_its_turn() {
     let mut node = Scripted::ready(16, SLOT);
     let (next, turn) = (node.add_subscriber(), SLOT + 10);
