@@ -112,6 +112,8 @@ pub struct Delayed {
     pub late_p99_ms: f64,
     /// The same for the latest packet, up to 100.
     pub late_max_ms: f64,
+    /// How long after its turn in the receiver's queue the 99th percentile was passed on.
+    pub after_turn_p99_ms: f64,
     /// The CPU time of its threads, which also run the receivers' network stacks.
     pub cpu_s: f64,
     /// Whether it dropped packets, or was late enough to show in the times.

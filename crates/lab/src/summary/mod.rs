@@ -115,7 +115,7 @@ pub struct Summary {
     pub host_saturated: bool,
     /// How often a machine's own buffers dropped datagrams, which is loss outside the plan.
     pub host_drops: u64,
-    /// On kernel links, how well the delays were kept.
+    /// On kernel links, how well the delays were kept after the warm-up.
     pub delay_line: Option<Delayed>,
     /// The greatest error of any machine's clock.
     pub clock_error_s: Option<f64>,

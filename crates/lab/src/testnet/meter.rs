@@ -158,6 +158,10 @@ impl Harness {
                     self.record_purposes(node.index, purposes.entry(node.index).or_default());
                 }
             }
+            // The delays of the warm-up are in no block's time.
+            if let Some(fabric) = self.fabric.as_ref().filter(|_| self.is_warming_up()) {
+                fabric.take_delay_report();
+            }
             overflows.extend(self.socket_overflows()?);
             self.flush_history();
             if at == plan.end {

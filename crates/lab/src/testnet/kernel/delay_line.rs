@@ -4,10 +4,12 @@
 //! veth pair with a packet socket at its far end, and a thread that holds each frame until it is
 //! due and then puts it, unchanged, on the receiver's device, in front of that `tbf`. The delay
 //! counts from the kernel's own stamp on the frame. So a busy line can make a packet late, never
-//! early, and knows by how much.
+//! early, and knows by how much. When many hosts send to one at once, the line can be late with
+//! packets that would only have waited in the receiver's queue. So it also counts how much later
+//! than its turn in that queue each packet was, and that decides whether it *fell behind*.
 //!
 //! Giving a frame back runs the receiver's network stack on the line's thread, as an interrupt
-//! would. So there is a line for each core, and they run at real-time priority if they may.
+//! would. So there may be a line for each core, and they run at real-time priority if they may.
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
@@ -38,9 +40,12 @@ use rustc_hash::FxHashMap;
 
 use super::{DEVICE, HUB_MAC, VALIDATOR_MAC, address, script};
 use crate::history::Delayed;
-use crate::links::{MAX_WIRE_BYTES, jittered};
-use crate::plan::Plan;
+use crate::links::{MAX_WIRE_BYTES, jittered, transmission};
+use crate::plan::{Plan, Queue};
 
+/// One line is started for so much of the receivers' rates. With 100 Mbps, lines fell behind a
+/// hundred TCP flows to each receiver.
+const LINE_BPS: f64 = 30e6;
 /// A busy line wakes this often. Waking for every packet would cost more than carrying it.
 const TICK: Duration = Duration::from_micros(500);
 /// An idle line looks this often whether the run is over.
@@ -56,8 +61,8 @@ const MAX_HELD: usize = 160_000;
 /// Lateness is counted in steps of this size, and the last step takes all that is later.
 const STEP: Duration = Duration::from_micros(100);
 const STEPS: usize = 1000;
-/// The lines have fallen behind if one packet in a hundred is later than this, which is about an
-/// eighth of the mean delay in the world's regions.
+/// The lines have fallen behind if one packet in a hundred misses its turn by more than this, which is
+/// about an eighth of the mean delay in the world's regions.
 const BEHIND_MS: f64 = 5.0;
 /// With `PACKET_VNET_HDR`, each frame follows a header that says if its checksum is yet to be made.
 const VNET_BYTES: usize = 10;
@@ -83,8 +88,9 @@ struct Shared {
     validators: FxHashMap<Ipv4Addr, usize>,
     /// The hub's device towards each validator.
     devices: Vec<LinkAddr>,
-    /// For each line, how many packets were late by so many steps.
-    lateness: Vec<Mutex<[u64; STEPS]>>,
+    /// For each line, how many packets went on so many steps after they were due, and after their
+    /// turns.
+    lateness: Vec<Mutex<[[u64; STEPS]; 2]>>,
     dropped: AtomicU64,
     cpu_ns: AtomicU64,
     stopped: AtomicBool,
@@ -98,7 +104,9 @@ impl DelayLine {
         if plan.network.jitter.is_zero() && !(0..count).any(is_delayed) {
             return Ok(None);
         }
-        let lines = std::thread::available_parallelism().map_or(1, usize::from).min(count);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let bps: u64 = plan.validators.iter().map(|validator| validator.link.down_bps).sum();
+        let lines = ((bps as f64 / stretch / LINE_BPS).ceil() as usize).clamp(1, cores.min(count));
         script("ip", &wiring(lines, count))?;
         let devices: BTreeMap<_, _> = nix::ifaddrs::getifaddrs()?
             .filter_map(|device| Some((device.interface_name, *device.address?.as_link_addr()?)))
@@ -108,7 +116,7 @@ impl DelayLine {
             stretch,
             validators: (0..count).map(|index| (address(index), index)).collect(),
             devices: (0..count).map(|index| devices[&format!("v{index}")]).collect(),
-            lateness: (0..lines).map(|_| Mutex::new([0; STEPS])).collect(),
+            lateness: (0..lines).map(|_| Mutex::new([[0; STEPS]; 2])).collect(),
             dropped: AtomicU64::new(0),
             cpu_ns: AtomicU64::new(0),
             stopped: AtomicBool::new(false),
@@ -126,20 +134,25 @@ impl DelayLine {
 
     /// How well the lines have done since this was last asked.
     pub fn take_report(&self) -> Delayed {
-        let mut counts = [0; STEPS];
+        let mut counts = [[0; STEPS]; 2];
         for line in &self.shared.lateness {
-            let taken = std::mem::replace(&mut *line.lock().expect("no line panics"), [0; STEPS]);
-            counts.iter_mut().zip(taken).for_each(|(sum, count)| *sum += count);
+            let mut line = line.lock().expect("no line panics");
+            for (sum, count) in counts.as_flattened_mut().iter_mut().zip(line.as_flattened_mut()) {
+                *sum += std::mem::take(count);
+            }
         }
-        let (dropped, late_p99_ms) = (self.shared.dropped.swap(0, Relaxed), late_ms(&counts, 0.99));
+        let [counts, after_turn] = counts;
+        let dropped = self.shared.dropped.swap(0, Relaxed);
+        let after_turn_p99_ms = late_ms(&after_turn, 0.99);
         Delayed {
             packets: counts.iter().sum(),
             dropped,
             late_p50_ms: late_ms(&counts, 0.5),
-            late_p99_ms,
+            late_p99_ms: late_ms(&counts, 0.99),
+            after_turn_p99_ms,
             late_max_ms: late_ms(&counts, 1.0),
             cpu_s: self.shared.cpu_ns.swap(0, Relaxed) as f64 / 1e9,
-            fell_behind: dropped > 0 || late_p99_ms > BEHIND_MS,
+            fell_behind: dropped > 0 || after_turn_p99_ms > BEHIND_MS,
         }
     }
 }
@@ -157,6 +170,21 @@ fn late_ms(counts: &[u64], share: f64) -> f64 {
     let sums = counts.iter().scan(0, |sum, count| Some(std::mem::replace(sum, *sum + count)));
     let steps = sums.take_while(|&before| before < rank).count();
     (STEP * steps as u32).as_micros() as f64 / 1e3
+}
+
+/// When a packet that came to a queue of this depth would start to be sent. One that finds it full
+/// takes no time from the others.
+fn take_turn(
+    free_at: &mut Duration,
+    due: Duration,
+    sending: Duration,
+    depth: Duration,
+) -> Duration {
+    let turn = due.max(*free_at);
+    if turn - due <= depth {
+        *free_at = turn + sending;
+    }
+    turn
 }
 
 /// A frame leaves a line as the validator must get it, so the hub addresses it to the validator.
@@ -230,6 +258,8 @@ struct Line {
     /// Buffers are never freed. Lines that ask for memory all at once wait for each other.
     spare: Vec<Buffer>,
     control: Vec<u8>,
+    /// When each validator's downlink would be free, if no packet had been late.
+    free_at: Vec<Duration>,
     reads: u64,
     /// How many frames the socket has had no room for.
     overflows: u32,
@@ -251,6 +281,7 @@ impl Line {
         Self {
             index,
             socket,
+            free_at: vec![Duration::ZERO; shared.devices.len()],
             shared,
             held: BinaryHeap::new(),
             spare: (0..frames.min(MAX_HELD)).map(|_| new_buffer()).collect(),
@@ -331,7 +362,17 @@ impl Line {
                 return false;
             };
             let Held { due, to, len, buffer, .. } = PeekMut::pop(first).0;
-            lateness[(((now - due).as_micros() / STEP.as_micros()) as usize).min(STEPS - 1)] += 1;
+            let Shared { plan, stretch, .. } = &*self.shared;
+            let sending = transmission(len - VNET_BYTES, plan.validators[to].link.down_bps);
+            let depth = match plan.queues(to).down {
+                Queue::DropTail(depth) => depth.mul_f64(*stretch),
+                _ => Duration::ZERO,
+            };
+            let turn = take_turn(&mut self.free_at[to], due, sending.mul_f64(*stretch), depth);
+            for (counts, since) in lateness.iter_mut().zip([due, turn]) {
+                let steps = now.saturating_sub(since).as_micros() / STEP.as_micros();
+                counts[(steps as usize).min(STEPS - 1)] += 1;
+            }
             let (fd, device) = (self.socket.as_raw_fd(), &self.shared.devices[to]);
             match socket::sendto(fd, &buffer[..len], device, MsgFlags::empty()) {
                 // The error is that of a full queue at the receiver, which is part of the plan.
@@ -347,6 +388,14 @@ impl Line {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_queue_excuses_no_more_lateness_than_it_holds() {
+        let (ms, mut free_at) = (Duration::from_millis, Duration::ZERO);
+        let turns =
+            [10, 10, 10, 10, 10, 20].map(|due| take_turn(&mut free_at, ms(due), ms(1), ms(2)));
+        assert_eq!(turns, [10, 11, 12, 13, 13, 20].map(ms));
+    }
 
     #[test]
     fn lateness_is_rounded_up_to_a_step() {
