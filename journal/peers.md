@@ -1,18 +1,135 @@
-# Swell beside gossipsub and BitTorrent
+# Swell beside commonware, BitTorrent, gossipsub and SEACAST
 
 ## The problem
 
 A win over a peer on its default settings says nothing. So each peer got the best settings that we
-could find for each scenario, on the links that Swell's testnet uses, and every doubt in the measure
-went its way. [bench/peers/README.md](../bench/peers/README.md) describes the method. There is no delay on these
-links, for any system.
+could find for each network, on the links that Swell's testnet uses, and every doubt in the measure
+went its way. [bench/peers/README.md](../bench/peers/README.md) describes the method, and `bench/peers/run table` prints the latest figures.
 
-## The result
+[The first comparison](#the-first-comparison-without-delay) mixed runs and machines, and had no delay and no coded peer. Now every system gets
+[the world's delays](the-delay-line.md), and all were tuned again. The goal was half the best peer's time on brief's links, no slower anywhere, and a third with sending ahead.
+
+## What we found
+
+Real p99 in seconds while tuning, on a quiet machine, with one to three blocks each. The peers on brief's links ran two to four at a time.
+
+| | brief | with 5% loss | full-blocks, 32 hosts | with 5% loss |
+|---|--:|--:|--:|--:|
+| Swell | 2.12 | | 1.76 | 2.07 |
+| Swell, sending ahead | | | 0.42 | |
+| commonware, in slices | 2.61 | 3.60 | 1.84 | 2.64 |
+| libtorrent | 4.24 | 4.69 | 2.97 | 4.38 |
+| gossipsub, in pieces | 5.59 | | 3.05 | |
+| commonware, as shipped | 8.17 | | 6.78 | |
+
+**Half is missed, and cannot be had.** commonware's engine, driven as hard as we could, takes 2.6 s on brief's links, and half of that is under the floor of 1.6 s.
+On full-blocks' links it is level with Swell. Its two hops, with almost no parity, are close to the best that a network can do if nobody fails and everybody can
+connect to everybody. It is not what commonware ships: with 4% parity, five crashes in a hundred lose the block. It also needs each host's true rate, and its overhead grows with the hosts, as each shard's proof does while the shard shrinks.
+
+Figures below are p99 in seconds, from `bench/peers/run tune`. Each row is one batch. Those marked *busy* are from a loaded machine, most of them stretched 2 to 4 times, where the same settings could differ by half
+from one batch to the next, partly because the runs of a batch at first shared one harness, and so held up its clock. Compare only within a row, and take differences under 15% as noise.
+
+## How commonware was tuned
+
+We use `marshal::coding::shards::Engine` on `authenticated::lookup`, with Reed-Solomon and BLAKE3. *Needed* is the share of the shards that rebuild a slice.
+
+| links, hosts | base | tried |
+|---|---|---|
+| brief, 30, busy | as shipped: 9.95 | BBR 9.91; **8 slices, 90% needed: 2.43**; and paced 2.36 |
+| brief, 30, busy | 8 slices, all but one needed: 2.33 | 4 slices 2.50; 32, paced, 2.35; 16 with BBR 2.48; 16 with two thirds needed 2.96 |
+| brief, 100, busy | 8 slices, 90% needed: 3.86 | all but one 4.56; 95%, with 4 slices 3.75, paced 3.93, or with BBR 4.19 |
+| brief, 100, busy | 90% needed, 6 slices, paced: 3.78 | 3 slices, unpaced, 3.87; 22 slices 3.46 |
+| brief, 100, busy | **a deep queue before each uplink**, 95% needed, 6 slices: 4.41 | **paced 2.84**; 10 slices 3.07; a queue of only 400 ms 4.99; **500 ms least retransmission timeout 2.52** |
+| brief, 100 | that, all but one needed, paced at 0.92: 6.16 | **96% needed 2.68**; paced at 0.82: 2.90, at 1: 7.88; 4 slices 3.94, 9 of them 4.39; BBR 3.65; no deep queue 4.99. The delay line fell behind in all but the last |
+| brief, 5% loss, 100 | deep queue, 90% needed, 6 slices: 4.69 | BBR 4.63; 80% needed 3.92; 200 ms timeout 4.13; 4 slices 4.24; 10, paced at 0.75: 3.84 |
+| brief, 5% loss, 100 | 85% needed, 10 slices: 3.77 | **BBR and no deep queue 3.60**; 78% and 6 slices 4.10; 14 slices 3.92 |
+| brief, 100 | as shipped, **BBR: 8.17** | Reno and a deep queue 11.3 |
+| full-blocks, 32, busy | all but one needed, 16 slices, paced, deep queue: 2.16 | 32 slices 2.03, 8 of them 2.39; first window of 100 packets 2.82; **no deep queue 1.79** |
+| full-blocks, 32, busy | 94% needed, 16 slices: 1.95 | 88% 2.01; BBR 2.10; **all but one, 32 slices 1.80** |
+| full-blocks, 5% loss, 32, busy | BBR, 90% needed, 8 slices: 2.94 | 75% 2.81; all but one 3.78; 80% and 16 slices 2.73; Reno with 60%, over 12 |
+| full-blocks, 5% loss, 32, busy | BBR, **85% needed**, 16 slices: 2.58 | 32 slices 2.61; paced 2.69; deep queue 2.71 |
+| full-blocks, 32, busy | as shipped: 6.92 | **BBR 6.51**; deep queue 7.22 |
+
+We nearly stopped at 3.8 s on brief's links, where no setting of commonware's own moved it much, and Swell would have been near its goal. But a host that sends one shard to 99 others overflows a queue of 100 ms,
+whatever TCP does. An operator can put a shaper with a deep queue in front of the link. That took it to 2.6 s, so every peer may have one. It helped no other.
+
+Under loss, hosts that dialled each other at once took about a minute to connect. Now only one of each pair dials.
+
+## How libtorrent was tuned
+
+With delay, the first comparison's settings took 10.6 s on 30 hosts of a busy machine. Its seed's four peers all asked for the same pieces, and short request queues could not fill a long path.
+*Stripes* give each of the seed's peers its own pieces to ask for first, through piece priorities. That does much of what super-seeding does, without its wait of 10 s.
+
+| links, hosts | base | tried |
+|---|---|---|
+| brief, 30, busy | connected ahead, 6 neighbours: 10.6 | **12 neighbours 5.5**, 20 of them 6.7; BBR 8.0; uTP lost a pair |
+| brief, 40, busy | **stripes**, the seed serves 12 with a queue of 1: 3.9 and 4.0 | no stripes 5.1; **seed serves 20: 3.5**, or all: 3.8; loose end game 5.0; 50 ms tick 3.8; timeouts of 1 s 4.4 |
+| brief, 100 | 12 neighbours, queue of 3: 4.89 | **8 and the 4 nearest 4.11**; 8 alone 5.15; 18: 4.62; seed serves 10: 5.29, or 40: 4.91; queue of 6: 4.82; **BBR 4.53**; **no redundant HAVEs 4.49**; deep queue 5.01 |
+| brief, 100 | those together: 4.24 | not connected ahead 4.11; 7 nearest 4.38; 4 at random 4.72; queue of 2: 4.71; Reno 4.45; the seed serves its 6 nearest 5.07; primed 3.50 |
+| brief, 5% loss, 100 | BBR, 12 neighbours: 5.28 | Reno 6.41; 18 neighbours 5.11; **and the 4 nearest 4.69**; queue of 6: 5.68; loose end game 5.20; deep queue 5.40 |
+| full-blocks, 24, busy | 64 KiB pieces, queue of 8: 4.91 | queue of 16: 3.34, of 32: 3.39, of 64: 3.64; **16 KiB and 32: 2.89**; 256 KiB 4.23; larger send buffers 3.28, or socket buffers 3.53 |
+| full-blocks, 32, busy | queue of 32, the seed serves 8: 3.24 | **its 8 nearest, with a queue of 4: 2.63**; all hosts as neighbours 3.09; BBR 3.28; deep queue 3.31 |
+| full-blocks, 32, busy | that: 2.75 | seed's queue of 2: 4.25; it serves 4: 3.44; queue of 64: 2.78; 24 neighbours 2.95 |
+| full-blocks, 5% loss, 32, busy | BBR, all hosts as neighbours: 4.64 | **seed's queue of 8: 4.07**; queue of 16 or 8: 4.89; loose end game 4.43 |
+
+## How gossipsub was tuned
+
+Its proposer still sends three copies, which is 4.8 s on brief's links, so little changed. It now keeps TCP's window between blocks.
+
+| links, hosts | base | tried |
+|---|---|---|
+| brief, 30, busy | mesh 2/3/4, 16 topics, BBR: 6.78 | Reno 7.26; QUIC 6.46; paced 5.89; mesh 2/2/4: 7.33; meshes 2/2/3 and 1/2/4, 8 KiB pieces and `tcp_notsent_lowat` each lost pairs |
+| brief, 100 | the same: 5.74 | **64 topics 5.59**; paced, with a deep queue 6.21, or with Reno 6.35 |
+| full-blocks, 32, busy | 64 KiB pieces, 64 topics, Reno: 3.77 | BBR 3.74; 32 KiB 3.92; mesh 2/2/4: 3.84; near neighbours 4.04; paced, with a deep queue 4.81 |
+| full-blocks, 32 | **BBR 3.05** | Reno 3.90 |
+| full-blocks, 5% loss, 32, busy | BBR, 16 topics: 5.47 | **32 topics 4.57**; paced 6.05; QUIC, over 12 |
+
+## Beside SEACAST
+
+SEACAST, Csaba Kiraly's coded broadcast for Ethereum, is not published as a package, so we simulate Swell in its study's set-up and quote its figures (cskiraly/eth-networking-studies, November 2026).
+There are 500 nodes in five regions, at home on 50 Mbps up and 100 down. In the second network a fifth, and the source, have 1 Gbps. One source sends six blocks 12 s apart; the figure is the
+median of the last five blocks' p99, and then of the seeds. A size is nominal, and 0.711 of it travels. Swell's are simulated at `2792569`, with `bench/peers/seacast.py --seeds 3`.
+
+| network | size | MB sent | SEACAST | Swell | ratio | each seed | worst block | download | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| home | 128 KiB | 0.09 | 0.266 | 0.188 | 0.71 | 0.18 to 0.19 | 0.19 | 3.63 | 0 |
+| home | 512 KiB | 0.37 | 0.447 | 0.266 | 0.60 | 0.26 to 0.27 | 0.27 | 2.16 | 0 |
+| home | 1 MiB | 0.75 | 0.638 | 0.316 | 0.50 | 0.31 to 0.33 | 0.33 | 1.66 | 0 |
+| home | 2 MiB | 1.49 | 0.874 | 0.486 | 0.56 | 0.49 to 0.49 | 0.50 | 1.43 | 0 |
+| home | 4 MiB | 2.98 | 1.357 | 0.766 | 0.56 | 0.76 to 0.77 | 0.78 | 1.30 | 0 |
+| a fifth at 1 Gbps | 128 KiB | 0.09 | 0.230 | 0.180 | 0.78 | 0.17 to 0.20 | 0.21 | 4.46 | 0 |
+| a fifth at 1 Gbps | 512 KiB | 0.37 | 0.335 | 0.220 | 0.66 | 0.22 to 0.24 | 0.24 | 2.47 | 0 |
+| a fifth at 1 Gbps | 1 MiB | 0.75 | 0.449 | 0.256 | 0.57 | 0.25 to 0.29 | 0.29 | 2.04 | 0 |
+| a fifth at 1 Gbps | 2 MiB | 1.49 | 0.622 | 0.330 | 0.53 | 0.32 to 0.37 | 0.37 | 1.69 | 0 |
+| a fifth at 1 Gbps | 4 MiB | 2.98 | 0.883 | 0.498 | 0.56 | 0.50 to 0.54 | 0.54 | 1.48 | 0 |
+
+These are two simulators, each run by the author of its protocol, so the ratio is a guide and not a measurement. They differ:
+
+- **Swell knows every validator, and picks its peers**, partly by their distance. SEACAST has 16 random connections. With 70, it takes 0.63 and 0.41 s at 1 MiB.
+- **Swell spends bytes on small blocks.** At 128 KiB a node downloads 3.6 to 4.5 times the block, counting 6 s of all traffic. At 1 MiB at home it is 1.66 against SEACAST's 1.83.
+- SEACAST's figures are of real Prysm and QUIC code in virtual time. Swell's simulator runs the real protocol over [a model of QUIC](../docs/simulator.md#what-is-stood-in-for-in-every-run), with no stream's congestion control to wait for.
+- SEACAST's clock stops at enough chunks, and coding and proofs are free. Swell's includes coding, checks and HTTP at both ends.
+- Their delays vary by 20% from pair to pair, and their uplinks are like fq_codel. Ours are the same matrix without that, and drop-tail.
+- Swell is told no rates, and has 30 s to measure them. They have ten seeds, and we three.
+- SEACAST also delivers samples of a block, which Swell cannot. The figures at 128 KiB and 4 MiB are its tuned ones; tuned at 1 MiB it takes 0.605 s at home.
+
+## Not tried
+
+- Cubic. This kernel allows only Reno and BBR as a namespace's default.
+- commonware's other codes, and its consensus around the engine.
+- Gossipsub's partial-messages extension, or erasure coding on top of gossipsub or BitTorrent. Each needs a
+  protocol of our own, which would then be what was measured.
+- Tuning `gossipsub-whole` again, or `libtorrent-primed` on full-blocks' links.
+- Crashes and liars.
+
+## The first comparison, without delay
+
+### The result
 
 Real, on one 32-core machine, from `bench/peers/run compare --record --links L --systems S`: seed 1, one
 run of four blocks for each row, so p99 is close to the worst block. The peers' rows were taken over 20
 minutes, some two or three at a time, on a machine that was busy with other work. Swell's were taken
-later, of commit 2d36d4a, on a quiet one. `bench/peers/run table` prints the latest figures.
+later, of commit 2d36d4a, on a quiet one.
 
 | links | system | hosts | blocks | p50 s | p99 s | max s | undelivered | download | proposer up | machine's CPU | Swell's p99 / this |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -55,7 +172,7 @@ What it shows:
 Our first guess was too kind to us. A quick trial before the design had libtorrent at 3.9 s (5.0 with
 loss), gossipsub in pieces at 12.4 s and whole at 72.6 s.
 
-## How libtorrent was tuned
+### How libtorrent was tuned
 
 All real, from `bench/peers/run tune SYSTEM LINKS --hosts N VARIATION...`, with two blocks. Figures are p99
 in seconds. The machine was shared and often saturated: the same settings gave 2.4, 2.7 and 5.0 s in
@@ -88,7 +205,7 @@ Three things misled us, and libtorrent's peer log showed each:
   it pass before the clock starts, and call that row *primed*. No chain has its block 12 s early,
   but the wait looks like a quirk and not a law, so a patched libtorrent might come close.
 
-## How gossipsub was tuned
+### How gossipsub was tuned
 
 Likewise. A mesh is given as its least, usual and greatest degree. Flood publishing is off and
 IDONTWANT on unless said, connections and meshes are made beforehand, and queue timeouts are raised
@@ -114,11 +231,3 @@ not survive a crash or a liar, and no real network should use them.
 They are fragile even here. At 64 hosts without loss, mesh 2/2/4 left 5 of 252 pairs undelivered
 after 90 s, so that row uses 2/3/4. With loss, 2/2/4 delivered everything, and a run with 2/3/4 had not
 ended when we stopped it after 150 s. Each row gives the better of the two, and a repeat may well lose pairs.
-
-## Not tried
-
-- Cubic. This kernel allows only Reno and BBR as a namespace's default.
-- Gossipsub's partial-messages extension, or erasure coding on top of either peer. Both need a
-  protocol of our own, which would then be what was measured.
-- Separate settings for the whole block on full-blocks' links: it uses those found on brief's.
-- Crashes, liars and delay.

@@ -10,7 +10,8 @@ namespace, which gets its setup and then orders on standard input, and reports o
   close      closed      once it has left a copy of what it holds
 
 The clock is the harness's: from just before it sends `publish` until it reads `have`. Every copy
-is then compared with the block. The next block waits until the links are quiet.
+is then compared with the block. The next block waits until the links are quiet. A peer that keeps
+its connections first gets blocks that are not timed, as Swell gets its warm-up.
 """
 
 import asyncio
@@ -27,12 +28,17 @@ from subprocess import PIPE, Popen
 HERE = Path(__file__).resolve().parent
 SWELL = HERE.parents[1] / "target/release/swell"
 PROGRAMS = {
+    "commonware": [HERE / "commonware/target/release/commonware-peer"],
     "gossipsub": [HERE / "gossipsub/target/release/gossipsub-peer"],
     "libtorrent": [sys.executable, HERE / "torrent.py"],
 }
 # Settings that are the kernel's, under net.ipv4 in each host's namespace.
 SYSCTL_PREFIX = "tcp_"
+# These are the kernel's too, and belong to each host's route.
+ROUTE_SETTINGS = ["initcwnd", "initrwnd"]
+SHAPER_SHARE = 0.995
 ANSWER_WITHIN_S = 60
+CPU_SAMPLE_S = 0.2
 # Long enough for gossipsub's meshes to settle.
 SETTLE_S = 4
 # The links are quiet once the hosts use less than this share of their uplinks.
@@ -75,21 +81,29 @@ class Process:
 
 
 class CpuMeter:
-    """The share of the whole machine's CPU in use, by anyone, while blocks are on their way."""
+    """The share of the whole machine's CPU in use, by anyone, sampled as Swell's testnet does."""
 
     def __init__(self):
-        self.busy = self.total = 0
+        self.shares = []
 
-    def add(self, sign):
+    @staticmethod
+    def ticks():
         ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-        self.total += sign * sum(ticks)
-        self.busy += sign * (sum(ticks) - ticks[3] - ticks[4])
+        return sum(ticks), ticks[3] + ticks[4]
+
+    async def sample(self):
+        while True:
+            total_before, idle_before = self.ticks()
+            await asyncio.sleep(CPU_SAMPLE_S)
+            total, idle = self.ticks()
+            self.shares.append(1 - (idle - idle_before) / (total - total_before))
 
     def __enter__(self):
-        self.add(-1)
+        self.sampling = asyncio.create_task(self.sample())
+        return self
 
     def __exit__(self, *_):
-        self.add(+1)
+        self.sampling.cancel()
 
 
 def draw_neighbours(count, degree, seed):
@@ -105,6 +119,42 @@ def draw_neighbours(count, degree, seed):
     return [sorted(neighbours) for neighbours in graph]
 
 
+def delay_s(plan, sender, receiver):
+    regions = [plan["validators"][host]["region"] for host in [sender, receiver]]
+    delay = plan["network"]["one_way"][regions[0]][regions[1]]
+    return delay["secs"] + delay["nanos"] / 1e9
+
+
+def add_near_neighbours(graph, count, plan):
+    """Joins each host to so many of the nearest too, as a client that measures round trips would."""
+    rng, graph = random.Random(plan["seed"]), [set(neighbours) for neighbours in graph]
+    for host, neighbours in enumerate(graph):
+        others = [other for other in rng.sample(range(len(graph)), len(graph)) if other != host]
+        for other in sorted(others, key=lambda other: delay_s(plan, host, other))[:count]:
+            neighbours.add(other)
+            graph[other].add(host)
+    return [sorted(neighbours) for neighbours in graph]
+
+
+def kernel_setup(settings):
+    """Takes the kernel's settings out of these, and gives the commands that apply them."""
+    names = [name for name in settings if name.startswith(SYSCTL_PREFIX)]
+    commands = [f"echo {settings.pop(name)} > /proc/sys/net/ipv4/{name}" for name in names]
+    route = " ".join(f"{name} {settings.pop(name)}" for name in ROUTE_SETTINGS if name in settings)
+    return [*commands, f"ip route change $(ip route show default) {route}"]
+
+
+def shaper_setup(up_bps, queue_ms):
+    """A deep queue in front of the uplink and just under its rate, so that the uplink's is empty."""
+    rate = f"rate {SHAPER_SHARE * up_bps:.0f}bit burst {max(up_bps // 8000, 3028):.0f}"
+    return [
+        "ip link add shaper up type ifb",
+        f"tc qdisc add dev shaper root tbf {rate} latency {queue_ms}ms",
+        "tc qdisc add dev eth0 clsact",
+        "tc filter add dev eth0 egress u32 match u32 0 0 action mirred egress redirect dev shaper",
+    ]
+
+
 def percentile(times, share):
     """By nearest rank, as Swell's summary takes it. None is infinite."""
     found = sorted(times)[math.ceil(share * len(times)) - 1]
@@ -114,22 +164,27 @@ def percentile(times, share):
 class Run:
     def __init__(self, directory, give_up_s):
         self.directory, self.give_up_s = directory, give_up_s
-        self.links, self.hosts, self.cpu = None, [], CpuMeter()
+        self.links, self.hosts, self.carried = None, [], 0
+        self.forget()
+
+    def forget(self):
+        self.cpu = CpuMeter()
         self.times, self.downloads, self.proposer_uploads = [], [], []
 
     async def start(self, scenario_args, settings):
         self.links = await Process.start(SWELL, "lend-links", *scenario_args)
         lent = await self.links.read()
         self.plan, addresses = lent["plan"], lent["addresses"]
+        self.stretch = lent["stretch"]
         program = PROGRAMS[settings.pop("program")]
-        graph = draw_neighbours(len(addresses), settings.pop("neighbours"), self.plan["seed"])
-        sysctls = "".join(
-            f"echo {settings.pop(name)} > /proc/sys/net/ipv4/{name} && "
-            for name in list(settings)
-            if name.startswith(SYSCTL_PREFIX)
-        )
+        graph = draw_neighbours(len(addresses), settings.pop("neighbours", 0), self.plan["seed"])
+        graph = add_near_neighbours(graph, settings.pop("near_neighbours", 0), self.plan)
+        commands, queue_ms = kernel_setup(settings), settings.pop("shaper_ms", 0) * self.stretch
         for index, namespace in enumerate(lent["namespaces"]):
-            enter = ["nsenter", f"--net={namespace}", "sh", "-c", sysctls + 'exec "$@"', "sh"]
+            up_bps = self.plan["validators"][index]["link"]["up_bps"] / self.stretch
+            shaper = shaper_setup(up_bps, queue_ms) if queue_ms else []
+            script = " && ".join([*commands, *shaper, 'exec "$@"'])
+            enter = ["nsenter", f"--net={namespace}", "sh", "-c", script, "sh"]
             self.hosts.append(host := await Process.start(*enter, *program))
             (own := self.directory / str(index)).mkdir()
             host.send(
@@ -137,7 +192,7 @@ class Run:
                     "index": index,
                     "addresses": addresses,
                     "neighbours": graph[index],
-                    "up_bps": self.plan["validators"][index]["link"]["up_bps"],
+                    "up_bps": up_bps,
                     "directory": str(own),
                     "settings": settings,
                 }
@@ -154,16 +209,21 @@ class Run:
             process.child.wait()
 
     async def order(self, report, order_for):
+        within_s = ANSWER_WITHIN_S * self.stretch
         for index, host in enumerate(self.hosts):
             host.send(order_for(index))
-        await asyncio.gather(*(host.expect(report) for host in self.hosts))
+        await asyncio.gather(*(host.expect(report, within_s) for host in self.hosts))
+
+    async def ask_links(self, question):
+        self.links.send(question)
+        return await self.links.read()
 
     async def traffic(self):
-        self.links.send("traffic")
-        return await self.links.read()
+        return await self.ask_links("traffic")
 
     async def until_quiet(self):
         capacity = sum(host["link"]["up_bps"] for host in self.plan["validators"]) / 8
+        capacity /= self.stretch
         before = await self.traffic()
         for _ in range(int(QUIET_WITHIN_S / QUIET_FOR_S)):
             await asyncio.sleep(QUIET_FOR_S)
@@ -176,17 +236,19 @@ class Run:
 
     async def delivery(self, index):
         try:
-            return await self.hosts[index].expect("have", self.give_up_s)
+            return await self.hosts[index].expect("have", self.give_up_s * self.stretch)
         except TimeoutError:
             return math.inf
 
-    async def carry(self, number, proposer, size_bytes):
+    async def carry(self, proposer, size_bytes):
+        number, self.carried = self.carried, self.carried + 1
         block, source = os.urandom(size_bytes), self.directory / f"block-{number}"
         source.write_bytes(block)
+        receivers = [index for index in range(len(self.hosts)) if index != proposer]
         prepare = {"block": number, "proposer": proposer, "size_bytes": size_bytes}
+        prepare["nearest"] = sorted(receivers, key=lambda to: delay_s(self.plan, proposer, to))
         idle = await self.traffic()
         await self.order("prepared", lambda _: {"do": "prepare", "source": str(source)} | prepare)
-        receivers = [index for index in range(len(self.hosts)) if index != proposer]
 
         before = await self.traffic()
         if before[proposer][0] - idle[proposer][0] > HEAD_START_SHARE * size_bytes:
@@ -203,13 +265,13 @@ class Run:
         for index, end in zip(receivers, ends, strict=True):
             if math.isfinite(end) and copies[index].read_bytes() != block:
                 raise RuntimeError(f"host {index} reported block {number} but has other bytes")
-            self.times.append(end - start)
+            self.times.append((end - start) / self.stretch)
             self.downloads.append((after[index][1] - before[index][1]) / size_bytes)
         self.proposer_uploads.append((after[proposer][0] - before[proposer][0]) / size_bytes)
         for path in [source, *copies]:
             path.unlink(missing_ok=True)
 
-    def summary(self):
+    async def summary(self):
         """Under the names that `swell testnet --json` uses."""
         return {
             "nodes": len(self.hosts),
@@ -220,7 +282,8 @@ class Run:
             "undelivered": self.times.count(math.inf),
             "proposer_upload_max": max(self.proposer_uploads),
             "download_mean": sum(self.downloads) / len(self.downloads),
-            "host_cpu_mean": self.cpu.busy / self.cpu.total,
+            "host_cpu_max": max(self.cpu.shares, default=0),
+            "delay_line": await self.ask_links("delay"),
         }
 
 
@@ -229,9 +292,18 @@ async def measure(scenario_args, settings, give_up_s):
     with tempfile.TemporaryDirectory(prefix="swell-peers-", dir="/dev/shm") as directory:
         run = Run(Path(directory), give_up_s)
         try:
-            await run.start(scenario_args, dict(settings))
-            for number, block in enumerate(run.plan["blocks"]):
-                await run.carry(number, block["proposer"], block["size_bytes"])
-            return run.summary()
+            settings = dict(settings)
+            untimed = settings.pop("untimed_blocks", 0)
+            most = settings.pop("most_blocks", None)
+            await run.start(scenario_args, settings)
+            blocks = [(block["proposer"], block["size_bytes"]) for block in run.plan["blocks"]]
+            # From the first proposer, which is one of the slowest, so that it has practised too.
+            for _ in range(untimed):
+                await run.carry(*blocks[0])
+            run.forget()
+            await run.ask_links("delay")
+            for block in blocks[:most]:
+                await run.carry(*block)
+            return await run.summary()
         finally:
             run.stop()

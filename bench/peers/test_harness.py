@@ -11,9 +11,11 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
+import check_links
 import compare
 import harness
 
+SMALL = argparse.Namespace(hosts=6, blocks=1, seed=1, stretch=1)
 # Moves no bytes. With an argument, it says that it has the block all the same.
 IDLE_HOST = """
 import json, pathlib, sys
@@ -30,8 +32,7 @@ for line in sys.stdin:
 
 def measure(settings, give_up_s):
     with tempfile.TemporaryDirectory() as directory:
-        args = argparse.Namespace(hosts=6, blocks=1, seed=1)
-        scenario = compare.scenario_args("brief", args, Path(directory))
+        scenario = compare.scenario_args("brief", SMALL, Path(directory))
         return asyncio.run(harness.measure(scenario, settings, give_up_s))
 
 
@@ -50,11 +51,18 @@ class HarnessTest(unittest.TestCase):
         self.assertEqual((row["undelivered"], row["p50_s"]), (5, None))
 
     def test_the_peers_deliver_through_the_caps(self):
-        for system in ["libtorrent", "gossipsub-pieces"]:
+        for system in ["commonware", "commonware-sliced", "libtorrent", "gossipsub-pieces"]:
             with self.subTest(system):
                 row = measure(compare.settings_for(system, "brief"), give_up_s=60)
                 self.assertEqual(row["undelivered"], 0)
                 self.assertGreater(row["p50_s"], 1.6, "2 MB cannot pass 10 Mbps any sooner")
+
+    def test_the_links_have_the_plans_delays(self):
+        with tempfile.TemporaryDirectory() as directory:
+            scenario = compare.scenario_args("brief", SMALL, Path(directory))
+            row = asyncio.run(check_links.measure(scenario, "udp", 0.5))
+        least_ms = float(row["probes' error, ms: least, p50, p99, most"].split(",")[0])
+        self.assertTrue(0 <= least_ms < 1, "no probe is early, and some are on time")
 
 
 if __name__ == "__main__":

@@ -3,7 +3,8 @@
 Each block is a torrent of its own. The proposer hashes and seeds it before the clock starts, and
 every host is handed the metainfo, and later the word to begin, for nothing. BitTorrent's
 connections belong to a torrent. With `connect_ahead` the receivers make theirs before the clock
-starts too, and are held in upload mode, in which they ask for nothing.
+starts too, and are held in upload mode, in which they ask for nothing. With `stripes`,
+piece priorities keep the seed's peers from all asking it for the same pieces.
 """
 
 import json
@@ -21,6 +22,7 @@ PORT = 6881
 CONNECT_WITHIN_S = 5
 # A super-seed offers a new peer nothing for 10 s. That passes before the clock starts.
 FIRST_OFFER_S = 12
+TOP_PRIORITY, LOW_PRIORITY = 7, 1
 # Nothing but the swarm under test, no encryption, and none of the limits meant for the internet.
 FIXED = {
     "enable_dht": False,
@@ -62,6 +64,9 @@ class Host:
         self.connect_ahead = settings.pop("connect_ahead")
         self.super_seeding = settings.pop("super_seeding")
         self.seed_peers = settings.pop("seed_peers")
+        self.seed_peers_near = settings.pop("seed_peers_near")
+        self.stripes = settings.pop("stripes")
+        self.queues = settings["max_allowed_in_request_queue"], settings.pop("seed_queue")
         utp = settings.pop("transport") == "utp"
         # What is left goes to libtorrent as it stands.
         settings = (
@@ -84,15 +89,18 @@ class Host:
     def connect(self):
         report("connected")
 
-    def prepare(self, block, proposer, size_bytes, source):
+    def prepare(self, block, proposer, size_bytes, source, nearest):
         self.source, self.proposing = Path(source), proposer == self.index
         self.params = lt.load_torrent_buffer(metainfo(self.source, self.piece_bytes))
         self.params.flags &= ~(lt.torrent_flags.auto_managed | lt.torrent_flags.paused)
         self.params.flags |= lt.torrent_flags.no_verify_files
+        self.session.apply_settings({"max_allowed_in_request_queue": self.queues[self.proposing]})
         if self.proposing:
             self.seed()
         else:
-            self.prepare_to_receive(proposer)
+            by_index = sorted(nearest, key=lambda host: (host - proposer) % len(self.addresses))
+            served = (nearest if self.seed_peers_near else by_index)[: self.seed_peers]
+            self.prepare_to_receive(proposer, served)
         report("prepared")
 
     def seed(self):
@@ -104,8 +112,14 @@ class Host:
         if self.super_seeding:
             time.sleep(FIRST_OFFER_S)
 
-    def prepare_to_receive(self, proposer):
-        serves_us = (self.index - proposer) % len(self.addresses) <= self.seed_peers
+    def prepare_to_receive(self, proposer, served):
+        serves_us = self.index in served
+        if serves_us and self.stripes:
+            pieces, stripe = range(self.params.ti.num_pieces()), served.index(self.index)
+            is_ours = (piece % len(served) == stripe for piece in pieces)
+            self.params.piece_priorities = [
+                TOP_PRIORITY if ours else LOW_PRIORITY for ours in is_ours
+            ]
         peers = [other for other in self.neighbours if other != proposer]
         dialled = [other for other in peers if other < self.index] + [proposer] * serves_us
         endpoints = [(self.addresses[other], PORT) for other in dialled]
