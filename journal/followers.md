@@ -77,6 +77,8 @@ Simulated: `swell sim scenarios/followers.toml --blocks 3 --seed 9101`, with 1,0
 Seed 9301 gave 1.646, 1.646 and 1.666 s, and 2.36 s for followers. With 250 of each, hostile followers cost 0.6 to 1.2% on four seeds, and with 100 they
 cost 1.4% over 15 blocks. Blocks of items sent ahead, whose blobs share the scavenger with them, took 0.28 to 0.29 s either way.
 
+At `566fcd3`, with two blocks, validators' p99 was 1.632 s alone, 1.620 s with honest followers and 1.650 s with hostile ones. The followers' was 2.45 s.
+
 Real, on a saturated machine: `swell testnet scenarios/followers/tiers.toml --blocks 5`, with 24 validators and two tiers of 12 followers. The followers' p99 was 2.29 s,
 where the simulator gives 2.21. With six upstreams lying, three followers hostile and three killed, every timed block came, and 2 of 96 took over 3 s (3.6 at most).
 

@@ -169,6 +169,14 @@ fn its_own_followers_are_served_at_the_rate_that_it_has_found() {
 }
 
 #[test]
+fn only_so_many_chunks_wait_for_their_proofs() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 256));
+    rig.announce(0, ALIAS, block.header);
+    (0..300).for_each(|index| rig.give(0, block.piece(PieceId::Chunk(index), Hop::Relay)));
+    assert_eq!(rig.follower.upstreams[0].ask_of(ALIAS).unwrap().waiting.len(), 256);
+}
+
+#[test]
 fn the_proposer_gets_no_stripe() {
     let mut rig = Rig::new();
     rig.follower.swarm.upstreams_mut()[1].key = header(SLOT).proposer;

@@ -55,6 +55,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn loss_or_a_long_queue_shows_that_it_is_full() {
+        let sample = |(lost, queue)| Sample { lost, queue, ..Sample::default() };
+        let samples = [(0, FULL), (0, 2 * FULL), (1, Duration::ZERO)].map(sample);
+        assert_eq!(samples.map(is_clear), [true, false, false]);
+    }
+
+    #[test]
     fn most_upstreams_decide_and_only_while_it_is_sending() {
         let after = |sent: f64, words: &[bool]| {
             let mut uplink = Uplink::new(Some(1.2 * FIRST));

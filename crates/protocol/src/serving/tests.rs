@@ -204,9 +204,10 @@ fn a_follower_that_says_stop_gets_no_more_and_one_that_goes_leaves_nothing_behin
     let (mut rig, block) = (Rig::new(1, MY_SLOT), Sample::new(MY_SLOT, 1024));
     rig.swarm.handle(START, Input::Publish(MY_SLOT, block.encoded.clone()));
     rig.say(Message::Follow(block.id(), HALF), ms(10));
-    while rig.pieces.is_empty() {
+    assert!((0..200).any(|_| {
         rig.say(Message::Keep(true), ms(50));
-    }
+        !rig.pieces.is_empty()
+    }));
     rig.say(Message::Stop(block.id()), ms(3000));
     assert!(chunks(&rig.pieces).len() < 512);
     rig.swarm.handle(rig.now, Input::Disconnected(FOLLOWER.connection()));
@@ -228,6 +229,24 @@ fn the_chain_hears_what_a_follower_wants_until_half_of_the_room_for_supplied_blo
     rig.say(Message::Find(root(200)), ms(600));
     let wanted = pick!(rig.outputs, Output::Event(crate::Event::Wanted(root)) => *root);
     assert_eq!(wanted, [root(0), root(199)]);
+}
+
+#[test]
+fn a_loss_goes_to_its_own_feed_and_a_follower_that_takes_no_messages_is_dropped() {
+    let (block, mut world) = (Sample::new(SLOT, 32), World::new(4));
+    let (held, record) = (holding(&block, 0..64), world.know(block.header));
+    let (mut serving, cx) = (Serving::default(), &mut Cx::new(START, [0; 32]));
+    serving.on_connected(START, FOLLOWER, PACKET_BYTES);
+    serving.on_follow(cx, FOLLOWER, (record, true), HALF);
+    let seat = &mut serving.seats[0];
+    drain(&mut seat.feeds[0], &held, true);
+    let lost = |alias, index| Shipment { alias, id: PieceId::Chunk(index), hop: Hop::Relay };
+    seat.on_lost(vec![lost(record.alias, 1), lost(record.alias + 1, 3)]);
+    assert_eq!(drain(&mut seat.feeds[0], &held, true), [PieceId::Chunk(1)]);
+
+    assert!(serving.tend(cx, |_| true).is_empty());
+    (0..10_000).for_each(|_| serving.send(FOLLOWER, Message::Keep(true)));
+    assert_eq!(serving.tend(cx, |_| true), [FOLLOWER]);
 }
 
 #[test]
