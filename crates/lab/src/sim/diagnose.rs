@@ -10,6 +10,8 @@ use crate::plan::Direction;
 
 /// How many of the slowest receivers are listed.
 const SLOWEST: usize = 8;
+/// How many of the busiest uplinks are.
+const BUSIEST: usize = 4;
 /// A validator counts if it has been live since this long before the publish.
 const STEADY: Duration = Duration::from_secs(6);
 
@@ -131,6 +133,12 @@ fn print_counters(window: &Window, pairs: &[Pair]) {
         traffic(window, v).0 * published as f64 * 8.0 / plan.validators[v].link.up_bps as f64
     };
     eprintln!("  uplink busy (s)    {}", quantiles(receivers().map(busy_s)));
+    let mut busiest = Vec::from_iter(receivers());
+    busiest.sort_by(|&a, &b| busy_s(b).total_cmp(&busy_s(a)));
+    for &validator in busiest.iter().take(BUSIEST) {
+        let sent = listed(&counted(window, [validator]), "sent", share(published));
+        eprintln!("    busy {} {:.3}  {sent}", describe(window, validator), busy_s(validator));
+    }
     let processes = receivers().filter_map(|v| window.machines[v].process.as_ref());
     let connections = processes.map(|process| process.transport.connections() as f64);
     eprintln!("  connections        {}", quantiles(connections));
