@@ -54,6 +54,20 @@ All figures are simulated, from `swell sim scenarios/NAME.toml --diagnose`.
 - **Heartbeats on every link every 2 s** were a third of a real node's CPU. Mass failures are what must
   be noticed early, and a sample shows those: two links a round, and a roll call when one is silent.
 
+## Two near contacts can both be overloaded
+
+In one seed of `tidewater-storm` the busiest uplink was 2.7 times as loaded as the median, where we allow 2. The four busiest were all in Oregon, and three had the slowest link. Each subscriber there had two of them as its contacts
+in a lane, since contacts are picked for being near. The price said to move, and there was nowhere to move to. A subscriber now tries more contacts while its provider has over 1.6 times its fair load.
+
+| more contacts tried | that seed | `scaled-storm`, ten seeds | its p99, ms | links |
+|---|--:|--:|--:|--:|
+| none | 2.73 | 1.58 to 2.28 | | 73 |
+| one, which was in Oregon too | 2.61 | | | |
+| **four** | 2.12 | 1.39 to 1.86 | −7 ± 8 | 79 |
+
+All are simulated. `attack-third` did not notice (+23 ± 80 ms, six seeds). The busiest in that seed are now entries near the proposer, which copy a block each, and a member that took over moved lanes.
+None is busy for longer than the block takes.
+
 ## Left as it is
 
 Above 640 validators, lanes outgrow their core of 40, and core members have more links than the

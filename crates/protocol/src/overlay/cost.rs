@@ -24,6 +24,8 @@ tunable! {
     worth_moving_ms = 8.0;
     /// Contacts kept in each lane: a provider, and others to fall back on.
     contacts = 2.0, at least 1.0;
+    /// More are tried while the provider has over this many times its fair load.
+    search_load = 1.6;
     /// A proposer links to about this many entries. In a smaller network everybody links to everybody.
     entries = 128.0, at least 1.0;
     /// It draws this share of them by lot. Its providers and their standbys make up the rest.

@@ -25,6 +25,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_REFUSALS: u32 = 4;
 /// In a subscription flood, what each step down this node's order costs. It is well worth moving for.
 const PRIORITY_STEP_MS: f64 = 100.0;
+/// So many more contacts are tried for an overloaded provider, which is a region's members of a lane.
+const SEARCHED: usize = 4;
 /// The limit of a `Subscribe` that insists.
 pub(super) const INSIST: u16 = u16::MAX;
 
@@ -119,7 +121,12 @@ impl Providers {
             contacts.keep_first(cx, lane, contacts.cost().tuning.flood_contacts as usize, view);
         }
         self.reconsider(cx, lane, contacts, view);
-        contacts.widen_beyond_sample(cx, lane, wanted + usize::from(is_orphaned), view);
+        let more = if is_orphaned {
+            1
+        } else {
+            SEARCHED * usize::from(self.is_overloaded(lane, contacts))
+        };
+        contacts.widen_beyond_sample(cx, lane, wanted + more, view);
         for standby in self.alternatives(now, lane, contacts, view).take(wanted - 1) {
             contacts.keep(cx, standby, view);
         }
@@ -132,6 +139,18 @@ impl Providers {
     /// The lane's provider, unless it is silent or is about to propose.
     fn working(&self, lane: usize, contacts: &Contacts, view: &View) -> Option<PeerId> {
         self.get(lane).filter(|&peer| view.links.is_live(peer) && contacts.uplink(peer) > 0.0)
+    }
+
+    /// Whether the lane's provider says that it has far more than its fair load. Contacts are picked
+    /// for being near, so its standby may be no better off. In a flood all say so, and in a full
+    /// mesh only the dead are left to find.
+    fn is_overloaded(&self, lane: usize, contacts: &Contacts) -> bool {
+        let cost = contacts.cost();
+        let may_search = !contacts.is_lane_flooded(lane) && !contacts.is_full_mesh();
+        self.get(lane).filter(|_| may_search).is_some_and(|peer| {
+            let blocks = f64::from(contacts.subscribers(peer)) * contacts.share(lane);
+            blocks > cost.tuning.search_load * contacts.uplink(peer) / cost.mean_uplink
+        })
     }
 
     /// The contacts that could take over a lane, cheapest first.

@@ -150,6 +150,22 @@ fn a_node_in_a_large_network_keeps_a_few_contacts_in_each_lane_and_more_for_its_
 }
 
 #[test]
+fn a_node_looks_further_while_its_provider_and_its_standby_are_overloaded() {
+    let [usual, searching] = [8, 16].map(|subscribers| {
+        let mut rig = Rig::large(validators(0..64));
+        rig.sample_after(20, Turn::Far);
+        for _ in 0..6 {
+            for peer in Vec::from_iter(rig.contacts().of_lane(rig.lane)) {
+                rig.report(peer, |load| load.subscribers = subscribers);
+            }
+            rig.sample_after(1, Turn::Far);
+        }
+        rig.contacts().of_lane(rig.lane).count()
+    });
+    assert!(usual <= 3 && searching == 6, "{usual}, {searching}");
+}
+
+#[test]
 fn a_node_whose_turn_can_be_a_surprise_keeps_a_sample_at_all_times() {
     let mut rig = Rig::large(validators(0..64));
     let turns = [Turn::Unknown, Turn::Near, Turn::Unknown];
