@@ -150,6 +150,10 @@ Without counting a block that waits its turn as coming, the worst small block to
 
 `never-idle` now takes 1.75, 1.72 and 1.66 s, on the seeds that took 1.76, 1.77 and 2.00. With 1,000 validators its large block took 1.64 s (one block).
 
+**The proposer.** After changes elsewhere, two of the test's seeds had seven late pairs where six are allowed. Their large block is bound by its proposer's 10.1 Mbps, and reaches everybody within 60 ms of the deadline.
+That proposer also acknowledged and stopped the small blocks that it received, which we put at 2% of its uplink. Tuning only moved the failure between seeds. So it now reserves too, until its first k seeds have gone.
+That won 9 ms over 36 seeds, and showed another fault: its own next block waited as long as its peers do, though it has two more hops to go, and was late for all. With 0.2 s less, P2a holds in all 36.
+
 **The price.** Small blocks wait longer at slow receivers, even where they would cost the large one nothing. With blocks of 1 kB the worst of them takes 1.76 s on average, where it took 1.26.
 
 **What is left.** The wait goes by the slowest tenth of downlinks, as peers report them. Liars can lower that, and later blocks then overtake a large one, as they did

@@ -18,10 +18,12 @@ use crate::cx::Cx;
 use crate::signal::Alias;
 use crate::tunable::millis;
 use crate::wire::Message;
-use crate::{BlockId, PeerId, Slot};
+use crate::{BlockId, LinkRates, PeerId, Slot};
 
 /// A block that lacks no more than this share goes first, whatever its turn.
 const LAST_PART: f64 = 0.125;
+/// Seeds take this many times their bare bytes on the wire, with their proofs.
+const SEED_OVERHEAD: f64 = 1.08;
 
 /// Each map has one entry for each link at most.
 #[derive(Default)]
@@ -65,13 +67,13 @@ impl Reservations {
         tuning: Tuning,
         env: &Env,
     ) -> Vec<Alias> {
-        let queue = queue(memory, order, tuning, env.peers.capacity.downlink());
+        let queue = queue(memory, order, tuning, env.peers.capacity.rates());
         let mut ours = BTreeMap::new();
         if let Some(&last) = queue.last() {
             for peer in senders(last, memory, env) {
                 if let Some(rtt) = env.peers.links.get(peer).and_then(|link| link.recent_rtt()) {
                     let lead = rtt.mul_f64(tuning.lead);
-                    let next = queue.iter().find(|t| !t.inflow().ends_within(lead));
+                    let next = queue.iter().find(|t| t.is_own() || !t.inflow().ends_within(lead));
                     ours.insert(peer, next.unwrap_or(&last).id());
                 }
             }
@@ -91,22 +93,30 @@ impl Reservations {
 
 /// The blocks that are coming in, and can still be on time or take most of the downlink. They are in order,
 /// as far as the last that has no time to lose. There are none unless blocks follow each other closely.
-fn queue(memory: &Memory, order: Order, tuning: Tuning, downlink: f64) -> Vec<&Transfer> {
+fn queue(memory: &Memory, order: Order, tuning: Tuning, rates: LinkRates) -> Vec<&Transfer> {
+    let downlink = rates.down;
     let age = |transfer: &Transfer| transfer.age(order.now);
     let live = || memory.iter().filter(|t| t.tier() == Tier::Live && age(t) < LIVE_FOR);
     let is_coming = |t: &&Transfer| {
-        (age(t) < DEADLINE || t.inflow().rate > downlink / 2.0)
-            && t.inflow().is_coming(downlink)
-            && live().any(|other| other.id().slot != t.id().slot)
+        (age(t) < DEADLINE || t.inflow().rate > downlink / 2.0) && t.inflow().is_coming(downlink)
     };
+    // Acknowledging later blocks takes 2% of an uplink that an own block needs all of.
+    let is_going = |t: &Transfer| {
+        let takes = millis(1e3 * SEED_OVERHEAD * t.held().layout().block_bytes() as f64 / rates.up);
+        t.is_seeding() && takes > millis(tuning.pressed_ms) && age(t) < takes.min(DEADLINE)
+    };
+    let has_company = |t: &&Transfer| live().any(|other| other.id().slot != t.id().slot);
     let has_far_to_go =
         |t: &Transfer| t.inflow().missing > LAST_PART * t.held().layout().block_bytes() as f64;
     let is_pressed = |t: &&Transfer| {
         age(t) + millis(1e3 * t.inflow().missing / downlink) > millis(tuning.pressed_ms)
     };
-    let mut queue: Vec<_> = live().filter(is_coming).collect();
+    let mut queue: Vec<_> =
+        live().filter(|t| is_coming(t) || is_going(t)).filter(has_company).collect();
     queue.sort_by_key(|transfer| (has_far_to_go(transfer), order.standing(transfer)));
-    queue.truncate(queue.iter().rposition(is_pressed).map_or(0, |last| last + 1));
+    if !queue.iter().any(|t| t.is_own()) {
+        queue.truncate(queue.iter().rposition(is_pressed).map_or(0, |last| last + 1));
+    }
     queue
 }
 

@@ -49,6 +49,8 @@ tunable! {
 pub(super) const DEADLINE: Duration = Duration::from_secs(2);
 /// A block takes this many times as long as its bare bytes, with its proofs, framing and hops.
 const OVERHEAD: f64 = 1.2;
+/// A proposer waits this much less than its peers, since its pieces have two more hops to go.
+const FURTHER_HOPS: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Tier {
@@ -173,6 +175,8 @@ impl Transfers {
         let most = millis(slack_ms).saturating_sub(own).max(millis(least_wait_ms));
         let is_earlier = |t: &&Transfer| t.id().slot < slot && t.age(now) < LIVE_FOR;
         let is_worth_it = live().filter(is_earlier).all(|t| takes(t) <= t.age(now) + most);
+        let is_own = live().any(|t| t.id().slot == slot && t.is_own());
+        let most = most.saturating_sub(if is_own { FURTHER_HOPS } else { Duration::ZERO });
         let wait = Wait { since: now, until: if is_worth_it { now + most } else { now } };
         self.memory.iter_mut().filter(|t| t.id().slot == slot).for_each(|t| t.set_wait(wait));
     }

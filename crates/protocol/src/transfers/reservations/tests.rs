@@ -71,6 +71,16 @@ fn an_overdue_block_is_not_taken_to_have_stalled_while_the_last_of_another_has_t
 }
 
 #[test]
+fn a_proposer_keeps_later_blocks_back_while_its_own_needs_all_of_its_uplink() {
+    for (k, told) in [(1024, vec![(MY_SLOT, true), (MY_SLOT, false)]), (512, vec![])] {
+        let mut node = Receiver::new();
+        node.rig.verdict(&node.large);
+        node.rig.publish(&Sample::new(MY_SLOT, k));
+        assert_eq!(node.receive(70, 0)[0], told);
+    }
+}
+
+#[test]
 fn a_block_that_has_the_network_to_itself_reserves_nothing() {
     assert_eq!(Receiver::new().receive(59, 15), [[], []]);
 }

@@ -93,6 +93,8 @@ fn this_nodes_own_block_sends_one_seed_and_then_waits_for_an_earlier_one() {
         rig.publish(&Sample::new(slot, 32));
     }
     assert_eq!([(); 4].map(|()| rig.next().unwrap().piece.alias), [2, 1, 1, 1]);
+    rig.world.wait(max_wait() - FURTHER_HOPS);
+    assert_eq!(rig.next().unwrap().piece.alias, 2);
 }
 
 #[test]
