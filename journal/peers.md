@@ -43,6 +43,7 @@ We use `marshal::coding::shards::Engine` on `authenticated::lookup`, with Reed-S
 | brief, 100 | that, all but one needed, paced at 0.92: 6.16 | **96% needed 2.68**; paced at 0.82: 2.90, at 1: 7.88; 4 slices 3.94, 9 of them 4.39; BBR 3.65; no deep queue 4.99. The delay line fell behind in all but the last |
 | brief, 5% loss, 100 | deep queue, 90% needed, 6 slices: 4.69 | BBR 4.63; 80% needed 3.92; 200 ms timeout 4.13; 4 slices 4.24; 10, paced at 0.75: 3.84 |
 | brief, 5% loss, 100 | 85% needed, 10 slices: 3.77 | **BBR and no deep queue 3.60**; 78% and 6 slices 4.10; 14 slices 3.92 |
+| brief, 5% loss, 100, busy | that, with four blocks: 3.95, and once 6.34 | **timeouts of 20 ms to 1 s: 3.81**; with those, 75% needed 4.74, or 80% and 6 slices 4.03; deep queue 4.13 |
 | brief, 100 | as shipped, **BBR: 8.17** | Reno and a deep queue 11.3 |
 | full-blocks, 32, busy | all but one needed, 16 slices, paced, deep queue: 2.16 | 32 slices 2.03, 8 of them 2.39; first window of 100 packets 2.82; **no deep queue 1.79** |
 | full-blocks, 32, busy | 94% needed, 16 slices: 1.95 | 88% 2.01; BBR 2.10; **all but one, 32 slices 1.80** |
@@ -119,7 +120,7 @@ These are two simulators, each run by the author of its protocol, so the ratio i
 - commonware's other codes, and its consensus around the engine.
 - Gossipsub's partial-messages extension, or erasure coding on top of gossipsub or BitTorrent. Each needs a
   protocol of our own, which would then be what was measured.
-- Tuning `gossipsub-whole` again, or `libtorrent-primed` on full-blocks' links.
+- Tuning `gossipsub-whole` again, or `libtorrent-primed` on full-blocks' links, where it took 3.14 s (busy).
 - Crashes and liars.
 
 ## The first comparison, without delay
