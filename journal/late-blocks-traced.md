@@ -47,6 +47,10 @@ We keep the wait: it is what stops a wiped node from signing twice.
 The seed still fails at `bc56989`, and for the same reason. With other draws, a partition from 6.2 to 10.4 s catches the proposer before it has heard enough, so it
 signs at 11.5 s. The block is certified 3.2 s later. One validator has lost power by then, and has it 1.2 s after coming back.
 
+At `526b652` the seed passes, by the luck of its draws. Seeds 4020184 and 6030110 fail in the same way: a new node behind TCP's deep queue waits 3.5 s or more to sign, and
+breaks P5c. The node is right, since it is not ready and says so. [The guarantee](../docs/guarantees.md#2-on-time-or-missing) now says that the proposer must be ready. The checker
+makes no such exception, because a node could then excuse itself, so the search will go on finding these.
+
 ## An estimate that was talked down
 
 **`lost-seeds-4`, seed 5.** One validator of four reported its seeds lost. The review's `--diagnose` showed the proposer's estimate of its uplink stuck at 1/28

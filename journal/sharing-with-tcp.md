@@ -68,3 +68,17 @@ should not share its uplink with bulk traffic.
 At first the downlink's TCP got 4% during a block, and we began to redesign the delay baseline. A
 trace showed a queue of 12 ms where Cubic should have had 80. Its sender was on the same host as the
 cap, and was held to a few packets, as above. Sent through a router, as it would be, it gets 26%.
+
+## With the link controller
+
+Real, at `53d3992`: `brief` cut to 24 validators, 4 blocks, two seeds. The host was saturated, at a load of 50 to 110 on 32 cores, so the times are upper bounds.
+
+| TCP shares | its share in a block (least) | overall | Swell there: median (worst), s |
+|---|---|---|---|
+| the uplink, from a neighbour | 42-43% (34%) | 78-80% | 1.90-1.93 (1.95) |
+| the uplink, from the same host | 12-15% (**6%**) | 70-72% | 1.89 (1.93) |
+| the downlink | 18-19% (14%) | 65-67% | 2.25-2.27 (2.56) |
+| every proposer's uplink | 17-19% (12%) | 71% | 2.38-2.44 (2.61) |
+
+With shared proposers, the other validators' p99 was 2.51 and 2.68 s. The sender on the capped host itself fell under a tenth in one run of two, for the reason given above.
+With all 100 validators the host added a second to every block, so that run says nothing.

@@ -205,11 +205,26 @@ just after a block of 1 kB, it sent 155 kB of the 258 allowed, against 152 befor
 | that, and a first guess of 300 Mbit/s for any block, anywhere | 0.13 | 2.2, and 2.2 around the world |
 | **that, and four times the guess if every contact is within 5 ms** | 0.11 | 1.67 |
 
-The guess is still no faster than the block needs, which is what keeps it harmless on slow links with no delay.
+On real processes, on a loaded host, the first three blocks came 0.12, 0.09 and 0.09 s after their headers, against 0.41, 0.22 and 0.18 (one run each).
+Six fresh seeds of `cold-start` took 1.71 to 1.79 s. The guess is still no faster than the block needs, which is what keeps it harmless on slow links with no delay.
 
 **Seed 6,000,473** was not about having one path. Its two validators propose so often that they had not measured their downlinks, so the pace was a fifth of the mean uplink,
 and the floor under a false estimate was too low to act. Unknown receivers are now taken to need 1.4 s for a block. We first opened at all that the margin affords. That
 overloaded a proposer on 10 Mbit/s that knew better, and cost it 58 ± 17 ms.
+
+**Shared uplinks, once more.** Four fresh seeds of `shared-links`, with 4 blocks each:
+
+| | the first block, s | the fourth | mean change, ms |
+|---|--:|--:|--:|
+| as it is | 2.07 to 2.43 | 1.59 to 2.17 | |
+| one reading of heavy overload lowers an uplink | 1.99 to 2.44 | 1.59 to 2.12 | -23 ± 54 |
+| trains never refute a relay's traffic, which liars could use | 2.07 to 2.43 | 1.58 to 1.70 | -51 ± 84 |
+| without the thin path (two seeds) | 2.05 and 2.40 | | |
+| without the shared uplinks (the same two) | 1.60 and 1.60 | | |
+
+So it misses 2 s, the shared uplinks alone cause that, and learning faster does not help. A node measures its link when its neighbours are idle, so some believe in up to eight
+times what they get in a block. Later, a lone train refutes what they have learnt, exactly as it does a lie. Telling the two apart needs to know who shares an uplink, which
+no node can see. In the worst seed the late validators were the slowest of one region, and the run broke P2a. We added no rule. An operator who knows can set `max_up_mbps`.
 
 ## What the rules are worth
 
