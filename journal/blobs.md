@@ -60,6 +60,9 @@ to send the byte again if nobody has it. Fifteen validators drawn by lot are ask
 **Wrong guess:** that the safest route's 1.65 is what must be kept back. That is the cost of a large block's chunks. With proofs, headers and the resends that liars provoke it came to over 2, and a proposer that had
 spent 0.7 on blobs which nobody kept could not finish. Keeping back 2.05 costs an honest network nothing, since a blob is confirmed in under half a second and pays for the next.
 
+**We kept it back twice.** A blob also had 2.05 set aside from what it may spend, although the allowance stops it anyway. It now has its usual 1.25, and one that costs more waits for later
+items to pay. Blobs are then 64% larger from the start. With 100 validators on scaled links, the worst of 12 blocks in a storm went from 0.90 to 0.44, and the mean of 8 under attack from 1.91 to 1.48.
+
 **Pushing lost too.** While the driver cut the blobs, the protocol could only delay them. Blobs that waited for the budget were stale when they left, and a backlog stayed in small pieces. Now
 the items wait in the driver, and the protocol asks for a blob of the length that it can pay for. A backlog makes larger blobs, and what never left goes into the recipe like any other bytes.
 
@@ -83,8 +86,31 @@ a tenth of the items go. The proposer then made a recipe that saved a tenth of t
 
 The fourth row fails when validators die just as the items begin. The first blobs are then late, although the network has healed long before the block.
 
-So against a third, `ahead` is as fast as a plain block and no faster. The aim of 1.0 s would need blobs that survive liars whom nobody has caught yet, which costs twice their bytes, and a cap that lets
-more than a sixth of the items be in doubt at once. `known` does gain under the same attack: 1.35 to 1.83.
+**That rule could lose the block.** A second reader asked what happens if the liars behave until a second before it. The last blob is then late, so the recipe was dropped, but the confirmed items had already spent half
+of the cap. In `attacks/late-on-items` the block took 8.3 s and custody was late. The lab's attackers had always lied from the start.
+
+| the block goes without its recipe | liars begin late: worst of 6 blocks | `ahead-attack`, 250 validators: worst of 4 to 6 |
+|---|--:|--:|
+| if the last blob was late | 8.28 | 2.25 |
+| never | 2.50 | 2.96, and 3.17 before blobs were larger |
+| if the last was late and the cap affords it | | 3.28 |
+| **if any was late, under half is confirmed and the cap affords it** | 1.50 | 2.38; 2.70 of 8 more |
+
+Other parts changed between these rows. "Never" looked fine at 100 validators, and was on the main branch for half an hour. A recipe for four fifths of a block is two transfers, one after the other, on an allowance that blobs have drawn on.
+
+**Why a third still defeat it.** Only a sixth of the items may be in doubt, or a quarter with the larger blobs, so what goes ahead grows with each confirmation. An honest network confirms in 0.4 s, and has time for a dozen. Under
+attack a blob takes 0.8 to 1.1 s, since its lanes must move first, and it costs all that it earns. Five confirmations carry half of the block, which then takes 1.5 to 2.4 s. In later slots
+leeches keep the uplinks full with the last block, which goes before items. The first blob then takes 1.5 to 2.4 s, a tenth gets through, and the block goes plainly, in 2.1 to 2.7 s. The aim of 1.0 s needs
+three quarters. Against a third that only withhold, blocks take 1.3 to 2.0 s.
+
+| also tried, on 100 validators, 4 to 6 blocks each | mean without, and with |
+|---|---|
+| a dry blob is asked of the members that did deliver, a missing lane each | 2.12, 2.23; withholding only: 1.72, 1.61 |
+| the same, and a provider that sent nothing of it is avoided | 2.35, 2.16; withholding only: 1.51, 1.67 |
+| blobs in flight become live with their block | 2.12, 2.20; at 250 validators 2.36, 2.22 |
+| all of those are given up instead (250 validators) | 2.36, 2.22; in another build 2.17, 2.39 |
+
+A block varies by 0.3 s, so none of these showed a gain, and none was kept.
 
 ## Empty caches
 
@@ -108,8 +134,19 @@ More, nothing was left, and the block took 5.4 s. Askers now wait until the bloc
 A proposer can give its items, or its recipe, to one honest node, and send nothing else. All others then ask that node for the same chunks. So a node that got its block from a draft *rations* what it sends by name, until
 most of its providers have the block too. Each contact gets its own part of its own lane, and relays it, so each chunk leaves once, as from a proposer.
 
-What that node sends by name stays under a proposer's 2.4 times the block. It also relays its lane, as everybody does, and these blocks are downloaded twice over. In `attacks/blobs-for-a-few` the busiest node sent 6.4 to 10.6 times the block in such a
-slot, and the next busiest 5.7 to 8.2 (100 validators, three seeds).
+At first only what it sent by name after its verdict was rationed, and its total was far more. Three things had been left out.
+
+- Every subscriber said More, and was sent the whole lane. That now comes from the ration's reserve. With a reserve of k/4, a network in which half of the caches are empty took up to 1.88 s, and with k/3 1.74.
+- While its parity trickled in, it alone had those chunks, and everybody asked it for them: up to twice the block before the ration began. Those who had asked by then were never offered a part, and waited 5 s.
+  The ration now begins with the draft, if most providers have sent nothing. A recipe that came so is rationed too.
+- Nothing added it all up. Once it has dealt 40% of the chunks, it takes a proposer's allowance, less all that it has sent for the block.
+
+In the crooked slots of `attacks/blobs-for-a-few`, with the first of these and a looser cap, it sent 1.6 to 5.5 times the block for that root. With all three, its pieces of every kind come to 1.6 to 2.34, and all have the block after 4.5 s at most (12 runs).
+
+**A strict cap lost.** If the recipe and its parity are most of the block, relaying them, as any node must, leaves too little to seed it. The block then waited until the cap ended, 6 s later, and met the next
+one, which took 1.06 s where it takes 0.44. So the first 1.2 k pieces of parts always go, and the cap can be passed by that.
+
+Such a block flows for over 4 s, and the next proposer's items used to wait for all of that. They now wait 2 s at most. The honest blocks of that scenario went from 0.73 s to 0.35 (3 seeds, with the larger blobs).
 
 **Wrong guess:** that a ration is harmless where the block has spread, because it ends in a round trip. It dropped the requests that it refused, so a lane that moved to an honest node got an eighth of the block and then silence. And it got
 the block's own chunks first, which mend no draft. Requests now wait for the ration's end, and parity goes first. Among 20 validators of whom a fifth withhold, the worst of 36 blocks went from 3.19 s to 1.22.
@@ -123,4 +160,10 @@ A validator received 1.25 times the block on average, and a proposer sent 2.01 t
 
 The cap's time begins with the first item, and upkeep goes on all the while. For a block of 100 kB whose items began 6 s earlier, that alone broke promise 4: in 3 runs of 4 among 600 validators,
 and among 12 if three were leeches. Taking it off the block's allowance cannot help, since the allowance is smaller than the excess. Nor did we want to shorten the checker's window to fit.
-So overhead that the items do not pay for goes at a quarter of the rate. The four runs then keep the promise, and such blocks take 0.16 to 0.24 s where they took 0.13 to 0.20. They gain nothing from `ahead` anyway.
+At first, overhead that the items did not pay for went at a quarter of the rate. That kept the promise in those runs, but not if peers flooded the node for long enough, and it took three rules.
+
+Now there is one. Whatever the items have not earned is a debt, and the overhead's rate falls by the debt over the window's length. So the debt approaches the window's own overhead and never reaches it, and the
+window has that much less. [The bound](../docs/guarantees.md#why-the-bound-holds) follows for any flood and any wait. The seeder is also told what is left; it had been risking a margin that blobs had spent.
+
+The search found one more overrun (seed 5003127), which no accounting can mend. Peers' probes had left 290 kB in the router before the first item, and the checker counts bytes as they leave it.
+Charged to a block of 103 kB, that would have lost the block. Such probes now add up to the uplink at most.

@@ -121,7 +121,8 @@ these are the milliseconds to pack, send and unpack 16 MB on two cores, in the c
   what cannot fit in the gaps now counts. An item that is built around another of 128 bytes or more can still be missed and counted.
 - **We priced every recipe for 100 Mbps.** The table has what compressing changed (simulated, mean p99 of four blocks, 24 validators, ms). The price now follows the slowest tenth of the proposer's contacts, and a recipe
   must promise 10 ms. A recipe with no parity had also been priced as dearer than a block, so blocks that compress only a little were sent plainly. We then capped the rate at 500 Mbps, and at 100 for
-  known items, because a chain on fast links wants its bytes saved too. That gives back one cell, which is simulated with one coding thread where a node has four.
+  known items, because a chain on fast links wants its bytes saved too. That gave back one cell, which is simulated with one coding thread. So a node with one thread now goes by the true rate, and
+  the cell is 0 again. With two threads, the times above say that compressing pays up to about 2 Gbps. On faster links it can cost 20 ms, which we accept for the bytes.
 
   | slowest links, block, share left | 100 Mbps, 16 MB, 0.55 | the same, 0.8 | 400, 16 MB, 0.55 | 1,000, 16 MB, 0.55 | 400, 0.7 MB, 0.55 | 1,000, 0.7 MB, 0.55 |
   |---|--:|--:|--:|--:|--:|--:|

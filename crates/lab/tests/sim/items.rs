@@ -122,6 +122,16 @@ fn in_a_storm_blobs_have_margin_enough_not_to_be_relayed_whole() {
 }
 
 #[test]
+#[ignore = "long: .ci/run runs it"]
+fn a_block_that_its_proposer_makes_late_does_not_hold_back_the_next_ones_items() {
+    let text = include_str!("../../../../scenarios/attacks/blobs-for-a-few.toml");
+    let plan = Plan::resolve(&Scenario::parse(text).unwrap(), Overrides::default()).unwrap();
+    let outcome = run(plan).holds(&["P2a", "P4"]);
+    assert!(outcome.p99_s() <= 0.6, "{}", outcome.summary);
+    [5, 7, 9].into_iter().for_each(|block| assert_eq!(outcome.holders(block).len(), 95));
+}
+
+#[test]
 fn the_download_includes_what_went_ahead_used_or_not() {
     let download = |items| calm(items).summary.download_mean.unwrap();
     assert!(download(AHEAD) > 1.0);

@@ -153,6 +153,18 @@ fn items_keep_the_cap_and_cannot_starve_their_block_however_long_peers_flood() {
 }
 
 #[test]
+fn a_node_that_stands_in_for_a_proposer_has_its_cap_but_always_what_is_needed() {
+    for (relayed, most) in [(500_000, cap(1_000_000)), (2_000_000, 3_500_000)] {
+        let mut rig = Rig::new(FAST);
+        let id = rig.world.know(header_by(PROPOSER, SLOT, 1_000_000, 0)).header.id();
+        rig.piece(OWN, relayed);
+        rig.egress.stand_in(START, rig.world.catalog.get(id).unwrap(), 1_200_000);
+        rig.send_all(ms(6000));
+        assert!((relayed as u64 + 1_200_000..=most).contains(&rig.total()), "{}", rig.total());
+    }
+}
+
+#[test]
 fn a_proposer_keeps_its_cap_however_often_it_is_restarted_and_publishes_again() {
     for life in [ms(200), ms(1000), ms(3000)] {
         let mut rig = Rig::new(FAST);
