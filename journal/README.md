@@ -52,6 +52,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Aborts and stale answers](aborts.md), and why the fuzzer had missed them.
 - [Attackers that collude](attackers.md), and what each attack did to the first version.
 - [Relays and receivers under attack](relays-under-attack.md): levels, challengers, and grants that junk takes away.
+- [Grants that must be earned](earned-grants.md): one debt for all junk, and challengers side by side.
 - [Searching for attacks](searching-for-attacks.md).
 - [A search that also draws chains and clients](wider-search.md).
 - [Late blocks, traced](late-blocks-traced.md), and how many links a node has.

@@ -3,6 +3,8 @@
 **Decision.** A provider serves a peer by its priority and by what it has drawn, and gives the greedy only what is spare. A receiver lets a
 claim start a trial, and lets only delivery end one. A peer that sends what is of no use loses its grant.
 
+The rules for junk and for trials have since been [replaced](earned-grants.md).
+
 All figures are simulated, and a block's time is its own p99 in seconds. Most runs under attack had 15 s of warm-up and two or three blocks, and
 there were one to six seeds: a block of `attack-third` costs a minute of a core. So the large differences are evidence, and those under 0.2 s are not.
 

@@ -50,3 +50,12 @@ block took 4.6 s. So the collapse is real, and rare.
 - An attack that needs a tactic which the lab lacks. Attackers follow fixed rules and times, and do not react to what they see.
 - One that needs more blocks than a run has, or more validators than its network.
 - One that needs two rare tactics, neither of which does anything alone. That takes about the product of their odds.
+
+## Making it explore
+
+A run of two blocks among 100 validators costs half a minute of a core. One block among 48 costs about five seconds, and its finds carried over to the larger network.
+It ran beside the work on [grants](earned-grants.md), starting again from its leaders with each build: RUNS runs in two hours, on two to four busy cores.
+It found `found-late-refusals` and `found-borrowed-proofs`, both of which are mended.
+
+**A mistake:** we also cut the warm-up to 12 s. Its leaders then all withheld padding, and won by meeting links that had not been measured yet.
+One such strategy took up to 3.2 s there, and 2.1 s after the usual 30 s. It has 24 s now.
