@@ -75,3 +75,21 @@ fn peers_that_keep_asking_for_a_live_block_do_not_delay_it() {
 fn peers_that_send_what_nobody_wants_do_not_keep_the_grant_to_fill_a_downlink() {
     is_on_time(include_str!("../../../../scenarios/attacks/found-unasked-relays.toml"));
 }
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn peers_whose_pieces_cannot_be_checked_gain_no_new_grant_by_dialling_again() {
+    is_on_time(include_str!("../../../../scenarios/attacks/found-uncheckable-pieces.toml"));
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn liars_that_have_every_lane_cannot_all_be_slow_together() {
+    is_on_time(include_str!("../../../../scenarios/attacks/all-lanes-slow.toml"));
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn a_lane_of_a_few_chunks_is_moved_when_it_is_withheld() {
+    is_on_time(include_str!("../../../../scenarios/attacks/captured-tiny-blocks.toml"));
+}
