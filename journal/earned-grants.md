@@ -73,3 +73,19 @@ The last column includes other changes. One block of `tidewater-storm` took 1.74
 In a traced block of `attack-third` the honest entries had k seeds after 1.7 s instead of 1.4, since liars get half of the first seeds. A chunk then took 0.2 to 0.4 s to reach a receiver,
 through uplinks that attackers keep busy. The slowest receivers were 0.25 s behind the median, for the lanes that they had to move.
 Junk adds about 30 pieces for each attacker that is asked: the debt that is allowed, and a round trip.
+
+## Where that leaves it
+
+At `a3bc137`, on fresh seeds, at full length and with 30 s of warm-up. No pair was undelivered, and the proposer kept its cap.
+
+| scenario | seeds | p99 | worst block | must | aim |
+|---|--:|--:|--:|--:|--:|
+| `attack-tenth` | 1 | 1.81 | 1.91 | 2.0 | 1.75 |
+| `attack-third` | 1 | 2.24 | 2.46 | 2.8 | 2.3 |
+| `attack-third-100` | 2 | 2.08, 2.14 | 2.24 | 2.8 | 2.3 |
+| `attack-third-late-turns` | 1 | 2.28 | 2.43 | 2.8 | 2.3 |
+| `block-ahead-of-its-turn` | 1 | 1.83 | 1.92 | 3.0 | 2.0 |
+
+In `attack-third-stops` the first block after the attack took **1.79 s**, where 1.75 is expected, and the next nine 1.58 to 1.70.
+The first block of `filled-lanes` took 2.74 and **3.03 s** in two seeds. None of the options above helped it.
+Among 250 validators, the first block of `junk-within-grants` took 2.77 and 2.80 s, which leaves no margin.
