@@ -212,6 +212,9 @@ Six fresh seeds of `cold-start` took 1.71 to 1.79 s. The guess is still no faste
 and the floor under a false estimate was too low to act. Unknown receivers are now taken to need 1.4 s for a block. We first opened at all that the margin affords. That
 overloaded a proposer on 10 Mbit/s that knew better, and cost it 58 ± 17 ms.
 
+**Seed 6,021,809 is not mended.** Among four validators, some behind policers, a proposer's estimate is 240 times too high and a receiver's 6 times, as two of its blocks overlap. Both spend their
+allowances, and the second takes 4.1 s. Of 200 other draws of that scenario, 20 broke a promise before these changes and 19 after. We did not trace the others.
+
 **Shared uplinks, once more.** Four fresh seeds of `shared-links`, with 4 blocks each:
 
 | | the first block, s | the fourth | mean change, ms |
