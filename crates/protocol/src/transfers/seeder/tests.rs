@@ -24,7 +24,7 @@ const K: usize = 512;
 const LARGE_K: usize = 4096;
 
 /// Bursts are a little shorter than groups, as they are in larger lanes. The time for copying
-/// is left out, since nothing here paces the seeds.
+/// is left out, so that one entry can be made to get most of a lane.
 fn tuning() -> Tuning {
     Tuning { burst_copy_ms: 80.0, copy_gain: 0.0, ..Tuning::default() }
 }
@@ -43,7 +43,7 @@ fn count(picks: &[Pick], peer: PeerId) -> usize {
 
 impl Rig {
     fn new() -> Self {
-        Self::with(K, tuning(), |_, _| {})
+        Self::prepared(|_, _| {})
     }
 
     /// `prepare` is given the members of the lane before the block begins.
@@ -60,7 +60,7 @@ impl Rig {
     }
 
     fn prepared(prepare: impl FnOnce(&mut World, &[PeerId])) -> Self {
-        Self::with(K, tuning(), prepare)
+        Self::with(K, Tuning::default(), prepare)
     }
 
     /// Sends so many more chunks, each as soon as it may go, unless that takes longer than `span`.

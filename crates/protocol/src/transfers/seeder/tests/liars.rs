@@ -7,7 +7,11 @@ use crate::wire::Load;
 
 /// Half of the block has gone, so long ago. The lane's first member is by far the nearest.
 fn after(span: Duration) -> Rig {
-    let mut rig = Rig::prepared(|world, members| {
+    tuned_after(Tuning::default(), span)
+}
+
+fn tuned_after(tuning: Tuning, span: Duration) -> Rig {
+    let mut rig = Rig::with(K, tuning, |world, members| {
         members[1..].iter().for_each(|&peer| world.measure(peer, ms(150)));
         world.measure(members[0], ms(1));
     });
@@ -31,7 +35,7 @@ fn next_of_lane(rig: &mut Rig, count: usize) -> Vec<Pick> {
 #[test]
 fn an_entry_whose_seeds_its_lane_lacks_is_passed_over_long_before_they_are_overdue() {
     for withholds in [false, true] {
-        let mut rig = after(ms(150));
+        let mut rig = tuned_after(tuning(), ms(150));
         let members = rig.members.clone();
         rig.report(&members, &members[..usize::from(withholds)]);
         assert_eq!(count(&rig.send(K / 4), members[0]) == 0, withholds);
@@ -112,7 +116,7 @@ fn overdue_seeds_go_again_last_but_only_once_later_ones_have_spread() {
 
 #[test]
 fn nobody_waits_for_a_proof_from_an_entry_that_is_doubted() {
-    let mut rig = after(ms(700));
+    let mut rig = tuned_after(tuning(), ms(700));
     let liar = rig.members[0];
     let group = rig.seeder.group_of(rig.seeder.lanes[rig.lane].queue[1]) as u16;
     rig.seeder.lanes[rig.lane].queue.retain(|&id| id != Proof(group));
@@ -133,7 +137,7 @@ fn a_lane_whose_seeds_nobody_confirms_is_still_fed() {
 fn a_third_that_seem_best_in_every_way_get_under_half_of_a_short_block() {
     let liars: Vec<_> = everybody().into_iter().step_by(3).collect();
     for k in [32, 100] {
-        let mut rig = Rig::with(k, tuning(), |world, _| {
+        let mut rig = Rig::with(k, Tuning::default(), |world, _| {
             outside(&liars).into_iter().for_each(|peer| world.miss_probes(peer, 1));
         });
         rig.send_within(usize::MAX, ms(500));
@@ -147,7 +151,7 @@ fn if_every_chunk_has_gone_and_none_has_spread_they_all_go_again() {
     rig.send(usize::MAX);
     rig.tick();
     assert!(!rig.seeder.has_work());
-    rig.world.wait(2 * millis(tuning().monitor_ms));
+    rig.world.wait(2 * millis(Tuning::default().monitor_ms));
     rig.tick();
     assert!(rig.seeder.lanes.iter().all(|lane| lane.sent == 0));
 }
@@ -155,7 +159,7 @@ fn if_every_chunk_has_gone_and_none_has_spread_they_all_go_again() {
 #[test]
 fn a_few_early_bursts_go_by_lot_however_cheap_one_entry_seems() {
     for samples in [0, 2] {
-        let tuning = Tuning { samples: samples as f64, ..tuning() };
+        let tuning = Tuning { samples: samples as f64, ..Tuning::default() };
         let mut rig = Rig::with(K, tuning, |world, members| {
             let mut config = config(ME);
             config.tuning.overlay.entries = 15.0;
