@@ -80,8 +80,10 @@ def supplied_is_served(h):
 def wanted_is_supplied(h):
     """While a live node's chain has an expired block, asking for 30 s gets it."""
     stored = {root: e["t"] for e in h.all("store") for root in e["roots"]}
-    for run, root, start, end in judged_askings(h, h.nodes, MEND_S):
-        others = set(h.facts.get("archives", ())) - {run[0]["node"]}
+    for run, root, start, end in judged_askings(h, {*h.nodes, *h.upstreams}, MEND_S):
+        # A follower reaches only its upstreams' chains.
+        reached = set(h.upstreams.get(run[0]["node"], h.nodes)) - {run[0]["node"]}
+        others = reached & set(h.facts.get("archives", ()))
         is_old = stored.get(root, math.inf) <= start and not h.retains(h.slot[root], start)
         if is_old and any(h.live(node, start, end) for node in others):
             yield answered(run, 200, MEND_S), {**run[-1], "asking_since": start}

@@ -34,6 +34,8 @@ SECOND_BATCH = (
     "rosters",
     "items_at_once",
     "crooked_with_followers",
+    "torn_saves",
+    "late_followers",
 )
 # These are there for the checks that depend on timing.
 FULL_ONLY = (

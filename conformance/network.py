@@ -319,7 +319,10 @@ class Network:
 
     def fill_disk(self, node, full):
         self.note("disk", node=node, full=full)
-        limit = 1 if full else resource.RLIM_INFINITY
+        self.limit_files(node, 1 if full else resource.RLIM_INFINITY)
+
+    def limit_files(self, node, limit=resource.RLIM_INFINITY):
+        """A write that would take a file beyond this length stops there, and then fails."""
         resource.prlimit(
             self.processes[node].pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY)
         )

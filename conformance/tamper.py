@@ -57,7 +57,10 @@ def _all_missing(h, _):
 
 
 def _wrong_verdict(_, e):
-    e["status"] = 422 if e["status"] == 200 else 200
+    if event := e.get("event"):
+        event["type"] = "invalid" if event["type"] == "available" else "available"
+    else:
+        e["status"] = 422 if e["status"] == 200 else 200
 
 
 def _inflate(h, case):

@@ -7,12 +7,12 @@ Everything else is left for the checker to work out from the record.
 from .chain import epochs, lagging, partitions, rosters
 from .crooked import crooked, crooked_with_followers
 from .delivery import chaos, disks, live_damage, outages, survivors, timed
-from .edges import clock_leap, last_copy, restarted_proposer
+from .edges import clock_leap, last_copy, restarted_proposer, torn_saves
 from .followers import followers, timed_followers
 from .interface import interface
 from .items import chaos_with_items, items, items_at_once, timed_items
 from .overload import overload
-from .rounds import old_blocks, rounds, signing_in_rounds
+from .rounds import late_followers, old_blocks, rounds, signing_in_rounds
 from .signing import signing, signing_by_clock
 from .stake import uneven_stake, whale
 
@@ -49,5 +49,7 @@ TRIALS = {
         items_at_once,
         crooked_with_followers,
         timed_followers,
+        torn_saves,
+        late_followers,
     )
 }

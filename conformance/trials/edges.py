@@ -1,4 +1,4 @@
-"""A block that only one node still has, a proposer that restarts, and clocks that leap."""
+"""A block that only one node still has, a proposer that restarts, torn saves, and clocks that leap."""
 
 import asyncio
 import os
@@ -90,3 +90,33 @@ async def clock_leap(net, quick):
         for root in roots:
             await net.read_back(node, root, count=10)
         await net.kill(node)
+
+
+async def torn_saves(net, quick):
+    """A disk runs out in the midst of a save. Its node is killed, and reads back with no peer."""
+    await net.create(6, schedule=[0])
+    rng, roots = net.random, []
+
+    async def publish(size):
+        if answer := await spread(net, (await net.next_slot())[0], size, dispersed=True):
+            roots.append(answer["root"])
+        await asyncio.sleep(1)
+
+    for node, unit in zip(range(1, 6), (1, 1, 512, 4096, 1 << 20)):
+        await publish(1_000_000)
+        # The next save takes several writes, and only some of them fit.
+        limit = max(net.disk(node).glob("*.custody")).stat().st_size
+        limit += unit * rng.randint(1, 2_500_000 // unit)
+        net.note("attack", node=node, file_bytes=limit)
+        net.limit_files(node, limit)
+        await publish(3_000_000)
+        await publish(200_000)
+        await net.call(node, "/v1/status")
+        await net.custody(node, roots[-2])
+        await net.kill(node)
+        peers = set(net.live)
+        await net.each(net.pause, peers)
+        await net.start(node)
+        for root in roots[-3:]:
+            await net.read_back(node, root, 200)
+        await net.each(net.resume, peers)

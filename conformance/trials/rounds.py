@@ -249,3 +249,37 @@ async def old_blocks(net, quick):
     await fetch_all(empty)
     await fetch_all(supplier)
     await net.statuses()
+
+
+async def late_followers(net, quick):
+    """A follower wants blocks that only its upstream's chain has, and then misses a validator set."""
+    archive, follower, flags = 0, 4, ["--told-slots", "--retained-slots", 100]
+    await net.create(4, slot_ms=600, flags=flags, upstreams=[[0, 1]], archives=[archive])
+    store = {}
+
+    async def expect_ready(status, why):
+        await asyncio.sleep(2 * SETTLED_S)
+        await net.call(follower, "/readyz", expect=[status], why=why)
+
+    await net.kill(follower)
+    for size in (100, 60_000, 600_000, 2_000_000):
+        slot, block = (await net.next_slot())[0], os.urandom(size)
+        if await net.publish(slot, block, dispersed=True):
+            store[root_of(block)] = block
+    await net.next_slot(200)
+    await net.each(net.kill, net.live)
+    await net.each(net.start, [*net.nodes, follower])
+    supply_when_wanted(net, store, [archive])
+    net.note("store", roots=list(store))
+    await asyncio.gather(*(net.fetch(follower, root, KEEP_ASKING_S) for root in store))
+
+    await expect_ready(200, "it is ready while one upstream answers")
+    first = net.file["epoch"][0]
+    validators = [{**validator, "stake": 10} for validator in first["validators"]]
+    epoch = {**first, "first_slot": net.slot() + 3, "validators": validators}
+    net.add_epoch(epoch)
+    await net.each(net.call, net.nodes, "/v1/epochs", epoch)
+    await net.next_slot(4)
+    await expect_ready(503, "all of its upstreams go by another validator set")
+    await net.call(follower, "/v1/epochs", epoch)
+    await expect_ready(200, "it goes by their set again")
