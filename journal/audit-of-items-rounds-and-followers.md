@@ -70,6 +70,23 @@ No client is harmed, and *missing* was true. But the documents do not give that 
 We first guessed that a chain had supplied the blocks, and the record showed otherwise. The check is unchanged, and the node now says *expired* by the block's age alone,
 even while it fetches the block under a stand-in.
 
+## The third pass
+
+Another auditor, who wrote none of the code either, compared the documents with those of 526b652. The promises above stand. These changed.
+
+| promise | checks | trials |
+|---|---|---|
+| Custody is written past the page cache, and lasts as before, even if a disk runs out in the midst of a save | 1c, 5a, 5b, 8b | **`torn_saves`**, and all that kill nodes |
+| *Expired* goes by the block's age alone | 10b | `rounds`, `old_blocks` |
+| A follower gets a block past retention from its upstream's chain | 10e, which now judges followers too | **`late_followers`** |
+| A follower is not ready while all of its upstreams go by another set | 9a | the same |
+| After its 6 s a proposer sends like any holder, also to a follower that has no other upstream | 2c, 4, 4b, 11a | `timed`, `restarted_proposer`, `followers` |
+| The cap holds with items, whatever peers provoke, and for a node that alone has another's block | 4c, for honest peers only | `timed_items`. The rest needs liars, which the lab has |
+| A large block is not made late by small ones that follow it | none: it needs slow links | the lab's `small_blocks_wait_for_a_large_one` |
+
+The two new trials were tried once, with seed 5, and held. A save failed at each of the five torn disks. The binary of 526b652 fails `late_followers`, as it should.
+That record also crashed the forgery for 3a, which could not forge an event, and now can.
+
 ## What this does not show
 
 - A power cut, more than 32 nodes, or the Rust handle other than through HTTP.

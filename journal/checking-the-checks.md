@@ -138,6 +138,45 @@ the trains: 400,229 bytes against 397,684, for a block of 59 kB whose items were
 now has [a stated exception](../docs/guarantees.md#why-the-bound-holds) for items that never leave; the checker has none.
 Search seed 6000015 broke P2c at a06a2e4 and holds at 2a8417e. We do not know that its cause was mended.
 
+## Reservations, earned grants and direct writes
+
+A further reader, who wrote none of the code, took the changes since 526b652, and listed every test that was deleted or renamed.
+Verdicts with figures were run, and the rest were read.
+
+| change | was the old check wrong? | as strict? |
+|---|---|---|
+| 86f5466: all of the seeder's unit tests ran with `copy_gain = 0`, which is not what ships | their rig sends with no pace, so it overstates an entry's backlog | **no**. Now those that go through its usual rig have the shipped tuning. Four tests of liars cannot; see below |
+| 72852d8: `late-block-overlap` gives the block behind 2.5 s, and the others 1.9 s, where all had 2.0 | yes: a slow link needs 2.56 s for the two, and they are 0.5 s apart | **less** for those two blocks, as it must be, and stricter for three. The guarantees state the exception |
+| fdb22e2: small blocks beside a large one, on twelve seeds | yes: it passed by its seed | stricter, with the same limit. Only `.ci/run` runs it |
+| 7438d78: P4 uses the counters for 12 s after a node has caught up | yes: custody now comes after a client's backlog | yes for the block's own bytes. The counters must still add up to the link's within 2% |
+| 6b7d2ba: a proposer that floods blobs may count short | yes: the lab sends them from outside the node | as for equivocators: that liar's honest blocks rest on its own count. No honest proposer is excused |
+| b5a446c: counters and link are compared between turns, less what the uplink dropped | yes: they were read at different instants | yes: the same 2%, and P4's limit is unchanged |
+| a86cefd, dc39855: an allowance ends, and is not renewed | the rule changed | yes within the promised 6 s. After them nothing bounds a proposer more than any holder, and the guarantees say so. The test that paced a restarted proposer's block went with that rule |
+| b554e77: overhead before items | no | stricter: it keeps the least for seeds, and asserts the cap in 16 cases |
+| 80a69cf: a lone holder's total is held to a proposer's cap | the by-name count was too narrow | stricter |
+| 4174943: `cold-start` has 250 validators, scaled | no | yes: the same limits, and the old file is `links/cold-start-full-size` |
+| cb5f0ce: the soak has followers and items | no | the same limits, and more columns. Half of its blocks now travel as recipes, so fewer load the links |
+| 5812814: the load on separate machines publishes whatever became of `ahead` | yes: the client was late, and not the node | yes: M2 is unchanged |
+| 761f0f3, 78471de, 53d3992, b9ee7a5, fb9fc68, 566fcd3: unit tests went or changed with their rules | they described the old | yes for the rules that remain. Two sets of lane tests switch off `least_pace`, which has its own. No simulated fault test changed |
+| a09fe76: the delay line is judged after the warm-up, beyond a packet's turn in the queue | it is new | it only warns, and plain lateness is reported too |
+
+**The seeder's tests of liars.** With the shipped `copy_gain`, no entry can be made to take most of a lane, which four of them need. We ran them so anyway, with their own burst length.
+Two bounds hold: the cheap entry gets 371 seeds where 484 are allowed, and one that loses them all wastes 567 where 585 are. The latter gets 161 early seeds, and not under 40, but 21 once the rig is paced.
+A withholder gets one more chunk, and none once the rig is paced. **The fourth shows a real change.** An entry that has withheld 28 seeds for 0.7 s is still
+counted on for a proof, so its lane-mates must ask the proposer, which costs them a wait and a round trip. No promise rests on that, and it is left open.
+
+Four changes to the system were read for wrong answers, lost data and broken bounds. None was found.
+
+- **A draft hashes less (9293e83).** The parity that is not hashed again is the first so many chunks that *every* strip took as known, and known cells are never written.
+  So its bytes are those that passed their proofs. Each strip is still completed from exactly k cells, and the root is still compared.
+- **Custody bypasses the page cache (99d1ded).** The `fdatasync` that follows is of the same file, and covers its length and the device's cache. A file system that refuses the flag, or
+  a write that is refused as unaligned, falls back to the page cache at the same offset. Any other error ends the segment, as before. The lab's power cuts use a disk of their own, and so
+  **do not pass through this code**. The suite's full disk refused a save's first byte; `torn_saves` now stops real saves part way. Each open segment takes two descriptors.
+- **Three answers lift a restart's limit (4174943).** A colluding third can give them, since the quickest count. It could before too, by saying that it knew of blocks. What is new is three honest
+  peers with empty disks. Either way the proposer must have lost its own disk as well, and only overhead is freed, until a header turns up. Signing waits as before.
+- **Reserve (761f0f3).** It takes one entry for each link, which goes with the link. It holds back only what its sender would get, and never a seed, and a feed that waits goes to sleep and holds up no other.
+  So a liar gains nothing that a grant of zero would not give it. It is fuzzed, but the lab's liars send it only for wrong slots.
+
 ## P4 left out control traffic
 
 Whenever the proposer's own counters were used, which is in every run with liars, only pieces of the
