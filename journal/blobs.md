@@ -123,8 +123,8 @@ A node that lacks everything gets the recipe, and then nearly the whole block. L
 
 The target allows 0.3 s, and More costs a round trip of it. We paid the 30 ms.
 
-A validator that missed every blob of `ahead` learns so from the recipe, at 0.3 s, and then needs the whole block. On 100 Mbps it was 0.06 to 0.34 s later than with a plain block, and over 0.3 s in three blocks of
-twenty (64 validators). Asking sooner would not help, since its providers have the block no sooner.
+A validator that missed every blob of `ahead` learns so from the recipe, at 0.3 s, and then needs the whole block. On 100 Mbps it is 0.03 to 0.37 s later than with a plain block, and over the target of 0.3 s in two blocks of
+twelve (64 validators, 16 MB; with an eighth of the block and the rates, 0.28 at most). Its providers have the block no sooner, so asking earlier could save only the trip of its More. It would need a flag in the recipe's header, and we did not build it.
 
 **A pause is not an end.** A proposer serves askers once its seeds have stopped, and seeds at their limit looked stopped. The search found a leech that spent a small block's whole allowance in that pause. When the others then said
 More, nothing was left, and the block took 5.4 s. Askers now wait until the block has spread, and it takes 0.8 s.
