@@ -38,6 +38,20 @@ Seed 9104, the first block, from a slowest proposer in Singapore. Each row is on
 
 **Wrong guess:** that `09b60a2` had cost 90 ms. It costs about 15, and it helps under attack, so it stays. Weighting the backlog six times was no better than three, and dropping the preference for proven entries no better either.
 
+## Most of the gain in p99 was lost again
+
+The same seed and block, run whole:
+
+| code | p50 | p99 | lanes moved, a node | download |
+|---|--:|--:|--:|--:|
+| this change alone | 1.80 | 1.88 | 0.8 | 1.24 |
+| with the changes that landed beside it, `78471de` among them | 1.81 | 1.97 | 1.9 | 1.32 |
+| and [more contacts for an overloaded provider](topology.md#two-near-contacts-can-both-be-overloaded) | 1.82 | 1.99 | 2.4 | 1.33 |
+
+So **`ten-thousand` still misses its must**. Fast receivers are as early as before, at 1.88 s. The late ones are slow members of a few lanes, which are swamped by those who ask them for the lane, and then take it for a flood.
+We suspect the rule of `78471de` that a lane which has brought nothing for 100 ms is withheld, and tries several members at once. Here an honest lane's first chunk can be 300 ms behind another's.
+The rule is meant for the case that no lane flows, and could be kept to it. We have not tested that.
+
 ## At the other end
 
 In `fast-rounds` the proposer has sent everything in 34 ms, so a proof cannot go ahead of its chunks. Most chunks waited at their entry while the proof crossed the world from another: a fourth hop.
@@ -53,7 +67,7 @@ which was 0.12 of its block and took it over 2.4. Reports now go to the peers th
 
 ## What bounds ten thousand validators
 
-| the block above | ms |
+| the block above, with this change alone | ms |
 |---|--:|
 | k chunks leave the proposer, with 5% sent twice | 1,420 |
 | 78 proofs: each of 32 lanes needs two groups, and uses 44 of their 64 chunks | 65 |
