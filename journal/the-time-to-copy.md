@@ -32,9 +32,9 @@ Seed 9104, the first block, from a slowest proposer in Singapore. Each row is on
 | no long burst behind a proof, and no proof for an entry that reports a chunk of its group | 1.93 | | | | |
 | doubt waits for the lane to be confirmed, as before `09b60a2` | 1.93 | | | | |
 | bursts of one chunk | 1.85 | | | | |
-| the backlog in an entry's cost | 1.82 | 1.79 | 1.86 | 0.8 | 1.24 |
-| **the same, with doubt as it is** | 1.85 | 1.80 | 1.88 | 0.8 | 1.24 |
-| and fewer probes, of silent links and of seeds | | 1.79 | 1.87 | 0.8 | 1.24 |
+| the backlog in an entry's cost | 1.82 | 1.79 | 1.86 | 0.8 | |
+| **the same, with doubt as it is** | 1.85 | 1.80 | 1.88 | 0.8 | 1.27 |
+| and fewer probes, of silent links and of seeds | | 1.79 | 1.87 | 0.8 | |
 
 **Wrong guess:** that `09b60a2` had cost 90 ms. It costs about 15, and it helps under attack, so it stays. Weighting the backlog six times was no better than three, and dropping the preference for proven entries no better either.
 
@@ -44,7 +44,7 @@ The same seed and block, run whole:
 
 | code | p50 | p99 | lanes moved, a node | download |
 |---|--:|--:|--:|--:|
-| this change alone | 1.80 | 1.88 | 0.8 | 1.24 |
+| this change alone | 1.80 | 1.88 | 0.8 | 1.27 |
 | with the changes that landed beside it, `78471de` among them | 1.81 | 1.97 | 1.9 | 1.32 |
 | and [more contacts for an overloaded provider](topology.md#two-near-contacts-can-both-be-overloaded) | 1.82 | 1.99 | 2.4 | 1.33 |
 
