@@ -41,6 +41,8 @@ that have delivered, where it used to take the next that claimed to be idle.
   where the others took 1.9. So a block's sources are forgiven when it is in. An attacker can use that by sending one true piece, and then costs each block what it cost the first.
 - **A cap of six challengers** let liars push out an honest one that was merely busy. A silent challenger costs nothing, so there is no cap.
 - **A debt under one piece was dropped** at each step of 50 ms, so a sender of 20 pieces a second never had any.
+- **A dead proposer made everybody dial in every lane**, since by the pace all of them were withheld. In `dead-proposer-dial-storm` (seed 31000) the mean went from 103 links to 135.
+  A lane now dials ahead only if lanes that really flow have outrun it, which gives 105. We first suspected the search for less loaded providers, but it was 135 without that too.
 
 ## What honest networks paid
 

@@ -65,7 +65,7 @@ const NOISE_SHARE: f64 = 0.125;
 const QUERY_GAP: Duration = Duration::from_millis(150);
 /// So many contacts are asked at once. With a third lying, all three lie once in 27 times.
 const QUERIED_MEMBERS: usize = 3;
-/// A lane that brings nothing dials this many members if it has fewer to ask. The next may fail too.
+/// A lane that brings nothing while others flow dials this many members if it has fewer to ask. The next may fail too.
 const SPARES: usize = 2;
 /// A challenger that has claimed chunks begins to send them within a round trip and this long.
 const ANSWER_TIME: Duration = Duration::from_millis(50);
@@ -119,10 +119,16 @@ pub(super) struct LaneMonitor {
 #[derive(Clone, Copy, Default)]
 struct Progress {
     at: Time,
-    /// The count of a healthy lane, scaled to the whole block.
-    healthy: f64,
+    /// The count of a lane that flows, scaled to the whole block.
+    shown: f64,
     /// The least that the network's pace should have brought. It begins below zero, by the grace.
     paced: f64,
+}
+
+impl Progress {
+    fn healthy(self) -> f64 {
+        self.shown.max(self.paced)
+    }
 }
 
 #[derive(Default)]
@@ -171,11 +177,11 @@ enum Showing {
     Silent,
 }
 
-/// A lane's count at some moment, and how far a healthy lane had come by then.
+/// A lane's count at some moment, and how far the block had come by then.
 #[derive(Clone, Copy, Default)]
 struct Mark {
     count: u32,
-    healthy: f64,
+    progress: Progress,
 }
 
 impl LaneMonitor {
@@ -305,18 +311,18 @@ impl LaneMonitor {
         let mut scaled: Vec<f64> = self.lanes.iter().enumerate().map(scale).collect();
         scaled.sort_by(f64::total_cmp);
         // Checked chunks cannot be faked, so even one lane that flows shows that the block does.
-        let healthy = scaled[scaled.len() * 2 / 3].max(scaled[scaled.len() - 1] / 2.0);
+        let shown = scaled[scaled.len() * 2 / 3].max(scaled[scaled.len() - 1] / 2.0);
         let rate = self.tuning.least_pace * view.pace / held.layout().chunk_bytes() as f64;
         let paced = self.history.back().map_or(-rate * self.grace.as_secs_f64(), |last| {
             (last.paced + rate * (now - last.at).as_secs_f64()).min(held.layout().k().into())
         });
-        let healthy = healthy.max(paced);
+        let progress = Progress { at: now, shown, paced };
         while self.history.pop_front_if(|progress| now - progress.at > MEMORY).is_some() {}
-        self.history.push_back(Progress { at: now, healthy, paced });
+        self.history.push_back(progress);
         if now >= self.interval_ends_at {
             self.interval_ends_at = now + INTERVAL;
             for lane in &mut self.lanes {
-                lane.marks = [lane.marks[1], lane.marks[2], Mark { count: lane.count, healthy }];
+                lane.marks = [lane.marks[1], lane.marks[2], Mark { count: lane.count, progress }];
             }
         }
     }
@@ -324,6 +330,9 @@ impl LaneMonitor {
     /// Asks other contacts in a troubled lane what they hold: all of them now and then, and a new one
     /// at once. It looks for more if there are too few.
     fn query(&mut self, cx: &mut Cx, at: usize, trouble: Trouble, view: &View) {
+        // Unless other lanes flow, the proposer may be dead, and everybody would dial ahead in every lane.
+        let (brought, owed) = self.account(at, cx.now.before(self.grace), |it| it.shown, view);
+        let is_outrun = brought + self.noise < self.tuning.lagging * owed;
         let lane = &mut self.lanes[at];
         let is_due = cx.now >= lane.query_at;
         if is_due {
@@ -346,8 +355,8 @@ impl LaneMonitor {
             return;
         }
         let is_short = match trouble {
-            Trouble::Slow => untried.is_empty(),
-            Trouble::Withheld => untried.len() < SPARES,
+            Trouble::Withheld if is_outrun => untried.len() < SPARES,
+            Trouble::Withheld | Trouble::Slow => untried.is_empty(),
             Trouble::NoSource => untried.len() < SPARES || lane.attempts > 0,
         };
         let count = lane.left.len() + lane.senders().count() + 1 + QUERIED_MEMBERS;
@@ -358,12 +367,18 @@ impl LaneMonitor {
         lane.query_at = cx.now + QUERY_GAP * lane.attempts.div_ceil(3);
     }
 
-    /// The chunks that a lane has brought, and those that it should have by `time`. They are counted
+    /// The chunks that a lane has brought, and those that it should have by `time`, by this `measure`. They are counted
     /// over the last intervals or since its source took over, whichever looks worse.
-    fn account(&self, at: usize, time: Time, view: &View) -> (f64, f64) {
+    fn account(
+        &self,
+        at: usize,
+        time: Time,
+        measure: fn(Progress) -> f64,
+        view: &View,
+    ) -> (f64, f64) {
         let Lane { count, moved, marks: [recent, ..], .. } = self.lanes[at];
         let since = |mark: Mark| {
-            let owed = (self.progress_at(time).healthy - mark.healthy) * view.share(at);
+            let owed = (measure(self.progress_at(time)) - measure(mark.progress)) * view.share(at);
             (f64::from(count - mark.count), owed)
         };
         let shortfall = |(brought, owed): &(f64, f64)| self.tuning.lagging * owed - brought;
@@ -383,7 +398,7 @@ impl LaneMonitor {
             return Some(Trouble::NoSource);
         }
         let then = now.before(self.grace + link.rtt().unwrap_or_default() / 2);
-        let (brought, owed) = self.account(at, then, view);
+        let (brought, owed) = self.account(at, then, Progress::healthy, view);
         let most = NEARLY_DONE * f64::from(held.layout().n()) / self.lanes.len() as f64;
         // Liars may have every lane, and leave nothing to compare with. Items may be waiting behind a block.
         let is_dry = !self.is_items
@@ -426,8 +441,8 @@ impl LaneMonitor {
     fn challenge(&mut self, cx: &mut Cx, at: usize, held: &Verified, view: &View) {
         let now = cx.now;
         let share = view.share(at);
-        let healthy = self.progress_at(now).healthy;
-        let in_transit = (healthy - self.progress_at(now.before(self.grace)).healthy) * share;
+        let healthy = self.progress_at(now).healthy();
+        let in_transit = (healthy - self.progress_at(now.before(self.grace)).healthy()) * share;
         let lane = &mut self.lanes[at];
         while let Some(trouble) = lane.trouble.filter(|_| lane.is_open(now))
             && let Some((peer, theirs)) = lane.claims.pop_front()
@@ -453,7 +468,7 @@ impl LaneMonitor {
 
     /// Stops the challengers that a lane's source has outrun, or all but one that has outrun the source.
     fn settle(&mut self, cx: &mut Cx, at: usize, view: &View) {
-        let healthy = self.progress_at(cx.now).healthy;
+        let progress = self.progress_at(cx.now);
         let lane = &mut self.lanes[at];
         let best = lane.challengers.iter().max_by_key(|challenger| challenger.lead);
         let has_won = |best: &&Challenger| f64::from(best.lead.unwrap_or(0)) >= self.noise;
@@ -479,18 +494,18 @@ impl LaneMonitor {
         }
         (lane.is_delivering, lane.has_moved) = (true, true);
         lane.trouble = None;
-        lane.moved = Mark { count: lane.count, healthy };
+        lane.moved = Mark { count: lane.count, progress };
         lane.marks = [lane.moved; 3];
     }
 
     /// Once the block is in: says who delivered, and who did not though somebody else could. If no seeds
     /// came to our own lane, the proposer may have sent none, and nobody is blamed.
     pub fn finish(&self, cx: &mut Cx, view: &View) {
-        let healthy = self.progress_at(cx.now.before(self.grace)).healthy;
+        let healthy = self.progress_at(cx.now.before(self.grace)).healthy();
         let is_seeded =
             view.overlay.contacts().my_lane().is_some_and(|at| self.lanes[at].count > 0);
         for (at, lane) in self.lanes.iter().enumerate() {
-            let owed = (healthy - lane.moved.healthy) * view.share(at);
+            let owed = (healthy - lane.moved.progress.healthy()) * view.share(at);
             let brought = f64::from(lane.count - lane.moved.count);
             let source =
                 lane.source.filter(|_| brought >= self.noise.max(self.tuning.lagging * owed));

@@ -465,6 +465,20 @@ fn a_lane_that_is_dry_dials_ahead_and_asks_a_new_contact_at_once() {
 }
 
 #[test]
+fn while_no_lane_flows_members_are_dialled_only_if_nobody_is_left_to_ask() {
+    for (contacts, dials) in [(1, 0), (0, SPARES)] {
+        let mut rig = Rig::new(Tuning { least_pace: 0.75, ..strict() });
+        for &peer in &rig.others[contacts..] {
+            rig.world.peers.links.end_session(&mut rig.world.cx, peer);
+        }
+        let signals = rig.run_with(4, |_| 0).signals;
+        assert_eq!(rig.trouble(), Some(Trouble::Withheld));
+        let needs = pick!(signals, Signal::NeedContacts { lane, .. } if *lane == rig.lane => ());
+        assert_eq!(needs.len(), dials);
+    }
+}
+
+#[test]
 fn others_are_asked_as_soon_as_a_challenger_should_have_begun_to_send() {
     for sends in [false, true] {
         let mut rig = Rig::new(graced(200.0));
