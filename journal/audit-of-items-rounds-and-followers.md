@@ -87,6 +87,17 @@ Another auditor, who wrote none of the code either, compared the documents with 
 The two new trials were tried once, with seed 5, and held. A save failed at each of the five torn disks. The binary of 526b652 fails `late_followers`, as it should.
 That record also crashed the forgery for 3a, which could not forge an event, and now can.
 
+The whole suite then ran at d39c918, after the last fixes, once, with seed 2 and a load of 9 to 13. It took 7 minutes: 32 trials, which stop nodes and damage disks as before.
+**47 of the 48 checks held, and 10b was broken in 1 of its 248 cases.** All 48 forgeries were caught. The p99 was 1.38 s in `timed`, and the largest upload 2.33 times its block.
+
+**10b, again.** In `rounds`, a node at height 110 was asked with a timeout of zero for a block of height 7, and given its slot. The retention is 100. It said *missing*, and had the right bytes 0.3 s later.
+A node keeps a slot for [four heights more](../docs/protocol.md) than it promises, since clocks differ, and says *expired* only after those. In this record the six such gets at ages of 101 to 104 were *missing*, and
+the nine from 109 to 113 *expired*. The check wants *expired* from 100 heights and 2 s on, as the guarantees read, and at 600 ms a slot that leaves a gap of about one height.
+The second pass's two cases were 103 and 104 heights old too, so we had probably found the wrong cause, and its mending could not cure them.
+
+It is **not mended**, and the check is unchanged. Either a node should say *expired* from the promised retention on, which a fast clock would make false, or the guarantees and the check should
+state the four heights. The second is a weaker check, and needs a second reader.
+
 ## What this does not show
 
 - A power cut, more than 32 nodes, or the Rust handle other than through HTTP.
