@@ -87,7 +87,7 @@ Another auditor, who wrote none of the code either, compared the documents with 
 The two new trials were tried once, with seed 5, and held. A save failed at each of the five torn disks. The binary of 526b652 fails `late_followers`, as it should.
 That record also crashed the forgery for 3a, which could not forge an event, and now can.
 
-The whole suite then ran at d39c918, after the last fixes, once, with seed 2 and a load of 9 to 13. It took 7 minutes: 32 trials, which stop nodes and damage disks as before.
+The whole suite then ran at d39c918, once, with seed 2 and a load of 9 to 13. It took 7 minutes: 32 trials, which stop nodes and damage disks as before. The change to the lanes in 32ac980 came later.
 **47 of the 48 checks held, and 10b was broken in 1 of its 248 cases.** All 48 forgeries were caught. The p99 was 1.38 s in `timed`, and the largest upload 2.33 times its block.
 
 **10b, again.** In `rounds`, a node at height 110 was asked with a timeout of zero for a block of height 7, and given its slot. The retention is 100. It said *missing*, and had the right bytes 0.3 s later.
