@@ -155,3 +155,25 @@ The first block's slow hand-over, which we could not explain above, is largely g
 | `vmsplice` for the hand-over | 28 to 49 ms against 52 to 57, but the kernel then holds pages that the next block reuses. Not built |
 | Encoding a draft first, and mending it from the syndrome | by count, 3.0 transforms against 3.4. Not built |
 | Delivering before the parity is hashed | an inconsistent root would have two verdicts |
+
+### What it came to, and what bounds it
+
+`swell testnet scenarios/NAME.toml --blocks 3 --seed S`, for seeds 7310 to 7312; the p99 of each run, real. The first two rows
+are of old and new alternately. The old figures in the others are of `c039f1c` and `a54c3ee`, on another day. Bold misses its must.
+
+| | must | before | `6f06cff` |
+|---|--:|---|---|
+| `known-64` | 1.05 | **1.27, 1.14, 1.11** | 0.97, 0.98, 0.98 |
+| `ahead-and-known-64` | 0.60 | **0.77, 0.86, 0.69** | **0.67**, 0.53, 0.58 |
+| `ahead-64` | 0.60 | 0.54, **0.67**, 0.55 | 0.47, 0.44, 0.46 |
+| `ahead-storm-64` | 0.70 | 0.63, 0.47, 0.53 | 0.45, 0.43, 0.48 |
+| `compressible-64` | 1.25 | **1.34, 1.29, 1.28** | **1.26**, 1.22, **1.29** |
+| `full-blocks` | 1.9 | **1.92, 1.93, 2.00** | 1.78, 1.80, **1.95** |
+| `scaled-storm` | 1.85 | **1.90**, 1.72, 1.81 | 1.71, 1.80, 1.74 |
+| `brief-storm` | 2.0 | **2.03, 2.06, 2.02** | **2.01, 2.03, 2.02** |
+| `ahead-heavy-64` | | | 1.24 |
+
+What is left at 16 MB is the machine. On a host with busy neighbours, where a build took twice as long, `ahead-and-known-64` took 0.78 to
+1.22 s, and no slice (3, 8 or 30 ms) or number of coding threads (1, 2 or 4) brought it lower. With 32 validators, a processor
+each, it took 0.51 s there, and `compressible` 1.13 s. In `brief-storm` the last k-th chunk comes at 1.97 to 2.00 s, so even the 12 to 20 ms of
+rebuilding are too many.
