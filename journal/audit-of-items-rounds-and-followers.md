@@ -95,8 +95,8 @@ A node keeps a slot for [four heights more](../docs/protocol.md) than it promise
 the nine from 109 to 113 *expired*. The check wants *expired* from 100 heights and 2 s on, as the guarantees read, and at 600 ms a slot that leaves a gap of about one height.
 The second pass's two cases were 103 and 104 heights old too, so we had probably found the wrong cause, and its mending could not cure them.
 
-It is **not mended**, and the check is unchanged. Either a node should say *expired* from the promised retention on, which a fast clock would make false, or the guarantees and the check should
-state the four heights. The second is a weaker check, and needs a second reader.
+A node now says *expired* from the promised retention on, and keeps the four heights as before. A fast clock can make it say so a slot or two early, but only in place of *missing*, and the search goes on.
+The other way was to put the four heights into the guarantees and the check, which would have weakened both. The check is unchanged. The unit test of the boundary now tries 99, 100 and 104 heights.
 
 ## What this does not show
 

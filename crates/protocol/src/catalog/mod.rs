@@ -149,11 +149,11 @@ impl Catalog {
         slots.map(|&(root, slot)| &self.records[&BlockId { slot, root }])
     }
 
-    /// Whether this node remembers a block with this root, and all that it has had have expired.
+    /// Whether this node remembers a block with this root, and all that it has had are before `oldest`.
     /// A stand-in's slot says only when it was asked for.
-    pub fn has_expired(&self, root: Root) -> bool {
-        let mut expired = self.roots.range((root, 0)..(root, self.oldest));
-        self.with_root(root).all(|record| record.is_stand_in)
+    pub fn has_expired(&self, root: Root, oldest: Slot) -> bool {
+        let mut expired = self.roots.range((root, 0)..(root, oldest));
+        self.with_root(root).all(|record| record.is_stand_in || record.header.slot < oldest)
             && (expired.next().is_some() || self.deleted.contains(&root))
     }
 

@@ -133,9 +133,10 @@ impl Sync {
         calendar.before(last, spans * SPAN - 1).max(members.oldest_slot())
     }
 
-    /// Whether most peers have let `slot` expire. They may lie, so this is only for a client's advice.
+    /// Whether `slot` is past retention for most peers. They may lie, so this is only for a client's advice.
     pub fn has_expired(&self, slot: Slot, members: &Membership) -> bool {
-        let is_past = |&&(_, theirs): &&(_, Slot)| slot < members.calendar().oldest(theirs);
+        let calendar = members.calendar();
+        let is_past = |&&(_, theirs): &&(_, Slot)| slot < calendar.oldest_for_clients(theirs);
         4 * self.peer_slots.iter().filter(is_past).count() > 3 * self.peer_slots.len()
     }
 

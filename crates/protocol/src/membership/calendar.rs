@@ -72,6 +72,12 @@ impl Calendar {
         self.before(slot, self.kept())
     }
 
+    /// The first slot that is younger than the retention, during `slot`. Clients hear that earlier ones
+    /// have expired, though the spare heights may yet give them the block.
+    pub(crate) fn oldest_for_clients(&self, slot: Slot) -> Slot {
+        self.before(slot, self.retained.saturating_sub(1))
+    }
+
     /// The slots that may be so many steps after `slot`: a later round, or a later height's first.
     pub(crate) fn following(&self, slot: Slot, steps: u64) -> [Slot; 2] {
         let round = slot.saturating_add(steps);

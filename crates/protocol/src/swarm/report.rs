@@ -55,13 +55,14 @@ impl Swarm {
         self.peers.members.may_name(slot, key)
     }
 
-    /// Whether a root's block is known to be past retention: this node or most of its peers have let
-    /// its `slot` expire, or if that is not given, this node has let the block go. Some peer may yet
-    /// have it, and a fetch may be under way.
+    /// Whether a root's block is known to be past retention: its `slot` is that old for this node or
+    /// for most of its peers, or if that is not given, this node had it that long ago. Some peer may
+    /// yet have it, and a fetch may be under way.
     pub fn has_expired(&self, root: Root, slot: Option<Slot>) -> bool {
         let members = &self.peers.members;
-        let is_past = |slot| slot < members.oldest_slot() || self.sync.has_expired(slot, members);
-        slot.map_or_else(|| self.catalog.has_expired(root), is_past)
+        let oldest = members.calendar().oldest_for_clients(members.slot());
+        let is_past = |slot| slot < oldest || self.sync.has_expired(slot, members);
+        slot.map_or_else(|| self.catalog.has_expired(root, oldest), is_past)
     }
 
     /// The header under which the driver may save a block that the chain hands over. There is none if

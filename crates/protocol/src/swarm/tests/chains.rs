@@ -165,14 +165,18 @@ fn a_block_is_kept_for_a_hundred_heights_and_is_then_known_to_have_expired() {
     let root = block.id().root;
     begin(&mut node, HEIGHT + 2, PROPOSER);
     node.during(ms(20), |node| seed(node, &block));
-    node.handle(Input::Slot(HEIGHT + 101 * ROUNDS - 1));
-    assert!(node.swarm().header(root).is_some() && !node.swarm().has_expired(root, None));
+    for (age, is_past) in [(99, false), (100, true), (104, true)] {
+        node.handle(Input::Slot(HEIGHT + (age + 1) * ROUNDS - 1));
+        assert!(node.swarm().header(root).is_some());
+        let told = [None, Some(HEIGHT + 2)].map(|slot| node.swarm().has_expired(root, slot));
+        assert_eq!(told, [is_past; 2], "{age} heights old");
+    }
     node.handle(Input::Slot(HEIGHT + 105 * ROUNDS));
     let swarm = node.swarm();
     assert!(swarm.header(root).is_none() && swarm.has_expired(root, None));
     let unseen = crate::fixture::root(1);
     let told =
-        [None, Some(HEIGHT), Some(HEIGHT + 5 * ROUNDS)].map(|s| swarm.has_expired(unseen, s));
+        [None, Some(HEIGHT), Some(HEIGHT + 6 * ROUNDS)].map(|s| swarm.has_expired(unseen, s));
     assert_eq!(told, [false, true, false]);
 }
 
