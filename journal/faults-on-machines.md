@@ -113,6 +113,9 @@ every chunk that they owed, in 490 of 490 cases. No wrong byte came in 236,807 r
 M2 broke in 3 of 311 cases, and the fault was the new load's. It published only once its calls to `ahead` had returned. Those to a frozen machine hung for a minute, so it offered
 three blocks 29 slots late, and they were rightly refused. It now publishes on time whatever became of those calls. The check is unchanged.
 
+Custody then came to be written past the page cache, so `0d62e80` was tried too: eight validators on four machines, of which two lost power, one with a slow disk. Every check that it exercised held,
+M2 in 98 cases and the read-back in 116. But this kind of power loss keeps direct writes even if they were never synced, so it now shows less about the sync than it did.
+
 ## What is still so
 
 - That machine was cut off while its clock was ahead. `check` wants acknowledged chunks listed even by a
