@@ -98,6 +98,37 @@ Two things went wrong on the way, both in the model link.
 
 What is left: a check's few helpers can be mostly liars by chance. With every busy path a liar's, 9 of 2,400 blocks in the model began with too low an estimate.
 
+### Liars that have a proposer to themselves
+
+Full-length runs under attack had single blocks that were late for everybody: five in the first 118 of `attack-third`. We suspected that day's deletions, opening rates
+and grants. Traces of three such proposers, at 100 and 250 validators, all showed something else. Within 60 ms of publishing, the uplink's estimate fell to between a fifth and a thirtieth of
+the truth. It then climbed by about a tenth in each reading.
+
+"A proposer picks its own paths" had been applied from 1.2 s *before* its turn until 6 s after it. But before its turn a node sends only what it is asked for, and its honest
+subscribers have just left. So the liars were all of its paths, no train could run, and they were believed even if a train had refuted them. The opening rate
+did not help, since the block's first reading was still theirs.
+
+| change | what it stops |
+|---|---|
+| paths are a node's own only while it seeds its block | refuted liars being believed again |
+| around a turn, with no live block, a relayed fall is only a claim | a first lie that no train could check |
+| a block's opening forgets the reading under way | the last lie overturning the opening |
+
+| simulated, 20 blocks | worst block before, s | after | late pairs before | after |
+|---|--:|--:|--:|--:|
+| `attack-third-100`, seed 31011 | 9.07 | 2.55 | 132 | 0 |
+| `attack-tenth`, seed 31007 | 4.13 | 1.89 | 224 | 0 |
+| `attack-third`, seed 31004 | 5.74 | 2.58 | 166 | 0 |
+| `attack-third`, seed 31006 | over 6 | 2.42 | 332 or more | 0 |
+
+These seeds were picked because they failed, and they are few. Three seeds each of `scaled`, `shifting-links` and `few-validators` give the same times as before, to the millisecond.
+
+We also tried believing no relayed fall at all between blocks until a train had borne it out. In the model, a link that had really fallen to a third was then still believed
+at 1.4 times its rate after 5 s.
+
+What is left: a lie that is told earlier, and not checked in time, still stands as the block begins. The block then opens at the least rate, and in the model
+takes about a second to find the link. Liars that are most of a block's first five pieces can also make it compete, which climbs more slowly.
+
 ### What the search found
 
 Seeds 6,000,100 to 6,000,700 falsify estimates and change links. Seven broke a promise, all with 12 validators or fewer.

@@ -81,6 +81,18 @@ enum Event {
     Overloaded(f64),
 }
 
+/// Who picked the paths of a reading of real traffic, which says how far it is believed.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Flow {
+    /// This node did, as a proposer or a receiver.
+    Own,
+    /// Peers did.
+    Relayed,
+    /// Peers did, between blocks and around this node's turn. Honest subscribers have left by then,
+    /// and no train may run to check a claim.
+    AtTurn,
+}
+
 /// A series of trains.
 #[derive(Default)]
 struct Probe {
@@ -112,7 +124,7 @@ pub(super) struct Controller {
     proven: Option<f64>,
     /// Whether trains refuted the last claim that they checked.
     is_misled: bool,
-    /// A fall that has been claimed since then, and was not believed.
+    /// A fall that has been claimed since the last probe began, and was not believed.
     unheeded: Option<f64>,
     /// The reading of real traffic before this one.
     last: Option<Finding>,
@@ -157,6 +169,11 @@ impl Controller {
     pub fn dispute(&self) -> Option<(f64, f64)> {
         let (claim, proven) = (self.unheeded.unwrap_or(self.rate), self.proven?);
         (claim.max(proven) > GROWTH * claim.min(proven)).then_some((claim, proven))
+    }
+
+    /// Whether a claim would have a measured rate to be checked against.
+    fn can_check(&self) -> bool {
+        self.proven.is_some() && self.confidence == Confidence::Measured
     }
 
     /// What real traffic may offer the link.
@@ -239,6 +256,12 @@ impl Controller {
             self.rate = rate / STARTUP_GAIN;
             (self.state, self.confidence) = (State::Startup { best: 0.0 }, Confidence::AtLeast);
         }
+    }
+
+    /// The next reading is the first of a new flow. Says whether another was being read.
+    pub fn end_flow(&mut self) -> bool {
+        self.readings = 0;
+        self.last.take().is_some()
     }
 
     /// Makes the estimate wrong, as if the link had been measured so.
@@ -328,12 +351,12 @@ impl Controller {
 
     /// Takes in a period of real traffic, in which all peers together were `delivered` this rate.
     /// It takes two readings in a row to move the estimate, so that one burst of loss does not. But a
-    /// link that is offered more than its estimate rises on one. `is_relayed` says that peers chose the paths.
+    /// link that is offered more than its estimate rises on one.
     pub fn on_traffic(
         &mut self,
         reading: Option<Reading>,
         delivered: f64,
-        is_relayed: bool,
+        flow: Flow,
     ) -> Option<Finding> {
         let last = self.last.take();
         self.recent.rotate_right(1);
@@ -371,7 +394,13 @@ impl Controller {
         } else {
             Event::Carried(least)
         };
-        if !(is_relayed && self.is_misled) {
+        let is_fall = matches!(event, Event::Overloaded(_));
+        let is_believed = match flow {
+            Flow::Own => true,
+            Flow::AtTurn if is_fall && self.can_check() => false,
+            Flow::Relayed | Flow::AtTurn => !self.is_misled,
+        };
+        if is_believed {
             self.step(event);
         } else if let Event::Overloaded(rate) = event {
             self.unheeded = Some(rate.min(self.rate));

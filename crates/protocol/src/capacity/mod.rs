@@ -26,7 +26,7 @@ mod trains;
 
 use std::time::Duration;
 
-use self::controller::{Controller, State};
+use self::controller::{Controller, Flow, State};
 use self::grants::Grants;
 use self::meter::{Meter, Reading, median};
 use self::prober::{MAX_HELPERS, Prober};
@@ -146,6 +146,8 @@ pub(crate) struct View<'a> {
     pub live_block_ms: f64,
     /// Whether this node has just published, or is about to.
     pub is_proposing: bool,
+    /// Whether it is seeding its own block, and so picks its paths itself.
+    pub is_seeding: bool,
     /// How long after it was due the timer ran.
     pub lateness: Duration,
 }
@@ -195,15 +197,15 @@ impl Gauge {
         (self.delivered_bytes, self.began_at) = (0, now);
     }
 
-    fn end_period(&mut self, now: Time, reading: Option<Reading>, is_relayed: bool) {
+    fn end_period(&mut self, now: Time, reading: Option<Reading>, flow: Flow, may_compete: bool) {
         let span = (now - std::mem::replace(&mut self.began_at, now)).max(PERIOD);
         let delivered = std::mem::take(&mut self.delivered_bytes) as f64 / span.as_secs_f64();
-        let finding = self.controller.on_traffic(reading, delivered, is_relayed);
+        let finding = self.controller.on_traffic(reading, delivered, flow);
         // A queue that even the first pieces met is another flow's.
         if let Some(first) = self.first_pieces.take_if(|_| reading.is_some())
             && median(first.iter().map(|(_, queue)| queue.as_secs_f64()))
                 > Some(STANDING_QUEUE.as_secs_f64())
-            && !is_relayed
+            && may_compete
         {
             self.controller.begin_competing();
         }
@@ -223,6 +225,8 @@ pub(crate) struct Capacity {
     received_bytes: u64,
     /// Whether a block needs the link, so that no train may run.
     is_reserved: bool,
+    /// Until when the uplink's readings tell of this node's own seeds. Later ones tell of relaying.
+    own_until: Time,
     /// By direction.
     delays: [Duration; 2],
     read_at: Time,
@@ -339,6 +343,7 @@ impl Capacity {
             trains: Trains::new(),
             received_bytes: 0,
             is_reserved: false,
+            own_until: Time::ZERO,
             delays: [Duration::ZERO; 2],
             read_at: cx.now,
         }
@@ -448,13 +453,22 @@ impl Capacity {
         self.trains.next(cx)
     }
 
-    /// Offers the uplink this rate at least, until it is seen to be full.
-    pub fn open_at(&mut self, rate: f64) {
-        self.gauges[Direction::Up as usize].controller.open_at(rate);
+    /// This node's own block begins. The uplink is offered this rate at least, until seeds show it to
+    /// be full. Those that it has been relaying to may all be liars, so their word ends here.
+    pub fn open_at(&mut self, now: Time, rate: f64) {
+        let gauge = &mut self.gauges[Direction::Up as usize];
+        if now >= self.own_until && gauge.controller.end_flow() {
+            gauge.restart(now);
+            gauge.queue = Duration::ZERO;
+        }
+        gauge.controller.open_at(rate);
     }
 
     pub fn tick(&mut self, cx: &mut Cx, view: &View) {
         let now = cx.now;
+        if view.is_seeding {
+            self.own_until = now + 2 * PERIOD;
+        }
         let farthest = view.contacts.iter().filter_map(|contact| contact.rtt).max();
         let is_local = farthest.is_some_and(|rtt| rtt < LOCAL_RTT);
         for gauge in &mut self.gauges {
@@ -508,7 +522,13 @@ impl Capacity {
             let reading = gauge.meter.read(self.tuning.reference_share, is_picked);
             let quorum = (view.contacts.len() - view.contacts.len() / 3).min(MIN_PATHS);
             let reading = reading.filter(|reading| reading.paths >= quorum);
-            gauge.end_period(now, reading, direction == Direction::Up && !view.is_proposing);
+            let is_up = direction == Direction::Up;
+            let flow = match view.live_block_bytes {
+                _ if !is_up || now < self.own_until => Flow::Own,
+                0 if view.is_proposing => Flow::AtTurn,
+                _ => Flow::Relayed,
+            };
+            gauge.end_period(now, reading, flow, !is_up || view.is_proposing);
             if direction == Direction::Down && reading.is_none() && !carriers.is_empty() {
                 gauge.controller.on_unread_arrivals();
             }

@@ -100,6 +100,36 @@ fn liars_that_are_all_of_the_busy_paths_mislead_a_relay_only_until_its_next_trai
     }
 }
 
+/// Honest subscribers leave a node whose turn is next, and no train may run then. It is so whether
+/// this is the liars' first try or a train has refuted them, and whenever the next reading is due.
+#[test]
+fn liars_that_have_a_relay_to_themselves_before_its_turn_do_not_slow_its_own_block() {
+    for earlier_blocks in [0, 2] {
+        for seed in 0..8 {
+            let mut model = measured(Model::new(Up, 25.0, QUEUE, seed));
+            (model.link.third, model.is_captured) = (Third::Worse, true);
+            (0..earlier_blocks).for_each(|_| model.block());
+            model.view.is_proposing = true;
+            model.send(ms(2000 + 25 * u64::from(seed)), |_| 0.2);
+            model.propose(model.link.rate / 2.0);
+            for _ in 0..5 {
+                assert_close(&model, 0.8..1.25);
+                model.send(ms(200), |_| 1.0);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_real_fall_between_blocks_is_believed_at_once() {
+    for seed in 0..8 {
+        let mut model = measured(Model::new(Up, 25.0, QUEUE, seed));
+        model.link.rate /= 3.0;
+        model.send(ms(5000), |_| 1.0);
+        assert_close(&model, 0.8..1.25);
+    }
+}
+
 /// With these seeds, most of the few helpers of a checking train are liars.
 #[test]
 fn a_fall_is_borne_out_only_by_the_reference_paths() {

@@ -434,6 +434,7 @@ impl Swarm {
             is_proposing: self.egress.is_capped()
                 || (is_next && !members.is_between_blocks(now, TURN_NOTICE))
                 || (live_block_bytes == 0 && members.may_be_named_soon(now)),
+            is_seeding: self.transfers.is_seeding_block(),
             lateness: now - self.tick_at.min(self.housekeeping_at),
         };
         capacity.tick(&mut self.cx, &view);

@@ -109,7 +109,7 @@ impl Swarm {
                 self.dispersal.on_kept_whole(cx, record, &self.config, &self.peers);
             }
             Signal::Seeding(least_rate) => {
-                self.peers.capacity.open_at(least_rate);
+                self.peers.capacity.open_at(now, least_rate);
                 self.tick_at = now;
             }
             Signal::Spread(block) => {

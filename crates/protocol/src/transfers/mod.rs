@@ -105,6 +105,11 @@ impl Transfers {
         self.memory.iter().any(Transfer::is_seeding)
     }
 
+    /// The same, leaving out items, which trickle.
+    pub fn is_seeding_block(&self) -> bool {
+        self.memory.iter().any(|it| it.is_seeding() && it.label().block().is_some())
+    }
+
     pub fn is_proposer(&self, peer: PeerId, of: Meaning) -> bool {
         matches!(of, Meaning::Block(a) if self.memory.by_alias(a).is_some_and(|t| t.is_proposer(peer)))
     }

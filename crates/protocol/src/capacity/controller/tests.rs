@@ -145,10 +145,10 @@ fn it_takes_two_readings_in_a_row_to_move_an_estimate() {
     {
         let mut controller = controller(Direction::Up, STEADY);
         for reading in [reading, None, reading] {
-            controller.on_traffic(reading, 0.0, false);
+            controller.on_traffic(reading, 0.0, Flow::Own);
             assert_near(controller.rate(), RATE);
         }
-        controller.on_traffic(reading, 0.0, false);
+        controller.on_traffic(reading, 0.0, Flow::Own);
         assert_near(controller.rate(), rate * RATE);
     }
 }
@@ -157,10 +157,10 @@ fn it_takes_two_readings_in_a_row_to_move_an_estimate() {
 fn a_link_that_is_offered_more_than_its_estimate_rises_on_any_reading_but_a_flows_first() {
     for state in [Startup { best: 0.0 }, Steady { calm: CALM_READINGS }] {
         let mut controller = controller(Direction::Up, state);
-        controller.on_traffic(reading(1.05 * RATE, 200.0, 0.0), 0.0, false);
+        controller.on_traffic(reading(1.05 * RATE, 200.0, 0.0), 0.0, Flow::Own);
         assert_near(controller.rate(), RATE);
         controller.state = state;
-        controller.on_traffic(reading(1.1 * RATE, 200.0, 0.0), 0.0, false);
+        controller.on_traffic(reading(1.1 * RATE, 200.0, 0.0), 0.0, Flow::Own);
         assert_near(controller.rate(), 1.1 * RATE);
     }
 }
@@ -169,7 +169,7 @@ fn a_link_that_is_offered_more_than_its_estimate_rises_on_any_reading_but_a_flow
 fn a_short_burst_that_overloads_a_downlink_shows_its_rate_though_the_period_brought_little() {
     let mut controller = controller(Direction::Down, STEADY);
     for _ in 0..2 {
-        controller.on_traffic(reading(RATE / 2.0, 200.0, 0.5), RATE / 8.0, false);
+        controller.on_traffic(reading(RATE / 2.0, 200.0, 0.5), RATE / 8.0, Flow::Own);
     }
     assert_near(controller.rate(), RATE / 2.0);
 }
@@ -178,7 +178,7 @@ fn a_short_burst_that_overloads_a_downlink_shows_its_rate_though_the_period_brou
 fn a_slight_fall_of_a_downlink_takes_a_flow_of_three_readings() {
     let mut controller = controller(Direction::Down, STEADY);
     for rate in [RATE, RATE, 0.8 * RATE] {
-        controller.on_traffic(reading(0.8 * RATE, 200.0, 0.5), 0.0, false);
+        controller.on_traffic(reading(0.8 * RATE, 200.0, 0.5), 0.0, Flow::Own);
         assert_near(controller.rate(), rate);
     }
 }
@@ -186,11 +186,11 @@ fn a_slight_fall_of_a_downlink_takes_a_flow_of_three_readings() {
 #[test]
 fn an_estimate_does_not_fall_below_what_the_link_has_just_delivered() {
     let mut controller = controller(Direction::Up, STEADY);
-    controller.on_traffic(reading(0.9 * RATE, 200.0, 0.0), 0.0, false);
+    controller.on_traffic(reading(0.9 * RATE, 200.0, 0.0), 0.0, Flow::Own);
     for _ in 1..RECENT_PERIODS {
-        controller.on_traffic(reading(0.2 * RATE, 200.0, 0.5), 0.0, false);
+        controller.on_traffic(reading(0.2 * RATE, 200.0, 0.5), 0.0, Flow::Own);
     }
     assert_near(controller.rate(), 0.9 * RATE);
-    controller.on_traffic(reading(0.2 * RATE, 200.0, 0.5), AGREEMENT * 0.6 * RATE, false);
+    controller.on_traffic(reading(0.2 * RATE, 200.0, 0.5), AGREEMENT * 0.6 * RATE, Flow::Own);
     assert_near(controller.rate(), 0.6 * RATE);
 }

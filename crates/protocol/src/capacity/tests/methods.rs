@@ -492,8 +492,22 @@ fn peers_are_not_told_a_guess_at_the_downlink() {
 fn a_proposer_opens_at_the_rate_that_it_is_given_unless_it_knows_a_higher_one() {
     for (rate, offered) in [(UP / 2.0, UP), (3.0 * UP, 3.0 * UP)] {
         let mut node = Node::new();
-        node.capacity.open_at(rate);
+        node.capacity.open_at(node.world.now(), rate);
         node.gain_at(millis(tuning().up_queue_ms));
         assert_near(node.capacity.send_rate(), offered);
     }
+}
+
+#[test]
+fn what_was_read_of_relaying_does_not_overturn_the_opening_of_a_block() {
+    let mut node = Node::in_block();
+    node.view.is_proposing = true;
+    (0..8).for_each(|_| node.period(UP / 10.0, ms(250), 50));
+    assert!(node.capacity.uplink() < UP / 10.0);
+    node.tick(PERIOD / 2);
+    node.carry(UP / 100.0, ms(250), 50);
+    node.capacity.open_at(node.world.now(), UP);
+    node.view.is_seeding = true;
+    node.tick(PERIOD / 2);
+    assert!(node.capacity.send_rate() >= UP);
 }

@@ -107,6 +107,12 @@ impl Model {
         self.idle(ms(4400));
     }
 
+    /// This node's own block begins, and its seeds go to all paths.
+    pub fn propose(&mut self, least_rate: f64) {
+        (self.is_captured, self.view.is_seeding) = (false, true);
+        self.capacity.open_at(self.cx.now, least_rate);
+    }
+
     pub fn idle(&mut self, span: Duration) {
         let burst = ms(250).mul_f64(self.steady).as_micros();
         self.send(span, |now| f64::from((now - Time::ZERO).as_micros() % 250_000 < burst));
