@@ -24,7 +24,7 @@ Every step below came from such a table, and nearly every guess that we had made
 | A far honest challenger dismissed on a liar's claim, just before its chunks came | challengers side by side | `attack-third-100`, 12 seeds | 2.45 | 2.32 |
 | Four chunks in a lane, so that every difference was noise | noise is an eighth of a short lane | `captured-tiny-blocks`, 250 validators | 3.6 | 0.65 |
 | Twenty trials at once, which were granted three downlinks | trials share a fifth of it, until their answer is due | `found-uncheckable-pieces` | 3.4 | 2.8 |
-| Liars in every lane, and nothing to compare with | a lane that brings nothing is in trouble | `junk-within-grants` | 2.72 | 2.61 |
+| Liars in every lane, and nothing to compare with | a lane that brings nothing is in trouble ([since deleted](the-time-to-copy.md#most-of-the-gain-in-p99-was-lost-again)) | `junk-within-grants` | 2.72 | 2.61 |
 | Grants eight times too large: the downlink was still a guess, since trains that lacked a third of their helpers never grew | ask the others for their part | `found-uncheckable-pieces` | 3.2 | 2.7 |
 | The proposer sent 0.6 B again, for entries that refused the block after passing it on | refused seeds go to the back | `found-late-refusals`, 48 validators | 2.40 | 2.08 |
 | Liars in every lane, all equally slow | lanes are judged by the network's pace too | `all-lanes-slow`, 3 seeds | 2.76 | 2.31 |

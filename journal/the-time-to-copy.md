@@ -47,10 +47,23 @@ The same seed and block, run whole:
 | this change alone | 1.80 | 1.88 | 0.8 | 1.27 |
 | with the changes that landed beside it, `78471de` among them | 1.81 | 1.97 | 1.9 | 1.32 |
 | and [more contacts for an overloaded provider](topology.md#two-near-contacts-can-both-be-overloaded) | 1.82 | 1.99 | 2.4 | 1.33 |
+| later changes, and no lane in trouble merely for being empty | 1.79 | **1.91** | 0.9 | 1.27 |
 
-So **`ten-thousand` still misses its must**. Fast receivers are as early as before, at 1.88 s. The late ones are slow members of a few lanes, which are swamped by those who ask them for the lane, and then take it for a flood.
-We suspect the rule of `78471de` that a lane which has brought nothing for 100 ms is withheld, and tries several members at once. Here an honest lane's first chunk can be 300 ms behind another's.
-The rule is meant for the case that no lane flows, and could be kept to it. We have not tested that.
+The late receivers were slow members of a few lanes, which are swamped by those who ask them for the lane. `78471de` took a lane that had brought nothing for twice the grace to be withheld,
+and here an honest lane's first chunk can be 300 ms behind another's. The rule was meant for the case that no lane flows. The network's pace has since come to cover that, so we deleted it.
+The last row also has [fewer dials](earned-grants.md#what-we-broke-on-the-way) and all else that had landed, so it does not show how much of the gain is this rule's.
+
+| without the rule, p99 in ms | seeds | blocks each | change |
+|---|--:|--:|--:|
+| `captured-tiny-blocks` | 8 | 3 | +9 ± 15 |
+| `junk-within-grants`, for which it was made | 6 | 1 | +13 ± 115 |
+| `attack-third-100` | 8 | 3 | -1 ± 31 |
+| `attack-third` | 3 | 1 | +25 ± 79 |
+
+At first one block of `attack-third-100` (seed 5) took 10.6 s. The changed timing had exposed a fault in the link controller: a reading from before the block undid its opening.
+The last two rows are with that reading forgotten, which is a part of what `5de65f8` does.
+
+**`ten-thousand` still misses its must of 1.85 s.** Receivers on faster links have a p99 of 1.85 s, and those on the slowest 1.97. The eight latest are all in one lane.
 
 ## At the other end
 

@@ -400,18 +400,14 @@ impl LaneMonitor {
         let then = now.before(self.grace + link.rtt().unwrap_or_default() / 2);
         let (brought, owed) = self.account(at, then, Progress::healthy, view);
         let most = NEARLY_DONE * f64::from(held.layout().n()) / self.lanes.len() as f64;
-        // Liars may have every lane, and leave nothing to compare with. Items may be waiting behind a block.
-        let is_dry = !self.is_items
-            && lane.count == 0
-            && self.history.front().is_some_and(|it| it.at + self.grace < then);
-        let is_lagging = is_dry
-            || (brought + self.noise < self.tuning.lagging * owed && f64::from(lane.count) < most);
+        let is_lagging =
+            brought + self.noise < self.tuning.lagging * owed && f64::from(lane.count) < most;
         if (is_unheard && now - self.started_at >= millis(self.tuning.probe_after_ms))
             || (is_lagging && now - link.heard_at() > self.grace)
         {
             cx.raise(Signal::Probe(source));
         }
-        let is_withheld = (is_dry || brought < self.tuning.withholding * owed) && !is_unheard;
+        let is_withheld = brought < self.tuning.withholding * owed && !is_unheard;
         // On a full downlink, what one lane gained the others would lose, and they would move in turn.
         let could_gain = is_withheld || !view.is_downlink_full;
         let trouble = if is_withheld { Trouble::Withheld } else { Trouble::Slow };

@@ -38,6 +38,14 @@ fn graced(grace_ms: f64) -> Tuning {
     Tuning { grace_ms, ..strict() }
 }
 
+/// The `least_pace` at which each lane should bring so many chunks in a tick.
+fn least_pace_of(rate: usize) -> f64 {
+    let world = World::new(16);
+    let pace = world.overlays.of(&world.epoch).contacts().cost().pace;
+    let chunk_bytes = Sample::new(SLOT, 1024).layout().chunk_bytes();
+    (4 * rate * chunk_bytes) as f64 / TICK.as_secs_f64() / pace
+}
+
 fn queried(effects: &Effects) -> Vec<PeerId> {
     sorted(pick!(effects.sent(), (peer, Message::Query(_)) => *peer))
 }
@@ -146,18 +154,24 @@ fn lanes_that_keep_pace_with_each_other_blame_nobody() {
 
 #[test]
 fn lanes_that_all_bring_nothing_are_in_trouble_after_twice_the_grace_and_blame_nobody() {
-    let mut rig = Rig::new(graced(100.0));
+    // At this pace a lane owes more than the noise after one tick.
+    let mut rig = Rig::new(Tuning { least_pace: least_pace_of(FULL), ..graced(100.0) });
     assert!(rig.run_with(9, |_| 0).is_empty());
     assert!(queried(&rig.run_with(1, |_| 0)).contains(&rig.others[0]));
     assert_eq!(rig.finish(), []);
 }
 
 #[test]
+fn a_lane_that_has_yet_to_begin_is_not_in_trouble_while_it_owes_only_noise() {
+    let mut rig = Rig::new(graced(100.0));
+    let tested = rig.lane;
+    rig.run_with(NOISE as usize, |lane| usize::from(lane != tested));
+    assert!(rig.run_with(20, |_| 0).is_empty());
+}
+
+#[test]
 fn lanes_that_are_all_far_below_the_networks_pace_are_in_trouble() {
-    let world = World::new(16);
-    let pace = world.overlays.of(&world.epoch).contacts().cost().pace;
-    let chunk_bytes = Sample::new(SLOT, 1024).layout().chunk_bytes();
-    let least_pace = (4 * FULL * chunk_bytes) as f64 / TICK.as_secs_f64() / pace;
+    let least_pace = least_pace_of(FULL);
     for (rate, trouble) in [(FULL, None), (FULL / 2, Some(Trouble::Slow))] {
         let mut rig = Rig::new(Tuning { least_pace, ..strict() });
         rig.run_with(20, |_| rate);
@@ -167,7 +181,7 @@ fn lanes_that_are_all_far_below_the_networks_pace_are_in_trouble() {
 
 #[test]
 fn a_short_lane_moves_for_one_chunk() {
-    let mut rig = Rig::of(32, 128, strict());
+    let mut rig = Rig::of(32, 128, Tuning { least_pace: 0.75, ..strict() });
     let member = queried(&rig.run_with(3, |_| 0)).into_iter().find(|it| rig.others.contains(it));
     let member = member.unwrap();
     assert!(!rig.offer(member, 1).is_empty());
