@@ -58,12 +58,23 @@ The last row also has [fewer dials](earned-grants.md#what-we-broke-on-the-way) a
 | `captured-tiny-blocks` | 8 | 3 | +9 ± 15 |
 | `junk-within-grants`, for which it was made | 6 | 1 | +13 ± 115 |
 | `attack-third-100` | 8 | 3 | -1 ± 31 |
-| `attack-third` | 3 | 1 | +25 ± 79 |
+| `attack-third`, with the fewer dials too | 6 | 1 | **+46 ± 41** |
 
 At first one block of `attack-third-100` (seed 5) took 10.6 s. The changed timing had exposed a fault in the link controller: a reading from before the block undid its opening.
 The last two rows are with that reading forgotten, which is a part of what `5de65f8` does.
 
 **`ten-thousand` still misses its must of 1.85 s.** Receivers on faster links have a p99 of 1.85 s, and those on the slowest 1.97. The eight latest are all in one lane.
+
+What swamps them is dials. When a lane is late for everybody, thousands dial two more of its 220 members. One run each:
+
+| a withheld lane dials ahead | p99 | late pairs | download | `attack-third` | `captured-tiny-blocks` |
+|---|--:|--:|--:|--:|--:|
+| at once | 1.914 | 7 | 1.27 | +46 ± 41 | +11 ± 19 |
+| after two queries in vain | 1.872 | 0 | 1.24 | +28 ± 32 | +54 ± 35 |
+| never | 1.860 | 0 | 1.24 | | |
+
+The attacks are six seeds of one block, in ms against `a31aab6`. Never is not safe, since a provider and a standby that both claim nothing would keep the lane.
+Even then the fastest receivers take 1.84 s, so the rest is upstream.
 
 ## At the other end
 
