@@ -97,6 +97,7 @@ The second pass's two cases were 103 and 104 heights old too, so we had probably
 
 A node now says *expired* from the promised retention on, and keeps the four heights as before. A fast clock can make it say so a slot or two early, but only in place of *missing*, and the search goes on.
 The other way was to put the four heights into the guarantees and the check, which would have weakened both. The check is unchanged. The unit test of the boundary now tries 99, 100 and 104 heights.
+At `fe94361` the four trials of rounds, old blocks and followers were run once more, and 10b held in all 249 cases.
 
 ## What this does not show
 
