@@ -482,7 +482,7 @@ fn list_epochs(
     later.iter().chain([&first]).try_for_each(|set| set.check_rounds(calendar))?;
     let mut addresses = AddressBook::new(first, mailer);
     for set in later {
-        addresses.push(slot, set)?;
+        addresses.push(set)?;
     }
     addresses.expire(calendar.before(slot, calendar.retained()));
     Ok(addresses)

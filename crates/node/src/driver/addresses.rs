@@ -105,14 +105,16 @@ impl AddressBook {
         slot: Slot,
         set: ValidatorSet,
     ) -> Result<Option<Arc<Epoch>>, Error> {
-        if self.given >= MAX_GIVEN_EPOCHS && !self.knows(&set) {
+        let future = self.epochs.iter().filter(|epoch| epoch.first_slot() > slot).count();
+        let is_next = self.epochs.iter().all(|epoch| epoch.first_slot() < set.first_slot);
+        if is_next && (self.given >= MAX_GIVEN_EPOCHS || future >= MAX_FUTURE_EPOCHS) {
             return Err(Error::TooManyEpochs);
         }
         let new_keys = keys_of(&set).filter(|key| !self.keys.contains(key)).count();
         if new_keys > MAX_KEYS.saturating_sub(self.keys.len()) {
             return Err(Error::TooManyKeys);
         }
-        let epoch = self.push(slot, set)?;
+        let epoch = self.push(set)?;
         self.given += usize::from(epoch.is_some());
         Ok(epoch)
     }
@@ -121,8 +123,9 @@ impl AddressBook {
         self.sets.iter().any(|(known, _)| known.matches(set))
     }
 
-    /// Adds the next epoch. It gives none if this one is already known.
-    pub fn push(&mut self, slot: Slot, set: ValidatorSet) -> Result<Option<Arc<Epoch>>, Error> {
+    /// Adds the next epoch. It gives none if this one is already known. No limit applies: a node that
+    /// starts can only guess its slot, and so cannot tell which of its sets are future ones.
+    pub fn push(&mut self, set: ValidatorSet) -> Result<Option<Arc<Epoch>>, Error> {
         set.check()?;
         if self.knows(&set) {
             return Ok(None);
@@ -130,9 +133,6 @@ impl AddressBook {
         let newest = &self.epochs[self.epochs.len() - 1];
         if set.first_slot <= newest.first_slot() {
             return Err(Error::EpochOrder(newest.first_slot()));
-        }
-        if self.epochs.iter().filter(|e| e.first_slot() > slot).count() >= MAX_FUTURE_EPOCHS {
-            return Err(Error::TooManyEpochs);
         }
         let epoch = Arc::new(set.clone().into_epoch(Some(newest)));
         let print = EpochPrint::of(&set);

@@ -253,3 +253,25 @@ async fn a_set_is_refused_with_its_reason() {
     }
     assert!(refusal(set(17)).await.contains("16 future epochs"));
 }
+
+#[tokio::test]
+async fn a_node_starts_however_many_sets_follow_its_newest_block() {
+    let cluster = Cluster::new(2);
+    let set = |nth: Slot| Cluster::set(10 * nth, &cluster.validators);
+    let given = cluster.builder(0).start().unwrap();
+    for nth in 1..=40 {
+        given.set_validators(set(nth)).await.unwrap();
+        given.advance_slot(10 * nth.saturating_sub(10)).await.unwrap();
+    }
+    given.shutdown().await;
+
+    // One finds its sets on its disk, and the other in its roster.
+    let listed = (1..=40).map(set).fold(cluster.builder(1), swell_node::Builder::then);
+    let nodes = [cluster.builder(0), listed].map(|builder| builder.start().unwrap());
+    advance(&nodes, 400).await;
+    ready(&nodes).await;
+    announce(&nodes, &set(41)).await;
+    let bytes = block(1, 10_000);
+    let root = nodes[0].publish(400, bytes.clone()).await.unwrap().root();
+    assert_everywhere(&nodes, root, &bytes).await;
+}
