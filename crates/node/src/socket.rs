@@ -71,6 +71,8 @@ pub struct UdpSocket {
     socket: socket2::Socket,
     state: UdpSocketState,
     local_addr: SocketAddr,
+    /// `state` gives up offload at any refused datagram, and a stranger can cause one.
+    max_segments: usize,
     /// Mostly never touched, so mostly never resident.
     buffers: Vec<u8>,
 }
@@ -94,7 +96,9 @@ impl UdpSocket {
         socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES).ok();
         socket.set_send_buffer_size(SOCKET_BUFFER_BYTES).ok();
         let state = UdpSocketState::new((&socket).into())?;
-        Ok(Self { socket, state, local_addr, buffers: vec![0; BATCH_SIZE * MERGED_BYTES] })
+        let (max_segments, buffers) =
+            (state.max_gso_segments(), vec![0; BATCH_SIZE * MERGED_BYTES]);
+        Ok(Self { socket, state, local_addr, max_segments, buffers })
     }
 
     /// The receive buffer that the kernel granted.
@@ -136,7 +140,7 @@ impl Socket for UdpSocket {
     }
 
     fn max_segments(&self) -> usize {
-        self.state.max_gso_segments()
+        self.max_segments
     }
 
     fn send(&mut self, _now: Instant, burst: Burst<'_>) -> io::Result<()> {
@@ -151,7 +155,18 @@ impl Socket for UdpSocket {
             segment_size: Some(burst.segment_bytes).filter(|&bytes| bytes < burst.bytes.len()),
             src_ip: burst.route.local_ip.filter(|_| self.local_addr.ip().is_unspecified()),
         };
-        self.state.try_send((&self.socket).into(), &transmit)
+        let send = |transmit: &Transmit| self.state.try_send((&self.socket).into(), transmit);
+        let outcome = send(&transmit);
+        let code = outcome.as_ref().err().and_then(io::Error::raw_os_error);
+        if transmit.segment_size.is_none() || !matches!(code, Some(libc::EIO | libc::EINVAL)) {
+            return outcome;
+        }
+        // The fault is the offload's only if the same datagrams can go one by one.
+        for contents in burst.bytes.chunks(burst.segment_bytes) {
+            send(&Transmit { contents, segment_size: None, ..transmit })?;
+        }
+        self.max_segments = 1;
+        Ok(())
     }
 
     fn receive(&mut self, _now: Instant, deliver: &mut dyn FnMut(Route, BytesMut)) -> bool {
@@ -161,5 +176,22 @@ impl Socket for UdpSocket {
                 deliver(burst.route, datagram.into());
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_that_the_kernel_refuses_does_not_turn_offload_off() {
+        let mut socket = UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let segments = socket.max_segments();
+        let route = Route { remote: ([127, 0, 0, 1], 0).into(), local_ip: None };
+        for bytes in [&[0; 100][..], &[0; 300]] {
+            let burst = Burst { route, bytes, segment_bytes: 100 };
+            assert!(socket.send(Instant::now(), burst).is_err());
+        }
+        assert_eq!(socket.max_segments(), segments);
     }
 }

@@ -233,6 +233,10 @@ impl Transport {
                 continue;
             }
             session.flush(now, &mut self.wire);
+            if session.is_runaway() {
+                self.cut_off(now, handle);
+                continue;
+            }
             self.deadline = self.deadline.min(session.deadline());
         }
         self.active = active;

@@ -24,6 +24,10 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How often QUIC's timers are looked at.
 const STEP: Duration = Duration::from_millis(50);
 
+/// A dial that is repeated five times, asked for proof and finished takes less than half of these.
+/// Whoever answers could otherwise draw any number.
+const MAX_DATAGRAMS: usize = 32;
+
 /// What answered a [`probe`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Probed {
@@ -59,10 +63,10 @@ fn handshake(chain: &ChainId, address: SocketAddr) -> io::Result<Probed> {
     let now = Instant::now;
     let (_, mut connection) =
         (endpoint.connect(now(), settings.client(address), address)).map_err(io::Error::other)?;
-    let mut datagram = [0; 2048];
+    let (mut datagram, mut left) = ([0; 2048], MAX_DATAGRAMS);
     while start.elapsed() < PATIENCE {
         connection.handle_timeout(now());
-        transmit(&socket, &mut connection, now())?;
+        transmit(&socket, &mut connection, &mut left)?;
         let bytes = match socket.recv(&mut datagram) {
             Ok(bytes) => datagram[..bytes].into(),
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Err(error),
@@ -82,7 +86,7 @@ fn handshake(chain: &ChainId, address: SocketAddr) -> io::Result<Probed> {
                 Event::Connected => {
                     let (key, took) = (quic::peer_key(&connection), start.elapsed());
                     connection.close(now(), DONE.into(), Bytes::new());
-                    transmit(&socket, &mut connection, now())?;
+                    transmit(&socket, &mut connection, &mut left)?;
                     if quic::version(&connection).is_none() {
                         return Ok(Probed::OtherVersion);
                     }
@@ -99,9 +103,12 @@ fn handshake(chain: &ChainId, address: SocketAddr) -> io::Result<Probed> {
     Ok(Probed::Silent)
 }
 
-fn transmit(socket: &UdpSocket, connection: &mut Connection, now: Instant) -> io::Result<()> {
+fn transmit(socket: &UdpSocket, connection: &mut Connection, left: &mut usize) -> io::Result<()> {
     let mut buffer = Vec::new();
-    while let Some(transmit) = connection.poll_transmit(now, 1, &mut buffer) {
+    while *left > 0
+        && let Some(transmit) = connection.poll_transmit(Instant::now(), 1, &mut buffer)
+    {
+        *left -= 1;
         socket.send(&buffer[..transmit.size])?;
         buffer.clear();
     }

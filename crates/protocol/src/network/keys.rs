@@ -40,6 +40,12 @@ impl SecretKey {
 }
 
 impl PublicKey {
+    /// Whether it takes a secret to sign for this key. For one of small order anybody can, unless the
+    /// check is strict, which that of TLS is not.
+    pub fn has_secret(&self) -> bool {
+        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| !key.is_weak())
+    }
+
     pub(crate) fn signed(&self, statement: &[u8], signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0)

@@ -32,6 +32,8 @@ pub struct Conditions {
     pub delay: Duration,
     pub loss: f64,
     pub mtu: usize,
+    /// The most datagrams in a burst.
+    pub segments: usize,
     random: ChaCha8Rng,
     /// When each is due, from where, to where.
     flying: VecDeque<(Instant, SocketAddr, SocketAddr, Vec<u8>)>,
@@ -115,6 +117,7 @@ impl Network {
             delay: Duration::from_millis(20),
             loss: 0.0,
             mtu: 1500,
+            segments: 64,
             random: ChaCha8Rng::seed_from_u64(0),
             flying: VecDeque::new(),
         };
@@ -303,7 +306,7 @@ impl Socket for Port {
     }
 
     fn max_segments(&self) -> usize {
-        64
+        self.1.lock().unwrap().segments
     }
 
     fn send(&mut self, now: Instant, burst: Burst<'_>) -> io::Result<()> {
