@@ -274,7 +274,16 @@ fn read(path: &Path) -> Result<String, FileError> {
 }
 
 fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    toml::from_str(&read(path)?).map_err(|error| FileError::new(path, error.to_string().trim_end()))
+    let text = read(path)?;
+    // The parser's error quotes the file, which may be a secret that was given by mistake.
+    toml::from_str(&text).map_err(|error| {
+        if text.split_whitespace().count() == 1 {
+            return FileError::new(path, "this looks like a key or a token; give a TOML file");
+        }
+        let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+        let line = 1 + before.filter(|&byte| byte == b'\n').count();
+        FileError::new(path, format!("line {line}: {}", error.message().trim_end()))
+    })
 }
 
 fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {

@@ -29,6 +29,10 @@ const AHEAD_SLOTS: usize = 4;
 /// The most batches of one slot. Its proposer sends about seven a second.
 pub(crate) const MAX_BATCHES: usize = 1024;
 
+/// A few bytes can unpack to a whole space and then prove malformed. After so many batches that could
+/// not be used, no more of their slot are unpacked.
+const MAX_FAILED_BATCHES: usize = 3;
+
 /// What an item takes beside its bytes, when it is indexed: its allocation, and its part of the tables.
 const INDEX_BYTES: usize = 128;
 
@@ -120,6 +124,7 @@ pub struct Packed {
 struct Space {
     used_bytes: usize,
     received: Vec<Batch>,
+    failed_batches: usize,
     /// This node's own items. The first `sent` are in `batches`, and the rest are queued.
     own: Shelf,
     sent: usize,
@@ -131,6 +136,7 @@ impl Space {
         Self {
             used_bytes: 0,
             received: Vec::new(),
+            failed_batches: 0,
             own: Shelf::new(hasher),
             sent: 0,
             batches: Vec::new(),
@@ -322,6 +328,25 @@ impl Cache {
                 false
             }
         }
+    }
+
+    /// The same for a batch that is still packed. All of a slot's blobs together, whatever they hold,
+    /// take no longer than filling its space a few times.
+    pub fn add_blob(&mut self, slot: Slot, blob: &[u8]) -> bool {
+        let (id, max_bytes) = (BatchId::of(blob), self.limits.ahead_bytes);
+        if let Some(space) = self.open(slot) {
+            if space.received.iter().any(|held| held.id() == id) {
+                return false;
+            }
+            if space.failed_batches < MAX_FAILED_BATCHES && space.received.len() < MAX_BATCHES {
+                match Batch::unpack(blob, max_bytes.saturating_sub(space.used_bytes)) {
+                    Ok(batch) => return self.add_batch(slot, batch),
+                    Err(_) => space.failed_batches += 1,
+                }
+            }
+        }
+        self.usage.refused_blobs += 1;
+        false
     }
 
     /// Finds the items that a recipe for this slot refers to, on the current rayon pool.

@@ -18,6 +18,14 @@ const SAMPLE_BYTES: usize = 4096;
 /// Compressing takes as long as sending a few hundredths of the bytes does.
 const MAX_USEFUL_RATIO: f64 = 0.95;
 
+/// Each zstd block may ask for new tables, which take as long as unpacking some kB does. So a column
+/// may have this many blocks, and one more for each so many bytes. zstd's own are 8 to 128 KiB long.
+const FIRST_BLOCKS: usize = 2;
+const BYTES_PER_BLOCK: usize = 4096;
+
+/// What a zstd frame begins with (RFC 8878, 3.1.1).
+const FRAME_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+
 thread_local! {
     // Making either costs as much as packing a small column.
     static COMPRESSOR: RefCell<Compressor<'static>> =
@@ -46,7 +54,9 @@ pub(crate) fn put_column(out: &mut Vec<u8>, bytes: &[u8]) {
 
 /// Appends a column that has been [sampled](ratio) already.
 pub(crate) fn put_sampled_column(out: &mut Vec<u8>, bytes: &[u8], may_compress: bool) {
-    let packed = may_compress.then(|| compress(bytes)).filter(|packed| packed.len() < bytes.len());
+    let packed = may_compress.then(|| compress(bytes));
+    let packed = packed
+        .filter(|packed| packed.len() < bytes.len() && check_frame(packed, bytes.len()).is_ok());
     let stored = packed.as_deref().unwrap_or(bytes);
     put_number(out, bytes.len());
     put_number(out, stored.len());
@@ -63,6 +73,31 @@ pub(crate) fn ratio(bytes: &[u8]) -> f64 {
 
 fn compress(bytes: &[u8]) -> Vec<u8> {
     COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes)).expect("any bytes can be compressed")
+}
+
+/// Checks that `stored` is one zstd frame, with few blocks for the `len` bytes that it unpacks to.
+fn check_frame(stored: &[u8], len: usize) -> Result<(), Malformed> {
+    let mut reader = Reader(stored);
+    let (magic, [flags]) = (reader.array()?, reader.array()?);
+    if magic != FRAME_MAGIC {
+        return Err(Malformed("a column is not a zstd frame"));
+    }
+    let one_segment = usize::from(flags >> 5 & 1);
+    let size_bytes = [one_segment, 2, 4, 8][usize::from(flags >> 6)];
+    let dictionary_bytes = [0, 1, 2, 4][usize::from(flags & 3)];
+    reader.bytes(1 - one_segment + dictionary_bytes + size_bytes)?;
+    for _ in 0..FIRST_BLOCKS + len / BYTES_PER_BLOCK {
+        let [low, middle, high] = reader.array()?;
+        let head = u32::from_le_bytes([low, middle, high, 0]) as usize;
+        let (is_last, is_one_byte_repeated) = (head & 1 == 1, head >> 1 & 3 == 1);
+        reader.bytes(if is_one_byte_repeated { 1 } else { head >> 3 })?;
+        if is_last {
+            let checksum_bytes = if flags & 4 == 0 { 0 } else { 4 };
+            reader.bytes(checksum_bytes)?;
+            return reader.end();
+        }
+    }
+    Err(Malformed("a column has too many zstd blocks"))
 }
 
 /// Lengths, as a column of their low bytes and one of the rest, which is mostly the same few values.
@@ -107,6 +142,7 @@ impl<'a> Column<'a> {
             out.copy_from_slice(self.stored);
             return Ok(());
         }
+        check_frame(self.stored, self.len)?;
         match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(self.stored, out)) {
             Ok(len) if len == self.len => Ok(()),
             _ => Err(Malformed("a column does not unpack to its length")),
@@ -167,5 +203,36 @@ impl<'a> Reader<'a> {
 
     pub fn end(self) -> Result<(), Malformed> {
         if self.0.is_empty() { Ok(()) } else { Err(Malformed("something follows its end")) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A frame of so many blocks, each of which is so many zeros.
+    fn frame(blocks: usize, block_bytes: u32) -> Vec<u8> {
+        let block = |n| (block_bytes << 3 | 1 << 1 | u32::from(n == blocks)).to_le_bytes();
+        FRAME_MAGIC.into_iter().chain([0, 0x58]).chain((1..=blocks).flat_map(block)).collect()
+    }
+
+    #[test]
+    fn a_column_of_many_short_blocks_or_frames_is_not_unpacked() {
+        let unpacks = |stored: &[u8]| Column { len: 1 << 20, stored }.unpack().is_ok();
+        assert!(unpacks(&frame(256, 4096)));
+        assert!(!unpacks(&frame(512, 2048)));
+        assert!(!unpacks(&frame(1, 2048).repeat(512)));
+    }
+
+    #[test]
+    fn what_zstd_makes_of_changing_data_has_few_enough_blocks() {
+        let mut noise = vec![0; 1 << 20];
+        blake3::Hasher::new().finalize_xof().fill(&mut noise);
+        for run in [100, 4096, 8192, 30_000] {
+            let bytes = Vec::from_iter((0..).zip(&noise).map(|(at, byte)| byte >> (at / run % 8)));
+            for len in [0, 1, 300, 5000, 70_000, 1 << 20] {
+                assert_eq!(check_frame(&compress(&bytes[..len]), len), Ok(()));
+            }
+        }
     }
 }

@@ -75,8 +75,9 @@ impl Finder<'_> {
                 let there = start.and_then(|start| block[start..].get(..item.len()));
                 let compared = there.map_or(Err(0), |there| compare(there, item));
                 wasted += match compared {
+                    Ok(()) if start? >= taken => 0,
                     // Bytes that an earlier item has covered are being read again.
-                    Ok(()) => taken.saturating_sub(start?),
+                    Ok(()) => LEAD_COST + taken - start?,
                     Err(bytes) => LEAD_COST + bytes,
                 };
                 compared.ok().and(start).map(|start| (start..start + item.len(), place))
@@ -116,5 +117,21 @@ fn keep(found: &mut Vec<Found>, item: Found) {
     if found[before].0.start >= start && found[found.len() - 1].0.end <= end {
         found.truncate(before);
         found.push(item);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Item;
+
+    #[test]
+    fn short_items_that_match_at_every_byte_are_not_followed_at_every_byte() {
+        let hasher = Hasher::new(&[1; 32]);
+        let (ahead, mut known) = (Shelf::new(hasher), Shelf::new(hasher));
+        known.push(Item::new(&[0; WINDOW_BYTES]));
+        let finder = Finder { hasher, ahead: &ahead, sent: 0, known: &known };
+        let (_, has_skipped) = finder.find(&[0; 100_000]);
+        assert!(has_skipped);
     }
 }

@@ -55,7 +55,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         None if std::io::stdout().is_terminal() && !is_short_text(&bytes) => {
             bail!("the block has {} bytes, not for a terminal; give --out FILE", bytes.len())
         }
-        None => std::io::stdout().write_all(&bytes)?,
+        None => {
+            // At exit the rest of the buffer would be written too, but its error would be lost.
+            let mut out = std::io::stdout().lock();
+            out.write_all(&bytes).and_then(|()| out.flush())?
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -7,6 +7,7 @@ mod get;
 mod init;
 mod items;
 mod join;
+mod log;
 mod publish;
 mod roster;
 mod run;

@@ -9,6 +9,8 @@ use swell_node::{Builder, ConfigFile};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+use crate::log::Log;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -110,12 +112,21 @@ impl Settings {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false);
+    let log = Log::start()?;
+    let writer = log.clone();
+    let lines =
+        tracing_subscriber::fmt::layer().with_writer(move || writer.clone()).with_target(false);
     let lines =
         if args.log_json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
     tracing_subscriber::registry().with(lines).with(args.log).init();
 
-    let config = args.settings.load()?;
+    let outcome = serve(args.settings);
+    log.finish();
+    outcome
+}
+
+fn serve(settings: Settings) -> Result<ExitCode> {
+    let config = settings.load()?;
     swell_node::daemon::run(Builder::from_config(&config)?, &config)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -3,10 +3,15 @@
 //! A connection starts in the strangers' pool, and moves to the trusted pool with its first request
 //! that shows the token. A full pool never refuses a newcomer. It closes its quietest member instead,
 //! so merely holding connections open gains nothing, and a stranger can only displace strangers.
+//!
+//! All connections share a thread. So after its first request a stranger is served only in its turn,
+//! and the turns of all strangers together come at a bounded rate.
 
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -55,6 +60,13 @@ const MAX_HEAD_BYTES: usize = 16 << 10;
 /// Each connection's buffer in each direction. A block moves in few system calls, and all
 /// strangers together can hold 256 MB at the very most.
 const BUFFER_BYTES: usize = 64 << 10;
+
+/// A connection is woken this often for one request that comes in one piece. So much needs no turn,
+/// and a client with the token, or a probe, does not queue behind strangers.
+const FIRST_POLLS: usize = 6;
+
+/// Strangers get so many turns, and then none for so long: about a tenth of the thread.
+const TURNS: (u64, Duration) = (8, Duration::from_millis(1));
 
 /// After a failure to accept, which usually means no descriptors, trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -111,6 +123,32 @@ impl Connection {
         self.evicted.subscribe().wait_for(|&evicted| evicted).await.ok();
     }
 
+    fn is_trusted(&self) -> bool {
+        locked(&self.activity).is_trusted
+    }
+
+    /// Drives its conversation, which has had so many `requests`.
+    async fn take_turns(&self, mut http: Pin<&mut impl Future>, requests: &AtomicUsize) {
+        for polls in 1usize.. {
+            if !self.is_trusted() && (polls > FIRST_POLLS || requests.load(Ordering::Relaxed) > 1) {
+                let mut turns = self.pools.turns.lock().await;
+                *turns += 1;
+                if turns.is_multiple_of(TURNS.0) {
+                    sleep(TURNS.1).await;
+                }
+            }
+            // It is polled once, and this returns when it has asked to be polled again.
+            let mut is_polled = false;
+            let poll_once = poll_fn(|context| match std::mem::replace(&mut is_polled, true) {
+                false => http.as_mut().poll(context).map(|_| true),
+                true => Poll::Ready(false),
+            });
+            if poll_once.await {
+                return;
+            }
+        }
+    }
+
     /// Returns once the client has been silent, or has not read, for too long.
     async fn overdue(&self) -> Shed {
         loop {
@@ -151,6 +189,8 @@ struct Pools {
     capacity: usize,
     strangers: Pool,
     trusted: Pool,
+    /// How many turns strangers have had. They queue for its lock, which is fair.
+    turns: tokio::sync::Mutex<u64>,
     shed: ShedCounts,
 }
 
@@ -178,6 +218,7 @@ pub async fn serve(listener: TcpListener, router: Router, max_pool: usize, node:
         capacity: (descriptors / DESCRIPTORS_PER_CONNECTION).clamp(1, max_pool as u64) as usize,
         strangers: Pool::default(),
         trusted: Pool::default(),
+        turns: Default::default(),
         shed: node.0.shed.clone(),
     });
     let mut tasks = JoinSet::new();
@@ -210,9 +251,18 @@ pub async fn serve(listener: TcpListener, router: Router, max_pool: usize, node:
 async fn converse(socket: Socket, router: Router, node: Node) {
     let connection = socket.connection.clone();
     let router = TowerToHyperService::new(router);
+    let requests = AtomicUsize::new(0);
     let service = service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(connection.clone());
-        router.call(request)
+        // A turn is for one request, however many have been sent ahead.
+        let must_wait = requests.fetch_add(1, Ordering::Relaxed) > 0 && !connection.is_trusted();
+        let answer = router.call(request);
+        async move {
+            if must_wait {
+                tokio::task::yield_now().await;
+            }
+            answer.await
+        }
     });
     let mut http = pin!(
         http1::Builder::new()
@@ -221,7 +271,7 @@ async fn converse(socket: Socket, router: Router, node: Node) {
             .serve_connection(TokioIo::new(socket), service)
     );
     tokio::select! {
-        _ = &mut http => {}
+        () = connection.take_turns(http.as_mut(), &requests) => {}
         reason = connection.overdue() => connection.pools.shed.count(reason),
         // One more poll lets a waiting request write its refusal, if the socket has room.
         () = connection.evicted() => drop(tokio::task::unconstrained(&mut http).now_or_never()),

@@ -109,10 +109,7 @@ impl Stock {
                 Done::Packed(slot, packed.map(|packed| (encode(packed.blob), packed.item_bytes)))
             }
             Work::Unpack(slot, blob) => {
-                match swell_recipe::Batch::unpack(&blob, self.cache.limits().ahead_bytes) {
-                    Ok(items) => _ = self.cache.add_batch(slot, items),
-                    Err(_) => self.refused_blobs += 1,
-                }
+                self.cache.add_blob(slot, &blob);
                 Done::Stored
             }
             Work::Forget(slot) => {
@@ -175,4 +172,24 @@ fn drafted(header: &Header, draft: Option<Draft>) -> Done<Draft> {
 
 fn encode(blob: Bytes) -> Arc<Encoded> {
     Arc::new(swell_codec::encode(blob).expect("a blob is shorter than the longest block"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_whose_blobs_keep_failing_has_no_more_unpacked() {
+        let new = || Stock::new(Settings::default(), 1_000_000, [1; 32]);
+        let (mut proposer, mut receiver) = (new(), new());
+        proposer.cache.queue_ahead(7, &[Item::new(&[1; 100_000])]).unwrap();
+        let blob = proposer.cache.pack_ahead(7, 1_000_000).unwrap().blob;
+        for cut in 1..=10 {
+            receiver.work(Work::Unpack(7, blob.slice(..blob.len() - cut)));
+        }
+        receiver.work(Work::Unpack(7, blob.clone()));
+        assert_eq!((receiver.usage().refused_blobs, receiver.usage().ahead_bytes), (11, 0));
+        receiver.work(Work::Unpack(8, blob));
+        assert!(receiver.usage().ahead_bytes > 0);
+    }
 }

@@ -212,3 +212,23 @@ fn a_chain_can_drive_slots_and_epochs() {
     let status = api.json("GET", "/v1/status", b"");
     assert_eq!([&status["slot"], &status["epoch"], &status["validators"]], [7, 5, 1]);
 }
+
+#[test]
+fn clients_without_the_token_are_answered_at_a_bounded_rate_in_all() {
+    let served = serve(1);
+    let requests =
+        "GET /x HTTP/1.1\r\n\r\n".repeat(99) + "GET /x HTTP/1.1\r\nConnection: close\r\n\r\n";
+    let start = std::time::Instant::now();
+    let strangers = Vec::from_iter((0..50).map(|_| {
+        let mut stream = TcpStream::connect(served.apis[0].0).unwrap();
+        stream.write_all(requests.as_bytes()).unwrap();
+        stream
+    }));
+    for mut stream in strangers {
+        let mut answers = String::new();
+        stream.read_to_string(&mut answers).unwrap();
+        assert_eq!(answers.matches("HTTP/1.1 404").count(), 100);
+    }
+    // A slow machine only makes it longer.
+    assert!(start.elapsed().as_millis() >= 50 * 98 / 8, "{:?}", start.elapsed());
+}

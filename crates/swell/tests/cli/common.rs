@@ -122,6 +122,11 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 impl Running {
+    /// For a command whose log has been given a place.
+    pub fn new(command: &mut Command) -> Self {
+        Self(Some(command.spawn().unwrap()))
+    }
+
     pub fn spawn(command: &mut Command) -> Self {
         Self(Some(command.stderr(Stdio::piped()).spawn().unwrap()))
     }

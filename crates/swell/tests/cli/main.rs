@@ -9,3 +9,4 @@ mod explain;
 mod following;
 mod operating;
 mod roster;
+mod streams;
