@@ -51,7 +51,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// How many slots can be retained. Every retained block needs one of 65,536 aliases.
+    /// How many slots can be retained. Each has a record in memory, and has its header compared with peers'.
     pub const RETENTIONS: RangeInclusive<u64> = RETAINED_SLOTS..=20_000;
 
     /// The defaults: 6 s slots, and room for twice a block of 16 MB.

@@ -46,6 +46,8 @@ pub enum Dropped {
     OversizedHeader,
     /// A third or later root for one slot.
     ExtraRoot,
+    /// An old header with no chunks on the disk, which made room for newer ones.
+    BareHeader,
     /// A header that a peer signed only to keep a block under it.
     StandIn,
     /// A peer's question for an unknown root that made way for its next, before the chain heard of it.

@@ -72,6 +72,11 @@ impl Custody {
         self.blocks.get(&key(id)).map_or(&NOTHING, |stored| &stored.held)
     }
 
+    /// Whether the disk has, has had or is being given any of a block.
+    pub fn knows(&self, id: BlockId) -> bool {
+        self.blocks.contains_key(&key(id))
+    }
+
     /// The chunks of a root that are synced to disk, under any slot.
     pub fn held_of(&self, root: Root) -> IndexSet {
         union(self.of_root(root).map(|stored| &stored.held))

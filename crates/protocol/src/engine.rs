@@ -315,7 +315,7 @@ pub enum ProposerError {
     /// The chain has named another.
     #[error("slot {0} already has another proposer; use a later slot for another round")]
     Taken(Slot),
-    /// The chain has named tens of thousands that have not expired.
+    /// The chain has named tens of thousands for slots that have yet to end.
     #[error("too many proposers are named; name only those of slots that are near")]
     TooMany,
 }

@@ -7,7 +7,7 @@
 mod calendar;
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,10 +15,16 @@ use std::time::Duration;
 use swell_codec::Layout;
 
 pub use self::calendar::Calendar;
-use crate::{Config, Epoch, IndexSet, PeerId, ProposerError, PublicKey, Slot, Time, Validator};
+use crate::{Config, Content, Epoch, IndexSet, PeerId, ProposerError, PublicKey};
+use crate::{Slot, Time, Validator};
 
-/// The most proposers that the chain may name: ten rounds for each of 100 ms heights in ten minutes.
+/// The most proposers that are remembered: ten rounds for each of 100 ms heights in ten minutes. Then the
+/// oldest makes way, if its slot is past. Its block is kept, and can be fetched as one of a missed round can.
 const MAX_TOLD: usize = 1 << 16;
+/// So many of the slots that began last are remembered.
+const RECENT_SLOTS: usize = 8;
+/// Nodes that are in step are taken to be so many rounds apart at most.
+pub(crate) const NEAR_ROUNDS: u64 = 16;
 /// A chain may decide the proposers of this many slots, from the current one on, at any moment.
 const NEAR_SLOTS: Slot = 3;
 /// How far ahead the next turn is looked for. One of 1,000 equal validators has no turn in so many
@@ -49,6 +55,8 @@ pub(crate) struct Membership {
     /// The proposers of the epochs that have no schedule.
     told: BTreeMap<Slot, PublicKey>,
     slot: Slot,
+    /// The slots that began last, from the current one back.
+    recent: VecDeque<Slot>,
     slot_began_at: Time,
     has_seen_slot_begin: bool,
     slot_duration: Duration,
@@ -68,6 +76,7 @@ impl Membership {
             epochs: vec![epoch],
             told: BTreeMap::new(),
             slot,
+            recent: [slot].into(),
             slot_began_at: now,
             has_seen_slot_begin: false,
             slot_duration: config.slot_duration,
@@ -94,6 +103,8 @@ impl Membership {
         let is_new = slot > self.slot || self.slot - slot >= self.least_step_back;
         if is_new {
             self.slot = slot;
+            self.recent.truncate(RECENT_SLOTS - 1);
+            self.recent.push_front(slot);
             self.slot_began_at = now;
             self.has_seen_slot_begin = true;
             self.far_turn.take();
@@ -112,7 +123,11 @@ impl Membership {
             None if epoch.is_none_or(|epoch| epoch.find(&key).is_none()) => {
                 Err(ProposerError::Stranger(slot))
             }
-            None if self.told.len() >= MAX_TOLD => Err(ProposerError::TooMany),
+            None if self.told.len() >= MAX_TOLD
+                && self.told.range(..self.slot).next().is_none() =>
+            {
+                Err(ProposerError::TooMany)
+            }
             None => Ok(()),
         }
     }
@@ -122,6 +137,9 @@ impl Membership {
         let is_news =
             slot >= self.oldest_slot() && self.is_untold(slot) && self.may_name(slot, key).is_ok();
         if is_news {
+            if self.told.len() >= MAX_TOLD {
+                self.told.pop_first();
+            }
             self.told.insert(slot, key);
             self.far_turn.take();
         }
@@ -172,6 +190,20 @@ impl Membership {
     /// The slots whose blocks are relayed as they come.
     pub fn live_slots(&self) -> RangeInclusive<Slot> {
         self.calendar.live(self.slot)
+    }
+
+    /// Whether a live slot is among the first `rounds` of its height, or within so many of one that
+    /// has lately begun. A height may have any number of live slots, but few that are near. Without
+    /// rounds, all are.
+    pub fn is_near(&self, slot: Slot, rounds: u64) -> bool {
+        self.live_slots().contains(&slot)
+            && (slot - self.calendar.before(slot, 0) < rounds
+                || self.recent.iter().any(|begun| begun.abs_diff(slot) <= rounds))
+    }
+
+    /// Whether such a blob of `slot` is kept. A slot may have many of items, and only one recipe.
+    pub fn has_use_for(&self, slot: Slot, blob: &Content) -> bool {
+        self.is_near(slot, if *blob == Content::Items { 1 } else { NEAR_ROUNDS })
     }
 
     /// Whether items may be sent ahead for `slot`: this one, the next round, or the first of a coming

@@ -2,10 +2,10 @@
 //!
 //! Each slot has room for one largest block of items and for one recipe, so a proposer can fill only
 //! its own. A proposer that signs more harms only itself: nodes then hold different ones, and fall
-//! back on the block's chunks.
+//! back on the block's chunks. Only [near](Membership::is_near) slots have any, which bounds the total
+//! however many rounds a height has.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -81,6 +81,9 @@ impl Catalog {
             Err(Refusal::Unwanted(Dropped::StaleHeader))
         } else if is_early || members.proposer(slot) != Some(header.proposer()) {
             Err(Refusal::Early)
+        } else if !members.has_use_for(slot, header.content()) {
+            let is_past = slot < members.slot();
+            Err(if is_past { Refusal::Unwanted(Dropped::StaleHeader) } else { Refusal::Early })
         } else if !has_room {
             Err(Refusal::Unwanted(Dropped::ExtraBlob))
         } else {
@@ -96,9 +99,10 @@ impl Catalog {
         alias
     }
 
-    /// Forgets the blobs of all but the `live` slots, and returns the aliases that they had.
-    pub fn prune_blobs(&mut self, live: RangeInclusive<Slot>) -> IndexSet {
-        let old = self.blobs.extract_if(.., |id, _| !live.contains(&id.slot));
+    /// Forgets the blobs of slots that are no longer near, and returns the aliases that they had.
+    pub fn prune_blobs(&mut self, members: &Membership) -> IndexSet {
+        let old = (self.blobs)
+            .extract_if(.., |id, blob| !members.has_use_for(id.slot, blob.header.content()));
         let aliases = old.map(|(_, record)| record.alias);
         aliases.inspect(|alias| _ = self.ids.remove(alias)).map(u32::from).collect()
     }

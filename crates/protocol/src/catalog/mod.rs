@@ -10,6 +10,7 @@
 mod announcements;
 mod blobs;
 mod retention;
+mod room;
 mod stand_ins;
 mod sync;
 
@@ -23,6 +24,7 @@ use tracing::debug;
 pub(crate) use self::announcements::{Announcements, Meaning};
 pub(crate) use self::blobs::BlobRecord;
 pub(crate) use self::retention::Retention;
+pub(crate) use self::room::NO_ALIAS;
 pub(crate) use self::sync::Sync;
 use crate::blob::Label;
 use crate::cx::Cx;
@@ -40,8 +42,6 @@ const UNASKED_ROOTS: usize = 2;
 /// No more than this many records are taken only because a client asked, beyond one for each retained
 /// slot. Only clients can bring that about, by asking for thousands of further roots.
 const MAX_FOR_CLIENTS: usize = 4096;
-/// With this many records no peer's header is taken. The other aliases are for blobs, and for our own.
-const MAX_RECORDS: usize = 54_000;
 /// So many roots are remembered after their blocks are deleted: a megabyte, and two days of 6 s slots.
 const MAX_DELETED: usize = 1 << 15;
 
@@ -65,7 +65,7 @@ pub(crate) enum Refusal {
 /// Other parts can read a record, and only the catalog changes one.
 pub(crate) struct Record {
     pub header: Header,
-    /// No other record has it, and it is used again only after 65,536 others.
+    /// No other record has it. Where there are very many, it may be [`NO_ALIAS`] until the block moves.
     pub alias: Alias,
     /// False if a later epoch gave the slot to another key. The block can still be fetched by root.
     pub is_scheduled: bool,
@@ -104,6 +104,7 @@ pub(crate) struct Catalog {
     /// What this node's key has signed, as far as is known. It includes slots that are not admitted.
     own: BTreeMap<Slot, Root>,
     last_alias: Alias,
+    room: room::Room,
     /// Earlier slots have expired.
     oldest: Slot,
 }
@@ -180,6 +181,7 @@ impl Catalog {
             blobs: BTreeMap::new(),
             own: BTreeMap::new(),
             last_alias: 0,
+            room: room::Room::default(),
             oldest: 0,
         }
     }
@@ -195,6 +197,7 @@ impl Catalog {
     ) -> Result<Alias, Refusal> {
         let members = &peers.members;
         let is_scheduled = members.proposer(header.slot) == Some(header.proposer);
+        self.give_alias(header.id());
         if let Some(known) = self.get(header.id()) {
             if known.header == header {
                 return Ok(known.alias);
@@ -210,7 +213,7 @@ impl Catalog {
         }
         self.check_timely(&header, is_scheduled, is_requested, members)?;
         let is_for_client = !is_scheduled || self.blocks_of(header.slot).count() >= UNASKED_ROOTS;
-        if self.records.len() >= MAX_RECORDS
+        if (!is_requested && self.is_crowded_out(header.slot, members))
             || (is_for_client && !(is_requested && self.has_use_for(&header, members)))
         {
             return Err(Refusal::Unwanted(Dropped::ExtraRoot));
@@ -263,12 +266,13 @@ impl Catalog {
     fn has_room_for_client(&self, members: &Membership) -> bool {
         let max = MAX_FOR_CLIENTS + members.calendar().retained() as usize;
         let taken = self.records.values().filter(|record| record.is_for_client).count();
-        taken < max && self.records.len() < MAX_RECORDS
+        taken < max
     }
 
     /// Adds a header that this node has just signed.
     pub fn add_own(&mut self, cx: &mut Cx, header: Header, peers: &Peers) {
         self.own.insert(header.slot, header.id().root);
+        self.give_alias(header.id());
         if self.get(header.id()).is_none_or(|known| !known.is_scheduled) {
             self.insert(cx, header, true, peers);
         }
@@ -291,6 +295,7 @@ impl Catalog {
     fn record(&mut self, now: Time, header: Header, is_scheduled: bool) -> &mut Record {
         let known = self.get(header.id()).map(|record| record.alias);
         let alias = known.unwrap_or_else(|| self.take_alias(header.id()));
+        self.room.added += usize::from(known.is_none());
         self.roots.insert((header.id().root, header.slot));
         let record = self.records.entry(header.id()).or_insert(Record {
             header,
@@ -306,16 +311,6 @@ impl Catalog {
         record.is_scheduled = is_scheduled;
         record.is_for_client &= !std::mem::take(&mut record.is_stand_in);
         record
-    }
-
-    /// The next alias that no record has. When the counter wraps, an old alias can still be in use:
-    /// a clock that leapt may have admitted a block of a slot far ahead, which does not expire.
-    fn take_alias(&mut self, id: BlockId) -> Alias {
-        let mut in_turn = (1..=Alias::MAX).map(|step| self.last_alias.wrapping_add(step));
-        let free = in_turn.find(|&alias| self.id_of(alias).is_none());
-        self.last_alias = free.expect("there are fewer records than aliases");
-        self.ids.insert(self.last_alias, id);
-        self.last_alias
     }
 
     fn insert(&mut self, cx: &mut Cx, header: Header, is_scheduled: bool, peers: &Peers) -> Alias {
@@ -397,11 +392,13 @@ impl Catalog {
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!(self.ids.len(), self.records.len() + self.blobs.len());
+        let aliased = self.records.values().filter(|record| record.alias != NO_ALIAS);
+        assert_eq!(self.ids.len(), aliased.count() + self.blobs.len());
         assert_eq!(self.roots.len(), self.records.len());
         for (id, record) in &self.records {
             assert_eq!(*id, record.header.id());
-            assert_eq!(self.id_of(record.alias), Some(*id), "two blocks share an alias");
+            let named = Some(*id).filter(|_| record.alias != NO_ALIAS);
+            assert_eq!(self.id_of(record.alias), named, "two blocks share an alias");
             assert!(!record.is_stand_in || (record.is_for_client && !record.is_scheduled));
         }
         for (id, record) in &self.blobs {

@@ -7,7 +7,7 @@
 
 use swell_codec::Commitment;
 
-use super::{Catalog, MAX_RECORDS, Record};
+use super::{Catalog, Record};
 use crate::membership::Membership;
 use crate::{Config, Header, Time};
 
@@ -41,7 +41,7 @@ impl Catalog {
     fn has_fewer_stand_ins(&self, part: u64, members: &Membership) -> bool {
         let max = (SUPPLIED_PER_SLOT * members.calendar().retained()).min(MAX_SUPPLIED) / part;
         let held = self.iter().filter(|record| record.is_stand_in).count();
-        held < max as usize && self.records.len() < MAX_RECORDS
+        held < max as usize
     }
 
     pub fn sign_stand_in(commitment: Commitment, config: &Config, members: &Membership) -> Header {

@@ -19,7 +19,7 @@ use crate::capacity::Intake;
 use crate::catalog::Record;
 use crate::cx::Cx;
 use crate::links::Link;
-use crate::signal::Shipment;
+use crate::signal::{Alias, Shipment};
 use crate::transfers::Verified;
 use crate::wire::{Hop, Message, Packet, Piece, Stripe};
 use crate::{BlockId, Dropped, IndexSet, Output, PeerId, Time};
@@ -161,6 +161,11 @@ pub(crate) struct Serving {
 impl Serving {
     pub fn ids(&self) -> impl ExactSizeIterator<Item = FollowerId> {
         self.seats.iter().map(|seat| seat.id)
+    }
+
+    /// Our aliases for the blocks that followers are being sent.
+    pub fn aliases(&self) -> impl Iterator<Item = Alias> {
+        self.seats.iter().flat_map(|seat| &seat.feeds).map(|feed| feed.alias)
     }
 
     fn seat(&mut self, id: FollowerId) -> Option<&mut Seat> {

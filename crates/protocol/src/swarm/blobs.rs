@@ -116,8 +116,12 @@ impl Swarm {
         let parity = recipe.parity.saturating_add(holes.ceil() as u32);
         let bytes = recipe.blob.commitment().layout().block_bytes();
         let total = bytes + u64::from(parity) * layout.chunk_bytes() as u64;
-        if total < layout.block_bytes() && self.catalog.recipe_of(block.slot).is_none() {
-            self.seed_blob(block.slot, recipe.blob, Content::Recipe { block, parity });
+        let content = Content::Recipe { block, parity };
+        if total < layout.block_bytes()
+            && self.catalog.recipe_of(block.slot).is_none()
+            && self.peers.members.has_use_for(block.slot, &content)
+        {
+            self.seed_blob(block.slot, recipe.blob, content);
         }
     }
 }

@@ -58,6 +58,7 @@ impl Swarm {
     fn on_follower_message(&mut self, id: FollowerId, message: Message) {
         match message {
             Message::Follow(block, stripe) => {
+                self.catalog.give_alias(block);
                 if let Some(record) = self.catalog.unexpired(block) {
                     let is_live = self.is_live(record);
                     self.serving.on_follow(&mut self.cx, id, (record, is_live), stripe);
@@ -105,7 +106,7 @@ impl Swarm {
     }
 
     fn announce_to(&mut self, id: FollowerId, block: BlockId) {
-        let Some(record) = self.catalog.get(block) else { return };
+        let Some(record) = self.catalog.give_alias(block) else { return };
         let message = Message::Announce(record.alias, Box::new(record.header));
         self.egress.credit(self.cx.now, id.connection(), record.alias, message.wire_bytes());
         self.serving.send(id, message);
@@ -242,6 +243,7 @@ impl Swarm {
         let records = self.catalog.with_root(root).enumerate();
         let records = records.filter(|(age, record)| *age == 0 || awaits(record));
         for id in Vec::from_iter(records.map(|(_, record)| record.header.id())) {
+            self.catalog.give_alias(id);
             let record = self.catalog.get(id).expect("it has just been listed");
             self.transfers.make_room(&mut self.cx, record, env!(self));
             self.on_verdict(id, verdict);

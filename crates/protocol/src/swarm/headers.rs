@@ -1,11 +1,13 @@
 //! Where a peer's header goes: to the catalog, and then to the parts that were waiting for it.
 
+use std::collections::BTreeSet;
+
 use super::Swarm;
 use crate::blob::Label;
-use crate::catalog::{Catalog, Meaning, Refusal};
+use crate::catalog::{Catalog, Meaning, Record, Refusal};
 use crate::signal::{Alias, Signal};
 use crate::transfers::Env;
-use crate::{Dropped, Header, Offence, PeerId};
+use crate::{Dropped, Header, IndexSet, Offence, PeerId};
 
 impl Swarm {
     /// Takes in a header. Its block may go live only if it `may_flow` through the lanes.
@@ -46,6 +48,24 @@ impl Swarm {
         self.catalog.add_stand_in(self.cx.now, own);
         self.cx.raise(Signal::Admitted(own.id()));
         Ok(())
+    }
+
+    /// Has the catalog drop headers and take aliases back. Whatever moves, or is awaited, keeps its own.
+    pub(super) fn make_room(&mut self) {
+        let now = self.cx.now;
+        let moving = self.transfers.aliases().chain(self.serving.aliases());
+        let moving: IndexSet = moving.map(u32::from).collect();
+        let newest = |root| Some(self.catalog.with_root(root).next()?.header.id());
+        let awaited: BTreeSet<_> = self.recovery.requested().filter_map(newest).collect();
+        let is_in_use = |record: &Record| {
+            moving.contains(record.alias.into())
+                || awaited.contains(&record.header.id())
+                || self.egress.caps(now, record.alias)
+        };
+        let is_stored = |id| self.custody.knows(id);
+        let freed = self.catalog.make_room(&mut self.cx, &self.peers.members, is_in_use, is_stored);
+        self.announcements.prune(&freed);
+        self.egress.prune(&freed);
     }
 
     /// The peers that send this node each block unasked: its providers, or with one lane its links.

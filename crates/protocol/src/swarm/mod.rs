@@ -258,7 +258,7 @@ impl Swarm {
         self.custody.prune(cx, first_kept);
         cx.records.prune(first_kept);
         let mut aliases = self.catalog.prune(first_kept);
-        aliases.add_all(&self.catalog.prune_blobs(self.peers.members.live_slots()));
+        aliases.add_all(&self.catalog.prune_blobs(&self.peers.members));
         self.ahead.prune(self.peers.members.live_slots());
         self.announcements.prune(&aliases);
         self.egress.prune(&aliases);

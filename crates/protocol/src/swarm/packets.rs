@@ -93,7 +93,7 @@ impl Swarm {
         self.wake();
     }
 
-    fn on_message(&mut self, peer: PeerId, message: Message) {
+    pub(super) fn on_message(&mut self, peer: PeerId, message: Message) {
         let cx = &mut self.cx;
         let peers = &self.peers;
         match message {
@@ -132,7 +132,9 @@ impl Swarm {
             Message::Stop(block) => self.transfers.on_stop(peer, block),
             Message::Refuse(block) => self.transfers.on_refuse(cx, peer, block),
             Message::Want { block, proofs, chunks } => {
-                match self.transfers.source_for(block, &self.catalog) {
+                let source = self.transfers.source_for(block, &self.catalog).map(|r| r.header.id());
+                source.and_then(|id| self.catalog.give_alias(id));
+                match source.and_then(|id| self.catalog.get(id)) {
                     Some(record) => {
                         self.transfers.on_want(
                             cx,

@@ -12,6 +12,9 @@ impl Swarm {
         while let Some(signal) = self.cx.next_signal() {
             self.on_signal(signal);
         }
+        if self.catalog.is_crowded() {
+            self.make_room();
+        }
     }
 
     /// Takes inputs that a peer sent together as if each had come alone: it finds no signal waiting,
@@ -94,6 +97,7 @@ impl Swarm {
             }
             Signal::ClaimFailed(block, peer) => self.holders.on_claim_failed(now, block.root, peer),
             Signal::Fetch(block, goal) => {
+                self.catalog.give_alias(block);
                 let Some(record) = self.catalog.get(block) else { return };
                 self.transfers.fetch(cx, record, goal, env!(self));
                 self.tick_at = now;

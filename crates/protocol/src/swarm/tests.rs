@@ -6,6 +6,7 @@
 mod accounts;
 mod batches;
 mod blobs;
+mod bounds;
 mod chains;
 mod connections;
 mod epochs;

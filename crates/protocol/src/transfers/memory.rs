@@ -15,6 +15,7 @@ use super::env::Env;
 use super::feeds;
 use super::transfer::Transfer;
 use crate::blob::Label;
+use crate::catalog::NO_ALIAS;
 use crate::cx::Cx;
 use crate::explain::Step;
 use crate::signal::Alias;
@@ -145,7 +146,9 @@ impl Memory {
         purpose: Use,
         env: &Env,
     ) -> Option<&mut Transfer> {
-        if self.by_alias(alias).is_none() {
+        if alias == NO_ALIAS {
+            return None;
+        } else if self.by_alias(alias).is_none() {
             while self.is_full(purpose) {
                 let position = self.least_useful(cx.now, purpose)?;
                 self.close(cx, position, env);
@@ -215,7 +218,7 @@ impl Memory {
         self.entries.retain(|Entry { transfer, .. }| match transfer.label() {
             Label::Block(header) => header.slot >= members.oldest_slot(),
             Label::Blob(header) => {
-                members.live_slots().contains(&header.id().slot)
+                members.has_use_for(header.id().slot, header.content())
                     && transfer.epoch().is_some_and(|epoch| members.has_epoch(epoch.first_slot()))
             }
         });

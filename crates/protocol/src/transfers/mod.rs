@@ -132,6 +132,11 @@ impl Transfers {
         }
     }
 
+    /// Our aliases for all that is in memory.
+    pub fn aliases(&self) -> impl Iterator<Item = Alias> {
+        self.memory.iter().map(Transfer::alias)
+    }
+
     /// Our alias for a block, if it is live.
     pub fn live_alias(&self, id: BlockId) -> Option<Alias> {
         self.memory.get(id).filter(|transfer| transfer.is_live()).map(Transfer::alias)

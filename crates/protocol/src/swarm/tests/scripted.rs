@@ -157,6 +157,10 @@ impl Scripted {
         self.swarm.swarm()
     }
 
+    pub fn swarm_mut(&mut self) -> &mut Swarm {
+        &mut self.swarm
+    }
+
     pub fn status(&self) -> Status {
         self.swarm().status()
     }

@@ -1,0 +1,136 @@
+//! Keeping room in the catalog, however many rounds a chain has and however long it retains them.
+//!
+//! Two things can run out. *Aliases* are needed only by blocks that move, so when most are taken, the
+//! records that have had theirs longest give them back, and get another when they next move.
+//! *Bare* records, of which the disk has nothing, cost a liar only a signature each. When there are
+//! too many, the oldest go, and their slots' headers are from then on taken only for a client.
+//!
+//! A record with custody is never dropped, and is bounded by the disk. Neither remedy waits for a slot
+//! to expire, so a chain that has halted is not kept from going on.
+
+use super::{Catalog, Record};
+use crate::cx::Cx;
+use crate::membership::{Membership, NEAR_ROUNDS};
+use crate::signal::Alias;
+use crate::{BlockId, Dropped, IndexSet, Slot};
+
+/// The alias of a record that has none at present. No piece or announcement carries it.
+pub(crate) const NO_ALIAS: Alias = 0;
+/// With so many aliases taken, some are given back. The rest are used before any of those is again.
+pub(super) const MAX_ALIASED: usize = 56_000;
+/// So many bare records are kept: two roots for each slot of the longest retention, and more.
+pub(super) const MAX_BARE: usize = 48_000;
+/// Room is made for so many at a time.
+pub(super) const BATCH: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Room {
+    /// How many aliases have been given since room was last made.
+    given: usize,
+    /// How many records have been added since the bare ones were last counted.
+    pub added: usize,
+    /// Bare records of earlier slots have been dropped.
+    crowded_before: Slot,
+}
+
+impl Catalog {
+    /// The next alias that nothing has, if there is one. When the counter wraps, an old alias can still
+    /// be in use: a clock that leapt may have admitted a block of a slot far ahead, which does not expire.
+    pub(super) fn take_alias(&mut self, id: BlockId) -> Alias {
+        self.room.given += 1;
+        let free = self.in_turn().find(|&alias| self.id_of(alias).is_none());
+        if let Some(alias) = free {
+            self.last_alias = alias;
+            self.ids.insert(alias, id);
+        }
+        free.unwrap_or(NO_ALIAS)
+    }
+
+    /// All aliases, from the one that was given longest ago.
+    fn in_turn(&self) -> impl Iterator<Item = Alias> + use<> {
+        let last = self.last_alias;
+        (1..=Alias::MAX).map(move |step| last.wrapping_add(step)).filter(|&it| it != NO_ALIAS)
+    }
+
+    /// A block is about to move, so its record needs an alias. It may have given its last one back.
+    pub fn give_alias(&mut self, id: BlockId) -> Option<&Record> {
+        if self.get(id)?.alias == NO_ALIAS {
+            let alias = self.take_alias(id);
+            self.records.get_mut(&id)?.alias = alias;
+        }
+        self.get(id).filter(|record| record.alias != NO_ALIAS)
+    }
+
+    /// Whether headers of this slot have made way, and so are not taken again unasked.
+    pub(super) fn is_crowded_out(&self, slot: Slot, members: &Membership) -> bool {
+        slot < self.room.crowded_before && !is_likely_final(slot, members)
+    }
+
+    /// Whether it is time to [make room](Self::make_room).
+    pub fn is_crowded(&self) -> bool {
+        self.lacks_aliases() || self.may_have_too_many_bare()
+    }
+
+    fn lacks_aliases(&self) -> bool {
+        self.ids.len() >= MAX_ALIASED && self.room.given >= BATCH / 8
+    }
+
+    /// Counting them looks at every record, so it is done the more seldom the more there are.
+    fn may_have_too_many_bare(&self) -> bool {
+        self.records.len() > MAX_BARE && self.room.added >= BATCH.max(self.records.len() / 16)
+    }
+
+    /// Drops bare records and takes aliases back, but for those of blocks that are `in_use`. Returns
+    /// the aliases that are now free.
+    pub fn make_room(
+        &mut self,
+        cx: &mut Cx,
+        members: &Membership,
+        is_in_use: impl Fn(&Record) -> bool,
+        is_stored: impl Fn(BlockId) -> bool,
+    ) -> IndexSet {
+        let mut freed = IndexSet::EMPTY;
+        if self.may_have_too_many_bare() {
+            self.room.added = 0;
+            let bare = self.records.iter().filter(|(id, _)| !is_stored(**id));
+            let excess = bare.clone().count().saturating_sub(MAX_BARE);
+            let may_go = |(id, record): &(&BlockId, &Record)| {
+                let is_owed = record.is_for_all()
+                    && (record.header.proposer == members.key()
+                        || is_likely_final(id.slot, members));
+                !is_owed && !is_in_use(record)
+            };
+            for id in Vec::from_iter(bare.filter(may_go).take(excess).map(|(&id, _)| id)) {
+                let record = self.records.remove(&id).expect("it has just been listed");
+                self.roots.remove(&(id.root, id.slot));
+                self.ids.remove(&record.alias);
+                freed.insert(record.alias.into());
+                self.room.crowded_before = self.room.crowded_before.max(id.slot.saturating_add(1));
+                cx.count_drop(Dropped::BareHeader);
+            }
+        }
+        if self.lacks_aliases() {
+            self.room.given = 0;
+            for alias in self.in_turn() {
+                if self.ids.len() + BATCH <= MAX_ALIASED {
+                    break;
+                }
+                // A block pays for its recipe, by its alias.
+                let id = self.id_of(alias).filter(|id| self.recipe_of(id.slot).is_none());
+                let record = id.and_then(|id| self.records.get_mut(&id));
+                if let Some(record) = record.filter(|record| !is_in_use(record)) {
+                    record.alias = NO_ALIAS;
+                    self.ids.remove(&alias);
+                    freed.insert(alias.into());
+                }
+            }
+        }
+        freed
+    }
+}
+
+/// Whether a slot's block may be its height's: the slot is near, or was the height's last round.
+fn is_likely_final(slot: Slot, members: &Membership) -> bool {
+    members.is_near(slot, NEAR_ROUNDS)
+        || members.last_round(members.calendar().height(slot)) == Some(slot)
+}

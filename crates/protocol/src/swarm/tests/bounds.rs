@@ -1,0 +1,148 @@
+//! What bounds the things that all peers share, over all rounds and slots.
+
+use std::num::NonZeroU64;
+
+use swell_codec::Commitment;
+
+use super::scripted::{ALIAS, Scripted};
+use super::*;
+use crate::{BlobHeader, Content, Roster, Told};
+
+const ROUNDS: Slot = 1000;
+/// Round 0 of height 500.
+const HEIGHT: Slot = 500 * ROUNDS;
+const LIAR: PeerId = PeerId(2);
+
+/// A node among four, on a chain that has rounds and names its proposers.
+fn with_rounds() -> Scripted {
+    let rounds_per_height = NonZeroU64::new(ROUNDS).unwrap();
+    let config = Config { rounds_per_height, slots_follow_clock: false, ..config(ME) };
+    let roster = Roster::new(validators(0..4)).unwrap();
+    Scripted::with(config, Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Told))), HEIGHT)
+        .settled()
+}
+
+fn begin(node: &mut Scripted, slot: Slot, proposer: PeerId) {
+    node.handle(Input::Slot(slot));
+    node.handle(Input::Proposer(slot, key(proposer).public()));
+}
+
+/// A message that has got past the link, whose rate limit would only make the test slow.
+fn hear(node: &mut Scripted, peer: PeerId, message: Message) {
+    node.swarm_mut().one_by_one(peer, [message], |swarm, it| swarm.on_message(peer, it));
+}
+
+fn junk(number: u64) -> Commitment {
+    Commitment::new(100, *root(number as usize).as_bytes()).unwrap()
+}
+
+fn signed(signer: PeerId, slot: Slot, commitment: Commitment) -> Header {
+    Header::sign(&config(signer).chain, &key(signer), slot, commitment)
+}
+
+fn items(signer: PeerId, slot: Slot, commitment: Commitment) -> Arc<BlobHeader> {
+    BlobHeader::sign(&config(signer).chain, &key(signer), slot, commitment, Content::Items).into()
+}
+
+fn takes_a_live_block(node: &mut Scripted, slot: Slot) -> bool {
+    let block = Sample::new(slot, 32);
+    begin(node, slot, PROPOSER);
+    let seen = node.during(ms(2), |node| {
+        node.announce(PROPOSER, &block);
+        node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Seed);
+    });
+    seen.has(&block)
+}
+
+#[test]
+fn blobs_of_many_rounds_do_not_use_up_the_aliases() {
+    let mut node = with_rounds();
+    let rounds = (0..2).flat_map(|height| (0..630).map(move |r| HEIGHT + height * ROUNDS + r));
+    rounds.clone().for_each(|slot| begin(&mut node, slot, PeerId(1 + (slot % 3) as u32)));
+    let mut taken = 0;
+    for nth in 0..160 {
+        for slot in rounds.clone().filter(|slot| slot % 3 == 1) {
+            let blob = items(LIAR, slot, junk(nth));
+            taken += usize::from(node.swarm_mut().admit_blob(&blob).is_ok());
+        }
+        node.run(ms(50));
+    }
+    assert!((160..=5 * 160).contains(&taken), "only the last few rounds have blobs: {taken}");
+    assert!(takes_a_live_block(&mut node, HEIGHT + 2 * ROUNDS + 1));
+}
+
+#[test]
+fn blobs_leave_as_the_rounds_of_one_height_pass() {
+    let mut node = with_rounds();
+    let blobs = (1..100).map(|round| {
+        begin(&mut node, HEIGHT + round, LIAR);
+        let blob = items(LIAR, HEIGHT + round, junk(0));
+        node.say(LIAR, Message::AnnounceBlob(round as u16, blob.clone()));
+        node.run(ms(10));
+        assert!(node.swarm().catalog.blob(blob.id()).is_some());
+        blob.id()
+    });
+    let blobs = Vec::from_iter(blobs);
+    let kept = blobs.iter().filter(|&&id| node.swarm().catalog.blob(id).is_some());
+    assert!(kept.count() < 10);
+}
+
+#[test]
+fn a_disk_with_more_blocks_than_aliases_is_restored_and_served_and_live_blocks_still_come() {
+    let mut node = with_rounds();
+    let first = Sample::new(HEIGHT - 99 * ROUNDS + 1, 32);
+    node.handle(Input::Restored { header: first.header.into(), chunks: set(0..32) });
+    let slots = first.header.slot + 1..first.header.slot + 67_200;
+    for slot in slots.clone() {
+        let header = signed(PROPOSER, slot, junk(slot)).into();
+        node.handle(Input::Restored { header, chunks: set(0..64) });
+    }
+    assert!(takes_a_live_block(&mut node, HEIGHT + 1));
+    assert!(slots.clone().all(|slot| node.swarm().commitment(junk(slot).root()).is_some()));
+
+    // The first has given its alias back.
+    let want = Message::Want { block: first.id(), proofs: IndexSet::EMPTY, chunks: set(0..4) };
+    let is_read = |seen: scripted::Seen| {
+        pick!(seen.outputs, Output::Load(id, _) => *id).contains(&first.id())
+    };
+    assert!(is_read(node.during(ms(400), |node| node.say(LIAR, want))));
+    let loaded = Input::Loaded(first.id(), Ok(first.pieces(&set(0..4))));
+    assert_eq!(node.during(ms(50), |node| node.handle(loaded)).chunks(LIAR), set(0..4));
+}
+
+#[test]
+fn headers_of_failed_rounds_make_way_for_new_ones_while_no_height_passes() {
+    let mut node = with_rounds();
+    let slots = HEIGHT - 40 * ROUNDS..HEIGHT - 10 * ROUNDS;
+    let liar = key(LIAR).public();
+    slots.clone().for_each(|slot| node.handle(Input::Proposer(slot, liar)));
+    let [first, saved, last] = [0, 1, ROUNDS - 1].map(|round| slots.start + round);
+    let header = |slot| signed(LIAR, slot, junk(2 * slot));
+    node.handle(Input::Restored { header: header(saved).into(), chunks: set(0..64) });
+    for slot in slots {
+        let twin = signed(LIAR, slot, junk(2 * slot + 1));
+        hear(&mut node, LIAR, Message::Headers(vec![header(slot), twin]));
+        // The evidence would fill the links, since no time passes.
+        for peer in (1..4).map(PeerId).filter(|_| slot % 100 == 99) {
+            node.connect(peer);
+        }
+    }
+    assert!(node.swarm().catalog.iter().count() < 54_000);
+    assert!(takes_a_live_block(&mut node, HEIGHT + 1));
+
+    let knows = |node: &Scripted, slot| node.swarm().catalog.get(header(slot).id()).is_some();
+    assert!(knows(&node, saved) && knows(&node, last), "custody and a height's last round stay");
+    node.say(LIAR, Message::Headers(vec![header(first)]));
+    assert!(!knows(&node, first), "what has made way cannot push out others");
+    node.handle(Input::Fetch(header(first).id().root, node.now + ms(1000)));
+    node.say(LIAR, Message::Announce(ALIAS, header(first).into()));
+    assert!(knows(&node, first), "but a client can have it");
+}
+
+#[test]
+fn a_chain_can_name_a_proposer_however_many_rounds_are_retained() {
+    let (mut node, liar) = (with_rounds(), key(LIAR).public());
+    (HEIGHT - 66 * ROUNDS..HEIGHT).for_each(|slot| node.handle(Input::Proposer(slot, liar)));
+    assert_eq!(node.swarm().may_name_proposer(HEIGHT + 1, liar), Ok(()));
+    assert!(takes_a_live_block(&mut node, HEIGHT + 1));
+}

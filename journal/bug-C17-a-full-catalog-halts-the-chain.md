@@ -1,0 +1,16 @@
+# C17: a full catalog refuses every new header
+
+**How it showed.** With rounds and 20,000 heights retained, a third of the validators signed a header in each failed round of theirs. At 54,000 the node took no
+more, so no height passed and none expired. With 54,000 real blocks a restart did not help. The table of named proposers had the same fault at 65,536.
+
+**The cause.** The limit came from the aliases, applied to live blocks too, and only the passing of heights gave room back.
+
+**The fix.** Aliases no longer limit the records ([C2](bug-C2-aliases-run-out.md)). Records with custody are never dropped, and the disk bounds them. Of the others about
+48,000 are kept. Then the oldest go, but never a height's last named round, a near slot's block, the node's own, or one that is in memory or awaited. Their slots' headers are afterwards taken only
+for a client, so a liar cannot send them round again. The oldest name of a past slot likewise makes way for a new one.
+
+**Tests.** In `swarm/tests/bounds.rs`: `headers_of_failed_rounds_make_way_for_new_ones_while_no_height_passes`, `a_chain_can_name_a_proposer_however_many_rounds_are_retained`,
+and the test of C2 that restores 67,200 blocks.
+
+**Cost.** Beyond 48,000 headers without chunks, a node no longer seeks custody of the oldest rounds that were not their height's last. Beyond 65,536 names it
+fetches an unknown block of the oldest slots as one of a round that it missed. Memory for headers now grows with the number of blocks on the disk.

@@ -1,0 +1,23 @@
+# C2: one validator aborts all the others by using up their aliases
+
+**How it showed.** A validator that had had 415 rounds within the live heights announced 160 empty blobs for each, and three honest nodes died
+with "there are fewer records than aliases". A node with 67,200 blocks on its disk died in the same way at every start.
+
+**The cause.** Every block and blob held one of 65,536 aliases for as long as it was known. Blobs were bounded for each slot and not in all, a start
+restored blocks with no bound, and `take_alias` asserted that one was free.
+
+**The fix.**
+
+- Blobs are taken and kept only for *near* slots (`Membership::is_near`): the first round of each live height, and the rounds beside the last eight that began.
+  With the shortest slots that is under 14,000 blobs of items and 1,300 recipes, however many rounds a height has. They leave as rounds pass, and not only heights.
+- A record needs an alias only while its block moves. Once 56,000 are taken, those that were given longest ago come back, but for blocks that are in memory, are being sent to a follower,
+  are awaited or are under a cap (`catalog/room.rs`). Such a record gets a new alias when it is next asked for. So all custody is still served.
+- `take_alias` asserts nothing, and memory refuses a block with no alias.
+
+**Tests.** In `swarm/tests/bounds.rs`: `blobs_of_many_rounds_do_not_use_up_the_aliases`, `blobs_leave_as_the_rounds_of_one_height_pass` and
+`a_disk_with_more_blocks_than_aliases_is_restored_and_served_and_live_blocks_still_come`.
+
+**Cost.** Nothing without rounds. With them, a node that is over 16 rounds from a proposer takes its block without its recipe, and items that come over eight rounds late
+are dropped. A block that gives its alias back loses its count of bytes sent. No format or message changes.
+
+**Not taken.** One cap on all blobs: the liar then fills it, and honest proposers get no recipe through. Restoring only 54,000 blocks: the rest were acknowledged.
