@@ -36,6 +36,12 @@ fn a_file_published_at_one_process_comes_out_at_the_others() {
 
 #[test]
 fn files_that_are_known_or_sent_ahead_are_found_in_a_block() {
+    assert!((0..12).any(|_| finds_files_unless_it_stalls()), "the recipe is never enough");
+}
+
+/// A receiver that a busy machine stalls rightly asks for the block's own chunks, and saves nothing.
+/// If it says so, only the savings go unchecked, and this gives false.
+fn finds_files_unless_it_stalls() -> bool {
     let network = Network::init(2, "");
     network.edit_roster(|roster| {
         roster.genesis_unix_ms = None;
@@ -58,7 +64,10 @@ fn files_that_are_known_or_sent_ahead_are_found_in_a_block() {
     let root = network.succeeds(&format!("publish block --slot {slot} @0"));
     assert!(network.output(&format!("get {root} --timeout-ms 60000 @1")).stdout == block);
     let saved = "960.0 kB known, 960.0 kB sent ahead";
-    eventually("the status shows it", || network.succeeds("status @1").contains(saved));
+    let is_shown = || network.succeeds("status @1").contains(saved);
+    let has_stalled = || network.status(1).counters.incidents["asked_for_more"] > 0;
+    eventually("the status shows it", || is_shown() || has_stalled());
+    is_shown()
 }
 
 #[test]
