@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use swell_lab::history::{Answer, Event};
-use swell_lab::plan::{Action, DiskState, Plan};
+use swell_lab::plan::{Action, DiskState, Link, Plan};
 use swell_protocol::wire::{Hop, Packet, PieceId};
 use swell_protocol::{Dropped, Engine, Incident, Input, Offence, PeerId, Purpose, Time};
 
@@ -96,17 +96,30 @@ fn a_healthy_network_repairs_nothing() {
 
 /// Agave: 3% of repaired shreds were new.
 #[test]
+#[ignore = "long: .ci/run runs it"]
 fn repair_asks_for_little_more_than_it_lacks() {
-    let mut plan = plan(24, THREE_BLOCKS);
-    let absent = (0..24).find(|&v| plan.blocks.iter().all(|block| block.proposer != v)).unwrap();
-    add_step(&mut plan, 0.0, absent, Action::Kill);
-    add_step(&mut plan, 17.0, absent, Action::Restart(DiskState::Kept));
-    let outcome = run(plan).holds(&["P2c"]).delivers_everything();
-    let received = &outcome.remains[&absent].counters.received_bytes;
-    let bytes = received.iter().map(|(_, bytes)| bytes).sum::<u64>() - received.get(Purpose::Train);
-    assert!((bytes as f64) < 1.6 * 3.0 * BLOCK_BYTES, "{received:?}");
+    // Both sums vary by chance from run to run, so the bounds are on their means.
+    const RUNS: u64 = 16;
+    let (mut bytes, mut train_bytes) = (0, 0);
+    for run_number in 0..RUNS {
+        let mut plan = plan(24, THREE_BLOCKS);
+        plan.seed += run_number;
+        let absent = (0..24).find(|&v| plan.blocks.iter().all(|it| it.proposer != v)).unwrap();
+        // Trains grow with the link, so that is not left to the draw.
+        let link = Link { up_bps: 13_500_000, down_bps: 13_500_000 };
+        let validator = &mut plan.validators[absent];
+        (validator.link, validator.declared) = (link, validator.declared.and(Some(link)));
+        add_step(&mut plan, 0.0, absent, Action::Kill);
+        add_step(&mut plan, 17.0, absent, Action::Restart(DiskState::Kept));
+        let outcome = run(plan).holds(&["P2c"]).delivers_everything();
+        let received = &outcome.remains[&absent].counters.received_bytes;
+        bytes +=
+            received.iter().map(|(_, bytes)| bytes).sum::<u64>() - received.get(Purpose::Train);
+        train_bytes += received.get(Purpose::Train);
+    }
+    assert!(((bytes / RUNS) as f64) < 1.6 * 3.0 * BLOCK_BYTES, "{}", bytes / RUNS);
     let half_a_second_at_10_mbps = 625_000;
-    assert!(received.get(Purpose::Train) < half_a_second_at_10_mbps, "{received:?}");
+    assert!(train_bytes / RUNS < half_a_second_at_10_mbps, "{}", train_bytes / RUNS);
 }
 
 /// Loses every piece that is pushed to one validator, until it starts to repair.

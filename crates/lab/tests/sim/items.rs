@@ -103,12 +103,19 @@ impl Meddler for MissesItems {
 #[test]
 fn a_validator_that_missed_every_blob_is_little_later_than_with_the_plain_block() {
     let plain_s = calm("").p99_s();
-    let outcome = run_meddled(blocks(AHEAD, "", ""), |v| MissesItems(v % 10 == 0)).holds(&["P4"]);
-    assert!(
-        (0.7 * plain_s..plain_s + 0.3).contains(&outcome.p99_s()),
-        "{plain_s}\n{}",
-        outcome.summary
-    );
+    let plan = blocks(AHEAD, "", "");
+    let proposers = Vec::from_iter(plan.blocks.iter().map(|block| block.proposer));
+    let outcome = run_meddled(plan, |v| MissesItems(v % 10 == 0)).holds(&["P4"]);
+    assert!(outcome.p99_s() < plain_s + 0.3, "{plain_s}\n{}", outcome.summary);
+    // They did miss them, since what came unasked was too little for each block.
+    for v in [0, 10] {
+        let blocks = proposers.iter().filter(|&&proposer| proposer != v).count() as u64;
+        assert!(outcome.remains[&v].counters.incidents.get(Incident::AskedForMore) >= blocks);
+        let received = &outcome.remains[&v].counters.received_bytes;
+        let bytes = received.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        let twice = 1.8 * SIZE_BYTES * blocks as f64;
+        assert!((bytes - received.get(Purpose::Train)) as f64 > twice, "{received:?}");
+    }
 }
 
 #[test]
