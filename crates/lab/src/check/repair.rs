@@ -5,6 +5,7 @@
 //! is starved if it waited at a live node for the whole limit inside one of them.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::Verdict;
@@ -72,18 +73,37 @@ impl<'a> Repair<'a> {
     pub(super) fn everyone_finds_invalid(&self) -> Verdict {
         let facts = self.facts;
         let mut verdict = Verdict::new("P3c", "every node finds an inconsistent block invalid");
-        for (root, origin, _) in facts.published().filter(|(_, origin, _)| !origin.consistent) {
+        for (root, origin, said) in facts.published().filter(|(_, origin, _)| !origin.consistent) {
             if facts.deliveries[origin.block].excuse.is_none() {
                 let start_s = facts.publishes[origin.block].start_s;
                 let present = |node: usize, wait: &Span| {
                     let until_s = wait.start.max(start_s + LIVE_AFTER_S);
                     facts.lives[node].live(start_s - LIVE_BEFORE_S, until_s)
                 };
-                let owed = start_s..facts.expiry_s(origin.block);
+                let owed = start_s..self.end_of_sending(origin, said);
                 self.judge(&mut verdict, root, present, || vec![owed]);
             }
         }
         verdict
+    }
+
+    /// Until when an inconsistent block can be found invalid. That ends with its proposer, if nothing
+    /// shows that k chunks ever left it: no verdict, and not k in anybody else's custody.
+    fn end_of_sending(&self, origin: Origin, said: &RootFacts) -> f64 {
+        let facts = self.facts;
+        let proposer = facts.plan.blocks[origin.block].proposer;
+        let others = || said.dialogues.iter().filter(|&(&node, _)| node != proposer);
+        let has_verdict = others().any(|(_, dialogue)| {
+            dialogue.reports.iter().any(|report| report.answer == Answer::Invalid)
+        });
+        let acks = others().flat_map(|(_, dialogue)| &dialogue.acks);
+        let saved: BTreeSet<u32> =
+            acks.flat_map(|(_, indexes)| indexes.iter().cloned().flatten()).collect();
+        let expiry_s = facts.expiry_s(origin.block);
+        if has_verdict || saved.len() >= origin.k as usize {
+            return expiry_s;
+        }
+        facts.lives[proposer].next_exit_s(facts.publishes[origin.block].start_s).min(expiry_s)
     }
 
     pub(super) fn invalid_spreads(&self) -> Verdict {

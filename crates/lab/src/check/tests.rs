@@ -361,6 +361,19 @@ fn a_node_that_never_finds_a_block_invalid_breaks_p3c_and_p3d() {
 }
 
 #[test]
+fn invalid_is_owed_after_its_proposer_has_gone_only_if_the_block_got_out() {
+    let script = || {
+        let mut script = Script::inconsistent();
+        script.ask(3, T0, 40.0, Answer::Missing).apply(T0 + 6.0, 0, Action::PowerLoss);
+        script
+    };
+    let k = script().k;
+    assert_eq!(script().ack(T0 + 1.0, 1, 0..k - 1).broken(), NONE);
+    assert_eq!(script().ack(T0 + 1.0, 1, 0..k - 1).ack(T0 + 1.0, 2, k..k + 1).broken(), ["P3c"]);
+    assert_eq!(script().ask(4, T0, T0 + 1.0, Answer::Invalid).broken(), ["P3c", "P3d"]);
+}
+
+#[test]
 fn forgetting_a_verdict_breaks_p3e_unless_the_node_restarted() {
     let mut script = Script::inconsistent();
     script.ask(3, T0, T0 + 1.0, Answer::Invalid).ask(3, 30.0, 31.0, Answer::Missing);

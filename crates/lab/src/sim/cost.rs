@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::plan::{Condition, DiskFault};
+
 /// A fixed part, and a part for each byte.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Cost {
@@ -45,6 +47,16 @@ pub(super) const CHECK: Cost = Cost { fixed_us: 0, us_per_mb: 1200 };
 /// Moving a block between a node and its client, over HTTP on loopback.
 pub(super) const HAND_OVER: Cost = Cost { fixed_us: 300, us_per_mb: 700 };
 /// Appending to a file and syncing it.
-pub(super) const SAVE: Cost = Cost { fixed_us: 2000, us_per_mb: 2000 };
+const SAVE: Cost = Cost { fixed_us: 2000, us_per_mb: 2000 };
 /// Reading chunks back and checking them.
 pub(super) const LOAD: Cost = Cost { fixed_us: 300, us_per_mb: 2000 };
+/// How many syncs the signing guard takes, one after another, before a block may be signed.
+pub(super) const GUARD_SYNCS: u32 = 2;
+
+/// Writing so many bytes and syncing them, on a disk that may be slow.
+pub(super) fn save(bytes: usize, condition: &Condition) -> Duration {
+    match condition.disk_fault {
+        Some(DiskFault::Slow(delay)) => SAVE.of(bytes) + delay,
+        _ => SAVE.of(bytes),
+    }
+}

@@ -28,7 +28,7 @@ use super::wire::{TICK, Wire};
 use super::{Stage, cost};
 use crate::chain::Chain;
 use crate::history;
-use crate::plan::{Behaviour, Conduct, DiskFault, Slots};
+use crate::plan::{Behaviour, Conduct, Slots};
 
 /// The engine's invariants are checked once in so many turns, and less often in a large run. A
 /// broken one stays broken for far longer.
@@ -162,10 +162,8 @@ impl Process {
             }
             Output::Save(header, chunks) => {
                 let chunk_bytes = header.commitment.layout().chunk_bytes();
-                let mut takes = cost::SAVE.of(chunks.indexes().len() as usize * chunk_bytes);
-                if let Some(DiskFault::Slow(delay)) = parts.stage.conditions[self.me].disk_fault {
-                    takes += delay;
-                }
+                let bytes = chunks.indexes().len() as usize * chunk_bytes;
+                let takes = cost::save(bytes, &parts.stage.conditions[self.me]);
                 self.use_disk(now, takes, Job::Save(header, chunks));
             }
             Output::Load(block, chunks) => {

@@ -251,8 +251,11 @@ impl World {
         let prepared = node.map(|mut node| node.prepare(block.slot, &given));
         let (hint, recipe_takes) = prepared.unwrap_or_default();
         self.open(index);
-        let takes = cost::HAND_OVER.of(block.size_bytes) + cost::ENCODE.of(block.size_bytes);
-        self.schedule(now + takes + recipe_takes, Task::Publish(index, variants, hint));
+        // The guard syncs while the block is encoded.
+        let guarding = cost::GUARD_SYNCS * cost::save(0, &self.stage.conditions[block.proposer]);
+        let encoding = cost::ENCODE.of(block.size_bytes) + recipe_takes;
+        let takes = cost::HAND_OVER.of(block.size_bytes) + encoding.max(guarding);
+        self.schedule(now + takes, Task::Publish(index, variants, hint));
     }
 
     fn publish(

@@ -130,3 +130,18 @@ fn the_first_blocks_packets_are_sampled_on_all_three_hops() {
     }
     assert!(recorded == 25 && counts.iter().all(|&count| count > 100), "{counts:?}");
 }
+
+#[test]
+fn a_proposers_slow_disk_delays_its_block() {
+    use swell_lab::plan::{Action, DiskFault};
+
+    let p50_s = |delay_ms| {
+        let mut plan = crate::harness::plan(4, "[blocks]\ncount = 1\nsize_mb = 0.05");
+        let slow = DiskFault::Slow(std::time::Duration::from_millis(delay_ms));
+        let proposer = plan.blocks[0].proposer;
+        crate::harness::add_step(&mut plan, 0.0, proposer, Action::SetDiskFault(Some(slow)));
+        plan.steps[0].at -= std::time::Duration::from_secs(1);
+        crate::harness::run(plan).summary.p50_s.unwrap()
+    };
+    assert!(p50_s(500) > p50_s(0) + 0.4);
+}
