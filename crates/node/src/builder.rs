@@ -392,8 +392,8 @@ impl Builder {
         transport.seats = self.following.seats();
         let mut addresses = list_epochs(self.first, later, slot, calendar, mailer.clone())?;
         addresses.upstreams = self.following.upstreams;
-        let epochs = addresses.epochs();
         addresses.brief(&mut transport);
+        let epochs = addresses.epochs();
 
         let workers = Workers::new(Arc::new(store), mailer.clone(), self.coding_threads.max(1))?;
         let stock = Stock::new(self.items, max_block_bytes, config::random_bytes());

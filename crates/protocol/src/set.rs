@@ -128,6 +128,10 @@ impl IndexSet {
         }
     }
 
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.0.capacity() * size_of::<u64>()
+    }
+
     fn word(&self, at: usize) -> u64 {
         self.0.get(at).copied().unwrap_or(0)
     }

@@ -16,6 +16,9 @@ use crate::shelf::{Hasher, Shelf, WINDOW_BYTES};
 const WASTE_PER_BYTE: usize = 16;
 /// Following a lead costs as much as comparing this many bytes, since it waits for memory.
 const LEAD_COST: usize = 128;
+/// An item that overlaps another may be there at every byte, and what is kept of such items costs
+/// time again in the recipe. Honest items seldom overlap, so there is one for each 64 bytes at most.
+const OVERLAP_COST: usize = 64 * WASTE_PER_BYTE;
 /// What a span may waste before it has passed anything.
 const FIRST_CREDIT: usize = 64 << 10;
 /// A shorter item may be a common word within another, so the window goes on through it.
@@ -77,7 +80,7 @@ impl Finder<'_> {
                 wasted += match compared {
                     Ok(()) if start? >= taken => 0,
                     // Bytes that an earlier item has covered are being read again.
-                    Ok(()) => LEAD_COST + taken - start?,
+                    Ok(()) => OVERLAP_COST + taken - start?,
                     Err(bytes) => LEAD_COST + bytes,
                 };
                 compared.ok().and(start).map(|start| (start..start + item.len(), place))
@@ -131,7 +134,7 @@ mod tests {
         let (ahead, mut known) = (Shelf::new(hasher), Shelf::new(hasher));
         known.push(Item::new(&[0; WINDOW_BYTES]));
         let finder = Finder { hasher, ahead: &ahead, sent: 0, known: &known };
-        let (_, has_skipped) = finder.find(&[0; 100_000]);
-        assert!(has_skipped);
+        let (found, has_skipped) = finder.find(&[0; 1 << 20]);
+        assert!(has_skipped && found.len() < (1 << 20) / 60, "{}", found.len());
     }
 }

@@ -11,13 +11,16 @@ use std::time::{Duration, Instant};
 use swell_protocol::{Epoch, PeerId, PublicKey, Slot};
 
 use super::inbox::Mailer;
-use super::workers::Crew;
 use crate::prints::EpochPrint;
 use crate::transport::Transport;
 use crate::{Error, MAX_FUTURE_EPOCHS, Upstream, ValidatorSet};
 
-/// One slow name server must not hold up every dial.
-const LOOKUP_THREADS: usize = 4;
+/// A validator can make its own name server as slow as it likes. So each lookup has a thread of its
+/// own, and there is room for a third of a large roster. Each also takes a descriptor.
+const MAX_LOOKUPS: usize = 512;
+
+/// A name whose last lookup was overdue is looked up again only while fewer than this are under way.
+const MAX_SLOW_LOOKUPS: usize = 64;
 
 /// A lookup cannot be cancelled, but after this long its dial goes on without it.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
@@ -46,7 +49,11 @@ pub struct AddressBook {
     /// How often each validator that is about to move has been dialled.
     movers: BTreeMap<PeerId, usize>,
     names: BTreeMap<PeerId, Name>,
-    lookups: Option<Crew>,
+    /// The addresses that the welcome epochs give as numbers.
+    numeric: HashSet<SocketAddr>,
+    /// How many lookups are under way.
+    lookups: usize,
+    look_up: fn(&str, bool, usize) -> Option<SocketAddr>,
     mailer: Mailer,
 }
 
@@ -55,8 +62,9 @@ struct Name {
     address: Option<SocketAddr>,
     /// Each dial tries the next of a name's addresses.
     dials: usize,
-    /// There is one lookup for each peer at most, which bounds their queue.
+    /// There is one lookup for each peer at most.
     looking: bool,
+    was_slow: bool,
     /// The key of the dial that waits for the lookup, and until when.
     waiting: Option<(PublicKey, Instant)>,
 }
@@ -86,7 +94,9 @@ impl AddressBook {
             sets: vec![(first, print)],
             movers,
             names,
-            lookups: None,
+            numeric: HashSet::new(),
+            lookups: 0,
+            look_up,
             mailer,
         }
     }
@@ -169,13 +179,18 @@ impl AddressBook {
     }
 
     /// Tells the transport which validators are welcome. At a follower, none is.
-    pub fn brief(&self, transport: &mut Transport) {
+    pub fn brief(&mut self, transport: &mut Transport) {
         let epochs = if self.upstreams.is_empty() { &self.epochs[self.expired..] } else { &[] };
         let validators = epochs.iter().flat_map(|epoch| epoch.roster().validators());
-        let mut addresses: HashSet<_> =
+        self.numeric =
             validators.filter_map(|validator| validator.address.as_ref()?.parse().ok()).collect();
-        addresses.extend(self.names.values().filter_map(|name| name.address));
-        transport.admit(epochs.to_vec(), addresses);
+        transport.admit(epochs.to_vec(), self.listed());
+    }
+
+    /// Where they are, as far as that is known.
+    fn listed(&self) -> HashSet<SocketAddr> {
+        let found = self.names.values().filter_map(|name| name.address);
+        self.numeric.iter().copied().chain(found).collect()
     }
 
     /// Where to dial a validator. If a future epoch gives it another address, it may or may not have
@@ -216,34 +231,41 @@ impl AddressBook {
         if let Ok(address) = address.parse() {
             return transport.dial(peer, key, address);
         }
-        if self.lookups.is_none() {
-            self.lookups = Crew::new("lookup", LOOKUP_THREADS, 0, usize::MAX).ok();
-        }
         let name = self.names.entry(peer).or_default();
-        let Some(lookups) = &self.lookups else { return transport.fail_dial(peer) };
-        name.waiting.get_or_insert((key, Instant::now() + LOOKUP_PATIENCE));
-        if std::mem::replace(&mut name.looking, true) {
+        let deadline = Instant::now() + LOOKUP_PATIENCE;
+        name.waiting.get_or_insert((key, deadline));
+        if name.looking {
             return;
         }
-        let (mailer, turn) = (self.mailer.clone(), name.dials);
+        let (mailer, turn, look_up) = (self.mailer.clone(), name.dials, self.look_up);
         let dual_stack = transport.socket().local_addr().is_ipv6();
-        lookups.spawn(move || {
+        let lookup = move || {
             let found = look_up(&address, dual_stack, turn);
+            let was_slow = Instant::now() > deadline;
             mailer.send_blocking(move |driver| {
                 let (addresses, transport) = (&mut driver.addresses, &mut driver.transport);
+                addresses.lookups -= 1;
                 let name = addresses.names.entry(peer).or_default();
                 let changed = found.is_some() && found != name.address;
                 if found.is_none() && name.dials == 0 {
                     tracing::warn!(address, "cannot resolve a validator's name; check the roster");
                 }
-                (name.address, name.dials, name.looking) =
-                    (found.or(name.address), turn + 1, false);
+                (name.address, name.dials, name.looking, name.was_slow) =
+                    (found.or(name.address), turn + 1, false, was_slow);
                 name.release(peer, transport);
                 if changed {
-                    addresses.brief(transport);
+                    transport.list(addresses.listed());
                 }
             });
-        });
+        };
+        let most = if name.was_slow { MAX_SLOW_LOOKUPS } else { MAX_LOOKUPS };
+        let thread = std::thread::Builder::new().name("swell-lookup".into());
+        if self.lookups < most && thread.spawn(lookup).is_ok() {
+            name.looking = true;
+            self.lookups += 1;
+        } else {
+            name.release(peer, transport);
+        }
     }
 }
 
@@ -290,6 +312,36 @@ mod tests {
             assert!(transport.poll_input().is_none());
             addresses.expire_lookups(Instant::now() + LOOKUP_PATIENCE, &mut transport);
             assert!(matches!(transport.poll_input(), Some(Input::Disconnected(PeerId(0)))));
+        }
+    }
+
+    #[test]
+    fn names_that_hang_do_not_hold_up_the_lookup_of_another() {
+        static RESOLVER: std::sync::RwLock<()> = std::sync::RwLock::new(());
+        let validator = |n: u8| Validator {
+            key: SecretKey::from_bytes([n; 32]).public(),
+            address: Some(if n < 100 { "hung:7400" } else { "sound:7400" }.into()),
+            stake: 1,
+            up_mbps: None,
+            down_mbps: None,
+            region: None,
+        };
+        let roster = Roster::new((0..=100).map(validator).collect()).unwrap();
+        let (mailer, mut inbox) = inbox::channel().unwrap();
+        let mut addresses = AddressBook::new(ValidatorSet::new(0, roster, [0; 32]), mailer);
+        addresses.look_up = |name, _, _| {
+            drop(name.starts_with("hung").then(|| RESOLVER.read()));
+            None
+        };
+        let _hung = RESOLVER.write();
+        let socket = UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let key = SecretKey::from_bytes([200; 32]);
+        let mut transport = Transport::new(&ChainId::named("test"), &key, Box::new(socket));
+        (0..=100).for_each(|peer| addresses.dial(0, PeerId(peer), &mut transport));
+        let start = Instant::now();
+        while inbox.next().is_none() {
+            assert!(start.elapsed().as_secs() < 60, "no answer came");
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
 }

@@ -14,6 +14,7 @@
 //! | `budget` | token buckets, and what may be sent while the upload is capped |
 //! | `session` | one connection's stages and timers |
 //! | `path` | what to do with packets that a path cannot carry |
+//! | `inputs` | when packets are decoded, and what they keep in memory |
 //! | `probe` | how to ask who is at an address |
 //! | `wire` | the count of bytes and drops |
 
@@ -22,6 +23,7 @@ mod budget;
 mod endpoint;
 mod gate;
 mod handshake;
+mod inputs;
 mod path;
 mod probe;
 mod quic;
@@ -50,6 +52,7 @@ use budget::{Budget, Priority, Rate};
 use endpoint::Endpoint;
 use gate::Gate;
 use handshake::Dial;
+use inputs::Inputs;
 use path::LinkTrust;
 pub use probe::{Probed, probe};
 use quic::QuicClock;
@@ -102,7 +105,7 @@ pub struct Transport {
     /// No session's deadline is earlier.
     deadline: Time,
     /// The driver empties it after every batch.
-    inputs: VecDeque<Input>,
+    inputs: Inputs,
     batch: Vec<(Route, BytesMut)>,
     scratch: BytesMut,
     trust: LinkTrust,
@@ -132,7 +135,7 @@ impl Transport {
             backlog_since: None,
             active: Vec::new(),
             deadline: Time::NEVER,
-            inputs: VecDeque::new(),
+            inputs: Inputs::default(),
             batch: Vec::new(),
             scratch: BytesMut::new(),
             trust: LinkTrust::default(),
@@ -143,6 +146,11 @@ impl Transport {
     /// Says whose keys are welcome, and which addresses come first in a flood.
     pub fn admit(&mut self, epochs: Vec<Arc<Epoch>>, addresses: HashSet<SocketAddr>) {
         self.epochs = epochs;
+        self.gate.set_listed(addresses);
+    }
+
+    /// Changes only which addresses come first.
+    pub fn list(&mut self, addresses: HashSet<SocketAddr>) {
         self.gate.set_listed(addresses);
     }
 
@@ -230,6 +238,11 @@ impl Transport {
             session.listed = false;
             if session.charge_quic_frames(now.time).is_err() {
                 self.cut_off(now, handle);
+                continue;
+            }
+            if session.check_acknowledgements(now.time).is_err() {
+                // It may only be cut off from the network, which is nothing to warn of.
+                self.lose(now, handle, OVER_ALLOWANCE);
                 continue;
             }
             session.flush(now, &mut self.wire);

@@ -9,10 +9,14 @@ use crate::wire::{Message, Packet};
 const WINDOW: usize = 32;
 /// A peer that lets this many messages pile up is not listening, and loses the link.
 const MAX_QUEUED: usize = 512;
+/// So does one for which so many bytes of sets wait. One message can have 16 kB of them.
+pub(super) const MAX_QUEUED_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub(super) struct Control {
     outgoing: VecDeque<(Message, Progress)>,
+    /// What the sets in `outgoing` take.
+    queued_bytes: usize,
     /// The number of the first of `outgoing`.
     oldest: u16,
     /// Messages from `expected` on, with holes.
@@ -30,8 +34,10 @@ enum Progress {
 impl Control {
     /// Queues a message, unless the queue is full.
     pub fn push(&mut self, message: Message) -> bool {
-        let room = self.outgoing.len() < MAX_QUEUED;
+        let queued_bytes = self.queued_bytes + set_bytes(&message);
+        let room = self.outgoing.len() < MAX_QUEUED && queued_bytes <= MAX_QUEUED_BYTES;
         if room {
+            self.queued_bytes = queued_bytes;
             self.outgoing.push_back((message, Progress::Waiting));
         }
         room
@@ -39,6 +45,10 @@ impl Control {
 
     pub fn backlog(&self) -> usize {
         self.outgoing.len()
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.queued_bytes
     }
 
     pub fn undelivered_bytes(&self) -> usize {
@@ -74,7 +84,10 @@ impl Control {
                 *progress = if arrived { Progress::Delivered } else { Progress::Waiting };
             }
         }
-        while self.outgoing.pop_front_if(|(_, state)| *state == Progress::Delivered).is_some() {
+        while let Some((message, _)) =
+            self.outgoing.pop_front_if(|(_, state)| *state == Progress::Delivered)
+        {
+            self.queued_bytes -= set_bytes(&message);
             self.oldest = self.oldest.wrapping_add(1);
         }
     }
@@ -111,5 +124,14 @@ impl Control {
 
     fn position(&self, number: u16) -> Option<usize> {
         (number.wrapping_sub(self.expected) as i16).try_into().ok()
+    }
+}
+
+/// What a message's sets take in memory, which may be a thousand times what they take in a packet.
+fn set_bytes(message: &Message) -> usize {
+    match message {
+        Message::Holding(_, set) | Message::Sync { known: set, .. } => set.memory_bytes(),
+        Message::Want { proofs, chunks, .. } => proofs.memory_bytes() + chunks.memory_bytes(),
+        _ => 0,
     }
 }

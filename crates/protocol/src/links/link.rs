@@ -127,6 +127,11 @@ impl Link {
         self.control.backlog()
     }
 
+    /// What their sets take in memory.
+    pub fn backlog_bytes(&self) -> usize {
+        self.control.queued_bytes()
+    }
+
     /// Asks the peer for a sign of life, unless one is already awaited.
     pub fn probe(&mut self, now: Time) {
         if self.probe_at == Time::NEVER {

@@ -54,6 +54,8 @@ const REQUESTS_PER_S: f64 = 200.0;
 const REQUEST_BURST: Duration = Duration::from_secs(2);
 /// While this many messages wait to go to a peer, its further requests are not taken.
 const MAX_BACKLOG: usize = 64;
+/// Nor while their sets take so much. The rest of the queue has room for the answers to one window.
+const MAX_BACKLOG_BYTES: usize = control::MAX_QUEUED_BYTES / 2;
 
 /// What is remembered of dialling a validator, whether it is connected or not.
 #[derive(Default)]
@@ -345,7 +347,8 @@ impl Links {
             let price: usize = messages.iter().map(|(_, message)| message.price()).sum();
             // A peer that declines our messages may be waiting for us to take its own.
             let is_backed_up = !messages.is_empty()
-                && session.link.backlog() >= MAX_BACKLOG
+                && (session.link.backlog() >= MAX_BACKLOG
+                    || session.link.backlog_bytes() >= MAX_BACKLOG_BYTES)
                 && session.link.unanswered_probes() == 0;
             if is_backed_up || !session.requests.try_spend(cx.now, price.max(1)) {
                 cx.count_drop(Dropped::FloodMessage);

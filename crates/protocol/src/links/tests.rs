@@ -247,6 +247,25 @@ fn a_peer_whose_answers_pile_up_is_asked_to_wait_and_at_last_loses_its_link() {
 }
 
 #[test]
+fn long_sets_fill_a_link_sooner_than_other_messages_and_only_until_they_are_delivered() {
+    let block = crate::BlockId { slot: 1, root: "01".repeat(32).parse().unwrap() };
+    let holding = Message::Holding(block, (0..crate::IndexSet::LIMIT).into());
+    let mut world = one_link();
+    for _ in 0..100 {
+        world.peers.links.send(&mut world.cx, PEER, holding.clone());
+        tend(&mut world);
+    }
+    let mut send = |bytes| {
+        for _ in 0..bytes / (crate::IndexSet::LIMIT as usize / 8) {
+            world.peers.links.send(&mut world.cx, PEER, holding.clone());
+        }
+        (world.peers.links.get(PEER).is_some(), receive(&mut world, 0, true, Some(holding.clone())))
+    };
+    assert_eq!(send(MAX_BACKLOG_BYTES), (true, false));
+    assert_eq!(send(control::MAX_QUEUED_BYTES), (false, false));
+}
+
+#[test]
 fn two_peers_that_both_have_a_backlog_do_not_wait_for_each_other_for_ever() {
     let mut ends = [one_link(), one_link()];
     for end in &mut ends {

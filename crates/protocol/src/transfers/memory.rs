@@ -194,7 +194,7 @@ impl Memory {
             let fellows =
                 self.iter().filter_map(items_of).filter(|&slot| Some(slot) == items_of(transfer));
             let fellows = Reverse(fellows.count());
-            (use_of(transfer), is_awaited, transfer.is_unsaved(), fellows, transfer.used_at())
+            (use_of(transfer), fellows, is_awaited, transfer.is_unsaved(), transfer.used_at())
         };
         let positions = self.iter().enumerate().filter(|(_, transfer)| may_go(transfer));
         positions.min_by_key(|(_, transfer)| worth(transfer)).map(|(position, _)| position)

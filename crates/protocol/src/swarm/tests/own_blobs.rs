@@ -53,6 +53,27 @@ fn a_blob_is_served_to_a_peer_that_asks_for_its_chunks_or_a_proof() {
 }
 
 #[test]
+fn headers_of_blobs_that_never_come_push_out_no_finished_blob_of_another_slot() {
+    let (mut node, signer) = (Scripted::ready(4, SLOT), config(PROPOSER));
+    let sign = |slot, items: &Sample| {
+        BlobHeader::sign(&signer.chain, &signer.key, slot, items.header.commitment, Content::Items)
+    };
+    let items = Sample::new(1, 32);
+    let block = sign(SLOT, &items).id();
+    node.during(ms(500), |node| {
+        node.say(PROPOSER, Message::AnnounceBlob(ALIAS, sign(SLOT, &items).into()));
+        node.send_chunks(PROPOSER, &items, &set(0..32), crate::wire::Hop::Seed);
+    });
+    for tag in 0..crate::MAX_ITEM_BLOBS as u16 {
+        let blob = sign(SLOT + 1, &Sample::new(u64::from(tag) + 2, 1));
+        node.say(PROPOSER, Message::AnnounceBlob(ALIAS + 1 + tag, blob.into()));
+        node.run(ms(45));
+    }
+    let want = Message::Want { block, proofs: IndexSet::EMPTY, chunks: set(5..7) };
+    assert_eq!(node.during(ms(100), |node| node.say(PEER, want)).chunks(PEER), set(5..7));
+}
+
+#[test]
 fn items_pay_for_their_headers_although_peers_have_used_up_the_overhead() {
     let mut node = Scripted::ready(16, MY_SLOT);
     let seen = node.during(ms(0), |node| {
