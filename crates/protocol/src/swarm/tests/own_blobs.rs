@@ -58,17 +58,20 @@ fn headers_of_blobs_that_never_come_push_out_no_finished_blob_of_another_slot() 
     let sign = |slot, items: &Sample| {
         BlobHeader::sign(&signer.chain, &signer.key, slot, items.header.commitment, Content::Items)
     };
+    let announce = |node: &mut Scripted, tag: u16| {
+        let blob = sign(SLOT + 1, &Sample::new(u64::from(tag) + 1, 1));
+        node.say(PROPOSER, Message::AnnounceBlob(ALIAS + tag, blob.into()));
+        node.run(ms(45));
+    };
+    let last = crate::MAX_ITEM_BLOBS as u16;
+    (1..last).for_each(|tag| announce(&mut node, tag));
     let items = Sample::new(1, 32);
     let block = sign(SLOT, &items).id();
     node.during(ms(500), |node| {
         node.say(PROPOSER, Message::AnnounceBlob(ALIAS, sign(SLOT, &items).into()));
         node.send_chunks(PROPOSER, &items, &set(0..32), crate::wire::Hop::Seed);
     });
-    for tag in 0..crate::MAX_ITEM_BLOBS as u16 {
-        let blob = sign(SLOT + 1, &Sample::new(u64::from(tag) + 2, 1));
-        node.say(PROPOSER, Message::AnnounceBlob(ALIAS + 1 + tag, blob.into()));
-        node.run(ms(45));
-    }
+    announce(&mut node, last);
     let want = Message::Want { block, proofs: IndexSet::EMPTY, chunks: set(5..7) };
     assert_eq!(node.during(ms(100), |node| node.say(PEER, want)).chunks(PEER), set(5..7));
 }
