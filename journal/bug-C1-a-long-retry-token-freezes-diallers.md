@@ -16,6 +16,5 @@ Only stopping the loop for one turn was not chosen: each further datagram for th
 
 **Tests.** `transport/tests/unkeyed.rs`: `a_retry_with_a_long_token_…`, `a_connection_on_which_quic_writes_without_end_…`, which goes round the
 first rule, and `a_probe_sends_only_a_few_…`. With real processes, no status call now hangs, and the doctor sends 6 kB.
-FUZZ
 
 **Cost.** A node cannot dial through something that answers with a longer Retry of its own.

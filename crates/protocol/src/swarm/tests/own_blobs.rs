@@ -59,9 +59,9 @@ fn headers_of_blobs_that_never_come_push_out_no_finished_blob_of_another_slot() 
         BlobHeader::sign(&signer.chain, &signer.key, slot, items.header.commitment, Content::Items)
     };
     let announce = |node: &mut Scripted, tag: u16| {
-        let blob = sign(SLOT + 1, &Sample::new(u64::from(tag) + 1, 1));
+        let blob = sign(SLOT + 1 + u64::from(tag % 2), &Sample::new(u64::from(tag) + 1, 1));
         node.say(PROPOSER, Message::AnnounceBlob(ALIAS + tag, blob.into()));
-        node.run(ms(45));
+        node.run(ms(23));
     };
     let last = crate::MAX_ITEM_BLOBS as u16;
     (1..last).for_each(|tag| announce(&mut node, tag));
