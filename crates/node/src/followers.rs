@@ -130,4 +130,9 @@ impl Seats {
         self.keys[seat] = Some(key);
         Some(connection(seat))
     }
+
+    /// The key that has this connection, if it is a follower's.
+    pub fn key_of(&self, connection: PeerId) -> Option<PublicKey> {
+        *self.keys.get(usize::from(FollowerId::of(connection)?.0))?
+    }
 }

@@ -48,6 +48,8 @@ pub enum Dropped {
     ExtraRoot,
     /// An old header with no chunks on the disk, which made room for newer ones.
     BareHeader,
+    /// A header that was not judged, since too many checks of its sender's had come to nothing.
+    UncheckedHeader,
     /// A header that a peer signed only to keep a block under it.
     StandIn,
     /// A peer's question for an unknown root that made way for its next, before the chain heard of it.

@@ -61,6 +61,7 @@ mod recovery;
 mod scores;
 mod serving;
 mod set;
+mod shares;
 mod signal;
 mod status;
 mod swarm;

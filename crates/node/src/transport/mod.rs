@@ -82,6 +82,8 @@ pub struct Transport {
     key: PublicKey,
     /// Their validators may connect.
     epochs: Vec<Arc<Epoch>>,
+    /// Whether they have changed since the last flush.
+    has_new_epochs: bool,
     /// So may these followers.
     pub seats: Seats,
     settings: QuicSettings,
@@ -121,6 +123,7 @@ impl Transport {
         Self {
             key,
             epochs: Vec::new(),
+            has_new_epochs: false,
             seats: Seats::default(),
             endpoint: settings.endpoint(),
             settings,
@@ -146,12 +149,24 @@ impl Transport {
     /// Says whose keys are welcome, and which addresses come first in a flood.
     pub fn admit(&mut self, epochs: Vec<Arc<Epoch>>, addresses: HashSet<SocketAddr>) {
         self.epochs = epochs;
+        self.has_new_epochs = true;
         self.gate.set_listed(addresses);
     }
 
     /// Changes only which addresses come first.
     pub fn list(&mut self, addresses: HashSet<SocketAddr>) {
         self.gate.set_listed(addresses);
+    }
+
+    /// Ends the connections of followers whose keys have joined the roster. Such a node sees a link that
+    /// works, and may have no address. It dials again, and is then let in as a validator.
+    fn unseat_validators(&mut self, now: Now) {
+        let is_validator = |key| self.epochs.iter().any(|epoch| epoch.find(&key).is_some());
+        let joined = (self.by_peer.iter())
+            .filter(|(peer, _)| self.seats.key_of(**peer).is_some_and(is_validator));
+        for handle in Vec::from_iter(joined.map(|(_, &handle)| handle)) {
+            self.lose(now, handle, DONE);
+        }
     }
 
     /// Limits all that is sent beyond the protocol's packets to the bytes of so many handshakes.
@@ -226,6 +241,9 @@ impl Transport {
 
     /// Runs the timers that are due, and sends all that is ready.
     pub fn flush(&mut self, now: Now) {
+        if std::mem::take(&mut self.has_new_epochs) {
+            self.unseat_validators(now);
+        }
         if self.backlog_since.is_none_or(|since| now.time - since > BACKLOG_PATIENCE) {
             if now.time >= self.deadline {
                 self.expire(now);

@@ -53,7 +53,7 @@ impl Catalog {
         if items().count() < MAX_ITEM_BLOBS { most.saturating_sub(held) } else { 0 }
     }
 
-    /// Checks the header of a blob that is not known. The signature is checked last.
+    /// Checks the header of a blob that is not known, but for its [signature](Self::verify_blob).
     pub fn check_blob(
         &self,
         now: Time,
@@ -87,12 +87,17 @@ impl Catalog {
         } else if !has_room {
             Err(Refusal::Unwanted(Dropped::ExtraBlob))
         } else {
-            header.is_signed(&self.chain).then_some(()).ok_or(Refusal::Forged)
+            Ok(())
         }
+    }
+
+    pub fn verify_blob(&self, header: &BlobHeader) -> Result<(), Refusal> {
+        self.checks.run(|| header.is_signed(&self.chain))?.then_some(()).ok_or(Refusal::Forged)
     }
 
     /// Adds a blob that has been checked.
     pub fn add_blob(&mut self, now: Time, header: Arc<BlobHeader>) -> Alias {
+        self.checks.on_useful();
         let alias = self.take_alias(header.id());
         let earlier = self.blobs.insert(header.id(), BlobRecord { header, alias, seen_at: now });
         assert!(earlier.is_none(), "a blob is added twice");

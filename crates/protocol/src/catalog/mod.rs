@@ -9,6 +9,7 @@
 
 mod announcements;
 mod blobs;
+mod checks;
 mod retention;
 mod room;
 mod stand_ins;
@@ -56,7 +57,8 @@ pub(crate) enum Outcome {
 pub(crate) enum Refusal {
     /// The key that it names did not sign it.
     Forged,
-    /// It may be admitted once this node's chain has told it of a slot, a proposer or an epoch.
+    /// It may be admitted once this node's chain has told it of a slot, a proposer or an epoch, or once
+    /// its sender may have another signature checked.
     Early,
     /// It is of no use here.
     Unwanted(Dropped),
@@ -105,6 +107,7 @@ pub(crate) struct Catalog {
     own: BTreeMap<Slot, Root>,
     last_alias: Alias,
     room: room::Room,
+    pub checks: checks::Checks,
     /// Earlier slots have expired.
     oldest: Slot,
 }
@@ -182,6 +185,7 @@ impl Catalog {
             own: BTreeMap::new(),
             last_alias: 0,
             room: room::Room::default(),
+            checks: checks::Checks::new(),
             oldest: 0,
         }
     }
@@ -204,7 +208,7 @@ impl Catalog {
             }
             // The same bytes under another signature matter only if they make it its slot's block.
             if known.is_scheduled || !is_scheduled {
-                return self.verify(&header).map(|()| known.alias);
+                return self.verify_again(&header).map(|()| known.alias);
             }
         }
         if header.proposer == members.key() && !self.own.contains_key(&header.slot) {
@@ -225,13 +229,20 @@ impl Catalog {
     }
 
     fn verify(&self, header: &Header) -> Result<(), Refusal> {
-        if header.is_signed_by(&self.chain, &header.proposer) {
-            Ok(())
-        } else if header.is_stand_in(&self.chain) {
-            Err(Refusal::Unwanted(Dropped::StandIn))
-        } else {
-            Err(Refusal::Forged)
-        }
+        let is_signed = self.checks.run(|| header.is_signed_by(&self.chain, &header.proposer))?;
+        judge(is_signed, || self.is_stand_in(header))
+    }
+
+    /// The same for a header that will not be kept, since its block is known.
+    fn verify_again(&self, header: &Header) -> Result<(), Refusal> {
+        let is_signed =
+            !self.checks.may_check_again() || header.is_signed_by(&self.chain, &header.proposer);
+        judge(is_signed, || header.is_stand_in(&self.chain))
+    }
+
+    /// Whether a peer's header is a stand-in, as far as that peer may have it checked.
+    fn is_stand_in(&self, header: &Header) -> bool {
+        self.checks.run(|| header.is_stand_in(&self.chain)) == Ok(true)
     }
 
     fn check_timely(
@@ -295,6 +306,7 @@ impl Catalog {
     fn record(&mut self, now: Time, header: Header, is_scheduled: bool) -> &mut Record {
         let known = self.get(header.id()).map(|record| record.alias);
         let alias = known.unwrap_or_else(|| self.take_alias(header.id()));
+        self.checks.on_useful();
         self.room.added += usize::from(known.is_none());
         self.roots.insert((header.id().root, header.slot));
         let record = self.records.entry(header.id()).or_insert(Record {
@@ -405,6 +417,16 @@ impl Catalog {
             assert_eq!(*id, record.header.id());
             assert_eq!(self.id_of(record.alias), Some(*id), "a blob's alias is in use");
         }
+    }
+}
+
+fn judge(is_signed: bool, is_stand_in: impl FnOnce() -> bool) -> Result<(), Refusal> {
+    if is_signed {
+        Ok(())
+    } else if is_stand_in() {
+        Err(Refusal::Unwanted(Dropped::StandIn))
+    } else {
+        Err(Refusal::Forged)
     }
 }
 

@@ -23,7 +23,7 @@ impl Catalog {
     pub fn needs_stand_in(&self, refused: &Header, members: &Membership) -> bool {
         self.with_root(refused.id().root).next().is_none()
             && refused.commitment.layout().block_bytes() <= self.max_block_bytes
-            && (members.is_untold(refused.slot) || refused.is_stand_in(&self.chain))
+            && (members.is_untold(refused.slot) || self.is_stand_in(refused))
             && self.has_room_for_client(members)
     }
 

@@ -32,6 +32,8 @@ const LIFETIME: Duration = Duration::from_secs(30);
 struct Requests {
     header: Header,
     since: Time,
+    /// This node's own receipt, once a peer has had it signed.
+    signed: Option<Message>,
     /// The peers that wait for this node's own receipt.
     waiting: IndexSet,
     /// The lane-mates that this node, as a collector, has asked and not heard from.
@@ -51,6 +53,11 @@ impl Dispersal {
     /// Whether one of this node's blocks could be lost if it stopped now, and saved if it stayed.
     pub fn is_needed(&self) -> bool {
         self.own.values().any(Certifier::is_needed)
+    }
+
+    /// Whether a peer has lately asked for this block's receipt, so that asking again costs nothing.
+    pub fn has_been_asked(&self, id: BlockId) -> bool {
+        self.requests.contains_key(&id)
     }
 
     /// Starts to seek a certificate, or reports again the one that there is.
@@ -104,13 +111,15 @@ impl Dispersal {
         let requests = self.requests.entry(id).or_insert_with(|| Requests {
             header: *header,
             since: cx.now,
+            signed: None,
             waiting: IndexSet::default(),
             awaited: IndexSet::default(),
             is_collecting: false,
             collected: Vec::new(),
         });
         if custody.has_first_k(id) {
-            cx.send(peer, own_receipt(header, config));
+            let signed = requests.signed.get_or_insert_with(|| own_receipt(header, config));
+            cx.send(peer, signed.clone());
         } else {
             requests.waiting.insert(peer.0);
         }

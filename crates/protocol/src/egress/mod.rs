@@ -34,6 +34,7 @@ use crate::bucket::Bucket;
 use crate::catalog::Record;
 use crate::cx::Cx;
 use crate::membership::Membership;
+use crate::shares::Shares;
 use crate::signal::Alias;
 use crate::tunable::{millis, tunable};
 use crate::{IndexSet, PeerId, Purpose, Slot, Time};
@@ -56,6 +57,14 @@ const ACK_BYTES: usize = 96;
 const FRAGMENT_PART: usize = 8;
 /// A block's credit on a link lapses after this long, which is a few delayed acknowledgements.
 const CREDIT_LIFE: Duration = Duration::from_secs(1);
+/// Pieces add no credit beyond this, or a peer could save it up and spend it all just before a block.
+const MAX_SAVED_BYTES: usize = 8192;
+/// What a peer provokes adds none for acknowledgements beyond this, which is a few of them.
+const MAX_PROVOKED_ACK_BYTES: usize = 4 * ACK_BYTES;
+/// The credit that each peer may provoke in a second, and for how long it is saved up: a few messages
+/// for each block. Beyond that, all peers together have this share of the uplink.
+const PROVOKED_EACH: (f64, Duration) = (300.0, Duration::from_secs(3));
+const PROVOKED_SHARE: f64 = 0.02;
 
 /// How hard a piece may press on the uplink.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +111,9 @@ pub(crate) struct Egress {
     items: BTreeMap<Slot, Items>,
     /// One for each link at most.
     credits: FxHashMap<PeerId, Credit>,
+    /// The peer that is being answered, and the credit that such peers may be given.
+    provoker: Option<PeerId>,
+    provoked: Shares,
     started_at: Time,
     /// Whether this node is known to have published a block shortly before it restarted.
     has_published: bool,
@@ -204,6 +216,8 @@ impl Egress {
             payers: FxHashMap::default(),
             items: BTreeMap::new(),
             credits: FxHashMap::default(),
+            provoker: None,
+            provoked: Shares::new(PROVOKED_EACH, (PROVOKED_SHARE * send_rate, CREDIT_LIFE)),
             started_at: now,
             has_published: false,
         }
@@ -216,6 +230,7 @@ impl Egress {
     /// Takes in the uplink's rate, and whether a live block is on the wire.
     pub fn update(&mut self, now: Time, send_rate: f64, is_block_flowing: bool) {
         self.queue.set_rate(send_rate);
+        self.provoked.common.set_rate(PROVOKED_SHARE * send_rate);
         self.overhead.update(now, send_rate, is_block_flowing);
         self.review_items(now);
     }
@@ -311,7 +326,20 @@ impl Egress {
         }
         credit.block = block;
         credit.until = now + CREDIT_LIFE;
-        credit.control_bytes += if is_own { 0 } else { message_bytes + ACK_BYTES };
+        let (bytes, is_provoked) = (message_bytes + ACK_BYTES, self.provoker == Some(peer));
+        let most = if is_provoked { MAX_PROVOKED_ACK_BYTES } else { MAX_SAVED_BYTES };
+        if !is_own
+            && (message_bytes > 0 || credit.control_bytes < most)
+            && (!is_provoked || self.provoked.try_spend(now, peer, bytes))
+        {
+            credit.control_bytes += bytes;
+        }
+    }
+
+    /// Says whose doing it is, if anybody's, that credit is asked for from now on. Credit lets control
+    /// go ahead of every piece, so a peer gets little of it by asking. The overhead pays for the rest.
+    pub fn set_provoker(&mut self, peer: Option<PeerId>) {
+        self.provoker = peer;
     }
 
     pub fn charge_piece(

@@ -186,7 +186,7 @@ impl Follower {
     }
 
     fn on_announce(&mut self, now: Time, from: usize, alias: Alias, header: Header) {
-        let (id, judged) = (header.id(), self.swarm.judge(header));
+        let (id, judged) = (header.id(), self.swarm.judge(PeerId(from as u32), header));
         let (cx, upstream) = (self.swarm.cx(now), &mut self.upstreams[from]);
         match judged {
             Ok(true) if upstream.is_asked_for(id.root) => return upstream.ask_again(id.root),

@@ -137,6 +137,7 @@ impl Swarm {
         if let Content::Recipe { block, .. } = header.content() {
             self.admit(*block, true)?;
         }
+        self.catalog.verify_blob(header)?;
         Ok(self.open_blob(header.clone(), None))
     }
 

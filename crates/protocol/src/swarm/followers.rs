@@ -17,6 +17,10 @@ use crate::wire::{Message, Packet};
 use crate::{BlockId, FollowerId, Header, Input, Offence, Output, PeerId, Purpose};
 use crate::{Time, UpstreamStatus};
 
+/// A follower that connects hears of so many live blocks at most, the newest. With the shortest slots
+/// there are 61, and with rounds there could be more than its link's queue holds.
+const MAX_GREETING: usize = 64;
+
 /// Serving followers.
 impl Swarm {
     /// Takes an input that comes from a follower, and gives back any other.
@@ -29,13 +33,15 @@ impl Swarm {
             return Some(input);
         };
         let Some(id) = FollowerId::of(peer) else { return Some(input) };
+        self.egress.set_provoker(Some(peer));
         match input {
             Input::Connected { packet_bytes, .. } => {
                 self.serving.on_connected(self.cx.now, id, packet_bytes);
                 self.serving.send(id, self.agreement.message());
                 let live = self.catalog.in_slots(self.peers.members.live_slots());
                 let live = live.filter(|record| record.is_for_all()).map(|r| r.header.id());
-                Vec::from_iter(live).into_iter().for_each(|block| self.announce_to(id, block));
+                let newest = Vec::from_iter(live.rev().take(MAX_GREETING));
+                newest.into_iter().rev().for_each(|block| self.announce_to(id, block));
             }
             Input::Packet(_, packet) => {
                 self.cx.counters.received_bytes.add(Purpose::Follower, packet.wire_bytes());
@@ -52,6 +58,7 @@ impl Swarm {
                 self.egress.on_link_down(peer);
             }
         }
+        self.egress.set_provoker(None);
         None
     }
 
@@ -203,8 +210,9 @@ impl Swarm {
     }
 
     /// Takes in an upstream's header, and says whether its block is wanted.
-    pub(crate) fn judge(&mut self, header: Header) -> Result<bool, Refusal> {
-        let (judged, root) = (self.take_header(header, false), header.id().root);
+    pub(crate) fn judge(&mut self, upstream: PeerId, header: Header) -> Result<bool, Refusal> {
+        let judged = self.at_cost_of(upstream, header.slot, |it| it.take_header(header, false));
+        let root = header.id().root;
         self.route();
         let is_new = |record: &Record| self.is_live(record) && record.outcome.is_none();
         // A root binds its commitment, so any header will do for one that is known.

@@ -7,7 +7,7 @@ use crate::blob::Label;
 use crate::catalog::{Catalog, Meaning, Record, Refusal};
 use crate::signal::{Alias, Signal};
 use crate::transfers::Env;
-use crate::{Dropped, Header, IndexSet, Offence, PeerId};
+use crate::{Dropped, Header, IndexSet, Offence, PeerId, Slot};
 
 impl Swarm {
     /// Takes in a header. Its block may go live only if it `may_flow` through the lanes.
@@ -20,13 +20,27 @@ impl Swarm {
         judged
     }
 
+    /// Judges a header of `slot` at the cost of the peer that sent it.
+    pub(super) fn at_cost_of<T>(
+        &mut self,
+        peer: PeerId,
+        slot: Slot,
+        judge: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let is_live = self.peers.members.live_slots().contains(&slot);
+        self.catalog.checks.begin(self.cx.now, peer, is_live);
+        let judged = judge(self);
+        self.catalog.checks.end(&mut self.cx);
+        judged
+    }
+
     /// A header has come with no alias: in a list of headers, or from a peer that looks for its block.
     pub(super) fn on_header(&mut self, peer: PeerId, header: Header) {
         // Nobody has said that it is being sent. If its time is over, its lanes would bring nothing.
         let is_missed = header.slot < self.peers.members.slot()
             || self.recovery.is_missed(self.cx.now, header.id().root)
             || self.announcements.have_passed(header.slot, &self.feeders());
-        match self.take_header(header, !is_missed) {
+        match self.at_cost_of(peer, header.slot, |swarm| swarm.take_header(header, !is_missed)) {
             Ok(()) => {}
             Err(Refusal::Forged) => self.cx.raise(Signal::Offence(peer, Offence::BadHeader)),
             Err(Refusal::Early) => self.cx.count_drop(Dropped::FutureHeader),
@@ -87,13 +101,15 @@ impl Swarm {
                 && !swarm.catalog.with_root(id.root).any(|record| record.is_stand_in)
         };
         let judged = match &label {
-            Label::Blob(header) => self.admit_blob(header),
-            Label::Block(header) => self.admit(**header, true).or_else(|refusal| match refusal {
-                Refusal::Forged => Err(refusal),
-                Refusal::Early if may_go_live(self) => Err(refusal),
-                // Chunks that were asked for by name are taken under any header that has their root.
-                _ => self.transfers.asker_of(id.root).ok_or(refusal),
-            }),
+            Label::Blob(header) => self.at_cost_of(peer, id.slot, |it| it.admit_blob(header)),
+            Label::Block(header) => self
+                .at_cost_of(peer, id.slot, |it| it.admit(**header, true))
+                .or_else(|refusal| match refusal {
+                    Refusal::Forged => Err(refusal),
+                    Refusal::Early if may_go_live(self) => Err(refusal),
+                    // Chunks that were asked for by name are taken under any header that has their root.
+                    _ => self.transfers.asker_of(id.root).ok_or(refusal),
+                }),
         };
         if !label.is_items() {
             self.sync.on_announce(peer, id.slot, &self.peers);

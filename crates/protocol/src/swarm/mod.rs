@@ -104,7 +104,10 @@ impl Engine for Swarm {
             Input::Malformed(peer) => cx.raise(Signal::Offence(peer, Offence::Malformed)),
             Input::Connected { peer, packet_bytes, version } => {
                 debug!(?peer, key = ?self.peers.members.key_of(peer), version, "a peer has connected");
+                self.egress.set_provoker(Some(peer));
                 self.on_connected(peer, packet_bytes);
+                self.route();
+                self.egress.set_provoker(None);
             }
             Input::Disconnected(peer) => self.peers.links.on_disconnected(cx, peer),
             Input::Overhead { peer, wire_bytes } => {
@@ -263,6 +266,11 @@ impl Swarm {
         self.announcements.prune(&aliases);
         self.egress.prune(&aliases);
         self.egress.prune_items(oldest);
+        let Peers { links, members, .. } = &mut self.peers;
+        for peer in links.linked().to_vec().into_iter().filter(|&peer| !members.admits(peer)) {
+            debug!(?peer, "closing the link to a validator whose last epoch has expired");
+            links.close(&mut self.cx, peer);
+        }
         self.on_schedule_changed();
     }
 

@@ -54,10 +54,14 @@ impl Swarm {
         let taken = self.peers.links.on_stamped(&mut self.cx, peer, stamp, wire_bytes, messages);
         let Some((sample, messages)) = taken else { return };
         self.peers.capacity.on_received(peer, sample);
+        self.route();
+        self.egress.set_provoker(Some(peer));
         self.one_by_one(peer, messages, |swarm, message| swarm.on_message(peer, message));
+        self.egress.set_provoker(None);
         if let Some(piece) = piece.filter(|_| self.peers.links.get(peer).is_some()) {
             self.on_piece(peer, piece, sample);
             self.route();
+            self.egress.set_provoker(None);
             self.review_grant(peer);
         }
     }
@@ -86,6 +90,7 @@ impl Swarm {
             }
             _ => None,
         };
+        self.egress.set_provoker(payer.is_none().then_some(peer));
         // A block that a useless piece has held up pays to tell its sender of a smaller grant.
         if let Some(alias) = payer.or_else(|| self.transfers.any_fetched()) {
             self.egress.credit(cx.now, peer, alias, 0);
@@ -202,7 +207,11 @@ impl Swarm {
                 self.sync.on_synced(cx.now, peer, is_chosen.then_some(slot), has_blocks, peers)
             }
             Message::WantReceipts { block, lane } => {
-                if let Some(record) = self.catalog.get(block) {
+                let is_free = peers.members.live_slots().contains(&block.slot)
+                    || self.dispersal.has_been_asked(block);
+                if !is_free && !self.catalog.checks.may_sign(cx.now, peer) {
+                    cx.count_drop(Dropped::Request);
+                } else if let Some(record) = self.catalog.get(block) {
                     self.dispersal.on_want(
                         cx,
                         peer,

@@ -168,6 +168,15 @@ impl Network {
         self.transport(node).admit(epochs, Default::default());
     }
 
+    /// From now on the node's roster has only the first `validators`, and it takes one follower.
+    pub fn shorten_roster(&mut self, node: usize, validators: usize) {
+        let roster = Roster::new(self.epoch.roster().validators()[..validators].to_vec()).unwrap();
+        let epoch = Arc::new(ValidatorSet::new(0, roster, [0; 32]).into_epoch(None));
+        let following = crate::followers::Following { other_followers: 1, ..Default::default() };
+        self.transport(node).seats = following.seats();
+        self.transport(node).admit(vec![epoch], Default::default());
+    }
+
     /// The most handshakes that the real protocol affords while its upload is capped.
     pub fn affordable_while_publishing(&self) -> usize {
         use swell_protocol::{Config, Engine, Swarm};

@@ -146,3 +146,101 @@ fn a_chain_can_name_a_proposer_however_many_rounds_are_retained() {
     assert_eq!(node.swarm().may_name_proposer(HEIGHT + 1, liar), Ok(()));
     assert!(takes_a_live_block(&mut node, HEIGHT + 1));
 }
+
+/// A node among `size` validators, with a link to each.
+fn crowd(size: u32) -> Scripted {
+    let mut node = Scripted::new(size, SLOT);
+    (1..size).for_each(|peer| node.connect(PeerId(peer)));
+    node.run(ms(8000));
+    node
+}
+
+#[test]
+fn signature_checks_that_come_to_nothing_have_one_bound_for_all_peers() {
+    let mut node = crowd(40);
+    let replayed = |slot| Header::stand_in(&config(ME).chain, &key(PROPOSER), slot, junk(0));
+    let batches = [SLOT - 9, SLOT].map(|slot| Message::Headers(vec![replayed(slot); 7]));
+    let liars = || (2..40).map(PeerId);
+    for round in 0..10 {
+        for liar in liars() {
+            if round == 5 {
+                node.connect(liar);
+            }
+            batches.iter().for_each(|batch| node.say(liar, batch.clone()));
+        }
+        node.run(ms(100));
+    }
+    let checked = node.swarm().counters().dropped.get(Dropped::StandIn);
+    assert!(checked < 800, "{checked} of 5,320 were checked in a second");
+
+    liars().for_each(|liar| node.say(liar, batches[1].clone()));
+    let block = Sample::new(SLOT, 32);
+    let seen = node.during(ms(0), |node| {
+        node.announce(PROPOSER, &block);
+        node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Seed);
+    });
+    assert!(seen.has(&block), "an honest peer's header is checked at once");
+}
+
+#[test]
+fn receipts_for_old_blocks_are_signed_within_the_same_bound() {
+    let mut node = with_rounds();
+    let headers = (1..=1000).map(|back| signed(PROPOSER, HEIGHT - 9 * ROUNDS - back, junk(back)));
+    let headers = Vec::from_iter(headers);
+    for &header in &headers {
+        node.handle(Input::Restored { header: header.into(), chunks: set(0..64) });
+    }
+    for header in &headers {
+        hear(&mut node, LIAR, Message::WantReceipts { block: header.id(), lane: false });
+    }
+    assert!(node.swarm().counters().dropped.get(Dropped::Request) > 700);
+    let want = Message::WantReceipts { block: headers[999].id(), lane: false };
+    let seen = node.during(ms(0), |node| node.say(PROPOSER, want));
+    assert!(seen.told(|message| matches!(message, Message::Receipts(..))).contains(&PROPOSER));
+}
+
+/// Each of these peers says something 100 times a second, while another's block is live and whole.
+/// Gives the share of the uplink that the block pays for meanwhile.
+fn share_paid_for_answers(askers: &[PeerId], ask: impl Fn(&mut Scripted, PeerId, &Sample)) -> f64 {
+    let (mut node, block) = (crowd(20), Sample::new(SLOT, 32));
+    askers.iter().for_each(|&asker| node.connect(asker));
+    node.announce(PROPOSER, &block);
+    node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Seed);
+    let paid = |node: &Scripted| node.swarm().counters().sent_bytes.get(Purpose::Control) as f64;
+    let mut before = 0.0;
+    for step in 0..140 {
+        before = if step == 40 { paid(&node) } else { before };
+        askers.iter().for_each(|&asker| ask(&mut node, asker, &block));
+        node.run(ms(10));
+    }
+    (paid(&node) - before) / (scripted::UPLINK_MBPS * BYTES_PER_MBIT)
+}
+
+#[test]
+fn a_block_pays_little_for_what_followers_provoke() {
+    let followers = Vec::from_iter((0..18).map(|id| crate::FollowerId(id).connection()));
+    let finds = share_paid_for_answers(&followers, |node, follower, block| {
+        node.say(follower, Message::Find(block.id().root))
+    });
+    let dials = share_paid_for_answers(&followers, |node, follower, _| node.connect(follower));
+    assert!(finds < 0.05 && dials < 0.05, "{finds} and {dials}");
+}
+
+#[test]
+fn a_block_pays_little_for_receipts_that_are_asked_for_again_and_again() {
+    let share =
+        share_paid_for_answers(&Vec::from_iter((2..20).map(PeerId)), |node, peer, block| {
+            node.say(peer, Message::WantReceipts { block: block.id(), lane: false })
+        });
+    assert!(share < 0.05, "{share}");
+}
+
+#[test]
+fn a_removed_validator_loses_its_link_when_its_last_epoch_expires() {
+    let config = Config { slots_follow_clock: false, ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    node.add_epoch(SLOT + 1, 3, PROPOSER);
+    let mut closed_at = |slot| node.during(ms(0), |node| node.handle(Input::Slot(slot))).closed();
+    assert_eq!(closed_at(SLOT + crate::RETAINED_SLOTS), []);
+    assert_eq!(closed_at(SLOT + crate::RETAINED_SLOTS + 10), [PeerId(3)]);
+}

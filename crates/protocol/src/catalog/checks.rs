@@ -1,0 +1,102 @@
+//! What peers may make this node spend on signatures.
+//!
+//! A check that ends in a new record happens once for that record, and one that shows a forgery ends
+//! in a ban. Any other can be provoked again and again with the same bytes, so it is charged to its
+//! peer's [`Shares`]. While those are spent, that peer's new headers are not judged. Live slots have
+//! shares of their own, so that an honest peer's answers about old blocks cost it no new one.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use super::Refusal;
+use crate::cx::Cx;
+use crate::shares::Shares;
+use crate::{Dropped, PeerId, Time};
+
+/// The checks that may come to nothing in a second, and for how long they are saved up: for each peer,
+/// and for all beyond that. For a third of 1,000, both kinds of slot then take under 900 a second.
+const EACH: (f64, Duration) = (0.5, Duration::from_secs(4));
+const COMMON: (f64, Duration) = (250.0, Duration::from_secs(1));
+
+/// The judging of one header from a peer.
+struct Case {
+    peer: PeerId,
+    is_live: bool,
+    may_check: bool,
+    may_check_again: bool,
+    checks: Cell<usize>,
+    checks_again: Cell<usize>,
+    is_put_off: Cell<bool>,
+    is_useful: bool,
+}
+
+pub(crate) struct Checks {
+    /// For other slots, and for live ones.
+    shares: [Shares; 2],
+    /// Without one, the header is from this node's disk, and is always checked.
+    case: Option<Case>,
+}
+
+impl Checks {
+    pub fn new() -> Self {
+        Self { shares: [(); 2].map(|()| Shares::new(EACH, COMMON)), case: None }
+    }
+
+    /// The checks from now until [`end`](Self::end) are for one header from this peer.
+    pub fn begin(&mut self, now: Time, peer: PeerId, is_live: bool) {
+        let shares = &self.shares[usize::from(is_live)];
+        self.case = Some(Case {
+            peer,
+            is_live,
+            may_check: shares.allows(now, peer),
+            may_check_again: shares.common.free_at() <= now,
+            checks: Cell::new(0),
+            checks_again: Cell::new(0),
+            is_put_off: Cell::new(false),
+            is_useful: false,
+        });
+    }
+
+    pub fn end(&mut self, cx: &mut Cx) {
+        let Some(case) = self.case.take() else { return };
+        let shares = &mut self.shares[usize::from(case.is_live)];
+        if case.is_put_off.get() {
+            cx.count_drop(Dropped::UncheckedHeader);
+        } else if !case.is_useful && case.checks.get() > 0 {
+            shares.try_spend(cx.now, case.peer, case.checks.get());
+        }
+        shares.common.spend(cx.now, case.checks_again.get());
+    }
+
+    /// Runs one check of a signature, unless it must be put off.
+    pub(super) fn run(&self, check: impl FnOnce() -> bool) -> Result<bool, Refusal> {
+        match &self.case {
+            Some(case) if !case.may_check => {
+                case.is_put_off.set(true);
+                return Err(Refusal::Early);
+            }
+            Some(case) => case.checks.update(|checks| checks + 1),
+            None => {}
+        }
+        Ok(check())
+    }
+
+    /// Whether to check another signature of a known block, which can only expose a forger. An honest
+    /// peer relays one if the proposer signed twice, so its own part does not pay.
+    pub(super) fn may_check_again(&self) -> bool {
+        self.case.as_ref().is_none_or(|case| {
+            case.checks_again.set(2 * usize::from(case.may_check_again));
+            case.may_check_again
+        })
+    }
+
+    /// The header has led to a record that was not there before.
+    pub(super) fn on_useful(&mut self) {
+        self.case.iter_mut().for_each(|case| case.is_useful = true);
+    }
+
+    /// Whether a peer may have this node sign for a block that is not live.
+    pub fn may_sign(&mut self, now: Time, peer: PeerId) -> bool {
+        self.shares[0].try_spend(now, peer, 1)
+    }
+}
