@@ -135,6 +135,21 @@ impl Announcements {
         }
     }
 
+    /// Goes on holding an early announcement whose pieces are taken for another block of its root.
+    pub fn hold(&mut self, peer: PeerId, (alias, label): (Alias, Label), since: Time, now: Time) {
+        if now - since < HOLD {
+            let held = self.held.entry(peer).or_default();
+            held.drain(..(held.len() + 1).saturating_sub(MAX_HELD));
+            held.push(Held { alias, label, since });
+        }
+    }
+
+    /// Since when this announcement has been held, if it is.
+    pub fn held_since(&self, peer: PeerId, theirs: Alias, label: &Label) -> Option<Time> {
+        let mut held = self.held.get(&peer)?.iter();
+        held.find(|held| held.alias == theirs && held.label == *label).map(|held| held.since)
+    }
+
     /// Tells a peer to stop sending a block that is not in memory, unless it has just been told.
     pub fn stop(&mut self, cx: &mut Cx, peer: PeerId, ours: Alias, catalog: &Catalog) {
         cx.count_drop(Dropped::UnwantedPiece);

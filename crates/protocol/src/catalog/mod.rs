@@ -75,8 +75,12 @@ pub(crate) struct Record {
     pub is_for_client: bool,
     /// Its header is this node's [stand-in](Header::stand_in). It is then for a client too.
     pub is_stand_in: bool,
+    /// Its header has taken the place of a stand-in, under which the block may have come already.
+    pub was_stand_in: bool,
     pub seen_at: Time,
     pub outcome: Option<Outcome>,
+    /// Whether the chain has been told its verdict.
+    is_reported: bool,
     pub timing: Timing,
 }
 
@@ -207,7 +211,7 @@ impl Catalog {
                 return Ok(known.alias);
             }
             // The same bytes under another signature matter only if they make it its slot's block.
-            if known.is_scheduled || !is_scheduled {
+            if known.is_scheduled || !(is_scheduled || known.is_stand_in) {
                 return self.verify_again(&header).map(|()| known.alias);
             }
         }
@@ -269,7 +273,7 @@ impl Catalog {
     /// another must have twice as long to live. A root thus gets few, however often it is signed.
     fn has_use_for(&self, header: &Header, members: &Membership) -> bool {
         let life = |of: &Header| members.calendar().distance(members.oldest_slot(), of.slot) + 1;
-        let newest = self.with_root(header.id().root).next();
+        let newest = self.with_root(header.id().root).find(|record| !record.is_stand_in);
         newest.is_none_or(|known| life(header) / 2 >= life(&known.header))
             && self.has_room_for_client(members)
     }
@@ -315,13 +319,18 @@ impl Catalog {
             is_scheduled,
             is_for_client: false,
             is_stand_in: false,
+            was_stand_in: false,
             seen_at: now,
             outcome: None,
+            is_reported: false,
             timing: Timing::default(),
         });
         record.header = header;
         record.is_scheduled = is_scheduled;
-        record.is_for_client &= !std::mem::take(&mut record.is_stand_in);
+        if std::mem::take(&mut record.is_stand_in) {
+            (record.is_for_client, record.was_stand_in) = (false, true);
+            (record.seen_at, record.timing) = (now, Timing::default());
+        }
         record
     }
 
@@ -331,10 +340,13 @@ impl Catalog {
         debug!(block = ?header.id(), is_scheduled, "a header is admitted");
         explain::open(cx, header.id(), Origin::Unasked, peers);
         cx.raise(Signal::Admitted(header.id()));
+        if is_scheduled {
+            cx.report(Event::Announced(Box::new(header), header.proposer));
+        }
+        self.report_verdicts(cx, header.id().root);
         if !is_scheduled {
             return alias;
         }
-        cx.report(Event::Announced(Box::new(header), header.proposer));
         if let [first] = rivals[..]
             && first.proposer == header.proposer
         {
@@ -370,16 +382,31 @@ impl Catalog {
             return;
         };
         record.timing.verdict = cx.now - record.seen_at;
-        let (outcome, event) = match verdict {
-            Verdict::Available(_) => (Outcome::Available, Event::Available(id, record.timing)),
-            Verdict::Invalid(_) => (Outcome::Invalid, Event::Invalid(id)),
+        let outcome = match verdict {
+            Verdict::Available(_) => Outcome::Available,
+            Verdict::Invalid(_) => Outcome::Invalid,
         };
         debug!(block = ?id, ?outcome, timing = ?record.timing, "a block has its verdict");
         record.outcome = Some(outcome);
         cx.note(id, Step::Verdict);
-        // A stand-in's slot is not its block's.
-        if !record.is_stand_in {
-            cx.report(event);
+        self.report_verdicts(cx, id.root);
+    }
+
+    /// Reports each verdict on a root's blocks that the chain has not heard of. A stand-in's slot is
+    /// not its block's, so its verdict is reported for the proposers' headers, whenever they come.
+    fn report_verdicts(&mut self, cx: &mut Cx, root: Root) {
+        let stand_ins = self.with_root(root).filter(|it| it.is_stand_in || it.was_stand_in);
+        let inherited = stand_ins.filter_map(|record| record.outcome).next();
+        for &(_, slot) in self.roots.range((root, 0)..=(root, Slot::MAX)) {
+            let id = BlockId { slot, root };
+            let record = self.records.get_mut(&id).filter(|it| !it.is_stand_in && !it.is_reported);
+            let Some(record) = record else { continue };
+            let Some(outcome) = record.outcome.or(inherited) else { continue };
+            record.is_reported = true;
+            cx.report(match outcome {
+                Outcome::Available => Event::Available(id, record.timing),
+                Outcome::Invalid => Event::Invalid(id),
+            });
         }
     }
 

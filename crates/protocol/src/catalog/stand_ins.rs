@@ -19,11 +19,14 @@ const MAX_SUPPLIED: u64 = 4096;
 
 impl Catalog {
     /// Whether to take the commitment of a header that was refused, for a client that waits for its
-    /// root. A header that the schedule speaks against is not taken.
+    /// root. A header that the schedule speaks against is not taken. One of a slot that has yet to
+    /// come is, since a node that is behind may need the block in order to get there.
     pub fn needs_stand_in(&self, refused: &Header, members: &Membership) -> bool {
         self.with_root(refused.id().root).next().is_none()
             && refused.commitment.layout().block_bytes() <= self.max_block_bytes
-            && (members.is_untold(refused.slot) || self.is_stand_in(refused))
+            && (members.is_untold(refused.slot)
+                || refused.slot > *members.live_slots().end()
+                || self.is_stand_in(refused))
             && self.has_room_for_client(members)
     }
 

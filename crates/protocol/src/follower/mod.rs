@@ -187,7 +187,11 @@ impl Follower {
 
     fn on_announce(&mut self, now: Time, from: usize, alias: Alias, header: Header) {
         let (id, judged) = (header.id(), self.swarm.judge(PeerId(from as u32), header));
+        let is_pending = judged.is_ok() && self.swarm.is_pending(&header);
         let (cx, upstream) = (self.swarm.cx(now), &mut self.upstreams[from]);
+        if is_pending {
+            upstream.keep_early(cx, alias, header);
+        }
         match judged {
             Ok(true) if upstream.is_asked_for(id.root) => return upstream.ask_again(id.root),
             Ok(true) if upstream.is_connected() => {}

@@ -286,3 +286,16 @@ fn nothing_that_upstreams_do_upsets_it_or_gets_a_false_chunk_to_the_codec() {
     }
     assert!(verdicts > 10);
 }
+
+#[test]
+fn it_gets_a_block_that_is_announced_under_a_later_slot_and_reports_it_when_that_slot_comes() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT + 9, 32));
+    rig.handle(Input::Fetch(block.id().root, rig.now + ms(2000)));
+    rig.announce(0, ALIAS, block.header);
+    rig.give_chunks(0, &block, 0..32);
+    assert_eq!(pick!(rig.outputs, Output::Rebuild(id, ..) => *id), [block.id()]);
+    rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+    assert_eq!(pick!(rig.outputs, Output::Answer(root, _) => *root), [block.id().root]);
+    rig.handle(Input::Slot(SLOT + 9));
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id), [block.id()]);
+}

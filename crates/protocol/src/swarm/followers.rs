@@ -224,6 +224,11 @@ impl Swarm {
         }
     }
 
+    /// Whether this header has not been admitted, and may be once the chain has said more.
+    pub(crate) fn is_pending(&self, header: &Header) -> bool {
+        header.slot >= self.slot() && self.catalog.get(header.id()).is_none_or(|it| it.is_stand_in)
+    }
+
     /// Opens the record that tells the operator where a block's time went.
     pub(crate) fn explain_arrival(&mut self, id: BlockId) {
         explain::open(&mut self.cx, id, Origin::Followed, &self.peers);

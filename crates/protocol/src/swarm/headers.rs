@@ -96,21 +96,18 @@ impl Swarm {
     /// A peer is about to send pieces of this block or blob, under the alias `theirs`.
     pub(super) fn on_announce(&mut self, peer: PeerId, theirs: Alias, label: Label) {
         let id = label.id();
-        let may_go_live = |swarm: &Self| {
-            id.slot >= swarm.peers.members.slot()
-                && !swarm.catalog.with_root(id.root).any(|record| record.is_stand_in)
-        };
-        let judged = match &label {
+        let own = match &label {
             Label::Blob(header) => self.at_cost_of(peer, id.slot, |it| it.admit_blob(header)),
-            Label::Block(header) => self
-                .at_cost_of(peer, id.slot, |it| it.admit(**header, true))
-                .or_else(|refusal| match refusal {
-                    Refusal::Forged => Err(refusal),
-                    Refusal::Early if may_go_live(self) => Err(refusal),
-                    // Chunks that were asked for by name are taken under any header that has their root.
-                    _ => self.transfers.asker_of(id.root).ok_or(refusal),
-                }),
+            Label::Block(header) => self.at_cost_of(peer, id.slot, |it| it.admit(**header, true)),
         };
+        // Chunks that are sought by name are taken under any header that has their root.
+        let is_taken = |refusal| refusal != Refusal::Forged && label.block().is_some();
+        let asker = || self.transfers.asker_of(id.root);
+        let judged = own.or_else(|refusal| asker().filter(|_| is_taken(refusal)).ok_or(refusal));
+        // Such a header may yet be its slot's own, which must not be lost for that.
+        let is_pending = own == Err(Refusal::Early) && id.slot >= self.peers.members.slot();
+        let pending = (is_pending && judged.is_ok())
+            .then(|| (label.clone(), self.announcements.held_since(peer, theirs, &label)));
         if !label.is_items() {
             self.sync.on_announce(peer, id.slot, &self.peers);
         }
@@ -123,6 +120,9 @@ impl Swarm {
             judged,
             self.sync.is_behind(&self.peers),
         );
+        if let Some((label, since)) = pending {
+            self.announcements.hold(peer, (theirs, label), since.unwrap_or(cx.now), cx.now);
+        }
         let meaning = self.announcements.meaning(peer, theirs);
         if let Some(alias) = self.transfers.live_alias(id).filter(|_| meaning != was) {
             self.egress.credit(cx.now, peer, alias, 0);

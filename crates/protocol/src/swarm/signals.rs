@@ -84,6 +84,7 @@ impl Swarm {
                 self.recovery.review_custody(block);
                 if let Some(record) = self.catalog.get(block) {
                     self.egress.on_header(now, record, &self.peers.members);
+                    self.transfers.on_admitted(record);
                 }
                 self.announce_to_followers(block);
                 self.wake();

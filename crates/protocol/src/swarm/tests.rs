@@ -20,6 +20,7 @@ mod relaying;
 mod roots;
 mod rosters;
 mod scripted;
+mod stand_ins;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -226,15 +226,15 @@ impl Transfers {
     pub fn on_header(&mut self, cx: &mut Cx, record: &Record, catalog: &Catalog, env: &Env) {
         let id = record.header.id();
         let members = &env.peers.members;
+        // Subscribers wait for the lane, even if a peer has given this node the block early, by name.
+        let is_new = record.outcome.is_none()
+            && self.memory.get(id).is_none_or(Transfer::is_serving)
+            && !env.custody.can_rebuild(id);
         let is_fresh = record.is_scheduled
-            && record.outcome.is_none()
+            && (is_new || record.was_stand_in)
             && cx.now - record.seen_at < LIVE_FOR
             && members.live_slots().contains(&id.slot)
-            && self
-                .memory
-                .get(id)
-                .is_none_or(|transfer| transfer.is_serving() && !transfer.is_live())
-            && !env.custody.can_rebuild(id);
+            && self.live_alias(id).is_none();
         let overlay = members.epoch_of(id.slot).map(|epoch| env.overlays.of(epoch));
         let Some(overlay) = overlay.filter(|o| is_fresh && o.contacts().my_lane().is_some()) else {
             return;

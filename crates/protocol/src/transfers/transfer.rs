@@ -237,12 +237,20 @@ impl Transfer {
         }
     }
 
-    fn join(&mut self, now: Time, label: Label, overlay: &Overlay, downlink: f64) {
-        let contacts = overlay.contacts();
+    /// Takes another header of the same block, and tells it to the peers that next draw on it.
+    pub fn relabel(&mut self, label: Label) {
         if let Some((storage, header)) = self.storage.as_mut().zip(label.block()) {
             storage.set_header(*header);
         }
+        if self.label != label {
+            self.announced = IndexSet::EMPTY;
+        }
         self.label = label;
+    }
+
+    fn join(&mut self, now: Time, label: Label, overlay: &Overlay, downlink: f64) {
+        let contacts = overlay.contacts();
+        self.relabel(label);
         self.started_at = now;
         self.feeds.set_scarcity(contacts.cost().scarcity());
         let my_lane = contacts.my_lane().expect("only a member takes part in a live block");
@@ -279,12 +287,20 @@ impl Transfer {
         // A node that was away has few providers. For a block that has passed by, asking for
         // chunks by name wastes nothing, and moving whole lanes would.
         let has_passed = self.label.block().is_some() && self.id().slot < env.peers.members.slot();
-        let fetcher = if has_passed && !overlay.has_most_providers() {
-            Fetcher::by_name(cx, self.label.clone(), Goal::Block, tuning)
-        } else {
-            Fetcher::live(cx, self.label.clone(), overlay, tuning)
-        };
-        self.begin_fetch(cx, fetcher, env);
+        match &mut self.state {
+            State::Serving => {
+                let fetcher = if has_passed && !overlay.has_most_providers() {
+                    Fetcher::by_name(cx, self.label.clone(), Goal::Block, tuning)
+                } else {
+                    Fetcher::live(cx, self.label.clone(), overlay, tuning)
+                };
+                self.begin_fetch(cx, fetcher, env);
+            }
+            // A fetch by name goes on, and takes what the lanes bring too.
+            State::Fetching(fetcher) => fetcher.go_for_block(),
+            _ => {}
+        }
+        self.offer_lane();
         let view = env.peers.for_overlay();
         self.feeds.set_room(overlay.room(&view));
         for (priority, peer) in overlay.subscribers_in_order(cx.now, &view) {
@@ -419,6 +435,15 @@ impl Transfer {
             Verdict::Invalid(evidence) => self.held.condemn(evidence.clone()),
         }
         self.feeds.on_new_pieces();
+        self.offer_lane();
+        self.report(cx, env);
+        self.confirm_if_owed(cx);
+        self.deal_parts(cx, env);
+        self.save(cx, env);
+    }
+
+    /// Offers subscribers all that is held of this node's lane.
+    fn offer_lane(&mut self) {
         if let Some(live) = &self.live {
             let layout = self.held.layout();
             let lane = live.epoch.lanes().chunks(live.my_lane, layout);
@@ -431,10 +456,6 @@ impl Transfer {
                 self.feeds.add_to_lane(PieceId::Chunk(index as u16));
             }
         }
-        self.report(cx, env);
-        self.confirm_if_owed(cx);
-        self.deal_parts(cx, env);
-        self.save(cx, env);
     }
 
     /// Tells everybody who is sending, outside the `spared` lane, that nothing more is wanted.

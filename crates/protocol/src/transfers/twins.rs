@@ -51,6 +51,13 @@ impl Transfers {
         self.memory.iter().find(|transfer| transfer.asks_for(root)).map(Transfer::alias)
     }
 
+    /// A header has been admitted, perhaps in the place of another with which its block was opened.
+    pub fn on_admitted(&mut self, record: &Record) {
+        if let Some(transfer) = self.memory.get_mut(record.header.id()) {
+            transfer.relabel(record.header.into());
+        }
+    }
+
     /// The blocks with this root that are still being fetched.
     pub fn unfinished(&self, root: Root) -> Vec<BlockId> {
         let fetched = self.memory.iter().filter(|transfer| transfer.fetcher().is_some());

@@ -6,13 +6,13 @@ use super::scripted::{Scripted, at_any_time};
 use super::*;
 use crate::{ProposerError, Roster, Told};
 
-const ROUNDS: Slot = 1000;
+pub(super) const ROUNDS: Slot = 1000;
 /// Round 0 of height 500.
-const HEIGHT: Slot = 500 * ROUNDS;
-const PEER: PeerId = PeerId(2);
+pub(super) const HEIGHT: Slot = 500 * ROUNDS;
+pub(super) const PEER: PeerId = PeerId(2);
 
 /// A node among four, on a chain that has rounds and names its proposers.
-fn with_rounds() -> Scripted {
+pub(super) fn with_rounds() -> Scripted {
     with_rounds_among(4)
 }
 
@@ -24,26 +24,26 @@ fn with_rounds_among(size: u32) -> Scripted {
         .settled()
 }
 
-fn begin(node: &mut Scripted, slot: Slot, proposer: PeerId) {
+pub(super) fn begin(node: &mut Scripted, slot: Slot, proposer: PeerId) {
     node.handle(Input::Slot(slot));
     node.handle(Input::Proposer(slot, key(proposer).public()));
 }
 
-fn seed(node: &mut Scripted, block: &Sample) {
+pub(super) fn seed(node: &mut Scripted, block: &Sample) {
     node.announce(PROPOSER, block);
     node.send_chunks(PROPOSER, block, &set(0..block.layout().k()), Hop::Seed);
 }
 
-fn stand_in(signer: PeerId, slot: Slot, block: &Sample) -> Header {
+pub(super) fn stand_in(signer: PeerId, slot: Slot, block: &Sample) -> Header {
     Header::stand_in(&config(signer).chain, &key(signer), slot, block.header.commitment)
 }
 
-fn ask_for(node: &mut Scripted, block: &Sample) {
+pub(super) fn ask_for(node: &mut Scripted, block: &Sample) {
     node.handle(Input::Fetch(block.id().root, node.now + ms(10_000)));
 }
 
 /// A peer has all of the block under `header`, and serves it. Says whether the client then gets it.
-fn fetches_under(node: &mut Scripted, header: Header, block: &Sample) -> bool {
+pub(super) fn fetches_under(node: &mut Scripted, header: Header, block: &Sample) -> bool {
     let (id, chunks) = (header.id(), set(0..block.layout().k()));
     ask_for(node, block);
     node.say(PEER, Message::Headers(vec![header]));
