@@ -173,8 +173,8 @@ pub enum Error {
     /// The network thread did not answer in time, so nothing is known of the block.
     #[error("the node did not answer in time; try again, and check its CPU if this repeats")]
     Unresponsive,
-    /// The disk holds what was asked for, and was slow or failed to give it back.
-    #[error("the node holds this, but did not read it back in time; try again, or check its disk")]
+    /// The disk should hold what was asked for, and was slow, or failed to take it or to give it back.
+    #[error("the node has had this, but did not get it back in time; try again, or check its disk")]
     Unreadable,
     /// The node has been shut down.
     #[error("the node has stopped; start it again")]
@@ -203,7 +203,7 @@ pub enum Outcome {
     /// offline, is there unless this node has had to let it go.
     Invalid(Option<Arc<Evidence>>),
     /// There was no verdict in time. There may be one later. This is never said of a block that
-    /// the node holds.
+    /// the node holds, or on which it has given a verdict since it started.
     Missing,
     /// The same, and the block is known to be past retention. It will come only if some validator
     /// happens to have it still, or its chain [supplies](Node::supply) it.
@@ -347,8 +347,9 @@ impl Node {
         let mut is_held = false;
         let give_up = async {
             let was_sought = self.renew_lease(root, deadline).await || was_sought;
-            let look =
-                move |at: &mut Driver| (at.holding(root), at.swarm().has_expired(root, slot));
+            let look = move |at: &mut Driver| {
+                (at.holding_for(root, slot), at.swarm().has_expired(root, slot))
+            };
             match self.ask(look).await? {
                 (Holding::Block, _) => {
                     is_held = true;

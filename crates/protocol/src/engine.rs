@@ -88,6 +88,9 @@ pub enum Input {
     /// disk that it will never give another block for this slot. Repeating it is harmless, and
     /// repeats [`Event::Dispersed`] if that has happened.
     Publish(Slot, Arc<Encoded>),
+    /// A client still waits for the certificate of this block of the node's own. The search for
+    /// receipts ends 30 s after the last such word, or the last [`Publish`](Self::Publish).
+    Awaited(BlockId),
     /// What the driver knows of the block that it is about to publish. It comes just before
     /// [`Publish`](Self::Publish), if there is a recipe or items went ahead.
     Hint {

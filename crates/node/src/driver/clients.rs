@@ -86,6 +86,11 @@ impl<K: Hash + Eq, V: Clone> Waiting<K, V> {
         }
     }
 
+    /// What is being waited for.
+    pub fn keys(&self) -> impl Iterator<Item = &K> {
+        self.clients.keys()
+    }
+
     fn sweep(&mut self) {
         self.clients.retain(|_, clients| {
             clients.retain(|client| !client.is_closed());

@@ -128,6 +128,9 @@ impl Driver {
 
     fn chores(&mut self) {
         self.clients.sweep();
+        for block in Vec::from_iter(self.clients.certificates.keys().copied()) {
+            self.handle(Input::Awaited(block));
+        }
         self.report_losses();
         self.addresses.expire_lookups(self.now.real, &mut self.transport);
         let mut pause = CHORE_INTERVAL;
@@ -350,6 +353,13 @@ impl Driver {
         let Some(commitment) = self.swarm().commitment(root) else { return Holding::Nothing };
         let in_custody = self.workers.store().indexes(root).len();
         if in_custody >= commitment.layout().k() { Holding::Block } else { Holding::Header }
+    }
+
+    /// The same for a get that is out of time. A verdict never goes back to missing, so a retained
+    /// block that has had one counts as held, whatever has become of its chunks.
+    pub fn holding_for(&self, root: Root, slot: Option<Slot>) -> Holding {
+        let stands = self.swarm().has_verdict(root) && !self.swarm().has_expired(root, slot);
+        if stands { Holding::Block } else { self.holding(root) }
     }
 
     /// Adds a client that waits for the verdict on `root`.

@@ -132,3 +132,25 @@ async fn a_lost_guard_doubts_every_slot_that_may_have_been_signed() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_block_that_was_available_is_not_called_missing_when_its_last_copy_has_rotted() {
+    let cluster = Cluster::new(2);
+    let nodes = cluster.start().await;
+    let (root, _) = spread(&nodes).await;
+    nodes[0].shutdown().await;
+    let segment = cluster.data_dir(1).join("000000000000.custody");
+    let file = fs::OpenOptions::new().write(true).open(segment).unwrap();
+    let zeros = vec![0; file.metadata().unwrap().len() as usize];
+    std::os::unix::fs::FileExt::write_all_at(&file, &zeros, 0).unwrap();
+    // It is answered from memory for some seconds, and then the damage is found.
+    eventually(async || {
+        let outcome = nodes[1].get(root, std::time::Duration::ZERO).await;
+        assert!(!matches!(outcome, Ok(swell_node::Outcome::Missing)));
+        matches!(outcome, Err(swell_node::Error::Unreadable))
+            && nodes[1].custody(root).unwrap().is_empty()
+    })
+    .await;
+    let outcome = nodes[1].get(root, std::time::Duration::from_millis(300)).await;
+    assert!(outcome.is_err_and(|error| error.is_transient()));
+}

@@ -10,6 +10,7 @@
 mod announcements;
 mod blobs;
 mod checks;
+mod condemned;
 mod retention;
 mod room;
 mod stand_ins;
@@ -106,6 +107,7 @@ pub(crate) struct Catalog {
     ids: FxHashMap<Alias, BlockId>,
     /// The roots of the last blocks that were deleted, oldest first.
     deleted: VecDeque<Root>,
+    condemned: condemned::Condemned,
     blobs: blobs::Blobs,
     /// What this node's key has signed, as far as is known. It includes slots that are not admitted.
     own: BTreeMap<Slot, Root>,
@@ -185,6 +187,7 @@ impl Catalog {
             roots: BTreeSet::new(),
             ids: FxHashMap::default(),
             deleted: VecDeque::new(),
+            condemned: Default::default(),
             blobs: BTreeMap::new(),
             own: BTreeMap::new(),
             last_alias: 0,
@@ -389,6 +392,9 @@ impl Catalog {
         debug!(block = ?id, ?outcome, timing = ?record.timing, "a block has its verdict");
         record.outcome = Some(outcome);
         cx.note(id, Step::Verdict);
+        if outcome == Outcome::Invalid {
+            self.condemned.insert(id.root);
+        }
         self.report_verdicts(cx, id.root);
     }
 

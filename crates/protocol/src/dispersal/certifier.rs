@@ -25,12 +25,17 @@ const DUE: Duration = Duration::from_secs(2);
 /// twice as many new collectors as the one before, up to 16 in a lane.
 const RETRY: Duration = Duration::from_millis(750);
 const MAX_DOUBLINGS: u32 = 4;
+/// A peer that did not know the block has dropped the request. So each attempt also asks again this
+/// many of those that were asked before, which takes a fifth of the proposer's overhead.
+const REPEATS: usize = 32;
 /// After this long, a third of the stake will do. That leaves slack within the promised 5 s.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 pub(super) struct Certifier {
     header: Header,
     started_at: Time,
+    /// When a client last showed that it wants the certificate.
+    pub wanted_at: Time,
     /// Whether the slot is still this node's, and the others have enough stake for a certificate.
     is_possible: bool,
     /// One for each validator at most.
@@ -54,6 +59,7 @@ impl Certifier {
         Self {
             header,
             started_at: now,
+            wanted_at: now,
             is_possible: me.is_some_and(|me| Certificate::is_obtainable(epoch, me)),
             receipts: BTreeMap::new(),
             signers: IndexSet::default(),
@@ -71,9 +77,10 @@ impl Certifier {
         let old = std::mem::replace(self, Self::new(now, self.header, peers));
         (self.receipts, self.signers) = (old.receipts, old.signers);
         (self.started_at, self.ask_at) = (old.started_at, old.ask_at);
+        self.wanted_at = old.wanted_at;
     }
 
-    pub fn age(&self, now: Time) -> Duration {
+    fn age(&self, now: Time) -> Duration {
         now - self.started_at
     }
 
@@ -176,6 +183,14 @@ impl Certifier {
     fn ask(&mut self, cx: &mut Cx, contacts: &Contacts, peers: &Peers) {
         let block = self.header.id();
         let links = &peers.links;
+        let is_owing = |peer: &PeerId| {
+            self.collectors.contains(peer.0)
+                || (self.asked.contains(peer.0) && !self.signers.contains(peer.0))
+        };
+        let owing = links.live().filter(|peer| self.attempts > 1 && is_owing(peer));
+        for peer in owing.choose_multiple(&mut cx.rng, REPEATS) {
+            cx.send(peer, Message::WantReceipts { block, lane: self.collectors.contains(peer.0) });
+        }
         for lane in 0..contacts.lane_count() {
             let is_out_of_reach = |&peer: &PeerId| {
                 !self.signers.contains(peer.0)

@@ -25,8 +25,11 @@ use crate::{
     BlockId, Config, Header, IndexSet, Offence, PeerId, PublicKey, Receipt, Signature, Slot, Time,
 };
 
-/// Receipts are sought, and requests for them stand, for five of the proposer's upload windows.
+/// Receipts are sought, and requests for them stand, for five of the proposer's upload windows. The
+/// search goes on for so long after a client last waited.
 const LIFETIME: Duration = Duration::from_secs(30);
+/// A collector asks its lane-mates again no sooner than this, and then at twice the request's age.
+const COLLECT_AGAIN: Duration = Duration::from_secs(2);
 
 /// Others' interest in the receipts for one block.
 struct Requests {
@@ -39,6 +42,9 @@ struct Requests {
     /// The lane-mates that this node, as a collector, has asked and not heard from.
     awaited: IndexSet,
     is_collecting: bool,
+    /// When it may next ask them, and those that have answered.
+    collect_at: Time,
+    answered: IndexSet,
     /// Their receipts, until housekeeping passes them on.
     collected: Vec<(PublicKey, Signature)>,
 }
@@ -67,6 +73,12 @@ impl Dispersal {
             .entry(header.id())
             .or_insert_with(|| Certifier::new(now, header, peers))
             .report(cx);
+        self.on_awaited(now, header.id());
+    }
+
+    /// A client still waits for this block's certificate.
+    pub fn on_awaited(&mut self, now: Time, id: BlockId) {
+        self.own.entry(id).and_modify(|certifier| certifier.wanted_at = now);
     }
 
     /// The slots from `first_slot` on have new validators or stakes, so their certificates are void.
@@ -115,6 +127,8 @@ impl Dispersal {
             waiting: IndexSet::default(),
             awaited: IndexSet::default(),
             is_collecting: false,
+            collect_at: cx.now,
+            answered: IndexSet::default(),
             collected: Vec::new(),
         });
         if custody.has_first_k(id) {
@@ -123,9 +137,12 @@ impl Dispersal {
         } else {
             requests.waiting.insert(peer.0);
         }
-        if is_for_lane && !requests.is_collecting && proposer_of(header, peers) == Some(peer) {
+        if is_for_lane && cx.now >= requests.collect_at && proposer_of(header, peers) == Some(peer)
+        {
             requests.is_collecting = true;
-            for mate in lane_mates(header, peers).filter(|&mate| mate != peer) {
+            requests.collect_at = cx.now + COLLECT_AGAIN.max(cx.now - requests.since);
+            let is_owing = |mate: &PeerId| *mate != peer && !requests.answered.contains(mate.0);
+            for mate in lane_mates(header, peers).filter(is_owing) {
                 requests.awaited.insert(mate.0);
                 cx.send(mate, Message::WantReceipts { block: id, lane: false });
             }
@@ -151,6 +168,7 @@ impl Dispersal {
             // The proposer bans a collector that passes on a bad receipt, so it is checked here.
             let receipt = Receipt { signer, chunks: first_k(&requests.header), signature };
             if receipt.is_valid(&config.chain, &requests.header) {
+                requests.answered.insert(peer.0);
                 requests.collected.push((signer, signature));
             } else {
                 cx.raise(Signal::Offence(peer, Offence::BadReceipt));
@@ -167,7 +185,8 @@ impl Dispersal {
     /// Asks for receipts that are overdue, and passes on those that were collected.
     pub fn tend(&mut self, cx: &mut Cx, overlays: &Overlays, peers: &Peers) {
         let now = cx.now;
-        self.own.retain(|_, certifier| certifier.age(now) < LIFETIME);
+        let oldest = peers.members.oldest_slot();
+        self.own.retain(|id, it| now - it.wanted_at < LIFETIME && id.slot >= oldest);
         self.requests.retain(|_, requests| now - requests.since < LIFETIME);
         for certifier in self.own.values_mut() {
             certifier.review(cx, overlays, peers);

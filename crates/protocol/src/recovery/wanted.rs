@@ -1,18 +1,21 @@
-//! The roots that peers look for and this node does not know. Its chain may have their blocks.
+//! The roots that peers look for and whose blocks this node lacks. Its chain may have them.
 //!
 //! Anybody can make up a root, and the chain looks in its store for each. So it hears of only a few
 //! in a second, and the askers take turns.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use swell_codec::Root;
 
 use crate::cx::Cx;
 use crate::wire::Message;
-use crate::{Dropped, Event, Header, PeerId};
+use crate::{Dropped, Header, PeerId, Time};
 
 /// The chain hears of so many roots in a pass, which is as many as one peer asks for.
 const ROOTS_PER_PASS: usize = 4;
+/// Passes are so far apart at least, though the chain can bring housekeeping forward.
+const PASS_GAP: Duration = Duration::from_millis(250);
 /// So many askers are remembered, to be told when the block is here: 16 s of them at least.
 const MAX_REPORTED: usize = 256;
 
@@ -21,6 +24,7 @@ pub(crate) struct Wanted {
     /// Each link's last few questions. The link that has waited longest is first.
     asked: VecDeque<(PeerId, VecDeque<Root>)>,
     reported: VecDeque<(PeerId, Root)>,
+    pass_at: Time,
 }
 
 impl Wanted {
@@ -37,19 +41,28 @@ impl Wanted {
         }
     }
 
-    /// Housekeeping: tells the chain of the next roots that are still `is_unknown`.
-    pub fn tend(&mut self, cx: &mut Cx, is_unknown: impl Fn(Root) -> bool) {
-        for _ in 0..ROOTS_PER_PASS {
-            let Some((peer, mut roots)) = self.asked.pop_front() else { return };
-            if let Some(root) = roots.pop_front().filter(|&root| is_unknown(root)) {
-                self.reported.truncate(MAX_REPORTED - 1);
-                self.reported.push_front((peer, root));
-                cx.report(Event::Wanted(root));
-            }
+    /// Housekeeping: the next roots to tell the chain of, with their askers.
+    pub fn take_due(&mut self, now: Time) -> Vec<(PeerId, Root)> {
+        let mut due = Vec::new();
+        while now >= self.pass_at
+            && due.len() < ROOTS_PER_PASS
+            && let Some((peer, mut roots)) = self.asked.pop_front()
+        {
+            due.extend(roots.pop_front().map(|root| (peer, root)));
             if !roots.is_empty() {
                 self.asked.push_back((peer, roots));
             }
         }
+        if !due.is_empty() {
+            self.pass_at = now + PASS_GAP;
+        }
+        due
+    }
+
+    /// The chain has been told what this peer wants.
+    pub fn on_reported(&mut self, peer: PeerId, root: Root) {
+        self.reported.truncate(MAX_REPORTED - 1);
+        self.reported.push_front((peer, root));
     }
 
     /// Answers those who asked for a block that the chain has now handed over.

@@ -79,20 +79,18 @@ impl Swarm {
 
     /// A follower asks for a root. If this node lacks the block, it asks its own peers or its chain.
     fn on_followers_find(&mut self, id: FollowerId, root: Root) {
-        let record = self.catalog.with_root(root).next();
-        let known = record.map(|record| record.header.id());
-        let is_missed = record.is_none_or(|record| !self.is_live(record) && self.lacks(root));
-        // A root of which there is no record will take a stand-in's room on the disk.
-        if is_missed
+        let known = self.catalog.with_root(root).next().map(|record| record.header.id());
+        if self.lacks(root)
             && let Some(until) = self.serving.may_search(self.cx.now, id, root)
-            && (known.is_some() || self.catalog.has_room_for_followers(&self.peers.members))
         {
-            // A validator would have been told of a block, but a follower that was away is not.
-            if known.is_some() || self.is_follower() {
+            // A validator would have been told of a block, but a follower that was away is not. A root
+            // of which there is no record will take a stand-in's room on the disk.
+            let has_room = self.catalog.has_room_for_followers(&self.peers.members);
+            if known.is_some() || (self.is_follower() && has_room) {
                 self.recovery.on_request(&mut self.cx, root, until);
             }
             // All followers together have one link's turn.
-            if known.is_none() {
+            if has_room {
                 self.wanted.on_find(&mut self.cx, FollowerId(0).connection(), root);
             }
         }
@@ -235,7 +233,7 @@ impl Swarm {
     }
 
     /// Whether neither memory nor the disk can give this root's verdict.
-    fn lacks(&self, root: Root) -> bool {
+    pub(super) fn lacks(&self, root: Root) -> bool {
         let is_on_disk = |k| self.custody.held_of(root).len() >= k;
         !self.transfers.held(root).is_some_and(Verified::has_verdict)
             && !self.commitment(root).is_some_and(|it| is_on_disk(it.layout().k()))

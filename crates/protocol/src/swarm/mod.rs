@@ -3,7 +3,7 @@
 //! It holds no policy and no state of its own, beyond two timers. Each input goes to the parts that
 //! it concerns, and each [`Signal`] that they raise goes on to others, until there are none.
 //! Inputs and timers are routed here, and the rest in [`packets`], [`headers`], [`blobs`],
-//! [`followers`] and [`signals`]. [`report`] answers the driver's questions.
+//! [`followers`], [`supplies`] and [`signals`]. [`report`] answers the driver's questions.
 
 mod report;
 
@@ -13,11 +13,10 @@ use std::time::Duration;
 use swell_codec::{Encoded, Root, Verdict};
 use tracing::debug;
 
-use crate::UpstreamStatus;
 use crate::agreement::Agreement;
 use crate::ahead::Ahead;
 use crate::capacity::{Capacity, Contact, View};
-use crate::catalog::{Announcements, Catalog, Retention, Sync};
+use crate::catalog::{Announcements, Catalog, Outcome, Retention, Sync};
 use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::dispersal::Dispersal;
@@ -35,6 +34,7 @@ use crate::serving::Serving;
 use crate::signal::{Demand, Signal};
 use crate::transfers::{Env, Outgoing, Priority, Transfers, Verified};
 use crate::wire::Packet;
+use crate::{Answer, UpstreamStatus};
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
 use crate::{Input, LinkRates, Offence, Output, PeerId, PublicKey, Purpose, Slot, Time};
 
@@ -93,6 +93,7 @@ mod followers;
 mod headers;
 mod packets;
 mod signals;
+mod supplies;
 
 impl Engine for Swarm {
     fn handle(&mut self, now: Time, input: Input) {
@@ -121,6 +122,7 @@ impl Engine for Swarm {
                 self.overlays.on_publishing(cx, &self.peers.links);
             }
             Input::Publish(slot, block) => self.on_publish(slot, block),
+            Input::Awaited(block) => self.dispersal.on_awaited(now, block),
             Input::Hint { slot, root, recipe, unused_bytes } => {
                 self.hint = Some(blobs::Hint { slot, root, recipe, unused_bytes })
             }
@@ -128,10 +130,7 @@ impl Engine for Swarm {
             Input::Ahead { slot, blob, item_bytes } => self.on_ahead(slot, blob, item_bytes),
             Input::Drafted(block, need) => self.transfers.on_drafted(cx, block, need, env!(self)),
             Input::Assembled(id, block) => self.on_assembled(id, block),
-            Input::Fetch(root, until) => match self.transfers.answer(root) {
-                Some(answer) => self.recovery.answer(cx, root, answer),
-                None => self.recovery.on_request(cx, root, until),
-            },
+            Input::Fetch(root, until) => self.on_fetch(root, until),
             Input::Rebuilt(id, verdict) => match self.catalog.blob(id) {
                 Some(blob) => self.on_blob_rebuilt(&blob.header.clone(), &verdict),
                 // A blob that was forgotten meanwhile must not pass for a block.
@@ -315,8 +314,15 @@ impl Swarm {
         if !self.peers.members.is_my_slot(slot) || slot < self.peers.members.oldest_slot() {
             return;
         }
-        let cx = &mut self.cx;
         let header = Header::sign(&self.config.chain, &self.config.key, slot, block.commitment());
+        // The lanes have moved on, so peers that lack it will fetch it. Only receipts are still sought.
+        if !self.peers.members.is_time_for(slot)
+            && self.catalog.get(header.id()).is_some_and(|known| known.header == header)
+            && !self.lacks(header.id().root)
+        {
+            return self.dispersal.on_publish(&mut self.cx, header, &self.peers);
+        }
+        let cx = &mut self.cx;
         let block_bytes = header.commitment.layout().block_bytes();
         self.catalog.add_own(cx, header, &self.peers);
         let record = self.catalog.get(header.id()).expect("it has just been added");
@@ -333,6 +339,15 @@ impl Swarm {
         self.dispersal.on_publish(cx, header, &self.peers);
         self.seed_recipe(header, hint.and_then(|hint| hint.recipe), items);
         self.on_verdict(header.id(), &Verdict::Available(block));
+    }
+
+    fn on_fetch(&mut self, root: Root, until: Time) {
+        let is_invalid = self.catalog.outcome_of(root) == Some(Outcome::Invalid);
+        let without_evidence = (is_invalid && self.lacks(root)).then_some(Answer::Invalid(None));
+        match self.transfers.answer(root).or(without_evidence) {
+            Some(answer) => self.recovery.answer(&mut self.cx, root, answer),
+            None => self.recovery.on_request(&mut self.cx, root, until),
+        }
     }
 
     fn on_verdict(&mut self, id: BlockId, verdict: &Verdict) {
@@ -471,7 +486,7 @@ impl Swarm {
             let held = servable(now, record, &self.transfers, &self.custody, &self.egress);
             Some((record, self.transfers.rationed(record.header.id(), held, true)))
         });
-        self.wanted.tend(&mut self.cx, |root| self.catalog.with_root(root).next().is_none());
+        self.tend_wanted();
         self.holders.tend(now);
         self.grant_proposers();
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));

@@ -158,10 +158,12 @@ impl Swarm {
                     self.transfers.on_need_proof(cx.now, peer, record.header.id(), group);
                 }
             }
-            Message::Find(root) if self.catalog.with_root(root).next().is_none() => {
-                self.wanted.on_find(cx, peer, root)
+            Message::Find(root) => {
+                Watchers::on_find(cx, peer, root, &self.catalog, &self.custody);
+                if self.may_be_supplied(root) {
+                    self.wanted.on_find(&mut self.cx, peer, root);
+                }
             }
-            Message::Find(root) => Watchers::on_find(cx, peer, root, &self.catalog, &self.custody),
             Message::Query(block) => {
                 if let Some(record) = self.transfers.source_for(block, &self.catalog) {
                     let held =

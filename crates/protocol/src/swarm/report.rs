@@ -101,7 +101,7 @@ impl Swarm {
             Err(PublishError::OutOfTurn(slot))
         } else if let Some(other) = other {
             Err(PublishError::AlreadySigned(slot, other))
-        } else if !self.peers.members.is_time_for(slot) {
+        } else if !self.peers.members.is_time_for(slot) && !self.may_publish_again(slot) {
             Err(PublishError::WrongTime { slot, current: self.slot() })
         } else if !self.sync.is_synced() {
             Err(PublishError::CatchingUp)
@@ -110,10 +110,21 @@ impl Swarm {
         }
     }
 
+    /// Whether `slot` has a block of this node's own, whose certificate can still be waited for.
+    fn may_publish_again(&self, slot: Slot) -> bool {
+        let retained = self.calendar().oldest_for_clients(self.slot())..self.slot();
+        retained.contains(&slot) && self.catalog.signed_here(slot).is_some()
+    }
+
     /// The commitment of a retained block with this root, whoever has its slot now. This, and not
     /// [`header`](Self::header), says whether the node knows of a root.
     pub fn commitment(&self, root: Root) -> Option<Commitment> {
         self.catalog.with_root(root).next().map(|record| record.header.commitment)
+    }
+
+    /// Whether this node has reached a root's verdict since it started, and so may not call it missing.
+    pub fn has_verdict(&self, root: Root) -> bool {
+        self.catalog.outcome_of(root).is_some()
     }
 
     /// The layout of the recipe that has been announced for this slot's block.

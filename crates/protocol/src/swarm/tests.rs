@@ -21,6 +21,7 @@ mod roots;
 mod rosters;
 mod scripted;
 mod stand_ins;
+mod verdicts;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

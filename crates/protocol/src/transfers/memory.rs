@@ -3,6 +3,7 @@
 //! Memory has four uses, and none can take from one before it. A live block always gets room.
 //! Old blocks that this node fetches share half of it. What is read from disk for peers has a small
 //! cache of its own, and blobs of items have a third. A verdict that the disk has not taken stays until its room is needed.
+//! Those that the fewest peers have may be last copies, and have a room beside these, which nothing else can take.
 
 use std::cmp::Reverse;
 use std::num::NonZeroU64;
@@ -18,7 +19,7 @@ use crate::blob::Label;
 use crate::catalog::NO_ALIAS;
 use crate::cx::Cx;
 use crate::explain::Step;
-use crate::signal::Alias;
+use crate::signal::{Alias, Seek, Signal};
 use crate::{BlockId, Dropped, Event, Time};
 
 /// The most blocks of each use. Slots of 100 ms have 40 live blocks, and a node retains 104.
@@ -37,6 +38,8 @@ const LIVE_GIVE_UP: Duration = Duration::from_secs(15);
 const IDLE: Duration = Duration::from_millis(1500);
 /// While other fetches wait for its room, an old block keeps it for this long.
 const FETCH_TURN: Duration = Duration::from_secs(4);
+/// An unsaved block is as safe as can be told once so many peers claim it, or over a third of the links.
+const AMPLE_HOLDERS: usize = 16;
 
 /// Why a block is in memory, in order of importance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +62,8 @@ fn use_of(transfer: &Transfer) -> Use {
 struct Entry {
     alias: Alias,
     is_reported_missing: bool,
+    /// Whether it is in the room for last copies.
+    is_last_copy: bool,
     transfer: Box<Transfer>,
 }
 
@@ -154,7 +159,12 @@ impl Memory {
                 self.close(cx, position, env);
             }
             let transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
-            self.entries.push(Entry { alias, is_reported_missing: false, transfer });
+            self.entries.push(Entry {
+                alias,
+                is_reported_missing: false,
+                is_last_copy: false,
+                transfer,
+            });
         }
         self.by_alias_mut(alias)
     }
@@ -164,13 +174,14 @@ impl Memory {
     }
 
     fn is_full(&self, purpose: Use) -> bool {
-        let same = || self.iter().filter(|transfer| use_of(transfer) == purpose);
+        let all = || self.entries.iter().filter(|it| !it.is_last_copy).map(|it| &*it.transfer);
+        let same = || all().filter(|transfer| use_of(transfer) == purpose);
         same().count() >= self.max_count
             || match purpose {
                 Use::Serve => false,
                 Use::Fetch => same().map(Transfer::bytes).sum::<u64>() >= self.max_bytes / 2,
                 Use::Items => same().map(Transfer::bytes).sum::<u64>() >= self.max_bytes / 3,
-                Use::Live => self.iter().map(Transfer::bytes).sum::<u64>() >= self.max_bytes,
+                Use::Live => all().map(Transfer::bytes).sum::<u64>() >= self.max_bytes,
             }
     }
 
@@ -196,7 +207,8 @@ impl Memory {
             let fellows = Reverse(fellows.count());
             (use_of(transfer), fellows, is_awaited, transfer.is_unsaved(), transfer.used_at())
         };
-        let positions = self.iter().enumerate().filter(|(_, transfer)| may_go(transfer));
+        let positions = self.iter().enumerate();
+        let positions = positions.filter(|&(at, it)| !self.entries[at].is_last_copy && may_go(it));
         positions.min_by_key(|(_, transfer)| worth(transfer)).map(|(position, _)| position)
     }
 
@@ -290,6 +302,33 @@ impl Memory {
             is_needed || now - transfer.used_at() <= IDLE
         });
         self.shed_cache();
+        self.choose_last_copies(cx, env);
+    }
+
+    /// Asks who else has the old blocks that the disk has not taken. Those with the fewest holders, and
+    /// then the oldest, are kept whatever else comes, as far as half of the memory again will hold them.
+    fn choose_last_copies(&mut self, cx: &mut Cx, env: &Env) {
+        let mut unsaved = Vec::new();
+        for (position, Entry { transfer, is_last_copy, .. }) in self.entries.iter_mut().enumerate()
+        {
+            *is_last_copy = false;
+            if transfer.is_unsaved() && !transfer.is_live() && transfer.age(cx.now) > FETCH_TURN {
+                let ample = AMPLE_HOLDERS.min(env.peers.links.linked().len() / 3 + 1);
+                let lookup = env.holders.get(transfer.id().root);
+                let holders = lookup.map_or(0, |it| it.whole_holders().count()).min(ample);
+                let seek = Seek { is_urgent: false, is_short: holders < ample };
+                cx.raise(Signal::Seek(transfer.id(), seek));
+                unsaved.push((holders, position));
+            }
+        }
+        unsaved.sort_unstable();
+        let mut room = self.max_bytes / 2;
+        for (_, position) in unsaved.into_iter().take(self.max_count) {
+            let entry = &mut self.entries[position];
+            if let Some(left) = room.checked_sub(entry.transfer.bytes()) {
+                (room, entry.is_last_copy) = (left, true);
+            }
+        }
     }
 
     fn shed_cache(&mut self) {

@@ -142,8 +142,11 @@ fn overdue_receipts_are_asked_of_ever_more_collectors_and_then_of_every_link() {
     let relinked = asked(&second, false)[0];
     rig.dispersal.on_link_down(relinked);
     let third = rig.tend_at(DUE + RETRY * 2);
-    assert!(asked(&third, false).iter().all(|&peer| peer == relinked));
-    assert!([asked(&third, true), asked(&third, false)].concat().contains(&relinked));
+    let again = [asked(&third, true), asked(&third, false)].concat();
+    assert!(again.contains(&relinked) && !asked(&third, false).contains(&PeerId(1)));
+    assert!((REPEATS + 1..=REPEATS + 1 + 4 * short.len()).contains(&again.len()));
+    let later = (3..30).flat_map(|n| rig.tend_at(DUE + RETRY * n).sent()).map(|(peer, _)| peer.0);
+    assert!(set(2..86).is_subset(&later.collect()), "all who have not signed are asked again");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Message, Packet};
-use crate::{Dropped, Incident, IndexSet, Input, PeerId, Receipt};
+use crate::{Dropped, Event, Incident, IndexSet, Input, Output, PeerId, Receipt};
 
 fn sign(node: &mut Scripted, peer: PeerId, block: &Sample) {
     let chunks = set(0..block.layout().k());
@@ -62,9 +62,43 @@ fn receipts_that_are_overdue_are_asked_for_and_again_of_a_peer_that_has_reconnec
     let mut node = Scripted::ready(4, MY_SLOT);
     let seen = node.during(ms(5000), |node| node.publish(&Sample::new(MY_SLOT, 32)));
     assert_eq!(seen.told(is_request_for_receipts), [1, 2, 3].map(PeerId));
+    sign(&mut node, PeerId(3), &Sample::new(MY_SLOT, 32));
     node.disconnect(PROPOSER);
-    let seen = node.during(ms(3000), |node| node.connect(PROPOSER));
-    assert_eq!(seen.told(is_request_for_receipts), [PROPOSER]);
+    let seen = node.during(ms(1000), |node| node.connect(PROPOSER));
+    assert_eq!(seen.told(is_request_for_receipts), [PROPOSER, PeerId(2)]);
+}
+
+#[test]
+fn the_same_block_may_be_published_again_for_its_certificate_until_it_expires() {
+    let (mut node, block) = (Scripted::ready(4, MY_SLOT), Sample::new(MY_SLOT, 32));
+    let root = block.id().root;
+    node.during(ms(40_000), |node| node.publish(&block));
+    node.handle(Input::Slot(MY_SLOT + 7));
+    let may = |node: &Scripted, root| node.swarm().may_publish(MY_SLOT, 1, root);
+    assert_eq!([None, Some(root)].map(|root| may(&node, root)), [Ok(()), Ok(())]);
+    assert!(may(&node, Some(crate::fixture::root(1))).is_err());
+    let seen = node.during(ms(4000), |node| node.publish(&block));
+    assert_eq!(seen.told(is_request_for_receipts), [1, 2, 3].map(PeerId));
+    assert_eq!(seen.piece_bytes(), 0, "the lanes have moved on");
+    let seen = node.during(ms(50), |node| (1..4).for_each(|p| sign(node, PeerId(p), &block)));
+    assert_eq!(
+        pick!(seen.outputs, Output::Event(Event::Dispersed(it)) => it.header),
+        [block.header]
+    );
+    node.handle(Input::Slot(MY_SLOT + 100));
+    assert!(may(&node, Some(root)).is_err());
+}
+
+#[test]
+fn a_collector_asks_again_the_lane_mates_that_did_not_know_the_block() {
+    let (mut node, block) = (Scripted::ready(16, SLOT), Sample::new(SLOT, 32));
+    let mates = sorted(node.members(node.my_lane()));
+    node.announce(PROPOSER, &block);
+    let request = Message::WantReceipts { block: block.id(), lane: true };
+    for (span, asked) in [(750, &mates[..]), (1500, &[]), (50, &mates[..])] {
+        let seen = node.during(ms(span), |node| node.say(PROPOSER, request.clone()));
+        assert_eq!(seen.told(is_request_for_receipts), asked);
+    }
 }
 
 #[test]
@@ -88,4 +122,16 @@ fn an_entry_that_has_just_died_gets_no_seeds() {
     let seen = node.during(ms(300), |node| node.publish(&block));
     assert!(seen.piece_bytes() > 0);
     assert!(dead.iter().all(|&peer| seen.pieces(peer).is_empty()));
+}
+
+#[test]
+fn receipts_are_sought_for_as_long_as_a_client_waits_and_no_longer() {
+    let (mut node, block) = (Scripted::ready(4, MY_SLOT), Sample::new(MY_SLOT, 32));
+    node.publish(&block);
+    for _ in 0..4 {
+        node.during(ms(20_000), |node| node.handle(Input::Awaited(block.id())));
+        assert_eq!(node.watch(ms(1000)).told(is_request_for_receipts), [1, 2, 3].map(PeerId));
+    }
+    node.run(ms(10_000));
+    assert_eq!(node.watch(ms(1000)).told(is_request_for_receipts), []);
 }

@@ -37,6 +37,7 @@ pub struct Scripted {
     pub uplink_queue: Duration,
     pub answers_dials: bool,
     pub answers_sync: bool,
+    pub is_disk_full: bool,
     swarm: Swarm,
     links: BTreeMap<PeerId, Link>,
     on_the_way: VecDeque<(Time, PeerId, Packet)>,
@@ -125,6 +126,7 @@ impl Scripted {
             uplink_queue: Duration::ZERO,
             answers_dials: false,
             answers_sync: true,
+            is_disk_full: false,
             links: BTreeMap::new(),
             on_the_way: VecDeque::new(),
             uplink_free_at: START,
@@ -209,6 +211,12 @@ impl Scripted {
 
     pub fn handle(&mut self, input: Input) {
         self.swarm.handle(self.now, input);
+    }
+
+    /// The answer that a client has before any timer runs.
+    pub fn take_answer(&mut self) -> Option<crate::Answer> {
+        let outputs = Vec::from_iter(std::iter::from_fn(|| self.swarm.poll_output()));
+        pick!(outputs, Output::Answer(_, answer) => answer.clone()).pop()
     }
 
     pub fn connect(&mut self, peer: PeerId) {
@@ -341,6 +349,9 @@ impl Scripted {
             Output::Close(peer) => _ = self.links.remove(&peer),
             Output::Rebuild(id, commitment, pieces) => {
                 self.handle(Input::Rebuilt(id, swell_codec::rebuild(&commitment, pieces).unwrap()))
+            }
+            Output::Save(header, _) if self.is_disk_full => {
+                self.handle(Input::Saved(header.id(), Err(crate::DiskError)))
             }
             Output::Save(header, _) => self.handle(Input::Saved(header.id(), Ok(()))),
             _ => {}

@@ -79,3 +79,35 @@ fn a_node_that_is_behind_gets_a_block_that_its_peers_serve_under_a_later_slot() 
         assert_eq!(answers, [block.id().root], "{has_own_header}");
     }
 }
+
+fn wanted(seen: &Seen) -> Vec<Root> {
+    pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root)
+}
+
+#[test]
+fn the_chain_is_asked_for_a_block_of_which_the_node_has_only_a_header_or_a_part() {
+    let (block, follower) = (Sample::new(SLOT, 32), crate::FollowerId(0).connection());
+    let root = block.id().root;
+    for asker in [PEER, follower] {
+        for (held, is_wanted) in [(0, true), (31, true), (32, false)] {
+            let mut node = Scripted::ready(4, SLOT);
+            node.handle(Input::Restored { header: block.header.into(), chunks: set(0..held) });
+            node.during(ms(500), |node| node.connect(follower));
+            let seen = node.during(ms(300), |node| node.say(asker, Message::Find(root)));
+            assert_eq!(wanted(&seen), Vec::from_iter(is_wanted.then_some(root)), "{asker:?}");
+        }
+    }
+}
+
+#[test]
+fn the_chain_hears_of_no_more_roots_for_naming_this_node_often() {
+    let mut node = with_rounds();
+    let seen = node.during(ms(0), |node| {
+        for round in 0..50 {
+            node.say(PEER, Message::Find(root(round)));
+            node.handle(Input::Proposer(HEIGHT + round as Slot, key(ME).public()));
+            node.run(ms(20));
+        }
+    });
+    assert!((8..=16).contains(&wanted(&seen).len()), "{}", wanted(&seen).len());
+}

@@ -169,7 +169,9 @@ fn a_finished_block_stays_live_for_stragglers_and_in_memory_until_it_is_saved_an
     assert!(rig.is_live(used.header));
     rig.world.cx.now = START + rig.world.config.slot_duration;
     rig.want(PeerId(2), used.header, set(0..0));
-    assert!(rig.tick_after(Duration::ZERO).is_empty() && rig.is_live(used.header));
+    let effects = rig.tick_after(Duration::ZERO);
+    assert!(matches!(effects.signals[..], [Signal::Seek(id, _)] if id == idle.id()));
+    assert!(effects.outputs.is_empty() && rig.is_live(used.header));
     rig.tick_after(IDLE);
     assert!(!rig.is_live(used.header), "a leech cannot keep it live");
     assert_eq!(slots(&rig), [SLOT, SLOT + 1]);

@@ -1,0 +1,38 @@
+//! The roots that have been found invalid. They are remembered beyond their records, since such a
+//! verdict needs no chunks to be given again.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use swell_codec::Root;
+
+use super::{Catalog, Outcome};
+
+/// So many are remembered, in a few megabytes: two days of 6 s slots in which every block is invalid.
+const MAX_CONDEMNED: usize = 1 << 15;
+
+#[derive(Default)]
+pub(super) struct Condemned {
+    roots: BTreeSet<Root>,
+    oldest_first: VecDeque<Root>,
+}
+
+impl Condemned {
+    pub fn insert(&mut self, root: Root) {
+        if self.roots.insert(root) {
+            self.oldest_first.push_back(root);
+        }
+        if self.roots.len() > MAX_CONDEMNED
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.roots.remove(&oldest);
+        }
+    }
+}
+
+impl Catalog {
+    /// The verdict that this process has reached on a root, under any header.
+    pub fn outcome_of(&self, root: Root) -> Option<Outcome> {
+        let condemned = self.condemned.roots.contains(&root).then_some(Outcome::Invalid);
+        condemned.or_else(|| self.with_root(root).find_map(|record| record.outcome))
+    }
+}
