@@ -82,7 +82,7 @@ pub enum Event {
         #[cfg_attr(feature = "http", schema(value_type = Vec<Object>))]
         headers: Box<[Header; 2]>,
     },
-    /// A peer looks for a root that this node does not know. If the chain has its block, it can
+    /// A peer looks for a root whose block this node lacks. If the chain has that block, it can
     /// [supply](crate::Node::supply) it. There are 16 of these in a second at most.
     Wanted {
         /// The root, which may be made up.

@@ -105,8 +105,12 @@ pub enum Error {
     /// The protocol would not take the chain's word on a proposer.
     #[error(transparent)]
     NotProposer(#[from] ProposerError),
-    /// The chain has handed over too many blocks that are still retained.
-    #[error("this node holds as many supplied blocks as it takes; let other nodes supply the rest")]
+    /// The chain has handed over too many blocks that are still retained. This one is not kept, but is
+    /// served from memory to the peers that wanted it.
+    #[error(
+        "this node keeps no more supplied blocks, and serves this one only to the peers that want \
+         it now; supply it again if it is wanted again"
+    )]
     TooManySupplied,
     /// A block that the chain handed over is not on disk.
     #[error(transparent)]
@@ -275,7 +279,8 @@ impl Drop for Shared {
 impl Node {
     /// Sends `block` to every validator, and returns as soon as its root is known.
     ///
-    /// `slot` must be this validator's, and about now. Publishing the same bytes again is harmless.
+    /// `slot` must be this validator's, and about now. Publishing the same bytes again is harmless, and
+    /// is taken for as long as the block is retained.
     /// Other bytes for the same slot are refused, even after a restart. Items that are
     /// [`known`](Self::known) or went [`ahead`](Self::ahead) are found in it, and do not travel again.
     pub async fn publish(&self, slot: Slot, block: impl Into<Bytes>) -> Result<Publication, Error> {

@@ -141,6 +141,9 @@ pub enum Input {
     /// The driver has synced these chunks of a block that the chain handed it, under the header that
     /// [`Swarm::stand_in`] gave. Peers can now fetch it by its root.
     Supplied(Box<Header>, IndexSet),
+    /// The chain has handed over a block for which [`Swarm::stand_in`] has no room. If a peer wants it,
+    /// it is served from memory for as long as that takes.
+    Lent(Arc<Encoded>),
     /// For tests: multiplies the estimates of the link, as if it had been measured that wrongly.
     Falsify {
         /// The uplink's factor, which is above zero.

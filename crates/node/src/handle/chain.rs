@@ -55,6 +55,8 @@ impl Node {
     ///
     /// Nothing is sent unasked, and peers check it as they check any block. When this returns it is
     /// on disk, and is retained as if it had been published now. Call it on [`Event::Wanted`].
+    /// If it gives [`Error::TooManySupplied`], the block is not kept, but the peers that wanted it are
+    /// served from memory all the same. So go on supplying.
     ///
     /// [`Event::Wanted`]: crate::Event::Wanted
     pub async fn supply(&self, block: impl Into<Bytes>) -> Result<Root, Error> {
@@ -75,7 +77,12 @@ impl Node {
             Holding::Block => Ok(None),
             _ => driver.swarm().stand_in(commitment).map(Some).ok_or(Error::TooManySupplied),
         });
-        let Some(header) = sign.await?? else { return Ok(root) };
+        let signed = sign.await?;
+        if signed.is_err() {
+            let lent = encoded.clone();
+            self.ask(move |driver| driver.handle(Input::Lent(lent))).await?;
+        }
+        let Some(header) = signed? else { return Ok(root) };
         let mailer = self.0.mailer.clone();
         // The job itself reports the save, since its caller may have gone by then.
         let save = move |store: &Store| {

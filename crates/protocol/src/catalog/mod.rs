@@ -108,6 +108,8 @@ pub(crate) struct Catalog {
     /// The roots of the last blocks that were deleted, oldest first.
     deleted: VecDeque<Root>,
     condemned: condemned::Condemned,
+    /// The stand-ins that last only while their blocks are on loan.
+    lent: BTreeSet<BlockId>,
     blobs: blobs::Blobs,
     /// What this node's key has signed, as far as is known. It includes slots that are not admitted.
     own: BTreeMap<Slot, Root>,
@@ -188,6 +190,7 @@ impl Catalog {
             ids: FxHashMap::default(),
             deleted: VecDeque::new(),
             condemned: Default::default(),
+            lent: BTreeSet::new(),
             blobs: BTreeMap::new(),
             own: BTreeMap::new(),
             last_alias: 0,
@@ -316,6 +319,7 @@ impl Catalog {
         self.checks.on_useful();
         self.room.added += usize::from(known.is_none());
         self.roots.insert((header.id().root, header.slot));
+        self.lent.remove(&header.id());
         let record = self.records.entry(header.id()).or_insert(Record {
             header,
             alias,

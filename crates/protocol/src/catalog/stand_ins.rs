@@ -9,10 +9,10 @@ use swell_codec::Commitment;
 
 use super::{Catalog, Record};
 use crate::membership::Membership;
-use crate::{Config, Header, Time};
+use crate::{BlockId, Config, Header, IndexSet, Time};
 
-/// The chain may hand over this many blocks for each retained slot. A peer that has only this node
-/// to ask then catches up so many times faster than the chain grows, and the disk has a bound.
+/// The chain may hand over this many blocks for each retained slot, so that the disk has a bound.
+/// Further ones are only lent to the peers that want them.
 const SUPPLIED_PER_SLOT: u64 = 4;
 /// The clients' other records keep their room, however long the retention.
 const MAX_SUPPLIED: u64 = 4096;
@@ -44,7 +44,7 @@ impl Catalog {
     fn has_fewer_stand_ins(&self, part: u64, members: &Membership) -> bool {
         let max = (SUPPLIED_PER_SLOT * members.calendar().retained()).min(MAX_SUPPLIED) / part;
         let held = self.iter().filter(|record| record.is_stand_in).count();
-        held < max as usize
+        held.saturating_sub(self.lent.len()) < max as usize
     }
 
     pub fn sign_stand_in(commitment: Commitment, config: &Config, members: &Membership) -> Header {
@@ -53,10 +53,39 @@ impl Catalog {
 
     /// Adds a stand-in of this node's own, unless its slot has a header with that root.
     pub fn add_stand_in(&mut self, now: Time, header: Header) -> &Record {
+        self.keep(header.id());
         if self.get(header.id()).is_none() {
             let record = self.record(now, header, false);
             (record.is_stand_in, record.is_for_client) = (true, true);
         }
         &self.records[&header.id()]
+    }
+
+    /// Adds a stand-in that lasts until [`end_loans`](Self::end_loans), if there is room for its record.
+    pub fn add_loan(&mut self, now: Time, header: Header, members: &Membership) -> bool {
+        let is_added = self.get(header.id()).is_none() && self.has_room_for_client(members);
+        if is_added {
+            self.add_stand_in(now, header);
+            self.lent.insert(header.id());
+        }
+        is_added
+    }
+
+    /// If this is a loan's stand-in, it is from now on retained as any other.
+    pub fn keep(&mut self, id: BlockId) {
+        self.lent.remove(&id);
+    }
+
+    /// Forgets the stand-ins of the loans that are over, and returns the aliases that they had.
+    pub fn end_loans(&mut self, is_over: impl Fn(BlockId) -> bool) -> IndexSet {
+        let mut aliases = IndexSet::EMPTY;
+        for id in self.lent.extract_if(.., |&id| is_over(id)) {
+            if let Some(record) = self.records.remove(&id) {
+                self.roots.remove(&(id.root, id.slot));
+                self.ids.remove(&record.alias);
+                aliases.insert(record.alias.into());
+            }
+        }
+        aliases
     }
 }

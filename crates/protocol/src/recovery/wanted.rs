@@ -65,6 +65,11 @@ impl Wanted {
         self.reported.push_front((peer, root));
     }
 
+    /// The peers that wait for the chain to hand over this root's block.
+    pub fn askers(&self, root: Root) -> Vec<PeerId> {
+        self.reported.iter().filter(|(_, asked)| *asked == root).map(|&(peer, _)| peer).collect()
+    }
+
     /// Answers those who asked for a block that the chain has now handed over.
     pub fn on_supplied(&mut self, cx: &mut Cx, header: Header) {
         for &(peer, _) in self.reported.iter().filter(|(_, root)| *root == header.id().root) {

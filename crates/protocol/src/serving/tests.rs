@@ -216,7 +216,8 @@ fn a_follower_that_says_stop_gets_no_more_and_one_that_goes_leaves_nothing_behin
 }
 
 #[test]
-fn the_chain_hears_what_a_follower_wants_until_half_of_the_room_for_supplied_blocks_is_taken() {
+fn the_chain_hears_what_a_follower_wants_and_that_takes_half_of_the_room_for_supplied_blocks_at_most()
+ {
     let mut rig = Rig::new(1, SLOT);
     rig.say(Message::Keep(true), ms(300));
     for number in 0..200 {
@@ -226,9 +227,11 @@ fn the_chain_hears_what_a_follower_wants_until_half_of_the_room_for_supplied_blo
         let header = rig.swarm.stand_in(header_by(ME, 0, number as u64, 0).commitment).unwrap();
         rig.swarm.handle(rig.now, Input::Supplied(header.into(), IndexSet::EMPTY));
     }
-    rig.say(Message::Find(root(200)), ms(600));
+    let [asked, other] = [200, 201].map(|number| header_by(ME, 0, number, 0).commitment);
+    rig.say(Message::Find(asked.root()), ms(600));
+    assert!(rig.swarm.stand_in(asked).is_none() && rig.swarm.stand_in(other).is_some());
     let wanted = pick!(rig.outputs, Output::Event(crate::Event::Wanted(root)) => *root);
-    assert_eq!(wanted, [root(0), root(199)]);
+    assert_eq!(wanted, [root(0), root(199), asked.root()]);
 }
 
 #[test]

@@ -90,9 +90,7 @@ impl Swarm {
                 self.recovery.on_request(&mut self.cx, root, until);
             }
             // All followers together have one link's turn.
-            if has_room {
-                self.wanted.on_find(&mut self.cx, FollowerId(0).connection(), root);
-            }
+            self.wanted.on_find(&mut self.cx, FollowerId(0).connection(), root);
         }
         known.into_iter().for_each(|block| self.announce_to(id, block));
     }

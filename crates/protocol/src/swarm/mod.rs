@@ -152,6 +152,7 @@ impl Engine for Swarm {
                 self.wanted.on_supplied(cx, *header);
                 self.recovery.wake();
             }
+            Input::Lent(block) => self.on_lent(block),
             Input::Falsify { up, down } => self.peers.capacity.falsify(up, down),
             Input::Restored { header, chunks } => self.on_restored(*header, chunks),
         }
@@ -342,6 +343,9 @@ impl Swarm {
     }
 
     fn on_fetch(&mut self, root: Root, until: Time) {
+        for id in Vec::from_iter(self.catalog.with_root(root).map(|record| record.header.id())) {
+            self.keep_loan(id);
+        }
         let is_invalid = self.catalog.outcome_of(root) == Some(Outcome::Invalid);
         let without_evidence = (is_invalid && self.lacks(root)).then_some(Answer::Invalid(None));
         match self.transfers.answer(root).or(without_evidence) {
@@ -354,6 +358,8 @@ impl Swarm {
         self.recovery.answer(&mut self.cx, id.root, verdict.into());
         let twins = self.transfers.unfinished(id.root).into_iter().filter(|&twin| twin != id);
         for id in std::iter::once(id).chain(twins) {
+            self.catalog.keep(id);
+            self.transfers.keep(self.cx.now, id);
             self.catalog.on_verdict(&mut self.cx, id, verdict);
             self.transfers.on_verdict(&mut self.cx, id, verdict, env!(self));
         }
@@ -437,6 +443,7 @@ impl Swarm {
         let is_busy = is_busy || is_flowing || self.announcements.held().next().is_some();
         self.tick_at = if is_busy { now + TICK } else { Time::NEVER };
         self.route();
+        self.end_loans();
         self.read_for_follower();
         self.recovery.on_tick(now, &self.transfers);
     }

@@ -69,7 +69,7 @@ impl Swarm {
     /// too many such blocks are retained.
     pub fn stand_in(&self, commitment: Commitment) -> Option<Header> {
         let members = &self.peers.members;
-        let has_room = self.catalog.has_room_for_supplied(members);
+        let has_room = self.has_room_for_supplied(commitment.root());
         has_room.then(|| Catalog::sign_stand_in(commitment, &self.config, members))
     }
 

@@ -86,6 +86,7 @@ impl Swarm {
                     self.egress.on_header(now, record, &self.peers.members);
                     self.transfers.on_admitted(record);
                 }
+                self.keep_loan(block);
                 self.announce_to_followers(block);
                 self.wake();
             }

@@ -1,16 +1,81 @@
 //! Where the chain's own store meets the swarm: the blocks that peers want of it.
+//!
+//! The disk's room for them returns only as they expire, and any peer can have it filled. So a block
+//! that finds no room there is *lent*: served from memory, under a stand-in that goes when it does.
 
-use swell_codec::Root;
+use std::sync::Arc;
+
+use swell_codec::{Encoded, Root, Verdict};
 
 use super::Swarm;
-use crate::Event;
-use crate::catalog::Outcome;
+use crate::catalog::{Catalog, Outcome};
+use crate::transfers::Env;
+use crate::{BlockId, Event, FollowerId};
 
 impl Swarm {
     /// Whether a peer that looks for this root gains by the chain's copy. A header says nothing of
     /// that, since any proposer can sign any root and send none of it.
     pub(super) fn may_be_supplied(&self, root: Root) -> bool {
         self.lacks(root) && self.catalog.outcome_of(root) != Some(Outcome::Invalid)
+    }
+
+    /// Whether the disk has room for this block. Those that only followers want may take half of it.
+    pub(super) fn has_room_for_supplied(&self, root: Root) -> bool {
+        let askers = self.wanted.askers(root);
+        if !askers.is_empty() && askers.iter().all(|&peer| FollowerId::of(peer).is_some()) {
+            self.catalog.has_room_for_followers(&self.peers.members)
+        } else {
+            self.catalog.has_room_for_supplied(&self.peers.members)
+        }
+    }
+
+    pub(super) fn on_lent(&mut self, block: Arc<Encoded>) {
+        self.end_loans();
+        let (commitment, root) = (block.commitment(), block.commitment().root());
+        let (askers, is_requested) = (self.wanted.askers(root), self.recovery.is_requested(root));
+        if !self.may_be_supplied(root) || (askers.is_empty() && !is_requested) {
+            return;
+        }
+        let members = &self.peers.members;
+        let known = self.catalog.with_root(root).next().map(|record| record.header);
+        let header =
+            known.unwrap_or_else(|| Catalog::sign_stand_in(commitment, &self.config, members));
+        if known.is_none() && !self.catalog.add_loan(self.cx.now, header, members) {
+            return;
+        }
+        if self.catalog.give_alias(header.id()).is_none() {
+            return self.end_loans();
+        }
+        let record = self.catalog.get(header.id()).expect("it has just been given an alias");
+        // A block that has a header, or that a client waits for, is kept as if it had been fetched.
+        if known.is_some() || is_requested {
+            self.transfers.make_room(&mut self.cx, record, env!(self));
+            self.on_verdict(header.id(), &Verdict::Available(block));
+        } else {
+            self.transfers.lend(&mut self.cx, record, block, &askers, env!(self));
+        }
+        if !self.lacks(root) {
+            self.wanted.on_supplied(&mut self.cx, header);
+        }
+        self.end_loans();
+    }
+
+    /// This node needs the block itself, so if it is on loan it gets its verdict and is saved.
+    pub(super) fn keep_loan(&mut self, id: BlockId) {
+        self.catalog.keep(id);
+        if let Some(block) = self.transfers.loan(id) {
+            self.on_verdict(id, &Verdict::Available(block.clone()));
+        }
+    }
+
+    /// Forgets the loans that have left memory.
+    pub(super) fn end_loans(&mut self) {
+        let aliases = self.catalog.end_loans(|id| self.transfers.loan(id).is_none());
+        if !aliases.is_empty() {
+            aliases.iter().for_each(|alias| self.transfers.forget(alias as _));
+            self.announcements.prune(&aliases);
+            self.egress.prune(&aliases);
+        }
     }
 
     pub(super) fn tend_wanted(&mut self) {

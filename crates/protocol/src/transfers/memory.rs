@@ -1,9 +1,12 @@
 //! Which blocks are in memory, in what order, and for how long.
 //!
-//! Memory has four uses, and none can take from one before it. A live block always gets room.
+//! Memory has five uses, and none can take from one before it. A live block always gets room.
 //! Old blocks that this node fetches share half of it. What is read from disk for peers has a small
 //! cache of its own, and blobs of items have a third. A verdict that the disk has not taken stays until its room is needed.
 //! Those that the fewest peers have may be last copies, and have a room beside these, which nothing else can take.
+//! [`loans`] share another half, and give way to live blocks.
+
+mod loans;
 
 use std::cmp::Reverse;
 use std::num::NonZeroU64;
@@ -45,6 +48,7 @@ const AMPLE_HOLDERS: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Use {
     Serve,
+    Loan,
     Fetch,
     Items,
     Live,
@@ -53,6 +57,7 @@ pub(super) enum Use {
 fn use_of(transfer: &Transfer) -> Use {
     match transfer {
         _ if transfer.label().is_items() => Use::Items,
+        _ if transfer.borrower().is_some() => Use::Loan,
         _ if transfer.is_live() => Use::Live,
         _ if transfer.is_serving() => Use::Serve,
         _ => Use::Fetch,
@@ -65,6 +70,12 @@ struct Entry {
     /// Whether it is in the room for last copies.
     is_last_copy: bool,
     transfer: Box<Transfer>,
+}
+
+impl Entry {
+    fn new(transfer: Box<Transfer>) -> Self {
+        Self { alias: transfer.alias(), is_reported_missing: false, is_last_copy: false, transfer }
+    }
 }
 
 /// All the transfers but one.
@@ -159,12 +170,7 @@ impl Memory {
                 self.close(cx, position, env);
             }
             let transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
-            self.entries.push(Entry {
-                alias,
-                is_reported_missing: false,
-                is_last_copy: false,
-                transfer,
-            });
+            self.entries.push(Entry::new(transfer));
         }
         self.by_alias_mut(alias)
     }
@@ -179,7 +185,9 @@ impl Memory {
         same().count() >= self.max_count
             || match purpose {
                 Use::Serve => false,
-                Use::Fetch => same().map(Transfer::bytes).sum::<u64>() >= self.max_bytes / 2,
+                Use::Fetch | Use::Loan => {
+                    same().map(Transfer::bytes).sum::<u64>() >= self.max_bytes / 2
+                }
                 Use::Items => same().map(Transfer::bytes).sum::<u64>() >= self.max_bytes / 3,
                 Use::Live => all().map(Transfer::bytes).sum::<u64>() >= self.max_bytes,
             }
@@ -299,7 +307,8 @@ impl Memory {
                 || transfer.fetcher().is_some()
                 || transfer.is_decoding()
                 || transfer.is_unsaved();
-            is_needed || now - transfer.used_at() <= IDLE
+            let patience = if transfer.borrower().is_some() { loans::LOAN_IDLE } else { IDLE };
+            is_needed || now - transfer.used_at() <= patience
         });
         self.shed_cache();
         self.choose_last_copies(cx, env);

@@ -18,6 +18,7 @@ mod downlink;
 mod env;
 mod feeds;
 mod fetcher;
+mod loans;
 mod memory;
 mod reservations;
 mod scheduler;

@@ -81,6 +81,8 @@ pub(super) struct Transfer {
     feeds: Feeds,
     /// Only a block has one.
     storage: Option<Storage>,
+    /// The peer for which it is on loan. It then has no storage.
+    borrower: Option<PeerId>,
     limit: Option<Limit>,
     draft: Option<Draft>,
     ration: Option<Ration>,
@@ -222,6 +224,7 @@ impl Transfer {
             held: Verified::new(label.commitment()),
             feeds: Feeds::new(tuning),
             storage: label.block().map(|header| Storage::new(now, *header)),
+            borrower: None,
             started_at: now,
             first_chunk_at: None,
             gained_at: now,

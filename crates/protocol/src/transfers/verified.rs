@@ -165,6 +165,14 @@ impl Verified {
         self.evidence.is_some() || matches!(self.content, Content::Whole(_))
     }
 
+    /// The block, if it is available.
+    pub fn whole(&self) -> Option<&Arc<Encoded>> {
+        match &self.content {
+            Content::Whole(encoded) => Some(encoded),
+            Content::Partial { .. } => None,
+        }
+    }
+
     pub fn answer(&self) -> Option<Answer> {
         match (&self.evidence, &self.content) {
             (Some(evidence), _) => Some(Answer::Invalid(Some(evidence.clone()))),

@@ -111,3 +111,82 @@ fn the_chain_hears_of_no_more_roots_for_naming_this_node_often() {
     });
     assert!((8..=16).contains(&wanted(&seen).len()), "{}", wanted(&seen).len());
 }
+
+/// A node whose chain has halted, and has used up the disk's room for supplied blocks.
+fn without_room() -> Scripted {
+    let config = Config { max_memory_bytes: std::num::NonZeroU64::new(16 << 20), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    for tag in 0.. {
+        let Some(header) = node.swarm().stand_in(header_by(ME, 0, tag, 0).commitment) else {
+            break;
+        };
+        node.handle(Input::Supplied(header.into(), IndexSet::EMPTY));
+    }
+    node
+}
+
+/// A peer asks for an old block, and the chain hands it over.
+fn lend(node: &mut Scripted, asker: PeerId, block: &Sample) -> Seen {
+    let seen = node.during(ms(500), |node| node.say(asker, Message::Find(block.id().root)));
+    assert_eq!(wanted(&seen), [block.id().root]);
+    assert!(node.swarm().stand_in(block.header.commitment).is_none());
+    node.during(ms(10), |node| node.handle(Input::Lent(block.encoded.clone())))
+}
+
+fn want(block: &Sample, chunks: IndexSet) -> Message {
+    Message::Want { block: block.id(), proofs: IndexSet::EMPTY, chunks }
+}
+
+#[test]
+fn a_halted_chain_with_no_room_on_the_disk_lends_block_after_block_and_keeps_none() {
+    let mut node = without_room();
+    let kept = node.status().blocks.len();
+    for block in (1..150).map(|slot| Sample::new(slot, 32)) {
+        let lent = lend(&mut node, PEER, &block);
+        assert_eq!(lent.told(|message| matches!(message, Message::Headers(_))), [PEER]);
+        let seen = node.during(ms(500), |node| node.say(PEER, want(&block, set(0..4))));
+        assert_eq!(seen.chunks(PEER), set(0..4));
+        let mut outputs = lent.outputs.iter().chain(&seen.outputs);
+        assert!(!outputs.any(|it| matches!(it, Output::Save(..) | Output::Event(_))));
+    }
+    node.run(ms(6000));
+    assert_eq!(node.status().blocks.len(), kept);
+}
+
+#[test]
+fn a_key_that_keeps_its_loans_busy_cannot_keep_out_anothers() {
+    let mut node = without_room();
+    let mut held = Vec::new();
+    for block in (1..).map(|slot| Sample::new(slot, 1024)) {
+        lend(&mut node, PROPOSER, &block);
+        if node.swarm().commitment(block.id().root).is_none() {
+            break;
+        }
+        held.push(block);
+        held.iter().for_each(|block| node.say(PROPOSER, want(block, set(0..1))));
+    }
+    let block = Sample::new(900, 32);
+    lend(&mut node, PEER, &block);
+    for greedy in [901, 902].map(|slot| Sample::new(slot, 1024)) {
+        held.iter().for_each(|block| node.say(PROPOSER, want(block, set(0..1))));
+        lend(&mut node, PROPOSER, &greedy);
+    }
+    let seen = node.during(ms(2000), |node| node.say(PEER, want(&block, set(0..32))));
+    assert_eq!(seen.chunks(PEER), set(0..32));
+}
+
+#[test]
+fn a_loan_is_kept_once_a_client_asks_for_it_or_its_proposers_header_comes() {
+    let block = Sample::new(SLOT, 32);
+    for is_asked in [false, true] {
+        let mut node = without_room();
+        lend(&mut node, PEER, &block);
+        let seen = node.during(ms(8000), |node| match is_asked {
+            true => ask_for(node, &block),
+            false => node.announce(PROPOSER, &block),
+        });
+        assert_eq!(pick!(seen.outputs, Output::Save(header, _) => header.id()), [block.id()]);
+        assert_eq!(seen.has(&block), !is_asked);
+        assert!(node.swarm().has_verdict(block.id().root));
+    }
+}

@@ -4,13 +4,14 @@
 use swell_codec::Pieces;
 
 use super::Transfer;
-use crate::IndexSet;
 use crate::cx::Cx;
 use crate::explain::Step;
 use crate::signal::Signal;
 use crate::transfers::env::Env;
+use crate::transfers::storage::Storage;
 use crate::transfers::verified::Verified;
 use crate::wire::Message;
+use crate::{IndexSet, PeerId, Time};
 
 /// So many chunks are read ahead for each asker: what a fast link takes in a few ticks.
 pub(super) const READ_AHEAD: usize = 256;
@@ -18,6 +19,22 @@ pub(super) const READ_AHEAD: usize = 256;
 const MAX_READ: usize = 1024;
 
 impl Transfer {
+    pub fn borrower(&self) -> Option<PeerId> {
+        self.borrower
+    }
+
+    /// It is only for a peer to fetch, and is not to be saved.
+    pub fn lend_to(&mut self, peer: PeerId) {
+        (self.borrower, self.storage) = (Some(peer), None);
+    }
+
+    /// If it is on loan, it becomes a block like any other.
+    pub fn keep(&mut self, now: Time) {
+        if self.borrower.take().is_some() {
+            self.storage = self.label.block().map(|header| Storage::new(now, *header));
+        }
+    }
+
     pub(super) fn read_custody(&mut self, cx: &mut Cx, env: &Env) {
         if let Some(storage) = &mut self.storage {
             storage.read_back(cx, &self.held, env.custody);

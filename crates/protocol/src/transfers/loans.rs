@@ -1,0 +1,45 @@
+//! What the router asks about blocks that are on loan from the chain. [`memory`](super::memory) has their room.
+
+use std::sync::Arc;
+
+use swell_codec::{Encoded, Verdict};
+
+use super::{Env, Transfers};
+use crate::catalog::Record;
+use crate::cx::Cx;
+use crate::signal::Alias;
+use crate::{BlockId, PeerId, Time};
+
+impl Transfers {
+    /// Serves a block for a while without saving it, if these askers have room.
+    pub fn lend(
+        &mut self,
+        cx: &mut Cx,
+        record: &Record,
+        block: Arc<Encoded>,
+        askers: &[PeerId],
+        env: &Env,
+    ) {
+        if let Some(transfer) = self.memory.open_loan(cx, record.named(), askers) {
+            transfer.on_verdict(cx, &Verdict::Available(block), env);
+        }
+    }
+
+    /// This block, if it is on loan.
+    pub fn loan(&self, id: BlockId) -> Option<&Arc<Encoded>> {
+        self.memory.get(id).filter(|transfer| transfer.borrower().is_some())?.held().whole()
+    }
+
+    /// If this block is on loan, it is from now on saved and kept as any other.
+    pub fn keep(&mut self, now: Time, id: BlockId) {
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.keep(now);
+        }
+    }
+
+    /// A loan's record is gone, so whatever has been opened under it goes too.
+    pub fn forget(&mut self, alias: Alias) {
+        self.memory.forget(alias);
+        self.waiting.discard(alias);
+    }
+}

@@ -1,0 +1,59 @@
+//! Blocks that the chain has handed over for a peer, and for which the disk has no room.
+//!
+//! Such a *loan* is served from memory and never saved. It leaves when it is idle, so its room returns
+//! with time alone. Each counts against a peer that asked for it, so that no key can keep out another.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::{Entry, IDLE, LIVE_GIVE_UP, Memory, Use};
+use crate::blob::Label;
+use crate::cx::Cx;
+use crate::signal::Alias;
+use crate::transfers::transfer::Transfer;
+use crate::{Dropped, PeerId, Time};
+
+/// A loan that nobody uses stays for this long, in which its asker has looked for it again.
+pub(super) const LOAN_IDLE: Duration = Duration::from_secs(5);
+
+impl Memory {
+    /// Opens a block for the one of these askers that has the fewest loans, if room can be made.
+    pub fn open_loan(
+        &mut self,
+        cx: &mut Cx,
+        (label, alias): (Label, Alias),
+        askers: &[PeerId],
+    ) -> Option<&mut Transfer> {
+        let asker = askers.iter().copied().min_by_key(|&asker| self.loans_of(asker))?;
+        while self.is_full(Use::Loan) {
+            cx.count_drop(Dropped::Transfer);
+            self.entries.remove(self.loan_to_end(cx.now, asker)?);
+        }
+        let mut transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
+        transfer.lend_to(asker);
+        self.entries.push(Entry::new(transfer));
+        self.by_alias_mut(alias)
+    }
+
+    /// Lets go of a block whose record is gone.
+    pub fn forget(&mut self, alias: Alias) {
+        self.entries.retain(|entry| entry.alias != alias);
+    }
+
+    fn loans_of(&self, peer: PeerId) -> usize {
+        self.iter().filter(|transfer| transfer.borrower() == Some(peer)).count()
+    }
+
+    /// One that is idle goes first, then one of a peer that has more than its share, and then one that
+    /// has had its turn.
+    fn loan_to_end(&self, now: Time, asker: PeerId) -> Option<usize> {
+        let share = self.loans_of(asker) + 1;
+        let loans = self.iter().enumerate().filter_map(|(position, transfer)| {
+            let count = self.loans_of(transfer.borrower()?);
+            let is_used = now - transfer.used_at() <= IDLE;
+            let may_go = !is_used || count > share || transfer.age(now) > LIVE_GIVE_UP;
+            may_go.then_some((is_used, Reverse(count), transfer.used_at(), position))
+        });
+        loans.min().map(|(.., position)| position)
+    }
+}
