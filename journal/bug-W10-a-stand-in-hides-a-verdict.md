@@ -1,0 +1,20 @@
+# W10: a stand-in hid a verdict, and kept a block from going live
+
+**How it showed.** A client asked for a root before its proposer was named, or a peer sent a stand-in just before the block. The chain then got
+`announced` and never `available`, for 3 blocks of 3. In the second case the node also relayed next to nothing: 0.2 times the block, against 1.2.
+
+**Cause.** A verdict under a stand-in is not reported, since its slot is not the block's. The proposer's header then took over the same record, whose
+verdict was no longer the first. A block went live only if nothing was being fetched under its name. And the catalog took any unscheduled header with a
+stand-in's name for known, so an early announcement was dropped and never judged again.
+
+**Fix.** A header is judged as if no stand-in were there. An early announcement whose pieces are taken by name stays held, at a follower too. A record knows
+whether its verdict has been reported, and a stand-in's verdict is reported for every accepted header of its root, then or later. A header that takes a
+stand-in's place gives its transfer the new label, and makes it live in whatever state it is. A fetch by name goes on beside the lanes.
+
+**Tests.** `a_verdict_under_a_stand_in_is_reported_once…` and `a_block_is_relayed_under_its_own_header…` in `swarm/tests/stand_ins.rs`. On real processes the
+event now comes for 3 blocks of 3, and the victim relays 1.27 times the block.
+
+**Cost.** While such a fetch and the lanes both run, some chunks come twice. A block whose own header never comes still has no event, since an event names
+a slot. Only the get that asked for it hears.
+
+**Not done.** Letting every fetch by name go live would have put the blocks that a lagging node fetches ahead of the ones that are really flowing.

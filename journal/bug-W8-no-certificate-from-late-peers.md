@@ -1,0 +1,16 @@
+# W8: no certificate, although every peer held the block
+
+**How it showed.** Peers that learnt of a block 4.5 s late had all of it, and the proposer gave `not_dispersed` after 20 s. Publishing again, as the error
+advises, gave `wrong_time`. A longer timeout did not help beyond 30 s.
+
+**Cause.** Each peer was asked for its receipt once, and one that did not know the block dropped the request. A collector asked its lane-mates once too. A
+publish had to be within a slot of its time, even of the same bytes. The search ended after 30 s, whoever still waited.
+
+**Fix.** Each attempt asks again 32 of the collectors and of the peers that have not signed. A collector asks again, ever more seldom, those that have not
+answered. The same bytes may be published for as long as they are retained, which renews the search and seeds nothing. The driver tells the protocol each
+second which certificates are awaited, and the search ends 30 s after the last such word.
+
+**Tests.** The last three of `swarm/tests/publishing.rs`, and `receipts_that_are_overdue_are_asked_for…` there.
+
+**Cost.** While a block has no certificate after 3.5 s, 32 small messages in 750 ms, from the proposer's overhead. Other bytes for an old slot of one's own
+are now encoded before they are refused, with `already_signed`.
