@@ -12,19 +12,21 @@ use swell_protocol::{
     BYTES_PER_MBIT, Calendar, ChainId, Config, Engine, Epoch, Follower, Input, LinkRates,
     PublicKey, SecretKey, Slot, Swarm,
 };
-use swell_store::{Disk, OpenError, Options, Store};
+use swell_store::{Disk, Held, OpenError, Options, Store};
 use tokio::sync::watch;
 
 use crate::clock::Timetable;
 use crate::config::{self, ConfigFile, FileError, RosterFile};
-use crate::driver::{AddressBook, Clients, Driver, Items, Preparation, Workers, inbox};
+use crate::driver::{
+    AddressBook, Clients, Driver, Items, KeptSets, Preparation, Terms, Workers, inbox,
+};
 use crate::followers::Following;
 use crate::handle::{BlockingJobs, Shared};
 use crate::items::{self, Stock};
 use crate::prints::settings_print;
 use crate::transport::Transport;
 use crate::{BadFollowing, Upstream};
-use crate::{Clock, EpochFile, MAX_SLOT, Node, Socket, UdpSocket, ValidatorSet};
+use crate::{Clock, MAX_SLOT, Node, Socket, UdpSocket, ValidatorSet};
 
 /// A chunk makes three hops, so a tick adds some three times this to a block's time.
 const DEFAULT_TICK: Duration = Duration::from_millis(2);
@@ -384,7 +386,16 @@ impl Builder {
         };
 
         let (mailer, inbox) = inbox::channel()?;
-        let later = with_kept_sets(&self.first, self.later, &store)?;
+        // The sets that an earlier process was given count only if they follow the builder's own.
+        let (mut later, is_follower) = (self.later, !self.following.upstreams.is_empty());
+        let terms = Terms { calendar, follower: is_follower.then(|| config.key.public()) };
+        let own = later.last().unwrap_or(&self.first).first_slot;
+        let mut kept = KeptSets::read(&store, terms, own, own);
+        for set in kept.take(own, calendar.oldest(slot), None) {
+            tracing::info!(slot = set.first_slot, "using a validator set from the data directory");
+            later.push(set);
+        }
+        kept.fault().inspect(|fault| tracing::warn!("{fault}"));
         self.following
             .check(config.key.public(), &Vec::from_iter(later.iter().chain([&self.first])))?;
         let upstreams = Vec::from_iter(self.following.upstreams.iter().map(|it| it.key));
@@ -409,13 +420,15 @@ impl Builder {
             (self.follower_wrapper)(Follower::new(config, &upstreams, first, slot, now.time))
         };
         let later = epochs[1..].iter().cloned().map(Input::Epoch);
-        for input in later.chain(held.into_iter().map(Input::from)) {
+        for input in later.chain(held.into_iter().flat_map(Held::into_inputs)) {
             engine.handle(now.time, input);
         }
         let driver = Driver {
             engine,
             transport,
             addresses,
+            kept,
+            heights_begun: 0,
             workers,
             items,
             clients,
@@ -494,27 +507,6 @@ fn check_place(config: &Config, epochs: &[Arc<Epoch>]) {
     if epochs.iter().all(|epoch| epoch.find(&key).is_none()) {
         tracing::warn!(%key, "this key is not in the roster; the node will wait until it is");
     }
-}
-
-/// Adds the sets that an earlier process was given, if they follow the builder's own.
-fn with_kept_sets(
-    first: &ValidatorSet,
-    mut later: Vec<ValidatorSet>,
-    store: &Store,
-) -> io::Result<Vec<ValidatorSet>> {
-    let parse = |json: &[u8]| serde_json::from_slice::<EpochFile>(json).ok()?.try_into().ok();
-    let newest = later.last().unwrap_or(first).first_slot;
-    for json in store.epochs().list()? {
-        let Some::<ValidatorSet>(set) = parse(&json) else {
-            tracing::warn!("a kept validator set cannot be used; give it and later ones again");
-            break;
-        };
-        if set.first_slot > newest {
-            tracing::info!(slot = set.first_slot, "using a validator set from the data directory");
-            later.push(set);
-        }
-    }
-    Ok(later)
 }
 
 fn open_store(

@@ -353,7 +353,10 @@ impl Node {
         let give_up = async {
             let was_sought = self.renew_lease(root, deadline).await || was_sought;
             let look = move |at: &mut Driver| {
-                (at.holding_for(root, slot), at.swarm().has_expired(root, slot))
+                let is_hidden = at.workers.store().may_hide(root);
+                at.report_losses();
+                let holding = if is_hidden { Holding::Block } else { at.holding_for(root, slot) };
+                (holding, at.swarm().has_expired(root, slot))
             };
             match self.ask(look).await? {
                 (Holding::Block, _) => {
@@ -449,6 +452,12 @@ impl Node {
     /// The chunks of `root` that this node has synced to its disk.
     pub fn custody(&self, root: Root) -> Result<IndexSet, Error> {
         Ok(self.0.store.upgrade().ok_or(Error::Stopped)?.indexes(root))
+    }
+
+    /// Whether the disk may have the block of `root`, or its evidence, and cannot say so now.
+    #[cfg(feature = "http")]
+    pub(crate) fn may_hide(&self, root: Root) -> bool {
+        self.0.store.upgrade().is_some_and(|store| store.may_hide(root))
     }
 
     /// The latest header under which those chunks were saved, whoever has its slot now.

@@ -45,8 +45,11 @@ static NOTHING: IndexSet = IndexSet::EMPTY;
 struct Stored {
     k: u32,
     held: IndexSet,
-    /// Chunks that were held, and could not be read. A disk may recover, so they are tried again.
+    /// Chunks that were held, and could not be read. A disk may recover, so a fetch tries them, and
+    /// the driver restores those that it reads again.
     doubtful: IndexSet,
+    /// Chunks that may be only in the page cache. Reading them does not make them held.
+    unsynced: IndexSet,
     saving: Option<IndexSet>,
     loading: Option<IndexSet>,
     saves: u32,
@@ -77,14 +80,22 @@ impl Custody {
         self.blocks.contains_key(&key(id))
     }
 
-    /// The chunks of a root that are synced to disk, under any slot.
+    /// The chunks of a root that the disk can give, under any slot. They need not all be synced.
     pub fn held_of(&self, root: Root) -> IndexSet {
-        union(self.of_root(root).map(|stored| &stored.held))
+        union(self.of_root(root).flat_map(|stored| [&stored.held, &stored.unsynced]))
     }
 
     /// The chunks of a root that are worth reading: those that are held, and those that may be.
     pub fn readable(&self, root: Root) -> IndexSet {
-        union(self.of_root(root).flat_map(|stored| [&stored.held, &stored.doubtful]))
+        union(
+            self.of_root(root)
+                .flat_map(|stored| [&stored.held, &stored.doubtful, &stored.unsynced]),
+        )
+    }
+
+    /// Whether these chunks are too few to rebuild a root of which more may yet be read.
+    pub fn may_add_to(&self, root: Root, chunks: &IndexSet) -> bool {
+        self.of_root(root).any(|stored| chunks.len() < stored.k && !stored.doubtful.is_empty())
     }
 
     /// Whether enough is on disk to reach the block's verdict without peers.
@@ -157,7 +168,16 @@ impl Custody {
     }
 
     pub fn restore(&mut self, header: &Header, chunks: IndexSet) {
-        self.stored_mut(header).held.add_all(&chunks);
+        let stored = self.stored_mut(header);
+        stored.held.add_all(&chunks);
+        stored.doubtful = stored.doubtful.difference(&chunks);
+        stored.unsynced = stored.unsynced.difference(&chunks);
+    }
+
+    pub fn on_unsynced(&mut self, id: BlockId, chunks: IndexSet) {
+        if let Some(stored) = self.blocks.get_mut(&key(id)) {
+            stored.unsynced = chunks;
+        }
     }
 
     /// Starts a save, unless the block has one under way or the queue is full. What is left unsaved
@@ -218,6 +238,7 @@ impl Custody {
         sources.sort_by_key(|(source, _)| **source != key(id));
         for (&(root, slot), stored) in sources {
             let elsewhere = chunks.difference(&stored.held).difference(&stored.doubtful);
+            let elsewhere = elsewhere.difference(&stored.unsynced);
             let here = chunks.difference(&elsewhere);
             if !here.is_empty() {
                 stored.loading = Some(here.clone());
@@ -236,7 +257,8 @@ impl Custody {
         let damaged = asked.difference(&intact);
         let was_held = damaged.first_common(&stored.held).is_some();
         stored.held = stored.held.difference(&damaged);
-        stored.held.add_all(&intact);
+        stored.held.add_all(&intact.difference(&stored.unsynced));
+        stored.unsynced = stored.unsynced.difference(&damaged);
         stored.doubtful = stored.doubtful.difference(&asked);
         if was_held {
             debug!(block = ?id, chunks = damaged.len(), "custody is damaged");
@@ -250,7 +272,8 @@ impl Custody {
             return;
         };
         debug!(block = ?id, chunks = chunks.len(), "custody is in doubt");
-        stored.doubtful.add_all(&stored.held.intersection(chunks));
+        stored.doubtful.add_all(&stored.held.intersection(chunks).difference(&stored.unsynced));
+        stored.unsynced = stored.unsynced.difference(chunks);
         stored.held = stored.held.difference(chunks);
         // The news of the loss may have overtaken that of the save.
         stored.saving = stored.saving.take().map(|saving| saving.difference(chunks));

@@ -151,7 +151,11 @@ pub enum Input {
         /// The downlink's.
         down: f64,
     },
-    /// At start-up, before any connection: a block of which the disk holds something.
+    /// These chunks of a block that was [restored](Self::Restored) are in a file that could not be
+    /// synced. They are served, and not signed for until they are saved or restored again.
+    Unsynced(BlockId, IndexSet),
+    /// A block of which the disk holds something: at start-up, before any connection, or else as soon
+    /// as the disk lets it be read.
     Restored {
         /// The block.
         header: Box<Header>,

@@ -19,7 +19,7 @@ use bytes::{Buf, BufMut};
 use swell_codec::{Buffer, Chunk, Layout, Proof};
 use swell_protocol::{Header, IndexSet, ToSave};
 
-use crate::disk::{File, PAGE_BYTES};
+use crate::disk::{File, PAGE_BYTES, read_if_there};
 use crate::frame::Seal;
 
 /// A batch is gathered into writes of this size: few, since each waits for the disk, and small enough
@@ -27,6 +27,8 @@ use crate::frame::Seal;
 const WRITE_BYTES: usize = 1 << 20;
 /// A whole batch is checked this much at a time, so that starting a node takes little memory.
 const CHECK_BYTES: usize = 512 << 10;
+/// A scan gives up for now after so many failed reads, since each may take seconds.
+const MAX_FAILED_PAGES: usize = 64;
 
 /// What one save wrote, and where. It takes one bit of memory for each of the block's chunks.
 #[derive(Debug)]
@@ -97,17 +99,42 @@ impl Batch {
         Ok(())
     }
 
-    /// Every batch of a segment that still has either manifest. It reads one manifest for each
-    /// batch, unless that one is damaged: then it tries each page until it meets another.
-    pub fn scan(seal: &Seal, file: &dyn File, name: &str, file_bytes: u64) -> Vec<Self> {
-        let mut batches = Vec::new();
-        let mut at = 0;
-        while at < file_bytes {
-            let found = seal.read(file, name, at).and_then(|payload| Self::parse(&payload, at));
-            at = found.as_ref().map_or(at + PAGE_BYTES as u64, Self::end);
-            batches.extend(found);
+    /// Every batch that still has either manifest in the `unscanned` parts of a segment. It reads one
+    /// manifest for each batch, unless that one is damaged or unread: then it tries each page until it
+    /// meets another. It leaves the pages that may yet begin a batch, and is an error if there are any.
+    pub fn scan(
+        seal: &Seal,
+        file: &dyn File,
+        name: &str,
+        unscanned: &mut Vec<Range<u64>>,
+    ) -> (Vec<Self>, io::Result<()>) {
+        let (mut batches, mut unread, mut outcome) = (Vec::new(), Vec::new(), Ok(()));
+        while unread.len() < MAX_FAILED_PAGES
+            && let Some(at) = unscanned.first().map(|range| range.start)
+        {
+            let page = at..at + PAGE_BYTES as u64;
+            cut(unscanned, &page);
+            match seal.read(file, name, at).map(|payload| Self::parse(&payload?, at)) {
+                Ok(Some(batch)) => {
+                    cut(unscanned, &batch.place());
+                    cut(&mut unread, &batch.place());
+                    batches.push(batch);
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    unread.push(page);
+                    outcome = Err(error);
+                }
+            }
         }
-        batches
+        // They go last, so that the next scan begins with what this one did not reach.
+        for page in unread {
+            match unscanned.last_mut() {
+                Some(last) if last.end == page.start => last.end = page.end,
+                _ => unscanned.push(page),
+            }
+        }
+        (batches, outcome.or_else(|error| if unscanned.is_empty() { Ok(()) } else { Err(error) }))
     }
 
     /// The batch that has this manifest at the offset `at`.
@@ -155,14 +182,27 @@ impl Batch {
         reading
     }
 
-    /// Reads all of the batch, a part at a time, and gives each part with what came of it.
-    pub fn check(&self, file: &dyn File) -> impl Iterator<Item = (IndexSet, Reading)> {
+    /// These chunks, in parts that take little memory to read.
+    pub fn parts(&self, chunks: &IndexSet) -> impl Iterator<Item = IndexSet> {
         let step = CHECK_BYTES / self.layout().chunk_bytes();
-        (0..self.chunks.end()).step_by(step).map(move |first| {
-            let part = self.chunks.intersection(&(first..first + step as u32).into());
+        let part = move |first| chunks.intersection(&(first..first + step as u32).into());
+        (0..chunks.end()).step_by(step).map(part).filter(|part| !part.is_empty())
+    }
+
+    /// Reads all of the batch, a part at a time. It gives the chunks that are damaged, and those that
+    /// are unread. After a part of which nothing could be read, the rest is left unread.
+    pub fn check(&self, file: &dyn File) -> (IndexSet, IndexSet) {
+        let (mut damaged, mut unread) = (IndexSet::default(), self.chunks.clone());
+        for part in self.parts(&self.chunks) {
             let reading = self.read(file, &part);
-            (part, reading)
-        })
+            let read = part.difference(&reading.unreadable);
+            if read.is_empty() {
+                break;
+            }
+            unread = unread.difference(&read);
+            damaged.add_all(&read.difference(&reading.intact.iter().map(Chunk::index).collect()));
+        }
+        (damaged, unread)
     }
 
     /// If the run cannot be read at once, each chunk is tried alone, so that a bad page costs only
@@ -218,6 +258,11 @@ impl Batch {
         (self.body() + self.body_bytes() as u64).next_multiple_of(PAGE_BYTES as u64)
     }
 
+    /// Where it lies in its segment.
+    pub fn place(&self) -> Range<u64> {
+        self.start..self.end()
+    }
+
     /// Its length on disk.
     pub fn bytes(&self) -> u64 {
         self.end() - self.start
@@ -264,13 +309,10 @@ impl Write for Appender<'_> {
     }
 }
 
-/// A file that is cut short or deleted is damage, which the checks will find, and not a failed read.
-fn read_if_there(file: &dyn File, at: u64, buffer: &mut [u8]) -> io::Result<()> {
-    use io::ErrorKind::{NotFound, UnexpectedEof};
-    match file.read_at(at, buffer) {
-        Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(()),
-        outcome => outcome,
-    }
+/// Takes `hole` out of these ranges.
+fn cut(ranges: &mut Vec<Range<u64>>, hole: &Range<u64>) {
+    let sides = |of: Range<u64>| [of.start..of.end.min(hole.start), of.start.max(hole.end)..of.end];
+    *ranges = ranges.drain(..).flat_map(sides).filter(|side| !side.is_empty()).collect();
 }
 
 /// How many members come before `index`.

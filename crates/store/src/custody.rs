@@ -11,6 +11,8 @@
 //! Segments stay open, and a full one is used further if no new one can be made. So custody goes on
 //! when the process has run out of descriptors.
 
+mod survey;
+
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -18,6 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use swell_codec::Chunk;
 use swell_protocol::{Header, IndexSet, RETAINED_SLOTS, Slot, ToSave};
 
+use self::survey::Survey;
 use crate::batch::{Batch, Reading};
 use crate::disk::{Disk, File};
 use crate::frame::Seal;
@@ -29,9 +32,6 @@ use crate::locked;
 pub const SEGMENT_SLOTS: u64 = 16;
 /// A node that restores its custody writes a hundred slots at once; they should not go as one.
 const SEGMENT_BYTES: u64 = 256 << 20;
-/// So much of the newest custody is checked at the start, so that the node neither signs for damage
-/// nor waits for a reader to find it. That is seven blocks of 16 MB, in well under a second.
-const CHECKED_AT_OPEN_BYTES: u64 = 128 << 20;
 
 pub(crate) struct Custody {
     disk: Arc<dyn Disk>,
@@ -39,6 +39,7 @@ pub(crate) struct Custody {
     retained_slots: u64,
     writer: Mutex<Writer>,
     index: Mutex<Index>,
+    survey: Mutex<Survey>,
 }
 
 struct Writer {
@@ -66,50 +67,11 @@ impl Tail {
 }
 
 impl Custody {
-    pub fn open(
-        disk: Arc<dyn Disk>,
-        seal: Seal,
-        names: &[String],
-        retained_slots: u64,
-    ) -> io::Result<Self> {
-        let mut numbers: Vec<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
-        numbers.sort_unstable();
-        let mut index = Index::default();
-        let mut checked_bytes = 0;
-        for &number in numbers.iter().rev() {
-            let name = segment_name(number);
-            let file: Arc<dyn File> = disk.open(&name)?.into();
-            let bytes = file.bytes()?;
-            index.add_segment(number, bytes, &file);
-            // Only a segment's last batch can be torn, or have been left in the page cache by a
-            // process that died before its sync. We may be about to sign for it.
-            if let Err(error) = file.sync() {
-                tracing::warn!(name, %error, "cannot sync a segment; check the disk");
-            }
-            let batches = Batch::scan(&seal, &*file, &name, bytes);
-            for (from_end, batch) in batches.into_iter().rev().enumerate() {
-                let entry = index.add(number, batch);
-                if from_end == 0 || checked_bytes < CHECKED_AT_OPEN_BYTES {
-                    checked_bytes += entry.batch.bytes();
-                    for (part, reading) in entry.batch.check(&*file) {
-                        index.note(&entry, &part, &reading);
-                    }
-                }
-            }
-        }
-        // Nobody has been told of these chunks, so nobody need be told that they are lost.
-        let lost: u32 = index.take_lost().iter().map(|(_, chunks)| chunks.len()).sum();
-        if lost > 0 {
-            tracing::warn!(chunks = lost, "some custody is torn or damaged");
-        }
-        let writer = Writer { next_segment: numbers.last().map_or(0, |last| last + 1), tail: None };
-        Ok(Self {
-            disk,
-            seal,
-            retained_slots,
-            writer: Mutex::new(writer),
-            index: Mutex::new(index),
-        })
+    /// It knows nothing until [`discover`](Self::discover) and [`survey`](Self::survey).
+    pub fn new(disk: Arc<dyn Disk>, seal: Seal, retained_slots: u64) -> Self {
+        let writer = Mutex::new(Writer { next_segment: 0, tail: None });
+        let (index, survey) = Default::default();
+        Self { disk, seal, retained_slots, writer, index, survey }
     }
 
     /// The index. It must not be held across any I/O.
@@ -136,7 +98,7 @@ impl Custody {
         }
         let mut index = self.index();
         if tail.bytes == 0 {
-            index.add_segment(tail.number, 0, &tail.file);
+            index.add_segment(tail.number, &tail.file);
         }
         tail.bytes = batch.end();
         index.add(tail.number, batch);
@@ -163,7 +125,7 @@ impl Custody {
             bytes => tail.file.truncate(bytes),
         };
         if let Err(error) = undone {
-            tracing::warn!(name, %error, "cannot undo a failed save; reboot before restarting");
+            tracing::warn!(name, %error, "cannot undo a failed save; check the disk");
         }
     }
 

@@ -23,7 +23,7 @@ pub trait Disk: Debug + Send + Sync {
     /// The names of its files.
     fn list(&self) -> io::Result<Vec<String>>;
 
-    /// Opens a file that exists, for reading and writing.
+    /// Opens a file that exists, for reading and writing, or for reading if the disk allows no more.
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
 
     /// Opens a file, making it if need be. Until [`sync_names`](Self::sync_names), a power cut may
@@ -55,6 +55,10 @@ pub trait File: Debug + Send + Sync {
     /// reach the disk, whatever later syncs say. It fails with [`io::ErrorKind::NotFound`] if the
     /// file has lost its name, since a restart would not find it.
     fn sync(&self) -> io::Result<()>;
+
+    /// After a sync that succeeded, makes reads show what the disk has: the writes of an earlier
+    /// sync that failed are forgotten. A file with no cache need do nothing.
+    fn forget_cache(&self) {}
 }
 
 /// A directory of the real file system.
@@ -71,7 +75,13 @@ impl Directory {
 
     fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
         let path = self.0.join(name);
-        let file = OpenOptions::new().read(true).write(true).create(create).open(&path)?;
+        let file = match OpenOptions::new().read(true).write(true).create(create).open(&path) {
+            // A file system that has met an error may turn read-only, and its custody is still owed.
+            Err(error) if !create && error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                fs::File::open(&path)
+            }
+            opened => opened,
+        }?;
         let direct = create.then(|| open_direct(&path)).flatten();
         Ok(Box::new(Named { file, direct, path }))
     }
@@ -95,6 +105,10 @@ fn make_directory(path: &Path) -> io::Result<()> {
     // A synced file is only as durable as every name on the way to it.
     for parent in path.ancestors().skip(1).take(missing) {
         fs::File::open(parent)?.sync_all()?;
+    }
+    // Somebody else may have made it a moment ago. Its parent need not be ours to read.
+    if let Some(parent) = path.parent().filter(|_| missing == 0) {
+        fs::File::open(parent).and_then(|parent| parent.sync_all()).ok();
     }
     Ok(())
 }
@@ -174,25 +188,19 @@ impl File for Named {
         let same = (open.dev(), open.ino()) == (named.dev(), named.ino());
         if same { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
     }
+
+    fn forget_cache(&self) {
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).ok();
+    }
 }
 
-/// Reads what can be read, with zeros for bad pages and for whatever lies beyond the end. Callers
-/// check everything that they read, so a bad page costs them what it held and no more.
-pub(crate) fn salvage(file: &dyn File, offset: u64, len: usize) -> Vec<u8> {
-    let mut bytes = vec![0; len];
-    if file.read_at(offset, &mut bytes).is_ok() {
-        return bytes;
+/// Fills `buffer`, and says whether the file has those bytes. One that is cut short or deleted is
+/// damaged. An error means that they are unread, and may well be there.
+pub(crate) fn read_if_there(file: &dyn File, at: u64, buffer: &mut [u8]) -> io::Result<bool> {
+    use io::ErrorKind::{NotFound, UnexpectedEof};
+    match file.read_at(at, buffer) {
+        Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(false),
+        outcome => outcome.map(|()| true),
     }
-    let present = file.bytes().unwrap_or(0).saturating_sub(offset).min(len as u64) as usize;
-    bytes.fill(0);
-    let mut done = 0;
-    while done < present {
-        let at = offset + done as u64;
-        let end = present.min(done + PAGE_BYTES - (at % PAGE_BYTES as u64) as usize);
-        if file.read_at(at, &mut bytes[done..end]).is_err() {
-            bytes[done..end].fill(0);
-        }
-        done = end;
-    }
-    bytes
 }

@@ -1,79 +1,161 @@
 //! The validator sets that a running node was given, so that it knows them after a restart.
 //!
-//! Each is a file of its own, which is never overwritten while it is intact: a description that
-//! means nothing to the store, and then its tag. A set is of no use without those before it, so a
-//! damaged one hides all that follow, and the chain gives them again.
+//! Each is a file of its own, which is never overwritten while it is intact or unread: a description
+//! that means nothing to the store, and then its tag. A set that is given again while its file cannot
+//! be read goes to a spare one.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex};
 
 use swell_protocol::Slot;
 
-use crate::disk::{Disk, salvage};
+use crate::disk::{Disk, read_if_there};
 use crate::frame::Seal;
 use crate::locked;
 
-const SUFFIX: &str = ".epoch";
+/// The spare file comes first, since it was written later.
+const SUFFIXES: [&str; 2] = [".spare.epoch", ".epoch"];
 
 /// Twice the longest description that a node takes. A longer file is damaged.
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
+/// What the disk has of one set.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Kept<T = Vec<u8>> {
+    /// Its description.
+    Intact(T),
+    /// It must be given again.
+    Damaged,
+    /// The disk refused, for this reason. It may well be intact.
+    Unread(String),
+}
+
 /// The validator sets on disk. It shares no lock and no file with custody.
 pub struct Epochs {
-    disk: Mutex<Arc<dyn Disk>>,
+    disk: Arc<dyn Disk>,
     seal: Seal,
+    /// The first slots of the sets that this process knows to be synced, with their names.
+    synced: Mutex<BTreeSet<Slot>>,
 }
 
 impl Epochs {
     pub(crate) fn new(disk: Arc<dyn Disk>, seal: Seal) -> Self {
-        Self { disk: Mutex::new(disk), seal }
+        Self { disk, seal, synced: Mutex::default() }
     }
 
-    /// Every set's description, oldest first, as far as the first that is damaged.
+    /// Every set's description, oldest first, as far as the first that is damaged. It is an error if
+    /// one of those is unread.
     pub fn list(&self) -> io::Result<Vec<Vec<u8>>> {
-        let disk = locked(&self.disk);
-        let read = |slot| {
-            let description = self.read(&**disk, slot);
-            if description.is_none() {
-                tracing::warn!(slot, "a validator set is damaged; give it and later ones again");
-            }
-            description
+        let read = |slot| match self.read_either(slot) {
+            Kept::Intact(description) => Some(Ok(description)),
+            Kept::Damaged => None,
+            Kept::Unread(cause) => Some(Err(io::Error::other(cause))),
         };
-        Ok(first_slots(&**disk)?.into_iter().map_while(read).collect())
+        let _writing = locked(&self.synced);
+        self.first_slots()?.into_iter().map_while(read).collect()
+    }
+
+    /// The sets that begin after `slot`, oldest first.
+    pub fn after(&self, slot: Slot) -> io::Result<Vec<(Slot, Kept)>> {
+        let _writing = locked(&self.synced);
+        let later = self.first_slots()?.into_iter().filter(|&first_slot| first_slot > slot);
+        Ok(later.map(|first_slot| (first_slot, self.read_either(first_slot))).collect())
+    }
+
+    /// Those of these sets that this process has not [kept](Self::keep), or whose files have gone.
+    pub fn lacking(&self, first_slots: impl IntoIterator<Item = Slot>) -> io::Result<Vec<Slot>> {
+        let mut synced = locked(&self.synced);
+        *synced = &*synced & &self.first_slots()?;
+        Ok(first_slots.into_iter().filter(|slot| !synced.contains(slot)).collect())
     }
 
     /// Syncs the set that begins at `first_slot`, and deletes those that began before `oldest`.
     pub fn keep(&self, first_slot: Slot, description: &[u8], oldest: Slot) -> io::Result<()> {
-        let (disk, name) = (locked(&self.disk), name(first_slot));
-        let file = disk.create(&name)?;
-        if self.read(&**disk, first_slot).as_deref() != Some(description) {
-            let tag = self.seal.tag(&name, 0, description);
-            file.truncate(0)?;
-            file.write_at(0, &[description, tag.as_bytes()].concat())?;
+        let mut synced = locked(&self.synced);
+        let (listed, mut names) = (self.disk.list()?, names(first_slot));
+        if !listed.contains(&names[0]) {
+            names.reverse();
         }
-        file.sync()?;
-        let over = first_slots(&**disk)?.into_iter().filter(|&slot| slot < oldest);
-        over.map(self::name).try_for_each(|name| disk.remove(&name))?;
-        disk.sync_names()
+        let write = |name: &String| self.write(name, description, listed.contains(name));
+        if write(&names[0])?.is_err() {
+            write(&names[1])??;
+        }
+        for name in listed.iter().filter(|name| slot_of(name).is_some_and(|slot| slot < oldest)) {
+            if let Err(error) = self.disk.remove(name) {
+                tracing::warn!(name, %error, "cannot delete an old validator set; check the disk");
+            }
+        }
+        self.disk.sync_names()?;
+        synced.insert(first_slot);
+        Ok(())
     }
 
-    fn read(&self, disk: &dyn Disk, first_slot: Slot) -> Option<Vec<u8>> {
-        let name = name(first_slot);
-        let file = disk.open(&name).ok()?;
-        let bytes = file.bytes().ok().filter(|&bytes| bytes <= MAX_FILE_BYTES)?;
-        let mut description = salvage(&*file, 0, bytes as usize);
-        let tag = description.split_off(description.len().checked_sub(blake3::OUT_LEN)?);
-        (self.seal.tag(&name, 0, &description) == tag[..]).then_some(description)
+    /// Deletes, durably, the sets that a node has gone on without. They would hide later ones.
+    pub fn discard(&self, is_skipped: impl Fn(Slot) -> bool) -> io::Result<()> {
+        let _writing = locked(&self.synced);
+        let mut skipped = self.disk.list()?;
+        skipped.retain(|name| slot_of(name).is_some_and(&is_skipped));
+        skipped.iter().try_for_each(|name| self.disk.remove(name))?;
+        self.disk.sync_names()
+    }
+
+    /// Sees that a file has this description, synced. The inner error says that it was left alone,
+    /// because it `exists` and what the disk has of it could not be learnt.
+    fn write(&self, name: &str, description: &[u8], exists: bool) -> io::Result<io::Result<()>> {
+        if exists {
+            // After a sync that failed, what reads back right may be only in the page cache.
+            let synced =
+                self.disk.open(name).and_then(|file| file.sync().map(|()| file.forget_cache()));
+            match synced.and_then(|()| self.read(name)) {
+                Ok(Some(found)) if found == description => return Ok(Ok(())),
+                Ok(_) => {}
+                Err(error) => return Ok(Err(error)),
+            }
+        }
+        let (file, tag) = (self.disk.create(name)?, self.seal.tag(name, 0, description));
+        let bytes = [description, tag.as_bytes()].concat();
+        let written = file.truncate(0).and_then(|()| file.write_at(0, &bytes));
+        // The file stays, empty, so that a restart sees that a set is missing here.
+        written.and_then(|()| file.sync()).inspect_err(|_| _ = file.truncate(0)).map(Ok)
+    }
+
+    fn read_either(&self, first_slot: Slot) -> Kept {
+        let mut kept = Kept::Damaged;
+        for name in names(first_slot) {
+            match self.read(&name) {
+                Ok(Some(description)) => return Kept::Intact(description),
+                Ok(None) => {}
+                Err(error) => kept = Kept::Unread(format!("{name}: {error}")),
+            }
+        }
+        kept
+    }
+
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.disk.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let bytes = file.bytes()?;
+        if !(blake3::OUT_LEN as u64..=MAX_FILE_BYTES).contains(&bytes) {
+            return Ok(None);
+        }
+        let mut description = vec![0; bytes as usize];
+        let is_there = read_if_there(&*file, 0, &mut description)?;
+        let tag = description.split_off(description.len() - blake3::OUT_LEN);
+        Ok((is_there && self.seal.tag(name, 0, &description) == tag[..]).then_some(description))
+    }
+
+    fn first_slots(&self) -> io::Result<BTreeSet<Slot>> {
+        Ok(self.disk.list()?.iter().filter_map(|name| slot_of(name)).collect())
     }
 }
 
-fn name(first_slot: Slot) -> String {
-    format!("{first_slot}{SUFFIX}")
+fn names(first_slot: Slot) -> [String; 2] {
+    SUFFIXES.map(|suffix| format!("{first_slot}{suffix}"))
 }
 
-fn first_slots(disk: &dyn Disk) -> io::Result<Vec<Slot>> {
-    let first_slot = |name: String| name.strip_suffix(SUFFIX)?.parse().ok();
-    let mut slots: Vec<_> = disk.list()?.into_iter().filter_map(first_slot).collect();
-    slots.sort_unstable();
-    Ok(slots)
+fn slot_of(name: &str) -> Option<Slot> {
+    SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))?.parse().ok()
 }

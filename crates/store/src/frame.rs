@@ -4,9 +4,11 @@
 //! recovery searches damaged files for frames, and those files are mostly chunks that a hostile
 //! proposer chose. The hash also covers the frame's place, so a misdirected write counts as damage.
 
+use std::io;
+
 use swell_protocol::{ChainId, SecretKey};
 
-use crate::disk::{File, salvage};
+use crate::disk::{File, read_if_there};
 
 const MAGIC: &[u8; 4] = b"swl1";
 const PREFIX_BYTES: usize = MAGIC.len() + size_of::<u32>();
@@ -40,17 +42,20 @@ impl Seal {
         [MAGIC, &len, payload, self.tag(name, offset, payload).as_bytes()].concat()
     }
 
-    /// The payload of the frame at `offset`, if an intact one is there.
-    pub fn read(&self, file: &dyn File, name: &str, offset: u64) -> Option<Vec<u8>> {
+    /// The payload of the frame at `offset`, if an intact one is there. An error proves nothing, so
+    /// nothing may be deleted, overwritten or called missing because of it.
+    pub fn read(&self, file: &dyn File, name: &str, offset: u64) -> io::Result<Option<Vec<u8>>> {
         let mut prefix = [0; PREFIX_BYTES];
-        file.read_at(offset, &mut prefix).ok()?;
-        let len = u32::from_le_bytes(*prefix.strip_prefix(MAGIC)?.first_chunk()?) as usize;
-        if len > MAX_PAYLOAD_BYTES {
-            return None;
+        let is_there = read_if_there(file, offset, &mut prefix)?;
+        let [.., a, b, c, d] = prefix;
+        let len = u32::from_le_bytes([a, b, c, d]) as usize;
+        if !is_there || !prefix.starts_with(MAGIC) || len > MAX_PAYLOAD_BYTES {
+            return Ok(None);
         }
-        let mut payload = salvage(file, offset + PREFIX_BYTES as u64, len + blake3::OUT_LEN);
+        let mut payload = vec![0; len + blake3::OUT_LEN];
+        let is_there = read_if_there(file, offset + PREFIX_BYTES as u64, &mut payload)?;
         let tag = payload.split_off(len);
-        (self.tag(name, offset, &payload) == tag[..]).then_some(payload)
+        Ok((is_there && self.tag(name, offset, &payload) == tag[..]).then_some(payload))
     }
 
     /// What shows that `payload` was written at this offset of the file with this name.

@@ -5,9 +5,13 @@
 //! The root is recorded afterwards, with no sync. Losing it loses only the right to publish the
 //! same block again: a slot that an earlier process reserved, with no root on record, is refused.
 //!
-//! The file has three pages, overwritten in place so that a full disk does not matter: two copies
-//! of the reservations, and the roots. The copies are synced one after the other, so that a power
-//! cut tears one at most, and a flipped bit cannot take a reservation back.
+//! The file has five pages, overwritten in place so that a full disk does not matter: the roots, and
+//! two pairs of copies of the reservations. A reservation overwrites the older pair, and syncs once.
+//! So a power cut tears one pair at most, while the other has every slot that was signed, and a
+//! flipped bit cannot take a reservation back.
+//!
+//! A pair that has lost both copies may have been the newer, which puts the next turn in doubt. If one
+//! of them could not be read, the guard is *unread*: it signs and writes nothing until it has been read.
 //!
 //! Reservations that no longer fit are merged into a few spans of refused slots. One floor would do
 //! for a clock that is right, but turns taken in a false future would raise it above the present.
@@ -22,11 +26,13 @@ use swell_protocol::Slot;
 
 use crate::disk::{Disk, File, PAGE_BYTES};
 use crate::frame::Seal;
-use crate::locked;
+use crate::{Fault, locked};
 
 pub(crate) const NAME: &str = "guard";
-const RESERVATIONS: [u64; 2] = [0, PAGE_BYTES as u64];
-const ROOTS: u64 = 2 * PAGE_BYTES as u64;
+const PAGE: u64 = PAGE_BYTES as u64;
+/// Earlier builds have only the first page of each pair, write both each time, and heed both.
+const PAIRS: [[u64; 2]; 2] = [[0, 3 * PAGE], [PAGE, 4 * PAGE]];
+const ROOTS: u64 = 2 * PAGE;
 
 /// How many reservations are listed, so that their roots fit one page. The others are refused.
 const REMEMBERED: usize = 48;
@@ -36,6 +42,9 @@ const MAX_SPANS: usize = 8;
 
 /// On disk, what follows this is spans.
 const SPANS_FOLLOW: Slot = Slot::MAX;
+
+/// Stands for the number of a copy that has none.
+const UNNUMBERED: u64 = u64::MAX;
 
 /// Why this node must not sign.
 #[derive(Debug, thiserror::Error)]
@@ -52,13 +61,14 @@ pub enum GuardError {
     #[error("slot {0} is not reserved; reserve it before recording its root")]
     NotReserved(Slot),
     /// The reservation is not on disk.
-    #[error("cannot write the signing guard ({0}); check the disk, and publish again")]
+    #[error("cannot use the signing guard ({0}); check the disk, and publish again")]
     Io(#[from] io::Error),
 }
 
 /// Says whether a header may be signed. It shares no lock and no file with custody.
 pub struct Guard {
-    file: Mutex<Arc<dyn File>>,
+    /// Absent until it has been read.
+    file: Mutex<Option<Arc<dyn File>>>,
     seal: Seal,
     /// See [`Options::doubted_slots`](crate::Options::doubted_slots).
     doubted_slots: u64,
@@ -72,8 +82,14 @@ struct State {
     /// So are these.
     spans: Vec<Range<Slot>>,
     slots: BTreeMap<Slot, Claim>,
-    /// The copy that may be damaged. It is overwritten first, while the other stands.
-    weaker_copy: usize,
+    /// Whether the last reservation may have been lost.
+    is_in_doubt: bool,
+    /// The pair that is older or damaged. It is overwritten next, while the other stands.
+    weaker_pair: usize,
+    /// Whether both pairs are intact and numbered, so that a reservation need write only one.
+    is_paired: bool,
+    /// The number of the last write.
+    serial: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -86,40 +102,62 @@ enum Claim {
 }
 
 impl Guard {
-    /// `used` says that a node has run here, so that a missing guard is a lost one.
-    pub(crate) fn open(
-        disk: &dyn Disk,
-        seal: Seal,
-        used: bool,
-        doubted_slots: u64,
-    ) -> io::Result<Self> {
-        let file = Mutex::new(disk.create(NAME)?.into());
-        let guard = Self { file, seal, doubted_slots, state: Mutex::default() };
-        let mut state = guard.read();
-        if state.floor.is_none() && !used {
-            state.floor = Some(0);
-            guard.file().write_at(0, &[0; 3 * PAGE_BYTES])?;
-            guard.write_reservations(&mut state, 0, &[], &BTreeSet::new())?;
+    /// It refuses everything until it has been [opened](Self::open).
+    pub(crate) fn new(seal: Seal, doubted_slots: u64) -> Self {
+        Self { file: Mutex::default(), seal, doubted_slots, state: Mutex::default() }
+    }
+
+    /// Reads the file, unless that has been done. `used` says that a node has run here, so that a
+    /// missing guard is a lost one.
+    pub(crate) fn open(&self, disk: &dyn Disk, used: bool) -> io::Result<()> {
+        if self.is_open() {
+            return Ok(());
+        }
+        let mut state = locked(&self.state);
+        let file: Arc<dyn File> = disk.create(NAME)?.into();
+        let mut found = self.read(&*file)?;
+        // With no identity nothing has been signed, unless the guard itself says so.
+        if !used && found.slots.is_empty() && found.floor.unwrap_or(0) == 0 {
+            found = State { floor: Some(0), ..State::default() };
+            file.write_at(0, &[0; 5 * PAGE_BYTES])?;
+            self.write_reservations(&*file, &mut found, 0, &[], &BTreeSet::new())?;
             disk.sync_names()?;
-        } else if state.floor.is_none() {
+        } else if found.is_in_doubt {
             tracing::warn!("the signing guard is damaged; this node will skip its next turn");
-        } else if let Err(error) = guard.file().sync() {
+        } else if let Err(error) = file.sync() {
             // The last process may have died with one copy written and not yet synced.
             tracing::warn!(%error, "cannot sync the signing guard; check the disk");
         }
-        *locked(&guard.state) = state;
-        Ok(guard)
+        (*state, *locked(&self.file)) = (found, Some(file));
+        Ok(())
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        locked(&self.file).is_some()
+    }
+
+    /// Whether the directory has a guard with our seal, which no other key could have written.
+    pub(crate) fn is_in(&self, disk: &dyn Disk) -> bool {
+        disk.open(NAME).and_then(|file| self.read(&*file)).is_ok_and(|found| found.floor.is_some())
+    }
+
+    /// Refuses everything from now on.
+    pub(crate) fn close(&self) {
+        *locked(&self.file) = None;
     }
 
     /// Makes it durable that this node may sign for `slot`. It syncs, so run it beside the encoding.
     /// Repeating it is harmless.
     pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
         let mut state = locked(&self.state);
-        let Some(floor) = state.floor else {
+        let file = &*self.file()?;
+        let Some(floor) = state.floor.filter(|_| !state.is_in_doubt) else {
             let floor = slot.saturating_add(self.doubted_slots).saturating_add(1);
-            state.floor = Some(floor);
+            let floor = floor.max(state.floor.unwrap_or(0));
+            (state.floor, state.is_in_doubt) = (Some(floor), false);
+            let (spans, slots) = (state.spans.clone(), state.slots.keys().copied().collect());
             // If this fails, a restart costs another turn, and nothing worse.
-            self.write_reservations(&mut state, floor, &[], &BTreeSet::new()).ok();
+            self.write_reservations(file, &mut state, floor, &spans, &slots).ok();
             return Err(GuardError::MayHaveSigned(slot));
         };
         match state.slots.get(&slot) {
@@ -138,7 +176,7 @@ impl Guard {
         }
         slots.insert(slot);
         let (floor, spans) = merge(floor, spans);
-        self.write_reservations(&mut state, floor, &spans, &slots)?;
+        self.write_reservations(file, &mut state, floor, &spans, &slots)?;
         (state.floor, state.spans) = (Some(floor), spans);
         state.slots.retain(|slot, _| slots.contains(slot));
         state.slots.insert(slot, Claim::Reserved);
@@ -155,7 +193,7 @@ impl Guard {
             Some(Claim::Unknown) => return Err(GuardError::MayHaveSigned(slot)),
             None => return Err(GuardError::NotReserved(slot)),
         };
-        if let Err(error) = self.write_roots(&state) {
+        if let Err(error) = self.file().and_then(|file| self.write_roots(&*file, &state)) {
             tracing::warn!(slot, %error, "cannot record a signed root; check the disk");
         }
         Ok(())
@@ -165,10 +203,14 @@ impl Guard {
     /// a file that has taken its place refuses is refused too.
     pub(crate) fn rewrite(&self, disk: &dyn Disk) -> io::Result<()> {
         let mut state = locked(&self.state);
-        *locked(&self.file) = disk.create(NAME)?.into();
-        let found = self.read();
+        let file: Arc<dyn File> = disk.create(NAME)?.into();
+        let found = self.read(&*file)?;
+        *locked(&self.file) = Some(file.clone());
         // With no floor every slot is in doubt, which is what an empty file says too.
-        let Some(floor) = state.floor.map(|ours| ours.max(found.floor.unwrap_or(0))) else {
+        (state.weaker_pair, state.is_paired) = (found.weaker_pair, false);
+        state.serial = state.serial.max(found.serial);
+        let ours = state.floor.filter(|_| !state.is_in_doubt);
+        let Some(floor) = ours.map(|ours| ours.max(found.floor.unwrap_or(0))) else {
             return Ok(());
         };
         for (slot, claim) in found.slots {
@@ -176,30 +218,37 @@ impl Guard {
         }
         let (floor, spans) = merge(floor, [state.spans.clone(), found.spans].concat());
         (state.floor, state.spans) = (Some(floor), spans.clone());
-        state.weaker_copy = found.weaker_copy;
         let slots = state.slots.keys().copied().collect();
-        self.write_roots(&state)?;
-        self.write_reservations(&mut state, floor, &spans, &slots)?;
+        self.write_roots(&*file, &state)?;
+        self.write_reservations(&*file, &mut state, floor, &spans, &slots)?;
         disk.sync_names()
     }
 
-    fn file(&self) -> Arc<dyn File> {
-        locked(&self.file).clone()
+    fn file(&self) -> io::Result<Arc<dyn File>> {
+        locked(&self.file).clone().ok_or_else(|| io::Error::other("it has not been read yet"))
     }
 
-    fn write_roots(&self, state: &State) -> io::Result<()> {
+    /// A whole page need not be read first, so writing one also mends a bad sector.
+    fn write_page(&self, file: &dyn File, at: u64, payload: &[u8]) -> io::Result<()> {
+        let mut page = self.seal.frame(NAME, at, payload);
+        page.resize(page.len().max(PAGE_BYTES), 0);
+        file.write_at(at, &page)
+    }
+
+    fn write_roots(&self, file: &dyn File, state: &State) -> io::Result<()> {
         let mut payload = Vec::new();
         for (slot, claim) in &state.slots {
             if let Claim::Signed(root) = claim {
                 payload.extend(slot.to_le_bytes().iter().chain(root.as_bytes()));
             }
         }
-        self.file().write_at(ROOTS, &self.seal.frame(NAME, ROOTS, &payload))
+        self.write_page(file, ROOTS, &payload)
     }
 
-    /// Every attempt writes both copies whole, so a sync that failed earlier taints nothing.
+    /// Every attempt writes its pages whole, so a sync that failed earlier taints nothing.
     fn write_reservations(
         &self,
+        file: &dyn File,
         state: &mut State,
         floor: Slot,
         spans: &[Range<Slot>],
@@ -208,28 +257,61 @@ impl Guard {
         let ends = spans.iter().flat_map(|span| [&span.start, &span.end]);
         let numbers = [&floor].into_iter().chain(slots).chain([&SPANS_FOLLOW]).chain(ends);
         let payload: Vec<u8> = numbers.flat_map(|n| n.to_le_bytes()).collect();
-        for _ in RESERVATIONS {
-            let at = RESERVATIONS[state.weaker_copy];
-            self.file().write_at(at, &self.seal.frame(NAME, at, &payload))?;
-            self.file().sync()?;
-            state.weaker_copy ^= 1;
+        let write = |state: &mut State, copies: usize| {
+            state.serial = state.serial.saturating_add(1);
+            let serial = &state.serial.to_le_bytes()[..if copies == 2 { 8 } else { 0 }];
+            let payload = [&payload, serial].concat();
+            for &at in PAIRS[state.weaker_pair][..copies].iter().rev() {
+                self.write_page(file, at, &payload)?;
+            }
+            file.sync().map(|()| state.weaker_pair ^= 1)
+        };
+        if state.is_paired {
+            let is_intact = |&at: &u64| matches!(self.seal.read(file, NAME, at), Ok(Some(_)));
+            if PAIRS[state.weaker_pair ^ 1].iter().any(is_intact) {
+                return write(state, 2);
+            }
+            // The pair that should stand meanwhile has rotted under the running node.
+            (state.weaker_pair, state.is_paired) = (state.weaker_pair ^ 1, false);
         }
-        Ok(())
+        match write(state, 2).and_then(|()| write(state, 2)) {
+            // The file of an earlier build cannot grow on a full disk, and is used as that build used it.
+            Err(error) if Fault::from(io::Error::from(error.kind())) == Fault::Full => {
+                write(state, 1).and_then(|()| write(state, 1))
+            }
+            outcome => outcome.inspect(|()| state.is_paired = true),
+        }
     }
 
-    /// The copies differ if a reservation was cut short. Whatever either refuses is refused.
-    fn read(&self) -> State {
-        let read = |at| self.seal.read(&*self.file(), NAME, at);
-        let copies = RESERVATIONS.map(read);
-        let mut state = State { weaker_copy: copies[1].is_none().into(), ..State::default() };
-        for payload in copies.into_iter().flatten() {
-            let mut numbers = payload.as_chunks().0.iter().copied().map(Slot::from_le_bytes);
-            state.floor = state.floor.max(numbers.next());
-            let slots = numbers.by_ref().take_while(|&slot| slot != SPANS_FOLLOW);
-            state.slots.extend(slots.map(|slot| (slot, Claim::Unknown)));
-            state.spans.extend(std::iter::from_fn(|| Some(numbers.next()?..numbers.next()?)));
+    /// Whatever any copy refuses is refused.
+    fn read(&self, file: &dyn File) -> io::Result<State> {
+        let read = |at| self.seal.read(file, NAME, at);
+        let (mut state, mut unread) = (State::default(), Ok(()));
+        // The oldest write in each pair. A copy with no number has every slot that was signed.
+        let mut serials = [None; 2];
+        for (pair, serial) in PAIRS.iter().zip(&mut serials) {
+            let copies = pair.map(read);
+            let found = Vec::from_iter(copies.iter().flatten().flatten().map(|it| state.add(it)));
+            *serial = match found.contains(&None) {
+                true => Some(UNNUMBERED),
+                false => found.into_iter().flatten().min(),
+            };
+            if let Some(error) =
+                copies.into_iter().find_map(Result::err).filter(|_| serial.is_none())
+            {
+                unread = Err(error);
+            }
         }
-        let mut roots = &read(ROOTS).unwrap_or_default()[..];
+        if !serials.contains(&Some(UNNUMBERED)) {
+            unread?;
+            state.is_in_doubt = serials.contains(&None);
+            state.is_paired = !state.is_in_doubt;
+        }
+        state.weaker_pair = (serials[1] < serials[0]).into();
+        state.spans.sort_by_key(|span| (span.start, span.end));
+        state.spans.dedup();
+        // Without its root a slot is only refused, so a bad sector here need not stop anything.
+        let mut roots = &read(ROOTS).unwrap_or_default().unwrap_or_default()[..];
         while let Some((slot, rest)) = roots.split_first_chunk()
             && let Some((root, rest)) = rest.split_first_chunk()
         {
@@ -237,7 +319,22 @@ impl Guard {
             state.slots.entry(Slot::from_le_bytes(*slot)).and_modify(|claim| *claim = signed);
             roots = rest;
         }
-        state
+        Ok(state)
+    }
+}
+
+impl State {
+    /// Refuses what one copy refuses, and gives its number.
+    fn add(&mut self, payload: &[u8]) -> Option<u64> {
+        let mut numbers = payload.as_chunks().0.iter().copied().map(Slot::from_le_bytes);
+        self.floor = self.floor.max(numbers.next());
+        let slots = numbers.by_ref().take_while(|&slot| slot != SPANS_FOLLOW);
+        self.slots.extend(slots.map(|slot| (slot, Claim::Unknown)));
+        let rest = Vec::from_iter(numbers);
+        let (spans, serial) = rest.as_chunks();
+        self.spans.extend(spans.iter().map(|&[start, end]| start..end));
+        self.serial = self.serial.max(*serial.first()?);
+        serial.first().copied()
     }
 }
 

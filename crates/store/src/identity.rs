@@ -1,7 +1,8 @@
 //! Whose directory this is, and in which format.
 //!
 //! Only an intact record that names another version, chain or key stops a node. A damaged one must
-//! not, and need not: every other frame is sealed with the chain and the key as well.
+//! not, and need not: every other frame is sealed with the chain and the key as well. One that
+//! cannot be read is neither, and the directory is [only read](crate::gate) until more is known.
 
 use std::io;
 
@@ -18,11 +19,13 @@ pub const FORMAT_VERSION: u32 = 3;
 pub(crate) const NAME: &str = "identity";
 const COPIES: [u64; 2] = [0, PAGE_BYTES as u64];
 
-/// Refuses another's directory. Otherwise it says whether every copy of the record is intact.
+/// Refuses another's directory. Otherwise it says whether no copy of the record is damaged. It gives
+/// [`OpenError::Io`] if no copy is intact, and one is unread.
 pub(crate) fn check(disk: &dyn Disk, chain: &ChainId, key: &PublicKey) -> Result<bool, OpenError> {
     let file = disk.open(NAME)?;
+    let copies = COPIES.map(|at| Seal::public().read(&*file, NAME, at));
     let mut intact = 0;
-    for payload in COPIES.iter().filter_map(|&at| Seal::public().read(&*file, NAME, at)) {
+    for payload in copies.iter().flatten().flatten() {
         let mut rest = &payload[..];
         let found = rest.try_get_u32_le().unwrap_or(0);
         match rest.as_chunks() {
@@ -35,7 +38,10 @@ pub(crate) fn check(disk: &dyn Disk, chain: &ChainId, key: &PublicKey) -> Result
             _ => {}
         }
     }
-    Ok(intact == COPIES.len())
+    match copies.into_iter().find_map(Result::err) {
+        Some(error) if intact == 0 => Err(error.into()),
+        unread => Ok(unread.is_some() || intact == COPIES.len()),
+    }
 }
 
 /// Marks the directory as ours, durably.

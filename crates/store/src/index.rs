@@ -4,6 +4,7 @@
 //! for each block, so a proposer that makes a node save often can use up only its own block's room.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use swell_codec::{Chunk, Root};
@@ -32,6 +33,12 @@ pub(crate) struct Index {
     failed_reads: u64,
     /// The chunks that have been found damaged, unreadable or gone, and not yet been reported.
     lost: BTreeMap<BlockId, IndexSet>,
+    /// The blocks of which more has been found or read than has been reported.
+    found: BTreeSet<BlockId>,
+    /// The blocks that may have unreadable chunks.
+    doubted: BTreeSet<BlockId>,
+    /// The segments of earlier processes that have yet to be synced and scanned.
+    troubles: BTreeMap<u64, Trouble>,
 }
 
 /// One batch, and what reading it has shown. The two sets are usually empty.
@@ -43,8 +50,19 @@ pub(crate) struct Entry {
     damaged: IndexSet,
     /// The last read of these failed. They are still claimed, but are worth saving again.
     unreadable: IndexSet,
+    /// If not, it may be only in the page cache. It is read, and nothing more.
+    is_synced: bool,
 }
 
+/// What keeps a segment from being known and synced.
+#[derive(Default)]
+pub(crate) struct Trouble {
+    /// Whether all its batches are in the index.
+    pub is_scanned: bool,
+    pub cause: String,
+}
+
+#[derive(Default)]
 struct Segment {
     bytes: u64,
     last_slot: Option<Slot>,
@@ -57,17 +75,111 @@ impl Entry {
         self.batch.chunks.difference(&self.damaged)
     }
 
+    /// Those of them that may be acknowledged.
+    fn synced(&self) -> IndexSet {
+        if self.is_synced { self.claimed() } else { IndexSet::default() }
+    }
+
     /// The chunks with which nothing is known to be wrong.
     fn sound(&self) -> IndexSet {
-        self.claimed().difference(&self.unreadable)
+        self.synced().difference(&self.unreadable)
     }
 }
 
 impl Index {
-    pub fn add_segment(&mut self, number: u64, bytes: u64, file: &Arc<dyn File>) {
+    pub fn add_segment(&mut self, number: u64, file: &Arc<dyn File>) {
+        self.segments.insert(number, Segment::default());
+        self.open_segment(number, 0, file);
+    }
+
+    /// Adds segments of which nothing is known yet.
+    pub fn expect_segments(&mut self, numbers: &[u64]) {
+        self.segments.extend(numbers.iter().map(|&number| (number, Segment::default())));
+        self.troubles.extend(numbers.iter().map(|&number| (number, Trouble::default())));
+    }
+
+    pub fn open_segment(&mut self, number: u64, bytes: u64, file: &Arc<dyn File>) {
         let open = self.segments.values().filter(|segment| segment.file.is_some()).count();
-        let file = (open < MAX_OPEN_SEGMENTS).then(|| file.clone());
-        self.segments.insert(number, Segment { bytes, last_slot: None, file });
+        if let Some(segment) = self.segments.get_mut(&number) {
+            (segment.bytes, segment.file) =
+                (bytes, (open < MAX_OPEN_SEGMENTS).then(|| file.clone()));
+        }
+    }
+
+    /// Says whether the segment is still there, and in trouble.
+    pub fn set_trouble(&mut self, number: u64, trouble: Option<Trouble>) -> bool {
+        self.troubles.remove(&number);
+        let trouble = trouble.filter(|_| self.segments.contains_key(&number));
+        self.troubles.extend(trouble.map(|trouble| (number, trouble)));
+        self.troubles.contains_key(&number)
+    }
+
+    /// Whether some segment may hold blocks that are not listed.
+    pub fn is_incomplete(&self) -> bool {
+        self.troubles.values().any(|trouble| !trouble.is_scanned)
+    }
+
+    /// What is not synced or could not be read, for the operator.
+    pub fn trouble(&self) -> Option<String> {
+        let mut causes = self.troubles.values().map(|trouble| &trouble.cause);
+        causes.find(|cause| !cause.is_empty()).cloned().or_else(|| {
+            let block = self.doubted.iter().find(|&&id| self.unread_of(id).next().is_some())?;
+            Some(format!("chunks of slot {}", block.slot))
+        })
+    }
+
+    /// The chunks whose last read failed, and of which there is no sound copy.
+    pub fn unread(&mut self) -> Vec<(Entry, IndexSet)> {
+        let unread = Vec::from_iter(self.doubted.iter().flat_map(|&block| self.unread_of(block)));
+        self.doubted = unread.iter().map(|(entry, _)| entry.batch.header.id()).collect();
+        unread
+    }
+
+    fn unread_of(&self, block: BlockId) -> impl Iterator<Item = (Entry, IndexSet)> {
+        let sound = union(self.of_block(block).iter().map(Entry::sound));
+        self.of_block(block).iter().filter_map(move |entry| {
+            let unread = entry.unreadable.difference(&entry.damaged).difference(&sound);
+            (!unread.is_empty()).then(|| (entry.clone(), unread))
+        })
+    }
+
+    /// Whether k chunks of `root` may be here, though fewer are sound.
+    pub fn may_be_whole(&self, root: Root) -> bool {
+        let count = |chunks: fn(&Entry) -> IndexSet| union(self.of_root(root).map(chunks)).len();
+        let k = self.header(root).map(|header| header.commitment.layout().k());
+        k.is_some_and(|k| count(Entry::sound) < k && count(Entry::claimed) >= k)
+    }
+
+    /// Forgets the batches of a segment that were found before it was synced, and gives their places.
+    pub fn take_unsynced(&mut self, number: u64) -> Vec<Range<u64>> {
+        let mut places = Vec::new();
+        // At the start, which is the usual case, there is no cause yet and nothing to look for.
+        if let Some(trouble) = self.troubles.get_mut(&number).filter(|it| !it.cause.is_empty()) {
+            trouble.is_scanned = false;
+            self.blocks.retain(|_, entries| {
+                let unsynced = entries.extract_if(.., |it| it.segment == number && !it.is_synced);
+                places.extend(unsynced.map(|entry| entry.batch.place()));
+                !entries.is_empty()
+            });
+        }
+        places
+    }
+
+    /// Lists a batch that a scan has found, with its damaged and its unread chunks.
+    pub fn add_found(
+        &mut self,
+        segment: u64,
+        batch: Batch,
+        is_synced: bool,
+        (damaged, unreadable): (IndexSet, IndexSet),
+    ) {
+        if !self.segments.contains_key(&segment) {
+            return;
+        }
+        self.found.insert(batch.header.id());
+        self.doubted.extend((!unreadable.is_empty()).then(|| batch.header.id()));
+        self.damaged_chunks += u64::from(damaged.len());
+        self.list(Entry { segment, batch: Arc::new(batch), damaged, unreadable, is_synced });
     }
 
     /// The segment's file, if it is kept open.
@@ -84,21 +196,20 @@ impl Index {
         entries.len() < MAX_PARTS || makes_whole
     }
 
-    /// Lists a batch of a segment that has been added.
-    pub fn add(&mut self, number: u64, batch: Batch) -> Entry {
-        let segment = self.segments.get_mut(&number).expect("a batch lies in a known segment");
-        segment.bytes = segment.bytes.max(batch.end());
-        segment.last_slot = segment.last_slot.max(Some(batch.header.slot));
-        let entry = Entry {
-            segment: number,
-            batch: Arc::new(batch),
-            damaged: IndexSet::default(),
-            unreadable: IndexSet::default(),
-        };
+    /// Lists a batch that has been saved to a segment that has been added.
+    pub fn add(&mut self, segment: u64, batch: Batch) {
+        let (damaged, unreadable) = Default::default();
+        self.list(Entry { segment, batch: Arc::new(batch), damaged, unreadable, is_synced: true });
+    }
+
+    fn list(&mut self, entry: Entry) {
         let block = entry.batch.header.id();
+        let segment =
+            self.segments.get_mut(&entry.segment).expect("a batch lies in a known segment");
+        segment.bytes = segment.bytes.max(entry.batch.end());
+        segment.last_slot = segment.last_slot.max(Some(block.slot));
         self.roots.insert((block.root, block.slot));
-        self.blocks.entry(block).or_default().push(entry.clone());
-        entry
+        self.blocks.entry(block).or_default().push(entry);
     }
 
     /// Takes note of what came of reading `wanted` from a batch. Says how many are newly damaged.
@@ -109,6 +220,7 @@ impl Index {
             return 0;
         };
         let intact: IndexSet = reading.intact.iter().map(Chunk::index).collect();
+        self.found.extend(listed.unreadable.first_common(&intact).map(|_| block));
         listed.unreadable = listed.unreadable.difference(&intact);
         let failed = wanted.difference(&intact).difference(&listed.damaged);
         if failed.is_empty() {
@@ -117,6 +229,7 @@ impl Index {
         let damaged = failed.difference(&reading.unreadable);
         listed.damaged.add_all(&damaged);
         listed.unreadable.add_all(&failed.difference(&damaged));
+        self.doubted.insert(block);
         self.lost.entry(block).or_default().add_all(&failed);
         self.damaged_chunks += u64::from(damaged.len());
         damaged.len()
@@ -141,40 +254,44 @@ impl Index {
     }
 
     pub fn indexes(&self, root: Root) -> IndexSet {
-        union(self.of_root(root).map(Entry::claimed))
+        union(self.of_root(root).map(Entry::synced))
     }
 
     pub fn inventory(&self) -> Vec<Held> {
-        let held = |entries: &Vec<Entry>| {
-            let chunks = union(entries.iter().map(Entry::sound));
-            Some(Held { header: entries.first()?.batch.header, chunks })
-        };
-        self.blocks.values().filter_map(held).collect()
+        self.blocks.values().filter_map(|entries| held(entries)).collect()
+    }
+
+    pub fn take_found(&mut self) -> Vec<Held> {
+        let found = std::mem::take(&mut self.found).into_iter();
+        found.filter_map(|block| held(self.of_block(block))).collect()
     }
 
     pub fn expire(&mut self, before: Slot) {
         self.oldest = before;
     }
 
-    /// Forgets the slots before this one, and gives the segments that hold no other.
+    /// Forgets the slots before this one, and gives the segments that are known to hold no other.
     pub fn prune(&mut self, before: Slot) -> Vec<u64> {
         self.blocks.retain(|block, _| block.slot >= before);
         self.roots.retain(|&(_, slot)| slot >= before);
         self.lost.retain(|block, _| block.slot >= before);
         let expired = self.segments.iter().filter(|(_, of)| of.last_slot < Some(before));
-        expired.map(|(&number, _)| number).collect()
+        let is_scanned = |number: &u64| self.troubles.get(number).is_none_or(|it| it.is_scanned);
+        expired.map(|(&number, _)| number).filter(is_scanned).collect()
     }
 
     /// Forgets a segment that has been pruned. Closing its file frees its blocks, which is slow, so
     /// the caller does that without the lock.
     #[must_use]
     pub fn remove_segment(&mut self, number: u64) -> Option<Arc<dyn File>> {
+        self.troubles.remove(&number);
         self.segments.remove(&number)?.file
     }
 
     /// Stops claiming whatever was in other segments than these.
     pub fn keep_segments(&mut self, present: &BTreeSet<u64>) {
         self.segments.retain(|number, _| present.contains(number));
+        self.troubles.retain(|number, _| present.contains(number));
         self.blocks.retain(|&block, entries| {
             for entry in entries.extract_if(.., |entry| !present.contains(&entry.segment)) {
                 self.damaged_chunks += u64::from(entry.claimed().len());
@@ -201,6 +318,12 @@ impl Index {
             ..Usage::default()
         }
     }
+}
+
+fn held(entries: &[Entry]) -> Option<Held> {
+    let chunks = union(entries.iter().map(Entry::sound));
+    let unsynced = union(entries.iter().filter(|entry| !entry.is_synced).map(Entry::claimed));
+    Some(Held { header: entries.first()?.batch.header, chunks, unsynced })
 }
 
 fn union(sets: impl Iterator<Item = IndexSet>) -> IndexSet {

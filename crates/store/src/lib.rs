@@ -11,18 +11,24 @@
 //! reads never wait for a write, so a driver that gives them threads of their own is never held up
 //! by a slow sync. The disk is as little trusted as a peer: chunks come back only through the
 //! codec's checks. All access goes through [`Disk`]. `docs/storage.md` gives the format.
+//!
+//! What is read is intact, damaged or *unread*. Nothing unread is deleted, overwritten or called
+//! missing: it shows in [`Store::health`], and [`Store::retry`] reads it again.
 
 mod batch;
 mod custody;
 mod disk;
 mod epochs;
 mod frame;
+mod gate;
 mod guard;
 mod identity;
 mod index;
+mod opening;
 mod rates;
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustix::io::Errno;
@@ -34,8 +40,9 @@ use swell_protocol::{
 use custody::Custody;
 pub use custody::SEGMENT_SLOTS;
 pub use disk::{Directory, Disk, File, Lock};
-pub use epochs::Epochs;
+pub use epochs::{Epochs, Kept};
 use frame::Seal;
+use gate::Gate;
 pub use guard::{Guard, GuardError};
 pub use identity::FORMAT_VERSION;
 
@@ -81,7 +88,7 @@ pub enum OpenError {
     Io(#[from] io::Error),
 }
 
-/// Why a save failed. Nothing of that save may be acknowledged.
+/// What is wrong with the disk. If a save gives one, nothing of that save may be acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
     /// There is no space.
@@ -106,6 +113,17 @@ pub enum Fault {
     /// A write or a sync failed.
     #[error("the disk failed ({0}), so this node takes no custody; check or replace it")]
     Failed(String),
+    /// Part of the directory could not be read or synced. It is left as it is, and tried again.
+    #[error(
+        "the disk has failed to read or sync {0}; this node keeps trying, so check the disk, and \
+         delete a file that will never be read again"
+    )]
+    Unread(String),
+    /// The signing guard could not be written when it was last needed.
+    #[error(
+        "the disk failed ({0}), so this node could not sign its last block; check or replace it"
+    )]
+    Unguarded(String),
 }
 
 impl From<io::Error> for Fault {
@@ -126,10 +144,21 @@ pub struct Held {
     pub header: Header,
     /// The chunks in custody. In a large store, damage to older ones is found when they are read.
     pub chunks: IndexSet,
+    /// Chunks in a file that could not be synced. They may be served, and must not be signed for.
+    pub unsynced: IndexSet,
+}
+
+impl Held {
+    /// What to tell the protocol.
+    pub fn into_inputs(self) -> impl Iterator<Item = Input> {
+        let unsynced = Some(self.unsynced.clone()).filter(|chunks| !chunks.is_empty());
+        let unsynced = unsynced.map(|chunks| Input::Unsynced(self.header.id(), chunks));
+        std::iter::once(self.into()).chain(unsynced)
+    }
 }
 
 impl From<Held> for Input {
-    fn from(Held { header, chunks }: Held) -> Self {
+    fn from(Held { header, chunks, .. }: Held) -> Self {
         Self::Restored { header: Box::new(header), chunks }
     }
 }
@@ -167,7 +196,10 @@ pub struct Store {
     epochs: Epochs,
     seal: Seal,
     health: Mutex<Health>,
-    disk: Arc<dyn Disk>,
+    disk: Arc<Gate>,
+    opening: Mutex<opening::Opening>,
+    /// Whether all that unread segments can hold has expired.
+    has_outlived_unread: AtomicBool,
     owner: (ChainId, PublicKey),
     /// Absent from when the directory is found deleted until it has been made again.
     lock: Mutex<Option<Lock>>,
@@ -176,39 +208,105 @@ pub struct Store {
 #[derive(Default)]
 struct Health {
     fault: Option<Fault>,
+    /// Why the directory is not yet wholly open.
+    unopened: Option<Fault>,
+    /// Why the last reservation was not written.
+    unreserved: Option<Fault>,
+    is_listed: bool,
+    /// Whether the log says that something is unread.
+    has_complained: bool,
     failed_saves: u64,
 }
 
 impl Store {
     /// Locks the directory and lists what it holds, in a time that barely grows with its size.
-    /// `key` names the owner, and seals the store's own records.
+    /// `key` names the owner, and seals the store's own records. What the disk refuses is no error,
+    /// but shows in [`health`](Self::health) until a [`retry`](Self::retry) has succeeded.
     pub fn open(
         disk: Arc<dyn Disk>,
         chain: &ChainId,
         key: &SecretKey,
         options: Options,
     ) -> Result<Self, OpenError> {
-        let lock = claim(&*disk)?;
-        let names = disk.list()?;
-        let used = names.iter().any(|name| name == identity::NAME);
-        let marked = used && identity::check(&*disk, chain, &key.public())?;
-        let seal = Seal::new(chain, key);
-        // The guard comes first, so that a marked directory has always had one.
-        let guard = Guard::open(&*disk, seal.clone(), used, options.doubted_slots)?;
-        if used {
-            // The last process may have died with names unsynced. A failing disk does not stop us.
-            let mended =
-                if marked { Ok(()) } else { identity::write(&*disk, chain, &key.public()) };
-            if let Err(error) = mended.and_then(|()| disk.sync_names()) {
-                tracing::warn!(%error, "cannot sync the data directory; check the disk");
-            }
-        } else {
-            identity::write(&*disk, chain, &key.public())?;
+        let lock = Mutex::new(Some(claim(&*disk)?));
+        let (disk, seal) = (Arc::new(Gate::new(disk)), Seal::new(chain, key));
+        let store = Self {
+            custody: Custody::new(disk.clone(), seal.clone(), options.retained_slots),
+            guard: Guard::new(seal.clone(), options.doubted_slots),
+            epochs: Epochs::new(disk.clone(), seal.clone()),
+            seal,
+            health: Mutex::default(),
+            disk,
+            opening: Mutex::default(),
+            has_outlived_unread: false.into(),
+            owner: (*chain, key.public()),
+            lock,
+        };
+        store.go_on_opening()?;
+        store.custody.survey();
+        // The inventory has all that has been found so far.
+        store.take_found();
+        let chunks = store.usage().damaged_chunks;
+        if chunks > 0 {
+            tracing::warn!(chunks, "some custody is torn or damaged");
         }
-        let custody = Custody::open(disk.clone(), seal.clone(), &names, options.retained_slots)?;
-        let epochs = Epochs::new(disk.clone(), seal.clone());
-        let (owner, lock) = ((*chain, key.public()), Mutex::new(Some(lock)));
-        Ok(Self { custody, guard, epochs, seal, health: Mutex::default(), disk, owner, lock })
+        store.log_unread();
+        Ok(store)
+    }
+
+    /// Tries again whatever could not be opened, read or synced. It gives up early on a disk that
+    /// still fails, and goes on from there when it is next called. See [`take_found`](Self::take_found).
+    pub fn retry(&self) {
+        self.go_on_opening().ok();
+        self.custody.survey();
+        self.custody.reread();
+        self.log_unread();
+    }
+
+    /// Whether a [`retry`](Self::retry) has anything to do. It does not touch the disk.
+    pub fn has_unread(&self) -> bool {
+        let has_complained = locked(&self.health).has_complained;
+        has_complained || self.unread().is_some() || self.custody.index().is_incomplete()
+    }
+
+    fn unread(&self) -> Option<Fault> {
+        let unopened = locked(&self.health).unopened.clone();
+        unopened.or_else(|| self.custody.index().trouble().map(Fault::Unread))
+    }
+
+    fn log_unread(&self) {
+        let unread = self.unread();
+        let before = std::mem::replace(&mut locked(&self.health).has_complained, unread.is_some());
+        match (before, unread) {
+            (false, Some(fault)) => tracing::error!("{fault}"),
+            (true, None) => tracing::info!("all that was unread has been read, or has gone"),
+            _ => {}
+        }
+    }
+
+    /// Whether the disk may have the block of `root`, and cannot say so now. It must not be called
+    /// missing then. This does not touch the disk.
+    pub fn may_hide(&self, root: Root) -> bool {
+        self.is_incomplete() || self.custody.index().may_be_whole(root)
+    }
+
+    /// Whether there may be retained blocks that are not in the index.
+    fn is_incomplete(&self) -> bool {
+        let is_listed = locked(&self.health).is_listed;
+        !self.has_outlived_unread.load(Ordering::Relaxed)
+            && (!is_listed || self.custody.index().is_incomplete())
+    }
+
+    /// Says that every block from before the start has expired, so that files which are still unread
+    /// no longer hide any. They are kept all the same.
+    pub fn outlive_unread(&self) {
+        self.has_outlived_unread.store(true, Ordering::Relaxed);
+    }
+
+    /// The blocks of which more has been found or read again, since the last call or the start. It
+    /// does not touch the disk.
+    pub fn take_found(&self) -> Vec<Held> {
+        self.custody.index().take_found()
     }
 
     /// Every block of which something is held, oldest first. Slots that were pruned may come back
@@ -237,7 +335,8 @@ impl Store {
             locked(&self.health).failed_saves += 1;
             return Err(Fault::TooManyParts);
         }
-        let outcome = self.reclaim().and_then(|()| Ok(self.custody.save(header, &chunks)?));
+        let outcome =
+            self.prepare_to_write().and_then(|()| Ok(self.custody.save(header, &chunks)?));
         if outcome == Err(Fault::Deleted) {
             self.note_deletion();
         }
@@ -247,7 +346,10 @@ impl Store {
         drop(health);
         match (before, &outcome) {
             (None, Err(fault)) => tracing::error!("{fault}"),
-            (Some(_), Ok(())) => tracing::info!("the disk works again, and custody has resumed"),
+            (Some(_), Ok(())) => {
+                tracing::info!("the disk works again, and custody has resumed");
+                self.custody.survey();
+            }
             _ => {}
         }
         outcome
@@ -256,8 +358,15 @@ impl Store {
     /// Looks for files that have been deleted under the running node. What they held of custody is
     /// [lost](Self::take_lost); the guard is written again from memory. It lists the directory.
     pub fn inspect(&self) {
+        // Files that have yet to be made are not missing.
+        if !self.disk.is_open() {
+            return;
+        }
         let deleted = match self.disk.list() {
-            Ok(names) => [identity::NAME, guard::NAME].iter().any(|&n| !names.contains(&n.into())),
+            Ok(names) => {
+                let lacks = |name: &str| !names.iter().any(|listed| listed == name);
+                lacks(identity::NAME) || (self.guard.is_open() && lacks(guard::NAME))
+            }
             Err(error) => error.kind() == io::ErrorKind::NotFound,
         };
         if deleted {
@@ -278,15 +387,33 @@ impl Store {
 
     /// [`Guard::reserve`], in a new directory if the old one has been deleted.
     pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
+        if !self.guard.is_open() {
+            self.go_on_opening().ok();
+        }
         self.reclaim().map_err(io::Error::other)?;
-        match self.guard.reserve(slot) {
+        let outcome = match self.guard.reserve(slot) {
             Err(GuardError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
                 self.note_deletion();
                 self.reclaim().map_err(io::Error::other)?;
                 self.guard.reserve(slot)
             }
             outcome => outcome,
+        };
+        locked(&self.health).unreserved = match &outcome {
+            Err(GuardError::Io(error)) if self.guard.is_open() => {
+                Some(Fault::Unguarded(error.to_string()))
+            }
+            _ => None,
+        };
+        outcome
+    }
+
+    fn prepare_to_write(&self) -> Result<(), Fault> {
+        if !self.disk.is_open() {
+            self.go_on_opening().ok();
         }
+        let unopened = locked(&self.health).unopened.clone();
+        unopened.filter(|_| !self.disk.is_open()).map_or_else(|| self.reclaim(), Err)
     }
 
     fn note_deletion(&self) {
@@ -322,7 +449,7 @@ impl Store {
         Ok(self.custody.read(&entries, chunks.clone())?.into_iter().collect())
     }
 
-    /// The chunks of `root` that are in custody, for any slot. It does not touch the disk.
+    /// The chunks of `root` that are in custody and synced, for any slot. It does not touch the disk.
     pub fn indexes(&self, root: Root) -> IndexSet {
         self.custody.index().indexes(root)
     }
@@ -337,8 +464,12 @@ impl Store {
         if index >= IndexSet::LIMIT {
             return Ok(None);
         }
+        let was_incomplete = self.is_incomplete();
         let entries: Vec<_> = self.custody.index().of_root(root).cloned().collect();
-        Ok(self.custody.read(&entries, (index..index + 1).into())?.pop())
+        match self.custody.read(&entries, (index..index + 1).into())?.pop() {
+            None if was_incomplete => Err(io::Error::other("part of the custody is still unread")),
+            chunk => Ok(chunk),
+        }
     }
 
     /// Leaves the slots before this one out of reads by root, until it is called with an earlier one.
@@ -349,7 +480,9 @@ impl Store {
 
     /// Drops everything of the slots before this one. It waits for a save that is under way.
     pub fn prune(&self, before: Slot) {
-        self.custody.prune(before);
+        if self.disk.is_open() {
+            self.custody.prune(before);
+        }
     }
 
     /// What to ask before signing a header.
@@ -374,9 +507,12 @@ impl Store {
         rates::read(&*self.disk, &self.seal)
     }
 
-    /// The outcome of the last save. It does not touch the disk.
+    /// The outcome of the last save, or else what is unread, or else the outcome of the last
+    /// reservation. It does not touch the disk.
     pub fn health(&self) -> Result<(), Fault> {
-        locked(&self.health).fault.clone().map_or(Ok(()), Err)
+        let unread = self.unread();
+        let health = locked(&self.health);
+        health.fault.clone().or(unread).or(health.unreserved.clone()).map_or(Ok(()), Err)
     }
 
     /// Sizes and counts. It does not touch the disk.

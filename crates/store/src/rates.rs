@@ -13,7 +13,7 @@ use crate::frame::Seal;
 const NAME: &str = "rates";
 
 pub(crate) fn read(disk: &dyn Disk, seal: &Seal) -> Option<LinkRates> {
-    let payload = seal.read(&*disk.open(NAME).ok()?, NAME, 0)?;
+    let payload = seal.read(&*disk.open(NAME).ok()?, NAME, 0).ok()??;
     let ([up, down], []) = payload.as_chunks() else { return None };
     let rates = LinkRates { up: f64::from_le_bytes(*up), down: f64::from_le_bytes(*down) };
     rates.is_plausible().then_some(rates)

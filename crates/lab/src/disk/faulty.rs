@@ -5,7 +5,8 @@
 //! leaves some unsynced pages behind, and a killed process cannot choose them afterwards; so they
 //! are chosen as they are written, and let through at once.
 //!
-//! A failed sync does what Linux does: the pages still read back, and are never written.
+//! A failed sync does what Linux does: the pages still read back, until the cache is
+//! forgotten, and are never written.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -363,5 +364,11 @@ impl File for Handle {
         file.write_back(below, &name)?;
         drop(cache);
         below.open(&name)?.sync()
+    }
+
+    fn forget_cache(&self) {
+        if let Some(file) = locked(&self.disk.0.cache).files.get_mut(&self.name) {
+            file.pages.retain(|_, (state, _)| *state != Page::Dropped);
+        }
     }
 }

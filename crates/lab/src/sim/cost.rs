@@ -51,7 +51,7 @@ const SAVE: Cost = Cost { fixed_us: 2000, us_per_mb: 2000 };
 /// Reading chunks back and checking them.
 pub(super) const LOAD: Cost = Cost { fixed_us: 300, us_per_mb: 2000 };
 /// How many syncs the signing guard takes, one after another, before a block may be signed.
-pub(super) const GUARD_SYNCS: u32 = 2;
+pub(super) const GUARD_SYNCS: u32 = 1;
 
 /// Writing so many bytes and syncing them, on a disk that may be slow.
 pub(super) fn save(bytes: usize, condition: &Condition) -> Duration {

@@ -8,7 +8,7 @@ use swell_codec::{Chunk, Pieces, Root};
 use swell_protocol::{
     BlockId, Config, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave,
 };
-use swell_store::{GuardError, Options, Store};
+use swell_store::{GuardError, Held, Options, Store};
 
 use super::Stage;
 use super::sketch::Sketch;
@@ -67,7 +67,7 @@ impl Disk {
         let store =
             Store::open(Arc::new(cache.clone()), &config.chain, &config.key, Options::default())
                 .expect("no damage stops a store from opening");
-        let restored = store.inventory().into_iter().map(Input::from).collect();
+        let restored = store.inventory().into_iter().flat_map(Held::into_inputs).collect();
         real.booted = Some((cache, store));
         real.set_fault(real.fault);
         restored

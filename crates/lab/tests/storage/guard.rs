@@ -114,3 +114,73 @@ fn a_restart_after_the_skipped_turn_does_not_cost_another() {
     assert!((0..=28).all(|slot| matches!(sign(&store, slot, B), Err(MayHaveSigned(_)))));
     sign(&store, 29, B).unwrap();
 }
+
+fn page(disk: &MemoryDisk, nth: u64) -> [u8; 4096] {
+    let mut page = [0; 4096];
+    disk.open("guard").unwrap().read_at(4096 * nth, &mut page).unwrap();
+    page
+}
+
+/// The pages of reservations that one more reservation writes.
+fn written_by(disk: &MemoryDisk, store: &Store, slot: Slot) -> Vec<u64> {
+    let before = swell_lab::disk::snapshot(disk).unwrap();
+    store.reserve(slot).unwrap();
+    [0, 1, 3, 4].into_iter().filter(|&nth| page(disk, nth) != page(&before, nth)).collect()
+}
+
+#[test]
+fn a_reservation_syncs_once() {
+    let disk = FaultyDisk::new(Arc::new(MemoryDisk::default()), Unsynced::Lost);
+    for slot in 0..3 {
+        disk.cut_power_after(u64::MAX);
+        let store = open(&disk);
+        // Two writes and a sync.
+        disk.cut_power_after(3);
+        store.reserve(slot).unwrap();
+    }
+}
+
+#[test]
+fn a_cut_that_ruins_all_that_was_being_written_forgets_no_signed_slot() {
+    for restarts in 0..4 {
+        let disk = MemoryDisk::default();
+        (0..restarts).for_each(|slot| sign(&open(&disk), slot, A).unwrap());
+        let store = open(&disk);
+        sign(&store, 100, A).unwrap();
+        let store = if restarts < 2 { store } else { (drop(store), open(&disk)).1 };
+        for nth in written_by(&disk, &store, 101) {
+            disk.open("guard").unwrap().write_at(4096 * nth, &[0xff; 4096]).unwrap();
+        }
+        drop(store);
+        // The chain replays from far back, so doubting its next slots is no help.
+        sign(&open(&disk), 20, B).ok();
+        assert!(sign(&open(&disk), 100, B).is_err());
+        sign(&open(&disk), 102, B).unwrap();
+    }
+}
+
+#[test]
+fn losing_either_or_both_copies_of_the_last_reservation_does_not_take_it_back() {
+    for lost in [0..1, 1..2, 0..2] {
+        let disk = MemoryDisk::default();
+        let store = open(&disk);
+        for &nth in &written_by(&disk, &store, 7)[lost] {
+            disk.open("guard").unwrap().write_at(4096 * nth, &[0xff; 4096]).unwrap();
+        }
+        store.guard().record(7, A).unwrap();
+        drop(store);
+        assert!(sign(&open(&disk), 7, B).is_err());
+    }
+}
+
+#[test]
+fn rot_under_a_running_node_is_mended_by_its_next_reservation() {
+    let disk = MemoryDisk::default();
+    let store = open(&disk);
+    sign(&store, 7, A).unwrap();
+    disk.open("guard").unwrap().write_at(0, &[0xff; 5 * 4096]).unwrap();
+    sign(&store, 8, A).unwrap();
+    drop(store);
+    let store = open(&disk);
+    assert_eq!([9, 8, 7].map(|slot| sign(&store, slot, B).is_ok()), [true, false, false]);
+}

@@ -2,6 +2,8 @@
 
 mod custody;
 mod damage;
+mod failures;
+mod format;
 mod guard;
 mod power;
 mod rates;

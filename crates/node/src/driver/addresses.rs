@@ -41,7 +41,7 @@ pub struct AddressBook {
     /// How many of them have expired.
     expired: usize,
     /// What each of them was made from.
-    sets: Vec<(ValidatorSet, EpochPrint)>,
+    sets: Vec<(Arc<ValidatorSet>, EpochPrint)>,
     /// How many of them were given to the running node.
     given: usize,
     /// The keys of every set since the start.
@@ -91,7 +91,7 @@ impl AddressBook {
             expired: 0,
             given: 0,
             keys: keys_of(&first).collect(),
-            sets: vec![(first, print)],
+            sets: vec![(Arc::new(first), print)],
             movers,
             names,
             numeric: HashSet::new(),
@@ -103,6 +103,16 @@ impl AddressBook {
 
     pub fn epochs(&self) -> &[Arc<Epoch>] {
         &self.epochs
+    }
+
+    /// What they were made from.
+    pub fn sets(&self) -> Vec<Arc<ValidatorSet>> {
+        self.sets.iter().map(|(set, _)| set.clone()).collect()
+    }
+
+    /// The first slot of the last epoch.
+    pub fn newest(&self) -> Slot {
+        self.epochs[self.epochs.len() - 1].first_slot()
     }
 
     pub fn prints(&self) -> Vec<EpochPrint> {
@@ -147,7 +157,7 @@ impl AddressBook {
         let epoch = Arc::new(set.clone().into_epoch(Some(newest)));
         let print = EpochPrint::of(&set);
         self.keys.extend(keys_of(&set));
-        self.sets.push((set, print));
+        self.sets.push((Arc::new(set), print));
         self.epochs.push(epoch.clone());
         Ok(Some(epoch))
     }

@@ -8,6 +8,7 @@ mod addresses;
 mod clients;
 pub mod inbox;
 mod items;
+mod kept;
 mod prepare;
 mod snapshot;
 mod workers;
@@ -35,6 +36,7 @@ use clients::MAX_WAITING;
 pub use clients::{Clients, FETCH_LEASE, Holding};
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
+pub use kept::{KeptSets, Terms};
 pub use prepare::Preparation;
 pub use snapshot::{OUTVOTED, SLOW_DISK};
 pub use workers::{QueueDrops, Workers};
@@ -56,6 +58,9 @@ pub struct Driver {
     pub engine: Box<dyn Engine>,
     pub transport: Transport,
     pub addresses: AddressBook,
+    pub kept: KeptSets,
+    /// How many heights have begun since the start.
+    pub heights_begun: u64,
     pub workers: Workers,
     pub items: Items,
     pub clients: Clients,
@@ -119,10 +124,36 @@ impl Driver {
         turn::handle(self, input);
     }
 
-    /// Tells the protocol of the damage that any reader of the disk has come across.
-    fn report_losses(&mut self) {
+    /// Tells the protocol of the damage that any reader of the disk has come across, and of what has
+    /// been read at last.
+    pub fn report_losses(&mut self) {
         for (block, chunks) in self.workers.store().take_lost() {
             self.handle(Input::Lost(block, chunks));
+        }
+        for held in self.workers.store().take_found() {
+            held.into_inputs().for_each(|input| self.handle(input));
+        }
+    }
+
+    /// Has the disk asked again for whatever it has refused.
+    fn retry_reads(&mut self) {
+        self.use_kept_sets(None);
+        let sets = self.kept.unread_before(Slot::MAX).is_some();
+        if sets || self.workers.store().has_unread() {
+            let sets = sets.then(|| (self.kept.terms, self.kept.after, self.addresses.newest()));
+            self.workers.retry(sets);
+        }
+    }
+
+    /// Takes into use the sets from the disk that nothing holds back any longer.
+    fn use_kept_sets(&mut self, giving: Option<Slot>) {
+        let oldest = self.swarm().calendar().oldest(self.swarm().slot());
+        for set in self.kept.take(self.addresses.newest(), oldest, giving) {
+            tracing::info!(slot = set.first_slot, "using a validator set from the data directory");
+            if let Ok(Some(epoch)) = self.addresses.push(set) {
+                self.addresses.brief(&mut self.transport);
+                self.handle(Input::Epoch(epoch));
+            }
         }
     }
 
@@ -132,6 +163,7 @@ impl Driver {
             self.handle(Input::Awaited(block));
         }
         self.report_losses();
+        self.retry_reads();
         self.addresses.expire_lookups(self.now.real, &mut self.transport);
         let mut pause = CHORE_INTERVAL;
         if let Some(timetable) = &self.timetable {
@@ -294,23 +326,39 @@ impl Driver {
 
     fn begin_slot(&mut self, slot: Slot) {
         if slot != self.swarm().slot() {
+            let calendar = self.swarm().calendar();
+            self.heights_begun += u64::from(calendar.distance(slot, self.swarm().slot()) > 0);
+            if self.heights_begun > 2 * calendar.retained() {
+                self.workers.store().outlive_unread();
+            }
             self.handle(Input::Slot(slot));
             self.workers.inspect();
         }
     }
 
-    /// Gives the first slot of the oldest epoch that is still needed.
-    pub fn set_validators(&mut self, set: ValidatorSet) -> Result<Slot, Error> {
+    /// Gives every set that is now in use, and the slot after which a restart needs them on disk.
+    pub fn set_validators(
+        &mut self,
+        set: ValidatorSet,
+    ) -> Result<(Vec<Arc<ValidatorSet>>, Slot), Error> {
+        set.check()?;
         set.check_rounds(self.swarm().calendar())?;
         let key = self.swarm().key();
         if self.swarm().is_follower() && set.roster.validators().iter().any(|it| it.key == key) {
             return Err(crate::BadFollowing::InRoster.into());
         }
+        self.use_kept_sets(Some(set.first_slot));
+        // It would leave a gap, which the unread set could never fill.
+        let is_new = set.first_slot > self.addresses.newest();
+        if let Some(cause) = self.kept.unread_before(set.first_slot).filter(|_| is_new) {
+            return Err(Error::ReadFailed(std::io::Error::other(cause)));
+        }
         if let Some(epoch) = self.addresses.push_within_limits(self.engine.swarm().slot(), set)? {
             self.addresses.brief(&mut self.transport);
             self.handle(Input::Epoch(epoch));
         }
-        Ok(self.addresses.epochs()[0].first_slot())
+        self.use_kept_sets(None);
+        Ok((self.addresses.sets(), self.kept.after))
     }
 
     pub fn may_publish(

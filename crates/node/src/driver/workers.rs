@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::time::{Duration, Instant};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
@@ -16,15 +17,19 @@ use swell_protocol::{BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slo
 use swell_store::Store;
 
 use super::inbox::Mailer;
+use super::{KeptSets, Terms};
 
 /// The protocol bounds the bytes that saves hold, and the other jobs hold none. So only a disk that
 /// has stopped altogether fills these queues.
 const MAX_DISK_JOBS: usize = 512;
 
+/// Chores come every second, and more often when slots are short or the node publishes.
+const RETRY_GAP: Duration = Duration::from_millis(500);
+
 /// A coding thread works in megabytes of cache, and on a busy host must fill them again after every
 /// turn of another thread. This is long enough for its part of a 16 MB block.
 #[cfg(target_os = "linux")]
-const CODING_SLICE: std::time::Duration = std::time::Duration::from_millis(30);
+const CODING_SLICE: Duration = Duration::from_millis(30);
 
 /// Work that found its queue full, and clients that were turned away.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -143,6 +148,9 @@ pub struct Workers {
     rebuilds: Rebuilds,
     custody: Crew,
     reader: Crew,
+    /// Made when the disk first refuses something. It may wait long for a bad sector, and holds up nobody.
+    retrier: Option<Crew>,
+    retried_at: Option<Instant>,
     pub dropped: QueueDrops,
 }
 
@@ -158,6 +166,8 @@ impl Workers {
             rebuilds: Rebuilds::default(),
             custody: Crew::new("custody", 1, 6, MAX_DISK_JOBS)?,
             reader: Crew::new("reader", 1, 6, MAX_DISK_JOBS)?,
+            retrier: None,
+            retried_at: None,
             dropped: QueueDrops::default(),
         })
     }
@@ -221,6 +231,28 @@ impl Workers {
         });
         self.dropped.load += u64::from(full);
         full.then_some(Input::Loaded(block, Err(DiskError)))
+    }
+
+    /// Reads again what is unread, and with [`KeptSets::read`]'s arguments the validator sets too. If
+    /// the last attempt is not over, the next call makes up for this one.
+    pub fn retry(&mut self, sets: Option<(Terms, Slot, Slot)>) {
+        if self.retried_at.is_some_and(|at| at.elapsed() < RETRY_GAP) {
+            return;
+        }
+        self.retried_at = Some(Instant::now());
+        self.retrier = self.retrier.take().or_else(|| Crew::new("retrier", 1, 6, 1).ok());
+        let Some(retrier) = &self.retrier else { return };
+        let (store, mailer) = (self.store.clone(), self.mailer.clone());
+        retrier.spawn(move || {
+            let kept =
+                sets.map(|(terms, after, newest)| KeptSets::read(&store, terms, after, newest));
+            mailer.send_blocking(|driver| {
+                kept.into_iter().for_each(|kept| driver.kept = kept);
+                driver.use_kept_sets(None);
+            });
+            store.retry();
+            mailer.send_blocking(|driver| driver.report_losses());
+        });
     }
 
     /// If the queue is full, the next slot's inspection makes up for this one.
@@ -292,7 +324,7 @@ mod tests {
         let (first, order) = mpsc::channel();
         let second = first.clone();
         crew.spawn(move || {
-            coding.install(|| std::thread::sleep(std::time::Duration::from_millis(200)));
+            coding.install(|| std::thread::sleep(Duration::from_millis(200)));
             first.send(1).unwrap();
         });
         crew.spawn(move || second.send(rayon::current_num_threads() + 1).unwrap());

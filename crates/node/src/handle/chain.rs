@@ -9,20 +9,31 @@ use swell_store::Store;
 
 use super::{Error, Node, permit, run_blocking};
 use crate::driver::Holding;
-use crate::{MAX_SLOT, ValidatorSet};
+use crate::{MAX_SLOT, Turns, ValidatorSet};
 
 impl Node {
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.
     ///
-    /// When this returns the set is on disk, unless its turns are [computed](crate::Turns::Computed).
+    /// When this returns the set is on disk, with all before it, unless its turns are [computed](crate::Turns::Computed).
     /// Giving the same set again is harmless.
     pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
         let permit = permit(&self.0.jobs.saving_epoch).await;
-        let written = set.written();
-        let oldest = self.ask(move |driver| driver.set_validators(set)).await??;
-        let Some(written) = written else { return Ok(()) };
+        let (given, is_computed) = (set.first_slot, matches!(set.turns, Turns::Computed(_)));
+        let (sets, after) = self.ask(move |driver| driver.set_validators(set)).await??;
+        if is_computed {
+            return Ok(());
+        }
+        // An earlier call may have failed or been cancelled, and this set is of no use without its.
         let keep = move |store: &Store| {
-            store.epochs().keep(written.first_slot, &serde_json::to_vec(&written)?, oldest)
+            let (epochs, oldest) = (store.epochs(), sets[0].first_slot);
+            let slots = Vec::from_iter(sets.iter().map(|set| set.first_slot));
+            let is_needed = |slot: &Slot| (*slot > after && *slot < given) || *slot == given;
+            let lacking = epochs.lacking(slots.iter().copied().filter(is_needed))?;
+            let sets = sets.iter().filter(|set| lacking.contains(&set.first_slot));
+            for written in sets.filter_map(|set| set.written()) {
+                epochs.keep(written.first_slot, &serde_json::to_vec(&written)?, oldest)?;
+            }
+            epochs.discard(|slot| slot > oldest && is_needed(&slot) && !slots.contains(&slot))
         };
         self.on_disk(&permit, keep).await?.map_err(Error::EpochNotKept)
     }

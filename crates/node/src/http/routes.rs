@@ -412,8 +412,10 @@ pub async fn evidence(
     root: InPath<Root>,
     query: InQuery<Patience>,
 ) -> Reply<Bytes> {
-    match query?.get(&node, root?.0).await? {
+    let Path(root) = root?;
+    match query?.get(&node, root).await? {
         Outcome::Invalid(Some(evidence)) => downloads.send(evidence.to_bytes(), client),
+        Outcome::Invalid(None) if node.may_hide(root) => Err(crate::Error::Unreadable.into()),
         Outcome::Invalid(None) => Err(Failure::missing("the evidence is gone; ask another node")),
         Outcome::Available(_) => Err(Failure::missing("there is no evidence: the block is valid")),
         Outcome::Missing => Err(Failure::missing("there is no verdict yet; ask again later")),

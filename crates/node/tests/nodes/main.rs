@@ -12,3 +12,4 @@ mod handle;
 mod http;
 #[cfg(feature = "http")]
 mod overload;
+mod unread;

@@ -195,3 +195,15 @@ fn a_disk_is_slow_until_it_has_done_all_its_saves() {
     disk.end_save(Ok(()));
     assert!(!disk.custody.is_busy(late) && !disk.custody.is_slow(late));
 }
+
+#[test]
+fn unsynced_chunks_are_served_and_reading_them_does_not_make_them_held() {
+    let mut disk = Disk::holding(set(0..4));
+    disk.custody.on_unsynced(disk.id, set(4..32));
+    assert_eq!(disk.custody.held_of(disk.id.root), set(0..32));
+    assert!(!disk.read(set(0..32), Ok(set(0..30))));
+    assert_eq!((disk.held(), disk.custody.held_of(disk.id.root)), (set(0..4), set(0..30)));
+    disk.lose(set(20..30));
+    assert_eq!(disk.custody.readable(disk.id.root), set(0..20));
+    assert_eq!(receipts(&disk.save(set(40..41)))[0].chunks.len(), 5);
+}

@@ -46,6 +46,13 @@ impl Watchers {
         cx.send(peer, Message::Holding(id, held));
     }
 
+    /// A peer is being told of so few chunks because others are unread. It would not ask again.
+    pub fn on_told_less(&mut self, peer: PeerId, root: Root, count: u32) {
+        let watchers = self.roots.entry(root).or_default();
+        watchers.retain(|&(other, _)| other != peer);
+        watchers.push_back((peer, count));
+    }
+
     pub fn on_link_down(&mut self, peer: PeerId) {
         for watchers in self.roots.values_mut() {
             watchers.retain(|&(other, _)| other != peer);

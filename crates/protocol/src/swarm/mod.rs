@@ -146,6 +146,7 @@ impl Engine for Swarm {
                 self.wake();
             }
             Input::Lost(block, chunks) => self.custody.on_lost(cx, block, &chunks),
+            Input::Unsynced(block, chunks) => self.custody.on_unsynced(block, chunks),
             Input::Supplied(header, chunks) => {
                 self.catalog.add_stand_in(now, *header);
                 self.custody.restore(&header, chunks);
@@ -367,7 +368,14 @@ impl Swarm {
     }
 
     fn on_restored(&mut self, header: Header, chunks: IndexSet) {
-        if let Some(record) = self.catalog.restore(self.cx.now, header, &self.peers.members) {
+        if self.catalog.get(header.id()).is_some() {
+            self.custody.restore(&header, chunks);
+            self.recovery.review_custody(header.id());
+            if self.custody.has_first_k(header.id()) {
+                self.cx.raise(Signal::KeptWhole(header.id()));
+            }
+        } else if let Some(record) = self.catalog.restore(self.cx.now, header, &self.peers.members)
+        {
             self.custody.restore(&header, chunks);
             self.recovery.review_custody(header.id());
             self.egress.on_header(self.cx.now, record, &self.peers.members);

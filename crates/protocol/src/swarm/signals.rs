@@ -49,6 +49,11 @@ impl Swarm {
                         self.egress.pay_for_header(peer, alias);
                     }
                 }
+                if let Message::Holding(id, chunks) = &message
+                    && self.custody.may_add_to(id.root, chunks)
+                {
+                    self.watchers.on_told_less(peer, id.root, chunks.len());
+                }
                 self.peers.links.send(cx, peer, message);
             }
             Signal::Report(peer, block, chunks) => {

@@ -1,0 +1,434 @@
+//! A failure at every single call that a start, a signature, a save and a prune make to the disk.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use swell_codec::Root;
+use swell_lab::disk::{self, FaultyDisk, MemoryDisk, Unsynced};
+use swell_lab::plan::DiskFault;
+use swell_protocol::{IndexSet, SecretKey, Slot};
+use swell_store::{Disk, File, Lock, OpenError, Options, Store};
+
+use crate::{Block, chain, files, key, open};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Call {
+    /// Also listing, opening, and asking for a length.
+    Read,
+    /// Also making, cutting and deleting.
+    Write,
+    Sync,
+}
+
+const ANY: &[Call] = &[Call::Read, Call::Write, Call::Sync];
+
+/// Which calls fail.
+#[derive(Debug, Default)]
+struct Script {
+    kinds: &'static [Call],
+    /// Only those for files whose names end so.
+    suffix: &'static str,
+    /// Their numbers.
+    failing: Range<usize>,
+    count: usize,
+    /// A page that can be neither read nor partly written, until it is written whole.
+    bad_page: Option<(&'static str, u64)>,
+}
+
+/// A page cache over a disk that follows a script. A write that fails is half done.
+#[derive(Clone, Debug)]
+struct Failing(FaultyDisk, Arc<Mutex<Script>>);
+
+#[derive(Debug)]
+struct Handle(Box<dyn File>, String, Failing);
+
+impl Failing {
+    /// A boot of the machine. What is not synced goes with it.
+    fn over(below: &MemoryDisk) -> Self {
+        Self(FaultyDisk::new(Arc::new(below.clone()), Unsynced::Lost), Arc::default())
+    }
+
+    fn fail(&self, kinds: &'static [Call], suffix: &'static str, failing: Range<usize>) {
+        *self.1.lock().unwrap() = Script { kinds, suffix, failing, ..Script::default() };
+    }
+
+    /// Ends the failures, and says whether there were any.
+    fn recover(&self) -> bool {
+        let script = std::mem::take(&mut *self.1.lock().unwrap());
+        script.count > script.failing.start
+    }
+
+    fn call(&self, kind: Call, name: &str) -> io::Result<()> {
+        let mut script = self.1.lock().unwrap();
+        let counts = script.kinds.contains(&kind) && name.ends_with(script.suffix);
+        let fails = counts && script.failing.contains(&script.count);
+        script.count += usize::from(counts);
+        if fails { Err(io::Error::other("input/output error")) } else { Ok(()) }
+    }
+
+    fn handle(&self, name: &str, file: Box<dyn File>) -> Box<dyn File> {
+        Box::new(Handle(file, name.into(), self.clone()))
+    }
+}
+
+impl Disk for Failing {
+    fn lock(&self) -> io::Result<Lock> {
+        self.0.lock()
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.call(Call::Read, "").and_then(|()| self.0.list())
+    }
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.call(Call::Read, name)?;
+        Ok(self.handle(name, self.0.open(name)?))
+    }
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.call(Call::Write, name)?;
+        Ok(self.handle(name, self.0.create(name)?))
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.call(Call::Write, name).and_then(|()| self.0.remove(name))
+    }
+    fn sync_names(&self) -> io::Result<()> {
+        self.call(Call::Sync, "").and_then(|()| self.0.sync_names())
+    }
+}
+
+impl Handle {
+    fn touch(&self, offset: u64, bytes: usize, is_write: bool) -> io::Result<()> {
+        let (bad_page, end) = (&mut self.2.1.lock().unwrap().bad_page, offset + bytes as u64);
+        match *bad_page {
+            Some((name, at)) if name != self.1 || end <= at || at + 4096 <= offset => {}
+            Some((_, at)) if is_write && offset <= at && at + 4096 <= end => *bad_page = None,
+            Some(_) => return Err(io::Error::other("a bad sector")),
+            None => {}
+        }
+        Ok(())
+    }
+}
+
+impl File for Handle {
+    fn bytes(&self) -> io::Result<u64> {
+        self.2.call(Call::Read, &self.1).and_then(|()| self.0.bytes())
+    }
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.touch(offset, buffer.len(), false)?;
+        self.2.call(Call::Read, &self.1).and_then(|()| self.0.read_at(offset, buffer))
+    }
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.touch(offset, bytes.len(), true)?;
+        let outcome = self.2.call(Call::Write, &self.1);
+        self.0.write_at(offset, &bytes[..bytes.len() / if outcome.is_ok() { 1 } else { 2 }])?;
+        outcome
+    }
+    fn truncate(&self, bytes: u64) -> io::Result<()> {
+        self.2.call(Call::Write, &self.1).and_then(|()| self.0.truncate(bytes))
+    }
+    fn sync(&self) -> io::Result<()> {
+        let fails = self.2.call(Call::Sync, &self.1).is_err();
+        self.2.0.set_fault(fails.then_some(DiskFault::FailedSync));
+        let outcome = self.0.sync();
+        self.2.0.set_fault(None);
+        outcome
+    }
+    fn forget_cache(&self) {
+        self.0.forget_cache();
+    }
+}
+
+const OTHER: Root = Root::from_bytes([9; 32]);
+
+fn signs(store: &Store, slot: Slot, root: Root) -> bool {
+    store.reserve(slot).and_then(|()| store.guard().record(slot, root)).is_ok()
+}
+
+/// What the node has told the world.
+#[derive(Clone, Default)]
+struct Promises {
+    /// A block's place in the workload, and a chunk's index.
+    chunks: BTreeSet<(usize, u32)>,
+    signed: BTreeSet<Slot>,
+    sets: BTreeSet<Slot>,
+    pruned_before: Slot,
+}
+
+impl Promises {
+    /// A receipt or a listing may cover whatever the store claims.
+    fn take_claims(&mut self, store: &Store, blocks: &[Block]) {
+        for (at, block) in blocks.iter().enumerate() {
+            self.chunks.extend(store.indexes(block.root()).iter().map(|index| (at, index)));
+        }
+    }
+
+    fn owed<'a>(&self, blocks: &'a [Block]) -> impl Iterator<Item = (&'a Block, u32)> {
+        let chunks = self.chunks.iter().map(move |&(at, index)| (&blocks[at], index));
+        chunks.filter(|(block, _)| block.header.slot >= self.pruned_before)
+    }
+
+    fn work(&mut self, store: &Store, blocks: &[Block], places: Range<usize>) {
+        self.take_claims(store, blocks);
+        for block in &blocks[places] {
+            let slot = block.header.slot;
+            self.signed.extend(signs(store, slot, block.root()).then_some(slot));
+            for indexes in [0..5, 40..43] {
+                store.save(&block.header, block.pieces(indexes)).ok();
+                self.take_claims(store, blocks);
+            }
+            // Every set is given twice, as a chain does after an error, and so is the first.
+            for slot in [slot, slot, blocks[0].header.slot] {
+                let kept = store.epochs().keep(slot, &[slot as u8; 100], 0);
+                self.sets.extend(kept.is_ok().then_some(slot));
+            }
+            self.pruned_before = slot.saturating_sub(45);
+            store.prune(self.pruned_before);
+            store.inspect();
+        }
+    }
+
+    /// What must hold while the disk fails.
+    fn assert_nothing_is_denied(&self, store: &Store, blocks: &[Block]) {
+        for (block, index) in self.owed(blocks) {
+            let chunk = store.chunk(block.root(), index);
+            assert!(!matches!(chunk, Ok(None)), "a chunk of {:?} is called missing", block.id());
+        }
+        assert!(!self.signed.iter().any(|&slot| signs(store, slot, OTHER)), "it signs twice");
+    }
+
+    /// What must hold once it works.
+    fn assert_kept(&self, store: &Store, blocks: &[Block]) {
+        self.assert_nothing_is_denied(store, blocks);
+        let inventory = store.inventory();
+        for (block, index) in self.owed(blocks) {
+            let held = inventory.iter().find(|held| held.header == block.header);
+            assert!(held.is_some_and(|held| held.chunks.contains(index)), "{:?}", block.id());
+            assert_eq!(store.chunk(block.root(), index).unwrap(), Some(block.encoded.chunk(index)));
+        }
+        let sets = store.epochs().after(0).unwrap();
+        for &slot in &self.sets {
+            let intact = (slot, swell_store::Kept::Intact(vec![slot as u8; 100]));
+            assert!(sets.contains(&intact), "the set of slot {slot} is lost");
+        }
+    }
+}
+
+/// Slots far enough apart to start new segments, and to prune old ones.
+fn blocks() -> Vec<Block> {
+    [1, 30, 31, 50, 70].map(|slot| Block::new(slot, 3_000)).into()
+}
+
+/// Says which case a panic was in.
+struct Case(String);
+
+impl Drop for Case {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("with {}", self.0);
+        }
+    }
+}
+
+/// Fails each call in turn, alone or with those after it, in a life that follows `earlier` blocks.
+fn fail_everywhere(kinds: &'static [Call], earlier: usize) {
+    let (blocks, pristine, mut before) = (blocks(), MemoryDisk::default(), Promises::default());
+    if earlier > 0 {
+        before.work(&open(&pristine), &blocks, 0..earlier);
+    }
+    for first in 0.. {
+        let mut has_failed = false;
+        for (count, restarts) in [(1, false), (3, true), (1 << 30, false), (1 << 30, true)] {
+            let _case = Case(format!("{count} of {kinds:?} from call {first}, {restarts}"));
+            let (below, mut promises) = (disk::snapshot(&pristine).unwrap(), before.clone());
+            let disk = Failing::over(&below);
+            disk.fail(kinds, "", first..first + count);
+            let mut store = open(&disk);
+            promises.work(&store, &blocks, earlier..earlier + 2);
+            promises.assert_nothing_is_denied(&store, &blocks);
+            has_failed |= disk.recover();
+            if restarts {
+                drop(store);
+                store = open(&disk);
+            }
+            store.retry();
+            assert!(!store.has_unread());
+            promises.take_claims(&store, &blocks);
+            promises.assert_kept(&store, &blocks);
+            assert!(signs(&store, 80, OTHER), "a passing failure has cost a turn");
+            drop(store);
+            promises.assert_kept(&open(&below), &blocks);
+        }
+        if !has_failed {
+            return assert!(first > 15, "the workload made only {first} such calls");
+        }
+    }
+}
+
+#[test]
+fn no_failed_read_breaks_a_promise() {
+    [0, 3].into_iter().for_each(|earlier| fail_everywhere(&[Call::Read], earlier));
+}
+
+#[test]
+fn no_failed_write_breaks_a_promise() {
+    [0, 3].into_iter().for_each(|earlier| fail_everywhere(&[Call::Write], earlier));
+}
+
+#[test]
+fn no_failed_sync_breaks_a_promise() {
+    [0, 3].into_iter().for_each(|earlier| fail_everywhere(&[Call::Sync], earlier));
+}
+
+#[test]
+fn no_disk_that_stops_altogether_breaks_a_promise() {
+    [0, 3].into_iter().for_each(|earlier| fail_everywhere(ANY, earlier));
+}
+
+/// A disk after three blocks, in two segments.
+fn used() -> (MemoryDisk, Failing, Vec<Block>, Promises) {
+    let (below, blocks, mut promises) = (MemoryDisk::default(), blocks(), Promises::default());
+    promises.work(&open(&below), &blocks, 0..3);
+    (below.clone(), Failing::over(&below), blocks, promises)
+}
+
+fn contents(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
+    let read = |name: String| {
+        let file = disk.open(&name).unwrap();
+        let mut bytes = vec![0; file.bytes().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        (name, bytes)
+    };
+    files(disk, "").into_iter().map(read).collect()
+}
+
+#[test]
+fn a_segment_that_cannot_be_opened_is_a_fault_and_is_kept_while_the_rest_goes_on() {
+    let (below, disk, blocks, _) = used();
+    disk.fail(&[Call::Read], "000000000000.custody", 0..usize::MAX);
+    let store = open(&disk);
+    assert!(store.health().unwrap_err().to_string().contains("000000000000.custody"));
+    assert!(store.may_hide(OTHER) && store.chunk(blocks[0].root(), 0).is_err());
+    assert_eq!(blocks[1].load(&store), blocks[1].pieces((0..5).chain(40..43)));
+    store.save(&blocks[3].header, blocks[3].pieces(0..8)).unwrap();
+    store.retry();
+    store.outlive_unread();
+    assert!(!store.may_hide(OTHER) && store.health().is_err());
+    store.prune(1_000);
+    assert_eq!(files(&disk, ".custody"), ["000000000000.custody"]);
+
+    disk.recover();
+    store.retry();
+    assert_eq!((store.take_found()[0].header, store.health()), (blocks[0].header, Ok(())));
+    store.prune(1_000);
+    disk.sync_names().unwrap();
+    assert_eq!(files(&below, ".custody"), [""; 0]);
+}
+
+#[test]
+fn a_bad_sector_anywhere_costs_only_what_it_held_and_no_turn() {
+    for name in ["identity", "guard", "000000000001.custody"] {
+        for at in (0..used().0.open(name).unwrap().bytes().unwrap()).step_by(4096) {
+            let _case = Case(format!("a bad sector at {at} of {name}"));
+            let (_, disk, blocks, promises) = used();
+            disk.1.lock().unwrap().bad_page = Some((name, at));
+            let store = open(&disk);
+            promises.assert_nothing_is_denied(&store, &blocks);
+            assert!((32..40).all(|slot| signs(&store, slot, OTHER)));
+            assert!(!store.may_hide(OTHER), "either manifest is enough");
+            store.save(&blocks[3].header, blocks[3].pieces(0..8)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn an_unread_guard_signs_nothing_and_is_not_overwritten() {
+    let (below, disk, _, _) = used();
+    let before = contents(&below);
+    disk.fail(&[Call::Read], "guard", 0..usize::MAX);
+    let store = open(&disk);
+    assert!([5, 30, 100].iter().all(|&slot| !signs(&store, slot, OTHER)));
+    assert!(contents(&below) == before && store.health().is_err());
+    disk.recover();
+    assert_eq!([5, 30, 100].map(|slot| signs(&store, slot, OTHER)), [true, false, true]);
+    assert_eq!(store.health(), Ok(()));
+}
+
+#[test]
+fn another_keys_directory_is_left_alone_while_its_identity_is_unread() {
+    let (below, disk, blocks, _) = used();
+    let (before, stranger) = (contents(&below), SecretKey::from_bytes([2; 32]));
+    disk.fail(&[Call::Read], "identity", 0..usize::MAX);
+    let store = Store::open(Arc::new(disk.clone()), &chain(), &stranger, Options::default());
+    let store = store.unwrap();
+    let checked = swell_store::check(&disk, &chain(), &stranger.public());
+    assert!(matches!(checked, Err(OpenError::Io(_))));
+    for _ in 0..2 {
+        Promises::default().work(&store, &blocks, 3..5);
+        store.prune(1_000);
+        disk.recover();
+        store.retry();
+    }
+    assert!(store.health().unwrap_err().to_string().contains(&key().public().to_string()));
+    disk.sync_names().unwrap();
+    assert!(contents(&below) == before);
+}
+
+#[test]
+fn our_own_directory_is_known_by_its_seal_while_its_identity_is_unread() {
+    let (_, disk, blocks, mut promises) = used();
+    disk.fail(&[Call::Read], "identity", 0..usize::MAX);
+    let store = open(&disk);
+    promises.work(&store, &blocks, 3..4);
+    assert!(promises.signed.contains(&50) && promises.chunks.contains(&(3, 0)));
+    assert!(store.health().is_err());
+}
+
+#[test]
+fn a_batch_whose_sync_fails_at_the_start_is_served_and_never_claimed() {
+    let (below, block) = (MemoryDisk::default(), Block::new(1, 3_000));
+    open(&below).save(&block.header, block.pieces(0..8)).unwrap();
+    // A process that died between its write and its sync leaves this behind.
+    let (name, written) = contents(&below).remove(0);
+    below.open(&name).unwrap().truncate(0).unwrap();
+    let disk = Failing::over(&below);
+    disk.open(&name).unwrap().write_at(0, &written).unwrap();
+
+    disk.fail(&[Call::Sync], ".custody", 0..1);
+    let store = open(&disk);
+    assert!(store.indexes(block.root()).is_empty() && store.health().is_err());
+    let held = store.inventory().remove(0);
+    assert_eq!((held.chunks, held.unsynced), (IndexSet::EMPTY, (0..8).into()));
+    assert_eq!(block.load(&store), block.pieces(0..8));
+    // The next sync succeeds, with nothing to do.
+    store.retry();
+    assert!(store.indexes(block.root()).is_empty() && store.health().is_ok());
+}
+
+#[test]
+fn chunks_that_are_read_at_last_are_reported_though_one_sector_stays_bad() {
+    let (below, block) = (MemoryDisk::default(), Block::new(1, 2_000_000));
+    let all = IndexSet::from(0..block.header.commitment.layout().k());
+    let disk = Failing::over(&below);
+    let store = open(&disk);
+    store.save(&block.header, block.pieces(all.iter())).unwrap();
+    disk.fail(&[Call::Read], "", 0..usize::MAX);
+    assert!(store.load(block.id(), &all).is_err() && store.may_hide(block.root()));
+    assert_eq!(store.take_lost(), [(block.id(), all.clone())]);
+    disk.recover();
+    disk.1.lock().unwrap().bad_page = Some(("000000000000.custody", 409_600));
+    store.retry();
+    let lacking = all.difference(&store.take_found()[0].chunks);
+    assert!((1..=5).contains(&lacking.len()) && store.health().is_err());
+    store.save(&block.header, block.pieces(lacking.iter())).unwrap();
+    assert_eq!(store.health(), Ok(()));
+}
+
+#[test]
+fn a_set_whose_file_cannot_be_read_can_be_given_again() {
+    let (_, disk, blocks, promises) = used();
+    disk.fail(ANY, "30.epoch", 0..usize::MAX);
+    let store = open(&disk);
+    assert!(store.epochs().list().is_err());
+    store.epochs().keep(30, &[30; 100], 0).unwrap();
+    promises.assert_kept(&store, &blocks);
+}

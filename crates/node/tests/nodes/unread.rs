@@ -1,0 +1,248 @@
+//! Nodes whose disks refuse reads, writes or syncs for a while, at the start or later.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use swell_node::{Error, Node, Outcome, Root, Slot};
+use swell_store::{Directory, Disk, File, Lock};
+
+use crate::common::{Cluster, PATIENCE, advance, block, eventually, ready};
+
+/// Which call fails, for the files whose names end how.
+type Refusal = Arc<Mutex<Option<(&'static str, &'static str)>>>;
+
+#[derive(Debug)]
+struct Refusing<T>(T, String, Refusal);
+
+impl<T> Refusing<T> {
+    fn allow(&self, call: &str) -> io::Result<()> {
+        match *self.2.lock().unwrap() {
+            Some((refused, suffix)) if refused == call && self.1.ends_with(suffix) => {
+                Err(io::Error::other("input/output error"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Disk for Refusing<Directory> {
+    fn lock(&self) -> io::Result<Lock> {
+        self.0.lock()
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.allow("list").and_then(|()| self.0.list())
+    }
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(Refusing(self.0.open(name)?, name.into(), self.2.clone())))
+    }
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(Refusing(self.0.create(name)?, name.into(), self.2.clone())))
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
+    }
+}
+
+impl File for Refusing<Box<dyn File>> {
+    fn bytes(&self) -> io::Result<u64> {
+        self.0.bytes()
+    }
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.allow("read")?;
+        // Manifests are shorter than this.
+        self.allow(if buffer.len() > 300 { "read chunks" } else { "" })?;
+        self.0.read_at(offset, buffer)
+    }
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.allow("write").and_then(|()| self.0.write_at(offset, bytes))
+    }
+    fn truncate(&self, bytes: u64) -> io::Result<()> {
+        self.0.truncate(bytes)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.allow("sync").and_then(|()| self.0.sync())
+    }
+}
+
+/// Starts node 0 on a disk that refuses this, until it is told otherwise.
+fn start(cluster: &Cluster, refused: Option<(&'static str, &'static str)>) -> (Node, Refusal) {
+    let refusal = Arc::new(Mutex::new(refused));
+    let directory = Directory::new(cluster.data_dir(0)).unwrap();
+    let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+    (cluster.builder(0).disk(disk).start().unwrap(), refusal)
+}
+
+async fn fault(node: &Node) -> Option<String> {
+    node.status().await.unwrap().store.fault
+}
+
+/// Two stopped nodes, of which node 0 alone has node 1's block of slot 1.
+async fn only_holder() -> (Cluster, Root, Bytes) {
+    let (cluster, bytes) = (Cluster::new(2), block(1, 200_000));
+    let nodes = cluster.start().await;
+    advance(&nodes, 1).await;
+    let publication = nodes[1].publish(1, bytes.clone()).await.unwrap();
+    let root = publication.root();
+    publication.dispersed(PATIENCE).await.unwrap();
+    for node in nodes {
+        node.shutdown().await;
+    }
+    std::fs::remove_dir_all(cluster.data_dir(1)).unwrap();
+    (cluster, root, bytes)
+}
+
+#[tokio::test]
+async fn custody_that_is_unread_at_the_start_is_never_missing_and_is_served_once_it_is_read() {
+    for refused in [("list", ""), ("read", ""), ("read", ".custody"), ("read chunks", ".custody")] {
+        let (cluster, root, bytes) = only_holder().await;
+        let (holder, refusal) = start(&cluster, Some(refused));
+        holder.advance_slot(10).await.unwrap();
+        assert!(holder.get(root, Duration::ZERO).await.unwrap_err().is_transient());
+        assert!(holder.chunk(root, 0).await.unwrap_err().is_transient());
+        assert!(fault(&holder).await.is_some());
+
+        *refusal.lock().unwrap() = None;
+        let asker = cluster.builder(1).slot(10).start().unwrap();
+        let outcome = asker.get(root, PATIENCE).await.unwrap();
+        assert!(outcome == Outcome::Available(bytes), "{refused:?}");
+        eventually(async || fault(&holder).await.is_none()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_supplied_block_is_served_again_after_failed_reads() {
+    let (cluster, bytes) = (Cluster::new(2), block(1, 200_000));
+    let (holder, refusal) = start(&cluster, None);
+    let root = holder.supply(bytes.clone()).await.unwrap();
+    *refusal.lock().unwrap() = Some(("read", ".custody"));
+    let asker = cluster.builder(1).start().unwrap();
+    eventually(async || {
+        asker.get(root, Duration::from_millis(100)).await.ok();
+        holder.status().await.unwrap().store.failed_reads > 0
+    })
+    .await;
+    for index in holder.custody(root).unwrap().iter() {
+        holder.chunk(root, index).await.unwrap_err();
+    }
+    *refusal.lock().unwrap() = None;
+    assert!(asker.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
+}
+
+#[tokio::test]
+async fn custody_that_cannot_be_synced_at_the_start_is_served_and_not_signed_for() {
+    let (cluster, root, bytes) = only_holder().await;
+    let (holder, refusal) = start(&cluster, Some(("sync", ".custody")));
+    let nodes = [holder, cluster.builder(1).slot(1).start().unwrap()];
+    assert!(nodes[1].get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes.clone()));
+    ready(&nodes[1..]).await;
+    let publish = async || nodes[1].publish(1, bytes.clone()).await.unwrap();
+    let certificate = publish().await.dispersed(Duration::from_secs(1)).await;
+    assert!(matches!(certificate, Err(Error::NotDispersed)));
+    assert!(nodes[0].custody(root).unwrap().is_empty() && fault(&nodes[0]).await.is_some());
+
+    *refusal.lock().unwrap() = None;
+    publish().await.dispersed(PATIENCE).await.unwrap();
+}
+
+async fn give(node: &Node, cluster: &Cluster, first_slot: Slot) -> Result<(), Error> {
+    node.set_validators(Cluster::set(first_slot, &cluster.validators)).await
+}
+
+async fn known(node: &Node) -> Vec<Slot> {
+    node.status().await.unwrap().roster.epochs.iter().map(|epoch| epoch.first_slot).collect()
+}
+
+async fn known_after_restart(node: Node, cluster: &Cluster) -> Vec<Slot> {
+    node.shutdown().await;
+    known(&cluster.builder(0).start().unwrap()).await
+}
+
+#[tokio::test]
+async fn a_set_is_confirmed_only_once_those_before_it_are_on_disk() {
+    for call in ["write", "sync"] {
+        let cluster = Cluster::new(1);
+        let (node, refusal) = start(&cluster, Some((call, "10.epoch")));
+        assert!(matches!(give(&node, &cluster, 10).await, Err(Error::EpochNotKept(_))));
+        *refusal.lock().unwrap() = None;
+        give(&node, &cluster, 20).await.unwrap();
+        assert_eq!(known_after_restart(node, &cluster).await, [0, 10, 20]);
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_is_cancelled_leaves_no_gap_in_the_sets() {
+    let cluster = Cluster::new(1);
+    let node = cluster.builder(0).start().unwrap();
+    // It is polled once, which posts its errand, and is dropped.
+    tokio::select! {
+        biased;
+        _ = give(&node, &cluster, 10) => {}
+        () = std::future::ready(()) => {}
+    }
+    give(&node, &cluster, 20).await.unwrap();
+    let before = known(&node).await;
+    assert_eq!(known_after_restart(node, &cluster).await, before);
+}
+
+/// A stopped node that was given the sets of slots 10, 20 and 30.
+async fn with_three_sets() -> Cluster {
+    let cluster = Cluster::new(1);
+    let node = cluster.builder(0).start().unwrap();
+    for first_slot in [10, 20, 30] {
+        give(&node, &cluster, first_slot).await.unwrap();
+    }
+    node.shutdown().await;
+    cluster
+}
+
+#[tokio::test]
+async fn sets_that_are_unread_at_the_start_come_into_use_once_they_are_read() {
+    for refused in [("list", ""), ("read", "20.epoch")] {
+        let cluster = with_three_sets().await;
+        let (node, refusal) = start(&cluster, Some(refused));
+        assert!(give(&node, &cluster, 40).await.unwrap_err().is_transient());
+        assert!(fault(&node).await.is_some());
+        *refusal.lock().unwrap() = None;
+        eventually(async || known(&node).await == [0, 10, 20, 30]).await;
+        eventually(async || fault(&node).await.is_none()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_set_that_is_damaged_hides_none_that_is_confirmed_later() {
+    for (given, expected) in [(20, [0, 10, 20, 30]), (40, [0, 10, 30, 40])] {
+        let cluster = with_three_sets().await;
+        std::fs::write(cluster.data_dir(0).join("20.epoch"), "").unwrap();
+        let node = cluster.builder(0).start().unwrap();
+        give(&node, &cluster, given).await.unwrap();
+        assert_eq!(known(&node).await, expected);
+        assert_eq!(known_after_restart(node, &cluster).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_set_that_the_builder_has_or_that_has_expired_hides_nothing() {
+    let cluster = with_three_sets().await;
+    std::fs::write(cluster.data_dir(0).join("10.epoch"), "").unwrap();
+    let node = cluster.builder(0).then(Cluster::set(10, &cluster.validators)).start().unwrap();
+    assert_eq!(known(&node).await, [0, 10, 20, 30]);
+    node.shutdown().await;
+    let node = cluster.builder(0).slot(1_000).start().unwrap();
+    assert_eq!(known(&node).await.last(), Some(&30));
+}
+
+#[tokio::test]
+async fn the_sets_of_a_deleted_directory_are_written_again_with_the_next() {
+    let cluster = with_three_sets().await;
+    let node = cluster.builder(0).start().unwrap();
+    give(&node, &cluster, 30).await.unwrap();
+    std::fs::remove_dir_all(cluster.data_dir(0)).unwrap();
+    node.advance_slot(1).await.unwrap();
+    eventually(async || give(&node, &cluster, 40).await.is_ok()).await;
+    assert_eq!(known_after_restart(node, &cluster).await, [0, 10, 20, 30, 40]);
+}

@@ -1,0 +1,62 @@
+//! A directory that is only read until it is known to be ours.
+//!
+//! Another validator's files read as empty, and would be pruned or overwritten as such. So while the
+//! identity cannot be read, every part of the store finds a disk that refuses to make or delete files.
+//! Nothing is written but through [`Disk::create`].
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::disk::{Disk, File, Lock};
+
+#[derive(Debug)]
+pub(crate) struct Gate {
+    pub inner: Arc<dyn Disk>,
+    is_open: AtomicBool,
+}
+
+impl Gate {
+    pub fn new(inner: Arc<dyn Disk>) -> Self {
+        Self { inner, is_open: false.into() }
+    }
+
+    pub fn set_open(&self, is_open: bool) {
+        self.is_open.store(is_open, Ordering::SeqCst);
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.is_open.load(Ordering::SeqCst)
+    }
+
+    fn for_writing(&self) -> io::Result<&dyn Disk> {
+        let shut = || io::Error::other("the data directory is not yet known to be this node's");
+        self.is_open().then_some(&*self.inner).ok_or_else(shut)
+    }
+}
+
+impl Disk for Gate {
+    fn lock(&self) -> io::Result<Lock> {
+        self.inner.lock()
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.inner.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.inner.open(name)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.for_writing()?.create(name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.for_writing()?.remove(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.inner.sync_names()
+    }
+}
