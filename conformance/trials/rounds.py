@@ -178,8 +178,10 @@ async def signing_in_rounds(net, quick):
 async def old_blocks(net, quick):
     """Ten minutes of 100 ms slots to their last, and then blocks that only one chain still has."""
     archive, away, supplier, empty, retention = 0, 9, 10, 11, 6000
+    # By default the ten minutes would have to pass too, however the slots jump.
+    flags = ["--told-slots", "--retained-slots", retention]
     await net.create(
-        12, slot_ms=100, flags=["--told-slots"], schedule=list(range(1, 9)), archives=[archive]
+        12, slot_ms=100, flags=flags, schedule=list(range(1, 9)), archives=[archive]
     )
     rng, store, slots = net.random, {}, {}
 

@@ -420,7 +420,8 @@ impl Builder {
             (self.follower_wrapper)(Follower::new(config, &upstreams, first, slot, now.time))
         };
         let later = epochs[1..].iter().cloned().map(Input::Epoch);
-        for input in later.chain(held.into_iter().flat_map(Held::into_inputs)) {
+        let restored = held.into_iter().flat_map(Held::into_inputs).chain(workers.store().ages());
+        for input in later.chain(restored) {
             engine.handle(now.time, input);
         }
         let driver = Driver {
@@ -436,6 +437,7 @@ impl Builder {
             clock,
             timetable,
             chain_slot,
+            is_slot_told: false,
             now,
             next_chores: now.real,
             preparation,

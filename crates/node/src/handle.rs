@@ -460,11 +460,6 @@ impl Node {
         self.0.store.upgrade().is_some_and(|store| store.may_hide(root))
     }
 
-    /// The latest header under which those chunks were saved, whoever has its slot now.
-    pub(crate) fn header_in_custody(&self, root: Root) -> Result<Option<Header>, Error> {
-        Ok(self.0.store.upgrade().ok_or(Error::Stopped)?.header(root))
-    }
-
     /// A chunk in custody, read from this node's disk and checked again, with its proof and the
     /// commitment that the proof leads to. A read that fails is an error, and never `None`.
     pub async fn chunk(

@@ -79,6 +79,11 @@ impl Config {
         given.unwrap_or(default).clamp(*Self::RETENTIONS.start(), *Self::RETENTIONS.end())
     }
 
+    /// For how long a block is kept, however fast the slots go, if that is promised.
+    pub(crate) fn retained_for(&self) -> Option<Duration> {
+        self.retained_slots.is_none().then_some(RETAINED_FOR)
+    }
+
     /// What measures the distance between slots.
     pub fn calendar(&self) -> Calendar {
         let retained = Self::retention(self.slot_duration, self.retained_slots);

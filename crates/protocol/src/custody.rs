@@ -143,6 +143,11 @@ impl Custody {
         self.queue.is_empty() && self.blocks.values().all(|stored| stored.loading.is_none())
     }
 
+    /// The blocks that have a save under way.
+    pub fn saving(&self) -> impl Iterator<Item = BlockId> {
+        self.queue.iter().map(|&(id, _)| id)
+    }
+
     pub fn is_loading(&self, root: Root) -> bool {
         self.of_root(root).any(|stored| stored.loading.is_some())
     }
@@ -280,12 +285,12 @@ impl Custody {
         cx.raise(Signal::CustodyLost(id));
     }
 
-    /// Forgets the slots before `slot`, and has the disk delete them.
-    pub fn prune(&mut self, cx: &mut Cx, slot: Slot) {
-        self.blocks.retain(|&(_, saved), _| saved >= slot);
-        if slot > 0 {
-            cx.output(Output::Prune(slot));
-        }
+    /// Forgets the blocks before a slot that are not `spared`, which are in order, and has the disk
+    /// delete them.
+    pub fn prune(&mut self, cx: &mut Cx, before: Slot, spared: Vec<BlockId>) {
+        let is_spared = |id| spared.binary_search(&id).is_ok();
+        self.blocks.retain(|&(root, slot), _| slot >= before || is_spared(BlockId { slot, root }));
+        cx.output(Output::Delete { before, spared });
     }
 
     pub fn check_invariants(&self, is_known: impl Fn(BlockId) -> bool) {

@@ -139,7 +139,7 @@ pub enum Input {
     /// These chunks were in custody, and have been found damaged or gone. They will be fetched again.
     Lost(BlockId, IndexSet),
     /// The driver has synced these chunks of a block that the chain handed it, under the header that
-    /// [`Swarm::stand_in`] gave. Peers can now fetch it by its root.
+    /// [`Swarm::supplying`] gave. Peers can now fetch it by its root.
     Supplied(Box<Header>, IndexSet),
     /// The chain has handed over a block for which [`Swarm::stand_in`] has no room. If a peer wants it,
     /// it is served from memory for as long as that takes.
@@ -162,6 +162,46 @@ pub enum Input {
         /// The chunks that are in custody.
         chunks: IndexSet,
     },
+    /// Straight after the blocks are [restored](Self::Restored): how long one has been kept. Without
+    /// this it is kept as if it had just been saved.
+    Aged {
+        /// The block.
+        block: BlockId,
+        /// The sum of the [`Output::Age`]s since its last save, or less.
+        age: Age,
+        /// Whether it was saved under more than one header, of which one may be a stand-in.
+        has_other_header: bool,
+    },
+}
+
+/// For how long a node has been running, by measures that no wall clock and no peer can hurry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Age {
+    /// By the monotonic clock.
+    pub time: Duration,
+    /// The heights that have begun, counted no faster than that time has passed.
+    pub heights: u64,
+}
+
+impl std::ops::AddAssign for Age {
+    fn add_assign(&mut self, more: Self) {
+        self.time = self.time.saturating_add(more.time);
+        self.heights = self.heights.saturating_add(more.heights);
+    }
+}
+
+/// What the driver must do to keep a block that the chain hands over.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Supplying {
+    /// Nothing: it is on disk, and will be kept for the retention from now.
+    Kept,
+    /// Ask again, when the save that is under way has ended.
+    Wait,
+    /// Save its first k chunks under this header, and give [`Input::Supplied`]. Until then no
+    /// [`Output::Delete`] applies to that block.
+    Save(Box<Header>),
+    /// Refuse it, since too many such blocks are retained.
+    NoRoom,
 }
 
 /// The disk did not do what it was asked. The driver logs the cause.
@@ -217,11 +257,21 @@ pub enum Output {
     Save(Box<Header>, ToSave),
     /// Read these chunks of a block back from custody, and answer with [`Input::Loaded`].
     Load(BlockId, IndexSet),
-    /// Show clients no custody of the slots before this one, but keep it: if the clock is put right,
-    /// an earlier slot follows.
+    /// Let in no validators of the epochs that end before this slot, but keep their sets: if the clock
+    /// is put right, an earlier slot follows.
     Expire(Slot),
-    /// Delete everything of the slots before this one.
+    /// Delete the validator sets that end before this slot.
     Prune(Slot),
+    /// Delete old custody. This takes the place of any earlier one that has not been carried out.
+    Delete {
+        /// The first slot that is kept.
+        before: Slot,
+        /// The earlier blocks that are kept too, and are still served.
+        spared: Vec<BlockId>,
+    },
+    /// The blocks that were on disk at the last of these, and have not been saved since, are older by
+    /// this much. Keep their ages for [`Input::Aged`]. That needs no sync. It comes once a second at most.
+    Age(Age),
     /// Keep these rates on disk, for the next [`Config::remembered`](crate::Config::remembered).
     /// They need no sync. It comes every few seconds at most.
     Remember(LinkRates),

@@ -57,6 +57,8 @@ pub(crate) struct Membership {
     slot: Slot,
     /// The slots that began last, from the current one back.
     recent: VecDeque<Slot>,
+    /// Epochs do not expire from this slot on, since its block is still owed to their validators.
+    outrun: Option<Slot>,
     slot_began_at: Time,
     has_seen_slot_begin: bool,
     slot_duration: Duration,
@@ -77,6 +79,7 @@ impl Membership {
             told: BTreeMap::new(),
             slot,
             recent: [slot].into(),
+            outrun: None,
             slot_began_at: now,
             has_seen_slot_begin: false,
             slot_duration: config.slot_duration,
@@ -149,7 +152,18 @@ impl Membership {
     /// Forgets the epochs that have no slot from `oldest` on, and the proposers before it.
     pub fn prune(&mut self, oldest: Slot) {
         self.told = self.told.split_off(&oldest);
+        let oldest = self.outrun.map_or(oldest, |outrun| outrun.min(oldest));
         self.epochs.drain(..self.position(oldest).unwrap_or(0));
+    }
+
+    /// Keeps the epochs from this slot on, which a fast chain has left behind before its time.
+    pub fn set_outrun(&mut self, slot: Option<Slot>) {
+        self.outrun = slot;
+    }
+
+    /// The first slot whose epoch has not expired.
+    pub fn oldest_with_epoch(&self) -> Slot {
+        self.oldest_slot().min(self.outrun.unwrap_or(Slot::MAX))
     }
 
     pub fn key(&self) -> PublicKey {
@@ -245,7 +259,7 @@ impl Membership {
 
     /// The epochs that have not expired, oldest first.
     pub fn epochs(&self) -> &[Arc<Epoch>] {
-        &self.epochs[self.position(self.oldest_slot()).unwrap_or(0)..]
+        &self.epochs[self.position(self.oldest_with_epoch()).unwrap_or(0)..]
     }
 
     /// Whether the epoch with this first slot is still held, expired or not.

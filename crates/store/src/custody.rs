@@ -174,7 +174,7 @@ impl Custody {
         reading
     }
 
-    pub fn prune(&self, before: Slot) {
+    pub fn prune(&self, before: Option<Slot>) {
         let mut writer = locked(&self.writer);
         let expired = self.index().prune(before);
         for number in expired {

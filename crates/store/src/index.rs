@@ -8,8 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use swell_codec::{Chunk, Root};
-use swell_protocol::{BlockId, Header, IndexSet, Slot};
+use swell_protocol::{Age, BlockId, Header, IndexSet, Input, Slot};
 
+use crate::ages::Contents;
 use crate::batch::{Batch, Reading};
 use crate::disk::File;
 use crate::{Held, Usage};
@@ -27,8 +28,9 @@ pub(crate) struct Index {
     /// Their keys, by root. There may be thousands, and the network thread asks by root.
     roots: BTreeSet<(Root, Slot)>,
     segments: BTreeMap<u64, Segment>,
-    /// Earlier slots are not found by root.
+    /// Earlier slots are not found by root, but for the spared blocks, which are not pruned either.
     oldest: Slot,
+    spared: BTreeSet<BlockId>,
     damaged_chunks: u64,
     failed_reads: u64,
     /// The chunks that have been found damaged, unreadable or gone, and not yet been reported.
@@ -66,6 +68,8 @@ pub(crate) struct Trouble {
 struct Segment {
     bytes: u64,
     last_slot: Option<Slot>,
+    /// A sum over its batches, which tells it from what it was before its last save.
+    print: u64,
     file: Option<Arc<dyn File>>,
 }
 
@@ -208,6 +212,8 @@ impl Index {
             self.segments.get_mut(&entry.segment).expect("a batch lies in a known segment");
         segment.bytes = segment.bytes.max(entry.batch.end());
         segment.last_slot = segment.last_slot.max(Some(block.slot));
+        let root = u64::from_le_bytes(block.root.as_bytes().as_chunks().0[0]);
+        segment.print = segment.print.wrapping_add(root ^ block.slot ^ entry.batch.end());
         self.roots.insert((block.root, block.slot));
         self.blocks.entry(block).or_default().push(entry);
     }
@@ -245,8 +251,38 @@ impl Index {
 
     /// The batches of every slot that has this root, and has not expired.
     pub fn of_root(&self, root: Root) -> impl Iterator<Item = &Entry> {
-        let slots = self.roots.range((root, self.oldest)..=(root, Slot::MAX));
-        slots.flat_map(|&(root, slot)| self.of_block(BlockId { slot, root }))
+        self.blocks_of(root).flat_map(|block| self.of_block(block))
+    }
+
+    fn blocks_of(&self, root: Root) -> impl Iterator<Item = BlockId> {
+        let slots = self.roots.range((root, 0)..=(root, Slot::MAX));
+        let blocks = slots.map(|&(root, slot)| BlockId { slot, root });
+        blocks.filter(|block| block.slot >= self.oldest || self.spared.contains(block))
+    }
+
+    pub fn by_slot(&self, root: Root) -> Vec<(Slot, IndexSet)> {
+        let synced = |block| union(self.of_block(block).iter().map(Entry::synced));
+        self.blocks_of(root).map(|block| (block.slot, synced(block))).collect()
+    }
+
+    pub fn contents(&self) -> Vec<Contents> {
+        self.segments.iter().map(|(&number, segment)| (number, segment.print)).collect()
+    }
+
+    /// Each block is as old as the youngest segment that has some of it.
+    pub fn aged(&self, age_of: impl Fn(Contents) -> Age) -> Vec<Input> {
+        let aged = |(&block, entries): (&BlockId, &Vec<Entry>)| {
+            let ages =
+                entries.iter().map(|it| age_of((it.segment, self.segments[&it.segment].print)));
+            let age = ages.reduce(|a, b| Age {
+                time: a.time.min(b.time),
+                heights: a.heights.min(b.heights),
+            })?;
+            let has_other_header =
+                entries.iter().any(|it| it.batch.header != entries[0].batch.header);
+            Some(Input::Aged { block, age, has_other_header })
+        };
+        self.blocks.iter().filter_map(aged).collect()
     }
 
     pub fn header(&self, root: Root) -> Option<Header> {
@@ -266,16 +302,22 @@ impl Index {
         found.filter_map(|block| held(self.of_block(block))).collect()
     }
 
-    pub fn expire(&mut self, before: Slot) {
-        self.oldest = before;
+    pub fn expire(&mut self, before: Slot, spared: BTreeSet<BlockId>) {
+        (self.oldest, self.spared) = (before, spared);
     }
 
-    /// Forgets the slots before this one, and gives the segments that are known to hold no other.
-    pub fn prune(&mut self, before: Slot) -> Vec<u64> {
-        self.blocks.retain(|block, _| block.slot >= before);
-        self.roots.retain(|&(_, slot)| slot >= before);
-        self.lost.retain(|block, _| block.slot >= before);
+    /// Forgets the blocks before this slot, or else those that have expired, unless they are spared.
+    /// Gives the segments that are known to hold no other.
+    pub fn prune(&mut self, before: Option<Slot>) -> Vec<u64> {
+        let before = before.unwrap_or(self.oldest);
+        let is_kept = |block: &BlockId| block.slot >= before || self.spared.contains(block);
+        self.blocks.retain(|block, _| is_kept(block));
+        self.roots.retain(|&(root, slot)| is_kept(&BlockId { slot, root }));
+        self.lost.retain(|block, _| is_kept(block));
+        let spared = self.spared.iter().flat_map(|&block| self.of_block(block));
+        let needed = BTreeSet::from_iter(spared.map(|entry| entry.segment));
         let expired = self.segments.iter().filter(|(_, of)| of.last_slot < Some(before));
+        let expired = expired.filter(|(number, _)| !needed.contains(number));
         let is_scanned = |number: &u64| self.troubles.get(number).is_none_or(|it| it.is_scanned);
         expired.map(|(&number, _)| number).filter(is_scanned).collect()
     }

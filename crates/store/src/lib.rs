@@ -5,6 +5,7 @@
 //! | `custody` | the chunks that this node signs receipts for | synced before [`Store::save`] returns |
 //! | `guard` | the slots that this node has signed for | never two roots for one slot |
 //! | `epochs` | the validator sets given to the running node | synced before they are confirmed |
+//! | `ages` | for how long custody has been kept | never more than the truth |
 //! | `rates` | what the link was last measured to carry | none: it is a hint |
 //!
 //! Every method blocks, and any may be called from any thread. The parts share no lock, and
@@ -15,6 +16,7 @@
 //! What is read is intact, damaged or *unread*. Nothing unread is deleted, overwritten or called
 //! missing: it shows in [`Store::health`], and [`Store::retry`] reads it again.
 
+mod ages;
 mod batch;
 mod custody;
 mod disk;
@@ -34,9 +36,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use rustix::io::Errno;
 use swell_codec::{Chunk, Pieces, Root};
 use swell_protocol::{
-    BlockId, ChainId, Header, IndexSet, Input, LinkRates, PublicKey, SecretKey, Slot, ToSave,
+    Age, BlockId, ChainId, Header, IndexSet, Input, LinkRates, PublicKey, SecretKey, Slot, ToSave,
 };
 
+use ages::Ages;
 use custody::Custody;
 pub use custody::SEGMENT_SLOTS;
 pub use disk::{Directory, Disk, File, Lock};
@@ -194,6 +197,7 @@ pub struct Store {
     custody: Custody,
     guard: Guard,
     epochs: Epochs,
+    ages: Mutex<Ages>,
     seal: Seal,
     health: Mutex<Health>,
     disk: Arc<Gate>,
@@ -234,6 +238,7 @@ impl Store {
             custody: Custody::new(disk.clone(), seal.clone(), options.retained_slots),
             guard: Guard::new(seal.clone(), options.doubted_slots),
             epochs: Epochs::new(disk.clone(), seal.clone()),
+            ages: Mutex::default(),
             seal,
             health: Mutex::default(),
             disk,
@@ -244,6 +249,7 @@ impl Store {
         };
         store.go_on_opening()?;
         store.custody.survey();
+        *locked(&store.ages) = Ages::read(&*store.disk, &store.seal);
         // The inventory has all that has been found so far.
         store.take_found();
         let chunks = store.usage().damaged_chunks;
@@ -313,6 +319,25 @@ impl Store {
     /// with a restart, until they are pruned again.
     pub fn inventory(&self) -> Vec<Held> {
         self.custody.index().inventory()
+    }
+
+    /// An [`Input::Aged`] for each block of the [inventory](Self::inventory).
+    pub fn ages(&self) -> Vec<Input> {
+        let ages = locked(&self.ages);
+        self.custody.index().aged(|segment| ages.of(segment))
+    }
+
+    /// Adds to the age of all custody that was here at the last call, and has not been saved to since.
+    /// It is written without a sync. A failure only has the next process keep it for longer.
+    pub fn grow_older(&self, more: Age) {
+        let mut ages = locked(&self.ages);
+        let segments = self.custody.index().contents();
+        ages.add(more, segments);
+        if locked(&self.lock).is_some()
+            && let Err(error) = ages.write(&*self.disk, &self.seal)
+        {
+            tracing::debug!(%error, "the ages of custody were not kept");
+        }
     }
 
     /// Adds the chunks of `header`'s block to custody, with their proofs. If it succeeds they are
@@ -454,6 +479,11 @@ impl Store {
         self.custody.index().indexes(root)
     }
 
+    /// The same, for each slot that they were saved under, oldest first.
+    pub fn indexes_by_slot(&self, root: Root) -> Vec<(Slot, IndexSet)> {
+        self.custody.index().by_slot(root)
+    }
+
     /// The latest header with which chunks of `root` are in custody. It does not touch the disk.
     pub fn header(&self, root: Root) -> Option<Header> {
         self.custody.index().header(root)
@@ -475,13 +505,26 @@ impl Store {
     /// Leaves the slots before this one out of reads by root, until it is called with an earlier one.
     /// It does not touch the disk.
     pub fn expire(&self, before: Slot) {
-        self.custody.index().expire(before);
+        self.expire_except(before, []);
     }
 
-    /// Drops everything of the slots before this one. It waits for a save that is under way.
+    /// The same, but for the `spared` blocks, which are not pruned either until the next call.
+    pub fn expire_except(&self, before: Slot, spared: impl IntoIterator<Item = BlockId>) {
+        let spared = spared.into_iter().collect();
+        self.custody.index().expire(before, spared);
+    }
+
+    /// Drops all that is not spared of the slots before this one. It waits for a save that is under way.
     pub fn prune(&self, before: Slot) {
         if self.disk.is_open() {
-            self.custody.prune(before);
+            self.custody.prune(Some(before));
+        }
+    }
+
+    /// Drops all that has expired by the time that no save is under way.
+    pub fn prune_expired(&self) {
+        if self.disk.is_open() {
+            self.custody.prune(None);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::Rng;
 use swell_codec::{Chunk, Pieces, Root};
 use swell_protocol::{
-    BlockId, Config, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave,
+    Age, BlockId, Config, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave,
 };
 use swell_store::{GuardError, Held, Options, Store};
 
@@ -67,7 +67,8 @@ impl Disk {
         let store =
             Store::open(Arc::new(cache.clone()), &config.chain, &config.key, Options::default())
                 .expect("no damage stops a store from opening");
-        let restored = store.inventory().into_iter().flat_map(Held::into_inputs).collect();
+        let restored =
+            store.inventory().into_iter().flat_map(Held::into_inputs).chain(store.ages()).collect();
         real.booted = Some((cache, store));
         real.set_fault(real.fault);
         restored
@@ -135,17 +136,24 @@ impl Disk {
         }
     }
 
-    pub fn expire(&mut self, before: Slot) {
+    pub fn grow_older(&mut self, more: Age) {
         match self {
-            Self::Real(real) => real.store().expire(before),
-            Self::Sketched(sketch) => sketch.oldest = before,
+            Self::Real(real) => real.store().grow_older(more),
+            Self::Sketched(sketch) => sketch.grow_older(more),
         }
     }
 
-    pub fn prune(&mut self, before: Slot) {
+    pub fn expire(&mut self, before: Slot, spared: Vec<BlockId>) {
         match self {
-            Self::Real(real) => real.store().prune(before),
-            Self::Sketched(sketch) => sketch.prune(before),
+            Self::Real(real) => real.store().expire_except(before, spared),
+            Self::Sketched(sketch) => (sketch.oldest, sketch.spared) = (before, spared),
+        }
+    }
+
+    pub fn prune(&mut self) {
+        match self {
+            Self::Real(real) => real.store().prune_expired(),
+            Self::Sketched(sketch) => sketch.prune(),
         }
     }
 }

@@ -49,7 +49,7 @@ enum Job {
     Rebuild(BlockId, Commitment, Pieces),
     Save(Box<Header>, ToSave),
     Load(BlockId, IndexSet),
-    Prune(Slot),
+    Prune,
     /// Some work on items or on a draft, of which the planner has yet to hear.
     Report(Done<Draft>),
     /// An answer that the disk has read, and that takes time to check.
@@ -170,8 +170,12 @@ impl Process {
                 self.use_disk(now, Duration::ZERO, Job::Load(block, chunks));
             }
             Output::Pack(..) | Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => {}
-            Output::Expire(before) => parts.disk.expire(before),
-            Output::Prune(before) => self.use_disk(now, Duration::ZERO, Job::Prune(before)),
+            Output::Expire(_) | Output::Prune(_) => {}
+            Output::Delete { before, spared } => {
+                parts.disk.expire(before, spared);
+                self.use_disk(now, Duration::ZERO, Job::Prune);
+            }
+            Output::Age(more) => parts.disk.grow_older(more),
             Output::Remember(rates) => parts.disk.remember(rates),
             Output::Answer(root, answer) => self.answer(now, root, answer, parts),
             Output::Event(event) => self.note(now, event, parts),
@@ -249,7 +253,7 @@ impl Process {
                 self.begin(now + takes, Job::Tell(Input::Loaded(block, read)));
             }
             Job::Report(done) => return self.items.planner.on_done(self.engine.swarm(), done),
-            Job::Prune(before) => parts.disk.prune(before),
+            Job::Prune => parts.disk.prune(),
             Job::MakeNoise(sent) => self.make_noise(now, sent, parts.stage),
             Job::Tell(input) => return Some(input),
             Job::HandOver(root, answer) => parts.client.received(now, root, answer),

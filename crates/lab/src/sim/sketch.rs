@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use swell_codec::{Chunk, Encoded, Pieces, Root};
-use swell_protocol::{BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave};
+use swell_protocol::{Age, BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave};
 
 use crate::plan::{DiskFault, DiskState};
 
@@ -16,6 +16,8 @@ const DAMAGED_ONE_IN: u32 = 7;
 struct Kept {
     header: Header,
     held: IndexSet,
+    /// Absent from a save until ages are next added to.
+    age: Option<Age>,
     /// Where the held chunks come from: the whole block once there is one, and these until then.
     whole: Option<Arc<Encoded>>,
     loose: BTreeMap<u32, Chunk>,
@@ -38,8 +40,9 @@ pub(super) struct Sketch {
     pub rates: Option<LinkRates>,
     snapshot_rates: Option<LinkRates>,
     pub fault: Option<DiskFault>,
-    /// Earlier slots are not found by root.
+    /// Earlier slots are not found by root, but for the spared blocks.
     pub oldest: Slot,
+    pub spared: Vec<BlockId>,
 }
 
 impl Sketch {
@@ -70,16 +73,28 @@ impl Sketch {
             header: Box::new(kept.header),
             chunks: kept.held.clone(),
         };
-        self.blocks.values().map(restored).collect()
+        let aged = |(&block, kept): (&BlockId, &Kept)| Input::Aged {
+            block,
+            age: kept.age.unwrap_or_default(),
+            has_other_header: false,
+        };
+        self.blocks.values().map(restored).chain(self.blocks.iter().map(aged)).collect()
     }
 
     pub fn save(&mut self, header: Header, chunks: ToSave) -> Result<(), DiskError> {
         if matches!(self.fault, Some(DiskFault::Full | DiskFault::FailedSync)) {
             return Err(DiskError);
         }
-        let empty = Kept { header, held: IndexSet::default(), whole: None, loose: BTreeMap::new() };
+        let empty = Kept {
+            header,
+            held: IndexSet::default(),
+            age: None,
+            whole: None,
+            loose: BTreeMap::new(),
+        };
         let kept = self.blocks.entry(header.id()).or_insert(empty);
         kept.held.add_all(&chunks.indexes());
+        kept.age = None;
         match chunks {
             ToSave::Pieces(pieces) => {
                 kept.loose.extend(pieces.chunks.into_iter().map(|chunk| (chunk.index(), chunk)));
@@ -98,12 +113,23 @@ impl Sketch {
     }
 
     pub fn chunk(&self, root: Root, index: u32) -> Option<Chunk> {
-        let mut blocks =
-            self.blocks.iter().filter(|(b, _)| b.root == root && b.slot >= self.oldest);
+        let mut blocks = self
+            .blocks
+            .iter()
+            .filter(|(b, _)| b.root == root && (b.slot >= self.oldest || self.spared.contains(b)));
         blocks.find_map(|(_, kept)| kept.chunk(index))
     }
 
-    pub fn prune(&mut self, before: Slot) {
-        self.blocks.retain(|block, _| block.slot >= before);
+    pub fn grow_older(&mut self, more: Age) {
+        for kept in self.blocks.values_mut() {
+            match &mut kept.age {
+                Some(age) => *age += more,
+                None => kept.age = Some(Age::default()),
+            }
+        }
+    }
+
+    pub fn prune(&mut self) {
+        self.blocks.retain(|block, _| block.slot >= self.oldest || self.spared.contains(block));
     }
 }

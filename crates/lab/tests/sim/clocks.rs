@@ -60,40 +60,52 @@ fn a_leap_past_the_next_epoch_does_not_end_this_one() {
     assert_eq!(outcome.summary.late, 0);
 }
 
-/// At each deletion, the current slot and how many slots back the disk is kept.
-type Seen = Vec<(Slot, Slot)>;
+/// At each deletion: the current slot, how many slots back the disk is kept, and the earlier slots
+/// that are spared.
+type Seen = Vec<(Slot, Slot, Vec<Slot>)>;
 
 struct Deletions(Option<Arc<Mutex<Seen>>>);
 
 impl Meddler for Deletions {
     fn output(&mut self, _: Time, output: Output, swarm: &mut dyn Engine) -> Option<Output> {
-        if let (Output::Prune(before), Some(seen)) = (&output, &self.0) {
-            seen.lock().unwrap().push((swarm.swarm().slot(), swarm.swarm().slot() - before));
+        if let (Output::Delete { before, spared }, Some(seen)) = (&output, &self.0) {
+            let (slot, spared) = (swarm.swarm().slot(), spared.iter().map(|block| block.slot));
+            seen.lock().unwrap().push((slot, slot - before, spared.collect()));
         }
         Some(output)
     }
 }
 
+/// A node cannot tell an absence from a clock that has leapt, so it spares what it has not yet kept
+/// for the retention in running time. After a restart it counts that from each file's last save.
 #[test]
 fn deleting_is_prompt_after_an_absence_a_pause_or_many_restarts() {
     let away = vec![(20.0, Action::Kill), (150.0, RESTART)];
     let paused = vec![(20.0, Action::Pause), (150.0, Action::Resume)];
     let restarts =
         [40.0, 80.0, 120.0, 149.0].map(|t_s| [(t_s, Action::Kill), (t_s + 1.0, RESTART)]);
-    for steps in [Vec::new(), away, paused, restarts.concat()] {
-        let mut plan = together(170, &[]);
+    // With each, the slots that may be spared just after it: a file has 16, and a restart costs 3.
+    let cases = [
+        (Vec::new(), 0..0),
+        (away, 0..61),
+        (paused, 46..61),
+        (restarts.concat(), 155 - 104 - 16 - 4 * 3..61),
+    ];
+    for (steps, may_be_spared) in cases {
+        let mut plan = together(280, &[]);
         plan.blocks.iter_mut().for_each(|block| block.proposer = 1);
         plan.schedule.fill(1);
         steps.iter().for_each(|&(after_s, action)| add_step(&mut plan, after_s, 0, action));
-        let (back, seen) = (plan.first_slot + 155, Arc::new(Mutex::new(Vec::new())));
+        let (first, seen) = (plan.first_slot, Arc::new(Mutex::new(Vec::new())));
         let shared = seen.clone();
         run_meddled(plan, move |validator| Deletions((validator == 0).then(|| shared.clone())));
         let seen = seen.lock().unwrap();
-        let kept: Vec<_> =
-            seen.iter().filter(|(slot, _)| (back..back + 10).contains(slot)).collect();
-        assert!(
-            kept.len() == 10 && kept.iter().all(|(_, kept)| *kept == 104),
-            "{steps:?}: {kept:?}"
-        );
+        for (from, may_be_spared) in [(155, may_be_spared), (268, 0..0)] {
+            for slot in first + from..first + from + 10 {
+                let (_, kept, spared) = seen.iter().find(|of| of.0 == slot).unwrap();
+                let is_owed = |spared: &Slot| may_be_spared.contains(&(spared - first));
+                assert!(*kept == 104 && spared.iter().all(is_owed), "{steps:?} {slot}: {spared:?}");
+            }
+        }
     }
 }

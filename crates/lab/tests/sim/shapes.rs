@@ -41,19 +41,26 @@ const SHORT_SLOTS: &str = "[node]\nslot_s = 1\n[blocks]\nsize_mb = 0.02\n";
 
 #[test]
 fn a_block_is_kept_for_a_hundred_slots_across_a_restart_and_then_pruned() {
+    is_kept_and_then_pruned(Action::Kill, 107.0);
+    // Ages are not synced, so a power cut may have the lease begin again at the restart.
+    is_kept_and_then_pruned(Action::PowerLoss, 51.0 + 104.0);
+}
+
+fn is_kept_and_then_pruned(stop: Action, gone_s: f64) {
     let mut plan = plan(6, &format!("{SHORT_SLOTS}list = [{{ slot = 0, proposer = 0 }}]"));
     for validator in 0..6 {
-        add_step(&mut plan, 50.0, validator, Action::PowerLoss);
+        add_step(&mut plan, 50.0, validator, stop);
         let disk = if validator == 5 { DiskState::Emptied } else { DiskState::Kept };
         add_step(&mut plan, 51.0, validator, Action::Restart(disk));
-        add_step(&mut plan, 107.0, validator, AUDIT);
+        // The one that lost its disk has a whole lease from when it fetched the block again.
+        add_step(&mut plan, if validator == 5 { 97.0 + 107.0 } else { gone_s }, validator, AUDIT);
     }
     add_step(&mut plan, 97.0, 5, Action::Fetch { block: 0 });
     (1..5).for_each(|validator| add_step(&mut plan, 99.9, validator, AUDIT));
 
     let outcome = run(plan).holds(&["P5a"]);
     assert!(outcome.held_at(5, 0).unwrap() > 97.0);
-    let (before, after) = (audited(&outcome, 0, 99.0..100.0), audited(&outcome, 0, 106.0..108.0));
+    let (before, after) = (audited(&outcome, 0, 99.0..100.0), audited(&outcome, 0, 106.0..205.0));
     assert!(!before.is_empty() && before.iter().all(|found| *found == Found::Valid));
     assert!(!after.is_empty() && after.iter().all(|found| *found == Found::Nothing));
     assert!(outcome.remains.values().all(|node| node.status.blocks.is_empty()));

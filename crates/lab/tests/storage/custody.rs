@@ -100,6 +100,53 @@ fn a_block_of_a_false_future_keeps_no_other_on_the_disk() {
 }
 
 #[test]
+fn a_block_that_is_spared_is_served_and_keeps_only_its_own_segment() {
+    let disk = MemoryDisk::default();
+    let store = open(&disk);
+    let blocks = [1, 2, 40].map(|slot| Block::new(slot, 3_000));
+    blocks.iter().for_each(|block| store.save(&block.header, block.pieces(0..8)).unwrap());
+    store.expire_except(200, [blocks[0].header.id()]);
+    store.prune_expired();
+    let served = blocks.each_ref().map(|block| store.chunk(block.root(), 0).unwrap().is_some());
+    assert_eq!((served, files(&disk, ".custody").len()), ([true, false, false], 1));
+    store.expire(200);
+    store.prune_expired();
+    assert_eq!(files(&disk, ".custody"), [""; 0]);
+}
+
+#[test]
+fn ages_add_up_across_restarts_and_are_never_more_than_the_time_since_a_save() {
+    use swell_protocol::{Age, Input};
+    let disk = MemoryDisk::default();
+    let step = Age { time: std::time::Duration::from_secs(1), heights: 2 };
+    let ages = |store: &Store| {
+        let age = |input| match input {
+            Input::Aged { age, .. } => (age.time.as_secs(), age.heights),
+            other => panic!("{other:?}"),
+        };
+        Vec::from_iter(store.ages().into_iter().map(age))
+    };
+    let [first, second] = [1, 2].map(|slot| Block::new(slot, 3_000));
+    for block in [&first, &second] {
+        let store = open(&disk);
+        store.save(&block.header, block.pieces(0..8)).unwrap();
+        (0..4).for_each(|_| store.grow_older(step));
+    }
+    assert_eq!(ages(&open(&disk)), [(7, 14), (3, 6)]);
+
+    // A save that the file has not heard of, to a segment that it lists.
+    let store = open(&disk);
+    store.save(&first.header, first.pieces(8..9)).unwrap();
+    (0..3).for_each(|_| store.grow_older(step));
+    store.save(&first.header, first.pieces(9..10)).unwrap();
+    drop(store);
+    assert_eq!(ages(&open(&disk)), [(0, 0), (6, 12)]);
+
+    disk.open("ages").unwrap().write_at(20, &[0xff]).unwrap();
+    assert_eq!(ages(&open(&disk)), [(0, 0); 2]);
+}
+
+#[test]
 fn the_same_bytes_in_two_slots_are_kept_for_the_later() {
     let store = open(&MemoryDisk::default());
     let early = Block::new(1, 3_000);

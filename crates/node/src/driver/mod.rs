@@ -17,12 +17,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use swell_codec::{Encoded, Root};
+use swell_codec::{Commitment, Encoded, Root};
 use swell_protocol::explain::Origin;
 use swell_protocol::wire::Packet;
 use swell_protocol::{
-    Answer, BlockId, Engine, Epoch, Event, Input, Output, PeerId, PublicKey, PublishError, Slot,
-    Swarm, Time,
+    Answer, BlockId, Engine, Epoch, Event, IndexSet, Input, Output, PeerId, PublicKey,
+    PublishError, Slot, Supplying, Swarm, Time,
 };
 use tokio::sync::oneshot;
 
@@ -69,6 +69,8 @@ pub struct Driver {
     pub timetable: Option<Timetable>,
     /// The slot that such a chain is known to have reached. After a start the node may be further on.
     pub chain_slot: Slot,
+    /// Whether the chain has told this process a slot.
+    pub is_slot_told: bool,
     /// In real time.
     pub tick: Duration,
     pub now: Now,
@@ -275,15 +277,13 @@ impl Host for Driver {
             Output::Save(header, chunks) => return self.workers.save(header, chunks),
             Output::Load(block, chunks) => return self.workers.load(block, chunks),
             Output::Expire(before) => {
-                self.workers.store().expire(before);
                 if self.addresses.expire(before) {
                     self.addresses.brief(&mut self.transport);
                 }
             }
-            Output::Prune(before) => {
-                self.workers.prune(before);
-                self.addresses.prune(before);
-            }
+            Output::Prune(before) => self.addresses.prune(before),
+            Output::Delete { before, spared } => self.workers.delete(before, spared),
+            Output::Age(more) => self.workers.grow_older(more),
             Output::Remember(rates) => self.workers.remember(rates),
             Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
             Output::Event(Event::Banned(peer, offence)) => {
@@ -313,7 +313,7 @@ impl Driver {
     /// Takes the chain's word, even if that puts right a slot that was guessed at the start.
     pub fn advance_slot(&mut self, slot: Slot) {
         if slot >= self.chain_slot {
-            self.chain_slot = slot;
+            (self.chain_slot, self.is_slot_told) = (slot, true);
             self.begin_slot(slot);
         }
     }
@@ -408,6 +408,29 @@ impl Driver {
     pub fn holding_for(&self, root: Root, slot: Option<Slot>) -> Holding {
         let stands = self.swarm().has_verdict(root) && !self.swarm().has_expired(root, slot);
         if stands { Holding::Block } else { self.holding(root) }
+    }
+
+    /// What to do with a block that the chain hands over, of which there is one at a time.
+    pub fn supplying(&mut self, commitment: Commitment) -> Supplying {
+        self.report_losses();
+        let supplying = self.swarm().supplying(commitment, self.is_slot_told);
+        if let Supplying::Save(header) = &supplying {
+            self.workers.supplying = Some(header.id());
+        }
+        supplying
+    }
+
+    /// A root's custody, and the latest slot for which all of that was saved. With no custody, that
+    /// is the latest slot that has the root.
+    pub fn listing(&self, root: Root) -> (Option<Slot>, IndexSet) {
+        let (mut first, mut all) = (None, IndexSet::EMPTY);
+        for (slot, chunks) in self.workers.store().indexes_by_slot(root).into_iter().rev() {
+            if self.swarm().is_promised(BlockId { slot, root }) && !chunks.is_subset(&all) {
+                all.add_all(&chunks);
+                first = Some(slot);
+            }
+        }
+        (first.or_else(|| self.swarm().header(root).map(|header| header.slot)), all)
     }
 
     /// Adds a client that waits for the verdict on `root`.

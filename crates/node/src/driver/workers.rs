@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
 use swell_codec::{Commitment, Layout, Pieces};
-use swell_protocol::{BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave};
+use swell_protocol::{Age, BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave};
 use swell_store::Store;
 
 use super::inbox::Mailer;
@@ -151,6 +151,8 @@ pub struct Workers {
     /// Made when the disk first refuses something. It may wait long for a bad sector, and holds up nobody.
     retrier: Option<Crew>,
     retried_at: Option<Instant>,
+    /// The block that the chain is handing over. The protocol hears of it only after its save.
+    pub supplying: Option<BlockId>,
     pub dropped: QueueDrops,
 }
 
@@ -168,6 +170,7 @@ impl Workers {
             reader: Crew::new("reader", 1, 6, MAX_DISK_JOBS)?,
             retrier: None,
             retried_at: None,
+            supplying: None,
             dropped: QueueDrops::default(),
         })
     }
@@ -267,9 +270,16 @@ impl Workers {
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.remember(rates)));
     }
 
-    pub fn prune(&mut self, before: Slot) {
+    /// If the queue is full, the next process keeps custody for that much longer.
+    pub fn grow_older(&mut self, more: Age) {
         let store = self.store.clone();
-        self.dropped.custody += u64::from(!self.custody.spawn(move || store.prune(before)));
+        self.dropped.custody += u64::from(!self.custody.spawn(move || store.grow_older(more)));
+    }
+
+    pub fn delete(&mut self, before: Slot, spared: Vec<BlockId>) {
+        self.store.expire_except(before, spared.into_iter().chain(self.supplying));
+        let store = self.store.clone();
+        self.dropped.custody += u64::from(!self.custody.spawn(move || store.prune_expired()));
     }
 }
 

@@ -1,15 +1,18 @@
 //! What a chain tells its node: validator sets, slots, proposers, and blocks of its own history.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use swell_codec::Root;
-use swell_protocol::{IndexSet, Input, PublicKey, PublishError, Slot, ToSave};
+use swell_protocol::{IndexSet, Input, PublicKey, PublishError, Slot, Supplying, ToSave};
 use swell_store::Store;
 
 use super::{Error, Node, permit, run_blocking};
-use crate::driver::Holding;
 use crate::{MAX_SLOT, Turns, ValidatorSet};
+
+/// How often a supply looks whether the block's own save has ended. A sync takes about as long.
+const SAVE_POLL: Duration = Duration::from_millis(2);
 
 impl Node {
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.
@@ -84,23 +87,26 @@ impl Node {
         };
         let encoded = Arc::new(run_blocking(&permit, encode).await??);
         let (commitment, root) = (encoded.commitment(), encoded.commitment().root());
-        let sign = self.ask(move |driver| match driver.holding(root) {
-            Holding::Block => Ok(None),
-            _ => driver.swarm().stand_in(commitment).map(Some).ok_or(Error::TooManySupplied),
-        });
-        let signed = sign.await?;
-        if signed.is_err() {
-            let lent = encoded.clone();
-            self.ask(move |driver| driver.handle(Input::Lent(lent))).await?;
-        }
-        let Some(header) = signed? else { return Ok(root) };
+        let header = loop {
+            match self.ask(move |driver| driver.supplying(commitment)).await? {
+                Supplying::Kept => return Ok(root),
+                Supplying::Wait => tokio::time::sleep(SAVE_POLL).await,
+                Supplying::Save(header) => break header,
+                Supplying::NoRoom => {
+                    self.ask(move |driver| driver.handle(Input::Lent(encoded))).await?;
+                    return Err(Error::TooManySupplied);
+                }
+            }
+        };
         let mailer = self.0.mailer.clone();
         // The job itself reports the save, since its caller may have gone by then.
         let save = move |store: &Store| {
             let chunks = IndexSet::from(0..commitment.layout().k());
             store.save(&header, ToSave::FromBlock(encoded, chunks.clone()))?;
-            mailer
-                .send_blocking(move |driver| driver.handle(Input::Supplied(header.into(), chunks)));
+            mailer.send_blocking(move |driver| {
+                driver.handle(Input::Supplied(header, chunks));
+                driver.workers.supplying = None;
+            });
             Ok(root)
         };
         self.on_disk(&permit, save).await?

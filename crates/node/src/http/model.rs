@@ -54,7 +54,8 @@ pub struct Custody {
     /// The root.
     #[schema(value_type = String)]
     pub root: Root,
-    /// The latest slot that has this root, if the node knows of one.
+    /// The latest slot for which all these chunks were saved. With no chunks, it is the latest slot
+    /// that has this root, if the node knows of one.
     pub slot: Option<u64>,
     /// The chunks' indexes, in ascending order.
     pub chunks: Vec<u32>,

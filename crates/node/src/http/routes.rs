@@ -362,9 +362,8 @@ pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<
 )]
 pub async fn custody(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Custody>> {
     let Path(root) = root?;
-    let header = node.header(root).await?.or(node.header_in_custody(root)?);
-    let slot = header.map(|header| header.slot);
-    Ok(Json(Custody { root, slot, chunks: node.custody(root)?.iter().collect() }))
+    let (slot, chunks) = node.ask(move |driver| driver.listing(root)).await?;
+    Ok(Json(Custody { root, slot, chunks: chunks.iter().collect() }))
 }
 
 /// Get a chunk and its proof, from this node's disk alone

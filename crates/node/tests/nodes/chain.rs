@@ -88,6 +88,85 @@ async fn an_expired_block_is_called_so_and_comes_back_when_a_chain_supplies_it()
     assert_eq!(nodes[2].header(root).await.unwrap(), None);
 }
 
+/// The node has these chunks, and gives the block, with nobody to ask.
+async fn assert_keeps(node: &Node, root: swell_node::Root, bytes: &bytes::Bytes) {
+    assert!(node.chunk(root, 0).await.unwrap().is_some(), "its custody is gone");
+    assert_everywhere(std::slice::from_ref(node), root, bytes).await;
+}
+
+#[tokio::test]
+async fn custody_that_is_taken_while_behind_outlasts_learning_the_height_and_a_restart() {
+    let cluster = Cluster::new(4);
+    let start = |index| with_rounds(&cluster, index).retained_slots(100).start().unwrap();
+    let nodes: Vec<_> = (0..3).map(start).collect();
+    begin(&nodes, 500 * ROUNDS, 0).await;
+    ready(&nodes).await;
+    let bytes = block(1, 100_000);
+    let root = nodes[0].publish(500 * ROUNDS, bytes.clone()).await.unwrap().root();
+    assert_everywhere(&nodes, root, &bytes).await;
+
+    let mut late = [start(3)];
+    let mut events = late[0].events();
+    assert_everywhere(&late, root, &bytes).await;
+    next_named(&mut events, "custody").await;
+    for node in nodes {
+        node.shutdown().await;
+    }
+    for height in [501, 600] {
+        advance(&late, height * ROUNDS).await;
+        assert_keeps(&late[0], root, &bytes).await;
+        late[0].shutdown().await;
+        late[0] = start(3);
+    }
+}
+
+#[tokio::test]
+async fn a_supplied_block_is_kept_although_it_was_held_before_or_the_slot_was_not_known() {
+    let cluster = Cluster::new(1);
+    let start = || [cluster.builder(0).retained_slots(100).start().unwrap()];
+    let [held, newest, other] = [1, 2, 3].map(|seed| block(seed, 10_000));
+    let nodes = start();
+    let mut roots = Vec::new();
+    for (slot, bytes) in [(1, &held), (104, &newest)] {
+        advance(&nodes, slot).await;
+        let mut events = nodes[0].events();
+        roots.push(nodes[0].publish(slot, bytes.clone()).await.unwrap().root());
+        next_named(&mut events, "custody").await;
+    }
+    nodes[0].supply(held.clone()).await.unwrap();
+    advance(&nodes, 204).await;
+    assert_keeps(&nodes[0], roots[0], &held).await;
+
+    nodes[0].shutdown().await;
+    let nodes = start();
+    nodes[0].supply(newest.clone()).await.unwrap();
+    let root = nodes[0].supply(other.clone()).await.unwrap();
+    nodes[0].shutdown().await;
+    let nodes = start();
+    advance(&nodes, 5000).await;
+    assert_keeps(&nodes[0], roots[1], &newest).await;
+    assert_keeps(&nodes[0], root, &other).await;
+}
+
+#[tokio::test]
+async fn by_default_a_chain_that_outruns_its_estimate_still_has_ten_minutes() {
+    let cluster = Cluster::new(3);
+    let start = |index| cluster.builder(index).start().unwrap();
+    let mut nodes = vec![start(0), start(1)];
+    ready(&nodes).await;
+    let bytes = block(1, 100_000);
+    let root = nodes[0].publish(0, bytes.clone()).await.unwrap().root();
+    eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
+    advance(&nodes, 110).await;
+    for node in nodes.drain(..) {
+        node.shutdown().await;
+    }
+    nodes.extend([start(1), start(2)]);
+    advance(&nodes, 1000).await;
+    assert_keeps(&nodes[0], root, &bytes).await;
+    assert_everywhere(&nodes, root, &bytes).await;
+}
+
 #[test]
 fn settings_that_cannot_work_together_are_refused() {
     let cluster = Cluster::new(1);

@@ -295,7 +295,9 @@ async fn custody_and_the_epoch_outlast_clocks_that_leap_together_and_a_restart()
     }
     let alone = [start(1)];
     show(&alone, 1002).await;
-    assert!(alone[0].custody(root).unwrap().is_empty());
+    for index in receipt.chunks.iter() {
+        assert!(alone[0].chunk(root, index).await.unwrap().is_some(), "it is served meanwhile");
+    }
 
     show(&alone, 1).await;
     assert_eq!(alone[0].status().await.unwrap().swarm.epoch, 0);

@@ -3,11 +3,11 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
-use crate::common::{Cluster, MAX_BLOCK_BYTES, block, next_named};
+use crate::common::{Cluster, MAX_BLOCK_BYTES, advance, block, eventually, next_named, ready};
 use serde_json::{Value, json};
 use swell_codec::Commitment;
 use swell_node::http::Server;
-use swell_node::{Node, StartError};
+use swell_node::{Builder, Node, StartError};
 use tokio::runtime::Runtime;
 use ureq::http::{Request, Response};
 
@@ -25,10 +25,15 @@ struct Served {
 struct Api(SocketAddr, &'static str);
 
 fn serve(nodes: usize) -> Served {
+    serve_with(nodes, |builder| builder)
+}
+
+fn serve_with(nodes: usize, set_up: impl Fn(Builder) -> Builder) -> Served {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
     let (runtime, cluster) = (runtime.unwrap(), Cluster::new(nodes));
-    let nodes = runtime.block_on(cluster.start());
+    let nodes = Vec::from_iter((0..nodes).map(|at| set_up(cluster.builder(at)).start().unwrap()));
+    runtime.block_on(ready(&nodes));
     let serve = |node: &Node| {
         let server = Server::bind("127.0.0.1:0".parse().unwrap(), TOKEN).unwrap();
         let api = Api(server.local_addr().unwrap(), TOKEN);
@@ -231,4 +236,38 @@ fn clients_without_the_token_are_answered_at_a_bounded_rate_in_all() {
     }
     // A slow machine only makes it longer.
     assert!(start.elapsed().as_millis() >= 50 * 98 / 8, "{:?}", start.elapsed());
+}
+
+#[test]
+fn custody_is_listed_under_a_slot_that_all_of_it_was_saved_for() {
+    // Nine validators have three lanes, and the next seed deals them again.
+    let served = serve_with(9, |builder| builder.retained_slots(100));
+    let (nodes, bytes) = (&served.nodes, block(1, 400_000));
+    let listed = |api: &Api, root| api.json("GET", &format!("/v1/blocks/{root}/custody"), b"");
+    let publish = async |slot: u64| {
+        advance(nodes, slot).await;
+        ready(nodes).await;
+        let root = nodes[0].publish(slot, bytes.clone()).await.unwrap().root();
+        for api in &served.apis {
+            let is_whole = |of: Value| of["slot"] == slot && of["chunks"][0] == 0;
+            eventually(async || is_whole(listed(api, root))).await;
+        }
+        root
+    };
+    served.runtime.block_on(async {
+        publish(9).await;
+        let mut next = Cluster::set(50, &served.cluster.validators);
+        next.seed = [2; 32];
+        for node in nodes {
+            node.set_validators(next.clone()).await.unwrap();
+        }
+        let root = publish(99).await;
+        let promised = Vec::from_iter(served.apis.iter().map(|api| listed(api, root)));
+        advance(nodes, 199).await;
+        for (node, promised) in nodes.iter().zip(promised) {
+            let kept = node.custody(root).unwrap();
+            let mut chunks = promised["chunks"].as_array().unwrap().iter();
+            assert!(chunks.all(|index| kept.contains(index.as_u64().unwrap() as u32)));
+        }
+    });
 }

@@ -2,7 +2,8 @@
 //!
 //! This part owns the headers, their verdicts, and the evidence of equivocation. A [`Record`] is a
 //! few hundred bytes, and outlives the block's chunks. One that has expired, and has yet to be
-//! deleted, is left out of the lists. The catalog raises [`Signal::Admitted`].
+//! deleted, is left out of the lists, but is found by its root if it has a [`Lease`]. The catalog
+//! raises [`Signal::Admitted`].
 //!
 //! A header names its signer, so whether it is forged does not depend on the schedule. Honest nodes
 //! can disagree about the schedule for a while, and never about a forgery.
@@ -25,7 +26,7 @@ use tracing::debug;
 
 pub(crate) use self::announcements::{Announcements, Meaning};
 pub(crate) use self::blobs::BlobRecord;
-pub(crate) use self::retention::Retention;
+pub(crate) use self::retention::{Deletion, Lease, Retention};
 pub(crate) use self::room::NO_ALIAS;
 pub(crate) use self::sync::Sync;
 use crate::blob::Label;
@@ -78,6 +79,8 @@ pub(crate) struct Record {
     pub is_stand_in: bool,
     /// Its header has taken the place of a stand-in, under which the block may have come already.
     pub was_stand_in: bool,
+    /// Some of it has been saved, or is being saved. Only [`Retention`] may then delete it.
+    pub lease: Option<Lease>,
     pub seen_at: Time,
     pub outcome: Option<Outcome>,
     /// Whether the chain has been told its verdict.
@@ -131,9 +134,9 @@ impl Catalog {
         self.records.get(&id)
     }
 
-    /// A block's record, unless it has expired.
+    /// A block's record, unless it has expired and has no lease.
     pub fn unexpired(&self, id: BlockId) -> Option<&Record> {
-        self.get(id).filter(|_| id.slot >= self.oldest)
+        self.get(id).filter(|record| id.slot >= self.oldest || record.lease.is_some())
     }
 
     /// The records that have not expired, oldest first.
@@ -157,14 +160,16 @@ impl Catalog {
 
     /// The blocks with this root, newest first. There are several if its bytes were published again.
     pub fn with_root(&self, root: Root) -> impl Iterator<Item = &Record> {
-        let slots = self.roots.range((root, self.oldest)..=(root, Slot::MAX)).rev();
-        slots.map(|&(root, slot)| &self.records[&BlockId { slot, root }])
+        let slots = self.roots.range((root, 0)..=(root, Slot::MAX)).rev();
+        slots.filter_map(|&(root, slot)| self.unexpired(BlockId { slot, root }))
     }
 
     /// Whether this node remembers a block with this root, and all that it has had are before `oldest`.
     /// A stand-in's slot says only when it was asked for.
     pub fn has_expired(&self, root: Root, oldest: Slot) -> bool {
-        let mut expired = self.roots.range((root, 0)..(root, oldest));
+        let old = self.roots.range((root, 0)..(root, oldest));
+        let mut expired =
+            old.filter(|&&(root, slot)| !self.records[&BlockId { slot, root }].is_stand_in);
         self.with_root(root).all(|record| record.is_stand_in || record.header.slot < oldest)
             && (expired.next().is_some() || self.deleted.contains(&root))
     }
@@ -327,6 +332,7 @@ impl Catalog {
             is_for_client: false,
             is_stand_in: false,
             was_stand_in: false,
+            lease: None,
             seen_at: now,
             outcome: None,
             is_reported: false,
@@ -425,16 +431,24 @@ impl Catalog {
         self.oldest = oldest;
     }
 
-    /// Forgets the slots before `slot`, and returns the aliases that they had.
+    /// Forgets the blocks before `slot` that have no lease, and returns the aliases that they had.
     pub fn prune(&mut self, slot: Slot) -> IndexSet {
         self.own.retain(|&signed, _| signed >= slot);
-        let old = self.records.extract_if(..first_in(slot), |_, _| true);
+        let old = self.records.range(..first_in(slot)).filter(|(_, it)| it.lease.is_none());
+        self.forget(Vec::from_iter(old.map(|(&id, _)| id)))
+    }
+
+    fn forget(&mut self, blocks: impl IntoIterator<Item = BlockId>) -> IndexSet {
         let mut aliases = IndexSet::EMPTY;
-        for (id, record) in old {
+        for id in blocks {
+            let Some(record) = self.records.remove(&id) else { continue };
             self.roots.remove(&(id.root, id.slot));
             self.ids.remove(&record.alias);
-            self.deleted.drain(..(self.deleted.len() + 1).saturating_sub(MAX_DELETED));
-            self.deleted.push_back(id.root);
+            // A stand-in says how old its block is only by having served a lease.
+            if !record.is_stand_in || record.lease.is_some() {
+                self.deleted.drain(..(self.deleted.len() + 1).saturating_sub(MAX_DELETED));
+                self.deleted.push_back(id.root);
+            }
             aliases.insert(record.alias.into());
         }
         aliases

@@ -1,17 +1,31 @@
 //! When a slot's blocks expire, and when they are deleted.
 //!
-//! A slot *expires* as soon as the clock says so, and is then neither listed nor fetched. That is
-//! undone if the clock goes back. Deleting cannot be undone, so it needs confirmation that does not
-//! depend on the wall clock. That is the monotonic clock, once the process has run for long enough,
-//! and until then the number of later blocks. A signed header of the new slot confirms nothing: its
-//! proposer's clock may have leapt with ours.
+//! A slot *expires* as soon as the clock or the chain says so, and its blocks are then no longer
+//! listed or sought for custody. That is undone if the clock goes back. Deleting cannot be undone, so
+//! it does not rest on a guess at the time, or on anything that a peer has signed. A block that was
+//! saved has a [`Lease`], which is counted from its last save in this node's own running time. Until
+//! that is over too, the block stays, and is served by its root.
+//!
+//! | slots | header | the lease lasts for the retention's |
+//! |---|---|---|
+//! | by the clock | any | time |
+//! | told | the proposer's | time, by default. A retention that was given in slots needs no lease |
+//! | told | a stand-in, whose slot is a guess | heights, counted no faster than time passes |
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Catalog;
-use crate::membership::{Calendar, Membership};
-use crate::{Slot, Time};
+use super::{Catalog, Record};
+use crate::cx::Cx;
+use crate::membership::Membership;
+use crate::{Age, BlockId, Config, IndexSet, Output, Slot, Time};
+
+/// Leases are looked at this often, and the disk notes the time that has passed. A process that
+/// ends sooner adds nothing to its blocks' ages.
+const REVIEW: Duration = Duration::from_secs(1);
+/// A slot counts for so many heights at most, and so many can be saved up by a chain that stalls.
+/// A longer jump may only mean that this node has caught up.
+const MAX_STEP: u32 = 2;
 
 /// What the wall clock has shown, and when by the monotonic one: two readings a slot at most.
 struct Readings(VecDeque<(Time, Slot)>);
@@ -40,35 +54,161 @@ impl Readings {
     }
 }
 
+/// Until when a saved block is kept, whatever its slot.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Lease {
+    ends_at: Time,
+    /// By [`Retention::heights`].
+    ends_at_height: u64,
+    /// It was saved under a stand-in, at least once.
+    is_guessed: bool,
+}
+
+/// What has just been deleted, and what has not.
+pub(crate) struct Deletion {
+    /// Epochs and proposers are kept from this slot on.
+    pub first_kept: Slot,
+    /// Before this one, only the `spared` blocks are left on the disk.
+    pub before: Slot,
+    pub spared: Vec<BlockId>,
+    /// The first slot that a chain has outrun, and whose block is still owed.
+    pub outrun: Option<Slot>,
+    pub aliases: IndexSet,
+}
+
 pub(crate) struct Retention {
     /// Absent if the chain tells the slots, since its word is trusted.
     readings: Option<Readings>,
+    /// For how long a block is kept, at least. It is zero if only slots count.
+    span: Duration,
+    slot_duration: Duration,
+    /// How many heights are promised, and how many are kept.
+    retained: u32,
+    kept: u32,
+    /// The heights that have begun in this process, and the time that they have used up.
+    heights: u64,
+    counted_until: Time,
+    /// The time and the heights that the disk has been told of.
+    noted: (Time, u64),
+    review_at: Time,
 }
 
 impl Retention {
-    pub fn new(now: Time, slot: Slot, slots_follow_clock: bool) -> Self {
-        Self { readings: slots_follow_clock.then(|| Readings::new(now, slot)) }
+    pub fn new(now: Time, slot: Slot, config: &Config) -> Self {
+        let kept = config.calendar().kept() as u32;
+        let least = config.retained_for().or(config.slots_follow_clock.then_some(Duration::ZERO));
+        Self {
+            readings: config.slots_follow_clock.then(|| Readings::new(now, slot)),
+            span: least.map_or(Duration::ZERO, |it| it.max(config.slot_duration * (kept - 2))),
+            slot_duration: config.slot_duration,
+            retained: config.calendar().retained() as u32,
+            kept,
+            heights: 0,
+            counted_until: now,
+            noted: (now, 0),
+            review_at: now,
+        }
     }
 
-    /// Notes that a slot has begun, and gives the first slot that may not be deleted yet.
-    pub fn first_kept(&mut self, now: Time, members: &Membership, catalog: &Catalog) -> Slot {
-        let Some(readings) = &mut self.readings else { return members.oldest_slot() };
+    /// The slot has moved on by so many heights.
+    pub fn on_slot(&mut self, now: Time, heights: u64) {
+        self.counted_until = self.counted_until.max(now.before(self.slot_duration * MAX_STEP));
+        let due = (now - self.counted_until).div_duration_f64(self.slot_duration) as u32;
+        let counted = heights.min(due.into());
+        self.heights += counted;
+        self.counted_until += self.slot_duration * counted as u32;
+    }
+
+    /// Begins a block's lease again. It ends before the slot of a block that came on time expires.
+    pub fn renew(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
+        let Some(record) = catalog.records.get_mut(&id) else { return };
+        let was_guessed = record.lease.is_some_and(|lease| lease.is_guessed);
+        record.lease = Some(Lease {
+            ends_at: now + self.span,
+            ends_at_height: self.heights + u64::from(self.kept),
+            is_guessed: is_guessed || was_guessed || record.is_stand_in,
+        });
+    }
+
+    /// Shortens the lease of a block that has just been restored, by what earlier processes served.
+    pub fn on_aged(id: BlockId, age: Age, is_guessed: bool, catalog: &mut Catalog) {
+        if let Some(lease) = catalog.records.get_mut(&id).and_then(|it| it.lease.as_mut()) {
+            lease.ends_at = lease.ends_at.before(age.time);
+            lease.ends_at_height = lease.ends_at_height.saturating_sub(age.heights);
+            lease.is_guessed |= is_guessed;
+        }
+    }
+
+    fn is_over(&self, now: Time, lease: Lease) -> bool {
+        let counts_heights = lease.is_guessed && self.readings.is_none();
+        now >= lease.ends_at && (!counts_heights || self.heights >= lease.ends_at_height)
+    }
+
+    /// Whether a block will be kept for a whole retention from now, whichever slot it really is.
+    pub fn has_retention_left(&self, now: Time, record: &Record) -> bool {
+        record.lease.is_some_and(|lease| match self.readings {
+            Some(_) => lease.ends_at - now > self.slot_duration * (self.retained + 1),
+            None => {
+                let needed = u64::from(self.retained + MAX_STEP);
+                lease.is_guessed && lease.ends_at_height > self.heights + needed
+            }
+        })
+    }
+
+    /// Whether a client is told that a block is in custody. By a clock that is right, a block whose
+    /// slot has expired is old, even if this node was away meanwhile.
+    pub fn is_promised(&self, record: &Record, members: &Membership) -> bool {
+        record.header.slot >= members.oldest_slot()
+            || record.lease.is_some_and(|lease| lease.is_guessed || self.readings.is_none())
+    }
+
+    /// Has the disk note how much older its blocks are, and says whether some may be due for deletion.
+    /// It waits while the disk `is_saving`, so that no block is given time from before its save.
+    pub fn tend(&mut self, cx: &mut Cx, is_saving: bool, catalog: &Catalog) -> bool {
+        if cx.now < self.review_at {
+            return false;
+        }
+        self.review_at = cx.now + REVIEW;
+        let age = Age { time: cx.now - self.noted.0, heights: self.heights - self.noted.1 };
+        if !is_saving && !age.time.is_zero() && !catalog.records.is_empty() {
+            self.noted = (cx.now, self.heights);
+            cx.output(Output::Age(age));
+        }
+        catalog.leased_before(catalog.oldest).next().is_some()
+    }
+
+    /// Deletes from the catalog what has expired and has no lease left.
+    pub fn delete(&mut self, now: Time, members: &Membership, catalog: &mut Catalog) -> Deletion {
         let (slot, calendar) = (members.slot(), members.calendar());
-        // One fewer than are kept, so that a late reading of a right clock does not delay a deletion.
-        let age = calendar.kept() as u32 - 1;
-        let confirmed = readings.take(now, slot, members.slot_duration(), age);
-        let first = confirmed.unwrap_or_else(|| first_of_last_blocks(slot, calendar, catalog));
-        first.min(members.oldest_slot())
+        // Until a chain has told the slot, it is that of the newest block, which may have come early.
+        let is_guess = self.readings.is_none() && members.time_into_slot(now).is_none();
+        let before = calendar.oldest(if is_guess { *members.live_slots().start() } else { slot });
+        let (over, spared): (Vec<_>, Vec<_>) =
+            catalog.leased_before(before).partition(|&(_, lease)| self.is_over(now, lease));
+        let dated = |&(id, lease): &(BlockId, Lease)| (!lease.is_guessed).then_some(id.slot);
+        let first_spared = spared.iter().find_map(dated);
+        // One fewer than are kept, so that a late reading of a right clock does not delay anything.
+        let first_kept = match &mut self.readings {
+            None => before,
+            Some(readings) => {
+                let confirmed = readings.take(now, slot, self.slot_duration, self.kept - 1);
+                let served = over.iter().rev().find_map(dated).unwrap_or(0);
+                confirmed.unwrap_or(served.min(first_spared.unwrap_or(served))).min(before)
+            }
+        };
+        let mut aliases = catalog.prune(first_kept);
+        aliases.add_all(&catalog.forget(over.into_iter().map(|(id, _)| id)));
+        let outrun = first_spared.filter(|_| self.readings.is_none());
+        let spared = spared.into_iter().map(|(id, _)| id).collect();
+        Deletion { first_kept, before, spared, outrun, aliases }
     }
 }
 
-/// Of the slots that have a block, up to the `current` one, the first of as many as are kept. It
-/// bounds the disk of a node that is restarted too often for the monotonic clock to confirm anything.
-fn first_of_last_blocks(current: Slot, calendar: Calendar, catalog: &Catalog) -> Slot {
-    let blocks = catalog.in_slots(0..=current).filter(|record| !record.is_stand_in);
-    let mut slots: Vec<_> = blocks.map(|record| record.header.slot).collect();
-    slots.dedup();
-    slots.into_iter().nth_back(calendar.kept() as usize - 1).unwrap_or(0)
+impl Catalog {
+    fn leased_before(&self, slot: Slot) -> impl Iterator<Item = (BlockId, Lease)> {
+        let old = self.records.range(..super::first_in(slot));
+        old.filter_map(|(&id, record)| Some((id, record.lease?)))
+    }
 }
 
 #[cfg(test)]

@@ -26,6 +26,7 @@ impl Catalog {
             && refused.commitment.layout().block_bytes() <= self.max_block_bytes
             && (members.is_untold(refused.slot)
                 || refused.slot > *members.live_slots().end()
+                || refused.slot < members.oldest_slot()
                 || self.is_stand_in(refused))
             && self.has_room_for_client(members)
     }
@@ -44,7 +45,10 @@ impl Catalog {
     fn has_fewer_stand_ins(&self, part: u64, members: &Membership) -> bool {
         let max = (SUPPLIED_PER_SLOT * members.calendar().retained()).min(MAX_SUPPLIED) / part;
         let held = self.iter().filter(|record| record.is_stand_in).count();
-        held.saturating_sub(self.lent.len()) < max as usize
+        // Those whose slots a jump has left behind stay for their leases, and have as much room again.
+        let all = self.records.values().filter(|record| record.is_stand_in).count();
+        let [held, all] = [held, all].map(|count| count.saturating_sub(self.lent.len()));
+        held < max as usize && all < 2 * max as usize
     }
 
     pub fn sign_stand_in(commitment: Commitment, config: &Config, members: &Membership) -> Header {

@@ -201,23 +201,3 @@ fn only_the_first_verdict_is_reported_with_its_times_from_the_first_sight_of_the
     assert_eq!(world.catalog.get(sound.id()).unwrap().timing, timing);
     assert_eq!(world.catalog.get(invalid.id()).unwrap().outcome, Some(Outcome::Invalid));
 }
-
-#[test]
-fn a_slot_is_deleted_on_the_chains_word_but_not_on_that_of_a_clock_that_has_leapt() {
-    let mut world = World::new(4);
-    let first_kept = |world: &World, follows_clock| {
-        let mut retention = Retention::new(START, SLOT, follows_clock);
-        retention.first_kept(world.now(), &world.peers.members, &world.catalog)
-    };
-    let kept = world.peers.members.calendar().kept();
-    world.begin_slot(SLOT + 5000);
-    assert_eq!(first_kept(&world, false), SLOT + 5000 - kept);
-    assert_eq!(first_kept(&world, true), 0);
-    for slot in SLOT - kept - 10..SLOT {
-        world.know(header(slot));
-    }
-    world.know(header_by(PROPOSER, SLOT - 1, 9, 9));
-    assert_eq!(first_kept(&world, true), SLOT - kept, "later blocks are a witness");
-    world.wait(world.config.slot_duration * 5000);
-    assert_eq!(first_kept(&world, true), SLOT + 5000 - kept, "so is the monotonic clock");
-}

@@ -158,10 +158,10 @@ fn pruning_forgets_earlier_slots_and_the_saves_under_way_for_them() {
     disk.begin_save(set(4..8));
     for slot in [0, SLOT, SLOT + 1] {
         assert_eq!(disk.held(), set(0..4));
-        disk.custody.prune(&mut disk.world.cx, slot);
+        disk.custody.prune(&mut disk.world.cx, slot, Vec::new());
     }
     let outputs = disk.world.effects().outputs;
-    assert_eq!(pick!(outputs, Output::Prune(slot) => *slot), [SLOT, SLOT + 1]);
+    assert_eq!(pick!(outputs, Output::Delete { before, .. } => *before), [0, SLOT, SLOT + 1]);
     assert!(disk.end_save(Ok(())).is_empty() && disk.held().is_empty());
 }
 
@@ -175,7 +175,7 @@ fn saves_under_way_hold_bounded_memory_even_if_their_blocks_are_pruned() {
     // They were all allowed at one moment.
     headers.for_each(|header| disk.custody.save(&mut disk.world.cx, header.into(), all.clone()));
     assert_eq!(disk.world.effects().outputs.len() as u64, room);
-    disk.custody.prune(&mut disk.world.cx, SLOT + room);
+    disk.custody.prune(&mut disk.world.cx, SLOT + room, Vec::new());
     assert_eq!(disk.custody.queued_bytes(), room * block_memory);
     assert!(!disk.may_save(false));
     assert!(receipts(&disk.end_save(Ok(()))).is_empty());

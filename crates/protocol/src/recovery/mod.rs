@@ -150,7 +150,8 @@ impl Recovery {
         let mut wanted = Vec::new();
         for (id, record) in records() {
             let since = self.requests.since(id.root);
-            let is_wanted = since.is_some() || self.gaps.contains(id);
+            let is_owed = self.gaps.contains(id) && id.slot >= env.peers.members.oldest_slot();
+            let is_wanted = since.is_some() || is_owed;
             if is_wanted
                 && !transfers.is_under_way(id, since.is_some())
                 && !taken.contains(&id.root)

@@ -16,7 +16,7 @@ use tracing::debug;
 use crate::agreement::Agreement;
 use crate::ahead::Ahead;
 use crate::capacity::{Capacity, Contact, View};
-use crate::catalog::{Announcements, Catalog, Outcome, Retention, Sync};
+use crate::catalog::{Announcements, Catalog, Deletion, Outcome, Retention, Sync};
 use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::dispersal::Dispersal;
@@ -137,7 +137,12 @@ impl Engine for Swarm {
                 None if self.catalog.get(id).is_none() => {}
                 None => self.on_verdict(id, &verdict),
             },
-            Input::Saved(block, result) => self.custody.on_saved(cx, block, result, &self.config),
+            Input::Saved(block, result) => {
+                if result.is_ok() {
+                    self.retention.renew(now, block, false, &mut self.catalog);
+                }
+                self.custody.on_saved(cx, block, result, &self.config)
+            }
             Input::Loaded(block, result) => {
                 self.custody.on_loaded(cx, block, &result);
                 self.transfers.on_loaded(cx, block, result.as_ref().ok(), env!(self));
@@ -149,13 +154,21 @@ impl Engine for Swarm {
             Input::Unsynced(block, chunks) => self.custody.on_unsynced(block, chunks),
             Input::Supplied(header, chunks) => {
                 self.catalog.add_stand_in(now, *header);
+                let is_guessed = header.is_stand_in(&self.config.chain);
+                self.retention.renew(now, header.id(), is_guessed, &mut self.catalog);
                 self.custody.restore(&header, chunks);
+                if !is_guessed && self.custody.has_first_k(header.id()) {
+                    cx.raise(Signal::KeptWhole(header.id()));
+                }
                 self.wanted.on_supplied(cx, *header);
                 self.recovery.wake();
             }
             Input::Lent(block) => self.on_lent(block),
             Input::Falsify { up, down } => self.peers.capacity.falsify(up, down),
             Input::Restored { header, chunks } => self.on_restored(*header, chunks),
+            Input::Aged { block, age, has_other_header } => {
+                Retention::on_aged(block, age, has_other_header, &mut self.catalog)
+            }
         }
         self.route();
     }
@@ -204,7 +217,7 @@ impl Swarm {
             announcements: Announcements::default(),
             sync: Sync::new(now),
             agreement: Agreement::new(&config, &peers.members),
-            retention: Retention::new(now, slot, config.slots_follow_clock),
+            retention: Retention::new(now, slot, &config),
             transfers: Transfers::new(&config),
             custody: Custody::new(config.max_block_bytes),
             dispersal: Dispersal::default(),
@@ -248,20 +261,31 @@ impl Swarm {
     }
 
     fn on_slot(&mut self, slot: Slot) {
-        let cx = &mut self.cx;
-        if !self.peers.members.begin_slot(cx.now, slot) {
+        let (now, members) = (self.cx.now, &mut self.peers.members);
+        let heights = members.calendar().distance(slot.max(members.slot()), members.slot());
+        if !members.begin_slot(now, slot) {
             return;
         }
+        self.retention.on_slot(now, heights);
+        self.delete_old();
+        self.transfers.on_slot(now, env!(self));
+        self.on_schedule_changed();
+    }
+
+    fn delete_old(&mut self) {
+        let cx = &mut self.cx;
         let oldest = self.peers.members.oldest_slot();
         self.catalog.expire(oldest);
-        cx.output(Output::Expire(oldest));
-        let first_kept = self.retention.first_kept(cx.now, &self.peers.members, &self.catalog);
+        let Deletion { first_kept, before, spared, outrun, mut aliases } =
+            self.retention.delete(cx.now, &self.peers.members, &mut self.catalog);
+        self.peers.members.set_outrun(outrun);
         self.peers.members.prune(first_kept);
+        cx.output(Output::Expire(self.peers.members.oldest_with_epoch()));
+        cx.output(Output::Prune(first_kept.min(self.peers.members.oldest_with_epoch())));
         self.transfers.prune(cx, env!(self));
         self.overlays.prune(|epoch| self.peers.members.has_epoch(epoch));
-        self.custody.prune(cx, first_kept);
+        self.custody.prune(cx, before, spared);
         cx.records.prune(first_kept);
-        let mut aliases = self.catalog.prune(first_kept);
         aliases.add_all(&self.catalog.prune_blobs(&self.peers.members));
         self.ahead.prune(self.peers.members.live_slots());
         self.announcements.prune(&aliases);
@@ -272,7 +296,6 @@ impl Swarm {
             debug!(?peer, "closing the link to a validator whose last epoch has expired");
             links.close(&mut self.cx, peer);
         }
-        self.on_schedule_changed();
     }
 
     fn on_proposer(&mut self, slot: Slot, key: PublicKey) {
@@ -368,7 +391,8 @@ impl Swarm {
     }
 
     fn on_restored(&mut self, header: Header, chunks: IndexSet) {
-        if self.catalog.get(header.id()).is_some() {
+        if let Some(is_other) = self.catalog.get(header.id()).map(|it| it.header != header) {
+            self.retention.renew(self.cx.now, header.id(), is_other, &mut self.catalog);
             self.custody.restore(&header, chunks);
             self.recovery.review_custody(header.id());
             if self.custody.has_first_k(header.id()) {
@@ -379,6 +403,7 @@ impl Swarm {
             self.custody.restore(&header, chunks);
             self.recovery.review_custody(header.id());
             self.egress.on_header(self.cx.now, record, &self.peers.members);
+            self.retention.renew(self.cx.now, header.id(), false, &mut self.catalog);
         }
     }
 
@@ -482,6 +507,10 @@ impl Swarm {
         let now = self.cx.now;
         self.housekeeping_at = now + HOUSEKEEPING;
         self.cx.shrink();
+        if self.retention.tend(&mut self.cx, self.custody.saving().next().is_some(), &self.catalog)
+        {
+            self.delete_old();
+        }
         self.review_restart();
         let is_seeding = self.transfers.is_flowing(now) && self.transfers.is_seeding();
         let is_used = |slot| self.catalog.signed_here(slot).is_some();

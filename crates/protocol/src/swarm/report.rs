@@ -3,13 +3,13 @@
 use swell_codec::{Commitment, Layout, Root};
 
 use super::Swarm;
-use crate::NextEpoch;
 use crate::catalog::{Catalog, Outcome, Record};
 use crate::explain::Explanation;
 use crate::{
     AheadError, BlockId, Calendar, PeerStatus, ProposerError, PublicKey, PublishError, Slot, Status,
 };
 use crate::{BYTES_PER_MBIT, BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId};
+use crate::{NextEpoch, Supplying};
 
 /// A status lists the newest blocks, so many at most. It is made on the network thread.
 const LISTED_BLOCKS: usize = 512;
@@ -71,6 +71,34 @@ impl Swarm {
         let members = &self.peers.members;
         let has_room = self.has_room_for_supplied(commitment.root());
         has_room.then(|| Catalog::sign_stand_in(commitment, &self.config, members))
+    }
+
+    /// What the driver must do with a block that the chain hands over. A block of the current height
+    /// is kept under its proposer's header, if the slot `is_told`, and so is more than a guess.
+    pub fn supplying(&self, commitment: Commitment, is_told: bool) -> Supplying {
+        let records = || self.catalog.with_root(commitment.root());
+        let is_whole = |record: &Record| self.custody.has_first_k(record.header.id());
+        let has_time = |record: &Record| self.retention.has_retention_left(self.cx.now, record);
+        let height = self.calendar().before(self.slot(), 0);
+        let current = records().find(|it| it.is_scheduled && it.header.slot >= height);
+        let is_clock = self.config.slots_follow_clock;
+        match current.filter(|_| is_told || is_clock) {
+            _ if records().any(|record| is_whole(record) && has_time(record)) => Supplying::Kept,
+            Some(record) if is_whole(record) && !is_clock => Supplying::Kept,
+            Some(record) if self.custody.saving().any(|id| id == record.header.id()) => {
+                Supplying::Wait
+            }
+            Some(record) => Supplying::Save(record.header.into()),
+            None => {
+                self.stand_in(commitment).map_or(Supplying::NoRoom, |it| Supplying::Save(it.into()))
+            }
+        }
+    }
+
+    /// Whether what the disk holds of this block may be listed as custody.
+    pub fn is_promised(&self, block: BlockId) -> bool {
+        let record = self.catalog.get(block);
+        record.is_some_and(|record| self.retention.is_promised(record, &self.peers.members))
     }
 
     /// Whether `slot` is this node's.

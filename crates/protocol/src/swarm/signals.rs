@@ -109,7 +109,13 @@ impl Swarm {
                 self.transfers.fetch(cx, record, goal, env!(self));
                 self.tick_at = now;
             }
-            Signal::Save(header, chunks) => self.custody.save(cx, header, chunks),
+            Signal::Save(header, chunks) => {
+                // A jump of the slot must not delete what the disk is about to confirm.
+                if self.catalog.get(header.id()).is_some_and(|record| record.lease.is_none()) {
+                    self.retention.renew(now, header.id(), false, &mut self.catalog);
+                }
+                self.custody.save(cx, header, chunks)
+            }
             Signal::Load(block, chunks) => self.custody.load(cx, block, chunks),
             Signal::CustodyLost(block) => {
                 self.transfers.on_custody_lost(block);

@@ -12,6 +12,7 @@ mod connections;
 mod epochs;
 mod explaining;
 mod fetching;
+mod leases;
 mod network;
 mod own_blobs;
 mod publishing;

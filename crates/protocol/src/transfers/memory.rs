@@ -236,7 +236,10 @@ impl Memory {
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         let members = &env.peers.members;
         self.entries.retain(|Entry { transfer, .. }| match transfer.label() {
-            Label::Block(header) => header.slot >= members.oldest_slot(),
+            Label::Block(header) => {
+                let is_leased = env.catalog.get(header.id()).is_some_and(|it| it.lease.is_some());
+                header.slot >= members.oldest_slot() || is_leased
+            }
             Label::Blob(header) => {
                 members.has_use_for(header.id().slot, header.content())
                     && transfer.epoch().is_some_and(|epoch| members.has_epoch(epoch.first_slot()))

@@ -284,10 +284,14 @@ impl Transfers {
         }
     }
 
-    /// A slot has begun. Closes the blocks that have expired, and retires those whose epoch has.
+    /// Closes the blocks that have expired, and retires those whose epoch has.
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         self.memory.prune(cx, env);
-        self.begin_turn(cx.now, env.peers.members.slot(), env);
+    }
+
+    /// A slot has begun.
+    pub fn on_slot(&mut self, now: Time, env: &Env) {
+        self.begin_turn(now, env.peers.members.slot(), env);
     }
 }
 

@@ -96,7 +96,8 @@ impl Storage {
         is_over
     }
 
-    /// Saves what is owed to custody and held: with a verdict, k chunks and this node's lane.
+    /// Saves what is owed to custody and held: with a verdict, k chunks and this node's lane. What
+    /// other slots have of the root is saved too, so that one slot stands for all of its custody.
     pub fn save(&mut self, cx: &mut Cx, held: &Verified, members: &Membership, custody: &Custody) {
         let whole = if self.is_saved { None } else { held.verdict_chunks() };
         if whole.is_none() && (self.is_saved || cx.now < self.partial_save_at) {
@@ -107,6 +108,7 @@ impl Storage {
         let missing = owed.difference(custody.held(id));
         let is_partial = whole.is_none() && !missing.is_subset(held.chunks());
         owed.add_all(whole.as_ref().unwrap_or(&IndexSet::EMPTY));
+        owed.add_all(&custody.held_of(id.root));
         let unsaved = owed.intersection(held.chunks()).difference(custody.held(id));
         self.is_saved = whole.is_some() && unsaved.is_empty();
         if unsaved.is_empty() {

@@ -18,7 +18,9 @@ pub(super) fn with_rounds() -> Scripted {
 
 fn with_rounds_among(size: u32) -> Scripted {
     let rounds_per_height = NonZeroU64::new(ROUNDS).unwrap();
-    let config = Config { rounds_per_height, slots_follow_clock: false, ..config(ME) };
+    let retained_slots = Some(100);
+    let config =
+        Config { rounds_per_height, slots_follow_clock: false, retained_slots, ..config(ME) };
     let roster = Roster::new(validators(0..size)).unwrap();
     Scripted::with(config, Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Told))), HEIGHT)
         .settled()

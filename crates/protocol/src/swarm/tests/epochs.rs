@@ -7,9 +7,9 @@ use crate::{Config, IndexSet, Input, Output, PeerId, RETAINED_SLOTS, Slot};
 
 const MUCH_LATER: Slot = SLOT + RETAINED_SLOTS + 10;
 
-/// A node that trusts its chain's slots, and so deletes at once what has expired.
+/// A node that trusts its chain's slots, counts its retention in them, and so deletes at once what has expired.
 fn trusting(size: u32) -> Scripted {
-    let config = Config { slots_follow_clock: false, ..config(ME) };
+    let config = Config { slots_follow_clock: false, retained_slots: Some(100), ..config(ME) };
     Scripted::with(config, epoch(validators(0..size)), SLOT).settled()
 }
 

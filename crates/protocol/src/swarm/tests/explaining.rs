@@ -173,6 +173,7 @@ fn a_record_lasts_as_long_as_its_block_and_a_restarted_node_makes_none_up() {
     let it = explain(network.swarm(3), &block);
     assert_eq!((it.origin, it.bound), (Origin::Fetched, Bound::Holders), "{it:?}");
 
+    network.now += config(ME).slot_duration * 200;
     network.begin_slot(SLOT + 200);
     assert!(network.swarm(4).explain_slot(SLOT).is_empty());
     assert!(network.swarm(4).explain_root(block.id().root).is_empty());

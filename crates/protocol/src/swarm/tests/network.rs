@@ -280,7 +280,9 @@ impl Network {
                 });
                 self.post(self.work_time, node, Input::Loaded(id, result));
             }
-            Output::Prune(slot) => self.disks[node].retain(|id, _| id.slot >= slot),
+            Output::Delete { before, spared } => {
+                self.disks[node].retain(|id, _| id.slot >= before || spared.contains(id))
+            }
             Output::Answer(root, answer) => _ = self.answers.insert((node, root), answer),
             Output::Event(Event::Banned(peer, offence)) => {
                 panic!("{peer:?} is honest: {offence:?}")

@@ -39,6 +39,7 @@ fn an_invalid_root_is_answered_at_once_without_its_evidence_and_after_its_retent
     node.during(ms(50), |node| seed(node, &block));
     (0..12).for_each(|_| _ = receive(&mut node, &[]));
     assert!(matches!(answer_at_once(&mut node, &block), Some(Answer::Invalid(_))));
+    node.now += config(ME).slot_duration * 200;
     node.handle(Input::Slot(SLOT + 200));
     assert!(matches!(answer_at_once(&mut node, &block), Some(Answer::Invalid(None))));
 }

@@ -105,7 +105,7 @@ fn a_block_gains_no_place_by_coming_ahead_of_its_slot() {
     let late = rig.complete(SLOT);
     rig.world.wait(NANO);
     rig.world.begin_slot(SLOT + 1);
-    rig.call(|transfers, cx, env| transfers.prune(cx, env));
+    rig.call(|transfers, cx, env| transfers.on_slot(cx.now, env));
     assert_eq!(order(&mut rig, &[early, late]), [SLOT, SLOT + 1]);
 }
 

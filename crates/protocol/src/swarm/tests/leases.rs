@@ -1,0 +1,223 @@
+//! What was saved stays for the retention, whatever the clock, the pace of the chain or a peer says.
+
+use super::scripted::*;
+use crate::fixture::*;
+use crate::wire::{Hop, Message};
+use crate::{Age, BlockId, Config, Header, Input, Output, PeerId, Slot, Supplying};
+
+const PEER: PeerId = PeerId(2);
+const SLOT_MS: u64 = 1000;
+
+/// Slots last a second. They follow the `clock`, or are told.
+fn start(clock: bool, retained_slots: Option<u64>, slot: Slot) -> Scripted {
+    let slot_duration = ms(SLOT_MS);
+    let config = Config { slots_follow_clock: clock, retained_slots, slot_duration, ..config(ME) };
+    Scripted::with(config, epoch(validators(0..4)), slot)
+}
+
+fn receive(node: &mut Scripted, block: &Sample) {
+    let seen = node.during(ms(100), |node| {
+        node.announce(PROPOSER, block);
+        node.send_chunks(PROPOSER, block, &set(0..32), Hop::Seed);
+    });
+    assert!(seen.has(block));
+}
+
+/// Hands the block over as the driver does, and says whether that took a save.
+fn supply(node: &mut Scripted, block: &Sample, is_told: bool) -> bool {
+    match node.swarm().supplying(block.header.commitment, is_told) {
+        Supplying::Kept => false,
+        Supplying::Save(header) => {
+            node.handle(Input::Supplied(header, set(0..32)));
+            true
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Begins so many slots, one after each `pause_ms`.
+fn go_on(node: &mut Scripted, slots: u64, pause_ms: u64) {
+    for _ in 0..slots {
+        node.run(ms(pause_ms));
+        node.handle(Input::Slot(node.swarm().slot() + 1));
+    }
+}
+
+/// Whether a peer that asks by root is offered the block. The disk must not be told to delete it then.
+fn is_served(node: &mut Scripted, block: &Sample) -> bool {
+    node.run(ms(0));
+    let deletions =
+        pick!(node.seen.outputs, Output::Delete { before, spared } => (*before, spared.clone()));
+    let seen = node.during(ms(30), |node| node.say(PEER, Message::Query(block.id())));
+    let offers = pick!(seen.messages(PEER), Message::Holding(_, chunks) => chunks.len());
+    let is_served = offers.iter().any(|&count| count >= 32);
+    if let Some((before, spared)) = deletions.last().filter(|_| is_served) {
+        let records = node.swarm().catalog.with_root(block.id().root);
+        let mut ids = records.map(|record| record.header.id());
+        assert!(ids.any(|id| id.slot >= *before || spared.contains(&id)));
+    }
+    is_served
+}
+
+#[test]
+fn by_default_a_block_is_served_for_ten_minutes_however_fast_the_chain_goes() {
+    let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    node.add_epoch(SLOT + 1, 2, PROPOSER);
+    go_on(&mut node, 1000, 1);
+    node.run(ms(599_000));
+    assert!(is_served(&mut node, &block), "even to a validator that has left since");
+    assert!(node.swarm().is_promised(block.id()) && node.swarm().peers.members.admits(PEER));
+    node.run(ms(5000));
+    assert!(node.swarm().commitment(block.id().root).is_none(), "it goes while the chain stands");
+    assert!(!node.swarm().peers.members.admits(PEER));
+}
+
+#[test]
+fn a_client_can_fetch_a_block_whose_slot_has_expired_from_a_peer_that_still_owes_it() {
+    let (mut node, block) = (start(false, None, SLOT + 1000).settled(), Sample::new(SLOT, 32));
+    node.say(PEER, Message::Headers(vec![block.header]));
+    assert!(node.swarm().commitment(block.id().root).is_none(), "nobody has asked for it");
+    node.handle(Input::Fetch(block.id().root, node.now + ms(10_000)));
+    node.say(PEER, Message::Headers(vec![block.header]));
+    node.run(ms(50));
+    node.say(PEER, Message::Holding(block.id(), set(0..32)));
+    node.run(ms(50));
+    let seen = node.during(ms(50), |node| {
+        node.announce(PEER, &block);
+        node.send_chunks(PEER, &block, &set(0..32), Hop::Relay);
+    });
+    assert_eq!(pick!(seen.outputs, Output::Answer(root, _) => *root), [block.id().root]);
+}
+
+#[test]
+fn a_block_under_a_stand_in_outlasts_a_jump_a_replay_and_a_halt_and_then_goes() {
+    let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(3, 32));
+    assert!(supply(&mut node, &block, true));
+    node.handle(Input::Slot(SLOT + 500));
+    assert!(is_served(&mut node, &block) && !node.swarm().has_expired(block.id().root, None));
+    go_on(&mut node, 500, 1);
+    node.run(ms(200 * SLOT_MS));
+    go_on(&mut node, 98, SLOT_MS);
+    assert!(is_served(&mut node, &block));
+    go_on(&mut node, 6, SLOT_MS);
+    assert!(!is_served(&mut node, &block) && node.swarm().has_expired(block.id().root, None));
+}
+
+#[test]
+fn a_stand_in_under_which_nothing_was_saved_does_not_make_its_root_expired() {
+    let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(3, 32));
+    let theirs = Header::stand_in(&config(PEER).chain, &key(PEER), 3, block.header.commitment);
+    node.handle(Input::Fetch(block.id().root, node.now + ms(1000)));
+    node.say(PEER, Message::Headers(vec![theirs]));
+    assert!(node.swarm().commitment(block.id().root).is_some());
+    node.handle(Input::Slot(SLOT + 500));
+    assert!(!node.swarm().has_expired(block.id().root, None));
+}
+
+#[test]
+fn a_block_that_is_supplied_is_kept_from_then_on_however_long_it_has_been_held() {
+    for clock in [false, true] {
+        let (mut node, block) = (start(clock, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
+        receive(&mut node, &block);
+        assert!(!supply(&mut node, &block, true), "this height's block needs no second copy");
+        go_on(&mut node, 103, SLOT_MS);
+        assert!(supply(&mut node, &block, true));
+        assert!(!supply(&mut node, &block, true), "nor does one that has just been supplied");
+        go_on(&mut node, 101, SLOT_MS);
+        assert!(is_served(&mut node, &block));
+    }
+}
+
+#[test]
+fn a_block_of_a_slot_that_was_only_guessed_at_the_start_is_supplied_like_an_old_one() {
+    let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    assert!(supply(&mut node, &block, false));
+    node.handle(Input::Slot(SLOT + 500));
+    assert!(is_served(&mut node, &block));
+}
+
+#[test]
+fn jumps_do_not_give_room_for_supplied_blocks_without_end() {
+    let mut node = start(false, Some(100), SLOT);
+    let mut supplied = 0;
+    for _ in 0..4 {
+        while let Some(header) = node.swarm().stand_in(header_by(ME, 0, supplied, 0).commitment) {
+            node.handle(Input::Supplied(header.into(), set(0..1)));
+            supplied += 1;
+        }
+        node.handle(Input::Slot(node.swarm().slot() + 200));
+    }
+    assert_eq!(supplied, 800);
+}
+
+#[test]
+fn a_clock_that_is_behind_or_stays_ahead_does_not_shorten_custody() {
+    let (mut behind, old) = (start(true, Some(100), SLOT).settled(), Sample::new(3, 32));
+    supply(&mut behind, &old, false);
+    behind.handle(Input::Slot(SLOT + 86_400));
+    go_on(&mut behind, 101, SLOT_MS);
+    assert!(is_served(&mut behind, &old));
+
+    let (mut ahead, new) = (start(true, Some(100), SLOT).settled(), Sample::new(SLOT + 20, 32));
+    go_on(&mut ahead, 110, SLOT_MS);
+    ahead.handle(Input::Fetch(new.id().root, ahead.now + ms(1000)));
+    ahead.say(PEER, Message::Headers(vec![new.header]));
+    ahead.run(ms(50));
+    ahead.say(PEER, Message::Holding(new.id(), set(0..32)));
+    ahead.run(ms(50));
+    ahead.announce(PEER, &new);
+    ahead.send_chunks(PEER, &new, &set(0..32), Hop::Relay);
+    go_on(&mut ahead, 101, SLOT_MS);
+    assert!(is_served(&mut ahead, &new));
+    go_on(&mut ahead, 4, SLOT_MS);
+    assert!(!is_served(&mut ahead, &new));
+}
+
+#[test]
+fn after_a_boot_with_the_clock_ahead_only_running_time_deletes_whatever_has_been_signed() {
+    let [young, old] = [SLOT, SLOT - 1].map(|slot| Sample::new(slot, 32 + slot as usize % 2));
+    let mut node = start(true, Some(100), SLOT + 2000);
+    let restore = |node: &mut Scripted, header: Header, age_s| {
+        node.handle(Input::Restored { header: header.into(), chunks: set(0..32) });
+        let age = Age { time: ms(1000 * age_s), heights: age_s };
+        node.handle(Input::Aged { block: header.id(), age, has_other_header: false });
+    };
+    restore(&mut node, young.header, 60);
+    restore(&mut node, old.header, 104);
+    (SLOT + 1800..SLOT + 2000).for_each(|slot| restore(&mut node, header(slot), 200));
+    let mut node = node.settled();
+    go_on(&mut node, 32, SLOT_MS);
+    assert!(is_served(&mut node, &young) && !is_served(&mut node, &old));
+    assert!(!node.swarm().is_promised(young.id()), "by the clock it is old, so it is not listed");
+    go_on(&mut node, 4, SLOT_MS);
+    assert!(!is_served(&mut node, &young));
+}
+
+#[test]
+fn the_disk_is_told_of_all_the_time_that_passes_and_of_no_more() {
+    let mut node = start(false, Some(100), SLOT);
+    node.handle(Input::Restored { header: header(SLOT).into(), chunks: set(0..1) });
+    go_on(&mut node, 10, SLOT_MS);
+    node.handle(Input::Slot(SLOT + 90));
+    node.run(ms(2500));
+    let mut sum = Age::default();
+    pick!(node.seen.outputs, Output::Age(more) => *more).into_iter().for_each(|more| sum += more);
+    assert!(sum.heights == 10 && (ms(11_000)..=ms(12_500)).contains(&sum.time), "{sum:?}");
+}
+
+#[test]
+fn a_slot_that_was_guessed_from_an_early_block_deletes_nothing_that_is_still_owed() {
+    let slot_duration = ms(100);
+    let config = Config {
+        slots_follow_clock: false,
+        retained_slots: Some(100),
+        slot_duration,
+        ..config(ME)
+    };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT + 125);
+    node.handle(Input::Restored { header: header(SLOT).into(), chunks: set(0..1) });
+    node.run(ms(3000));
+    assert!(node.swarm().is_promised(BlockId { slot: SLOT, root: header(SLOT).id().root }));
+}
