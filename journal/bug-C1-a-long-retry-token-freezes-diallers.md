@@ -14,7 +14,7 @@ writes empty packets until its limit of 2^23. `Session::drain` and the probe bot
 
 Only stopping the loop for one turn was not chosen: each further datagram for that connection would start it again.
 
-**Tests.** `transport/tests/unkeyed.rs`: `a_retry_with_a_long_token_…`, `a_connection_on_which_quic_writes_without_end_…`, which goes round the
+**Tests.** `transport/tests/hostile/unkeyed.rs`: `a_retry_with_a_long_token_…`, `a_connection_on_which_quic_writes_without_end_…`, which goes round the
 first rule, and `a_probe_sends_only_a_few_…`. With real processes, no status call now hangs, and the doctor sends 6 kB.
 
 **Cost.** A node cannot dial through something that answers with a longer Retry of its own.

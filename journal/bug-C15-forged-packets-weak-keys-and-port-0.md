@@ -8,6 +8,6 @@
 
 A roster with such a key is still taken. Refusing it would let one validator's registration keep every node from taking the epoch, or from starting.
 
-**Tests.** `transport/tests/unkeyed.rs`: `a_version_negotiation_behind_…` and `a_retry_behind_…`; `quic::tests`; and `socket::tests`.
+**Tests.** `transport/tests/hostile/unkeyed.rs`: `a_version_negotiation_behind_…` and `a_retry_behind_…`; `quic::tests`; and `socket::tests`.
 
 **Cost.** None was measured. The fallback for a device without offload has no test, since loopback has it.

@@ -8,10 +8,10 @@ use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use swell_protocol::ChainId;
 
-use super::network::{Heard, Network, address};
-use super::{CHUNK_BYTES, chunk, connected_pair, ms};
 use crate::Route;
 use crate::transport::probe;
+use crate::transport::tests::network::{Heard, Network, address};
+use crate::transport::tests::{CHUNK_BYTES, chunk, connected_pair, ms};
 
 /// The identifier that the host names in its Retry.
 const ID: [u8; 8] = [7; 8];
