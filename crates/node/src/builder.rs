@@ -448,6 +448,7 @@ impl Builder {
             store: Arc::downgrade(driver.workers.store()),
             coding: driver.workers.coding_pool(),
             stock: driver.items.stock.clone(),
+            publishes: Arc::default(),
             jobs: BlockingJobs::default(),
             shed: driver.clients.shed.clone(),
             events: driver.clients.events.downgrade(),

@@ -260,6 +260,8 @@ pub(crate) struct Shared {
     pub store: Weak<Store>,
     pub coding: Arc<ThreadPool>,
     pub stock: Arc<SharedStock>,
+    /// Each call of `publish` holds a clone for as long as it runs.
+    pub publishes: Arc<()>,
     pub jobs: BlockingJobs,
     pub shed: ShedCounts,
     pub events: broadcast::WeakSender<Event>,
@@ -284,7 +286,7 @@ impl Node {
     /// Other bytes for the same slot are refused, even after a restart. Items that are
     /// [`known`](Self::known) or went [`ahead`](Self::ahead) are found in it, and do not travel again.
     pub async fn publish(&self, slot: Slot, block: impl Into<Bytes>) -> Result<Publication, Error> {
-        let block = block.into();
+        let (block, _running) = (block.into(), self.0.publishes.clone());
         let bytes = block.len() as u64;
         self.may_publish(slot, bytes, None).await?;
         let permit = permit(&self.0.jobs.publishing).await;

@@ -1,8 +1,11 @@
 //! The two calls by which a chain makes less of its blocks travel.
 
+use std::sync::Arc;
+
 use swell_protocol::Slot;
 
 use super::{Error, Node, permit, run_blocking};
+use crate::driver::Driver;
 use crate::items::{Batch, Stock};
 
 impl Node {
@@ -43,6 +46,13 @@ impl Node {
     }
 
     pub(crate) async fn send_ahead(&self, slot: Slot, items: Vec<Batch>) -> Result<(), Error> {
-        Ok(self.ask(move |driver| driver.send_ahead(slot, items)).await??)
+        let publishes = Arc::downgrade(&self.0.publishes);
+        let send = move |driver: &mut Driver| {
+            if publishes.strong_count() == 1 {
+                driver.items.planner.on_not_publishing(driver.engine.swarm(), slot);
+            }
+            driver.send_ahead(slot, items)
+        };
+        Ok(self.ask(send).await??)
     }
 }

@@ -186,6 +186,13 @@ impl<D> Planner<D> {
         }
     }
 
+    /// No block is being made. If the slot has none either, its `publish` failed or was cancelled.
+    pub fn on_not_publishing(&mut self, swarm: &Swarm, slot: Slot) {
+        if let Some(own) = self.outgoing.get_mut(&slot) {
+            own.is_published &= swarm.may_send_ahead(slot, 0).is_err();
+        }
+    }
+
     /// Takes note of any output of the engine. It may have an answer for the engine at once.
     pub fn on_output(&mut self, swarm: &Swarm, output: &Output) -> Option<Input> {
         match output {

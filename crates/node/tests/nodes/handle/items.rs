@@ -115,6 +115,20 @@ async fn items_that_went_ahead_are_found_in_any_order_and_need_not_be_used() {
 }
 
 #[tokio::test]
+async fn items_still_go_ahead_after_a_publish_was_cancelled() {
+    let (cluster, items) = (Cluster::new(4), items(2, 4000));
+    let nodes = cluster.start().await;
+    advance(&nodes, 1).await;
+    send_ahead(&nodes, 1, 1, &items[..2000]).await;
+    tokio::select! {
+        biased;
+        _ = nodes[1].publish(1, block_of(&items)) => panic!("it cannot be done in one poll"),
+        () = async {} => {}
+    }
+    send_ahead(&nodes, 1, 1, &items).await;
+}
+
+#[tokio::test]
 async fn a_block_that_compresses_travels_compressed_unless_its_proposer_is_told_not_to() {
     let text = |seed| Bytes::from(hex::encode(block(seed, 1_000_000)));
     let work = async |nodes: &[Node]| {
