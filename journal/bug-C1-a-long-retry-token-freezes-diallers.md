@@ -17,4 +17,9 @@ Only stopping the loop for one turn was not chosen: each further datagram for th
 **Tests.** `transport/tests/hostile/unkeyed.rs`: `a_retry_with_a_long_token_…`, `a_connection_on_which_quic_writes_without_end_…`, which goes round the
 first rule, and `a_probe_sends_only_a_few_…`. With real processes, no status call now hangs, and the doctor sends 6 kB.
 
-**Cost.** A node cannot dial through something that answers with a longer Retry of its own.
+A peer that writes QUIC at random found 122 endless drains in 34,199 runs. It now finds none in 162,078, of which 53,067 were without the first rule. In about one run
+of 230 the second rule cut off a loop that would have ended: after a change of address, quinn repeats its challenge while the next datagram does not
+fit beside it, up to three times the bytes that the peer has sent from there.
+
+**Cost.** A node cannot dial through something that answers with a longer Retry of its own. A peer whose address changes in the middle
+of a block may meet that loop, and must then dial again.
