@@ -105,15 +105,28 @@ def answer_due(get):
     return get["began"] + timeout_s + GRACE_S
 
 
+def is_catching_up(get):
+    return get["status"] == 503 and get.get("json", {}).get("error") == "catching_up"
+
+
+def may_be_catching_up(h, get):
+    """It is new, or was lately out of step; or so were over a third of the validators."""
+    since, until = get["began"] - SETTLED_S, get["t"]
+    away = [node for node in h.nodes if not h.live(node, since, until)]
+    return not h.live(get["node"], since, until) or 3 * len(away) > len(h.nodes)
+
+
 @promise("2b", timing=True)
 def answers_in_time(h):
-    """Within the timeout, a live node gives the bytes, invalid or missing; 503 needs a bad disk."""
+    """Within the timeout, a live node gives the bytes, invalid or missing; 503 needs a bad disk,
+    or a node with cause to be catching up."""
     for e in h.all("get"):
         # A fault that comes when the answer is already overdue is no excuse.
         if "expect" not in e and h.live(e["node"], e["began"], min(e["t"], answer_due(e))):
             # A get that may meet a limit on clients has `expect`, so nothing excuses a 429.
             is_unreadable = e["status"] == 503 and h.damage(e["node"], e["began"] - MEND_S, e["t"])
             is_answer = e["status"] in (200, 404, 422) or bool(is_unreadable)
+            is_answer |= is_catching_up(e) and may_be_catching_up(h, e)
             yield is_answer and e["t"] <= answer_due(e), e
 
 

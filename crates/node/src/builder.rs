@@ -382,7 +382,7 @@ impl Builder {
         let slot = match &timetable {
             Some(timetable) => timetable.slot(),
             None if self.slot.is_some() => chain_slot,
-            None => chain_slot.max(newest),
+            None => chain_slot.max(newest.min(calendar.last_to_keep(chain_slot))),
         };
 
         let (mailer, inbox) = inbox::channel()?;

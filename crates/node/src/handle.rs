@@ -15,7 +15,7 @@ use rayon::ThreadPool;
 use swell_codec::{Chunk, Commitment, Encoded, Evidence, Root, TooLarge};
 use swell_protocol::explain::Explanation;
 use swell_protocol::{
-    AheadError, Answer, Certificate, Epoch, Header, IndexSet, ProposerError, PublicKey,
+    Absence, AheadError, Answer, Certificate, Epoch, Header, IndexSet, ProposerError, PublicKey,
     PublishError, Slot,
 };
 use swell_store::{GuardError, Store};
@@ -23,7 +23,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout_at;
 
 use crate::driver::inbox::Mailer;
-use crate::driver::{Driver, FETCH_LEASE, Holding, OUTVOTED, SLOW_DISK, SharedStock};
+use crate::driver::{BEHIND, Driver, FETCH_LEASE, Holding, OUTVOTED, SLOW_DISK, SharedStock};
 use crate::items::{BadItems, Hint};
 #[cfg(feature = "metrics")]
 use crate::metrics::SocketId;
@@ -171,6 +171,12 @@ pub enum Error {
     /// A validator set is in use, and is not on disk.
     #[error("a restart would lose this validator set ({0}); check the disk, and give it again")]
     EpochNotKept(std::io::Error),
+    /// The node lacks the block, and has not caught up with its peers, so that means nothing.
+    #[error(
+        "this node has not caught up with its peers, and cannot say yet; try again, and see \
+         `swell doctor` if this lasts"
+    )]
+    CatchingUp,
     /// Too many calls are waiting.
     #[error("the node has too many requests waiting; try again in a moment")]
     Busy,
@@ -186,9 +192,10 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the node was only overloaded or slow, so that the same call may succeed in a moment.
+    /// Whether the node was only overloaded, slow or behind, so that the same call may succeed in a moment.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Busy | Self::Unresponsive | Self::Unreadable | Self::ReadFailed(_))
+            || matches!(self, Self::CatchingUp)
     }
 }
 
@@ -319,8 +326,8 @@ impl Node {
     /// Waits for the verdict on `root`, and fetches the block if it is not on its way.
     ///
     /// The root need not have been announced yet. Any block of the retained slots can be fetched.
-    /// A node that cannot tell in time gives a [transient](Error::is_transient) error instead of
-    /// [`Outcome::Missing`]. Either comes at most 0.3 s after the timeout.
+    /// A node that cannot tell in time, or has not caught up, gives a [transient](Error::is_transient)
+    /// error instead of [`Outcome::Missing`]. Either comes at most 0.3 s after the timeout.
     pub async fn get(&self, root: Root, timeout: Duration) -> Result<Outcome, Error> {
         self.look_for(root, None, timeout).await
     }
@@ -345,12 +352,13 @@ impl Node {
         let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
         let last_moment = (deadline + GRACE).into();
         let begin = self.ask(move |driver| {
-            driver.await_verdict(root).map(|answer| (answer, driver.fetch(root)))
+            let is_caught_up = driver.swarm().is_caught_up();
+            driver.await_verdict(root).map(|answer| (answer, driver.fetch(root), is_caught_up))
         });
         let Ok(begun) = timeout_at(last_moment, begin).await else {
             return Err(self.shed(Shed::Unresponsive, Error::Unresponsive));
         };
-        let (answer, was_sought) = begun??;
+        let (answer, was_sought, was_caught_up) = begun??;
         let mut is_held = false;
         let give_up = async {
             let was_sought = self.renew_lease(root, deadline).await || was_sought;
@@ -358,14 +366,17 @@ impl Node {
                 let is_hidden = at.workers.store().may_hide(root);
                 at.report_losses();
                 let holding = if is_hidden { Holding::Block } else { at.holding_for(root, slot) };
-                (holding, at.swarm().has_expired(root, slot))
+                (holding, at.absence(root, slot))
             };
             match self.ask(look).await? {
                 (Holding::Block, _) => {
                     is_held = true;
                     std::future::pending().await
                 }
-                (_, true) if was_sought => Ok(Outcome::Expired),
+                (_, Absence::Expired) if was_sought => Ok(Outcome::Expired),
+                (_, Absence::CatchingUp) => Err(Error::CatchingUp),
+                // It may have caught up a moment ago, and had no time to look.
+                _ if !was_caught_up => Err(Error::CatchingUp),
                 _ if was_sought => Ok(Outcome::Missing),
                 _ => Err(self.shed(Shed::Search, Error::Busy)),
             }
@@ -431,11 +442,12 @@ impl Node {
         self.ask(|driver| driver.swarm().is_ready()).await
     }
 
-    /// What to tell the operator of a node that is not ready, if the cause is its roster or its disk.
+    /// What to tell the operator of a node that is not ready, if the cause is its roster, slot or disk.
     pub(crate) async fn cause_of_unreadiness(&self) -> Option<&'static str> {
         let cause = |driver: &mut Driver| {
             let outvoted = driver.swarm().is_outvoted().then_some(OUTVOTED);
-            outvoted.or(driver.swarm().is_disk_slow().then_some(SLOW_DISK))
+            let behind = driver.swarm().is_behind().then_some(BEHIND);
+            outvoted.or(behind).or(driver.swarm().is_disk_slow().then_some(SLOW_DISK))
         };
         self.ask(cause).await.ok()?
     }

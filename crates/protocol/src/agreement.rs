@@ -3,7 +3,7 @@
 //! Each end of a link tells the other the fingerprints of its current and coming epochs, and again
 //! when those change. A peer's word may be a lie, so the node counts as *outvoted* only when
 //! validators with over a third of the stake have another set, and they outweigh those that agree.
-//! That changes nothing but its readiness.
+//! It then signs and certifies nothing, calls no block missing, and is not ready.
 //!
 //! In a large network a node's links hold less than a third of the stake. So while most of its
 //! lane-mates differ, whom nobody can join by dialling, it dials others to hear them too.
@@ -75,7 +75,7 @@ impl Agreement {
         }
     }
 
-    /// As of the last housekeeping.
+    /// As of the last housekeeping, slot or answer to Sync.
     pub fn status(&self) -> RosterStatus {
         self.status
     }
@@ -122,13 +122,23 @@ impl Agreement {
             self.heard.retain(|&peer, _| peers.links.get(peer).is_some());
             self.is_stale = true;
         }
-        if std::mem::take(&mut self.is_stale) {
-            self.review(peers);
-        }
+        self.refresh(peers);
         if self.is_in_doubt && !self.is_decided {
             self.dial_more(cx, peers);
         }
         has_changed
+    }
+
+    /// Brings the status up to date with what has been heard.
+    pub fn refresh(&mut self, peers: &Peers) {
+        if std::mem::take(&mut self.is_stale) {
+            self.review(peers);
+        }
+    }
+
+    /// Whether the peer goes by another set, if it has said.
+    pub fn differs(&self, peer: PeerId) -> Option<bool> {
+        self.heard.get(&peer).map(|its| !self.own.agrees(its))
     }
 
     fn review(&mut self, peers: &Peers) {

@@ -82,6 +82,8 @@ pub enum Dropped {
     Claim,
     /// A block's record for the operator, where thousands of slots or many roots of one have theirs.
     Explanation,
+    /// Evidence of equivocation that made room for more, before it had been passed on.
+    Evidence,
     /// A connection from a banned peer.
     BannedPeer,
     /// A request for a train that came during a block, or that its allowance did not afford.

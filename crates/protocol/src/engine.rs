@@ -358,8 +358,20 @@ pub enum PublishError {
     /// Signing it would be equivocation.
     #[error("slot {0} already has the block {1}; use a later slot for other bytes")]
     AlreadySigned(Slot, Root),
-    /// It may have signed for this slot before it lost its disk, and has not yet heard from peers.
-    #[error("this node has not yet caught up with any peer; start some, or run `swell doctor`")]
+    /// It may have signed for this slot before it lost its disk, and too few peers have said; or they
+    /// have shown that its slot or its validator set is out of date.
+    #[error("this node has not yet caught up with enough peers; start more, or run `swell doctor`")]
+    CatchingUp,
+}
+
+/// What a node can say of a block that it does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absence {
+    /// It has not come, and may yet.
+    Missing,
+    /// It is past retention.
+    Expired,
+    /// Nothing, until the node has caught up with its peers.
     CatchingUp,
 }
 

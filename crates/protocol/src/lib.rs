@@ -75,8 +75,8 @@ pub use blob::{AHEAD_SLOTS, BlobHeader, Content, MAX_ITEM_BLOBS, Recipe};
 pub use config::{Config, RETAINED_SLOTS};
 pub use counters::{Counters, Dropped, Incident, Offence, Purpose, Tally};
 pub use engine::{
-    Age, AheadError, Answer, DiskError, Engine, Event, Input, Output, ProposerError, PublishError,
-    Supplying, Timing, ToSave,
+    Absence, Age, AheadError, Answer, DiskError, Engine, Event, Input, Output, ProposerError,
+    PublishError, Supplying, Timing, ToSave,
 };
 pub use follower::Follower;
 pub use header::{BlockId, ChainId, Header, Slot};

@@ -65,6 +65,7 @@ pub(crate) struct Membership {
     calendar: Calendar,
     least_step_back: Slot,
     slots_follow_clock: bool,
+    is_out_of_step: bool,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceCell<Option<Slot>>,
 }
@@ -86,6 +87,7 @@ impl Membership {
             calendar: config.calendar(),
             least_step_back: if config.slots_follow_clock { config.leeway() } else { 1 },
             slots_follow_clock: config.slots_follow_clock,
+            is_out_of_step: false,
             far_turn: OnceCell::new(),
         }
     }
@@ -164,6 +166,15 @@ impl Membership {
     /// The first slot whose epoch has not expired.
     pub fn oldest_with_epoch(&self) -> Slot {
         self.oldest_slot().min(self.outrun.unwrap_or(Slot::MAX))
+    }
+
+    /// Whether peers have shown that the slot or the validator set here is not the network's.
+    pub fn is_out_of_step(&self) -> bool {
+        self.is_out_of_step
+    }
+
+    pub fn set_out_of_step(&mut self, is_out_of_step: bool) {
+        self.is_out_of_step = is_out_of_step;
     }
 
     pub fn key(&self) -> PublicKey {

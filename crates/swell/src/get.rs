@@ -15,7 +15,8 @@ const INVALID: u8 = 4;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exits with 3 if the block is missing or has expired, and with 4 if it is invalid."
+    after_help = "Exits with 3 if the block is missing or has expired, and with 4 if it is invalid. \
+                  A node that is busy or catching up cannot say: the status is then 1, so ask again."
 )]
 pub struct Args {
     /// The block's root, as `swell publish` printed it

@@ -1,9 +1,9 @@
 //! Blocks come on time (P2a), calls return (P2b), and certificates come (P2e).
 
 use super::Verdict;
-use crate::facts::{Facts, GRACE_S, Get, LIVE_BEFORE_S, Pair};
+use crate::facts::{CATCH_UP_S, Facts, GRACE_S, Get, LIVE_BEFORE_S, Pair};
 use crate::history::Runner;
-use crate::plan::Condition;
+use crate::plan::{Condition, Epoch};
 
 /// A node searches for this many unannounced roots at once, and may refuse a get for another.
 const MAX_SEARCHES: usize = 256;
@@ -62,7 +62,7 @@ pub(super) fn certified(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P2e", "with half the stake live, a certificate comes in 5 s");
     for (block, publish) in facts.publishes.iter().enumerate() {
         let Some(limit_s) = certificate_limit_s(facts, block) else { continue };
-        let took_s = publish.dispersed_s.map(|done_s| done_s - publish.start_s);
+        let took_s = publish.dispersed_s.map(|done_s| done_s - facts.due_from_s(block));
         verdict.case(took_s.is_some_and(|took_s| took_s <= limit_s), || match took_s {
             Some(s) => format!("block {block} was certified after {s:.2} s, not {limit_s:.2} s"),
             None => {
@@ -143,4 +143,31 @@ fn may_refuse(facts: &Facts, node: usize, get: &Get, due_s: f64) -> bool {
     let mut sought = dialogues.filter(|dialogue| dialogue.gets.iter().any(overlaps));
     conditions.any(|condition| !condition.is_up() || condition.disk_fault.is_some())
         || sought.nth(MAX_SEARCHES).is_some()
+        || may_be_catching_up(facts, node, get.start_s - CATCH_UP_S, due_s)
+}
+
+/// Whether the harness had given a node cause to doubt its slot or its validator set in this time: it
+/// was new, cut off or out of step; or so were others, who with the liars have over a third of the
+/// stake; or the set was changing under it. What liars say is no cause by itself.
+fn may_be_catching_up(facts: &Facts, node: usize, from_s: f64, to_s: f64) -> bool {
+    let plan = facts.plan;
+    let is_troubled = |&v: &usize| !facts.lives[v].live(from_s, to_s);
+    let stake = |&v: &usize| u128::from(plan.validators[v].stake);
+    let is_outnumbered = |epoch: &Epoch| {
+        let unsound = epoch.members.iter().filter(|v| is_troubled(v) || !facts.honest[**v]);
+        epoch.members.iter().any(is_troubled)
+            && 3 * unsound.map(stake).sum::<u128>() > epoch.members.iter().map(stake).sum()
+    };
+    let is_changing = |epoch: &Epoch| {
+        let told_s = epoch.told_at.iter().fold(epoch.announced_at, |a, &b| a.max(b)).as_secs_f64();
+        let begins_s = plan.slot_start(epoch.first_slot).as_secs_f64();
+        let is_late = begins_s <= to_s && from_s <= told_s;
+        is_late || (!plan.is_follower(node) && !epoch.has(node))
+    };
+    let upstreams_are_troubled =
+        || plan.is_follower(node) && (0..facts.lives.len()).any(|v| is_troubled(&v));
+    from_s < 0.0
+        || is_troubled(&node)
+        || upstreams_are_troubled()
+        || plan.epochs.iter().any(|epoch| is_outnumbered(epoch) || is_changing(epoch))
 }

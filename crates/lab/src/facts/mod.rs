@@ -25,6 +25,8 @@ pub(crate) use upload::Attribution;
 
 /// How long after its timeout a `get` may return.
 pub(crate) const GRACE_S: f64 = 0.5;
+/// A node that was new, cut off or out of step has caught up this long afterwards.
+pub(crate) const CATCH_UP_S: f64 = 12.0;
 /// A client that asks again within this long of an answer has kept asking.
 pub(crate) const PAUSE_S: f64 = 1.0;
 
@@ -58,6 +60,8 @@ pub(crate) struct Publish {
     /// The length of those that it took, and that are not in the block.
     pub unused_bytes: u64,
     pub error: Option<String>,
+    /// When its proposer signed, where the history says.
+    pub signed_s: Option<f64>,
     /// The root of its first variant.
     pub root: Option<Digest>,
     /// Egress and ingress in its window, by validator.
@@ -187,6 +191,7 @@ impl<'a> Facts<'a> {
             Event::PubStart { block } => self.publishes[block].start_s = t_s,
             Event::PubRoot { block, variant, root, n, k, digest } => {
                 self.publishes[block].root.get_or_insert(root);
+                self.publishes[block].signed_s.get_or_insert(t_s);
                 let consistent =
                     !matches!(self.plan.blocks[block].conduct, Conduct::Inconsistent(_));
                 self.roots.entry(root).or_default().origin =
@@ -261,6 +266,15 @@ impl<'a> Facts<'a> {
     pub fn is_honest_block(&self, block: usize) -> bool {
         let block = &self.plan.blocks[block];
         block.conduct.is_honest() && self.plan.validators[block.proposer].adversary.is_none()
+    }
+
+    /// From when a block's deadlines count. That is the publish call, unless its proposer is new and
+    /// has bulk traffic on its link. It then need not be ready, until it has run for [`CATCH_UP_S`].
+    pub fn due_from_s(&self, block: usize) -> f64 {
+        let (publish, proposer) = (&self.publishes[block], self.plan.blocks[block].proposer);
+        let ready_s = self.lives[proposer].last_start_s(publish.start_s).max(0.0) + CATCH_UP_S;
+        let signed_s = publish.signed_s.filter(|_| self.plan.validators[proposer].bulk.is_some());
+        signed_s.map_or(publish.start_s, |t_s| t_s.min(ready_s).max(publish.start_s))
     }
 
     /// From when a validator can be expected to get a block. It is infinite for an outsider.

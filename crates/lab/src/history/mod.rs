@@ -140,7 +140,7 @@ pub enum Event {
     GetStart { root: Digest, timeout_s: f64 },
     /// A client had its answer, and any bytes, in hand. A call that broke off has no such record.
     GetEnd { root: Digest, answer: Answer },
-    /// A node ended a get by saying that it was overloaded, which is neither a verdict nor "missing".
+    /// A node ended a get by saying that it was overloaded or catching up, which is neither a verdict nor "missing".
     GetRefused { root: Digest },
     /// A node gave a verdict other than in answer to a `get`, as in its stream of events.
     Report { root: Digest, answer: Answer },

@@ -15,6 +15,7 @@ enum Call {
     Idle,
     Waiting {
         until: Duration,
+        was_caught_up: bool,
     },
     /// The node has answered, and the bytes are on their way.
     Receiving,
@@ -56,14 +57,21 @@ impl Client {
     }
 
     /// Ends the calls that have timed out, and gives the roots that are asked for afresh.
-    pub fn ask(&mut self, now: Duration, timeout: Duration) -> Vec<Root> {
+    /// A node says that a block is missing only if it `is_caught_up`, and was when the call began.
+    pub fn ask(&mut self, now: Duration, timeout: Duration, is_caught_up: bool) -> Vec<Root> {
         if self.deadline().is_none_or(|deadline| deadline > now) {
             return Vec::new();
         }
         let mut asked = Vec::new();
         for (root, mut wish) in std::mem::take(&mut self.wishes) {
-            if matches!(wish.call, Call::Waiting { until } if until <= now) {
-                self.record(now, Event::GetEnd { root: root.into(), answer: Answer::Missing });
+            if let Call::Waiting { until, was_caught_up } = wish.call
+                && until <= now
+            {
+                let ending = match was_caught_up && is_caught_up {
+                    true => Event::GetEnd { root: root.into(), answer: Answer::Missing },
+                    false => Event::GetRefused { root: root.into() },
+                };
+                self.record(now, ending);
                 wish.call = Call::Idle;
             }
             if wish.call == Call::Idle {
@@ -72,7 +80,7 @@ impl Client {
                 }
                 let timeout_s = timeout.as_secs_f64();
                 self.record(now, Event::GetStart { root: root.into(), timeout_s });
-                wish.call = Call::Waiting { until: now + timeout };
+                wish.call = Call::Waiting { until: now + timeout, was_caught_up: is_caught_up };
                 asked.push(root);
             }
             self.wishes.insert(root, wish);
@@ -83,7 +91,7 @@ impl Client {
     pub fn deadline(&self) -> Option<Duration> {
         let due = |wish: &Wish| match wish.call {
             Call::Idle => Some(Duration::ZERO),
-            Call::Waiting { until } => Some(until),
+            Call::Waiting { until, .. } => Some(until),
             Call::Receiving => None,
         };
         self.wishes.values().filter_map(due).min()

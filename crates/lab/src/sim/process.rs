@@ -351,7 +351,8 @@ impl Running<'_> {
         }
         let timeout = stage.plan.get_timeout();
         let until = self.process.clock.read(now + timeout);
-        for root in self.parts.client.ask(now, timeout) {
+        let is_caught_up = self.process.engine.swarm().is_caught_up();
+        for root in self.parts.client.ask(now, timeout, is_caught_up) {
             turn::handle(self, Input::Fetch(root, until));
         }
         turn::exchange(self);

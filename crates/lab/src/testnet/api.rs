@@ -203,7 +203,7 @@ pub struct Refusal {
 }
 
 impl Refusal {
-    /// Whether the node said that it has too much to do.
+    /// Whether the node said that it has too much to do, or has not caught up.
     pub fn is_overload(&self) -> bool {
         matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
     }

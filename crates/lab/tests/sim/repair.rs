@@ -63,7 +63,10 @@ fn fewer_than_k_is_missing_until_another_keeper_returns() {
     let outcome = run_on_lanes_only(plan).holds(&["P2b", "P2c"]);
     let meanwhile = outcome.answers(asker, 0).into_iter().filter(|a| (6.0..30.0).contains(&a.0));
     let meanwhile: Vec<_> = meanwhile.map(|(_, answer)| answer).collect();
-    assert_eq!(meanwhile, [Answer::Missing; 5]);
+    // Its first call began before it had heard from anybody.
+    let own = outcome.history.records.iter().filter(|record| record.node == asker);
+    assert_eq!(own.filter(|record| matches!(record.event, Event::GetRefused { .. })).count(), 1);
+    assert_eq!(meanwhile, [Answer::Missing; 4]);
     assert!(outcome.held_at(asker, 0).unwrap() > 30.0);
 }
 

@@ -21,7 +21,7 @@ use swell_codec::{Commitment, Encoded, Root};
 use swell_protocol::explain::Origin;
 use swell_protocol::wire::Packet;
 use swell_protocol::{
-    Answer, BlockId, Engine, Epoch, Event, IndexSet, Input, Output, PeerId, PublicKey,
+    Absence, Answer, BlockId, Engine, Epoch, Event, IndexSet, Input, Output, PeerId, PublicKey,
     PublishError, Slot, Supplying, Swarm, Time,
 };
 use tokio::sync::oneshot;
@@ -38,7 +38,7 @@ use inbox::Inbox;
 pub use items::{Items, SharedStock};
 pub use kept::{KeptSets, Terms};
 pub use prepare::Preparation;
-pub use snapshot::{OUTVOTED, SLOW_DISK};
+pub use snapshot::{BEHIND, OUTVOTED, SLOW_DISK};
 pub use workers::{QueueDrops, Workers};
 
 /// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come
@@ -431,6 +431,12 @@ impl Driver {
             }
         }
         (first.or_else(|| self.swarm().header(root).map(|header| header.slot)), all)
+    }
+
+    /// After a restart the slot is a guess until the chain speaks, and no block expires by a guess.
+    pub fn absence(&self, root: Root, slot: Option<Slot>) -> Absence {
+        let reached = if self.timetable.is_some() { self.swarm().slot() } else { self.chain_slot };
+        self.swarm().absence(root, slot, reached)
     }
 
     /// Adds a client that waits for the verdict on `root`.

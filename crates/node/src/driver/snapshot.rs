@@ -12,6 +12,10 @@ pub const SLOW_DISK: &str = "the disk is too slow, so this node's custody and it
 pub const OUTVOTED: &str = "this node's roster differs from that of validators with over a third \
     of the stake, or of all its upstreams; fetch the network's roster and reload, or have the chain give its validator set";
 
+/// What they say of a node whose peers have left its slot behind.
+pub const BEHIND: &str = "this node's slot is far behind its peers'; check its clock, or have its \
+    chain tell it the slot";
+
 impl Status {
     pub(crate) fn of(driver: &Driver, max_block_bytes: u64, settings: String) -> Self {
         let (swarm, store) = (driver.swarm(), driver.workers.store());

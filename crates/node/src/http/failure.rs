@@ -59,7 +59,9 @@ impl From<Error> for Failure {
             Error::Refused(OutOfTurn(_)) => (StatusCode::FORBIDDEN, "out_of_turn"),
             Error::Refused(WrongTime { .. }) => (StatusCode::CONFLICT, "wrong_time"),
             Error::Refused(TooLarge { .. }) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
-            Error::Refused(CatchingUp) => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
+            Error::Refused(CatchingUp) | Error::CatchingUp => {
+                (StatusCode::SERVICE_UNAVAILABLE, "catching_up")
+            }
             Error::NotAhead(AheadError::OutOfTurn(_)) => (StatusCode::FORBIDDEN, "out_of_turn"),
             Error::NotAhead(AheadError::WrongTime { .. }) => (StatusCode::CONFLICT, "wrong_time"),
             Error::NotAhead(AheadError::TooMuch { .. }) => {

@@ -316,7 +316,7 @@ async fn receive_json<T: DeserializeOwned>(
         (status = 404, body = Problem, description = "`missing`: no verdict in time; or `expired`: past retention"),
         (status = 422, body = Problem, description = "Invalid: no block has this root"),
         (status = 429, body = Problem, description = "Too many requests are waiting"),
-        (status = 503, body = Problem, description = "The node or its disk did not answer in time"),
+        (status = 503, body = Problem, description = "The node or its disk did not answer in time; or `catching_up`: it cannot say yet"),
     )
 )]
 pub async fn block(
@@ -344,10 +344,18 @@ pub async fn block(
     get,
     path = "/v1/blocks/{root}/header",
     params(("root" = String, Path)),
-    responses((status = 200, body = Object), (status = 404, body = Problem))
+    responses(
+        (status = 200, body = Object),
+        (status = 404, body = Problem),
+        (status = 503, body = Problem, description = "The node has not caught up with its peers"),
+    )
 )]
 pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Header>> {
+    let is_caught_up = node.ask(|driver| driver.swarm().is_caught_up()).await?;
     let header = node.header(root?.0).await?;
+    if header.is_none() && !is_caught_up {
+        return Err(crate::Error::CatchingUp.into());
+    }
     header
         .map(Json)
         .ok_or_else(|| Failure::missing("no slot's proposer has announced this root here"))

@@ -147,8 +147,12 @@ async fn a_slot_gets_one_block_even_if_the_disk_is_lost_and_the_slot_is_told_lat
     // Its peers have told it of the block, which is far ahead of its slot.
     eventually(async || nodes[0].status().await.unwrap().counters.dropped["future_header"] > 2)
         .await;
-    // It signs only once it has stopped asking them, so the refusals below rest on what it remembers.
-    nodes[0].publish(0, "zero").await.unwrap();
+    let behind = nodes[0].publish(0, "zero").await.map(drop).unwrap_err().to_string();
+    assert!(behind.contains("not yet caught up"), "{behind}");
+    // With nobody left to ask, the refusals below rest on what it remembers.
+    for peer in &nodes[1..] {
+        peer.shutdown().await;
+    }
     advance(&nodes[..1], 8).await;
     for _ in 0..2 {
         let message = nodes[0].publish(8, "another").await.map(drop).unwrap_err().to_string();

@@ -1,6 +1,7 @@
 //! Real nodes in the test's process. These tests are one program, so that it is linked once and they
 //! wait side by side.
 
+mod catching_up;
 mod chain;
 #[path = "../common/mod.rs"]
 mod common;

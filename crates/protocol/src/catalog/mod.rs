@@ -12,6 +12,7 @@ mod announcements;
 mod blobs;
 mod checks;
 mod condemned;
+mod evidence;
 mod retention;
 mod room;
 mod stand_ins;
@@ -26,16 +27,16 @@ use tracing::debug;
 
 pub(crate) use self::announcements::{Announcements, Meaning};
 pub(crate) use self::blobs::BlobRecord;
+pub(crate) use self::evidence::Evidence;
 pub(crate) use self::retention::{Deletion, Lease, Retention};
 pub(crate) use self::room::NO_ALIAS;
-pub(crate) use self::sync::Sync;
+pub(crate) use self::sync::{Answers, Sync};
 use crate::blob::Label;
 use crate::cx::Cx;
 use crate::explain::{self, Origin, Step};
 use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::signal::{Alias, Signal};
-use crate::wire::Message;
 use crate::{
     BlockId, ChainId, Config, Dropped, Event, Header, Incident, IndexSet, Slot, Time, Timing,
 };
@@ -81,6 +82,9 @@ pub(crate) struct Record {
     pub was_stand_in: bool,
     /// Some of it has been saved, or is being saved. Only [`Retention`] may then delete it.
     pub lease: Option<Lease>,
+    /// Its slot was over when its header came, and it has had no verdict. Anybody with an old slot can
+    /// sign a new root for it, so it says nothing of that root's age.
+    pub is_hearsay: bool,
     pub seen_at: Time,
     pub outcome: Option<Outcome>,
     /// Whether the chain has been told its verdict.
@@ -171,7 +175,8 @@ impl Catalog {
         let mut expired =
             old.filter(|&&(root, slot)| !self.records[&BlockId { slot, root }].is_stand_in);
         self.with_root(root).all(|record| record.is_stand_in || record.header.slot < oldest)
-            && (expired.next().is_some() || self.deleted.contains(&root))
+            && (expired.any(|&(root, slot)| !self.records[&BlockId { slot, root }].is_hearsay)
+                || self.deleted.contains(&root))
     }
 
     /// The block or blob that has this alias.
@@ -217,6 +222,16 @@ impl Catalog {
         let members = &peers.members;
         let is_scheduled = members.proposer(header.slot) == Some(header.proposer);
         self.give_alias(header.id());
+        let is_known = self.get(header.id()).is_some_and(|known| known.header == header);
+        if header.proposer == members.key() && !is_known && !self.own.contains_key(&header.slot) {
+            // The check is never put off for a slot that could yet be signed: peers say this only once.
+            let is_urgent = header.slot >= *members.live_slots().start();
+            if !(is_urgent && header.is_signed_by(&self.chain, &header.proposer)) {
+                self.verify(&header)?;
+            }
+            self.checks.on_useful();
+            self.own.insert(header.slot, header.id().root);
+        }
         if let Some(known) = self.get(header.id()) {
             if known.header == header {
                 return Ok(known.alias);
@@ -225,10 +240,6 @@ impl Catalog {
             if known.is_scheduled || !(is_scheduled || known.is_stand_in) {
                 return self.verify_again(&header).map(|()| known.alias);
             }
-        }
-        if header.proposer == members.key() && !self.own.contains_key(&header.slot) {
-            self.verify(&header)?;
-            self.own.insert(header.slot, header.id().root);
         }
         self.check_timely(&header, is_scheduled, is_requested, members)?;
         let is_for_client = !is_scheduled || self.blocks_of(header.slot).count() >= UNASKED_ROOTS;
@@ -239,7 +250,11 @@ impl Catalog {
         }
         self.verify(&header)?;
         let alias = self.insert(cx, header, is_scheduled, peers);
-        self.records.entry(header.id()).and_modify(|record| record.is_for_client = is_for_client);
+        self.records.entry(header.id()).and_modify(|record| {
+            record.is_for_client = is_for_client;
+            record.is_hearsay =
+                record.outcome.is_none() && header.slot < *members.live_slots().start();
+        });
         Ok(alias)
     }
 
@@ -333,6 +348,7 @@ impl Catalog {
             is_stand_in: false,
             was_stand_in: false,
             lease: None,
+            is_hearsay: false,
             seen_at: now,
             outcome: None,
             is_reported: false,
@@ -365,9 +381,7 @@ impl Catalog {
         {
             cx.count(Incident::Equivocation);
             cx.report(Event::Equivocation(Box::new([first, header])));
-            for peer in peers.links.live() {
-                cx.send(peer, Message::Headers(vec![first, header]));
-            }
+            cx.raise(Signal::Equivocation(Box::new([first, header])));
         }
         alias
     }
@@ -401,6 +415,7 @@ impl Catalog {
         };
         debug!(block = ?id, ?outcome, timing = ?record.timing, "a block has its verdict");
         record.outcome = Some(outcome);
+        record.is_hearsay = false;
         cx.note(id, Step::Verdict);
         if outcome == Outcome::Invalid {
             self.condemned.insert(id.root);
@@ -445,7 +460,7 @@ impl Catalog {
             self.roots.remove(&(id.root, id.slot));
             self.ids.remove(&record.alias);
             // A stand-in says how old its block is only by having served a lease.
-            if !record.is_stand_in || record.lease.is_some() {
+            if !record.is_hearsay && (!record.is_stand_in || record.lease.is_some()) {
                 self.deleted.drain(..(self.deleted.len() + 1).saturating_sub(MAX_DELETED));
                 self.deleted.push_back(id.root);
             }

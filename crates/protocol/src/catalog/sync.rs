@@ -1,20 +1,30 @@
 //! Comparing lists of slots with peers, to learn of blocks that were missed.
 //!
-//! Every node asks a random peer now and then. A node that has just started asks several, and also
-//! for every header that it signed itself: its disk may have forgotten some. It signs nothing until
-//! they have answered. The answers also show whether this node's slot is far behind its peers'.
+//! Every node asks a random peer now and then. A node that has just started asks all its contacts, and
+//! also for the headers that it signed itself: its disk may have forgotten some. The answers also show
+//! whether its slot is far behind its peers'. [`witnesses`] says whose word is enough for either.
+//!
+//! If too few answer, the node begins all the same, and withholds only the slots that it could have
+//! signed before it started.
 
-use std::collections::{BTreeSet, VecDeque};
+mod answers;
+mod witnesses;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
+pub(crate) use self::answers::Answers;
+use self::witnesses::{Witnesses, Word, count_others};
 use super::Catalog;
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
+use crate::signal::Signal;
 use crate::wire::Message;
-use crate::{Config, Header, IndexSet, PeerId, Slot, Time};
+use crate::{Config, Epoch, IndexSet, PeerId, Slot, Time};
 
 /// How often a peer is asked: four times in a slot of 6 s.
 const SYNC_GAP: Duration = Duration::from_millis(1500);
@@ -23,25 +33,58 @@ const SYNC_GAP: Duration = Duration::from_millis(1500);
 const SPAN: u64 = 256;
 /// A starting node is sent this many of its own headers, the newest. It can sign for no older slot.
 const MAX_OWN: usize = 256;
-/// A starting node may sign once this many peers that know of blocks have answered, since one may lie.
+/// A starting node waits at least until this many peers that know of blocks have answered, since one may lie.
 const INFORMED_ANSWERS: usize = 3;
-/// It may also sign after this many answers of any kind. Peers that know of no block may have lost
+/// This many answers of any kind will also do for that. Peers that know of no block may have lost
 /// their disks too.
 const ANY_ANSWERS: usize = 16;
-/// After this long, one answer is enough. With none it signs nothing, since no peer would get the block.
+/// So long after the first answer it waits for no more. With none it signs nothing, since no peer would get the block.
 /// While no peer knows of any block, the wait begins again with each answer: links come slowly when many
 /// nodes start at once, and the peer that remembers may be the last.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A header that reaches anybody reaches everybody within this long.
 const HEADER_TIME: Duration = Duration::from_secs(1);
-/// How many peers' slots are remembered. The node is behind if over three quarters of them are
-/// ahead, which a third of liars bring about in 0.3% of samples.
-const SLOT_SAMPLE: usize = 8;
+/// So many more peers are asked at each housekeeping for no header but this node's own, or for none.
+const SHORT_QUESTIONS: usize = 48;
+/// When a peer turns out to be ahead, or no longer so, this many others are asked. If all are ahead the
+/// questions soon reach everybody, and if only a third say so they die out.
+const FOLLOW_UPS: usize = 2;
+/// While most contacts are ahead, so many others are dialled at each housekeeping to hear them too. A
+/// third of 1,000 takes 11 s. Each link is kept for several round trips.
+const DIALS: usize = 8;
+const HEARING: Duration = Duration::from_secs(1);
+
+/// The slots that this node may have signed before it started.
+#[derive(Clone, Copy)]
+struct Doubt {
+    /// The slot in which it started, as far as it knows.
+    slot: Slot,
+    /// Whether nothing shows that the chain had begun.
+    is_chain_new: bool,
+    /// Whether `slot` is a guess that the chain has yet to put right.
+    is_guess: bool,
+}
+
+impl Doubt {
+    /// A block can be signed early: for one of the next rounds, or for the first of the next heights.
+    fn covers(&self, slot: Slot, members: &Membership) -> bool {
+        let steps = if self.is_chain_new { 0 } else { members.leeway() - 1 };
+        let [round, first] = members.calendar().following(self.slot, steps);
+        slot <= round || (slot <= first && slot == members.calendar().before(slot, 0))
+    }
+}
 
 pub(crate) struct Sync {
     started_at: Time,
-    /// The peers whose answer is awaited. There is one for each link at most.
-    asked: BTreeSet<PeerId>,
+    slots_follow_clock: bool,
+    /// A network of so many validators links everybody to everybody.
+    mesh_size: usize,
+    /// The first slot that it saw, and whether another has begun since.
+    first_slot: Slot,
+    has_slot_begun: bool,
+    /// The peers whose answer is awaited, and whether each was asked for this node's own headers.
+    /// There is one for each link at most.
+    asked: BTreeMap<PeerId, bool>,
     /// The peers that have answered since the start, until there are enough.
     answered: BTreeSet<PeerId>,
     /// How many of those knew of a block.
@@ -52,15 +95,27 @@ pub(crate) struct Sync {
     ask_at: Time,
     /// How many questions there have been since it was synced.
     questions: u64,
-    /// The current slots of the last peers that answered.
-    peer_slots: VecDeque<(PeerId, Slot)>,
+    witnesses: Witnesses,
+    /// When it stops waiting for more answers, and then what it withholds where too few came.
+    settles_at: Time,
+    doubt: Option<Doubt>,
+    /// The first slots of the epochs that have been vouched for.
+    vouched: BTreeSet<Slot>,
+    /// A slot that an honest peer has reached.
+    proven_slot: Option<Slot>,
+    /// How many of the peers that are not ahead, and of those that are, are to be asked again.
+    follow_ups: [usize; 2],
 }
 
 impl Sync {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, slot: Slot, config: &Config) -> Self {
         Self {
             started_at: now,
-            asked: BTreeSet::new(),
+            slots_follow_clock: config.slots_follow_clock,
+            mesh_size: config.tuning.overlay.entries as usize,
+            first_slot: slot,
+            has_slot_begun: false,
+            asked: BTreeMap::new(),
             answered: BTreeSet::new(),
             informed: 0,
             answered_at: now,
@@ -68,13 +123,47 @@ impl Sync {
             asked_at: now,
             ask_at: now,
             questions: 0,
-            peer_slots: VecDeque::new(),
+            witnesses: Witnesses::default(),
+            settles_at: Time::NEVER,
+            doubt: None,
+            vouched: BTreeSet::new(),
+            proven_slot: None,
+            follow_ups: [0; 2],
         }
     }
 
-    /// Whether enough peers have said what this node signed before it started.
-    pub fn is_synced(&self) -> bool {
-        self.is_synced
+    /// Whether it has heard enough since it started to speak of blocks that it lacks. A clock is a
+    /// second opinion on the slot, so with one even a peer that disagrees will do in the end.
+    pub fn has_heard_enough(&self, members: &Membership) -> bool {
+        let epoch = members.current_epoch();
+        let is_backed = || {
+            let is_known = |epoch: &Arc<Epoch>| self.witnesses.first_slot(epoch, members).is_some();
+            members.epochs().iter().any(is_known) && !self.witnesses.contest(epoch, members)
+        };
+        self.vouched.contains(&epoch.first_slot())
+            || (self.doubt.is_some() && (self.slots_follow_clock || is_backed()))
+    }
+
+    /// Whether it would know by now if it had signed `slot`. A slot that it `has_signed` is in no doubt.
+    pub fn may_sign(&self, slot: Slot, has_signed: bool, members: &Membership) -> bool {
+        let Some(epoch) = members.epoch_of(slot) else { return false };
+        if self.vouched.contains(&epoch.first_slot()) {
+            return true;
+        }
+        let heard = self.doubt.zip(self.witnesses.first_slot(epoch, members));
+        let Some((mut doubt, theirs)) = heard else { return false };
+        // A chain that has lost its own disk tells old slots first.
+        if !self.slots_follow_clock {
+            doubt.slot = doubt.slot.max(theirs);
+        }
+        (has_signed || !doubt.covers(slot, members)) && !self.witnesses.contest(epoch, members)
+    }
+
+    /// Whether so many of its live slots after this one are signed that peers may have left it out.
+    pub fn is_buried(slot: Slot, catalog: &Catalog, members: &Membership) -> bool {
+        let later = catalog.own.range(slot..).map(|(&signed, _)| signed);
+        let mut live = later.take_while(|signed| signed <= members.live_slots().end());
+        catalog.signed_here(slot).is_none() && live.nth(MAX_OWN - 1).is_some()
     }
 
     /// Whether this node may have published within `span` before it started, with its peers yet to
@@ -92,16 +181,40 @@ impl Sync {
         !is_settled && (!config.slots_follow_clock || peers.members.could_have_published(span))
     }
 
-    /// Whether most peers are in a slot whose blocks this node would not yet take.
+    /// Whether an honest peer is in a slot whose blocks this node would not yet take.
     pub fn is_behind(&self, peers: &Peers) -> bool {
-        let last_live = *peers.members.live_slots().end();
-        let ahead = self.peer_slots.iter().filter(|&&(_, slot)| slot > last_live).count();
-        4 * ahead > 3 * self.peer_slots.len()
+        self.proven_slot.is_some_and(|slot| slot > *peers.members.live_slots().end())
     }
 
-    /// Asks as many peers as are due.
-    pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, peers: &Peers) {
-        self.review(cx.now, peers);
+    /// Asks as many peers as are due. `is_chosen` tells the contacts from those who have dialled in.
+    pub fn tend(
+        &mut self,
+        cx: &mut Cx,
+        is_chosen: impl Fn(PeerId) -> bool,
+        catalog: &Catalog,
+        peers: &Peers,
+    ) {
+        let members = &peers.members;
+        let words = &self.witnesses.words;
+        let is_ahead = |peer: &PeerId| words.get(peer).is_some_and(|word| word.is_ahead(members));
+        let contacts = Vec::from_iter(peers.links.live().filter(|&peer| is_chosen(peer)));
+        let seems_behind = 2 * contacts.iter().copied().filter(is_ahead).count() > contacts.len();
+        self.witnesses.forget(cx.now, !seems_behind && !contacts.is_empty(), peers);
+        self.ask_for_headers(cx, &contacts, catalog, peers);
+        let needs_proof = seems_behind && !self.is_behind(peers);
+        self.ask_for_words(cx, &contacts, needs_proof, peers);
+        if needs_proof {
+            self.dial_more(cx, peers);
+        }
+    }
+
+    fn ask_for_headers(
+        &mut self,
+        cx: &mut Cx,
+        contacts: &[PeerId],
+        catalog: &Catalog,
+        peers: &Peers,
+    ) {
         let count = if self.is_synced {
             usize::from(cx.now >= self.ask_at)
         } else if self.answered.len() > self.informed {
@@ -115,12 +228,73 @@ impl Sync {
         self.questions += u64::from(self.is_synced);
         let first = self.first_to_ask(&peers.members);
         let known = known_from(first, catalog, &peers.members);
-        let is_new = |peer: &PeerId| !self.asked.contains(peer) && !self.answered.contains(peer);
+        let is_new =
+            |peer: &PeerId| !self.asked.contains_key(peer) && !self.answered.contains(peer);
         for peer in peers.links.live().filter(is_new).choose_multiple(&mut cx.rng, count) {
-            self.asked.insert(peer);
             self.asked_at = cx.now;
             self.ask_at = cx.now + SYNC_GAP;
-            cx.send(peer, Message::Sync { first, known: known.clone(), own: !self.is_synced });
+            let own = !self.is_synced
+                || (contacts.contains(&peer) && self.needs_own(peer, &peers.members));
+            self.asked.insert(peer, own);
+            cx.send(peer, Message::Sync { first, known: known.clone(), own });
+        }
+    }
+
+    /// Asks the contacts that could vouch, those whose slots may have changed as another's has, and if
+    /// it `needs_proof` of being behind, every link that has not said so.
+    fn ask_for_words(
+        &mut self,
+        cx: &mut Cx,
+        contacts: &[PeerId],
+        needs_proof: bool,
+        peers: &Peers,
+    ) {
+        let (members, now) = (&peers.members, cx.now);
+        let word = |peer: &PeerId| self.witnesses.words.get(peer);
+        let is_due = |peer: &PeerId, is_ahead: bool| {
+            let is_stale = |it: &Word| it.is_ahead(members) == is_ahead && now - it.at >= SYNC_GAP;
+            word(peer).map_or(!is_ahead, is_stale)
+        };
+        let unasked = |peer: &PeerId| !self.asked.contains_key(peer);
+        let free = || contacts.iter().copied().filter(unasked);
+        let mut due = BTreeSet::from_iter(free().filter(|&peer| self.needs_own(peer, members)));
+        due.extend(peers.links.live().filter(|it| needs_proof && unasked(it) && is_due(it, false)));
+        for is_ahead in [false, true] {
+            let count = self.follow_ups[usize::from(is_ahead)];
+            let others = free().filter(|peer| is_due(peer, is_ahead));
+            if count > 0 {
+                due.extend(others.choose_multiple(&mut cx.rng, count));
+            }
+        }
+        self.follow_ups = [0; 2];
+        for peer in due.into_iter().choose_multiple(&mut cx.rng, SHORT_QUESTIONS) {
+            let (known, own) = ((0..SPAN as u32).into(), self.needs_own(peer, members));
+            self.asked.insert(peer, own);
+            cx.send(peer, Message::Sync { first: members.slot(), known, own });
+        }
+    }
+
+    /// Whether the peer could help to vouch for an epoch that needs it.
+    fn needs_own(&self, peer: PeerId, members: &Membership) -> bool {
+        let current = members.current_epoch().first_slot();
+        let is_open = |first: Slot| first >= current && !self.vouched.contains(&first);
+        self.witnesses.words.get(&peer).is_none_or(|word| !word.has_told_own)
+            && (members.epochs().iter())
+                .any(|epoch| is_open(epoch.first_slot()) && epoch.validator(peer).is_some())
+    }
+
+    /// In a large network a node's links hold less than a third of the stake.
+    fn dial_more(&self, cx: &mut Cx, peers: &Peers) {
+        let (epoch, now) = (peers.members.current_epoch(), cx.now);
+        let unheard = epoch.roster().validators().iter().filter_map(|validator| {
+            let peer = epoch.find(&validator.key).filter(|&peer| peers.members.admits(peer))?;
+            let is_ahead =
+                self.witnesses.words.get(&peer).is_some_and(|it| it.is_ahead(&peers.members));
+            let is_of_use = validator.stake > 0 && validator.address.is_some() && !is_ahead;
+            (is_of_use && peers.links.may_dial(now, peer)).then_some(peer)
+        });
+        for peer in unheard.choose_multiple(&mut cx.rng, DIALS) {
+            cx.raise(Signal::Connect(peer, HEARING));
         }
     }
 
@@ -133,51 +307,81 @@ impl Sync {
         calendar.before(last, spans * SPAN - 1).max(members.oldest_slot())
     }
 
-    /// Whether `slot` is past retention for most peers. They may lie, so this is only for a client's advice.
+    /// Whether `slot` is past retention for an honest peer.
     pub fn has_expired(&self, slot: Slot, members: &Membership) -> bool {
-        let calendar = members.calendar();
-        let is_past = |&&(_, theirs): &&(_, Slot)| slot < calendar.oldest_for_clients(theirs);
-        4 * self.peer_slots.iter().filter(is_past).count() > 3 * self.peer_slots.len()
+        self.proven_slot.is_some_and(|theirs| slot < members.calendar().oldest_for_clients(theirs))
     }
 
-    /// The peer's `slot` is left out if it could have got itself asked by dialling in.
+    /// Takes an answer, and says whether it was asked for. A [review](Self::review) must follow.
     pub fn on_synced(
         &mut self,
         now: Time,
-        peer: PeerId,
-        slot: Option<Slot>,
-        has_blocks: bool,
-        peers: &Peers,
-    ) {
-        if !self.asked.remove(&peer) {
-            return;
+        (peer, is_chosen): (PeerId, bool),
+        (slot, has_blocks): (Slot, bool),
+        members: &Membership,
+    ) -> bool {
+        let Some(own) = self.asked.remove(&peer) else { return false };
+        let words = &mut self.witnesses.words;
+        let earlier = words.get(&peer).copied();
+        let word = Word {
+            at: now,
+            slot,
+            first_slot: earlier.map_or(slot, |word| word.first_slot),
+            has_told_own: own || earlier.is_some_and(|word| word.has_told_own),
+            is_chosen,
+            differs: earlier.is_some_and(|word| word.differs),
+        };
+        let was_ahead = earlier.is_some_and(|word| word.is_ahead(members));
+        if is_chosen && was_ahead != word.is_ahead(members) {
+            self.follow_ups[usize::from(was_ahead)] += FOLLOW_UPS;
         }
-        if let Some(slot) = slot {
-            self.peer_slots.retain(|&(other, _)| other != peer);
-            self.peer_slots.truncate(SLOT_SAMPLE - 1);
-            self.peer_slots.push_front((peer, slot));
+        let is_news = earlier.is_none() && words.len() < ANY_ANSWERS && self.informed == 0;
+        if self.doubt.is_none() && is_news {
+            self.settles_at = now + PATIENCE;
         }
-        self.answered.insert(peer);
+        words.insert(peer, word);
+        if !self.is_synced {
+            self.answered.insert(peer);
+        }
         self.answered_at = now;
         self.informed += usize::from(has_blocks);
-        self.review(now, peers);
+        true
     }
 
-    /// A peer relays a block, so its own slot is about that block's. If that is ahead of ours, the
-    /// next peer is asked sooner.
-    pub fn on_announce(&mut self, peer: PeerId, slot: Slot, peers: &Peers) {
-        if slot > *peers.members.live_slots().end() {
-            self.ask_at = self.ask_at.min(self.asked_at + SYNC_GAP / 3);
-            for (_, known) in self.peer_slots.iter_mut().filter(|(other, _)| *other == peer) {
-                *known = slot.max(*known);
-            }
+    /// Notes which peers go by another validator set, as far as that is known.
+    pub fn compare_rosters(&mut self, differs: impl Fn(PeerId) -> Option<bool>) {
+        for (&peer, word) in &mut self.witnesses.words {
+            word.differs = differs(peer).unwrap_or(word.differs);
         }
     }
 
-    /// Decides whether enough peers have answered.
-    fn review(&mut self, now: Time, peers: &Peers) {
-        let rosters = peers.members.epochs().iter().map(|epoch| epoch.roster().validators().len());
-        let others = rosters.max().unwrap_or(1) - 1;
+    /// A peer relays a block, so its own slot is within the leeway of that block's. If that is ahead of
+    /// ours, the next peer is asked sooner. Says whether that is news, which needs a review.
+    pub fn on_announce(&mut self, peer: PeerId, slot: Slot, peers: &Peers) -> bool {
+        let members = &peers.members;
+        if slot <= *members.live_slots().end() {
+            return false;
+        }
+        self.ask_at = self.ask_at.min(self.asked_at + SYNC_GAP / 3);
+        let Some(word) = self.witnesses.words.get_mut(&peer) else { return false };
+        let was_ahead = word.is_ahead(members);
+        word.slot = word.slot.max(*members.calendar().live(slot).start());
+        !was_ahead && word.is_ahead(members)
+    }
+
+    /// A slot has begun. The first that a chain tells is the one in which this node really started.
+    pub fn on_slot(&mut self, slot: Slot) {
+        self.has_slot_begun = true;
+        if let Some(doubt) = &mut self.doubt {
+            let is_guess = std::mem::take(&mut doubt.is_guess);
+            doubt.slot = if is_guess { slot } else { doubt.slot.min(slot) };
+        }
+    }
+
+    /// Decides what follows from the answers so far.
+    pub fn review(&mut self, now: Time, catalog: &Catalog, peers: &Peers) {
+        let members = &peers.members;
+        let others = count_others(members.current_epoch(), members);
         let since = if self.informed == 0 { self.answered_at } else { self.started_at };
         self.is_synced |= self.informed >= INFORMED_ANSWERS
             || self.answered.len() >= others.min(ANY_ANSWERS)
@@ -185,6 +389,32 @@ impl Sync {
         if self.is_synced {
             self.answered.clear();
         }
+        self.proven_slot = self.witnesses.proven_slot(members);
+        if self.doubt.is_none() && now > self.settles_at {
+            self.doubt = Some(self.doubt_now(catalog, members));
+        }
+        let is_new = self.doubt.is_some_and(|doubt| doubt.is_chain_new) && self.informed == 0;
+        self.vouched.retain(|&first| members.has_epoch(first));
+        let live = members.epoch_of(*members.live_slots().start()).map_or(0, |it| it.first_slot());
+        for epoch in members.epochs().iter().filter(|it| self.is_synced && it.first_slot() >= live)
+        {
+            let is_mesh = epoch.roster().validators().len() <= self.mesh_size;
+            if !self.vouched.contains(&epoch.first_slot())
+                && self.witnesses.vouch(epoch, is_mesh, is_new, members)
+            {
+                self.vouched.insert(epoch.first_slot());
+            }
+        }
+    }
+
+    fn doubt_now(&self, catalog: &Catalog, members: &Membership) -> Doubt {
+        let is_told = !self.slots_follow_clock;
+        let is_later = |word: &Word| is_told && word.slot > members.slot();
+        let is_chain_new = self.informed == 0
+            && catalog.iter().next().is_none()
+            && !self.witnesses.words.values().any(is_later);
+        let slot = if is_told { members.slot() } else { members.slot().min(self.first_slot) };
+        Doubt { slot, is_chain_new, is_guess: is_told && !is_chain_new && !self.has_slot_begun }
     }
 
     /// A question on a connection that has ended went with it.
@@ -192,36 +422,9 @@ impl Sync {
         self.asked.remove(&peer);
     }
 
-    /// Answers a peer's [`Message::Sync`].
-    pub fn answer(
-        cx: &mut Cx,
-        peer: PeerId,
-        (first, known, own): (Slot, &IndexSet, bool),
-        catalog: &Catalog,
-        peers: &Peers,
-    ) {
-        let calendar = peers.members.calendar();
-        let is_lacked =
-            |header: &Header| !known.contains(calendar.distance(first, header.slot) as u32);
-        let asked = catalog.in_slots(calendar.until(first, SPAN - 1));
-        let lacked = asked.filter(|record| record.is_for_all() && is_lacked(&record.header));
-        let mut headers: Vec<Header> = lacked.map(|record| record.header).collect();
-        if let Some(key) = peers.members.key_of(peer).filter(|_| own) {
-            let all = catalog.in_slots(0..=Slot::MAX).map(|record| record.header);
-            headers.extend(all.rev().filter(|header| header.proposer == key).take(MAX_OWN));
-            headers.sort_by_key(Header::id);
-            headers.dedup();
-        }
-        for batch in headers.chunks(Message::MAX_BATCH) {
-            cx.send(peer, Message::Headers(batch.to_vec()));
-        }
-        let has_blocks = catalog.iter().next().is_some();
-        cx.send(peer, Message::Synced { slot: peers.members.slot(), has_blocks });
-    }
-
     pub fn check_invariants(&self, peers: &Peers) {
-        assert!(self.asked.iter().all(|&peer| peers.links.get(peer).is_some()));
-        assert!(self.answered.len() < ANY_ANSWERS && self.peer_slots.len() <= SLOT_SAMPLE);
+        assert!(self.asked.keys().all(|&peer| peers.links.get(peer).is_some()));
+        assert!(self.answered.len() < ANY_ANSWERS);
     }
 }
 

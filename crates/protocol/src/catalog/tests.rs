@@ -73,7 +73,7 @@ fn a_header_from_the_wrong_key_is_no_offence_and_cannot_replace_the_right_one() 
 }
 
 #[test]
-fn a_second_root_is_equivocation_which_every_link_hears_of_once() {
+fn a_second_root_is_equivocation_which_is_passed_on_once() {
     let mut world = World::linked(4);
     let roots: Vec<_> = (0..3).map(|tag| header_by(PROPOSER, SLOT, 9, tag)).collect();
     for &header in &roots {
@@ -81,8 +81,8 @@ fn a_second_root_is_equivocation_which_every_link_hears_of_once() {
     }
     let effects = world.effects();
     assert_eq!(pick!(effects.events(), Event::Equivocation(pair) => pair.to_vec()), [&roots[..2]]);
-    let told = [1, 2, 3].map(|peer| (PeerId(peer), Message::Headers(roots[..2].to_vec())));
-    assert_eq!(effects.sent(), told);
+    let found = pick!(effects.signals, Signal::Equivocation(pair) => pair.to_vec());
+    assert_eq!(found, [&roots[..2]]);
     assert_eq!(world.incidents(Incident::Equivocation), 1);
 }
 

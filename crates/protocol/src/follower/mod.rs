@@ -170,6 +170,7 @@ impl Follower {
             match message {
                 Message::Announce(alias, header) => self.on_announce(now, from, alias, *header),
                 Message::Optional(ROSTERS, bytes) => self.upstreams[from].on_rosters(bytes),
+                Message::Synced { slot, .. } => self.upstreams[from].on_slot(slot),
                 _ => {}
             }
         }
@@ -319,7 +320,8 @@ impl Follower {
             sought.iter().for_each(|&root| upstream.find(root));
             upstream.report(&mut self.swarm.upstreams_mut()[at]);
         }
-        self.swarm.compare_rosters(self.upstreams.iter().filter_map(Upstream::rosters));
+        let slot = self.upstreams.iter().filter_map(Upstream::slot).min();
+        self.swarm.compare(self.upstreams.iter().filter_map(Upstream::rosters), slot);
         self.forget_unasked();
     }
 }

@@ -13,7 +13,7 @@ use crate::serving::Session;
 use crate::signal::Alias;
 use crate::wire::{Message, Packet, Piece, PieceId, Stripe};
 use crate::{BlockId, Dropped, Event, Header, Offence, Output, PeerId, Purpose};
-use crate::{Time, UpstreamStatus};
+use crate::{Slot, Time, UpstreamStatus};
 
 /// A link on which nothing has come for this long is probed, so that a dead upstream gets no stripe.
 const HEARTBEAT: Duration = Duration::from_secs(2);
@@ -46,6 +46,8 @@ struct Connection {
     word: Option<bool>,
     /// Its last word on the validator sets that it goes by.
     rosters: Bytes,
+    /// Its last word on its slot. An upstream of an earlier release gives none.
+    slot: Slot,
 }
 
 pub(super) struct Upstream {
@@ -81,8 +83,9 @@ impl Upstream {
         }
         let mut session = Session::new(cx.now, packet_bytes);
         session.link.probe(cx.now);
-        let (asks, early, is_clogged, word, rosters) = Default::default();
-        self.connection = Some(Connection { session, asks, early, is_clogged, word, rosters });
+        let (asks, early, is_clogged, word, rosters, slot) = Default::default();
+        self.connection =
+            Some(Connection { session, asks, early, is_clogged, word, rosters, slot });
     }
 
     pub fn on_disconnected(&mut self, now: Time) {
@@ -137,6 +140,18 @@ impl Upstream {
         if let Some(it) = &mut self.connection {
             it.rosters = bytes;
         }
+    }
+
+    pub fn on_slot(&mut self, slot: Slot) {
+        if let Some(it) = &mut self.connection {
+            it.slot = slot;
+        }
+    }
+
+    /// Its slot at least, once it has answered on this connection.
+    pub fn slot(&self) -> Option<Slot> {
+        let has_answered = |it: &&Connection| it.session.link.rtt().is_some();
+        self.connection.as_ref().filter(has_answered).map(|it| it.slot)
     }
 
     pub fn rosters(&self) -> Option<Bytes> {

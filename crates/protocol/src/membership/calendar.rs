@@ -72,6 +72,11 @@ impl Calendar {
         self.before(slot, self.kept())
     }
 
+    /// The last slot in which nothing has expired that is promised during `slot`.
+    pub fn last_to_keep(&self, slot: Slot) -> Slot {
+        *self.until(slot, SPARE_HEIGHTS).end()
+    }
+
     /// The first slot that is younger than the retention, during `slot`. Clients hear that earlier ones
     /// have expired, though the spare heights may yet give them the block.
     pub(crate) fn oldest_for_clients(&self, slot: Slot) -> Slot {

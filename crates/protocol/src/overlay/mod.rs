@@ -82,6 +82,13 @@ impl Overlays {
         overlay.expect("every epoch in use has an overlay")
     }
 
+    /// Whether a peer is a contact in this epoch or a later one, and so did not merely dial in. A node
+    /// outside the roster has only those to go by.
+    pub fn is_chosen(&self, peer: PeerId, from: &Epoch) -> bool {
+        let mut overlays = self.overlays.iter().filter(|o| o.first_slot() >= from.first_slot());
+        self.of(from).contacts.my_lane().is_none() || overlays.any(|o| o.contacts.contains(peer))
+    }
+
     /// The overlay of the epoch that a peer or a signal names, if it is known.
     fn named(&mut self, first_slot: Slot) -> Option<&mut Overlay> {
         self.overlays.iter_mut().find(|overlay| overlay.first_slot() == first_slot)

@@ -43,6 +43,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 const SEARCH: Duration = Duration::from_secs(2);
 const SEARCH_REST: Duration = Duration::from_secs(5);
 const SEARCH_GAP: Duration = Duration::from_millis(250);
+/// Followers are told of this node's slot no more often than this.
+const SLOT_GAP: Duration = Duration::from_millis(1500);
 /// Followers send no pieces.
 const NO_INTAKE: Intake = Intake { grant: 0.0, own_queue: Duration::ZERO };
 
@@ -155,6 +157,8 @@ pub(crate) struct Serving {
     may_read_at: Time,
     /// The searches that began lately. Each seat has few, since it must wait for its next.
     searches: Vec<(Root, Time)>,
+    /// The height that followers were last told of, and when they may be told of another.
+    told_height: (u64, Time),
 }
 
 /// What followers say.
@@ -187,6 +191,15 @@ impl Serving {
             is_starved: true,
             is_clogged: false,
         });
+    }
+
+    /// Whether followers should be told now that this node is at `height`.
+    pub fn is_slot_news(&mut self, now: Time, height: u64) -> bool {
+        let is_news = height != self.told_height.0 && now >= self.told_height.1;
+        if is_news {
+            self.told_height = (height, now + SLOT_GAP);
+        }
+        is_news
     }
 
     pub fn on_disconnected(&mut self, id: FollowerId) {

@@ -15,7 +15,7 @@ use crate::serving::Source;
 use crate::transfers::{Env, Verified};
 use crate::wire::{Message, Packet};
 use crate::{BlockId, FollowerId, Header, Input, Offence, Output, PeerId, Purpose};
-use crate::{Time, UpstreamStatus};
+use crate::{Slot, Time, UpstreamStatus};
 
 /// A follower that connects hears of so many live blocks at most, the newest. With the shortest slots
 /// there are 61, and with rounds there could be more than its link's queue holds.
@@ -38,6 +38,7 @@ impl Swarm {
             Input::Connected { packet_bytes, .. } => {
                 self.serving.on_connected(self.cx.now, id, packet_bytes);
                 self.serving.send(id, self.agreement.message());
+                self.serving.send(id, self.word_on_slot());
                 let live = self.catalog.in_slots(self.peers.members.live_slots());
                 let live = live.filter(|record| record.is_for_all()).map(|r| r.header.id());
                 let newest = Vec::from_iter(live.rev().take(MAX_GREETING));
@@ -172,7 +173,15 @@ impl Swarm {
         }
     }
 
+    /// What tells a follower whether it is behind.
+    fn word_on_slot(&self) -> Message {
+        Message::Synced { slot: self.slot(), has_blocks: self.catalog.iter().next().is_some() }
+    }
+
     pub(super) fn tend_followers(&mut self) {
+        if self.serving.is_slot_news(self.cx.now, self.calendar().height(self.slot())) {
+            self.serving.send_to_all(self.word_on_slot());
+        }
         for id in self.serving.tend(&mut self.cx, |id| self.catalog.unexpired(id).is_some()) {
             self.egress.on_link_down(id.connection());
         }
@@ -192,8 +201,12 @@ impl Swarm {
         self.peers.capacity.guess(Some(rate), None);
     }
 
-    pub(crate) fn compare_rosters(&mut self, words: impl Iterator<Item = Bytes>) {
-        self.agreement.on_upstreams(words);
+    /// Takes what the upstreams say of their sets and slots. One honest one is enough, so the earliest
+    /// slot counts.
+    pub(crate) fn compare(&mut self, rosters: impl Iterator<Item = Bytes>, slot: Option<Slot>) {
+        self.agreement.on_upstreams(rosters);
+        self.upstream_slot = slot.or(self.upstream_slot);
+        self.review_step();
     }
 
     pub(crate) fn upstreams_mut(&mut self) -> &mut [UpstreamStatus] {

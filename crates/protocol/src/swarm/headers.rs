@@ -17,6 +17,13 @@ impl Swarm {
         if let Some(record) = self.catalog.get(header.id()).filter(|_| judged.is_ok() && may_flow) {
             self.transfers.on_header(&mut self.cx, record, &self.catalog, env!(self));
         }
+        if judged != Err(Refusal::Forged)
+            && self.catalog.get(header.id()).is_none_or(|record| record.header != header)
+            && self.catalog.with_root(header.id().root).any(|record| record.is_stand_in)
+        {
+            let members = &self.peers.members;
+            self.answers.set_aside(self.cx.now, (header, false), &self.config.chain, members);
+        }
         judged
     }
 
@@ -58,6 +65,7 @@ impl Swarm {
         {
             return Err(refusal);
         }
+        self.answers.set_aside(self.cx.now, (header, true), &self.config.chain, members);
         let own = Catalog::sign_stand_in(header.commitment, &self.config, members);
         self.catalog.add_stand_in(self.cx.now, own);
         self.cx.raise(Signal::Admitted(own.id()));
@@ -108,8 +116,8 @@ impl Swarm {
         let is_pending = own == Err(Refusal::Early) && id.slot >= self.peers.members.slot();
         let pending = (is_pending && judged.is_ok())
             .then(|| (label.clone(), self.announcements.held_since(peer, theirs, &label)));
-        if !label.is_items() {
-            self.sync.on_announce(peer, id.slot, &self.peers);
+        if !label.is_items() && self.sync.on_announce(peer, id.slot, &self.peers) {
+            self.review_step();
         }
         let cx = &mut self.cx;
         let was = self.announcements.meaning(peer, theirs);

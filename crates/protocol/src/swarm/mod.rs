@@ -16,7 +16,9 @@ use tracing::debug;
 use crate::agreement::Agreement;
 use crate::ahead::Ahead;
 use crate::capacity::{Capacity, Contact, View};
-use crate::catalog::{Announcements, Catalog, Deletion, Outcome, Retention, Sync};
+use crate::catalog::{
+    Announcements, Answers, Catalog, Deletion, Evidence, Outcome, Retention, Sync,
+};
 use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::dispersal::Dispersal;
@@ -54,6 +56,8 @@ pub struct Swarm {
     catalog: Catalog,
     announcements: Announcements,
     sync: Sync,
+    answers: Answers,
+    evidence: Evidence,
     agreement: Agreement,
     retention: Retention,
     transfers: Transfers,
@@ -69,6 +73,8 @@ pub struct Swarm {
     serving: Serving,
     /// What a follower's engine has said of its upstreams. A validator has none.
     upstreams: Vec<UpstreamStatus>,
+    /// The earliest slot that those said they were in, when it was last in touch with any.
+    upstream_slot: Option<Slot>,
     reminder: Reminder,
     tick_at: Time,
     housekeeping_at: Time,
@@ -215,7 +221,9 @@ impl Swarm {
             overlays: Overlays::new(&config),
             catalog: Catalog::new(&config),
             announcements: Announcements::default(),
-            sync: Sync::new(now),
+            sync: Sync::new(now, slot, &config),
+            answers: Answers::default(),
+            evidence: Evidence::default(),
             agreement: Agreement::new(&config, &peers.members),
             retention: Retention::new(now, slot, &config),
             transfers: Transfers::new(&config),
@@ -231,6 +239,7 @@ impl Swarm {
                 .with_ceiling(config.max_up),
             serving: Serving::default(),
             upstreams: Vec::new(),
+            upstream_slot: None,
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,
             housekeeping_at: now,
@@ -269,6 +278,8 @@ impl Swarm {
         self.retention.on_slot(now, heights);
         self.delete_old();
         self.transfers.on_slot(now, env!(self));
+        self.sync.on_slot(slot);
+        self.review_step();
         self.on_schedule_changed();
     }
 
@@ -291,6 +302,7 @@ impl Swarm {
         self.announcements.prune(&aliases);
         self.egress.prune(&aliases);
         self.egress.prune_items(oldest);
+        self.answers.prune(first_kept, &self.peers.members);
         let Peers { links, members, .. } = &mut self.peers;
         for peer in links.linked().to_vec().into_iter().filter(|&peer| !members.admits(peer)) {
             debug!(?peer, "closing the link to a validator whose last epoch has expired");
@@ -413,6 +425,17 @@ impl Swarm {
         }
     }
 
+    /// Works out again whether this node is in step with its peers, in its slot and its validator set.
+    fn review_step(&mut self) {
+        if !self.is_follower() {
+            self.agreement.refresh(&self.peers);
+            self.sync.compare_rosters(|peer| self.agreement.differs(peer));
+            self.sync.review(self.cx.now, &self.catalog, &self.peers);
+        }
+        let is_out_of_step = self.is_behind() || self.is_outvoted();
+        self.peers.members.set_out_of_step(is_out_of_step);
+    }
+
     fn review_restart(&mut self) {
         self.egress.set_may_have_published(
             self.cx.now,
@@ -520,10 +543,13 @@ impl Swarm {
             members.is_active(epoch).then_some(turn)
         };
         self.overlays.tend(&mut self.cx, turn, self.transfers.takers(), &self.peers.for_overlay());
-        self.sync.tend(&mut self.cx, &self.catalog, &self.peers);
         if self.agreement.tend(&mut self.cx, &self.peers) {
             self.serving.send_to_all(self.agreement.message());
         }
+        self.review_step();
+        let is_chosen = |peer| self.overlays.is_chosen(peer, self.peers.members.current_epoch());
+        self.sync.tend(&mut self.cx, is_chosen, &self.catalog, &self.peers);
+        self.evidence.tend(&mut self.cx, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
         self.watchers.tend(&mut self.cx, |root| {
             let record = self.transfers.source(root, &self.catalog)?;
@@ -609,6 +635,7 @@ impl Swarm {
         self.catalog.check_invariants();
         self.announcements.check_invariants(is_linked);
         self.sync.check_invariants(&self.peers);
+        self.answers.check_invariants(&self.peers);
         self.transfers.check_invariants(&self.catalog, env!(self));
         self.custody.check_invariants(|id| self.catalog.get(id).is_some());
         self.agreement.check_invariants(is_linked);

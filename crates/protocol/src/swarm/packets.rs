@@ -7,7 +7,7 @@ use tracing::debug;
 use super::{Swarm, TICK};
 use crate::agreement::ROSTERS;
 use crate::blob::Label;
-use crate::catalog::{Meaning, Sync};
+use crate::catalog::Meaning;
 use crate::recovery::{Watchers, servable};
 use crate::signal::{Demand, Signal};
 use crate::transfers::Env;
@@ -195,7 +195,7 @@ impl Swarm {
                 }
             }
             Message::Sync { first, known, own } => {
-                Sync::answer(cx, peer, (first, &known, own), &self.catalog, peers)
+                self.answers.on_sync(cx, peer, (first, &known, own), &self.catalog, peers)
             }
             Message::Headers(headers) => self.one_by_one(peer, headers, |swarm, header| {
                 swarm.on_header(peer, header);
@@ -204,9 +204,10 @@ impl Swarm {
                 }
             }),
             Message::Synced { slot, has_blocks } => {
-                let contacts = self.overlays.of(peers.members.current_epoch()).contacts();
-                let is_chosen = contacts.contains(peer) || contacts.my_lane().is_none();
-                self.sync.on_synced(cx.now, peer, is_chosen.then_some(slot), has_blocks, peers)
+                let from = (peer, self.overlays.is_chosen(peer, peers.members.current_epoch()));
+                if self.sync.on_synced(cx.now, from, (slot, has_blocks), &peers.members) {
+                    self.review_step();
+                }
             }
             Message::WantReceipts { block, lane } => {
                 let is_free = peers.members.live_slots().contains(&block.slot)

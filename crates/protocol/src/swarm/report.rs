@@ -3,13 +3,13 @@
 use swell_codec::{Commitment, Layout, Root};
 
 use super::Swarm;
-use crate::catalog::{Catalog, Outcome, Record};
+use crate::catalog::{Catalog, Outcome, Record, Sync};
 use crate::explain::Explanation;
+use crate::{Absence, NextEpoch, Supplying};
 use crate::{
     AheadError, BlockId, Calendar, PeerStatus, ProposerError, PublicKey, PublishError, Slot, Status,
 };
 use crate::{BYTES_PER_MBIT, BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId};
-use crate::{NextEpoch, Supplying};
 
 /// A status lists the newest blocks, so many at most. It is made on the network thread.
 const LISTED_BLOCKS: usize = 512;
@@ -56,13 +56,48 @@ impl Swarm {
     }
 
     /// Whether a root's block is known to be past retention: its `slot` is that old for this node or
-    /// for most of its peers, or if that is not given, this node had it that long ago. Some peer may
+    /// for an honest peer, or if that is not given, this node had it that long ago. Some peer may
     /// yet have it, and a fetch may be under way.
     pub fn has_expired(&self, root: Root, slot: Option<Slot>) -> bool {
+        self.has_expired_by(self.slot(), root, slot)
+    }
+
+    fn has_expired_by(&self, reached: Slot, root: Root, slot: Option<Slot>) -> bool {
         let members = &self.peers.members;
-        let oldest = members.calendar().oldest_for_clients(members.slot());
+        let oldest = members.calendar().oldest_for_clients(reached);
         let is_past = |slot| slot < oldest || self.sync.has_expired(slot, members);
         slot.map_or_else(|| self.catalog.has_expired(root, oldest), is_past)
+    }
+
+    /// What to tell a client that has waited for a block in vain. `slot` is the block's if that is
+    /// known, and the chain has certainly `reached` a slot of which the current one may be a guess.
+    pub fn absence(&self, root: Root, slot: Option<Slot>, reached: Slot) -> Absence {
+        let is_past_for_peers = |slot| self.sync.has_expired(slot, &self.peers.members);
+        if !self.is_caught_up() && !slot.is_some_and(is_past_for_peers) {
+            Absence::CatchingUp
+        } else if self.has_expired_by(reached.min(self.slot()), root, slot) {
+            Absence::Expired
+        } else {
+            Absence::Missing
+        }
+    }
+
+    /// Whether its word that a block is missing counts for anything: it has heard from its peers since
+    /// it started, and is neither behind them nor outvoted.
+    pub fn is_caught_up(&self) -> bool {
+        let members = &self.peers.members;
+        let has_heard = match self.is_follower() {
+            true => self.upstream_slot.is_some(),
+            false => self.sync.has_heard_enough(members),
+        };
+        has_heard && !members.is_out_of_step()
+    }
+
+    /// Whether validators with over a third of the stake are beyond its live slots, or all the
+    /// upstreams that it is in touch with.
+    pub fn is_behind(&self) -> bool {
+        let last_live = *self.peers.members.live_slots().end();
+        self.sync.is_behind(&self.peers) || self.upstream_slot.is_some_and(|slot| slot > last_live)
     }
 
     /// The header under which the driver may save a block that the chain hands over. There is none if
@@ -118,20 +153,20 @@ impl Swarm {
         bytes: u64,
         root: Option<Root>,
     ) -> Result<(), PublishError> {
-        let max = self.config.max_block_bytes;
-        let other = self
-            .catalog
-            .signed_here(slot)
-            .filter(|&signed| root.is_some_and(|root| root != signed));
+        let (max, members) = (self.config.max_block_bytes, &self.peers.members);
+        let signed = self.catalog.signed_here(slot);
+        let other = signed.filter(|&signed| root.is_some_and(|root| root != signed));
         if bytes > max {
             Err(PublishError::TooLarge { bytes, max })
         } else if !self.is_proposer(slot) {
             Err(PublishError::OutOfTurn(slot))
         } else if let Some(other) = other {
             Err(PublishError::AlreadySigned(slot, other))
-        } else if !self.peers.members.is_time_for(slot) && !self.may_publish_again(slot) {
+        } else if (!members.is_time_for(slot) && !self.may_publish_again(slot))
+            || Sync::is_buried(slot, &self.catalog, members)
+        {
             Err(PublishError::WrongTime { slot, current: self.slot() })
-        } else if !self.sync.is_synced() {
+        } else if members.is_out_of_step() || !self.sync.may_sign(slot, signed.is_some(), members) {
             Err(PublishError::CatchingUp)
         } else {
             Ok(())
@@ -186,7 +221,7 @@ impl Swarm {
     pub fn is_ready(&self) -> bool {
         if self.is_follower() {
             let is_in_touch = self.upstreams.iter().any(|it| it.rtt_ms.is_some());
-            return is_in_touch && !self.is_outvoted() && !self.is_disk_slow();
+            return is_in_touch && self.is_caught_up() && !self.is_disk_slow();
         }
         let links = &self.peers.links;
         let epoch = self.peers.members.current_epoch();
@@ -195,12 +230,7 @@ impl Swarm {
         let supplied = 1 + providers.filter(|&peer| links.is_live(peer)).count();
         // With a lane or two, its own is half of them even if it is cut off.
         let is_in_touch = links.live().next().is_some() || epoch.roster().validators().len() == 1;
-        self.sync.is_synced()
-            && !self.sync.is_behind(&self.peers)
-            && is_in_touch
-            && 2 * supplied >= lanes
-            && !self.is_outvoted()
-            && !self.is_disk_slow()
+        self.is_caught_up() && is_in_touch && 2 * supplied >= lanes && !self.is_disk_slow()
     }
 
     /// Whether so many validators go by another validator set that some of them must be honest.

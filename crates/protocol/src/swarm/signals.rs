@@ -95,6 +95,9 @@ impl Swarm {
                 self.announce_to_followers(block);
                 self.wake();
             }
+            Signal::Equivocation(pair) => {
+                self.evidence.on_found(cx, *pair, self.egress.is_capped(), &self.peers)
+            }
             Signal::Gathered(block, first_chunk_at) => {
                 self.catalog.on_gathered(now, block, first_chunk_at)
             }
@@ -151,6 +154,7 @@ impl Swarm {
         self.overlays.on_link_down(peer);
         self.announcements.on_link_down(peer);
         self.sync.on_link_down(peer);
+        self.answers.on_link_down(peer);
         self.agreement.on_link_down(peer);
         self.transfers.on_link_down(&mut self.cx, peer);
         self.dispersal.on_link_down(peer);

@@ -17,6 +17,7 @@ mod network;
 mod own_blobs;
 mod publishing;
 mod rates;
+mod readiness;
 mod relaying;
 mod roots;
 mod rosters;

@@ -1,4 +1,6 @@
+use super::answers::{MAX_LAST, MAX_OTHERS};
 use super::*;
+use crate::Header;
 use crate::fixture::*;
 
 struct Rig {
@@ -8,7 +10,7 @@ struct Rig {
 
 impl Rig {
     fn new(size: u32) -> Self {
-        Self { world: World::linked(size), sync: Sync::new(START) }
+        Self { world: World::linked(size), sync: Sync::new(START, SLOT, &config(ME)) }
     }
 
     fn synced() -> Self {
@@ -16,13 +18,14 @@ impl Rig {
         for peer in rig.ask() {
             rig.hear(peer, SLOT, true);
         }
-        assert!(rig.sync.is_synced());
+        assert!(rig.sync.is_synced);
         rig
     }
 
     fn tend(&mut self) -> Vec<(PeerId, Message)> {
         let World { cx, catalog, peers, .. } = &mut self.world;
-        self.sync.tend(cx, catalog, peers);
+        self.sync.review(cx.now, catalog, peers);
+        self.sync.tend(cx, |_| false, catalog, peers);
         self.sync.check_invariants(peers);
         self.world.sent()
     }
@@ -32,7 +35,9 @@ impl Rig {
     }
 
     fn hear(&mut self, peer: PeerId, slot: Slot, has_blocks: bool) {
-        self.sync.on_synced(self.world.now(), peer, Some(slot), has_blocks, &self.world.peers);
+        let World { cx, catalog, peers, .. } = &self.world;
+        self.sync.on_synced(cx.now, (peer, true), (slot, has_blocks), &peers.members);
+        self.sync.review(cx.now, catalog, peers);
     }
 }
 
@@ -45,14 +50,14 @@ fn a_starting_node_asks_for_its_own_headers_and_is_cleared_by_a_few_informed_pee
         rig.hear(volunteer, SLOT, true);
     }
     for (answers, &peer) in asked.iter().enumerate() {
-        assert!(!rig.sync.is_synced());
+        assert!(!rig.sync.is_synced);
         let further = rig.ask();
         assert_eq!(further.len(), INFORMED_ANSWERS - answers);
         assert!(further.iter().all(|peer| !asked.contains(peer)));
         rig.hear(peer, SLOT, true);
         rig.hear(peer, SLOT, true);
     }
-    assert!(rig.sync.is_synced());
+    assert!(rig.sync.is_synced);
 }
 
 #[test]
@@ -65,10 +70,10 @@ fn peers_that_know_of_no_block_clear_a_node_only_if_they_are_many_or_all() {
         let further = rig.ask();
         assert_eq!(further.len(), needed - INFORMED_ANSWERS);
         for peer in further {
-            assert!(!rig.sync.is_synced());
+            assert!(!rig.sync.is_synced);
             rig.hear(peer, SLOT, false);
         }
-        assert!(rig.sync.is_synced());
+        assert!(rig.sync.is_synced);
     }
 }
 
@@ -78,15 +83,15 @@ fn after_a_while_one_answer_will_do_but_never_none() {
     let peer = rig.ask()[0];
     rig.world.wait(PATIENCE);
     rig.hear(peer, SLOT, true);
-    assert!(!rig.sync.is_synced());
+    assert!(!rig.sync.is_synced);
     rig.world.wait(NANO);
     rig.tend();
-    assert!(rig.sync.is_synced());
+    assert!(rig.sync.is_synced);
 
     let mut rig = Rig::new(2);
     rig.world.wait(PATIENCE * 100);
     assert_eq!([rig.ask(), rig.ask()], [vec![PeerId(1)], vec![]]);
-    assert!(!rig.sync.is_synced());
+    assert!(!rig.sync.is_synced);
     rig.sync.on_link_down(PeerId(1));
     assert_eq!(rig.ask(), [PeerId(1)], "the question went with the old connection");
 }
@@ -98,11 +103,11 @@ fn while_no_peer_knows_of_a_block_it_waits_for_as_long_as_answers_come() {
         rig.world.wait(PATIENCE);
         rig.tend();
         rig.hear(peer, SLOT, false);
-        assert!(!rig.sync.is_synced());
+        assert!(!rig.sync.is_synced);
     }
     rig.world.wait(PATIENCE + NANO);
     rig.tend();
-    assert!(rig.sync.is_synced());
+    assert!(rig.sync.is_synced);
 }
 
 #[test]
@@ -122,19 +127,19 @@ fn a_synced_node_tells_one_peer_now_and_then_which_slots_it_has_if_no_block_flow
 }
 
 #[test]
-fn a_node_is_behind_only_if_over_three_quarters_of_the_last_peers_are_beyond_its_live_slots() {
+fn a_node_is_behind_only_if_over_a_third_of_the_stake_is_beyond_its_live_slots() {
     let mut rig = Rig::synced();
     let last_live = *rig.world.peers.members.live_slots().end();
     let mut hear = |peer: usize, slot| {
-        rig.sync.asked.insert(PeerId(peer as u32));
+        rig.sync.asked.insert(PeerId(peer as u32), false);
         rig.hear(PeerId(peer as u32), slot, true);
         rig.sync.is_behind(&rig.world.peers)
     };
-    assert!(!(1..30).any(|peer| hear(peer, last_live)));
+    assert!(!(1..40).any(|peer| hear(peer, last_live)));
     assert!(!(1..30).any(|_| hear(1, Slot::MAX)), "one peer counts once");
     let needed = (1..30).find(|&peer| hear(peer, last_live + 1));
-    assert_eq!(needed, Some(SLOT_SAMPLE * 3 / 4 + 1));
-    assert!(!Sync::new(START).is_behind(&rig.world.peers));
+    assert_eq!(needed, Some(40 / 3 + 1));
+    assert!(!Sync::new(START, SLOT, &config(ME)).is_behind(&rig.world.peers));
 }
 
 #[test]
@@ -147,7 +152,7 @@ fn a_node_may_have_published_until_a_header_has_had_time_to_come_back() {
     let synced = Rig::synced().sync;
     assert!(may_have(&synced, MY_SLOT, true, HEADER_TIME - NANO));
     assert!(!may_have(&synced, MY_SLOT, true, HEADER_TIME));
-    let unsynced = Sync::new(START);
+    let unsynced = Sync::new(START, SLOT, &config(ME));
     assert!(may_have(&unsynced, MY_SLOT, true, HEADER_TIME));
     assert!(!may_have(&unsynced, SLOT, true, HEADER_TIME));
     assert!(may_have(&unsynced, SLOT, false, HEADER_TIME), "the chain may not have told the slot");
@@ -159,9 +164,9 @@ fn a_node_has_not_published_if_its_first_few_peers_know_of_no_block_at_all() {
     rig.world.config.slots_follow_clock = false;
     let mut may_have_after = |has_blocks| {
         let peer = PeerId(1 + rig.sync.answered.len() as u32);
-        rig.sync.asked.insert(peer);
+        rig.sync.asked.insert(peer, true);
         rig.hear(peer, SLOT, has_blocks);
-        assert!(!rig.sync.is_synced(), "it still may not sign");
+        assert!(!rig.sync.is_synced, "it still may not sign");
         let World { config, peers, .. } = &rig.world;
         rig.sync.may_have_published(START + HEADER_TIME, ms(6000), config, peers)
     };
@@ -175,7 +180,13 @@ fn an_answer_has_the_slots_that_the_peer_lacks_and_if_asked_all_that_it_signed()
     let mut world = World::new(4);
     let peer = PeerId(2);
     let answer = |world: &mut World, first, own| {
-        Sync::answer(&mut world.cx, peer, (first, &set(0..2), own), &world.catalog, &world.peers);
+        Answers::default().on_sync(
+            &mut world.cx,
+            peer,
+            (first, &set(0..2), own),
+            &world.catalog,
+            &world.peers,
+        );
         let mut sent = world.sent();
         let Some((_, Message::Synced { slot: SLOT, has_blocks })) = sent.pop() else { panic!() };
         let batches = pick!(sent, (_, Message::Headers(batch)) => batch.clone());
@@ -192,16 +203,23 @@ fn an_answer_has_the_slots_that_the_peer_lacks_and_if_asked_all_that_it_signed()
 }
 
 #[test]
-fn a_header_from_beyond_the_live_slots_counts_as_its_senders_slot_and_hurries_the_next_question() {
-    let mut rig = Rig::synced();
+fn a_header_from_beyond_the_live_slots_shows_its_senders_least_slot_and_hurries_the_next_question()
+{
+    let mut rig = Rig::new(7);
+    let peers = rig.ask();
+    peers.iter().for_each(|&peer| rig.hear(peer, SLOT, true));
     let last_live = *rig.world.peers.members.live_slots().end();
-    let peers: Vec<_> = rig.sync.peer_slots.iter().map(|&(peer, _)| peer).collect();
+    let leeway = rig.world.peers.members.leeway();
     rig.sync.on_announce(peers[0], last_live, &rig.world.peers);
     rig.world.wait(SYNC_GAP / 2);
     assert_eq!(rig.ask(), []);
-    for peer in peers {
-        assert!(!rig.sync.is_behind(&rig.world.peers));
-        rig.sync.on_announce(peer, last_live + 1, &rig.world.peers);
+    // An honest peer relays a block that is early by the leeway.
+    for slot in [last_live + leeway, last_live + leeway + 1] {
+        for &peer in &peers {
+            assert!(!rig.sync.is_behind(&rig.world.peers));
+            rig.sync.on_announce(peer, slot, &rig.world.peers);
+            rig.sync.review(rig.world.now(), &rig.world.catalog, &rig.world.peers);
+        }
     }
     assert!(rig.sync.is_behind(&rig.world.peers));
     assert_eq!(rig.ask().len(), 1);
@@ -214,7 +232,7 @@ fn with_long_retention() -> Rig {
     let config = Config { slot_duration: ms(100), ..config(ME) };
     let mut world = World::with(config, epoch(validators(0..2)), 9000);
     world.link([PROPOSER]);
-    let mut rig = Rig { world, sync: Sync::new(START) };
+    let mut rig = Rig { sync: Sync::new(START, 9000, &world.config), world };
     rig.ask();
     rig.hear(PROPOSER, 9000, true);
     rig
@@ -240,7 +258,13 @@ fn an_answer_has_one_part_and_the_last_of_the_askers_own_headers_however_many_ar
     for slot in 8000..9000 {
         catalog.restore(START, header_by(PROPOSER, slot, 9, 0), &peers.members);
     }
-    Sync::answer(&mut cx, PROPOSER, (8001, &set(1..SPAN as u32), true), &catalog, &peers);
+    Answers::default().on_sync(
+        &mut cx,
+        PROPOSER,
+        (8001, &set(1..SPAN as u32), true),
+        &catalog,
+        &peers,
+    );
     let mut slots = Vec::new();
     while let Some(signal) = cx.next_signal() {
         if let crate::signal::Signal::Send(_, Message::Headers(headers)) = signal {
@@ -264,4 +288,42 @@ fn only_heights_whose_last_named_round_has_no_header_are_asked_for() {
     }
     let known = known_from(0, &world.catalog, &world.peers.members);
     assert_eq!(Vec::from_iter(set(0..SPAN as u32).difference(&known).iter()), [1, 3]);
+}
+
+/// The slots of the headers that one answer has.
+fn answered(world: &mut World, first: Slot, known: &IndexSet) -> Vec<Slot> {
+    let World { cx, catalog, peers, .. } = world;
+    Answers::default().on_sync(cx, PeerId(2), (first, known, false), catalog, peers);
+    let batches = pick!(world.sent(), (_, Message::Headers(batch)) => batch.clone());
+    batches.concat().iter().map(|header: &Header| header.slot).collect()
+}
+
+#[test]
+fn an_answer_is_short_however_many_rounds_there_were_and_the_rest_come_in_later_ones() {
+    let config = Config { rounds_per_height: 1000.try_into().unwrap(), ..config(ME) };
+    let mut world = World::with(config, epoch(validators(0..4)), 5000);
+    let rounds = Vec::from_iter((3000..3100).chain(5000..5100));
+    for &slot in &rounds {
+        world.know(header(slot));
+    }
+    let mut all = BTreeSet::new();
+    for _ in 0..200 {
+        let slots = answered(&mut world, 0, &IndexSet::EMPTY);
+        assert!(slots.len() == 2 + MAX_OTHERS && slots.contains(&3099) && slots.contains(&5099));
+        all.extend(slots);
+    }
+    assert_eq!(Vec::from_iter(all), rounds);
+    let from_a_round = answered(&mut world, 3040, &set(1..SPAN as u32));
+    assert_eq!(from_a_round, sorted((3040..3040 + MAX_OTHERS as Slot).chain([3099])));
+}
+
+#[test]
+fn an_answer_has_the_newest_of_many_heights() {
+    let mut world = with_long_retention().world;
+    for slot in 8000..8000 + SPAN {
+        world.know(header(slot));
+    }
+    let slots = answered(&mut world, 8000, &IndexSet::EMPTY);
+    assert!(slots.len() <= MAX_LAST + MAX_OTHERS);
+    assert!(slots.ends_with(&sorted(8000 + SPAN - MAX_LAST as Slot..8000 + SPAN)));
 }

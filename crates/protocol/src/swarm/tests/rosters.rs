@@ -13,7 +13,7 @@ fn said(seen: &Seen, peer: PeerId) -> Option<Message> {
     seen.messages(peer).into_iter().rfind(|m| matches!(m, Message::Optional(ROSTERS, _)))
 }
 
-fn word_of(mut node: Scripted) -> Message {
+pub fn word_of(mut node: Scripted) -> Message {
     node.run(ms(300));
     said(&node.during(ms(50), |node| node.connect(PROPOSER)), PROPOSER).unwrap()
 }

@@ -1,0 +1,69 @@
+//! What a client is told by a node that is new, or behind.
+
+use std::time::Duration;
+
+use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready};
+use swell_node::{Builder, Node, Outcome, Root, Upstream};
+
+const MOMENT: Duration = Duration::from_millis(100);
+const NOTHING: Root = Root::from_bytes([7; 32]);
+
+async fn says_ask_again(node: &Node) -> bool {
+    node.get(NOTHING, MOMENT).await.is_err_and(|error| error.to_string().contains("caught up"))
+}
+
+async fn says_missing(node: &Node) -> bool {
+    node.get(NOTHING, MOMENT).await.is_ok_and(|outcome| outcome == Outcome::Missing)
+}
+
+#[tokio::test]
+async fn a_node_calls_nothing_missing_until_it_has_heard_from_its_peers() {
+    let cluster = Cluster::new(4);
+    let first = cluster.builder(0).start().unwrap();
+    assert!(first.get(NOTHING, MOMENT).await.is_err_and(|error| error.is_transient()));
+    eventually(async || says_ask_again(&first).await).await;
+    let _others = [1, 2, 3].map(|index| cluster.builder(index).start().unwrap());
+    eventually(async || says_missing(&first).await).await;
+}
+
+#[tokio::test]
+async fn nor_does_a_validator_or_a_follower_that_is_behind_even_if_another_is_too() {
+    let cluster = Cluster::new(5);
+    let validators = &cluster.validators[..4];
+    let start = |index| cluster.builder_for(index, validators).other_followers(1).start().unwrap();
+    let mut nodes = Vec::from_iter((0..4).map(start));
+    let upstream: Upstream = key(0).public().to_string().parse().unwrap();
+    nodes.push(cluster.builder_for(4, validators).follow([upstream]).start().unwrap());
+    ready(&nodes).await;
+    advance(&nodes[..2], 500).await;
+    for node in &nodes[2..] {
+        eventually(async || says_ask_again(node).await).await;
+        assert!(!node.status().await.unwrap().swarm.ready);
+    }
+    advance(&nodes[2..], 500).await;
+    ready(&nodes).await;
+    for node in &nodes {
+        eventually(async || says_missing(node).await).await;
+    }
+}
+
+#[tokio::test]
+async fn a_block_that_came_early_hides_no_retained_one_after_a_restart() {
+    let cluster = Cluster::new(1);
+    let short = |of: Builder| of.slot_duration(Duration::from_millis(100)).retained_slots(100);
+    let node = short(cluster.builder(0)).start().unwrap();
+    let mut roots = Vec::new();
+    for (now, slot) in [(20, 20), (100, 128)] {
+        node.advance_slot(now).await.unwrap();
+        let root = node.publish(slot, block(slot as u8, 1000)).await.unwrap().root();
+        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        roots.push(root);
+    }
+    node.shutdown().await;
+    let node = short(cluster.builder(0)).start().unwrap();
+    ready(std::slice::from_ref(&node)).await;
+    let told = node.get_of_slot(NOTHING, 1, MOMENT * 10).await.unwrap();
+    assert_eq!(told, Outcome::Missing, "slot 1 is retained in slot 100");
+    let outcome = node.get(roots[0], PATIENCE).await.unwrap();
+    assert_eq!(outcome, Outcome::Available(block(20, 1000)));
+}

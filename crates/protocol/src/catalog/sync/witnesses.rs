@@ -1,0 +1,145 @@
+//! What peers have said in answer to Sync, and what follows from it when a third of them lie.
+//!
+//! Answers are weighed against the stake of the whole epoch, and never against each other alone. So
+//! liars gain nothing by answering first, last, together or not at all.
+//!
+//! - The node is *behind* once validators with over a third of the stake are beyond its live slots.
+//! - A *witness* is a peer that has said what this node signed, is not beyond its live slots, and goes
+//!   by its validator set. Any other may have pruned the header that matters, or refused it.
+//! - An epoch is *vouched for* once those who are not witnesses hold a third of its stake at most. The
+//!   signers of a certificate hold more, so one of them has answered. Liars cannot prevent that.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::membership::Membership;
+use crate::peers::Peers;
+use crate::{Epoch, PeerId, Slot, Time};
+
+/// Where links cannot reach two thirds of the stake, so many contacts vouch in their place.
+const ENOUGH_CONTACTS: usize = 24;
+/// A peer that said it was ahead, and has gone, is believed for this long. Its clock may have leapt.
+const MEMORY: Duration = Duration::from_secs(30);
+
+/// A peer's last answer.
+#[derive(Clone, Copy)]
+pub(super) struct Word {
+    pub at: Time,
+    pub slot: Slot,
+    /// The slot in its first answer.
+    pub first_slot: Slot,
+    /// Whether it has ever been asked for this node's own headers.
+    pub has_told_own: bool,
+    /// Whether this node or the deal picked it, so that it did not get itself asked by dialling in.
+    pub is_chosen: bool,
+    /// Whether it goes by another validator set.
+    pub differs: bool,
+}
+
+impl Word {
+    pub fn is_ahead(&self, members: &Membership) -> bool {
+        self.slot > *members.live_slots().end()
+    }
+
+    fn is_against(&self, members: &Membership) -> bool {
+        self.differs || self.is_ahead(members)
+    }
+
+    fn is_witness(&self, members: &Membership) -> bool {
+        self.has_told_own && !self.is_against(members)
+    }
+}
+
+/// Some of an epoch's validators.
+#[derive(Clone, Copy, Default)]
+struct Weight {
+    count: usize,
+    stake: u128,
+}
+
+impl Weight {
+    fn of_others(epoch: &Epoch, members: &Membership) -> Self {
+        let me = members.me().filter(|&me| epoch.validator(me).is_some());
+        Self {
+            count: epoch.roster().validators().len() - usize::from(me.is_some()),
+            stake: epoch.total_stake() - me.map_or(0, |me| u128::from(epoch.stake(me))),
+        }
+    }
+}
+
+/// How many validators of the epoch are not this node.
+pub(super) fn count_others(epoch: &Epoch, members: &Membership) -> usize {
+    Weight::of_others(epoch, members).count
+}
+
+/// It has one word for each validator at most.
+#[derive(Default)]
+pub(super) struct Witnesses {
+    pub words: BTreeMap<PeerId, Word>,
+}
+
+impl Witnesses {
+    fn weigh(&self, epoch: &Epoch, counts: impl Fn(&Word) -> bool) -> Weight {
+        let counted = self.words.iter().filter(|(_, word)| counts(word));
+        let stakes = counted.filter_map(|(&peer, _)| Some(epoch.validator(peer)?.stake));
+        stakes.fold(Weight::default(), |sum, stake| Weight {
+            count: sum.count + 1,
+            stake: sum.stake + u128::from(stake),
+        })
+    }
+
+    /// The latest slot that so many have reached that one of them is honest. Where this node has most
+    /// of the stake itself, two thirds of the others will do, by number and by stake.
+    pub fn proven_slot(&self, members: &Membership) -> Option<Slot> {
+        let epoch = members.current_epoch();
+        let others = Weight::of_others(epoch, members);
+        let claims = (self.words.iter())
+            .filter_map(|(&peer, word)| Some((word.slot, epoch.validator(peer)?.stake)));
+        let mut claims = Vec::from_iter(claims);
+        claims.sort_unstable_by_key(|&(slot, _)| Reverse(slot));
+        let mut stake = 0;
+        (1..).zip(claims).find_map(|(count, (slot, its))| {
+            stake += u128::from(its);
+            let are_most = 3 * count > 2 * others.count && 3 * stake > 2 * others.stake;
+            (3 * stake > epoch.total_stake() || are_most).then_some(slot)
+        })
+    }
+
+    /// Whether the epoch is vouched for. If the chain `is_new`, it has no certificate that rich
+    /// absentees could have signed, and two thirds by number will do too.
+    pub fn vouch(&self, epoch: &Epoch, is_mesh: bool, is_new: bool, members: &Membership) -> bool {
+        let others = Weight::of_others(epoch, members);
+        let heard = self.weigh(epoch, |word| word.is_witness(members));
+        let chosen = self.weigh(epoch, |word| word.is_chosen && word.is_witness(members));
+        let are_few_left = 3 * (others.stake - heard.stake) <= epoch.total_stake()
+            || (is_new && 3 * (others.count - heard.count) <= epoch.roster().validators().len());
+        others.count == 0
+            || (are_few_left && heard.count > 0)
+            || (!is_mesh && chosen.count >= ENOUGH_CONTACTS && !self.contest(epoch, members))
+    }
+
+    /// Whether the contacts that are ahead or go by another set outweigh the witnesses and this node.
+    pub fn contest(&self, epoch: &Epoch, members: &Membership) -> bool {
+        let own = epoch.total_stake() - Weight::of_others(epoch, members).stake;
+        let ayes = self.weigh(epoch, |word| word.is_chosen && !word.is_against(members));
+        let noes = self.weigh(epoch, |word| word.is_chosen && word.is_against(members));
+        noes.stake > ayes.stake + own
+    }
+
+    /// The earliest slot that any of the epoch's witnesses was in when it first answered.
+    pub fn first_slot(&self, epoch: &Epoch, members: &Membership) -> Option<Slot> {
+        let of_epoch = self.words.iter().filter(|(peer, _)| epoch.validator(**peer).is_some());
+        let witnesses = of_epoch.map(|(_, word)| word).filter(|word| word.is_witness(members));
+        witnesses.map(|word| word.first_slot).min()
+    }
+
+    /// Forgets those who are no validators any more, and if the node `can_tell` better, what those
+    /// who have gone said of being ahead.
+    pub fn forget(&mut self, now: Time, can_tell: bool, peers: &Peers) {
+        self.words.retain(|&peer, word| {
+            let is_old = now - word.at > MEMORY && peers.links.get(peer).is_none();
+            peers.members.admits(peer) && !(can_tell && is_old && word.is_ahead(&peers.members))
+        });
+    }
+}

@@ -1,0 +1,299 @@
+//! What a node signs, certifies and says while it is new, behind or outvoted, and what liars can do
+//! about that.
+
+use super::rosters::word_of;
+use super::scripted::{Scripted, Seen};
+use super::*;
+use crate::{Receipt, Roster, Told};
+
+const CATCHING_UP: Result<(), PublishError> = Err(PublishError::CatchingUp);
+const FAR: Slot = MY_SLOT + 500;
+
+fn told() -> Config {
+    Config { slots_follow_clock: false, ..config(ME) }
+}
+
+fn named(size: u32) -> Arc<Epoch> {
+    Arc::new(Epoch::first(0, Roster::new(validators(0..size)).unwrap(), [1; 32], Arc::new(Told)))
+}
+
+/// A node that has just started, with links to these peers.
+fn started(mut node: Scripted, peers: std::ops::Range<u32>) -> Scripted {
+    node.answers_sync = false;
+    peers.for_each(|peer| node.connect(PeerId(peer)));
+    node
+}
+
+fn asked(seen: &Seen) -> Vec<PeerId> {
+    seen.told(|message| matches!(message, Message::Sync { .. }))
+}
+
+/// For so many seconds, each peer that is asked says that it is in this slot, or nothing.
+fn answer(node: &mut Scripted, seconds: u32, slot_of: impl Fn(u32) -> Option<Slot>) {
+    answer_with(node, seconds, true, slot_of)
+}
+
+fn answer_with(
+    node: &mut Scripted,
+    seconds: u32,
+    has_blocks: bool,
+    slot_of: impl Fn(u32) -> Option<Slot>,
+) {
+    for _ in 0..10 * seconds {
+        let seen = node.watch(ms(100));
+        for peer in asked(&seen).into_iter().filter(|peer| !seen.closed().contains(peer)) {
+            if let Some(slot) = slot_of(peer.0) {
+                node.say(peer, Message::Synced { slot, has_blocks });
+            }
+        }
+    }
+}
+
+fn may_sign(node: &Scripted, slot: Slot) -> Result<(), PublishError> {
+    node.swarm().may_publish(slot, 1, Some(root(1)))
+}
+
+fn take_turn(node: &mut Scripted, slot: Slot) -> Result<(), PublishError> {
+    node.handle(Input::Slot(slot));
+    node.handle(Input::Proposer(slot, key(ME).public()));
+    may_sign(node, slot)
+}
+
+fn calls_expired(node: &Scripted, slot: Slot) -> bool {
+    node.swarm().has_expired(root(1), Some(slot))
+}
+
+#[test]
+fn one_peer_cannot_make_a_block_expired() {
+    let mut node = started(Scripted::new(4, MY_SLOT), 1..2);
+    answer(&mut node, 5, |_| Some(FAR));
+    assert!(!calls_expired(&node, MY_SLOT));
+}
+
+#[test]
+fn nor_can_a_header_that_was_old_when_it_came() {
+    let (mut node, old) = (Scripted::ready(4, SLOT), header(SLOT - 101));
+    node.say(PROPOSER, Message::Headers(vec![old]));
+    assert!(node.swarm().commitment(old.id().root).is_some());
+    assert!(!node.swarm().has_expired(old.id().root, None));
+}
+
+#[test]
+fn a_third_that_answers_all_together_takes_no_turn_and_makes_nothing_expired() {
+    let mut node = started(Scripted::new(30, MY_SLOT), 1..30);
+    answer(&mut node, 90, |peer| (peer > 10).then_some(MY_SLOT));
+    (1..=10)
+        .for_each(|liar| node.say(PeerId(liar), Message::Synced { slot: FAR, has_blocks: true }));
+    for _ in 0..20 {
+        assert!(node.swarm().is_ready() && !calls_expired(&node, MY_SLOT));
+        assert_eq!(may_sign(&node, MY_SLOT), Ok(()));
+        answer(&mut node, 1, |peer| Some(if peer > 10 { MY_SLOT } else { FAR }));
+    }
+}
+
+#[test]
+fn a_third_that_is_silent_or_lies_does_not_keep_a_node_from_beginning() {
+    for lie in [None, Some(FAR)] {
+        let mut node = started(Scripted::new(30, MY_SLOT), 1..30);
+        answer(&mut node, 1, |peer| if peer > 10 { Some(MY_SLOT) } else { lie });
+        assert_eq!(may_sign(&node, MY_SLOT), Ok(()));
+    }
+}
+
+#[test]
+fn liars_that_answer_first_do_not_clear_a_node_to_sign() {
+    let mut node = started(Scripted::new(30, MY_SLOT), 1..11);
+    answer(&mut node, 10, |_| Some(MY_SLOT));
+    assert_eq!(may_sign(&node, MY_SLOT), CATCHING_UP);
+}
+
+#[test]
+fn a_node_with_an_old_disk_signs_nothing_until_its_slot_is_its_peers() {
+    // The first peer has an old disk too, or lies.
+    let mut node = started(Scripted::with(told(), epoch(validators(0..4)), MY_SLOT), 1..4);
+    for _ in 0..10 {
+        answer(&mut node, 1, |peer| Some(if peer == 1 { MY_SLOT } else { FAR }));
+        assert!(may_sign(&node, MY_SLOT) == CATCHING_UP && !node.swarm().is_ready());
+    }
+    node.handle(Input::Slot(FAR));
+    assert!(may_sign(&node, FAR) == Ok(()) && node.swarm().is_ready());
+}
+
+#[test]
+fn a_node_that_falls_behind_learns_so_in_a_network_of_any_size_and_when_it_no_longer_is() {
+    for (size, seconds) in [(4, 4), (100, 5), (1000, 20)] {
+        let mut node = Scripted::new(size, MY_SLOT);
+        node.answers_dials = true;
+        let linked = if size < 1000 { 1..size } else { 0..0 };
+        let mut node = started(node, linked);
+        answer(&mut node, 8, |_| Some(MY_SLOT));
+        assert_eq!(may_sign(&node, MY_SLOT), Ok(()), "{size}");
+        answer(&mut node, seconds, |_| Some(FAR));
+        assert!(may_sign(&node, MY_SLOT) == CATCHING_UP && calls_expired(&node, MY_SLOT), "{size}");
+        // It was their clocks that had leapt.
+        answer(&mut node, 2 * seconds, |_| Some(MY_SLOT));
+        assert_eq!(may_sign(&node, MY_SLOT), Ok(()), "{size}");
+    }
+}
+
+#[test]
+fn with_too_few_answers_it_withholds_only_what_it_could_have_signed_before_it_started() {
+    let mut node = started(Scripted::with(config(ME), named(4), MY_SLOT), 1..2);
+    answer(&mut node, 5, |_| Some(MY_SLOT));
+    let turns = [0, 1, 2].map(|later| take_turn(&mut node, MY_SLOT + later));
+    assert_eq!(turns, [CATCHING_UP, CATCHING_UP, Ok(())]);
+
+    // Where the chain tells the slots, it started in the first that is told.
+    let rounds = Config { rounds_per_height: 10.try_into().unwrap(), ..told() };
+    let mut node = started(Scripted::with(rounds, named(4), 0), 1..2);
+    answer(&mut node, 5, |_| Some(503));
+    let turns = [503, 504, 505, 510, 511, 520].map(|slot| take_turn(&mut node, slot));
+    assert_eq!(turns, [CATCHING_UP, CATCHING_UP, Ok(()), CATCHING_UP, Ok(()), Ok(())]);
+}
+
+#[test]
+fn a_chain_that_tells_old_slots_again_does_not_lead_it_past_that() {
+    let mut node = started(Scripted::with(told(), named(4), 0), 1..2);
+    node.handle(Input::Slot(490));
+    answer(&mut node, 5, |_| Some(500));
+    let turns = [495, 500, 501, 502].map(|slot| take_turn(&mut node, slot));
+    assert_eq!(turns, [CATCHING_UP, CATCHING_UP, CATCHING_UP, Ok(())]);
+}
+
+#[test]
+fn a_new_network_begins_with_its_first_slot_though_a_rich_three_in_ten_are_offline() {
+    let mut validators = validators(0..10);
+    validators[7..].iter_mut().for_each(|validator| validator.stake = 5);
+    let mut node = started(Scripted::with(config(ME), epoch(validators), MY_SLOT), 1..7);
+    answer_with(&mut node, 4, false, |_| Some(MY_SLOT));
+    assert!(may_sign(&node, MY_SLOT) == Ok(()) && node.swarm().is_ready());
+}
+
+#[test]
+fn a_node_that_was_alone_in_the_first_set_asks_the_later_one_what_it_signed() {
+    let mut node = Scripted::with(told(), epoch(validators(0..1)), MY_SLOT);
+    node.run(ms(5000));
+    assert_eq!(may_sign(&node, MY_SLOT), Ok(()));
+    node.add_epoch(MY_SLOT - 5, 5, ME);
+    let mut node = started(node, 1..5);
+    assert_eq!(may_sign(&node, MY_SLOT), CATCHING_UP);
+    let seen = node.watch(ms(300));
+    assert_eq!(seen.told(|message| matches!(message, Message::Sync { own: true, .. })).len(), 4);
+}
+
+#[test]
+fn a_stand_in_of_its_own_does_not_hide_what_a_node_has_signed() {
+    let mut node = Scripted::with(told(), named(4), MY_SLOT).settled();
+    let signed = header(MY_SLOT);
+    let stand_in = node.swarm().stand_in(signed.commitment).unwrap();
+    node.handle(Input::Supplied(Box::new(stand_in), IndexSet::EMPTY));
+    node.say(PROPOSER, Message::Headers(vec![signed]));
+    let refusal = PublishError::AlreadySigned(MY_SLOT, signed.id().root);
+    assert_eq!(take_turn(&mut node, MY_SLOT), Err(refusal));
+}
+
+#[test]
+fn it_notes_what_it_has_signed_though_the_peers_checks_are_spent() {
+    let mut node = Scripted::with(told(), named(4), MY_SLOT).settled();
+    let stand_in = |tag| {
+        let commitment = header_by(ME, 0, 9, tag).commitment;
+        Header::stand_in(&told().chain, &key(ME), MY_SLOT - 50, commitment)
+    };
+    for _ in 0..40 {
+        node.say(PROPOSER, Message::Headers(Vec::from_iter((0..7).map(stand_in))));
+        node.run(ms(10));
+    }
+    let signed = header(FAR);
+    node.say(PROPOSER, Message::Headers(Vec::from_iter((0..6).map(stand_in).chain([signed]))));
+    node.run(ms(1000));
+    assert_eq!(take_turn(&mut node, FAR), Err(PublishError::AlreadySigned(FAR, signed.id().root)));
+}
+
+/// The headers with which the node answers the proposer, when that has lost its disk.
+fn reminds_of(node: &mut Scripted) -> Vec<Header> {
+    let sync = Message::Sync { first: 0, known: set(0..256), own: true };
+    let seen = node.during(ms(2000), |node| {
+        node.connect(PROPOSER);
+        node.say(PROPOSER, sync);
+    });
+    pick!(seen.messages(PROPOSER), Message::Headers(batch) => batch.clone()).concat()
+}
+
+#[test]
+fn a_peer_that_has_a_block_under_a_stand_in_still_tells_its_proposer_of_it() {
+    let signed = header(SLOT);
+    let liars = Header::sign(&told().chain, &key(PeerId(2)), SLOT, signed.commitment);
+    for headers in [vec![signed], vec![liars, signed]] {
+        let mut node = Scripted::with(told(), named(4), SLOT).settled();
+        node.handle(Input::Fetch(signed.id().root, node.now + ms(1000)));
+        node.say(PeerId(2), Message::Headers(headers));
+        node.run(ms(2000));
+        assert_eq!(reminds_of(&mut node), [signed]);
+    }
+}
+
+#[test]
+fn a_slot_with_more_signed_after_it_than_peers_tell_is_not_signed() {
+    let rounds = Config { rounds_per_height: 1000.try_into().unwrap(), ..told() };
+    let mut node = Scripted::with(rounds, named(4), 5000).settled();
+    for slot in 5001..=5256 {
+        node.say(PROPOSER, Message::Headers(vec![header_by(ME, slot, 9, 0)]));
+        node.run(ms(10));
+    }
+    assert!(take_turn(&mut node, 5000).is_err());
+    assert_eq!(take_turn(&mut node, 5257), Ok(()));
+}
+
+#[test]
+fn an_outvoted_node_neither_signs_nor_certifies() {
+    let (mut node, block) = (Scripted::ready(4, MY_SLOT), Sample::new(MY_SLOT, 32));
+    node.during(ms(100), |node| node.publish(&block));
+    let is_certified = |seen: Seen| {
+        seen.outputs.iter().any(|output| matches!(output, Output::Event(Event::Dispersed(_))))
+    };
+    let mut other = Scripted::new(4, MY_SLOT);
+    other.add_epoch(MY_SLOT, 4, PROPOSER);
+    let word = word_of(other);
+    (1..4).for_each(|peer| node.say(PeerId(peer), word.clone()));
+    node.run(ms(300));
+    assert_eq!(node.swarm().may_publish(MY_SLOT, 1, None), CATCHING_UP);
+    assert!(!is_certified(node.during(ms(4000), |node| {
+        for peer in (1..4).map(PeerId) {
+            let receipt = Receipt::sign(&told().chain, &key(peer), block.id(), set(0..32));
+            node.say(
+                peer,
+                Message::Receipts(block.id(), vec![(receipt.signer, receipt.signature)]),
+            );
+        }
+    })));
+    let word = word_of(Scripted::new(4, MY_SLOT));
+    assert!(is_certified(node.during(ms(600), |node| node.say(PeerId(2), word))));
+}
+
+#[test]
+fn an_answer_to_sync_leaves_a_link_clear_after_thousands_of_rounds() {
+    let rounds = Config { rounds_per_height: 10_000.try_into().unwrap(), ..told() };
+    let mut node = Scripted::with(rounds, epoch(validators(0..4)), 10_000).settled();
+    for slot in 10_000..13_700 {
+        node.handle(Input::Restored { header: Box::new(header(slot)), chunks: IndexSet::EMPTY });
+    }
+    let sync = Message::Sync { first: 0, known: IndexSet::EMPTY, own: false };
+    let seen = node.during(ms(200), |node| node.say(PeerId(2), sync));
+    let batches = pick!(seen.messages(PeerId(2)), Message::Headers(batch) => batch.clone());
+    assert!(seen.closed().is_empty() && (1..=4).contains(&batches.len()));
+}
+
+#[test]
+fn evidence_of_a_live_equivocation_goes_to_all_at_once_and_that_of_old_ones_drips() {
+    let mut node = Scripted::ready(4, SLOT);
+    let pair = |slot| Message::Headers([0, 1].map(|tag| header_by(PROPOSER, slot, 9, tag)).into());
+    let told = |seen: &Seen, slot| seen.told(|message| *message == pair(slot)).len();
+    assert_eq!(told(&node.during(ms(20), |node| node.say(PROPOSER, pair(SLOT))), SLOT), 3);
+    let old = SLOT - 40..SLOT - 10;
+    let seen =
+        node.during(ms(1000), |node| old.clone().for_each(|it| node.say(PROPOSER, pair(it))));
+    let at_first: usize = old.clone().map(|slot| told(&seen, slot)).sum();
+    assert!(at_first <= 5, "{at_first}");
+    let seen = node.watch(ms(40_000));
+    assert_eq!(at_first + old.map(|slot| told(&seen, slot)).sum::<usize>(), 3 * 30);
+}

@@ -1,0 +1,14 @@
+# C9: answers to Sync, and old evidence, clogged links
+
+**How it showed.** After 900 rounds in a height, blocks took up to 9.4 s among honest nodes, and after 3,700 every Sync closed its link. Liars that handed the next proposer two roots for each of
+their old slots made its block take 8 s.
+
+**The cause.** A height whose last round had no block was answered with all its headers, every time. Each equivocation was queued for every link at once. Announcements wait behind both.
+
+**The fix.** An answer has the last header of 112 heights and 21 others, from a random place (`catalog/sync/answers.rs`). The asker's own 256 come once on a link, and it refuses a slot that is older than 256 live ones that it has
+signed, so nothing that is left out can be signed twice. Evidence goes to everybody at once only if it is live, once in 3 s, and never from a capped proposer. The rest is passed to eight peers, one message at
+each housekeeping (`catalog/evidence.rs`).
+
+**Tests.** `an_answer_to_sync_leaves_a_link_clear…`, `evidence_of_a_live_equivocation…`, `a_slot_with_more_signed_after_it…`, and `an_answer_is_short…`.
+
+**The cost.** Headers of earlier rounds, and of over 112 heights, take several questions. Old evidence spreads in seconds instead of at once, and beyond 256 waiting pairs some is not passed on (`dropped.evidence`).

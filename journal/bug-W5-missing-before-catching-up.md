@@ -1,0 +1,13 @@
+# W5: a node said missing before it had caught up
+
+**How it showed.** With an empty disk and no peer yet, a node said *missing*. So did one that was 500 slots behind, which was also ready if one peer in three was behind too. A follower never noticed.
+
+**The cause.** A get did not ask whether the node had heard from anybody. Being behind took three quarters of the peers, and followers were not told of slots.
+
+**The fix.** A get that finds nothing says *missing* only if the node had caught up when it began, and still has. Otherwise it gives `Error::CatchingUp`, which is 503 `catching_up`, as does `/header`.
+*Expired* is still said by a node that is behind, where over a third of the stake shows it. [W3](bug-W3-expired-on-a-few-peers-word.md) has the new rule for being behind. Upstreams send Synced to their followers, which earlier
+releases ignore. The simulator's clients record the refusal, and the checker allows it only where the harness gave cause.
+
+**Tests.** `nodes/catching_up.rs`.
+
+**The cost.** A new transient error, and one small message to each follower for a height, every 1.5 s at most. A follower of an earlier release's node still cannot tell that it is behind.
