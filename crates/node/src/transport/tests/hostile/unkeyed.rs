@@ -168,3 +168,20 @@ fn a_short_piece_does_not_keep_its_datagram_in_memory() {
     bytes.clear();
     assert!(!bytes.try_reclaim(101));
 }
+
+#[test]
+#[should_panic(expected = "it is shut out")]
+fn known_issue_n_edge5_a_flood_from_many_hosts_shuts_out_a_validator_behind_a_nat() {
+    let mut network = Network::new(2);
+    network.unlist_addresses(0);
+    for round in 0..3000 {
+        for host in [1000 + 2 * round, 1001 + 2 * round] {
+            network.inject(address(host, false), 0, network.first_packet());
+        }
+        if round == 500 {
+            network.dial(1, 0);
+        }
+        network.run(ms(1));
+    }
+    assert_eq!(network.take_heard(0), [Heard::Connected(1)], "it is shut out");
+}
