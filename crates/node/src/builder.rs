@@ -171,6 +171,11 @@ impl Builder {
     pub fn from_config(file: &ConfigFile) -> Result<Self, StartError> {
         let key = config::read_key(&file.key_file)?;
         let roster = RosterFile::load(&file.roster)?;
+        // They may have been copied here a moment ago, and no custody can be read without them. A
+        // file system that is read-only may refuse.
+        for path in [&file.key_file, &file.roster, &file.token_file] {
+            crate::files::sync(path).ok();
+        }
         let mut sets = roster.epochs.into_iter().filter_map(|epoch| epoch.try_into().ok());
         let first = sets.next().expect("a roster that loads has an epoch");
         let mut builder = Self::new(&roster.chain, key, first, file.listen, &file.data_dir)

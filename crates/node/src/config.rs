@@ -3,20 +3,19 @@
 //! The roster holds everything that validators must agree on, and is the same file everywhere. The
 //! config holds what is one operator's own business.
 
-use std::fs::{self, OpenOptions};
-use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, io};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use swell_codec::MAX_BLOCK_BYTES;
 use swell_protocol::{Config, Epoch, PublicKey, SecretKey, Slot};
 
-use crate::{EpochFile, Upstream, ValidatorSet};
+use crate::{EpochFile, Upstream, ValidatorSet, files};
 
 /// A shorter token could be guessed.
 const MIN_TOKEN_CHARS: usize = 16;
@@ -225,12 +224,15 @@ pub fn random_bytes() -> [u8; 32] {
     random.expect("the system gives randomness").expose()
 }
 
-/// Writes a key or a token, in hex, to a new file that only its owner can read.
+/// Makes or replaces a file, durably. A failure or a power cut leaves it as it was, or whole.
+pub fn write_file(path: &Path, text: &str) -> Result<(), FileError> {
+    files::replace(path, text.as_bytes()).map_err(|error| cannot_write(path, &error))
+}
+
+/// Writes a key or a token likewise, in hex, to a new file that only its owner can read.
 pub fn write_secret(path: &Path, secret: [u8; 32]) -> Result<(), FileError> {
-    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| writeln!(file, "{}", hex::encode(secret))).map_err(|error| match error
-        .kind()
-    {
+    let line = hex::encode(secret) + "\n";
+    files::create_private(path, line.as_bytes()).map_err(|error| match error.kind() {
         io::ErrorKind::AlreadyExists => {
             FileError::new(path, "it already exists, and a secret is never overwritten; move it")
         }
@@ -288,7 +290,7 @@ fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 
 fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
     let text = toml::to_string(value).map_err(|error| FileError::new(path, error))?;
-    fs::write(path, text).map_err(|error| cannot_write(path, &error))
+    write_file(path, &text)
 }
 
 fn cannot_write(path: &Path, error: &io::Error) -> FileError {

@@ -53,6 +53,7 @@ pub mod config;
 pub mod daemon;
 mod driver;
 mod event;
+mod files;
 mod followers;
 mod handle;
 #[cfg(feature = "http")]

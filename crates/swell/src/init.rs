@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use swell_node::config::{random_bytes, write_secret};
+use swell_node::config::{random_bytes, write_file, write_secret};
 use swell_protocol::{SecretKey, Validator};
 
 use crate::roster::Chain;
@@ -78,7 +78,8 @@ pub fn write_validator(
     api: SocketAddr,
 ) -> Result<()> {
     let unwritable = || format!("cannot write to {}; check its permissions", folder.display());
-    fs::create_dir_all(folder).with_context(unwritable)?;
+    // This also syncs the names of the folders that it makes.
+    swell_store::Directory::new(folder).with_context(unwritable)?;
     write_secret(&folder.join("key"), key.to_bytes())?;
     write_secret(&folder.join("token"), random_bytes())?;
     // A JSON string is also a TOML string.
@@ -90,5 +91,5 @@ pub fn write_validator(
         listen = listen,
         api = api
     );
-    fs::write(folder.join("config.toml"), config).with_context(unwritable)
+    Ok(write_file(&folder.join("config.toml"), &config)?)
 }

@@ -1,14 +1,12 @@
 //! `swell join`: one operator's files, and the entry that the network needs from them.
 
-use std::fs::OpenOptions;
-use std::io::Write;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use swell_node::Upstream;
-use swell_node::config::random_bytes;
+use swell_node::config::{random_bytes, write_file};
 use swell_protocol::{Roster, SecretKey, Validator};
 
 use crate::init::write_validator;
@@ -80,18 +78,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         // A JSON list of strings is also a TOML one.
         let upstreams = serde_json::to_string(&args.follow)?;
         let note = "# This node is a follower, and gets every block from these.";
-        writeln!(
-            OpenOptions::new().append(true).open(&config)?,
-            "\n{note}\nupstreams = {upstreams}"
-        )?;
+        let rest = std::fs::read_to_string(&config)?;
+        write_file(&config, &format!("{rest}\n{note}\nupstreams = {upstreams}\n"))?;
         eprintln!("Wrote a key, a token and {}. The public key is:\n", config.display());
         println!("{}", key.public());
         eprintln!("\nHave each upstream's operator add it to `followers`.");
         return Ok(next_steps(&out.join(roster), &config));
     }
     let entry = toml::to_string(&entry)?;
-    std::fs::write(&entry_file, &entry)
-        .with_context(|| format!("cannot write {}", entry_file.display()))?;
+    write_file(&entry_file, &entry)?;
 
     eprintln!("Wrote a key, a token and {}. The roster entry is:\n", config.display());
     print!("{entry}");

@@ -61,3 +61,32 @@ fn a_change_that_changes_nothing_adds_no_epoch() {
     network.succeeds("roster change roster.toml --at-slot 500");
     assert_eq!(roster(&network).epochs.len(), 2, "a slot alone asks for a new deal");
 }
+
+/// Runs a command that no write to a file can succeed for.
+fn fails_to_write(network: &Network, line: &str) {
+    let script = format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" {line}");
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", &script, env!("CARGO_BIN_EXE_swell")]).current_dir(network.path(""));
+    let output = shell.output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot write"), "{output:?}");
+}
+
+#[test]
+fn a_write_that_fails_leaves_the_old_roster_and_no_empty_key() {
+    let network = two_validators();
+    fails_to_write(&network, "roster change roster.toml --at-slot 500");
+    assert_eq!(roster(&network).epochs.len(), 1);
+    fails_to_write(&network, "join --out c");
+    assert_eq!(network.path("c").read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn a_changed_roster_keeps_its_mode_and_the_link_to_it() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+    let (network, mode) = (two_validators(), std::fs::Permissions::from_mode(0o100_640));
+    std::fs::set_permissions(network.path("roster.toml"), mode.clone()).unwrap();
+    symlink("roster.toml", network.path("link.toml")).unwrap();
+    network.succeeds("roster change link.toml --at-slot 500");
+    assert_eq!(roster(&network).epochs.len(), 2);
+    assert_eq!(network.path("roster.toml").metadata().unwrap().permissions(), mode);
+}

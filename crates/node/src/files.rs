@@ -1,0 +1,63 @@
+//! Writing an operator's files so that a power cut leaves each as it was, or whole.
+//!
+//! The bytes go to a new file beside the one that is named. That is synced and given the name, and
+//! then the folder is synced.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::path::{Path, PathBuf};
+
+/// Makes or replaces a file. One that exists keeps its mode and, if that is allowed, its owner. A
+/// symbolic link is followed.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let (path, old) = (fs::canonicalize(path).unwrap_or(path.into()), fs::metadata(path).ok());
+    if old.as_ref().is_some_and(|old| !old.is_file()) {
+        return fs::write(path, bytes);
+    }
+    write_beside(&path, bytes, if old.is_some() { 0o600 } else { 0o666 }, |file, draft| {
+        if let Some(old) = old {
+            fchown(file, Some(old.uid()), Some(old.gid())).ok();
+            file.set_permissions(old.permissions())?;
+            file.sync_all()?;
+        }
+        fs::rename(draft, &path)
+    })
+}
+
+/// Makes a file that only its owner can read, and fails if the name is taken.
+pub fn create_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    write_beside(path, bytes, 0o600, |_, draft| match fs::hard_link(draft, path) {
+        // Some file systems have no links.
+        Err(_) if path.symlink_metadata().is_err() => fs::rename(draft, path),
+        Err(_) => Err(io::ErrorKind::AlreadyExists.into()),
+        Ok(()) => Ok(()),
+    })
+}
+
+/// Syncs a file that somebody else has written, and its name.
+pub fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()?;
+    sync_folder_of(&fs::canonicalize(path)?)
+}
+
+fn write_beside(
+    path: &Path,
+    bytes: &[u8],
+    mode: u32,
+    name: impl FnOnce(&File, &Path) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut draft = PathBuf::from(path);
+    draft
+        .as_mut_os_string()
+        .push(format!(".{}.new", hex::encode(&crate::config::random_bytes()[..4])));
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+    let named =
+        file.write_all(bytes).and_then(|()| file.sync_all()).and_then(|()| name(&file, &draft));
+    fs::remove_file(&draft).ok();
+    named.and_then(|()| sync_folder_of(path))
+}
+
+fn sync_folder_of(path: &Path) -> io::Result<()> {
+    std::path::absolute(path)?.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}
