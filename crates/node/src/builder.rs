@@ -401,8 +401,12 @@ impl Builder {
             later.push(set);
         }
         kept.fault().inspect(|fault| tracing::warn!("{fault}"));
-        self.following
-            .check(config.key.public(), &Vec::from_iter(later.iter().chain([&self.first])))?;
+        let sets = Vec::from_iter(later.iter().chain([&self.first]));
+        match self.following.check(config.key.public(), &sets) {
+            // A set that is held back may have it.
+            Err(BadFollowing::NoAddress(_)) if kept.fault().is_some() => {}
+            checked => checked?,
+        }
         let upstreams = Vec::from_iter(self.following.upstreams.iter().map(|it| it.key));
         let mut transport = Transport::new(&config.chain, &config.key, socket);
         transport.seats = self.following.seats();
@@ -435,6 +439,7 @@ impl Builder {
             addresses,
             kept,
             heights_begun: 0,
+            started_at: now.time,
             workers,
             items,
             clients,

@@ -96,14 +96,14 @@ impl Following {
         let validators = || sets.iter().flat_map(|set| set.roster.validators());
         let is_listed = |key| validators().any(|it| it.key == key && it.address.is_some());
         match self.upstreams.iter().find(|it| it.address.is_none() && !is_listed(it.key)) {
-            Some(upstream) => Err(BadFollowing::NoAddress(upstream.key)),
             _ if !self.upstreams.is_empty() && validators().any(|it| it.key == key) => {
                 Err(BadFollowing::InRoster)
             }
             _ if self.followers.len().saturating_add(self.other_followers) > MAX_FOLLOWERS => {
                 Err(BadFollowing::Followers)
             }
-            _ => Ok(()),
+            Some(upstream) => Err(BadFollowing::NoAddress(upstream.key)),
+            None => Ok(()),
         }
     }
 

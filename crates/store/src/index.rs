@@ -181,6 +181,7 @@ impl Index {
             return;
         }
         self.found.insert(batch.header.id());
+        self.spared.insert(batch.header.id());
         self.doubted.extend((!unreadable.is_empty()).then(|| batch.header.id()));
         self.damaged_chunks += u64::from(damaged.len());
         self.list(Entry { segment, batch: Arc::new(batch), damaged, unreadable, is_synced });
@@ -302,7 +303,9 @@ impl Index {
         found.filter_map(|block| held(self.of_block(block))).collect()
     }
 
-    pub fn expire(&mut self, before: Slot, spared: BTreeSet<BlockId>) {
+    /// The caller cannot have judged the blocks that it has yet to be told of, so those are spared too.
+    pub fn expire(&mut self, before: Slot, mut spared: BTreeSet<BlockId>) {
+        spared.extend(&self.found);
         (self.oldest, self.spared) = (before, spared);
     }
 

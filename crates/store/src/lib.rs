@@ -252,6 +252,7 @@ impl Store {
         *locked(&store.ages) = Ages::read(&*store.disk, &store.seal);
         // The inventory has all that has been found so far.
         store.take_found();
+        store.expire(0);
         let chunks = store.usage().damaged_chunks;
         if chunks > 0 {
             tracing::warn!(chunks, "some custody is torn or damaged");

@@ -183,6 +183,7 @@ impl Promises {
             }
             self.pruned_before = slot.saturating_sub(45);
             store.prune(self.pruned_before);
+            store.grow_older(Default::default());
             store.inspect();
         }
     }
@@ -318,8 +319,14 @@ fn a_segment_that_cannot_be_opened_is_a_fault_and_is_kept_while_the_rest_goes_on
 
     disk.recover();
     store.retry();
-    assert_eq!((store.take_found()[0].header, store.health()), (blocks[0].header, Ok(())));
+    // A block that is found late may still be owed, so it waits until it has been heard of.
     store.prune(1_000);
+    store.expire(1_000);
+    store.prune_expired();
+    assert_eq!((store.take_found()[0].header, store.health()), (blocks[0].header, Ok(())));
+    assert!(store.chunk(blocks[0].root(), 0).unwrap().is_some());
+    store.expire(1_000);
+    store.prune_expired();
     disk.sync_names().unwrap();
     assert_eq!(files(&below, ".custody"), [""; 0]);
 }

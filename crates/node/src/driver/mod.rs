@@ -48,6 +48,9 @@ const READS_PER_TURN: usize = 4;
 /// How often the wall clock is read again, damage is reported, and waits that are over are ended.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Files that stay unread may hide a retained block for twice the retained heights, and at least this long.
+const UNREAD_HIDES_FOR: Duration = Duration::from_mins(20);
+
 /// A live block that takes longer than this from its header is logged as late.
 const DUE: Duration = Duration::from_secs(2);
 
@@ -61,6 +64,7 @@ pub struct Driver {
     pub kept: KeptSets,
     /// How many heights have begun since the start.
     pub heights_begun: u64,
+    pub started_at: Time,
     pub workers: Workers,
     pub items: Items,
     pub clients: Clients,
@@ -328,7 +332,8 @@ impl Driver {
         if slot != self.swarm().slot() {
             let calendar = self.swarm().calendar();
             self.heights_begun += u64::from(calendar.distance(slot, self.swarm().slot()) > 0);
-            if self.heights_begun > 2 * calendar.retained() {
+            let has_waited = self.now.time - self.started_at > UNREAD_HIDES_FOR;
+            if has_waited && self.heights_begun > 2 * calendar.retained() {
                 self.workers.store().outlive_unread();
             }
             self.handle(Input::Slot(slot));
@@ -369,6 +374,10 @@ impl Driver {
     ) -> Result<(), PublishError> {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
+        // The slot's turn and its stakes may be another set's than this node goes by.
+        if self.kept.unread_before(slot.saturating_add(1)).is_some() {
+            return Err(PublishError::CatchingUp);
+        }
         turn::may_publish(self, slot, bytes, root)?;
         self.items.planner.on_publishing(slot);
         Ok(())

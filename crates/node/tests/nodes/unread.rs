@@ -246,3 +246,32 @@ async fn the_sets_of_a_deleted_directory_are_written_again_with_the_next() {
     eventually(async || give(&node, &cluster, 40).await.is_ok()).await;
     assert_eq!(known_after_restart(node, &cluster).await, [0, 10, 20, 30, 40]);
 }
+
+#[tokio::test]
+async fn a_node_neither_signs_nor_says_missing_in_the_slots_of_a_set_that_is_unread() {
+    let cluster = with_three_sets().await;
+    let (node, refusal) = start(&cluster, Some(("read", "20.epoch")));
+    node.advance_slot(20).await.unwrap();
+    let unknown = node.get(Root::from_bytes([9; 32]), Duration::ZERO).await;
+    assert!(unknown.unwrap_err().is_transient());
+    let refused = node.publish(20, "a block").await;
+    assert!(matches!(refused, Err(Error::Refused(swell_node::PublishError::CatchingUp))));
+    *refusal.lock().unwrap() = None;
+    eventually(async || node.publish(20, "a block").await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn a_follower_starts_though_only_an_unread_set_has_its_upstream() {
+    let cluster = Cluster::new(3);
+    let follower = || {
+        let upstream = format!("{}", cluster.validators[2].key).parse().unwrap();
+        cluster.builder_for(0, &cluster.validators[1..2]).follow([upstream])
+    };
+    let set = Cluster::set(10, &cluster.validators[1..]);
+    let node = follower().then(set.clone()).start().unwrap();
+    node.set_validators(set).await.unwrap();
+    node.shutdown().await;
+    let refusal = Arc::new(Mutex::new(Some(("read", "10.epoch"))));
+    let disk = Refusing(Directory::new(cluster.data_dir(0)).unwrap(), String::new(), refusal);
+    follower().disk(Arc::new(disk)).start().unwrap();
+}

@@ -76,7 +76,7 @@ fn a_write_that_fails_leaves_the_old_roster_and_no_empty_key() {
     let network = two_validators();
     fails_to_write(&network, "roster change roster.toml --at-slot 500");
     assert_eq!(roster(&network).epochs.len(), 1);
-    fails_to_write(&network, "join --out c");
+    fails_to_write(&network, "join --out c --behind-nat");
     assert_eq!(network.path("c").read_dir().unwrap().count(), 0);
 }
 

@@ -1,0 +1,22 @@
+# L1: reads that failed at a start deleted custody
+
+**How it showed.** A drive refused reads for 0.3 s while a node started, and the node deleted 20 of 20 certified blocks, with no log line.
+The same mistake dropped validator sets, truncated one that was given again, and let a wrong key take over a directory and prune it.
+
+**Cause.** `Seal::read` and `salvage` gave "nothing there" for an error. A segment with no batches counted as expired.
+
+**Fix.** A read has three outcomes: intact, damaged and unread.
+
+- A scan keeps the pages that it could not read and that no batch covers. A segment that has any is never pruned. Blocks that are found
+  later go to the protocol before a prune can drop them.
+- Until the identity has been read, or something with the node's own seal has been found, the store's `Disk` refuses to make or delete files.
+- A set that is unread holds back later ones, and in its slots the node does not sign. Given again, it goes to a spare file.
+- Whatever is unread is a fault, and is tried again every second on a thread of its own. Meanwhile nothing is called missing.
+
+**Tests.** `crates/lab/tests/storage/failures.rs` fails every read, write and sync of a start, a signature, a save and a prune in turn.
+`crates/node/tests/nodes/unread.rs` does the same to whole nodes. `format.rs` opens a directory that 702784d wrote.
+
+**Cost.** While a segment is unread, a get that finds nothing gives 503, for two retentions and 20 minutes at least. A file that can never be read
+stays, as a fault, until the operator deletes it. A wrong key whose start met an unread identity runs on, writing nothing, instead of exiting.
+
+**Not chosen.** Deleting an unread segment after a retention: nothing says what is in it, and damage bounds what stays.

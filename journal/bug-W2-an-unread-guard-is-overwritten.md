@@ -1,0 +1,13 @@
+# W2, the guard's part: a guard that could not be read was taken for a lost one
+
+**How it showed.** Reads failed at a start, the chain replayed from 20 slots back, and the node overwrote its intact guard and signed a second root.
+
+**Fix.** A guard is unread if a pair of its copies has none that is intact, and one that could not be read. It then signs and writes nothing, and is read again.
+
+**One sync instead of two** (part of T7). The two copies were synced in turn, so that a power cut could tear only one. Writing both before one sync would let a cut lose both.
+There are now two pairs of copies, and a reservation overwrites the older pair. A cut tears that pair at most, and a flipped bit leaves a twin.
+
+**Tests.** `an_unread_guard_signs_nothing_and_is_not_overwritten` in `crates/lab/tests/storage/failures.rs`, and `guard.rs` and `format.rs` beside it.
+
+**Cost.** The file grows from three pages to five; the format's number stays, and each build reads the other's file. The first reservation in an old file syncs twice.
+A cut that tears both pages of a pair costs the next turn, since it looks like the loss of the last reservation.

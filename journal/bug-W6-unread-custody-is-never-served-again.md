@@ -1,0 +1,14 @@
+# W6: after passing read errors, intact custody was never served again
+
+**How it showed.** Reads failed for a moment. A block that was checked at the start, a supplied block, or an invalid block's evidence was then *missing* to peers until a restart.
+
+**Cause.** The protocol stopped offering unread chunks, and only a gap in its own lane made it read them again.
+
+**Fix.** The store reads them again every second, a part at a time, so one bad sector keeps back only its own chunks. What it gets goes to the protocol as `Input::Restored`.
+`/evidence` gives 503 meanwhile.
+
+That was not enough: an asker that had been told "I have nothing" in the middle of its fetch never asked again. The holder now counts it among its watchers, and tells it when there is more.
+
+**Tests.** `a_supplied_block_is_served_again_after_failed_reads` and `custody_that_is_unread_at_the_start_…`, in `crates/node/tests/nodes/unread.rs`.
+
+**Cost.** Up to four failing reads of 512 kB a second, for as long as a disk refuses, and one thread from the first failure on.
