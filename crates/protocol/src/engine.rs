@@ -120,6 +120,8 @@ pub enum Input {
         /// Their own length.
         item_bytes: u64,
     },
+    /// The answer to [`Output::Items`]: the cache has the items of this blob.
+    Kept(BlockId),
     /// The answer to [`Output::Recipe`]: how many parity chunks the draft needs, or `None` if the
     /// recipe is of no use. It may come again with a lower number, when more items have arrived.
     Drafted(BlockId, Option<u32>),
@@ -245,8 +247,9 @@ pub enum Output {
     Rebuild(BlockId, Commitment, Pieces),
     /// Make a blob of at most this length from the slot's waiting items, and answer with [`Input::Ahead`].
     Pack(Slot, usize),
-    /// The proposer of this slot has sent these packed items ahead. They are unchecked.
-    Items(Slot, Bytes),
+    /// The proposer of this blob's slot has sent these packed items ahead. They are unchecked. Answer with
+    /// [`Input::Kept`] if the cache takes them.
+    Items(BlockId, Bytes),
     /// This block's proposer has sent its recipe, which is unchecked. Make a draft from it, and
     /// answer with [`Input::Drafted`]. The draft is of no use after the root's [`Answer`](Self::Answer).
     Recipe(Box<Header>, Bytes),

@@ -35,6 +35,9 @@ pub(crate) enum Place {
 
 pub(crate) type Found = (Range<usize>, Place);
 
+/// A shelf, how many of its items are of use, and what names a place on it.
+type Sought<'a> = (&'a Shelf, usize, fn(usize) -> Place);
+
 pub(crate) struct Finder<'a> {
     /// That of both shelves.
     pub hasher: Hasher,
@@ -45,13 +48,41 @@ pub(crate) struct Finder<'a> {
 }
 
 impl Finder<'_> {
-    /// The items in `block`, in order, and whether any bytes were skipped. No item overlaps another.
-    pub fn find(&self, block: &[u8]) -> (Vec<Found>, bool) {
-        if self.sent == 0 && self.known.len() == 0 {
+    /// The items in `block` that went ahead, in order, and whether any bytes were skipped. No item
+    /// overlaps another. They have a search of their own, so that no known item can hide them.
+    pub fn find_ahead(&self, block: &[u8]) -> (Vec<Found>, bool) {
+        self.find(block, (self.ahead, self.sent, Place::Ahead))
+    }
+
+    /// Adds the known items to those that went `ahead`, which give way only to one that they lie within.
+    pub fn add_known(&self, block: &[u8], ahead: Vec<Found>) -> Vec<Found> {
+        let (known, _) = self.find(block, (self.known, self.known.len(), Place::Known));
+        let mut all = Vec::with_capacity(ahead.len() + known.len());
+        let mut rest = &ahead[..];
+        for (item, place) in known {
+            let before = rest.iter().take_while(|(other, _)| other.end <= item.start).count();
+            all.extend_from_slice(&rest[..before]);
+            rest = &rest[before..];
+            let met = rest.iter().take_while(|(other, _)| other.start < item.end).count();
+            let is_within = |(other, _): &Found| {
+                item.start <= other.start && other.end <= item.end && other.len() < item.len()
+            };
+            if rest[..met].iter().all(is_within) {
+                rest = &rest[met..];
+                all.push((item, place));
+            }
+        }
+        all.extend_from_slice(rest);
+        all
+    }
+
+    fn find(&self, block: &[u8], sought: Sought) -> (Vec<Found>, bool) {
+        if sought.1 == 0 {
             return (Vec::new(), false);
         }
         let starts = (0..block.len()).into_par_iter().step_by(SPAN_BYTES);
-        let spans: Vec<_> = starts.map(|at| self.scan(block, at..at + SPAN_BYTES)).collect();
+        let spans: Vec<_> =
+            starts.map(|at| self.scan(block, at..at + SPAN_BYTES, sought)).collect();
         let mut all = Vec::with_capacity(spans.iter().map(|(found, _)| found.len()).sum());
         let has_skipped = spans.iter().any(|&(_, has_skipped)| has_skipped);
         spans.into_iter().flat_map(|(found, _)| found).for_each(|found| keep(&mut all, found));
@@ -59,20 +90,20 @@ impl Finder<'_> {
     }
 
     /// The same, for the items whose anchors begin in `span`.
-    fn scan(&self, block: &[u8], span: Range<usize>) -> (Vec<Found>, bool) {
-        let (may_be_ahead, may_be_known) = (self.ahead.filter(), self.known.filter());
+    fn scan(&self, block: &[u8], span: Range<usize>, sought: Sought) -> (Vec<Found>, bool) {
+        let (shelf, usable, place_of) = sought;
+        let may_be_there = shelf.filter();
         let searched = &block[..block.len().min(span.end + WINDOW_BYTES - 1)];
         let (mut found, mut at, mut wasted) = (Vec::<Found>::new(), span.start, 0usize);
         let mut has_skipped = false;
         loop {
             let windows = searched.get(at..).unwrap_or_default().array_windows();
             let mut hashes = windows.map(|window| self.hasher.hash(window)).zip(at..);
-            let Some((hash, lead)) = hashes.find(|&(h, _)| may_be_ahead(h) | may_be_known(h))
-            else {
+            let Some((hash, lead)) = hashes.find(|&(h, _)| may_be_there(h)) else {
                 return (found, has_skipped);
             };
             let taken = found.last().map_or(0, |(range, _)| range.end);
-            let mut follow = |shelf: &Shelf, usable: usize| {
+            let mut follow = || {
                 let (place, offset) = shelf.anchored(hash).filter(|&(place, _)| place < usable)?;
                 let (start, item) = (lead.checked_sub(offset), shelf.at(place).bytes());
                 let there = start.and_then(|start| block[start..].get(..item.len()));
@@ -85,13 +116,7 @@ impl Finder<'_> {
                 };
                 compared.ok().and(start).map(|start| (start..start + item.len(), place))
             };
-            let mut item = None;
-            if may_be_ahead(hash) {
-                item = follow(self.ahead, self.sent).map(|(at, place)| (at, Place::Ahead(place)));
-            }
-            if item.is_none() && may_be_known(hash) {
-                item = follow(self.known, usize::MAX).map(|(at, place)| (at, Place::Known(place)));
-            }
+            let item = follow().map(|(at, place)| (at, place_of(place)));
             let long = item.as_ref().filter(|(range, _)| range.len() >= MIN_JUMP_BYTES);
             let next = long.map_or(lead + 1, |(range, _)| range.end);
             at = next.max(span.start + wasted.saturating_sub(FIRST_CREDIT) / WASTE_PER_BYTE);
@@ -109,15 +134,16 @@ fn compare(a: &[u8], b: &[u8]) -> Result<(), usize> {
     pairs.position(|(a, b)| a != b).map_or(Ok(()), |equal| Err(equal * COMPARED_AT_ONCE))
 }
 
-/// Adds an item that ends no earlier than the last began. It takes the place of those that lie within
-/// it, and gives way to one that it only overlaps.
+/// Adds an item that ends no earlier than the last began. It takes the place of those that it meets if
+/// it covers more than they do. Otherwise a short item that ends in the next one's start would hide that.
 fn keep(found: &mut Vec<Found>, item: Found) {
     let Range { start, end } = item.0;
     if found.last().is_none_or(|(last, _)| last.end <= start) {
         return found.push(item);
     }
     let before = found.partition_point(|(earlier, _)| earlier.end <= start);
-    if found[before].0.start >= start && found[found.len() - 1].0.end <= end {
+    let met = found[before].0.start..found[found.len() - 1].0.end;
+    if met.end <= end && met.len() <= end - start {
         found.truncate(before);
         found.push(item);
     }
@@ -134,7 +160,7 @@ mod tests {
         let (ahead, mut known) = (Shelf::new(hasher), Shelf::new(hasher));
         known.push(Item::new(&[0; WINDOW_BYTES]));
         let finder = Finder { hasher, ahead: &ahead, sent: 0, known: &known };
-        let (found, has_skipped) = finder.find(&[0; 1 << 20]);
+        let (found, has_skipped) = finder.find(&[0; 1 << 20], (&known, 1, Place::Known));
         assert!(has_skipped && found.len() < (1 << 20) / 60, "{}", found.len());
     }
 }

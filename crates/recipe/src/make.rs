@@ -3,7 +3,7 @@
 //! Everything is priced in bytes on the slowest link, processor time included. Bytes between items
 //! go into the recipe, because a hole costs the whole of every strip that it touches. But a node with
 //! an empty cache gets the recipe and then most of the block, so if that would take too long, the
-//! longer gaps are left as holes.
+//! longer gaps are left as holes. Items that went ahead are never sent again for its sake.
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
@@ -39,6 +39,10 @@ const KNOWN_LINK_BYTES_PER_S: f64 = 12.5e6;
 /// A node with an empty cache may take this many times as long as with the plain block. For 16 MB at
 /// 100 Mbps that is 0.1 s more, and it may lose a round trip before more comes.
 const MAX_EMPTY_CACHE_COST: f64 = 1.07;
+
+/// Holes may make a recipe dearer by this share of the bytes that went ahead. Those have been taken
+/// from the proposer's cap, which has little more to spare.
+const MAX_HOLES_COST: f64 = 0.1;
 
 /// The longest literals to try, after trying no limit.
 const LONGEST_LITERALS: [usize; 4] = [4096, 1024, 256, 64];
@@ -115,9 +119,10 @@ pub(crate) struct Maker<'a> {
 impl Maker<'_> {
     pub fn make(&self, block: &[u8]) -> Outcome {
         let layout = Layout::of(block.len() as u64).ok();
-        let (found, has_skipped) = layout.map(|_| self.finder.find(block)).unwrap_or_default();
+        let (ahead, has_skipped) =
+            layout.map(|_| self.finder.find_ahead(block)).unwrap_or_default();
         let mut is_used = vec![false; self.finder.sent];
-        for (_, place) in &found {
+        for (_, place) in &ahead {
             if let Place::Ahead(place) = place {
                 is_used[*place] = true;
             }
@@ -125,7 +130,8 @@ impl Maker<'_> {
         let lost = (0..is_used.len()).filter(|&place| !is_used[place]);
         let lost_bytes: usize = lost.map(|place| self.finder.ahead.at(place).bytes().len()).sum();
         // Unused items raise the proposer's cap. If the finder has skipped, they may be in the gaps.
-        let gap_bytes = block.len() - found.iter().map(|(item, _)| item.len()).sum::<usize>();
+        let gap_bytes = block.len() - ahead.iter().map(|(item, _)| item.len()).sum::<usize>();
+        let found = layout.map(|_| self.finder.add_known(block, ahead)).unwrap_or_default();
         Outcome {
             recipe: layout.and_then(|layout| self.recipe(block, self.plan(layout, block, &found))),
             unused_bytes: lost_bytes.saturating_sub(if has_skipped { gap_bytes } else { 0 }) as u64,
@@ -177,7 +183,10 @@ impl Maker<'_> {
         let most = if known_bytes > 0 { KNOWN_LINK_BYTES_PER_S } else { f64::INFINITY };
         let (plain, rate) = (chunks_cost(layout.k()), self.options.link_bytes_per_s.min(most));
         let mut limits =
-            LONGEST_LITERALS.into_iter().filter(|&limit| limit < block.len()).peekable();
+            Vec::from_iter(LONGEST_LITERALS.into_iter().filter(|&it| it < block.len()));
+        limits.reverse();
+        // The last plan that the cap affords, and what the first one costs.
+        let mut affordable: Option<(usize, f64)> = None;
         loop {
             let ((head, [parity, empty_cache_parity]), literals) = rayon::join(
                 || (write_head(&self.options.salt, batches, &plan), self.needs(&plan)),
@@ -198,11 +207,17 @@ impl Maker<'_> {
             };
             let packed = literals.iter().map(|span| span.ratio * span.bytes.len() as f64);
             let expected = head.len() as f64 + packed.sum::<f64>();
-            if !pays(expected) {
-                return None;
+            let cost = RECIPE_COST * expected + chunks_cost(parity);
+            let least = affordable.map_or(cost, |(_, least)| least);
+            let is_dear = ahead_bytes > 0 && cost > least + MAX_HOLES_COST * ahead_bytes as f64;
+            if !pays(expected) || is_dear {
+                (plan.longest_literal, _) = affordable.take()?;
+                limits.clear();
+                continue;
             }
+            affordable = (ahead_bytes > 0).then_some((plan.longest_literal, least));
             let empty_cache = RECIPE_COST * expected + chunks_cost(empty_cache_parity);
-            let is_last_chance = ahead_bytes > 0 && limits.peek().is_none();
+            let is_last_chance = ahead_bytes > 0 && limits.is_empty();
             if empty_cache <= MAX_EMPTY_CACHE_COST * plain || is_last_chance {
                 let bytes = pack(head, &literals);
                 return pays(bytes.len() as f64).then_some(Made {
@@ -212,7 +227,7 @@ impl Maker<'_> {
                     ahead_bytes,
                 });
             }
-            plan.longest_literal = limits.next()?;
+            plan.longest_literal = limits.pop()?;
         }
     }
 

@@ -176,6 +176,7 @@ fn wrap(done: Done<items::Draft>) -> Done<Draft> {
         Done::Packed(slot, packed) => Done::Packed(slot, packed),
         Done::Queued(slot, bytes) => Done::Queued(slot, bytes),
         Done::Stored => Done::Stored,
+        Done::Refused => Done::Refused,
         Done::Drafted(id, made) => {
             Done::Drafted(id, made.map(|(draft, need)| (Draft::Own(Box::new(draft)), need)))
         }

@@ -399,3 +399,9 @@ fn items_that_are_too_few_to_pay_for_their_time_do_not_break_the_cap() {
     let blocks = "[blocks]\ncount = 3\nsize_mb = 0.1\nitems = { ahead = true, over_s = 11 }";
     run(plan(400, blocks)).holds(&["P4", "P2a"]);
 }
+
+#[test]
+fn items_that_no_cache_takes_are_not_confirmed_and_leave_their_block_its_cap() {
+    let text = "loss = { rate = 0.05 }\n[blocks]\ncount = 2\nsize_mb = 2\nitems.ahead = true";
+    run_meddled(plan(12, text), |_| MissesItems(true)).holds(&["P2a", "P4", "P5c"]);
+}

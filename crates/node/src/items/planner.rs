@@ -57,6 +57,8 @@ pub enum Done<D> {
     Packed(Slot, Option<(Arc<Encoded>, u64)>),
     /// Items were put in the cache, or dropped from it.
     Stored,
+    /// The cache did not take a blob's items.
+    Refused,
     /// A draft and the parity chunks that it needs, unless the recipe is of no use.
     Drafted(BlockId, Option<(D, u32)>),
     /// The block, if the draft gave its root.
@@ -97,7 +99,7 @@ struct Outgoing {
 /// A proposer's blobs that wait to be read.
 #[derive(Default)]
 struct Incoming {
-    blobs: VecDeque<Bytes>,
+    blobs: VecDeque<(BlockId, Bytes)>,
     bytes: u64,
 }
 
@@ -131,6 +133,8 @@ pub struct Planner<D> {
     finished: BTreeSet<Slot>,
     assemblies: BTreeMap<BlockId, Assembly<D>>,
     is_cache_in_use: bool,
+    /// The blob that a worker is putting in the cache.
+    unpacking: Option<BlockId>,
     tally: Tally,
 }
 
@@ -147,6 +151,7 @@ impl<D> Planner<D> {
             finished: BTreeSet::new(),
             assemblies: BTreeMap::new(),
             is_cache_in_use: false,
+            unpacking: None,
             tally: Tally::default(),
         }
     }
@@ -197,7 +202,7 @@ impl<D> Planner<D> {
     pub fn on_output(&mut self, swarm: &Swarm, output: &Output) -> Option<Input> {
         match output {
             Output::Pack(slot, bytes) => self.outgoing.get_mut(slot)?.pack_bytes = Some(*bytes),
-            Output::Items(slot, blob) => self.on_items(*slot, blob.clone()),
+            Output::Items(id, blob) => self.on_items(*id, blob.clone()),
             Output::Recipe(header, recipe) => {
                 return self.on_recipe(swarm.slot(), header.clone(), recipe.clone());
             }
@@ -215,13 +220,13 @@ impl<D> Planner<D> {
         None
     }
 
-    fn on_items(&mut self, slot: Slot, blob: Bytes) {
-        let incoming = self.incoming.entry(slot).or_default();
+    fn on_items(&mut self, id: BlockId, blob: Bytes) {
+        let incoming = self.incoming.entry(id.slot).or_default();
         if incoming.bytes > self.max_block_bytes || incoming.blobs.len() >= MAX_ITEM_BLOBS {
             self.tally.dropped_blobs += 1;
         } else {
             incoming.bytes += blob.len() as u64;
-            incoming.blobs.push_back(blob);
+            incoming.blobs.push_back((id, blob));
         }
     }
 
@@ -255,7 +260,8 @@ impl<D> Planner<D> {
                 self.tally.sent_bytes += item_bytes;
                 Some(Input::Ahead { slot, blob, item_bytes })
             }
-            Done::Stored => None,
+            Done::Stored => self.unpacking.take().map(Input::Kept),
+            Done::Refused => self.unpacking.take().and(None),
             Done::Drafted(id, None) => {
                 self.tally.false_recipes += 1;
                 match self.assemblies.remove(&id)?.parity {
@@ -357,7 +363,8 @@ impl<D> Planner<D> {
 
     fn unpack(&mut self, slot: Slot) -> Option<Work<D>> {
         let incoming = self.incoming.get_mut(&slot)?;
-        let blob = incoming.blobs.pop_front()?;
+        let (id, blob) = incoming.blobs.pop_front()?;
+        self.unpacking = Some(id);
         incoming.bytes -= blob.len() as u64;
         if incoming.blobs.is_empty() {
             self.incoming.remove(&slot);

@@ -109,8 +109,11 @@ impl Stock {
                 Done::Packed(slot, packed.map(|packed| (encode(packed.blob), packed.item_bytes)))
             }
             Work::Unpack(slot, blob) => {
-                self.cache.add_blob(slot, &blob);
-                Done::Stored
+                if self.cache.add_blob(slot, &blob) {
+                    Done::Stored
+                } else {
+                    Done::Refused
+                }
             }
             Work::Forget(slot) => {
                 self.cache.forget(slot);

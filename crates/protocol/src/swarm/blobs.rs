@@ -8,14 +8,12 @@ use swell_codec::{Encoded, Root, Verdict};
 use super::Swarm;
 use crate::catalog::Refusal;
 use crate::signal::Alias;
-use crate::transfers::Env;
+use crate::transfers::{Env, PLAIN_COST};
 use crate::wire::Message;
 use crate::{BlobHeader, BlockId, Content, Dropped, Header, Output, Recipe, Slot};
 
 /// Holes are spread unevenly over a draft's columns, so they need this many times their length in parity.
 const PARITY_PER_HOLE: f64 = 1.25;
-/// What a byte of a plain block costs when a third of the entries lie.
-const PLAIN_COST: f64 = 1.7;
 
 /// What the driver has said of the block that it is about to publish.
 pub(super) struct Hint {
@@ -165,7 +163,7 @@ impl Swarm {
             Verdict::Invalid(_) => None,
         };
         let output = match header.content() {
-            Content::Items => bytes.map(|bytes| Output::Items(header.id().slot, bytes)),
+            Content::Items => bytes.map(|bytes| Output::Items(header.id(), bytes)),
             Content::Recipe { block, .. } => {
                 let is_wanted = self.transfers.on_recipe(cx.now, block.id(), bytes.is_some());
                 bytes.filter(|_| is_wanted).map(|bytes| Output::Recipe(Box::new(*block), bytes))

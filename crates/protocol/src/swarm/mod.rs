@@ -134,6 +134,7 @@ impl Engine for Swarm {
             }
             Input::Waiting { slot, item_bytes } => self.on_waiting(slot, item_bytes),
             Input::Ahead { slot, blob, item_bytes } => self.on_ahead(slot, blob, item_bytes),
+            Input::Kept(blob) => self.transfers.on_kept(cx, blob),
             Input::Drafted(block, need) => self.transfers.on_drafted(cx, block, need, env!(self)),
             Input::Assembled(id, block) => self.on_assembled(id, block),
             Input::Fetch(root, until) => self.on_fetch(root, until),

@@ -121,7 +121,7 @@ impl Swarm {
             Message::AnnounceBlob(alias, header) => {
                 self.on_announce(peer, alias, Label::Blob(header))
             }
-            Message::More(block) => self.transfers.on_more(peer, block, env!(self)),
+            Message::More(block) => self.transfers.on_more(cx.now, peer, block, env!(self)),
             Message::Want { block, proofs, chunks } if self.catalog.blob(block).is_some() => {
                 self.transfers.on_blob_want(cx, peer, block, (&proofs, &chunks), env!(self))
             }
@@ -135,7 +135,7 @@ impl Swarm {
                 self.transfers.on_reserve(peer, is_reserved.then_some(block.slot))
             }
             Message::Stop(block) => self.transfers.on_stop(peer, block),
-            Message::Refuse(block) => self.transfers.on_refuse(cx, peer, block),
+            Message::Refuse(block) => self.transfers.on_refuse(cx, peer, block, env!(self)),
             Message::Want { block, proofs, chunks } => {
                 let source = self.transfers.source_for(block, &self.catalog).map(|r| r.header.id());
                 source.and_then(|id| self.catalog.give_alias(id));

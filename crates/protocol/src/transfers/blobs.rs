@@ -3,12 +3,13 @@
 //! A blob is in memory only while it is live. It is never fetched by name or read from a disk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use swell_codec::Encoded;
 
 use super::memory::Use;
 use super::scheduler::{DEADLINE, Tier};
-use super::seeder::Findings;
+use super::seeder::{Findings, Seeder};
 use super::transfer::Transfer;
 use super::{Env, Transfers};
 use crate::blob::Label;
@@ -50,10 +51,18 @@ impl Transfers {
         self.hand_on_findings(header.id());
     }
 
-    /// A transfer of this node's own begins with what the others of its slot have shown of the entries.
+    /// A transfer of this node's own begins with what the others of its slot have shown of the entries,
+    /// and any other of the uplink.
     pub(super) fn hand_on_findings(&mut self, id: BlockId) {
         if self.memory.get_mut(id).and_then(Transfer::seeder_mut).is_none() {
             return;
+        }
+        if self.memory.iter_mut().filter_map(Transfer::seeder_mut).any(|it| it.is_losing()) {
+            self.memory
+                .get_mut(id)
+                .and_then(Transfer::seeder_mut)
+                .into_iter()
+                .for_each(Seeder::beware);
         }
         let (slot, findings) = &mut self.findings;
         if std::mem::replace(slot, id.slot) != id.slot {
@@ -101,9 +110,33 @@ impl Transfers {
         }
     }
 
-    pub fn on_more(&mut self, peer: PeerId, id: BlockId, env: &Env) {
+    pub fn on_more(&mut self, now: Time, peer: PeerId, id: BlockId, env: &Env) {
         if let Some(transfer) = self.memory.get_mut(id) {
-            transfer.on_more(peer, env);
+            transfer.on_more(now, peer, env);
+        }
+        self.finish_items_first(now);
+    }
+
+    /// Many have said More for a block that cannot afford to go plainly. What they lack is likely to be
+    /// the blobs that have not spread, and finishing those may cost far less than the parity for their
+    /// holes. So the blobs go first, and the block's limit is lifted when they are out, or overdue.
+    pub(super) fn finish_items_first(&mut self, now: Time) {
+        let short = self.memory.iter().find_map(|it| Some((it.id(), it.short_since()?)));
+        let Some((id, since)) = short else { return };
+        let blobs =
+            self.memory.iter_mut().filter(|t| t.id().slot == id.slot && t.label().is_items());
+        let is_in_time = now - since < ITEMS_TIME;
+        let unfinished = blobs.filter_map(Transfer::seeder_mut).map(|it| it.finish(is_in_time));
+        if unfinished.filter(|&is_unfinished| is_unfinished).count() == 0
+            && let Some(block) = self.memory.get_mut(id)
+        {
+            block.lift_limit();
+        }
+    }
+
+    pub fn on_kept(&mut self, cx: &mut Cx, id: BlockId) {
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_kept(cx);
         }
     }
 
@@ -158,5 +191,7 @@ impl Transfers {
     }
 }
 
+/// A block waits this long for its blobs to be finished, in which their overdue seeds can go again.
+const ITEMS_TIME: Duration = Duration::from_millis(900);
 /// So many blobs of one slot have their lanes watched at once: a second's worth.
 const MAX_WATCHED: usize = 4;

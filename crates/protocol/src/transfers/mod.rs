@@ -41,7 +41,7 @@ use self::memory::{LIVE_FOR, Memory, Use};
 use self::reservations::Reservations;
 use self::scheduler::Candidate;
 pub(crate) use self::scheduler::{Outgoing, Priority, Tuning as SchedulerTuning};
-pub(crate) use self::seeder::Tuning as SeederTuning;
+pub(crate) use self::seeder::{PLAIN_COST, Tuning as SeederTuning};
 pub(crate) use self::transfer::LimitTuning;
 use self::transfer::Transfer;
 pub(crate) use self::verified::{Checked, Verified};
@@ -53,7 +53,7 @@ use crate::ledbat::Ledbat;
 use crate::signal::{Alias, Goal, Shipment, Signal};
 use crate::tunable::millis;
 use crate::wire::{Hop, Piece, PieceId};
-use crate::{Answer, BlockId, Config, Dropped, IndexSet, Offence, PeerId, Purpose};
+use crate::{Answer, BlockId, Config, Content, Dropped, IndexSet, Offence, PeerId, Purpose};
 use crate::{Slot, Time, Tuning};
 
 /// A block counts as flowing for this long after a piece of it came or went: once round the world.
@@ -425,9 +425,15 @@ impl Transfers {
         }
     }
 
-    pub fn on_refuse(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId) {
+    /// A peer that refuses a recipe will need all of its block, and cannot know to say More.
+    pub fn on_refuse(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId, env: &Env) {
         if let Some(transfer) = self.memory.get_mut(id) {
             transfer.on_refuse(cx, peer);
+        }
+        if let Some(Content::Recipe { block, .. }) =
+            env.catalog.blob(id).map(|it| it.header.content())
+        {
+            self.on_more(cx.now, peer, block.id(), env);
         }
     }
 }
@@ -489,6 +495,7 @@ impl Transfers {
     pub fn tick(&mut self, cx: &mut Cx, is_requested: impl Fn(Root) -> bool, env: &Env) -> bool {
         self.ticks += 1;
         self.memory.tend(cx, env);
+        self.finish_items_first(cx.now);
         self.share_downlink(cx, is_requested, env);
         let is_reading = self.read_for_askers(cx, env);
         self.tend_waiting(cx, env);

@@ -88,6 +88,8 @@ pub(super) struct Transfer {
     ration: Option<Ration>,
     /// Whether a blob's proposer waits to hear that this node has it.
     owes_confirmation: bool,
+    /// Whether the cache has taken its items. Only then can the proposer count on them.
+    is_kept: bool,
     started_at: Time,
     first_chunk_at: Option<Time>,
     /// When a new chunk last came.
@@ -236,6 +238,7 @@ impl Transfer {
             draft: None,
             ration: None,
             owes_confirmation: false,
+            is_kept: false,
             label,
         }
     }
@@ -530,6 +533,9 @@ impl Transfer {
                 let is_by_name = !fetcher.follows_lanes() && piece.hop == Hop::Relay;
                 let source = (peer, lane.filter(|_| !is_by_name));
                 cx.records.on_chunk(cx.now, self.id(), source, cx.counters.received_bytes.total());
+                if is_seed {
+                    self.report_first_seed(cx, env);
+                }
                 self.decode_if_ready(cx, env);
             }
         }

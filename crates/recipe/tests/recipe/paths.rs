@@ -263,3 +263,41 @@ proptest! {
         }
     }
 }
+
+/// Transactions of one length that begin alike.
+fn alike(count: usize, len: usize) -> Vec<Item> {
+    let rng = &mut rng(1);
+    let item = |_| Item::new(&[&[7; 12][..], &random_bytes(rng, len - 12)].concat());
+    (0..count).map(item).collect()
+}
+
+#[test]
+fn items_that_went_ahead_keep_their_recipe_whatever_stands_between_them() {
+    for (len, trailer) in [(636, 64), (635, 65), (283, 65), (1100, 300), (150, 100)] {
+        let (items, mut proposer, rng) = (alike(3000, len), cache(1), &mut rng(2));
+        send_ahead(&mut proposer, &items, 200_000);
+        let signed = |item: &Item| [item.bytes(), &random_bytes(rng, trailer)].concat();
+        let made = make(&proposer, &join_items(items.iter().map(signed)));
+        let sent = made.bytes.len() + 1408 * made.parity as usize;
+        assert!(sent < 3000 * (trailer + 8 + len / 8), "{len} and {trailer}: {sent}");
+    }
+}
+
+#[test]
+fn no_other_item_hides_those_that_went_ahead() {
+    let items = alike(3000, 400);
+    let block = join_items(&items);
+    let short = Item::new(&block[..16]);
+    // Each begins in one transaction, and covers most of the next.
+    let long = (0..2998).step_by(2).map(|nth| Item::new(&block[404 * nth + 300..][..480]));
+    for (ahead, known) in
+        [(vec![short.clone()], vec![]), (vec![], vec![short]), (vec![], long.collect())]
+    {
+        let mut proposer = cache(1);
+        send_ahead(&mut proposer, &[ahead, items.clone()].concat(), 200_000);
+        proposer.add_known(known);
+        let outcome = proposer.make(SLOT, &block, &options());
+        assert!(outcome.unused_bytes <= 16, "{}", outcome.unused_bytes);
+        assert_eq!(outcome.recipe.unwrap().ahead_bytes, 3000 * 400);
+    }
+}

@@ -145,7 +145,7 @@ fn items_that_have_not_left_when_the_block_is_published_never_do() {
 fn the_nearest_slots_draft_comes_first_and_waits_only_for_its_own_items() {
     let mut rig = Rig::new();
     for slot in [SLOT + 2, SLOT + 1, SLOT] {
-        rig.hear(Output::Items(slot, Bytes::new()));
+        rig.hear(Output::Items(header(slot).id(), Bytes::new()));
     }
     rig.hear(Output::Recipe(header(SLOT - 2), Bytes::new()));
     rig.hear(Output::Recipe(header(SLOT + 1), Bytes::new()));
@@ -163,7 +163,7 @@ fn a_draft_is_finished_when_its_parity_comes_or_at_once_if_it_needs_none() {
     let id = header(SLOT + 1).id();
     rig.hear(Output::Recipe(header(SLOT + 1), Bytes::new()));
     assert_eq!(rig.work(5), ["draft 51, needs 5"]);
-    rig.hear(Output::Items(SLOT + 2, Bytes::new()));
+    rig.hear(Output::Items(header(SLOT + 2).id(), Bytes::new()));
     assert!(matches!(rig.poll(), Some(Work::Unpack(..))));
     assert!(rig.hear(Output::Mend(id, Pieces::default())).is_none());
     assert!(matches!(rig.poll(), Some(Work::Mend(..))), "it does not wait for the cache");
@@ -178,7 +178,7 @@ fn late_items_lower_a_drafts_need_but_cannot_be_dripped_for_ever() {
     rig.hear(Output::Recipe(header(SLOT), Bytes::new()));
     rig.work(9);
     let mut drip = |need| {
-        rig.hear(Output::Items(SLOT, Bytes::new()));
+        rig.hear(Output::Items(header(SLOT).id(), Bytes::new()));
         rig.work(need)
     };
     assert_eq!(drip(8), ["unpack 50", "refill 50, needs 8"]);
@@ -215,8 +215,8 @@ fn the_farthest_draft_makes_way_and_a_verdict_ends_a_draft() {
 fn a_proposers_unread_blobs_are_bounded_and_push_out_nobody_elses() {
     let mut rig = Rig::new();
     let megabyte = Bytes::from(vec![0; 1_000_000]);
-    (0..20).for_each(|_| _ = rig.hear(Output::Items(SLOT + 1, megabyte.clone())));
-    rig.hear(Output::Items(SLOT, megabyte));
+    (0..20).for_each(|_| _ = rig.hear(Output::Items(header(SLOT + 1).id(), megabyte.clone())));
+    rig.hear(Output::Items(header(SLOT).id(), megabyte));
     assert_eq!(rig.planner.tally().dropped_blobs, 14);
     assert_eq!(rig.work(0), [&["unpack 50"][..], &["unpack 51"; 6]].concat());
 }
@@ -225,7 +225,7 @@ fn a_proposers_unread_blobs_are_bounded_and_push_out_nobody_elses() {
 fn a_slots_items_are_forgotten_when_its_block_has_come_or_its_time_is_over() {
     let mut rig = Rig::new();
     for slot in [SLOT, SLOT + 1] {
-        rig.hear(Output::Items(slot, Bytes::new()));
+        rig.hear(Output::Items(header(slot).id(), Bytes::new()));
     }
     rig.work(0);
     let id = BlockId { slot: SLOT + 1, root: Root::from_bytes([0; 32]) };
@@ -236,4 +236,14 @@ fn a_slots_items_are_forgotten_when_its_block_has_come_or_its_time_is_over() {
     assert!(rig.poll().is_none());
     rig.swarm.handle(rig.now, Input::Slot(SLOT + rig.planner.calendar.live(0).end() + 1));
     assert_eq!(rig.work(0), ["forget 50"]);
+}
+
+#[test]
+fn the_engine_is_told_of_a_blob_only_if_the_cache_takes_it() {
+    let (mut rig, blob) = (Rig::new(), header(SLOT + 1).id());
+    for (done, is_kept) in [(Done::Refused, false), (Done::Stored, true)] {
+        rig.hear(Output::Items(blob, Bytes::new()));
+        assert!(matches!(rig.poll(), Some(Work::Unpack(..))));
+        assert_eq!(matches!(rig.done(done), Some(Input::Kept(id)) if id == blob), is_kept);
+    }
 }

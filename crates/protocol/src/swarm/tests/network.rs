@@ -257,7 +257,10 @@ impl Network {
                 let blob = Arc::new(swell_codec::encode(items).unwrap());
                 self.post(self.work_time, node, Input::Ahead { slot, blob, item_bytes });
             }
-            Output::Items(slot, bytes) => self.items[node].push((slot, bytes)),
+            Output::Items(blob, bytes) => {
+                self.items[node].push((blob.slot, bytes));
+                self.post(Duration::ZERO, node, Input::Kept(blob));
+            }
             Output::Recipe(header, _) => {
                 self.post(self.work_time, node, Input::Drafted(header.id(), self.drafts[node].0))
             }

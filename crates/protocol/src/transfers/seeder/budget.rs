@@ -18,7 +18,7 @@ use std::time::Duration;
 use swell_codec::Layout;
 
 use super::Tuning;
-use super::entries::loss_share;
+use super::entries::{Fates, loss_share};
 use crate::Time;
 use crate::bucket::Bucket;
 use crate::egress::{WINDOW, allowance_bytes};
@@ -32,6 +32,8 @@ const ONE_LIAR_IN: f64 = 3.0;
 const SAFEST: f64 = ONE_LIAR_IN / (ONE_LIAR_IN - 1.0);
 /// With this many times the need on their way, stragglers hold nobody up.
 const ENOUGH: f64 = 1.2;
+/// This many times the need is never risked before there is news, since the uplink may lose all that is.
+const KEPT_BACK: f64 = 1.08;
 /// A block that loses this share of its seeds is not healthy.
 const HEAVY_LOSS: f64 = 0.25;
 /// By this time the first acknowledgements have come from anywhere in the world.
@@ -60,6 +62,9 @@ pub(super) struct Budget {
     /// The share of seeds that have been lost, of those whose fate is known.
     loss: f64,
     spent: f64,
+    /// The most that has been at risk in the uplink beyond the margin. Bad news does not take that back,
+    /// or a block that had lost it would send nothing until its margin had grown by as much.
+    overdraft: f64,
     /// What may have been spent, and when that is next reckoned.
     limit: f64,
     review_at: Time,
@@ -93,9 +98,10 @@ impl Budget {
             slow_downlink,
             allowance,
             margin: allowance - SAFEST * need,
-            before_news: before_news.min(ENOUGH * need),
+            before_news: before_news.min(ENOUGH * need).min(allowance - KEPT_BACK * need),
             loss: 0.0,
             spent: 0.0,
+            overdraft: 0.0,
             limit: 0.0,
             review_at: now,
             bucket: Bucket::new(pace, 2 * STEP),
@@ -107,6 +113,15 @@ impl Budget {
         let to_go = (1.0 - confirmed_bytes / self.layout.block_bytes() as f64).max(0.0);
         let margin = left - to_go * (self.allowance - self.margin);
         self.margin = margin.clamp(chunk_cost(self.layout).min(self.margin), self.margin);
+    }
+
+    pub fn is_losing(&self) -> bool {
+        self.loss >= HEAVY_LOSS
+    }
+
+    /// There is bad news already, so no more than the margin is risked.
+    pub fn beware(&mut self) {
+        self.before_news = 0.0;
     }
 
     /// The least rate at which to try the uplink. A slower proposer would hold up every receiver.
@@ -124,18 +139,21 @@ impl Budget {
         1.0 + (now - self.started_at).div_duration_f64(WINDOW)
     }
 
-    /// When to ask again, unless the next piece may go now. `arrived_and_lost` counts the chunks that have
-    /// arrived, and those that were lost.
-    pub fn ready_at(&mut self, now: Time, arrived_and_lost: impl FnOnce() -> (f64, f64)) -> Time {
+    /// When to ask again, unless the next piece may go now. What entries lose by themselves counts
+    /// against their own limits, and does not slow the seeds of the others.
+    pub fn ready_at(&mut self, now: Time, fates: impl FnOnce() -> Fates) -> Time {
         if now >= self.review_at {
             self.review_at = now + STEP;
-            let (arrived, lost) = arrived_and_lost();
+            let Fates { arrived, lost, lost_by_entries } = fates();
             self.loss = loss_share(arrived, lost);
             let at_once = self.margin.max(self.before_news);
             let extra = (at_once - self.margin) * (1.0 - self.loss / HEAVY_LOSS).max(0.0);
             let acknowledged = arrived * chunk_cost(self.layout);
-            self.limit =
-                self.margin * self.growth(now) + extra + self.tuning.ack_gain * acknowledged;
+            let freed =
+                self.tuning.ack_gain * acknowledged + lost_by_entries * chunk_cost(self.layout);
+            let earned = self.margin * self.growth(now) + freed;
+            self.overdraft = self.overdraft.max(self.spent - earned).min(at_once - self.margin);
+            self.limit = earned + extra.max(self.overdraft);
             // Bursts would overflow the router, and leave the link idle in between.
             let free = (self.limit - self.spent).max(chunk_cost(self.layout));
             let taken = acknowledged / (now - self.started_at).max(STEP).as_secs_f64();
@@ -190,7 +208,8 @@ mod tests {
     fn seeds_that_are_acknowledged_at_once_are_not_held_to_a_far_round_trip() {
         let (mut budget, mut now, mut sent) = (budget(None), Time::ZERO, 0);
         while sent < budget.layout.k() {
-            now = now.max(budget.ready_at(now, || (sent.into(), 0.0)));
+            now = now
+                .max(budget.ready_at(now, || Fates { arrived: sent.into(), ..Fates::default() }));
             budget.spend(now, PieceId::Chunk(0));
             sent += 1;
         }

@@ -1,9 +1,18 @@
 //! Choosing the lane and the entry for the next burst.
 
+use std::time::Duration;
+
 use super::{Burst, ORPHAN_AFTER, Seeder, copy_time};
 use crate::overlay::{Contacts, CostModel};
 use crate::peers::Peers;
+use crate::tunable::millis;
 use crate::{PeerId, Time};
+
+/// An entry that offers no uplink keeps it for a block of its own, and is taken to spare this share of
+/// the pace. At a higher price any liar would be preferred to it.
+const SPARED_PACE: f64 = 0.5;
+/// An entry reports its first seed at once, which takes a round trip and this long.
+const REPORT_TIME: Duration = Duration::from_millis(8);
 
 /// How far an entry is relied on. Among those that are ready, the best tier is used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,14 +80,20 @@ impl Seeder {
             .collect();
         let fit = tiers.iter().filter(|&&(tier, _)| tier != Tier::Poor).count();
         let limit = self.budget.entry_limit(now, self.share(lane, contacts), fit);
+        let has_had_news = now - self.started_at >= millis(self.tuning.monitor_ms);
+        let is_pair = self.lanes.len() == 1 && tiers.len() <= 2 && has_had_news;
         // Where a limit is less than a burst, chance decides who gets one, and nothing that they claim.
         tiers.sort_by_key(|&(_, peer)| self.lot(peer));
         let step = f64::from(self.burst_chunks) / tiers.len() as f64;
-        let open = tiers.into_iter().zip(0..).filter(|&((_, peer), nth)| {
+        let open = tiers.iter().copied().zip(0..).filter(|&((_, peer), nth)| {
             self.is_ready(now, peer, peers)
+                && (has_had_news || !self.is_mute(now, peer, peers))
                 && self.at_risk(now, peer, lane) + f64::from(nth) * step < limit
         });
         let open: Vec<_> = open.map(|(entry, _)| entry).collect();
+        if open.is_empty() && is_pair {
+            return self.either(now, &tiers, peers);
+        }
         let by_lot = open.iter().find(|&&(tier, peer)| {
             self.goes_by_lot(lane, contacts)
                 && tier != Tier::Poor
@@ -90,6 +105,26 @@ impl Seeder {
             let costs = open.iter().map(|&(tier, peer)| (tier, cost_ms(peer), peer));
             costs.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., peer)| peer)
         })
+    }
+
+    /// Whether an entry should have reported its first seed by now, as another has. One that lags takes
+    /// seeds for a while before it refuses them all. With one lane it may be a third of the entries, and
+    /// would use up the margin that is meant for a liar.
+    fn is_mute(&self, now: Time, peer: PeerId, peers: &Peers) -> bool {
+        let due = peers.links.rtt(peer).unwrap_or_default() + REPORT_TIME;
+        self.lanes.len() == 1
+            && !self.monitors.has_reported(peer)
+            && self.entries.seeds(peer).first().is_some_and(|seed| now - seed.given_at > due)
+            && self.entries.peers().any(|other| self.monitors.has_reported(other))
+    }
+
+    /// The next of only two entries. Either can keep the other's seeds from being confirmed, so waiting
+    /// brings no news. The safest route is then k chunks for each, and first for the one that has done better.
+    fn either(&self, now: Time, pair: &[(Tier, PeerId)], peers: &Peers) -> Option<PeerId> {
+        let taken = |peer| self.entries.count(peer) + self.penalty(peer) as u32;
+        let open = pair.iter().map(|&(_, peer)| peer);
+        let open = open.filter(|&it| self.is_ready(now, it, peers) && taken(it) < self.layout.k());
+        open.max_by_key(|&peer| self.spread_and_overdue(peer).0)
     }
 
     /// An order of the entries that changes with each block.
@@ -125,9 +160,10 @@ impl Seeder {
         let copied = part * (contacts.live_members(lane) - 1.0).max(0.0) * contacts.share(lane);
         let claimed = f64::from(contacts.subscribers(peer)) * contacts.share(lane);
         let believed = if contacts.is_flooded() { 0.0 } else { claimed };
-        let load = (believed * cost.mean_uplink / contacts.uplink(peer).max(1.0))
-            .max(self.tuning.usual_load);
-        let uplink = contacts.uplink(peer).min(self.tuning.max_uplink * cost.mean_uplink);
+        let offered = Some(contacts.uplink(peer)).filter(|&uplink| uplink > 0.0);
+        let offered = offered.unwrap_or(SPARED_PACE * usual.pace);
+        let load = (believed * cost.mean_uplink / offered.max(1.0)).max(self.tuning.usual_load);
+        let uplink = offered.min(self.tuning.max_uplink * cost.mean_uplink);
         let relayed = load * uplink / cost.mean_uplink;
         let each = copy_time(self.layout, &self.epoch, uplink);
         let seeds = self.entries.seeds(peer).iter();

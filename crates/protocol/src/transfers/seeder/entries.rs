@@ -19,7 +19,26 @@ struct Entry {
     proofs: BTreeSet<u32>,
     /// How many of its chunks did not arrive.
     lost: u32,
+    /// How many of those the proposer's uplink does not explain, since other entries lose far fewer.
+    own_losses: f64,
     has_refused: bool,
+}
+
+impl Entry {
+    /// How many of its chunks have been acknowledged.
+    fn arrived(&self, link: Option<&Link>) -> f64 {
+        let since = link.and_then(Link::unacknowledged_since);
+        self.seeds.partition_point(|seed| since.is_none_or(|since| seed.given_at < since)) as f64
+    }
+}
+
+/// Counts of chunks.
+#[derive(Default)]
+pub(super) struct Fates {
+    pub arrived: f64,
+    /// Those that the uplink may have lost, and those that only their entries can have.
+    pub lost: f64,
+    pub lost_by_entries: f64,
 }
 
 pub(super) struct Seed {
@@ -29,9 +48,13 @@ pub(super) struct Seed {
     pub is_taken_back: bool,
 }
 
+/// So few chunks say little of a path.
+const FEW: f64 = 16.0;
+/// Chance may make an entry lose this many times the usual share, and this share more.
+const CHANCE: (f64, f64) = (1.5, 0.1);
+
 /// The share of some chunks that were lost. A few losses among a few chunks count for little.
 pub(super) fn loss_share(arrived: f64, lost: f64) -> f64 {
-    const FEW: f64 = 16.0;
     lost / (arrived + lost + FEW)
 }
 
@@ -44,6 +67,10 @@ impl Entries {
 
     pub fn lost(&self, peer: PeerId) -> f64 {
         self.entries.get(&peer).map_or(0.0, |entry| entry.lost.into())
+    }
+
+    pub fn own_losses(&self, peer: PeerId) -> f64 {
+        self.entries.get(&peer).map_or(0.0, |entry| entry.own_losses)
     }
 
     pub fn count(&self, peer: PeerId) -> u32 {
@@ -70,12 +97,12 @@ impl Entries {
         loss_share(self.count(peer).into(), self.lost(peer))
     }
 
-    /// How many chunks have been acknowledged, and how many were lost.
-    pub fn arrived_and_lost(&self, links: &Links) -> (f64, f64) {
-        self.entries.iter().fold((0.0, 0.0), |(arrived, lost), (&peer, entry)| {
-            let since = links.get(peer).and_then(Link::unacknowledged_since);
-            let before = |seed: &Seed| since.is_none_or(|since| seed.given_at < since);
-            (arrived + entry.seeds.partition_point(before) as f64, lost + f64::from(entry.lost))
+    /// What has become of the chunks whose fate is known.
+    pub fn fates(&self, links: &Links) -> Fates {
+        self.entries.iter().fold(Fates::default(), |sum, (&peer, entry)| Fates {
+            arrived: sum.arrived + entry.arrived(links.get(peer)),
+            lost: sum.lost + f64::from(entry.lost) - entry.own_losses,
+            lost_by_entries: sum.lost_by_entries + entry.own_losses,
         })
     }
 
@@ -123,6 +150,21 @@ impl Entries {
         entry.has_refused = true;
         entry.proofs.clear();
         entry.seeds.drain(..).filter(|seed| !seed.is_taken_back).map(|seed| seed.index).collect()
+    }
+
+    /// Tells each entry's own losses from those of the uplink, which all entries share. The median is
+    /// the measure, so a third can neither hide their losses nor make those of others stand out.
+    pub fn review_losses(&mut self, links: &Links) {
+        let known = |peer, entry: &Entry| entry.arrived(links.get(peer)) + f64::from(entry.lost);
+        let fates = self.entries.iter().map(|(&peer, entry)| (entry.lost, known(peer, entry)));
+        let shares = fates.filter(|&(_, known)| known > 0.0).map(|(lost, n)| f64::from(lost) / n);
+        let mut shares: Vec<_> = shares.collect();
+        shares.sort_by(f64::total_cmp);
+        let Some(usual) = shares.get(shares.len().saturating_sub(1) / 2) else { return };
+        for (&peer, entry) in &mut self.entries {
+            let by_chance = (CHANCE.0 * usual + CHANCE.1) * known(peer, entry) + FEW;
+            entry.own_losses = (f64::from(entry.lost) - by_chance).max(0.0);
+        }
     }
 
     pub fn readmit(&mut self, peer: PeerId) {

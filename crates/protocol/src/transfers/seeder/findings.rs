@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Seeder;
+use super::{PLAIN_COST, Seeder};
 use crate::PeerId;
 
 /// The share of the seeds that were overdue, for each entry. There is one for each validator at most.
@@ -39,7 +39,17 @@ impl Findings {
 
 impl Seeder {
     pub fn after_items(&mut self, left: f64, confirmed_bytes: f64) {
+        self.is_lean = left < PLAIN_COST * self.layout.block_bytes() as f64;
         self.budget.after_items(left, confirmed_bytes);
+    }
+
+    /// Whether it is still seeding, through an uplink that loses many of the seeds.
+    pub fn is_losing(&self) -> bool {
+        self.has_work() && self.budget.is_losing()
+    }
+
+    pub fn beware(&mut self) {
+        self.budget.beware();
     }
 
     pub fn learn(&mut self, findings: &Findings) {

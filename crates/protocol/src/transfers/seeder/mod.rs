@@ -35,6 +35,7 @@ use super::env::Env;
 use super::feeds::Pick;
 use crate::blob::Label;
 use crate::cx::Cx;
+use crate::egress::WINDOW;
 use crate::overlay::Contacts;
 use crate::peers::Peers;
 use crate::signal::{Service, Signal};
@@ -93,6 +94,8 @@ tunable! {
     proof_lead = 0.004;
 }
 
+/// What a byte of a plain block costs when a third of the entries lie.
+pub(crate) const PLAIN_COST: f64 = 1.7;
 /// The longest burst to one entry. It leaves in one system call.
 const MAX_BURST: u32 = 12;
 /// A group of up to this many chunks goes whole to one entry, or they would mostly wait for its proof.
@@ -129,6 +132,8 @@ pub(super) struct Seeder {
     last_seed_at: Time,
     blocked_until: Time,
     is_stopped: bool,
+    /// Whether items have left too little of the allowance to send the block plainly.
+    is_lean: bool,
 }
 
 #[derive(Default)]
@@ -180,6 +185,7 @@ impl Seeder {
             last_seed_at: now,
             blocked_until: now,
             is_stopped: false,
+            is_lean: false,
         };
         seeder.lay_out(0);
         seeder.limit_to(layout.n());
@@ -251,9 +257,11 @@ impl Seeder {
         !self.is_stopped && (!self.owed_proofs.is_empty() || has_seeds())
     }
 
-    /// Until when more seeds are expected to follow the last. If none has, the entries are gone.
+    /// Until when more seeds are expected to follow the last. If none has, the entries are gone. They
+    /// have the allowance to themselves only while there is one, since a liar can take seeds for ever.
     pub fn busy_until(&self) -> Time {
-        if self.has_work() { self.last_seed_at + 2 * ORPHAN_AFTER } else { Time::ZERO }
+        let until = (self.last_seed_at + 2 * ORPHAN_AFTER).min(self.started_at + WINDOW);
+        if self.has_work() { until } else { Time::ZERO }
     }
 
     /// An entry that refused the block may be used again.
@@ -264,6 +272,18 @@ impl Seeder {
     /// The block has spread, and needs no more seeds.
     pub fn stop(&mut self) {
         self.is_stopped = true;
+    }
+
+    pub fn is_lean(&self) -> bool {
+        self.is_lean
+    }
+
+    /// Seeds go on, whatever their limit, if they `may` and most monitors still lack k chunks. Says
+    /// whether they do.
+    pub fn finish(&mut self, may: bool) -> bool {
+        self.is_stopped = !may || self.monitors.most_hold(self.layout.k());
+        self.limit_to(self.layout.n());
+        !self.is_stopped
     }
 
     /// When there may next be a piece to send.
@@ -290,7 +310,7 @@ impl Seeder {
         if self.is_at_limit() {
             return None;
         }
-        self.blocked_until = self.budget.ready_at(now, || self.entries.arrived_and_lost(links));
+        self.blocked_until = self.budget.ready_at(now, || self.entries.fates(links));
         if now < self.blocked_until {
             return None;
         }
@@ -454,6 +474,7 @@ impl Seeder {
         };
         let monitors = |lane| contacts.sample(self.started_at, lane).filter(counts).count() as u32;
         self.monitors.set_counts((0..self.lanes.len()).map(monitors).collect());
+        self.entries.review_losses(&env.peers.links);
         self.review_seeds(cx, contacts);
         for lane in (0..self.lanes.len()).filter(|_| self.has_work()) {
             let is_unfit = |&peer: &PeerId| {

@@ -12,7 +12,15 @@ use crate::overlay::Contacts;
 use crate::tunable::millis;
 use crate::{Incident, PeerId, Time};
 
+/// A seed that an entry alone has lost counts this many times. That is no doubt, but waste for certain.
+const OWN_LOSS_WEIGHT: f64 = 4.0;
+
 impl Seeder {
+    /// What an entry's own losses add to the chunks that it has at risk.
+    pub(super) fn penalty(&self, peer: PeerId) -> f64 {
+        (OWN_LOSS_WEIGHT - 1.0) * self.entries.own_losses(peer)
+    }
+
     /// How far a seed is unconfirmed, from 0 to 1.
     fn lacking(&self, now: Time, seed: &Seed, lane: usize) -> f64 {
         if self.monitors.has_spread(seed.index) {
@@ -27,7 +35,8 @@ impl Seeder {
     /// The chunks that an entry may have wasted. One that half of the monitors lack counts in full.
     pub(super) fn at_risk(&self, now: Time, peer: PeerId, lane: usize) -> f64 {
         let risk = |seed| (2.0 * self.lacking(now, seed, lane)).min(1.0);
-        self.entries.lost(peer) + self.entries.seeds(peer).iter().map(risk).sum::<f64>()
+        let unconfirmed: f64 = self.entries.seeds(peer).iter().map(risk).sum();
+        self.entries.lost(peer) + self.penalty(peer) + unconfirmed
     }
 
     /// What an entry's unconfirmed seeds add to its cost. The time that all seeds need to be reported says

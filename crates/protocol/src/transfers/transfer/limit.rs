@@ -18,7 +18,7 @@ use crate::cx::Cx;
 use crate::transfers::env::Env;
 use crate::tunable::{millis, tunable};
 use crate::wire::Message;
-use crate::{Incident, IndexSet, PeerId};
+use crate::{Incident, IndexSet, PeerId, Time};
 
 tunable! {
     /// A limit is this share more than is needed, since nodes disagree a little about the lanes' shares.
@@ -64,6 +64,8 @@ pub(super) struct Limit {
     has_asked: bool,
     /// The peers of its random sample that have said More, if this node is the proposer.
     askers: IndexSet,
+    /// Since when they have been enough to lift it, if that waits for the slot's blobs.
+    short_since: Option<Time>,
 }
 
 impl Transfer {
@@ -78,7 +80,13 @@ impl Transfer {
         if let State::Publishing(seeder) = &mut self.state {
             seeder.limit_to(chunks);
         }
-        self.limit = Some(Limit { tuning, chunks, has_asked: false, askers: IndexSet::EMPTY });
+        self.limit = Some(Limit {
+            tuning,
+            chunks,
+            has_asked: false,
+            askers: IndexSet::EMPTY,
+            short_since: None,
+        });
     }
 
     /// Limits only relays, and those to what is needed when a third of the lanes fail. A very fast link
@@ -123,7 +131,7 @@ impl Transfer {
         }
     }
 
-    pub fn on_more(&mut self, peer: PeerId, env: &Env) {
+    pub fn on_more(&mut self, now: Time, peer: PeerId, env: &Env) {
         self.feeds.on_more(peer);
         let (Some(limit), Some(live), State::Publishing(seeder)) =
             (&mut self.limit, &self.live, &mut self.state)
@@ -138,6 +146,22 @@ impl Transfer {
             limit.askers.insert(peer.0);
         }
         if f64::from(limit.askers.len()) > limit.tuning.askers * sample.len() as f64 {
+            if seeder.is_lean() {
+                limit.short_since.get_or_insert(now);
+            } else {
+                self.lift_limit();
+            }
+        }
+    }
+
+    /// Since when its limit has been too low for many, if it has yet to be lifted.
+    pub fn short_since(&self) -> Option<Time> {
+        self.limit.as_ref()?.short_since
+    }
+
+    pub fn lift_limit(&mut self) {
+        self.limit.iter_mut().for_each(|limit| limit.short_since = None);
+        if let State::Publishing(seeder) = &mut self.state {
             seeder.limit_to(self.held.layout().n());
         }
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tracing::debug;
 
-use super::Transfer;
+use super::{Live, Transfer};
 use crate::cx::Cx;
 use crate::overlay::Overlay;
 use crate::signal::Signal;
@@ -72,6 +72,16 @@ impl Ration {
 
 fn providers(overlay: &Overlay) -> impl Iterator<Item = PeerId> {
     (0..overlay.contacts().lane_count()).filter_map(|lane| overlay.provider(lane))
+}
+
+/// Those whose word shows that the block has spread. With one lane there are no providers, and they are
+/// the lane-mates.
+fn witnesses(live: &Live, env: &Env) -> Vec<PeerId> {
+    let overlay = env.overlays.of(&live.epoch);
+    if live.epoch.lanes().count() > 1 {
+        return providers(overlay).collect();
+    }
+    overlay.contacts().live(0, &env.peers.links).filter(|&it| live.proposer != Some(it)).collect()
 }
 
 impl Transfer {
@@ -181,8 +191,9 @@ impl Transfer {
             self.end_ration();
         } else if cx.now >= *ask_at {
             *ask_at = cx.now + ASK_EVERY;
-            let providers = providers(env.overlays.of(&live.epoch));
-            for peer in providers.filter(|peer| !ration.holders.contains(peer.0)) {
+            for peer in
+                witnesses(live, env).into_iter().filter(|peer| !ration.holders.contains(peer.0))
+            {
                 cx.send(peer, Message::Query(id));
             }
         }
@@ -191,11 +202,13 @@ impl Transfer {
     /// A peer says what it holds.
     pub(super) fn review_ration(&mut self, peer: PeerId, chunks: &IndexSet, env: &Env) {
         let Some((ration, live)) = self.ration.as_mut().zip(self.live.as_ref()) else { return };
-        let providers = Vec::from_iter(providers(env.overlays.of(&live.epoch)));
-        if providers.contains(&peer) && chunks.len() >= self.held.layout().k() {
+        let witnesses = witnesses(live, env);
+        if witnesses.contains(&peer) && chunks.len() >= self.held.layout().k() {
             ration.holders.insert(peer.0);
         }
-        if 2 * ration.holders.len() as usize > providers.len() {
+        // Lane-mates are all the validators, so more than a third of them include an honest one.
+        let part = if live.epoch.lanes().count() > 1 { 2 } else { 3 };
+        if part * ration.holders.len() as usize > witnesses.len() {
             debug!(block = ?self.id(), "a ration ends");
             self.end_ration();
         }

@@ -33,6 +33,17 @@ impl Transfer {
         }
     }
 
+    /// With one lane, the proposer waits to hear that an entry has taken the header.
+    pub(super) fn report_first_seed(&mut self, cx: &mut Cx, env: &Env) {
+        if self
+            .live
+            .as_ref()
+            .is_some_and(|it| it.reports.chunks == 0 && it.epoch.lanes().count() == 1)
+        {
+            self.report(cx, env);
+        }
+    }
+
     /// Reports, if there is news.
     pub(super) fn report(&mut self, cx: &mut Cx, env: &Env) {
         let age = self.age(cx.now);

@@ -96,8 +96,14 @@ impl Transfer {
         }
     }
 
+    pub fn on_kept(&mut self, cx: &mut Cx) {
+        self.is_kept = true;
+        self.confirm_if_owed(cx);
+    }
+
     pub(super) fn confirm_if_owed(&mut self, cx: &mut Cx) {
         if let Some(proposer) = self.live.as_ref().and_then(|live| live.proposer)
+            && (self.is_kept || !self.label.is_items())
             && self.held.count() == self.held.layout().n()
             && std::mem::take(&mut self.owes_confirmation)
         {

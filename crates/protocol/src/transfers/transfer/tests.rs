@@ -309,9 +309,9 @@ fn a_peer_that_stops_or_refuses_or_leaves_gets_no_more_and_the_header_again_if_i
     let block = rig.complete(SLOT);
     let peers = [2, 3, 4].map(PeerId);
     peers.iter().for_each(|&peer| _ = rig.want(peer, block.header, set(0..9)));
-    rig.call(|transfers, cx, _| {
+    rig.call(|transfers, cx, env| {
         transfers.on_stop(peers[0], block.id());
-        transfers.on_refuse(cx, peers[1], block.id());
+        transfers.on_refuse(cx, peers[1], block.id(), env);
         transfers.on_link_down(cx, peers[2]);
     });
     assert!(rig.next().is_none());
@@ -369,8 +369,8 @@ fn a_proposer_whose_entries_all_refuse_serves_askers_and_seeds_again_to_those_th
     let mut rig = Rig::new();
     let block = Sample::new(MY_SLOT, 32);
     rig.publish(&block);
-    rig.call(|transfers, cx, _| {
-        (1..16).for_each(|peer| transfers.on_refuse(cx, PeerId(peer), block.id()))
+    rig.call(|transfers, cx, env| {
+        (1..16).for_each(|peer| transfers.on_refuse(cx, PeerId(peer), block.id(), env))
     });
     rig.want(rig.stranger, block.header, set(0..4));
     assert_eq!(seed(&mut rig), []);
