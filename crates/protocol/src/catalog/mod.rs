@@ -80,6 +80,8 @@ pub(crate) struct Record {
     pub is_stand_in: bool,
     /// Its header has taken the place of a stand-in, under which the block may have come already.
     pub was_stand_in: bool,
+    /// It is a stand-in for which the disk had no room. Its block is fetched, and is not saved.
+    pub is_passing: bool,
     /// Some of it has been saved, or is being saved. Only [`Retention`] may then delete it.
     pub lease: Option<Lease>,
     /// Its slot was over when its header came, and it has had no verdict. Anybody with an old slot can
@@ -306,8 +308,8 @@ impl Catalog {
 
     fn has_room_for_client(&self, members: &Membership) -> bool {
         let max = MAX_FOR_CLIENTS + members.calendar().retained() as usize;
-        let taken = self.records.values().filter(|record| record.is_for_client).count();
-        taken < max
+        // Leases end no faster than time passes, which a chain that catches up cannot wait for.
+        self.iter().filter(|record| record.is_for_client).count() < max
     }
 
     /// Adds a header that this node has just signed.
@@ -347,6 +349,7 @@ impl Catalog {
             is_for_client: false,
             is_stand_in: false,
             was_stand_in: false,
+            is_passing: false,
             lease: None,
             is_hearsay: false,
             seen_at: now,
@@ -356,6 +359,7 @@ impl Catalog {
         });
         record.header = header;
         record.is_scheduled = is_scheduled;
+        record.is_passing = false;
         if std::mem::take(&mut record.is_stand_in) {
             (record.is_for_client, record.was_stand_in) = (false, true);
             (record.seen_at, record.timing) = (now, Timing::default());

@@ -62,6 +62,8 @@ pub(crate) struct Lease {
     ends_at_height: u64,
     /// It was saved under a stand-in, at least once.
     is_guessed: bool,
+    /// The disk counts no faster, so the next process will keep it until then too.
+    is_on_disk: bool,
 }
 
 /// What has just been deleted, and what has not.
@@ -127,7 +129,17 @@ impl Retention {
             ends_at: now + self.span,
             ends_at_height: self.heights + u64::from(self.kept),
             is_guessed: is_guessed || was_guessed || record.is_stand_in,
+            is_on_disk: false,
         });
+    }
+
+    /// The same after a save, from which the disk counts again as well.
+    pub fn on_saved(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
+        self.renew(now, id, is_guessed, catalog);
+        if let Some(record) = catalog.records.get_mut(&id) {
+            record.is_passing = false;
+            record.lease.iter_mut().for_each(|lease| lease.is_on_disk = true);
+        }
     }
 
     /// Shortens the lease of a block that has just been restored, by what earlier processes served.
@@ -136,6 +148,8 @@ impl Retention {
             lease.ends_at = lease.ends_at.before(age.time);
             lease.ends_at_height = lease.ends_at_height.saturating_sub(age.heights);
             lease.is_guessed |= is_guessed;
+            // No age may mean that the file was not read, and a later process may yet read it.
+            lease.is_on_disk = age != Age::default();
         }
     }
 
@@ -146,7 +160,7 @@ impl Retention {
 
     /// Whether a block will be kept for a whole retention from now, whichever slot it really is.
     pub fn has_retention_left(&self, now: Time, record: &Record) -> bool {
-        record.lease.is_some_and(|lease| match self.readings {
+        record.lease.filter(|lease| lease.is_on_disk).is_some_and(|lease| match self.readings {
             Some(_) => lease.ends_at - now > self.slot_duration * (self.retained + 1),
             None => {
                 let needed = u64::from(self.retained + MAX_STEP);
@@ -192,8 +206,7 @@ impl Retention {
             None => before,
             Some(readings) => {
                 let confirmed = readings.take(now, slot, self.slot_duration, self.kept - 1);
-                let served = over.iter().rev().find_map(dated).unwrap_or(0);
-                confirmed.unwrap_or(served.min(first_spared.unwrap_or(served))).min(before)
+                confirmed.unwrap_or(0).min(first_spared.unwrap_or(before))
             }
         };
         let mut aliases = catalog.prune(first_kept);
@@ -205,7 +218,7 @@ impl Retention {
 }
 
 impl Catalog {
-    fn leased_before(&self, slot: Slot) -> impl Iterator<Item = (BlockId, Lease)> {
+    pub(super) fn leased_before(&self, slot: Slot) -> impl Iterator<Item = (BlockId, Lease)> {
         let old = self.records.range(..super::first_in(slot));
         old.filter_map(|(&id, record)| Some((id, record.lease?)))
     }

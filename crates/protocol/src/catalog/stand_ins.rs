@@ -17,6 +17,10 @@ const SUPPLIED_PER_SLOT: u64 = 4;
 /// The clients' other records keep their room, however long the retention.
 const MAX_SUPPLIED: u64 = 4096;
 
+fn max_supplied(members: &Membership) -> u64 {
+    (SUPPLIED_PER_SLOT * members.calendar().retained()).min(MAX_SUPPLIED)
+}
+
 impl Catalog {
     /// Whether to take the commitment of a header that was refused, for a client that waits for its
     /// root. A header that the schedule speaks against is not taken. One of a slot that has yet to
@@ -43,7 +47,7 @@ impl Catalog {
 
     /// Whether there are fewer than one `part` of those that the chain may supply.
     fn has_fewer_stand_ins(&self, part: u64, members: &Membership) -> bool {
-        let max = (SUPPLIED_PER_SLOT * members.calendar().retained()).min(MAX_SUPPLIED) / part;
+        let max = max_supplied(members) / part;
         let held = self.iter().filter(|record| record.is_stand_in).count();
         // Those whose slots a jump has left behind stay for their leases, and have as much room again.
         let all = self.records.values().filter(|record| record.is_stand_in).count();
@@ -63,6 +67,17 @@ impl Catalog {
             (record.is_stand_in, record.is_for_client) = (true, true);
         }
         &self.records[&header.id()]
+    }
+
+    /// Adds a stand-in for a block that a client waits for. A chain that replays its history leaves
+    /// them behind faster than their leases end, so beyond some number they are not saved.
+    pub fn add_fetched(&mut self, now: Time, header: Header, members: &Membership) {
+        let is_new = self.get(header.id()).is_none();
+        let is_stand_in = |(id, _): &(BlockId, _)| self.records[id].is_stand_in;
+        let left_behind = self.leased_before(self.oldest).filter(is_stand_in).count();
+        let is_passing = is_new && left_behind as u64 >= max_supplied(members);
+        self.add_stand_in(now, header);
+        self.records.entry(header.id()).and_modify(|record| record.is_passing |= is_passing);
     }
 
     /// Adds a stand-in that lasts until [`end_loans`](Self::end_loans), if there is room for its record.

@@ -146,7 +146,7 @@ impl Engine for Swarm {
             },
             Input::Saved(block, result) => {
                 if result.is_ok() {
-                    self.retention.renew(now, block, false, &mut self.catalog);
+                    self.retention.on_saved(now, block, false, &mut self.catalog);
                 }
                 self.custody.on_saved(cx, block, result, &self.config)
             }
@@ -162,7 +162,7 @@ impl Engine for Swarm {
             Input::Supplied(header, chunks) => {
                 self.catalog.add_stand_in(now, *header);
                 let is_guessed = header.is_stand_in(&self.config.chain);
-                self.retention.renew(now, header.id(), is_guessed, &mut self.catalog);
+                self.retention.on_saved(now, header.id(), is_guessed, &mut self.catalog);
                 self.custody.restore(&header, chunks);
                 if !is_guessed && self.custody.has_first_k(header.id()) {
                     cx.raise(Signal::KeptWhole(header.id()));

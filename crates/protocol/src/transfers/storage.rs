@@ -42,7 +42,13 @@ impl Storage {
 
     /// A late epoch has given the block's slot to another key, which has signed the same bytes.
     pub fn set_header(&mut self, header: Header) {
+        self.is_saved &= self.header == header;
         self.header = header;
+    }
+
+    /// Nothing of it is owed to custody.
+    pub fn pass(&mut self) {
+        self.is_saved = true;
     }
 
     pub fn has_read(&self) -> bool {

@@ -23,6 +23,20 @@ fn receive(node: &mut Scripted, block: &Sample) {
     assert!(seen.has(block));
 }
 
+/// A client asks for the block, and a peer has it.
+fn fetch(node: &mut Scripted, block: &Sample) -> Seen {
+    let chunks = set(0..block.layout().k());
+    node.handle(Input::Fetch(block.id().root, node.now + ms(1000)));
+    node.say(PEER, Message::Headers(vec![block.header]));
+    node.run(ms(50));
+    node.say(PEER, Message::Holding(block.id(), chunks.clone()));
+    node.run(ms(50));
+    node.during(ms(50), |node| {
+        node.announce(PEER, block);
+        node.send_chunks(PEER, block, &chunks, Hop::Relay);
+    })
+}
+
 /// Hands the block over as the driver does, and says whether that took a save.
 fn supply(node: &mut Scripted, block: &Sample, is_told: bool) -> bool {
     match node.swarm().supplying(block.header.commitment, is_told) {
@@ -78,16 +92,39 @@ fn a_client_can_fetch_a_block_whose_slot_has_expired_from_a_peer_that_still_owes
     let (mut node, block) = (start(false, None, SLOT + 1000).settled(), Sample::new(SLOT, 32));
     node.say(PEER, Message::Headers(vec![block.header]));
     assert!(node.swarm().commitment(block.id().root).is_none(), "nobody has asked for it");
-    node.handle(Input::Fetch(block.id().root, node.now + ms(10_000)));
-    node.say(PEER, Message::Headers(vec![block.header]));
-    node.run(ms(50));
-    node.say(PEER, Message::Holding(block.id(), set(0..32)));
-    node.run(ms(50));
-    let seen = node.during(ms(50), |node| {
-        node.announce(PEER, &block);
-        node.send_chunks(PEER, &block, &set(0..32), Hop::Relay);
-    });
+    let seen = fetch(&mut node, &block);
     assert_eq!(pick!(seen.outputs, Output::Answer(root, _) => *root), [block.id().root]);
+}
+
+#[test]
+fn a_chain_that_replays_its_history_is_not_held_up_by_leases_and_does_not_fill_the_disk() {
+    let mut node = start(false, Some(100), SLOT + 1000).settled();
+    let saves = |node: &mut Scripted, block: &Sample| {
+        let seen = fetch(node, block);
+        assert_eq!(pick!(seen.outputs, Output::Answer(root, _) => *root), [block.id().root]);
+        pick!(seen.outputs, Output::Save(..) => ()).len()
+    };
+    assert_eq!(saves(&mut node, &Sample::new(SLOT, 32)), 1);
+    for number in 0..5000 {
+        let (commitment, slot) = (header_by(ME, 0, number, 0).commitment, node.swarm().slot());
+        let header = Header::stand_in(&config(ME).chain, &key(ME), slot, commitment);
+        node.handle(Input::Restored { header: header.into(), chunks: set(0..1) });
+    }
+    node.handle(Input::Slot(SLOT + 6000));
+    assert_eq!(saves(&mut node, &Sample::new(SLOT, 33)), 0);
+}
+
+#[test]
+fn a_supply_does_not_rely_on_a_lease_that_the_next_process_may_count_otherwise() {
+    let block = Sample::new(3, 32);
+    let header = Header::stand_in(&config(ME).chain, &key(ME), SLOT, block.header.commitment);
+    for (age_s, is_saved_again) in [(0, true), (1, false)] {
+        let mut node = start(false, Some(100), SLOT);
+        node.handle(Input::Restored { header: header.into(), chunks: set(0..32) });
+        let age = Age { time: ms(1000 * age_s), heights: 0 };
+        node.handle(Input::Aged { block: header.id(), age, has_other_header: false });
+        assert_eq!(supply(&mut node, &block, true), is_saved_again);
+    }
 }
 
 #[test]
@@ -162,13 +199,7 @@ fn a_clock_that_is_behind_or_stays_ahead_does_not_shorten_custody() {
 
     let (mut ahead, new) = (start(true, Some(100), SLOT).settled(), Sample::new(SLOT + 20, 32));
     go_on(&mut ahead, 110, SLOT_MS);
-    ahead.handle(Input::Fetch(new.id().root, ahead.now + ms(1000)));
-    ahead.say(PEER, Message::Headers(vec![new.header]));
-    ahead.run(ms(50));
-    ahead.say(PEER, Message::Holding(new.id(), set(0..32)));
-    ahead.run(ms(50));
-    ahead.announce(PEER, &new);
-    ahead.send_chunks(PEER, &new, &set(0..32), Hop::Relay);
+    fetch(&mut ahead, &new);
     go_on(&mut ahead, 101, SLOT_MS);
     assert!(is_served(&mut ahead, &new));
     go_on(&mut ahead, 4, SLOT_MS);

@@ -58,8 +58,11 @@ impl Transfer {
     }
 
     pub(super) fn save(&mut self, cx: &mut Cx, env: &Env) {
-        if let Some(storage) = &mut self.storage {
-            storage.save(cx, &self.held, &env.peers.members, env.custody);
+        let is_passing = env.catalog.get(self.id()).is_some_and(|record| record.is_passing);
+        match &mut self.storage {
+            Some(storage) if is_passing => storage.pass(),
+            Some(storage) => storage.save(cx, &self.held, &env.peers.members, env.custody),
+            None => {}
         }
     }
 

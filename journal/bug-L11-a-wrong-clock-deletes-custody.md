@@ -1,0 +1,24 @@
+# L11: a wrong clock deletes custody
+
+**How it showed.** A node that booted for three seconds with its clock ahead deleted 65 of 89 acknowledged blocks if all clocks had leapt once before,
+and 9 if one validator had signed the false slots. A node whose clock stayed 90 slots ahead gave a receipt for a certificate, and deleted the block 15 slots later.
+A block that was supplied while the clock was behind went when the clock was put right.
+
+**The cause.** Blocks were deleted by slot. A young process took a count of later headers for time, and an old one believed a clock that had been steady.
+
+**The fix.** Each saved block has a *lease* (`catalog/retention.rs`). It is deleted only when its slot has expired and T + 2 slots of this node's running time
+have passed since its last save. Until then it is served by root. The store keeps each segment's age in the file `ages`, so a node that
+restarts often still deletes. Every way of losing that file makes blocks younger. [L2](bug-L2-custody-under-a-stand-in-goes-early.md),
+[L3](bug-L3-supply-saves-nothing.md) and [L8](bug-L8-a-fast-chain-shortens-custody.md) use the same lease.
+
+**Tests.** `swarm/tests/leases.rs`; `custody_and_the_epoch_outlast_clocks_that_leap_together_and_a_restart`;
+`ages_add_up_across_restarts_and_are_never_more_than_the_time_since_a_save`; `deleting_is_prompt_after_an_absence_a_pause_or_many_restarts`.
+
+**What it cost.** Disk: a node cannot tell an absence from a leap, so what it had before a long stop, and old custody that it fetches after one, stay for up to a
+retention more. That is up to twice the usual. One more file, of which a page is written about once a second with no sync. The format is still 3.
+
+**What is left.** While the clock says that a slot has expired, `/custody` does not list its chunks, although they are served: with a right clock, a node that was away would
+otherwise list old blocks. If a clock stays far ahead, a block that was published more than a slot early has the retention from its save, and not from its slot.
+
+**Options that were not taken.** One first slot to keep, for all blocks, would have left the store as it was. But one late block from any proposer would then keep a whole
+retention of others. A stamp in each manifest would have changed the format. Syncing `ages` would put a sync a second in front of saves, to gain only space after a power cut.

@@ -1,0 +1,17 @@
+# L2: custody under a stand-in goes early
+
+**How it showed.** A node that had not been told the height fetched a block of height 500, and acknowledged 286 chunks. At height 501 it had none, and called the block expired.
+
+**The cause.** A stand-in has the node's own slot, which was 0. That slot ended its custody, and went into the list of deleted roots.
+
+**The fix.** A block that is saved under a stand-in has a [lease](bug-L11-a-wrong-clock-deletes-custody.md) that does not rest on its slot. Where slots are told it is T + 4 heights,
+counted no faster than time passes, and two at most for a jump. Time alone would not do, since a chain can halt for longer than the retention; nor would heights alone, since a chain
+replays them. A stand-in makes its root *expired* only once it has served a lease.
+
+At first that limited a validator that replays its chain's history: the room for its clients' blocks, 4,096 + T, came back only as leases ended. Now that room counts
+only slots that have not expired, as before. While min(4 T, 4,096) stand-ins have been left behind, further blocks are delivered and neither saved nor acknowledged.
+
+**Tests.** `custody_that_is_taken_while_behind_outlasts_learning_the_height_and_a_restart`; in `swarm/tests/leases.rs`,
+`a_block_under_a_stand_in_outlasts_a_jump_a_replay_and_a_halt_and_then_goes` and `a_chain_that_replays_its_history_is_not_held_up_by_leases_and_does_not_fill_the_disk`.
+
+**What it cost.** Disk: after a jump, stand-ins stay for a retention. On a chain that skips most heights, they stay until about T / 2 slots have really begun.
