@@ -23,6 +23,8 @@ type carrier interface {
 	propose(ctx context.Context, height int64, payload []byte) (tx []byte, err error)
 	// await gives a proposal's payload, if that comes in time for a vote.
 	await(ctx context.Context, height int64, tx []byte) (payload []byte, err error)
+	// secure makes a payload outlast a crash, as the vote for it will.
+	secure(ctx context.Context, payload []byte) error
 	// settle gives a decided block's payload, however long that takes.
 	settle(ctx context.Context, height int64, tx []byte) (payload []byte, err error)
 }
@@ -33,6 +35,7 @@ type gossip struct{}
 func (gossip) propose(_ context.Context, _ int64, tx []byte) ([]byte, error) { return tx, nil }
 func (gossip) await(_ context.Context, _ int64, tx []byte) ([]byte, error)   { return tx, nil }
 func (gossip) settle(_ context.Context, _ int64, tx []byte) ([]byte, error)  { return tx, nil }
+func (gossip) secure(context.Context, []byte) error                          { return nil }
 
 // A payload has its height and the time of its proposal, and then bytes that stand for transactions.
 const payloadHeadBytes = 16
@@ -83,7 +86,7 @@ func (a *application) PrepareProposal(ctx context.Context, r *abci.RequestPrepar
 	return &abci.ResponsePrepareProposal{Txs: [][]byte{tx}}, nil
 }
 
-// ProcessProposal votes only for a payload that this validator holds, so a decided one can be fetched.
+// ProcessProposal votes only for a payload that this validator has on disk, so a decided one can be fetched.
 func (a *application) ProcessProposal(ctx context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	if err := a.check(ctx, r.Height, r.Txs); err != nil {
 		log.Printf("height %d: a proposal is rejected: %v", r.Height, err)
@@ -105,7 +108,7 @@ func (a *application) check(ctx context.Context, height int64, txs [][]byte) err
 	if len(payload) < payloadHeadBytes || int64(binary.BigEndian.Uint64(payload)) != height {
 		return errors.New("its payload is for another height")
 	}
-	return nil
+	return a.carrier.secure(ctx, payload)
 }
 
 func (a *application) FinalizeBlock(ctx context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
@@ -121,7 +124,6 @@ func (a *application) FinalizeBlock(ctx context.Context, r *abci.RequestFinalize
 	return &abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{{}}, AppHash: hash[:]}, nil
 }
 
-// Commit needs no sync. CometBFT replays the blocks that the file has lost.
 func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
 	return &abci.ResponseCommit{}, writeJSON(a.stateFile, a.state)
 }
@@ -142,10 +144,28 @@ func writeJSON(path string, value any) error {
 	return writeWhole(path, text)
 }
 
-// writeWhole leaves the old file or the new one, if the process is killed.
+// writeWhole leaves the old file or the new one, even if the power fails. When it returns, the new
+// one is synced.
 func writeWhole(path string, content []byte) error {
-	if err := os.WriteFile(path+".new", content, 0o600); err != nil {
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
 		return err
 	}
-	return os.Rename(path+".new", path)
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return syncName(path)
+}
+
+// syncName makes the name of a new file or folder last through a loss of power.
+func syncName(path string) error {
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }

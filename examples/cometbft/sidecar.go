@@ -108,6 +108,15 @@ func (s *sidecar) await(ctx context.Context, height int64, tx []byte) ([]byte, e
 	return s.node.Get(ctx, ref.root, ref.slot, patience)
 }
 
+// secure has Swell sync a payload, and retain it from this height on. A get promises neither: the
+// payload may be only in memory, or its proposer may have published it a hundred heights ago.
+func (s *sidecar) secure(ctx context.Context, payload []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := s.node.Supply(ctx, payload)
+	return err
+}
+
 func (s *sidecar) settle(ctx context.Context, height int64, tx []byte) ([]byte, error) {
 	ref, err := parseReference(height, tx)
 	if err != nil {

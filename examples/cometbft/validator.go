@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -173,7 +174,7 @@ func newSidecar(home string, s settings, c *config.Config, me types.Address) (*s
 	}
 	if s.IsArchive {
 		side.archive = filepath.Join(home, "archive")
-		if err := os.MkdirAll(side.archive, 0o700); err != nil {
+		if err := errors.Join(os.MkdirAll(side.archive, 0o700), syncName(side.archive)); err != nil {
 			return nil, err
 		}
 	}

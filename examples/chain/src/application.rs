@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use anyhow::Result;
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
 use commonware_consensus::simplex::elector::{Elector, RoundRobinElector};
@@ -19,10 +20,11 @@ use commonware_consensus::types::{Epoch, Round, View};
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
 use commonware_cryptography::blake3::Digest;
 use commonware_cryptography::ed25519::PublicKey;
-use swell_node::{Answer, Error, Node, Root, Schedule, Slot, unix_ms};
+use swell_node::{Answer, Node, Root, Schedule, Slot, unix_ms};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 
+use crate::archive::Archive;
 use crate::block::{self, Place};
 use crate::crooked;
 use crate::ledger::{Entry, Log, Tip};
@@ -42,6 +44,7 @@ impl Schedule for Leaders {
 pub struct Application {
     pub node: Node,
     pub mempool: Mempool,
+    pub archive: Archive,
     /// The least time between two proposals, and when the last one was seen.
     pub block_time: Duration,
     pub proposed_at: watch::Sender<Instant>,
@@ -52,7 +55,7 @@ pub struct Application {
 }
 
 impl Application {
-    async fn publish(self, place: Place) -> Result<Digest, Error> {
+    async fn publish(self, place: Place) -> Result<Digest> {
         self.node.advance_slot(place.view).await?;
         self.node.ready().await?;
         let due = *self.proposed_at.borrow() + self.block_time;
@@ -61,6 +64,8 @@ impl Application {
         self.log.write(&Entry::Proposed { view: place.view, unix_ms: unix_ms() });
         // The root is known as soon as the block is encoded, so the proposal travels beside it.
         let mut root = self.node.publish(place.view, block.clone()).await?.root();
+        // A proposal is its leader's vote too.
+        self.archive.keep(root, block.clone()).await?;
         if self.is_crooked {
             root = crooked::encode(block).commitment().root();
             self.log.write(&Entry::Poisoned { view: place.view, root });
@@ -68,7 +73,7 @@ impl Application {
         Ok(Digest(*root.as_bytes()))
     }
 
-    async fn vote(self, place: Place, root: Root) -> Result<bool, Error> {
+    async fn vote(self, place: Place, root: Root) -> Result<bool> {
         self.proposed_at.send_replace(Instant::now());
         self.node.advance_slot(place.view).await?;
         if self.node.status().await?.next_turn == Some(place.view + 1) {
@@ -79,7 +84,12 @@ impl Application {
                 self.log.write(&Entry::Received { view: place.view, unix_ms: unix_ms() });
                 let transactions = block::transactions(&block);
                 transactions.as_ref().inspect(|transactions| self.mempool.remove(transactions));
-                transactions.is_some() && Place::of(&block) == Some(place)
+                let is_acceptable = transactions.is_some() && Place::of(&block) == Some(place);
+                if is_acceptable {
+                    // The vote outlasts a crash, so the block must too.
+                    self.archive.keep(root, block).await?;
+                }
+                is_acceptable
             }
             Answer::Invalid(_) => {
                 self.log.write(&Entry::Rejected { view: place.view, root });
@@ -102,8 +112,8 @@ impl Automaton for Application {
     }
 }
 
-/// A notarised root has the votes of honest validators that hold its block, so nothing is left to
-/// certify.
+/// A notarised root has the votes of honest validators that have its block on disk, so nothing is
+/// left to certify.
 impl CertifiableAutomaton for Application {}
 
 /// Publishing has already sent the block, and whoever misses it fetches it.
@@ -143,7 +153,7 @@ fn place(context: &Context<Digest, PublicKey>) -> Place {
 
 /// Works on an answer until it is ready, or until Simplex has moved on and no longer wants it.
 fn answer<T: Send + 'static>(
-    work: impl Future<Output = Result<T, Error>> + Send + 'static,
+    work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> oneshot::Receiver<T> {
     let (mut sender, receiver) = oneshot::channel();
     tokio::spawn(async move {

@@ -2,19 +2,26 @@
 //!
 //! Simplex reports only some finalisations, and each is final for its ancestors too. So the ledger
 //! walks back from the newest root until it meets its own last block. The same walk is all that a
-//! restarted validator does to catch up: Swell fetches whatever it has missed of the retained slots.
+//! restarted validator does to catch up: Swell fetches whatever it has missed of the retained slots,
+//! and older blocks from the other validators' archives.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swell_node::{Answer, Node, Root};
 use tokio::sync::watch;
 
+use crate::archive::{Archive, sync_name};
 use crate::block::{GENESIS, Place};
+
+/// The operator is told this often that the ledger waits for a block.
+const PATIENCE: Duration = Duration::from_secs(20);
 
 /// A finalised block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,25 +73,47 @@ pub enum Entry {
     },
 }
 
-/// A file of entries, in JSON. Each is one write, so a kill tears none.
+/// A file of entries, in JSON. Each is one write, so only a loss of power can tear one.
 #[derive(Clone)]
 pub struct Log(Arc<File>);
 
 impl Log {
-    pub fn open(path: &Path) -> Result<Self> {
-        Ok(Self(Arc::new(File::options().create(true).append(true).open(path)?)))
+    /// Opens it for more entries, after the last whole one, and gives those that it has.
+    pub fn open(path: &Path) -> Result<(Self, Vec<Entry>)> {
+        let mut file = File::options().create(true).read(true).append(true).open(path)?;
+        let mut text = Vec::new();
+        file.read_to_end(&mut text)?;
+        let (entries, length) = parse(&text);
+        file.set_len(length as u64)?;
+        sync_name(path)?;
+        Ok((Self(Arc::new(file)), entries))
     }
 
     /// What has been written so far.
     pub fn read(path: &Path) -> Vec<Entry> {
-        let text = fs::read_to_string(path).unwrap_or_default();
-        text.lines().map_while(|line| serde_json::from_str(line).ok()).collect()
+        parse(&fs::read(path).unwrap_or_default()).0
     }
 
     pub fn write(&self, entry: &Entry) {
         let line = serde_json::to_string(entry).expect("an entry is plain data") + "\n";
         (&*self.0).write_all(line.as_bytes()).expect("a validator cannot go on without its log");
     }
+
+    async fn sync(&self) -> io::Result<()> {
+        let file = self.0.clone();
+        tokio::task::spawn_blocking(move || file.sync_data()).await?
+    }
+}
+
+/// The entries before the first torn one, and their length.
+fn parse(text: &[u8]) -> (Vec<Entry>, usize) {
+    let mut length = 0;
+    let entries = text.split_inclusive(|&byte| byte == b'\n').map_while(|line| {
+        let entry = serde_json::from_slice(line.strip_suffix(b"\n")?).ok()?;
+        length += line.len();
+        Some(entry)
+    });
+    (entries.collect(), length)
 }
 
 /// The last block that a log has.
@@ -99,6 +128,7 @@ pub fn last_finalised(entries: &[Entry]) -> Tip {
 /// Writes down every finalised block after `last`, in order, for as long as consensus runs.
 pub async fn follow(
     node: Node,
+    archive: Archive,
     log: Log,
     mut last: Tip,
     mut tips: watch::Receiver<Tip>,
@@ -107,9 +137,7 @@ pub async fn follow(
         let tip = *tips.wait_for(|tip| tip.view > last.view).await?;
         let (mut root, mut newest_first) = (tip.root, Vec::new());
         while root != last.root {
-            let Answer::Available(block) = node.verdict(root).await? else {
-                bail!("{root} is finalised and invalid, so over a third of the validators lie");
-            };
+            let block = obtain(&node, &archive, root).await?;
             let Place { view, parent } =
                 Place::of(&block).filter(|place| place.view > last.view).with_context(|| {
                     format!("{root} is finalised and does not extend this chain")
@@ -119,6 +147,26 @@ pub async fn follow(
             root = parent;
         }
         newest_first.iter().rev().for_each(|entry| log.write(entry));
+        log.sync().await?;
         last = tip;
+    }
+}
+
+/// Gives a finalised block, which is then in the archive.
+async fn obtain(node: &Node, archive: &Archive, root: Root) -> Result<Bytes> {
+    loop {
+        if let Some(block) = archive.get(root).await? {
+            return Ok(block);
+        }
+        match tokio::time::timeout(PATIENCE, node.verdict(root)).await {
+            Ok(answer) => {
+                let Answer::Available(block) = answer? else {
+                    bail!("{root} is finalised and invalid, so over a third of the validators lie");
+                };
+                archive.keep(root, block.clone()).await?;
+                return Ok(block);
+            }
+            Err(_) => tracing::warn!(%root, "the ledger waits for a block that no peer has given"),
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! One validator's process: a Swell node, a Simplex engine, and the application between them.
 //!
-//! Both know a validator by the same Ed25519 key. Blocks cross the emulated links. Votes, of some
+//! Each has an Ed25519 key of its own. Blocks cross the emulated links. Votes, of some
 //! 150 bytes, and the mempool's gossip go over the engine's own TCP connections, which are not capped
 //! or delayed.
 
@@ -34,6 +34,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::application::{Application, Leaders};
+use crate::archive::Archive;
 use crate::block::GENESIS;
 use crate::crooked::Crooked;
 use crate::ledger::{self, Log};
@@ -77,8 +78,8 @@ pub fn in_turn(wiring: &Wiring) -> Vec<usize> {
 }
 
 fn signer(wiring: &Wiring, index: usize) -> PrivateKey {
-    PrivateKey::decode(Bytes::copy_from_slice(&wiring.plan().validators[index].key_seed))
-        .expect("any 32 bytes are a key")
+    let seed = blake3::derive_key(CHAIN, &wiring.plan().validators[index].key_seed);
+    PrivateKey::decode(Bytes::copy_from_slice(&seed)).expect("any 32 bytes are a key")
 }
 
 /// Runs until it is killed, or its parent ends.
@@ -91,13 +92,15 @@ pub fn run(args: Args) -> Result<()> {
     let wiring = Wiring::open(&args.dir)?;
     let keys = (0..wiring.plan().validators.len()).map(|v| signer(&wiring, v).public_key());
     let participants = Set::from_iter_dedup(keys);
-    let log_file = log_file(&args.dir, args.index);
-    let last = ledger::last_finalised(&Log::read(&log_file));
+    let (log, entries) = Log::open(&log_file(&args.dir, args.index))?;
+    let archive = Archive::open(home(&args.dir, args.index).join("blocks"))?;
+    let last = ledger::last_finalised(&entries);
     let node = start_swell(&args, &wiring, &participants)?;
-    let (log, (tip, tips)) = (Log::open(&log_file)?, watch::channel(last));
+    let (tip, tips) = watch::channel(last);
     let application = Application {
         node: node.clone(),
         mempool: Mempool::new((!args.plain).then(|| node.clone()), wiring.plan().max_block_bytes()),
+        archive: archive.clone(),
         block_time: wiring.plan().slot_length(),
         proposed_at: watch::Sender::new(Instant::now()),
         is_crooked: args.crooked,
@@ -110,7 +113,8 @@ pub fn run(args: Args) -> Result<()> {
     runtime::Runner::new(config).start(async |context| {
         let simplex = start_simplex(context, &wiring, args.index, participants, application)?;
         tokio::select! {
-            result = ledger::follow(node, log, last, tips) => result,
+            result = archive.clone().serve(node.clone()) => result,
+            result = ledger::follow(node, archive, log, last, tips) => result,
             _ = simplex => bail!("the consensus engine stopped"),
         }
     })

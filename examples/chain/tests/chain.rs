@@ -2,14 +2,22 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::process::Command;
+use std::io::Write;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
 const VALIDATORS: usize = 16;
 
+/// Each test takes all of a small machine.
+static ALONE: Mutex<()> = Mutex::new(());
+
 #[test]
 fn every_validator_finalises_the_same_blocks_through_a_crash_and_never_a_crooked_one() {
+    let _alone = ALONE.lock();
     let scratch = tempfile::tempdir().unwrap();
     let out = scratch.path().join("out");
     let run = Command::new(env!("CARGO_BIN_EXE_swell-chain")).arg("--out").arg(&out).output();
@@ -40,4 +48,61 @@ fn every_validator_finalises_the_same_blocks_through_a_crash_and_never_a_crooked
     assert!(!rejected.is_empty(), "no crooked block was put to the vote:\n{said}");
     assert!(rejected.is_subset(&poisoned), "an honest block was found invalid");
     assert!(roots("finalised").is_disjoint(&poisoned), "a crooked block was finalised");
+}
+
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+fn finalised(out: &Path, index: usize) -> Vec<Value> {
+    let log = fs::read_to_string(out.join(format!("{index}/log.jsonl"))).unwrap_or_default();
+    let entries = log.lines().map_while(|line| serde_json::from_str::<Value>(line).ok());
+    entries.filter(|entry| entry["type"] == "finalised").collect()
+}
+
+/// With Swell's data gone, every block is like one that was not saved in time, or that has expired.
+#[test]
+fn a_crash_of_everybody_loses_no_block_even_if_swell_has_none_of_them() {
+    const COUNT: usize = 7;
+    let _alone = ALONE.lock();
+    let scratch = tempfile::tempdir().unwrap();
+    let (out, network) = (scratch.path().join("out"), scratch.path().join("network.toml"));
+    let scenario = format!(
+        "validators = {{ count = {COUNT}, classes = [{{ name = 'all', mbps = 100 }}] }}
+         node.slot_s = 0.5
+         blocks.size_mb = 0.1"
+    );
+    fs::write(&network, scenario).unwrap();
+    let program = || Command::new(env!("CARGO_BIN_EXE_swell-chain"));
+    // The demonstration ends by killing every validator.
+    let run = program().arg(&network).args(["--blocks", "10", "--out"]).arg(&out).output().unwrap();
+    assert!(run.status.success(), "{run:?}");
+    let before = (0..COUNT).map(|index| finalised(&out, index)).max_by_key(Vec::len).unwrap();
+
+    for index in 0..COUNT {
+        fs::remove_dir_all(out.join(format!("{index}/swell"))).unwrap();
+    }
+    // One has been away all along, and another has a torn entry.
+    fs::remove_file(out.join("0/log.jsonl")).unwrap();
+    fs::remove_dir_all(out.join("0/blocks")).ok();
+    let mut log = fs::File::options().append(true).open(out.join("1/log.jsonl")).unwrap();
+    log.write_all(b"{\"type\":\"fina").unwrap();
+
+    let start = |index: usize| {
+        let numbers = [index.to_string(), std::process::id().to_string()];
+        Process(program().arg("validator").arg(&out).args(numbers).spawn().unwrap())
+    };
+    let _running = Vec::from_iter((0..COUNT).map(start));
+    let give_up_at = Instant::now() + Duration::from_secs(180);
+    for index in 0..COUNT {
+        while finalised(&out, index).len() < before.len() + 2 {
+            assert!(Instant::now() < give_up_at, "the ledger of validator {index} has stopped");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        assert!(finalised(&out, index).starts_with(&before), "validator {index} has other blocks");
+    }
 }

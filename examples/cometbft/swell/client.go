@@ -96,7 +96,8 @@ func (c *Client) Publish(ctx context.Context, slot uint64, block []byte) (Root, 
 	return c.upload(ctx, fmt.Sprintf("/v1/slots/%d/block", slot), block)
 }
 
-// Supply hands over an old block, so that peers can fetch it. Call it on the event "wanted".
+// Supply returns once a block is on the node's disk, and is retained as if it had been published now.
+// Call it before a vote, and on the event "wanted".
 func (c *Client) Supply(ctx context.Context, block []byte) (Root, error) {
 	return c.upload(ctx, "/v1/blocks", block)
 }

@@ -1,0 +1,74 @@
+//! Every block that this validator has voted for or finalised, each in a file.
+//!
+//! A vote is in Simplex's journal, and outlasts a crash. So its block must too, and for as long as it
+//! may yet be finalised. Swell's verdict comes before Swell's own save, and its custody ends after so
+//! many views, whether or not they finalise anything. A real chain would prune this store.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use swell_node::{Event, Node, Root};
+use tokio::task::spawn_blocking;
+
+#[derive(Clone)]
+pub struct Archive {
+    folder: PathBuf,
+    /// All writes go through one temporary file.
+    writing: Arc<Mutex<()>>,
+}
+
+impl Archive {
+    pub fn open(folder: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(&folder)?;
+        sync_name(&folder)?;
+        Ok(Self { folder, writing: Arc::default() })
+    }
+
+    /// Returns once the block is synced to disk.
+    pub async fn keep(&self, root: Root, block: Bytes) -> io::Result<()> {
+        let Self { folder, writing } = self.clone();
+        spawn_blocking(move || {
+            let _alone = writing.lock().unwrap();
+            let (new, path) = (folder.join("new"), folder.join(root.to_string()));
+            if !path.try_exists()? {
+                let mut file = File::create(&new)?;
+                file.write_all(&block)?;
+                file.sync_all()?;
+                fs::rename(new, &path)?;
+            }
+            sync_name(&path)
+        })
+        .await?
+    }
+
+    pub async fn get(&self, root: Root) -> io::Result<Option<Bytes>> {
+        let path = self.folder.join(root.to_string());
+        match spawn_blocking(move || fs::read(path)).await? {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            read => Ok(Some(read?.into())),
+        }
+    }
+
+    /// Gives Swell the blocks that peers look for, and that it does not have.
+    pub async fn serve(self, node: Node) -> Result<()> {
+        let mut events = node.events();
+        while let Some(event) = events.next().await {
+            if let Event::Wanted { root } = event
+                && let Some(block) = self.get(root).await?
+                && let Err(error) = node.supply(block).await
+            {
+                tracing::warn!(%root, %error, "a block was not supplied");
+            }
+        }
+        bail!("the node stopped")
+    }
+}
+
+/// Makes a new file's name last through a loss of power.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    File::open(path.parent().expect("a validator's files are in its folder"))?.sync_all()
+}
