@@ -20,7 +20,7 @@ SCENARIOS = ROOT / "scenarios"
 FOLDERS = ["faults", "few", "items", "followers", "links", "attacks", "known-issues"]
 MAX_VALIDATORS = 999
 # An attack that moves more megabytes than this takes many minutes of a core.
-MAX_ATTACK_MB = 3000
+MAX_ATTACK_MB = 4000
 
 
 def size(path):
