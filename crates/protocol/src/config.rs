@@ -40,7 +40,7 @@ pub struct Config {
     /// The most that it lets peers send to it, likewise.
     pub max_down: Option<f64>,
     /// The most that blocks take in memory, if that is to be less than six of the largest. Tests
-    /// and fuzzers set it, so that small blocks fill the memory.
+    /// and fuzzers set it, so that a few small blocks fill the memory and the catalog.
     pub max_memory_bytes: Option<NonZeroU64>,
     /// The last [`Output::Remember`](crate::Output::Remember) of an earlier process.
     pub remembered: Option<LinkRates>,

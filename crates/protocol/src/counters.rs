@@ -70,6 +70,8 @@ pub enum Dropped {
     Report,
     /// A request from a peer that has too many blocks open, or for which memory has no room.
     Request,
+    /// A peer's standing question about a block, which made way for that peer's newer ones.
+    Watcher,
     /// A client's request that had to make room for a newer one.
     Fetch,
     /// An unfinished block that had to make room. It can be fetched again.

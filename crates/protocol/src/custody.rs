@@ -11,13 +11,15 @@
 //! Saves and receipts are for a block, which has a slot. Reads are for a root: its chunks are the
 //! same under whichever slots they were saved.
 
-use std::collections::BTreeMap;
+mod blocks;
+
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use swell_codec::{Pieces, Root};
 use tracing::debug;
 
+use self::blocks::Blocks;
 use crate::cx::Cx;
 use crate::signal::Signal;
 use crate::{BlockId, Config, DiskError, Event, Header, Incident, IndexSet, Output, Receipt};
@@ -60,7 +62,7 @@ struct Stored {
 
 pub(crate) struct Custody {
     /// By root first, since there may be thousands, and reads are for a root.
-    blocks: BTreeMap<(Root, Slot), Stored>,
+    blocks: Blocks,
     /// The saves under way, and the memory that each holds. Pruning a block does not end its save.
     queue: Vec<(BlockId, u64)>,
     max_queued_bytes: u64,
@@ -82,20 +84,26 @@ impl Custody {
 
     /// The chunks of a root that the disk can give, under any slot. They need not all be synced.
     pub fn held_of(&self, root: Root) -> IndexSet {
-        union(self.of_root(root).flat_map(|stored| [&stored.held, &stored.unsynced]))
+        self.blocks.sum(root).held
+    }
+
+    /// The blocks of a root of which the disk has something, newest first.
+    pub fn saved_as(&self, root: Root) -> impl Iterator<Item = BlockId> {
+        self.blocks.range(slots_of(root)).rev().map(|(&(root, slot), _)| BlockId { slot, root })
     }
 
     /// The chunks of a root that are worth reading: those that are held, and those that may be.
     pub fn readable(&self, root: Root) -> IndexSet {
-        union(
-            self.of_root(root)
-                .flat_map(|stored| [&stored.held, &stored.doubtful, &stored.unsynced]),
-        )
+        let mut sum = self.blocks.sum(root);
+        sum.held.add_all(&sum.doubtful);
+        sum.held
     }
 
     /// Whether these chunks are too few to rebuild a root of which more may yet be read.
     pub fn may_add_to(&self, root: Root, chunks: &IndexSet) -> bool {
-        self.of_root(root).any(|stored| chunks.len() < stored.k && !stored.doubtful.is_empty())
+        let is_short = |(_, stored): (_, &Stored)| chunks.len() < stored.k;
+        self.blocks.range(slots_of(root)).next().is_some_and(is_short)
+            && !self.blocks.sum(root).doubtful.is_empty()
     }
 
     /// Whether enough is on disk to reach the block's verdict without peers.
@@ -149,18 +157,14 @@ impl Custody {
     }
 
     pub fn is_loading(&self, root: Root) -> bool {
-        self.of_root(root).any(|stored| stored.loading.is_some())
-    }
-
-    fn of_root(&self, root: Root) -> impl Iterator<Item = &Stored> {
-        self.blocks.range(slots_of(root)).map(|(_, stored)| stored)
+        self.blocks.sum(root).is_loading
     }
 }
 
 impl Custody {
     pub fn new(max_block_bytes: u64) -> Self {
         Self {
-            blocks: BTreeMap::new(),
+            blocks: Blocks::default(),
             queue: Vec::new(),
             max_queued_bytes: max_block_bytes.saturating_mul(BLOCKS_SAVING).max(MIN_SAVING_BYTES),
             busy_since: Time::ZERO,
@@ -239,6 +243,7 @@ impl Custody {
         if self.is_loading(id.root) {
             return;
         }
+        chunks = chunks.intersection(&self.readable(id.root));
         let mut sources: Vec<_> = self.blocks.range_mut(slots_of(id.root)).collect();
         sources.sort_by_key(|(source, _)| **source != key(id));
         for (&(root, slot), stored) in sources {
@@ -250,6 +255,9 @@ impl Custody {
                 cx.output(Output::Load(BlockId { slot, root }, here));
             }
             chunks = elsewhere;
+            if chunks.is_empty() {
+                break;
+            }
         }
     }
 
@@ -294,7 +302,7 @@ impl Custody {
     }
 
     pub fn check_invariants(&self, is_known: impl Fn(BlockId) -> bool) {
-        for (&(root, slot), stored) in &self.blocks {
+        for (&(root, slot), stored) in self.blocks.iter() {
             assert!(
                 is_known(BlockId { slot, root }),
                 "custody of a block that is not in the catalog"
@@ -320,12 +328,6 @@ fn memory_of(header: &Header, chunks: &ToSave) -> u64 {
         ToSave::FromBlock(..) => layout.n().into(),
     };
     count * layout.chunk_bytes() as u64
-}
-
-fn union<'a>(sets: impl Iterator<Item = &'a IndexSet>) -> IndexSet {
-    let mut union = IndexSet::EMPTY;
-    sets.for_each(|set| union.add_all(set));
-    union
 }
 
 fn indexes_of(pieces: &Pieces) -> IndexSet {

@@ -206,7 +206,7 @@ impl Catalog {
             blobs: BTreeMap::new(),
             own: BTreeMap::new(),
             last_alias: 0,
-            room: room::Room::default(),
+            room: room::Room::new(config.max_memory_bytes),
             checks: checks::Checks::new(),
             oldest: 0,
         }

@@ -8,6 +8,9 @@
 //! A record with custody is never dropped, and is bounded by the disk. Neither remedy waits for a slot
 //! to expire, so a chain that has halted is not kept from going on.
 
+use std::cmp::Reverse;
+use std::num::NonZeroU64;
+
 use super::{Catalog, Record};
 use crate::cx::Cx;
 use crate::membership::{Membership, NEAR_ROUNDS};
@@ -17,14 +20,18 @@ use crate::{BlockId, Dropped, IndexSet, Slot};
 /// The alias of a record that has none at present. No piece or announcement carries it.
 pub(crate) const NO_ALIAS: Alias = 0;
 /// With so many aliases taken, some are given back. The rest are used before any of those is again.
-pub(super) const MAX_ALIASED: usize = 56_000;
+const MAX_ALIASED: usize = 56_000;
 /// So many bare records are kept: two roots for each slot of the longest retention, and more.
-pub(super) const MAX_BARE: usize = 48_000;
+const MAX_BARE: usize = 48_000;
 /// Room is made for so many at a time.
-pub(super) const BATCH: usize = 4096;
+const BATCH: usize = 4096;
+/// The least ceiling on memory that leaves these limits as they are.
+const FULL_BYTES: u64 = 16 << 20;
 
-#[derive(Default)]
 pub(super) struct Room {
+    max_aliased: usize,
+    max_bare: usize,
+    batch: usize,
     /// How many aliases have been given since room was last made.
     given: usize,
     /// How many records have been added since the bare ones were last counted.
@@ -33,23 +40,28 @@ pub(super) struct Room {
     crowded_before: Slot,
 }
 
+impl Room {
+    /// A low ceiling on memory lowers the limits, so that tests and fuzzers meet them with few blocks.
+    pub fn new(ceiling: Option<NonZeroU64>) -> Self {
+        let bytes = ceiling.map_or(FULL_BYTES, |bytes| bytes.get().min(FULL_BYTES));
+        let [max_aliased, max_bare, batch] = [MAX_ALIASED, MAX_BARE, BATCH]
+            .map(|limit| (limit as u64 * bytes).div_ceil(FULL_BYTES) as usize);
+        Self { max_aliased, max_bare, batch, given: 0, added: 0, crowded_before: 0 }
+    }
+}
+
 impl Catalog {
     /// The next alias that nothing has, if there is one. When the counter wraps, an old alias can still
     /// be in use: a clock that leapt may have admitted a block of a slot far ahead, which does not expire.
     pub(super) fn take_alias(&mut self, id: BlockId) -> Alias {
         self.room.given += 1;
-        let free = self.in_turn().find(|&alias| self.id_of(alias).is_none());
+        let mut in_turn = (1..=Alias::MAX).map(|step| self.last_alias.wrapping_add(step));
+        let free = in_turn.find(|&alias| alias != NO_ALIAS && self.id_of(alias).is_none());
         if let Some(alias) = free {
             self.last_alias = alias;
             self.ids.insert(alias, id);
         }
         free.unwrap_or(NO_ALIAS)
-    }
-
-    /// All aliases, from the one that was given longest ago.
-    fn in_turn(&self) -> impl Iterator<Item = Alias> + use<> {
-        let last = self.last_alias;
-        (1..=Alias::MAX).map(move |step| last.wrapping_add(step)).filter(|&it| it != NO_ALIAS)
     }
 
     /// A block is about to move, so its record needs an alias. It may have given its last one back.
@@ -72,12 +84,13 @@ impl Catalog {
     }
 
     fn lacks_aliases(&self) -> bool {
-        self.ids.len() >= MAX_ALIASED && self.room.given >= BATCH / 8
+        self.ids.len() >= self.room.max_aliased && self.room.given >= self.room.batch.div_ceil(8)
     }
 
     /// Counting them looks at every record, so it is done the more seldom the more there are.
     fn may_have_too_many_bare(&self) -> bool {
-        self.records.len() > MAX_BARE && self.room.added >= BATCH.max(self.records.len() / 16)
+        self.records.len() > self.room.max_bare
+            && self.room.added >= self.room.batch.max(self.records.len() / 16)
     }
 
     /// Drops bare records and takes aliases back, but for those of blocks that are `in_use`. Returns
@@ -93,7 +106,7 @@ impl Catalog {
         if self.may_have_too_many_bare() {
             self.room.added = 0;
             let bare = self.records.iter().filter(|(id, _)| !is_stored(**id));
-            let excess = bare.clone().count().saturating_sub(MAX_BARE);
+            let excess = bare.clone().count().saturating_sub(self.room.max_bare);
             let may_go = |(id, record): &(&BlockId, &Record)| {
                 let is_owed = record.is_for_all()
                     && (record.header.proposer == members.key()
@@ -111,8 +124,11 @@ impl Catalog {
         }
         if self.lacks_aliases() {
             self.room.given = 0;
-            for alias in self.in_turn() {
-                if self.ids.len() + BATCH <= MAX_ALIASED {
+            let mut oldest_first = Vec::from_iter(self.ids.keys().copied());
+            oldest_first
+                .sort_unstable_by_key(|&alias| Reverse(self.last_alias.wrapping_sub(alias)));
+            for alias in oldest_first {
+                if self.ids.len() + self.room.batch <= self.room.max_aliased {
                     break;
                 }
                 // A block pays for its recipe, by its alias.

@@ -207,3 +207,18 @@ fn unsynced_chunks_are_served_and_reading_them_does_not_make_them_held() {
     assert_eq!(disk.custody.readable(disk.id.root), set(0..20));
     assert_eq!(receipts(&disk.save(set(40..41)))[0].chunks.len(), 5);
 }
+
+#[test]
+fn the_sum_of_a_root_with_many_slots_follows_every_change() {
+    let mut world = World::new(2);
+    let twin = |slot| header_by(PROPOSER, slot, 9, 0);
+    let (id, World { cx, custody, .. }) = (twin(50).id(), &mut world);
+    (1..50).for_each(|slot| custody.restore(&twin(slot), set(0..4)));
+    assert_eq!(custody.held_of(id.root), set(0..4));
+    custody.restore(&twin(50), set(4..8));
+    assert_eq!((custody.held_of(id.root), custody.is_loading(id.root)), (set(0..8), false));
+    custody.on_lost(cx, id, &set(6..8));
+    assert_eq!([custody.held_of(id.root), custody.readable(id.root)], [set(0..6), set(0..8)]);
+    custody.load(cx, id, set(0..8));
+    assert!(custody.is_loading(id.root));
+}

@@ -24,6 +24,8 @@ const USUAL_COST: f64 = 1.25;
 const AT_ONCE: f64 = CAP_IN_BLOCKS - WORST_COST;
 /// What it brings when it is confirmed. The rest is for the recipe, and for nodes that missed it.
 const WHEN_CONFIRMED: f64 = WORST_COST - 0.3;
+/// The accounts of so many slots are kept, which without rounds is all that are retained. Old ones are only reported.
+const MAX_SLOTS: usize = 1 << 15;
 
 /// The account that a transfer's bytes go into.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -191,5 +193,8 @@ impl Egress {
 
     pub fn prune_items(&mut self, oldest: Slot) {
         self.items.retain(|&slot, _| slot >= oldest);
+        while self.items.len() > MAX_SLOTS {
+            self.items.pop_first();
+        }
     }
 }

@@ -38,6 +38,9 @@ const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// The wait doubles so often at most: to 2 s while a client waits, and to a minute for custody.
 const CLIENT_DOUBLINGS: u32 = 2;
 const CUSTODY_DOUBLINGS: u32 = 7;
+/// A root may have been signed for thousands of slots. Beyond its gaps and what is in memory, a plan
+/// or an answer looks at so many, the newest.
+const TWINS_IN_VIEW: usize = 16;
 
 #[derive(Clone, Copy, Default)]
 struct Attempts {
@@ -134,9 +137,12 @@ impl Recovery {
         let requests = &self.requests;
         self.attempts.retain(|&id, _| self.gaps.contains(id) || requests.since(id.root).is_some());
 
-        let roots = gaps.iter().map(|id| id.root).chain(requests.roots());
+        let roots: BTreeSet<_> = gaps.iter().map(|id| id.root).chain(requests.roots()).collect();
+        let newest = roots.iter().flat_map(|&root| catalog.with_root(root).take(TWINS_IN_VIEW));
+        let moving = transfers.ids().filter(|id| roots.contains(&id.root));
+        let others = gaps.iter().copied().chain(moving).filter_map(|id| catalog.unexpired(id));
         let records: BTreeMap<BlockId, &Record> =
-            roots.flat_map(|root| catalog.with_root(root)).map(|r| (r.header.id(), r)).collect();
+            newest.chain(others).map(|r| (r.header.id(), r)).collect();
         let records = || records.iter().rev().map(|(&id, &record)| (id, record));
         // A live block gets its time. After that it may be a twin that nobody is sending.
         let is_relied_on =

@@ -282,3 +282,14 @@ fn a_node_that_has_a_header_and_no_link_dials_strangers() {
     }
     assert_eq!(pick!(world.effects().signals, Signal::Connect(peer, _) => *peer).len(), 1);
 }
+
+#[test]
+fn a_plan_looks_at_few_of_the_slots_that_one_root_was_signed_for() {
+    let mut rig = Rig::new();
+    let config = crate::Config { retained_slots: Some(2000), ..config(ME) };
+    rig.world = World::with(config, rig.world.epoch.clone(), SLOT);
+    (1..1000)
+        .filter(|slot| slot % 100 > 0)
+        .for_each(|slot| rig.admit(header_by(PROPOSER, slot, 9, 0)));
+    assert!((1..300).contains(&seeks(&rig.plan()).len()));
+}

@@ -552,7 +552,7 @@ impl Swarm {
         self.sync.tend(&mut self.cx, is_chosen, &self.catalog, &self.peers);
         self.evidence.tend(&mut self.cx, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
-        self.watchers.tend(&mut self.cx, |root| {
+        self.watchers.tend(&mut self.cx, self.transfers.ids().map(|id| id.root), |root| {
             let record = self.transfers.source(root, &self.catalog)?;
             let held = servable(now, record, &self.transfers, &self.custody, &self.egress);
             Some((record, self.transfers.rationed(record.header.id(), held, true)))

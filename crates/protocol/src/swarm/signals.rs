@@ -52,7 +52,7 @@ impl Swarm {
                 if let Message::Holding(id, chunks) = &message
                     && self.custody.may_add_to(id.root, chunks)
                 {
-                    self.watchers.on_told_less(peer, id.root, chunks.len());
+                    self.watchers.remember(cx, peer, id.root, chunks.len());
                 }
                 self.peers.links.send(cx, peer, message);
             }

@@ -23,7 +23,7 @@ use crate::catalog::NO_ALIAS;
 use crate::cx::Cx;
 use crate::explain::Step;
 use crate::signal::{Alias, Seek, Signal};
-use crate::{BlockId, Dropped, Event, Time};
+use crate::{BlockId, Dropped, Event, Slot, Time};
 
 /// The most blocks of each use. Slots of 100 ms have 40 live blocks, and a node retains 104.
 const MAX_BLOCKS: usize = 128;
@@ -165,8 +165,9 @@ impl Memory {
         if alias == NO_ALIAS {
             return None;
         } else if self.by_alias(alias).is_none() {
+            let is_near = |slot| env.peers.members.is_near(slot, 1);
             while self.is_full(purpose) {
-                let position = self.least_useful(cx.now, purpose)?;
+                let position = self.least_useful(cx.now, purpose, is_near)?;
                 self.close(cx, position, env);
             }
             let transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
@@ -176,7 +177,7 @@ impl Memory {
     }
 
     pub fn has_room(&self, now: Time, purpose: Use) -> bool {
-        !self.is_full(purpose) || self.least_useful(now, purpose).is_some()
+        !self.is_full(purpose) || self.least_useful(now, purpose, |_| true).is_some()
     }
 
     fn is_full(&self, purpose: Use) -> bool {
@@ -195,9 +196,20 @@ impl Memory {
 
     /// The position of the block that should make way for one of this `purpose`, if any should. Being
     /// in use is no excuse for ever, or a leech could keep the room, and so could a dripping holder.
-    fn least_useful(&self, now: Time, purpose: Use) -> Option<usize> {
+    fn least_useful(
+        &self,
+        now: Time,
+        purpose: Use,
+        is_near: impl Fn(Slot) -> bool,
+    ) -> Option<usize> {
+        // Where it is the number of live blocks that is too great, no other's going would help.
+        let same =
+            self.entries.iter().filter(|it| !it.is_last_copy && use_of(&it.transfer) == purpose);
+        let are_too_many = same.count() >= self.max_count;
+        // Liars may have had hundreds of the live rounds, and can announce a block for each.
+        let is_stray = |it: &Transfer| it.fetcher().is_some() && !is_near(it.id().slot);
         let may_go = |transfer: &Transfer| match purpose {
-            Use::Live => true,
+            Use::Live => !are_too_many || use_of(transfer) == purpose,
             _ if use_of(transfer) != purpose || transfer.is_decoding() => false,
             Use::Items => true,
             _ if transfer.fetcher().is_some() || transfer.is_unsaved() => {
@@ -213,7 +225,8 @@ impl Memory {
             let fellows =
                 self.iter().filter_map(items_of).filter(|&slot| Some(slot) == items_of(transfer));
             let fellows = Reverse(fellows.count());
-            (use_of(transfer), fellows, is_awaited, transfer.is_unsaved(), transfer.used_at())
+            let kind = (use_of(transfer), !(transfer.is_live() && is_stray(transfer)));
+            (kind, fellows, is_awaited, transfer.is_unsaved(), transfer.used_at())
         };
         let positions = self.iter().enumerate();
         let positions = positions.filter(|&(at, it)| !self.entries[at].is_last_copy && may_go(it));

@@ -133,7 +133,12 @@ impl Transfers {
         }
     }
 
-    /// Our aliases for all that is in memory.
+    /// All that is in memory.
+    pub fn ids(&self) -> impl Iterator<Item = BlockId> {
+        self.memory.iter().map(Transfer::id)
+    }
+
+    /// Our aliases for the same.
     pub fn aliases(&self) -> impl Iterator<Item = Alias> {
         self.memory.iter().map(Transfer::alias)
     }

@@ -24,8 +24,11 @@ impl Transfer {
 impl Transfers {
     /// The block under which a root is served: the one of which most is in memory.
     pub fn source<'a>(&self, root: Root, catalog: &'a Catalog) -> Option<&'a Record> {
-        let in_memory = |id| self.memory.get(id).map(|transfer| transfer.held().count());
-        catalog.with_root(root).max_by_key(|r| (in_memory(r.header.id()), r.header.slot))
+        let in_memory = self.memory.iter().filter(|transfer| transfer.id().root == root);
+        let known =
+            in_memory.filter_map(|it| Some((it.held().count(), catalog.unexpired(it.id())?)));
+        let most = known.max_by_key(|&(count, record)| (count, record.header.slot));
+        most.map(|(_, record)| record).or_else(|| catalog.with_root(root).next())
     }
 
     /// The most that is in memory of a root's block.
@@ -78,7 +81,8 @@ impl Transfers {
             let root = transfer.id().root;
             transfer.alias() != alias
                 && transfer.asks_for(root)
-                && env.catalog.with_root(root).any(|record| record.alias == alias)
+                && (env.catalog.id_of(alias))
+                    .is_some_and(|id| id.root == root && env.catalog.unexpired(id).is_some())
         };
         let twins: Vec<_> = self.memory.iter().filter(is_twin).map(Transfer::alias).collect();
         let mut is_useful = None;

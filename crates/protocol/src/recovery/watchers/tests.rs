@@ -3,8 +3,9 @@ use crate::fixture::*;
 
 /// The peers that are told in one pass, if so many chunks are held.
 fn told(world: &mut World, watchers: &mut Watchers, count: u32) -> Vec<u32> {
-    watchers
-        .tend(&mut world.cx, |root| Some((world.catalog.with_root(root).next()?, set(0..count))));
+    watchers.tend(&mut world.cx, std::iter::empty(), |root| {
+        Some((world.catalog.with_root(root).next()?, set(0..count)))
+    });
     pick!(world.sent(), (peer, Message::Holding(_, held)) if held.len() == count => peer.0)
 }
 
@@ -51,4 +52,27 @@ fn a_root_that_was_signed_for_many_slots_is_found_first_where_its_chunks_are() {
     }
     let [(PeerId(5), Message::Headers(found))] = &world.sent()[..] else { panic!() };
     assert_eq!((found.len(), found[0]), (Message::MAX_BATCH, headers[0]));
+}
+
+#[test]
+fn a_root_is_found_where_its_chunks_are_behind_any_number_of_later_slots() {
+    let mut world = World::new(2);
+    let headers = pick!(sorted(1..99), slot => world.know(header_by(PROPOSER, *slot, 9, 0)).header);
+    world.custody.restore(&headers[0], set(0..4));
+    let root = headers[0].id().root;
+    Watchers::on_find(&mut world.cx, PeerId(5), root, &world.catalog, &world.custody);
+    assert!(matches!(&world.sent()[..], [(_, Message::Headers(found))] if found[0] == headers[0]));
+}
+
+#[test]
+fn a_peer_watches_only_so_many_roots_and_a_pass_looks_at_only_so_many() {
+    let mut world = World::new(2);
+    let mut watchers = Watchers::default();
+    for bytes in 0..2000 {
+        let id = world.know(header_by(PROPOSER, SLOT, bytes, 0)).header.id();
+        let (peer, record) = (PeerId(1 + bytes as u32 % 2), world.catalog.get(id).unwrap());
+        watchers.on_watch(&mut world.cx, peer, record, IndexSet::EMPTY);
+    }
+    world.effects();
+    assert_eq!([(); 3].map(|()| told(&mut world, &mut watchers, 1).len()), [512, 512, 0]);
 }

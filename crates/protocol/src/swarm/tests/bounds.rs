@@ -244,3 +244,43 @@ fn a_removed_validator_loses_its_link_when_its_last_epoch_expires() {
     assert_eq!(closed_at(SLOT + crate::RETAINED_SLOTS), []);
     assert_eq!(closed_at(SLOT + crate::RETAINED_SLOTS + 10), [PeerId(3)]);
 }
+
+#[test]
+fn headers_for_a_liars_past_rounds_do_not_push_the_current_block_out_of_memory() {
+    let mut node = with_rounds();
+    (0..200).for_each(|round| begin(&mut node, HEIGHT + round, LIAR));
+    let block = Sample::new(HEIGHT + 201, 32);
+    begin(&mut node, block.header.slot, PROPOSER);
+    node.announce(PROPOSER, &block);
+    node.send_chunks(PROPOSER, &block, &set(0..16), Hop::Seed);
+    node.run(ms(2));
+    for slot in HEIGHT..HEIGHT + 200 {
+        hear(
+            &mut node,
+            LIAR,
+            Message::Announce(slot as u16, signed(LIAR, slot, junk(slot)).into()),
+        );
+    }
+    assert!(
+        node.during(ms(2), |n| n.send_chunks(PROPOSER, &block, &set(16..32), Hop::Seed))
+            .has(&block)
+    );
+}
+
+#[test]
+fn headers_of_items_that_never_come_do_not_push_out_another_slots_finished_blob() {
+    let mut node = with_rounds();
+    let (bytes, next) = (Sample::new(HEIGHT, 32), HEIGHT + ROUNDS);
+    node.handle(Input::Proposer(next, key(PROPOSER).public()));
+    (1..=6).for_each(|round| begin(&mut node, HEIGHT + round, LIAR));
+    let honest = items(PROPOSER, next, bytes.header.commitment);
+    node.say(PROPOSER, Message::AnnounceBlob(ALIAS, honest.clone()));
+    node.send_chunks(PROPOSER, &bytes, &set(0..32), Hop::Seed);
+    node.run(ms(2));
+    for nth in 0..144 {
+        let blob = items(LIAR, HEIGHT + 1 + nth % 6, junk(nth));
+        hear(&mut node, LIAR, Message::AnnounceBlob(nth as u16, blob));
+    }
+    assert!(node.swarm().counters().dropped.get(Dropped::Transfer) > 0, "the room was full");
+    assert!(node.swarm().transfers.chunks(honest.id()).is_some());
+}
