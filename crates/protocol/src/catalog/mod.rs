@@ -119,6 +119,8 @@ pub(crate) struct Catalog {
     condemned: condemned::Condemned,
     /// The stand-ins that last only while their blocks are on loan.
     lent: BTreeSet<BlockId>,
+    /// For each root that has had its verdict under a stand-in, the latest such slot.
+    judged: BTreeMap<Root, Slot>,
     blobs: blobs::Blobs,
     /// What this node's key has signed, as far as is known. It includes slots that are not admitted.
     own: BTreeMap<Slot, Root>,
@@ -203,6 +205,7 @@ impl Catalog {
             deleted: VecDeque::new(),
             condemned: Default::default(),
             lent: BTreeSet::new(),
+            judged: BTreeMap::new(),
             blobs: BTreeMap::new(),
             own: BTreeMap::new(),
             last_alias: 0,
@@ -376,7 +379,7 @@ impl Catalog {
         if is_scheduled {
             cx.report(Event::Announced(Box::new(header), header.proposer));
         }
-        self.report_verdicts(cx, header.id().root);
+        self.report_verdicts(cx, header.id().root, header.slot..=header.slot);
         if !is_scheduled {
             return alias;
         }
@@ -424,15 +427,22 @@ impl Catalog {
         if outcome == Outcome::Invalid {
             self.condemned.insert(id.root);
         }
-        self.report_verdicts(cx, id.root);
+        let is_for_all_slots = self.get(id).is_some_and(|it| it.is_stand_in || it.was_stand_in);
+        if is_for_all_slots {
+            let latest = self.judged.entry(id.root).or_default();
+            *latest = id.slot.max(*latest);
+        }
+        let slots = if is_for_all_slots { 0..=Slot::MAX } else { id.slot..=id.slot };
+        self.report_verdicts(cx, id.root, slots);
     }
 
-    /// Reports each verdict on a root's blocks that the chain has not heard of. A stand-in's slot is
+    /// Reports each verdict on a root's blocks in these `slots` that the chain has not heard of. A stand-in's slot is
     /// not its block's, so its verdict is reported for the proposers' headers, whenever they come.
-    fn report_verdicts(&mut self, cx: &mut Cx, root: Root) {
-        let stand_ins = self.with_root(root).filter(|it| it.is_stand_in || it.was_stand_in);
-        let inherited = stand_ins.filter_map(|record| record.outcome).next();
-        for &(_, slot) in self.roots.range((root, 0)..=(root, Slot::MAX)) {
+    fn report_verdicts(&mut self, cx: &mut Cx, root: Root, slots: RangeInclusive<Slot>) {
+        let stand_in =
+            self.judged.get(&root).and_then(|&slot| self.unexpired(BlockId { slot, root }));
+        let inherited = stand_in.and_then(|record| record.outcome);
+        for &(_, slot) in self.roots.range((root, *slots.start())..=(root, *slots.end())) {
             let id = BlockId { slot, root };
             let record = self.records.get_mut(&id).filter(|it| !it.is_stand_in && !it.is_reported);
             let Some(record) = record else { continue };
@@ -453,6 +463,7 @@ impl Catalog {
     /// Forgets the blocks before `slot` that have no lease, and returns the aliases that they had.
     pub fn prune(&mut self, slot: Slot) -> IndexSet {
         self.own.retain(|&signed, _| signed >= slot);
+        self.judged.retain(|&root, &mut slot| self.records.contains_key(&BlockId { slot, root }));
         let old = self.records.range(..first_in(slot)).filter(|(_, it)| it.lease.is_none());
         self.forget(Vec::from_iter(old.map(|(&id, _)| id)))
     }
