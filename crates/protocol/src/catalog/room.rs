@@ -105,7 +105,8 @@ impl Catalog {
         let mut freed = IndexSet::EMPTY;
         if self.may_have_too_many_bare() {
             self.room.added = 0;
-            let bare = self.records.iter().filter(|(id, _)| !is_stored(**id));
+            let bare =
+                self.records.iter().filter(|(id, it)| it.lease.is_none() && !is_stored(**id));
             let excess = bare.clone().count().saturating_sub(self.room.max_bare);
             let may_go = |(id, record): &(&BlockId, &Record)| {
                 let is_owed = record.is_for_all()
