@@ -7,8 +7,8 @@ their old slots made its block take 8 s.
 
 **The fix.** An answer has the last header of 112 heights and 21 others, from a random place (`catalog/sync/answers.rs`). The asker's own 256 come once on a link, and it refuses a slot that is older than 256 live ones that it has
 signed, so nothing that is left out can be signed twice. Evidence goes to everybody at once only if it is live, once in 3 s, and never from a capped proposer. The rest is passed to eight peers, one message at
-each housekeeping (`catalog/evidence.rs`).
+each housekeeping (`catalog/evidence.rs`). The rerun still closed one link: the proposer asked a peer that had just come for the receipts of all its rounds. It now asks for 16 blocks at a housekeeping, the newest.
 
-**Tests.** `an_answer_to_sync_leaves_a_link_clear…`, `evidence_of_a_live_equivocation…`, `a_slot_with_more_signed_after_it…`, and `an_answer_is_short…`.
+**Tests.** `an_answer_to_sync_leaves_a_link_clear…`, `evidence_of_a_live_equivocation…`, `a_slot_with_more_signed_after_it…`, `a_peer_that_comes_after_hundreds…` and `an_answer_is_short…`.
 
 **The cost.** Headers of earlier rounds, and of over 112 heights, take several questions. Old evidence spreads in seconds instead of at once, and beyond 256 waiting pairs some is not passed on (`dropped.evidence`).

@@ -8,12 +8,13 @@ a header that it replaced by a stand-in.
 
 **The fix.** Only a peer that is not ahead, and goes by the same set, is a witness. A node may sign an epoch's slots once those who are not witnesses hold a third of its stake at most, so that a signer of any
 certificate has answered. With fewer it begins after 3 s, and withholds the slots that it could have signed before it started. It never signs while it is behind or outvoted. A header
-of its own is noted first of all, and peers keep aside the signed headers behind their stand-ins. [The guarantees](../docs/guarantees.md#catching-up) have the rules.
+of its own is noted first of all, and peers keep aside the signed headers behind their stand-ins. A peer that has only the stand-in, as after a restart, says so and does not vouch. [The guarantees](../docs/guarantees.md#catching-up) have the rules.
 
 **Tests.** `swarm/tests/readiness.rs`, one for each way, and others that a new network, and a node among a third of liars, still begin.
 
 **The cost.** A node that starts asks all its contacts one short question, and is ready when two thirds of the stake have answered, or 3 s after the first. While over a third of the stake does not answer, it
-loses a turn that falls in the two slots of its start, or 3 s of shorter ones. There is no change to the wire or the disk.
+loses a turn that falls in the two slots of its start, or 3 s of shorter ones. The wire gains one optional message, which earlier releases skip.
 
 **What is left.** Without two thirds, a wiped node whose few peers know of no block at all cannot be told from one of a new network, which must begin. It withholds only the slot that it started in.
-Headers that are kept aside are in memory, so peers that restart forget them.
+Withholding the first slot that the chain tells as well would close most of that, and would cost a new network its first turns whenever over a third is late.
+Test: `known_issue_w2_…`.

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
-pub(crate) use self::answers::Answers;
+pub(crate) use self::answers::{Answers, UNSURE};
 use self::witnesses::{Witnesses, Word, count_others};
 use super::Catalog;
 use crate::cx::Cx;
@@ -85,6 +85,8 @@ pub(crate) struct Sync {
     /// The peers whose answer is awaited, and whether each was asked for this node's own headers.
     /// There is one for each link at most.
     asked: BTreeMap<PeerId, bool>,
+    /// Those of them that have said that they cannot tell it all.
+    unsure: BTreeSet<PeerId>,
     /// The peers that have answered since the start, until there are enough.
     answered: BTreeSet<PeerId>,
     /// How many of those knew of a block.
@@ -116,6 +118,7 @@ impl Sync {
             first_slot: slot,
             has_slot_begun: false,
             asked: BTreeMap::new(),
+            unsure: BTreeSet::new(),
             answered: BTreeSet::new(),
             informed: 0,
             answered_at: now,
@@ -328,6 +331,7 @@ impl Sync {
             slot,
             first_slot: earlier.map_or(slot, |word| word.first_slot),
             has_told_own: own || earlier.is_some_and(|word| word.has_told_own),
+            is_unsure: self.unsure.remove(&peer) || earlier.is_some_and(|word| word.is_unsure),
             is_chosen,
             differs: earlier.is_some_and(|word| word.differs),
         };
@@ -346,6 +350,12 @@ impl Sync {
         self.answered_at = now;
         self.informed += usize::from(has_blocks);
         true
+    }
+
+    pub fn on_unsure(&mut self, peer: PeerId) {
+        if self.asked.get(&peer) == Some(&true) {
+            self.unsure.insert(peer);
+        }
     }
 
     /// Notes which peers go by another validator set, as far as that is known.
@@ -420,6 +430,7 @@ impl Sync {
     /// A question on a connection that has ended went with it.
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.asked.remove(&peer);
+        self.unsure.remove(&peer);
     }
 
     pub fn check_invariants(&self, peers: &Peers) {

@@ -89,6 +89,11 @@ impl Certifier {
         self.certificate.is_none() && self.is_possible
     }
 
+    /// Whether it is time to ask for receipts.
+    pub fn is_due(&self, now: Time) -> bool {
+        self.certificate.is_none() && now >= self.ask_at
+    }
+
     /// Reports the certificate, if there is one.
     pub fn report(&self, cx: &mut Cx) {
         if let Some(certificate) = &self.certificate {

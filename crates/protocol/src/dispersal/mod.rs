@@ -31,6 +31,10 @@ const LIFETIME: Duration = Duration::from_secs(30);
 /// A collector asks its lane-mates again no sooner than this, and then at twice the request's age.
 const COLLECT_AGAIN: Duration = Duration::from_secs(2);
 
+/// Receipts are asked for so many blocks at each housekeeping, the newest. A height may have had
+/// thousands of rounds, and a question for each would close a link.
+const MAX_ASKING: usize = 16;
+
 /// Others' interest in the receipts for one block.
 struct Requests {
     header: Header,
@@ -188,8 +192,13 @@ impl Dispersal {
         let oldest = peers.members.oldest_slot();
         self.own.retain(|id, it| now - it.wanted_at < LIFETIME && id.slot >= oldest);
         self.requests.retain(|_, requests| now - requests.since < LIFETIME);
-        for certifier in self.own.values_mut() {
-            certifier.review(cx, overlays, peers);
+        let mut asking = 0;
+        for certifier in self.own.values_mut().rev() {
+            let is_due = certifier.is_due(now);
+            asking += usize::from(is_due);
+            if !is_due || asking <= MAX_ASKING {
+                certifier.review(cx, overlays, peers);
+            }
         }
         for (&id, requests) in self.requests.iter_mut().filter(|(_, r)| !r.collected.is_empty()) {
             let collected = std::mem::take(&mut requests.collected);

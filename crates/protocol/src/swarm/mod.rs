@@ -416,6 +416,9 @@ impl Swarm {
             self.custody.restore(&header, chunks);
             self.recovery.review_custody(header.id());
             self.egress.on_header(self.cx.now, record, &self.peers.members);
+            if record.is_stand_in {
+                self.answers.on_stand_in(header.id());
+            }
             self.retention.renew(self.cx.now, header.id(), false, &mut self.catalog);
         }
     }

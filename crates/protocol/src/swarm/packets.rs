@@ -7,7 +7,7 @@ use tracing::debug;
 use super::{Swarm, TICK};
 use crate::agreement::ROSTERS;
 use crate::blob::Label;
-use crate::catalog::Meaning;
+use crate::catalog::{Meaning, UNSURE};
 use crate::recovery::{Watchers, servable};
 use crate::signal::{Demand, Signal};
 use crate::transfers::Env;
@@ -245,6 +245,7 @@ impl Swarm {
             }
             Message::Follow(..) => cx.count_drop(Dropped::Request),
             Message::Optional(ROSTERS, bytes) => self.agreement.on_rosters(peer, bytes),
+            Message::Optional(UNSURE, _) => self.sync.on_unsure(peer),
             Message::Optional(tag, _) => {
                 debug!(?peer, tag, "an unknown optional message is skipped")
             }

@@ -215,7 +215,8 @@ pub enum Message {
     /// after it in the order of sending. This replaces any earlier reservation.
     Reserve(BlockId, bool),
     /// A message that may be ignored: its tag, from 128 on, and its bytes. Tag 128 has the
-    /// fingerprints of the sender's epochs, and the others are for later releases.
+    /// fingerprints of the sender's epochs. Tag 129 says that an answer to `Sync` may lack one of the
+    /// asker's own headers. The others are for later releases.
     Optional(u8, Bytes),
 }
 

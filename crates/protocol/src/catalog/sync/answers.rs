@@ -3,9 +3,11 @@
 //! An answer waits in the link's queue in front of announcements, so it is short however many rounds
 //! a height has had. What it leaves out comes with later answers.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::Rng;
 
 use super::{MAX_OWN, SPAN};
@@ -16,6 +18,10 @@ use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::wire::Message;
 use crate::{BlockId, ChainId, Header, IndexSet, PeerId, PublicKey, Slot, Time};
+
+/// The tag of the optional message that comes before Synced, if the answerer may have signed a receipt
+/// for one of the asker's blocks and cannot show its header.
+pub(crate) const UNSURE: u8 = 129;
 
 /// An answer has the last header of so many heights, the newest: over a retention of 100.
 pub(super) const MAX_LAST: usize = 112;
@@ -28,6 +34,8 @@ const MAX_OWN_AHEAD: usize = 7;
 const MAX_ASIDE: usize = 16;
 /// So many are checked for that each second, beside those that cause a stand-in.
 const ASIDE_CHECKS_PER_S: f64 = 100.0;
+/// So many stand-ins are remembered that may hide a header.
+const MAX_HIDING: usize = 64;
 
 pub(crate) struct Answers {
     /// The links that have had their own headers. They cannot have forgotten those since.
@@ -35,12 +43,14 @@ pub(crate) struct Answers {
     /// Signed headers that the catalog could not judge, though it has their blocks under stand-ins.
     aside: BTreeMap<PublicKey, BTreeMap<Slot, Header>>,
     checks: Bucket,
+    /// The newest stand-ins that were fetched or found on disk, and so may hide a proposer's header.
+    hiding: BTreeSet<BlockId>,
 }
 
 impl Default for Answers {
     fn default() -> Self {
         let checks = Bucket::new(ASIDE_CHECKS_PER_S, Duration::from_secs(1));
-        Self { told_own: BTreeSet::new(), aside: BTreeMap::new(), checks }
+        Self { told_own: BTreeSet::new(), aside: BTreeMap::new(), checks, hiding: BTreeSet::new() }
     }
 }
 
@@ -68,6 +78,24 @@ impl Answers {
         if kept.len() > MAX_ASIDE {
             kept.pop_first();
         }
+    }
+
+    /// A stand-in has been made for a block that is being fetched, or has been found on the disk.
+    pub fn on_stand_in(&mut self, block: BlockId) {
+        self.hiding.insert(block);
+        if self.hiding.len() > MAX_HIDING {
+            self.hiding.pop_first();
+        }
+    }
+
+    /// Whether a live slot has such a stand-in, and no header is kept aside for its root.
+    fn is_unsure(&self, catalog: &Catalog, members: &Membership) -> bool {
+        let aside = self.aside.values().flat_map(BTreeMap::values);
+        let aside = LazyCell::new(|| BTreeSet::from_iter(aside.map(|header| header.id().root)));
+        let is_hidden = |id: &BlockId| {
+            catalog.get(*id).is_some_and(|record| record.is_stand_in) && !aside.contains(&id.root)
+        };
+        self.hiding.iter().filter(|id| id.slot >= *members.live_slots().start()).any(is_hidden)
     }
 
     pub fn prune(&mut self, oldest: Slot, members: &Membership) {
@@ -102,6 +130,9 @@ impl Answers {
             let ahead = signed(last.saturating_add(1)..=Slot::MAX).take(MAX_OWN_AHEAD);
             let aside = self.aside.get(&key).into_iter().flat_map(BTreeMap::values).copied();
             headers.extend(ahead.chain(aside).map(by_id));
+            if self.is_unsure(catalog, members) {
+                cx.send(peer, Message::Optional(UNSURE, Bytes::new()));
+            }
         }
         for batch in Vec::from_iter(headers.into_values()).chunks(Message::MAX_BATCH) {
             cx.send(peer, Message::Headers(batch.to_vec()));

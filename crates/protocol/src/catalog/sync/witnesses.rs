@@ -31,6 +31,8 @@ pub(super) struct Word {
     pub first_slot: Slot,
     /// Whether it has ever been asked for this node's own headers.
     pub has_told_own: bool,
+    /// Whether it had a recent block without its header then. It cannot vouch.
+    pub is_unsure: bool,
     /// Whether this node or the deal picked it, so that it did not get itself asked by dialling in.
     pub is_chosen: bool,
     /// Whether it goes by another validator set.
@@ -110,8 +112,9 @@ impl Witnesses {
     /// absentees could have signed, and two thirds by number will do too.
     pub fn vouch(&self, epoch: &Epoch, is_mesh: bool, is_new: bool, members: &Membership) -> bool {
         let others = Weight::of_others(epoch, members);
-        let heard = self.weigh(epoch, |word| word.is_witness(members));
-        let chosen = self.weigh(epoch, |word| word.is_chosen && word.is_witness(members));
+        let vouches = |word: &Word| word.is_witness(members) && !word.is_unsure;
+        let heard = self.weigh(epoch, vouches);
+        let chosen = self.weigh(epoch, |word| word.is_chosen && vouches(word));
         let are_few_left = 3 * (others.stake - heard.stake) <= epoch.total_stake()
             || (is_new && 3 * (others.count - heard.count) <= epoch.roster().validators().len());
         others.count == 0

@@ -233,6 +233,49 @@ fn a_peer_that_has_a_block_under_a_stand_in_still_tells_its_proposer_of_it() {
 }
 
 #[test]
+fn a_peer_that_has_restarted_with_only_a_stand_in_does_not_clear_a_node_to_sign() {
+    let mut peer = Scripted::with(told(), named(4), MY_SLOT).settled();
+    let stand_in = peer.swarm().stand_in(header(MY_SLOT).commitment).unwrap();
+    peer.handle(Input::Restored { header: Box::new(stand_in), chunks: set(0..32) });
+    let sync = Message::Sync { first: 0, known: set(0..256), own: true };
+    let said = peer.during(ms(100), |peer| peer.say(PROPOSER, sync)).messages(PROPOSER);
+    let is_answer = |it: &&Message| matches!(it, Message::Synced { .. } | Message::Optional(..));
+
+    let mut node = started(Scripted::with(told(), named(4), MY_SLOT - 1), 1..4);
+    node.handle(Input::Slot(MY_SLOT));
+    for peer in asked(&node.watch(ms(300))) {
+        said.iter().filter(is_answer).for_each(|message| node.say(peer, message.clone()));
+    }
+    node.run(ms(4000));
+    let turns = [0, 2].map(|later| take_turn(&mut node, MY_SLOT + later));
+    assert_eq!(turns, [CATCHING_UP, Ok(())]);
+}
+
+/// Two of four validators are down, and the third has lost its disk too, or missed every block. That
+/// is just what a new network looks like, when half of it is up.
+#[test]
+#[should_panic(expected = "it would sign again")]
+fn known_issue_w2_with_one_ignorant_peer_a_wiped_node_takes_the_chain_for_new() {
+    let mut node = started(Scripted::with(told(), named(4), 0), 1..2);
+    answer_with(&mut node, 5, false, |_| Some(0));
+    assert!(take_turn(&mut node, 500).is_err(), "it would sign again");
+}
+
+#[test]
+fn a_peer_that_comes_after_hundreds_of_its_rounds_is_not_asked_for_all_their_receipts_at_once() {
+    let rounds = Config { rounds_per_height: 10_000.try_into().unwrap(), ..told() };
+    let mut node = Scripted::with(rounds, named(2), 10_000).settled();
+    node.disconnect(PROPOSER);
+    for slot in 10_000..10_600 {
+        take_turn(&mut node, slot).unwrap();
+        let block = swell_codec::encode(slot.to_be_bytes().to_vec().into()).unwrap();
+        node.handle(Input::Publish(slot, Arc::new(block)));
+    }
+    node.run(ms(15_000));
+    assert_eq!(node.during(ms(3000), |node| node.connect(PROPOSER)).closed(), []);
+}
+
+#[test]
 fn a_slot_with_more_signed_after_it_than_peers_tell_is_not_signed() {
     let rounds = Config { rounds_per_height: 1000.try_into().unwrap(), ..told() };
     let mut node = Scripted::with(rounds, named(4), 5000).settled();
