@@ -186,8 +186,8 @@ async def return_one_by_one(net, block):
     await net.call(
         newcomer,
         f"/v1/blocks/{root}?timeout_ms=500",
-        expect=[404],
-        why="with no chunks in reach, a block is missing",
+        expect=[503],
+        why="a node that has heard from nobody cannot say that a block is missing",
     )
     reachable, needed = set(), 0
     for node in holders:
