@@ -12,12 +12,14 @@ restored blocks with no bound, and `take_alias` asserted that one was free.
   With the shortest slots that is under 14,000 blobs of items and 1,300 recipes, however many rounds a height has. They leave as rounds pass, and not only heights.
 - A record needs an alias only while its block moves. Once 56,000 are taken, those that were given longest ago come back, but for blocks that are in memory, are being sent to a follower,
   are awaited or are under a cap (`catalog/room.rs`). Such a record gets a new alias when it is next asked for. So all custody is still served.
+- A peer may still know an alias as the old block's, and would ban this node for a piece that overtook the new Announce. So on a link where such an alias was announced, pieces wait for that Announce's acknowledgement.
 - `take_alias` asserts nothing, and memory refuses a block with no alias.
 
-**Tests.** In `swarm/tests/bounds.rs`: `blobs_of_many_rounds_do_not_use_up_the_aliases`, `blobs_leave_as_the_rounds_of_one_height_pass` and
+**Tests.** In `swarm/tests/bounds.rs`: `blobs_of_many_rounds_do_not_use_up_the_aliases`, `blobs_leave_as_the_rounds_of_one_height_pass`,
+`no_piece_overtakes_the_news_that_its_alias_has_passed_from_a_retained_block_to_its_own` and
 `a_disk_with_more_blocks_than_aliases_is_restored_and_served_and_live_blocks_still_come`.
 
 **Cost.** Nothing without rounds. With them, a node that is over 16 rounds from a proposer takes its block without its recipe, and items that come over eight rounds late
-are dropped. A block that gives its alias back loses its count of bytes sent. No format or message changes.
+are dropped. A block that gives its alias back loses its count of bytes sent, and the alias's next block may wait a round trip on some links. No format or message changes.
 
 **Not taken.** One cap on all blobs: the liar then fills it, and honest proposers get no recipe through. Restoring only 54,000 blocks: the rest were acknowledged.

@@ -11,13 +11,14 @@ Each was read with one question: what bounds it with 333 hostile keys, 1,000 rou
 | signature checks, signing, requests for receipts | replays | [C4](bug-C4-signature-checks-fill-the-network-thread.md) | |
 | credit; a follower's greeting | questions, dials, junk | [C16](bug-C16-provoked-answers-starve-live-blocks.md) | |
 | live blocks in memory | a header for each of 128 past rounds pushed out all fetches and items, and then the current block | unfinished blocks of rounds that are not near go first, and too many live blocks cost no other use anything | `headers_for_a_liars_past_rounds_do_not_push_the_current_block_out_of_memory` |
+| announcements to subscribers and followers | a header for each of 600 past rounds overflowed their queues, and closed honest links | two blocks a second go live in rounds that are not near | `headers_for_a_liars_past_rounds_do_not_clog_the_links_of_subscribers_and_followers` |
 | blobs in memory | 128 headers of items that never come pushed out each honest blob as it finished | the slot with the most loses one, finished or not | `headers_of_items_that_never_come_do_not_push_out_another_slots_finished_blob` |
 | a plan of fetches, every 10 ms | one root signed for thousands of slots was listed once for each of 256 gaps | the gaps in view, what is in memory, and 16 slots for each root | `a_plan_looks_at_few_of_the_slots_that_one_root_was_signed_for` |
 | Find, Query, Want, Watch, NeedProof and each new header | each went through every slot of its root, and an honest chain has thousands for its empty block | 32 slots, or the blocks in memory; the disk's sum for such a root is remembered | only time would show it; two tests keep the answers right |
 | watchers | every link could watch every root, and each pass looked at all | 512 roots for a link; 512 and those in memory for a pass | `a_peer_watches_only_so_many_roots_and_a_pass_looks_at_only_so_many` |
 | accounts of relayed items | one for each round | 32,768 | none |
 
-The cost: a peer that watches over 512 roots is not told of gains in its oldest, and one of an idle root may be told some passes later.
+The cost: a node that is over 16 rounds from a proposer may have to fetch its block by name while liars use up that limit. A peer that watches over 512 roots is not told of gains in its oldest, and one of an idle root may be told some passes later.
 
 ## What had a bound
 

@@ -50,6 +50,8 @@ pub enum Dropped {
     BareHeader,
     /// A header that was not judged, since too many checks of its sender's had come to nothing.
     UncheckedHeader,
+    /// A block of a round far from this node's, which came with too many such to be relayed.
+    FarRound,
     /// A header that a peer signed only to keep a block under it.
     StandIn,
     /// A peer's question for an unknown root that made way for its next, before the chain heard of it.

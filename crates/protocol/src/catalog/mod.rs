@@ -87,6 +87,8 @@ pub(crate) struct Record {
     /// Its slot was over when its header came, and it has had no verdict. Anybody with an old slot can
     /// sign a new root for it, so it says nothing of that root's age.
     pub is_hearsay: bool,
+    /// It was of a live round that is not near, and came with too many others such.
+    is_one_too_many: bool,
     pub seen_at: Time,
     pub outcome: Option<Outcome>,
     /// Whether the chain has been told its verdict.
@@ -355,6 +357,7 @@ impl Catalog {
             is_passing: false,
             lease: None,
             is_hearsay: false,
+            is_one_too_many: false,
             seen_at: now,
             outcome: None,
             is_reported: false,
@@ -372,7 +375,10 @@ impl Catalog {
 
     fn insert(&mut self, cx: &mut Cx, header: Header, is_scheduled: bool, peers: &Peers) -> Alias {
         let rivals: Vec<_> = self.blocks_of(header.slot).map(|record| record.header).collect();
-        let alias = self.record(cx.now, header, is_scheduled).alias;
+        let is_one_too_many = !self.room.lets_flow(cx, header.slot, &peers.members);
+        let record = self.record(cx.now, header, is_scheduled);
+        record.is_one_too_many = is_one_too_many;
+        let alias = record.alias;
         debug!(block = ?header.id(), is_scheduled, "a header is admitted");
         explain::open(cx, header.id(), Origin::Unasked, peers);
         cx.raise(Signal::Admitted(header.id()));

@@ -10,8 +10,10 @@
 
 use std::cmp::Reverse;
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use super::{Catalog, Record};
+use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::membership::{Membership, NEAR_ROUNDS};
 use crate::signal::Alias;
@@ -25,6 +27,9 @@ const MAX_ALIASED: usize = 56_000;
 const MAX_BARE: usize = 48_000;
 /// Room is made for so many at a time.
 const BATCH: usize = 4096;
+/// So many blocks a second go live in rounds that are not near, and that is saved up for so long. Liars
+/// may have had hundreds of those rounds, and each block is announced on every link that takes it.
+const FAR_ROUNDS: (f64, Duration) = (2.0, Duration::from_secs(4));
 /// The least ceiling on memory that leaves these limits as they are.
 const FULL_BYTES: u64 = 16 << 20;
 
@@ -38,6 +43,15 @@ pub(super) struct Room {
     pub added: usize,
     /// Bare records of earlier slots have been dropped.
     crowded_before: Slot,
+    far_rounds: Bucket,
+}
+
+impl Record {
+    /// Whether its slot lets it travel the lanes, and be announced to followers.
+    pub fn may_flow(&self, members: &Membership) -> bool {
+        members.live_slots().contains(&self.header.slot)
+            && (!self.is_one_too_many || members.is_near(self.header.slot, NEAR_ROUNDS))
+    }
 }
 
 impl Room {
@@ -46,7 +60,16 @@ impl Room {
         let bytes = ceiling.map_or(FULL_BYTES, |bytes| bytes.get().min(FULL_BYTES));
         let [max_aliased, max_bare, batch] = [MAX_ALIASED, MAX_BARE, BATCH]
             .map(|limit| (limit as u64 * bytes).div_ceil(FULL_BYTES) as usize);
-        Self { max_aliased, max_bare, batch, given: 0, added: 0, crowded_before: 0 }
+        let far_rounds = Bucket::new(FAR_ROUNDS.0, FAR_ROUNDS.1);
+        Self { max_aliased, max_bare, batch, given: 0, added: 0, crowded_before: 0, far_rounds }
+    }
+
+    /// Whether a new header of this slot is within the limit on rounds that are live and not near.
+    pub fn lets_flow(&mut self, cx: &mut Cx, slot: Slot, members: &Membership) -> bool {
+        let is_far = members.live_slots().contains(&slot) && !members.is_near(slot, NEAR_ROUNDS);
+        let is_within = !is_far || self.far_rounds.try_spend(cx.now, 1);
+        cx.counters.dropped.add(Dropped::FarRound, usize::from(!is_within));
+        is_within
     }
 }
 

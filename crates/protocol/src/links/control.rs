@@ -17,6 +17,8 @@ pub(super) struct Control {
     outgoing: VecDeque<(Message, Progress)>,
     /// What the sets in `outgoing` take.
     queued_bytes: usize,
+    /// So many of the first of `outgoing` must be delivered before another piece goes.
+    pub ahead_of_pieces: usize,
     /// The number of the first of `outgoing`.
     oldest: u16,
     /// Messages from `expected` on, with holes.
@@ -88,6 +90,7 @@ impl Control {
             self.outgoing.pop_front_if(|(_, state)| *state == Progress::Delivered)
         {
             self.queued_bytes -= set_bytes(&message);
+            self.ahead_of_pieces = self.ahead_of_pieces.saturating_sub(1);
             self.oldest = self.oldest.wrapping_add(1);
         }
     }

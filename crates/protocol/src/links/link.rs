@@ -116,6 +116,11 @@ impl Link {
         self.control.push(message)
     }
 
+    /// Takes no piece until the messages that are queued now have been delivered.
+    pub fn hold_pieces(&mut self) {
+        self.control.ahead_of_pieces = self.control.backlog();
+    }
+
     /// Queues a message that goes once, and is not acknowledged. `false` means that one was dropped.
     pub fn report(&mut self, report: Message) -> bool {
         self.reports.push_back(report);
@@ -207,7 +212,8 @@ impl Link {
 
     /// When the peer's grant next allows a piece; `None` while the link takes none at all.
     pub fn ready_at(&self) -> Option<Time> {
-        (!self.silent && self.outbound.in_flight() < MAX_IN_FLIGHT).then(|| self.grant.free_at())
+        let is_open = !self.silent && self.control.ahead_of_pieces == 0;
+        (is_open && self.outbound.in_flight() < MAX_IN_FLIGHT).then(|| self.grant.free_at())
     }
 
     /// Puts a piece in a packet, with an acknowledgement if one would soon need its own.

@@ -23,9 +23,9 @@ pub(crate) use self::link::Link;
 use crate::bucket::Bucket;
 use crate::capacity::{Intake, Sample};
 use crate::cx::Cx;
-use crate::signal::{Shipment, Signal};
+use crate::signal::{Alias, Shipment, Signal};
 use crate::wire::{Ack, Message, Packet, Piece, Stamp};
-use crate::{Dropped, Incident, Output, PeerId, Time};
+use crate::{Dropped, Incident, IndexSet, Output, PeerId, Time};
 
 /// Links are kept for times that follow the slot's length, within these bounds. Shorter times would
 /// cost more in handshakes than they save, and the transport ends a link that is idle for 30 s.
@@ -74,6 +74,10 @@ struct Session {
     armed: Time,
     /// The upload budget holds its control packets back until then.
     held_until: Time,
+    /// The aliases that have been announced on it, and those of them that have since been taken from
+    /// blocks which the peer may still know.
+    announced: IndexSet,
+    stale: IndexSet,
     we_keep: bool,
     they_keep: bool,
 }
@@ -205,6 +209,8 @@ impl Links {
             requests: Bucket::new(REQUESTS_PER_S, REQUEST_BURST),
             armed: Time::NEVER,
             held_until: Time::ZERO,
+            announced: IndexSet::EMPTY,
+            stale: IndexSet::EMPTY,
             we_keep: true,
             they_keep: true,
         };
@@ -295,10 +301,32 @@ impl Links {
     pub fn send(&mut self, cx: &mut Cx, peer: PeerId, message: Message) {
         // Another account may pay for this message, so the upload budget is asked again.
         self.sessions.entry(peer).and_modify(|session| session.held_until = Time::ZERO);
+        let alias = match message {
+            Message::Announce(alias, _) | Message::AnnounceBlob(alias, _) => Some(alias.into()),
+            _ => None,
+        };
         if self.with_link(peer, |link| link.send(message)) == Some(false) {
             cx.count_drop(Dropped::ClogLink);
             self.close(cx, peer);
+        } else if let Some((session, alias)) = self.sessions.get_mut(&peer).zip(alias) {
+            session.announced.insert(alias);
+            if session.stale.remove(alias) {
+                session.link.hold_pieces();
+            }
         }
+    }
+
+    /// These aliases have been taken from blocks that have not expired. A piece that overtook the news
+    /// of what one means next would be checked against the old block, and get this node banned.
+    pub fn on_aliases_taken(&mut self, aliases: &IndexSet) {
+        for session in self.sessions.values_mut() {
+            session.stale.add_all(&session.announced.intersection(aliases));
+        }
+    }
+
+    /// Whether the peer may take this alias for another block's.
+    pub fn is_stale(&self, peer: PeerId, alias: Alias) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.stale.contains(alias.into()))
     }
 
     /// Queues a report, if the peer is connected.

@@ -40,7 +40,7 @@ impl Swarm {
                 self.serving.send(id, self.agreement.message());
                 self.serving.send(id, self.word_on_slot());
                 let live = self.catalog.in_slots(self.peers.members.live_slots());
-                let live = live.filter(|record| record.is_for_all()).map(|r| r.header.id());
+                let live = live.filter(|record| self.is_live(record)).map(|r| r.header.id());
                 let newest = Vec::from_iter(live.rev().take(MAX_GREETING));
                 newest.into_iter().rev().for_each(|block| self.announce_to(id, block));
             }
@@ -97,7 +97,7 @@ impl Swarm {
     }
 
     fn is_live(&self, record: &Record) -> bool {
-        record.is_for_all() && self.peers.members.live_slots().contains(&record.header.slot)
+        record.is_for_all() && record.may_flow(&self.peers.members)
     }
 
     /// Tells every follower of a block that has just been admitted, if it is live.

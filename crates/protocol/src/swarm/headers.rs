@@ -87,6 +87,7 @@ impl Swarm {
         };
         let is_stored = |id| self.custody.knows(id);
         let freed = self.catalog.make_room(&mut self.cx, &self.peers.members, is_in_use, is_stored);
+        self.peers.links.on_aliases_taken(&freed);
         self.announcements.prune(&freed);
         self.egress.prune(&freed);
     }

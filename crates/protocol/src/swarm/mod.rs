@@ -33,7 +33,7 @@ use crate::rates::Reminder;
 use crate::recovery::{Recovery, Wanted, Watchers, servable};
 use crate::scores::Scores;
 use crate::serving::Serving;
-use crate::signal::{Demand, Signal};
+use crate::signal::{Demand, Shipment, Signal};
 use crate::transfers::{Env, Outgoing, Priority, Transfers, Verified};
 use crate::wire::Packet;
 use crate::{Answer, UpstreamStatus};
@@ -600,6 +600,13 @@ impl Swarm {
         let Outgoing { peer, piece, purpose, pace } =
             self.transfers.next(&mut self.cx, is_open, env!(self))?;
         let block = piece.alias;
+        if self.peers.links.is_stale(peer, block) {
+            // Its Announce has just been raised, and must arrive first.
+            self.cx
+                .raise(Signal::Lost(peer, Shipment { alias: block, id: piece.id, hop: piece.hop }));
+            self.route();
+            return None;
+        }
         let intake = || self.peers.capacity.intake(now, peer);
         let packet = self.peers.links.carry(&self.cx, peer, piece, intake);
         self.egress.on_paced(pace);

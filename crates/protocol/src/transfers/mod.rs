@@ -239,7 +239,7 @@ impl Transfers {
         let is_fresh = record.is_scheduled
             && (is_new || record.was_stand_in)
             && cx.now - record.seen_at < LIVE_FOR
-            && members.live_slots().contains(&id.slot)
+            && record.may_flow(members)
             && self.live_alias(id).is_none();
         let overlay = members.epoch_of(id.slot).map(|epoch| env.overlays.of(epoch));
         let Some(overlay) = overlay.filter(|o| is_fresh && o.contacts().my_lane().is_some()) else {

@@ -15,9 +15,13 @@ const LIAR: PeerId = PeerId(2);
 
 /// A node among four, on a chain that has rounds and names its proposers.
 fn with_rounds() -> Scripted {
+    with_rounds_among(4, config(ME))
+}
+
+fn with_rounds_among(size: u32, config: Config) -> Scripted {
     let rounds_per_height = NonZeroU64::new(ROUNDS).unwrap();
-    let config = Config { rounds_per_height, slots_follow_clock: false, ..config(ME) };
-    let roster = Roster::new(validators(0..4)).unwrap();
+    let config = Config { rounds_per_height, slots_follow_clock: false, ..config };
+    let roster = Roster::new(validators(0..size)).unwrap();
     Scripted::with(config, Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Told))), HEIGHT)
         .settled()
 }
@@ -283,4 +287,52 @@ fn headers_of_items_that_never_come_do_not_push_out_another_slots_finished_blob(
     }
     assert!(node.swarm().counters().dropped.get(Dropped::Transfer) > 0, "the room was full");
     assert!(node.swarm().transfers.chunks(honest.id()).is_some());
+}
+
+#[test]
+fn headers_for_a_liars_past_rounds_do_not_clog_the_links_of_subscribers_and_followers() {
+    let mut node = with_rounds_among(16, config(ME));
+    let (subscriber, follower) = (node.add_subscriber(), crate::FollowerId(0).connection());
+    node.connect(follower);
+    node.run(ms(100));
+    (0..600).for_each(|round| begin(&mut node, HEIGHT + round, PROPOSER));
+    let seen = node.during(ms(300), |node| {
+        for slot in HEIGHT..HEIGHT + 600 {
+            let header = signed(PROPOSER, slot, junk(slot));
+            hear(node, PROPOSER, Message::Announce(slot as u16, header.into()));
+        }
+    });
+    assert_eq!(seen.closed(), []);
+    for peer in [subscriber, follower] {
+        assert!((1..50).contains(&pick!(seen.messages(peer), Message::Announce(..) => ()).len()));
+    }
+}
+
+#[test]
+fn no_piece_overtakes_the_news_that_its_alias_has_passed_from_a_retained_block_to_its_own() {
+    let mut node =
+        with_rounds_among(4, Config { max_memory_bytes: NonZeroU64::new(1), ..config(ME) });
+    let (old, new) = (Sample::new(HEIGHT - 9 * ROUNDS + 1, 32), Sample::new(HEIGHT + 1, 32));
+    let idle = signed(PROPOSER, HEIGHT - 8 * ROUNDS, junk(0));
+    for header in [old.header, idle] {
+        node.handle(Input::Restored { header: header.into(), chunks: set(0..64) });
+    }
+    let want = Message::Want { block: old.id(), proofs: IndexSet::EMPTY, chunks: set(0..1) };
+    let said = node.during(ms(400), |node| node.say(LIAR, want)).messages(LIAR);
+    let alias = pick!(said, Message::Announce(alias, _) => *alias)[0];
+    node.handle(Input::Loaded(old.id(), Ok(old.pieces(&set(0..1)))));
+    node.run(ms(5000));
+    let swarm = node.swarm_mut();
+    while swarm.catalog.give_alias(idle.id()).unwrap().alias != alias - 1 {
+        swarm.route();
+    }
+
+    begin(&mut node, new.header.slot, PROPOSER);
+    let seen = node.during(ms(10), |node| {
+        node.announce(PROPOSER, &new);
+        node.send_chunks(PROPOSER, &new, &set(0..16), Hop::Seed);
+    });
+    assert_eq!(pick!(seen.messages(LIAR), Message::Announce(alias, _) => *alias), [alias]);
+    assert!(seen.chunks(LIAR).is_empty() && !seen.chunks(PeerId(3)).is_empty());
+    assert_eq!(node.watch(ms(300)).chunks(LIAR), set(0..16));
 }
