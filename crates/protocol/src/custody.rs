@@ -39,6 +39,8 @@ const MIN_SAVING_BYTES: u64 = 4 << 20;
 const BUSY_AFTER: Duration = Duration::from_secs(1);
 /// A disk that has had no pause for this long is not keeping up. A certificate is due by then.
 const SLOW_AFTER: Duration = Duration::from_secs(5);
+/// A disk whose last save failed gets no old blocks for this long. Live ones show sooner if it has mended.
+const FAILING_FOR: Duration = Duration::from_secs(30);
 
 static NOTHING: IndexSet = IndexSet::EMPTY;
 
@@ -68,6 +70,8 @@ pub(crate) struct Custody {
     max_queued_bytes: u64,
     /// When the queue was last empty.
     busy_since: Time,
+    /// Until when the disk is taken to refuse saves.
+    failing_until: Time,
 }
 
 /// Questions that other parts ask.
@@ -141,6 +145,11 @@ impl Custody {
         !self.queue.is_empty() && now - self.busy_since > BUSY_AFTER
     }
 
+    /// Whether the last save failed, so that what is fetched for custody would be lost again.
+    pub fn is_failing(&self, now: Time) -> bool {
+        now < self.failing_until
+    }
+
     /// Whether the disk is falling behind, or has stopped.
     pub fn is_slow(&self, now: Time) -> bool {
         !self.queue.is_empty() && now - self.busy_since > SLOW_AFTER
@@ -168,6 +177,7 @@ impl Custody {
             queue: Vec::new(),
             max_queued_bytes: max_block_bytes.saturating_mul(BLOCKS_SAVING).max(MIN_SAVING_BYTES),
             busy_since: Time::ZERO,
+            failing_until: Time::ZERO,
         }
     }
 
@@ -213,6 +223,7 @@ impl Custody {
         if let Some(position) = self.queue.iter().position(|&(queued, _)| queued == id) {
             self.queue.remove(position);
         }
+        self.failing_until = if result.is_err() { cx.now + FAILING_FOR } else { Time::ZERO };
         // The block may have been pruned meanwhile.
         let Some(stored) = self.blocks.get_mut(&key(id)) else { return };
         let Some(chunks) = stored.saving.take() else { return };

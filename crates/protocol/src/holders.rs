@@ -33,12 +33,16 @@ const LINGER: Duration = Duration::from_secs(6);
 /// The questions each second for whole blocks, and for custody. Each costs about 250 bytes.
 const URGENT_QUESTIONS_PER_S: f64 = 200.0;
 const CUSTODY_QUESTIONS_PER_S: f64 = 100.0;
-/// The most claims for one block: two for each of 32 lanes. A further one pushes out the smallest.
+/// The most claims that are kept in full for one block: two for each of 32 lanes. Of one that has no
+/// room, only one bit is kept: whether it has the first k chunks, as that of every whole holder does.
 const MAX_CLAIMS: usize = 64;
 
 pub(crate) struct HolderLookup {
     header: Header,
     claims: BTreeMap<PeerId, IndexSet>,
+    /// The peers whose claims had no room, and had all of `first_k`.
+    whole: IndexSet,
+    first_k: IndexSet,
     /// Every chunk that anybody claims.
     offered: IndexSet,
     /// When each peer that was asked may be asked again: never, while its answer stands.
@@ -57,6 +61,8 @@ impl HolderLookup {
         Self {
             header: *header,
             claims: BTreeMap::new(),
+            whole: IndexSet::EMPTY,
+            first_k: (0..header.commitment.layout().k()).into(),
             offered: IndexSet::default(),
             asked: BTreeMap::new(),
             unheard: IndexSet::EMPTY,
@@ -68,7 +74,8 @@ impl HolderLookup {
     }
 
     pub fn claims(&self) -> impl Iterator<Item = (PeerId, &IndexSet)> {
-        self.claims.iter().map(|(&peer, chunks)| (peer, chunks))
+        let whole = self.whole.iter().map(|peer| (PeerId(peer), &self.first_k));
+        self.claims.iter().map(|(&peer, chunks)| (peer, chunks)).chain(whole)
     }
 
     pub fn offered(&self) -> &IndexSet {
@@ -87,10 +94,51 @@ impl HolderLookup {
     }
 
     fn forget(&mut self, peer: PeerId) {
-        if self.claims.remove(&peer).is_some() {
-            self.offered = IndexSet::default();
-            for chunks in self.claims.values() {
-                self.offered.add_all(chunks);
+        if self.claims.remove(&peer).is_some() | self.whole.remove(peer.0) {
+            self.count_offers();
+        }
+    }
+
+    fn count_offers(&mut self) {
+        self.offered = if self.whole.is_empty() { IndexSet::EMPTY } else { self.first_k.clone() };
+        for chunks in self.claims.values() {
+            self.offered.add_all(chunks);
+        }
+    }
+
+    /// Drops the claim that will be missed least, after the `newest` has made them too many.
+    ///
+    /// The only claim to a chunk goes last, even if its peer has failed: the one holder of a block that
+    /// all ask for is late for all. Of the others, those that a bit can stand for go first, and then
+    /// those of peers that have failed. Otherwise a claim that adds nothing goes itself.
+    fn make_room(&mut self, cx: &mut Cx, newest: PeerId, is_news: bool, peers: &Peers) {
+        cx.count_drop(Dropped::Claim);
+        let (mut claimed, mut shared) = (IndexSet::EMPTY, IndexSet::EMPTY);
+        for chunks in self.claims.values() {
+            shared.add_all(&claimed.intersection(chunks));
+            claimed.add_all(chunks);
+        }
+        let worth = |&(&peer, chunks): &(&PeerId, &IndexSet)| {
+            let (is_rare, is_part) = (!chunks.is_subset(&shared), !self.first_k.is_subset(chunks));
+            let is_trusted = !peers.scores.is_avoided(cx.now, peer);
+            (is_rare, is_part, is_trusted, (peer == newest) == is_news, chunks.len())
+        };
+        let (&dropped, _) = self.claims.iter().min_by_key(worth).expect("there are claims");
+        if self.claims.remove(&dropped).is_some_and(|chunks| self.first_k.is_subset(&chunks)) {
+            self.whole.insert(dropped.0);
+        } else {
+            self.unheard.insert(dropped.0);
+            // It is asked ever more seldom, or a block that nobody can rebuild would never come to rest.
+            self.asked.insert(dropped, cx.now + LINGER * self.waves.max(1));
+        }
+        self.count_offers();
+    }
+
+    /// Those whose claims had no room are asked again at this time.
+    fn recall_unheard(&mut self, at: Time) {
+        for peer in std::mem::take(&mut self.unheard).iter().map(PeerId) {
+            if !self.claims.contains_key(&peer) && !self.whole.contains(peer.0) {
+                self.asked.entry(peer).and_modify(|due| *due = at);
             }
         }
     }
@@ -194,7 +242,9 @@ impl Holders {
         let Some(ask_again_at) = lookup.asked.get_mut(&peer) else { return false };
         *ask_again_at = Time::NEVER;
         let chunks = chunks.intersection(&(0..lookup.header.commitment.layout().n()).into());
-        if lookup.claims.get(&peer).is_some_and(|old| !old.is_subset(&chunks)) {
+        if lookup.whole.contains(peer.0)
+            || lookup.claims.get(&peer).is_some_and(|old| !old.is_subset(&chunks))
+        {
             lookup.forget(peer);
         }
         if chunks.is_empty() {
@@ -204,18 +254,7 @@ impl Holders {
         lookup.offered.add_all(&chunks);
         lookup.claims.insert(peer, chunks);
         if lookup.claims.len() > MAX_CLAIMS {
-            cx.count_drop(Dropped::Claim);
-            // A peer that has failed goes first. Otherwise a claim that adds nothing goes itself, so
-            // that copies do not push out rare chunks.
-            let worth = |&(other, chunks): &(PeerId, &IndexSet)| {
-                let is_trusted = !peers.scores.is_avoided(cx.now, other);
-                (is_trusted, (other == peer) == is_news, chunks.len())
-            };
-            let (dropped, _) = lookup.claims().min_by_key(worth).expect("there are claims");
-            lookup.forget(dropped);
-            lookup.unheard.insert(dropped.0);
-            // It is asked ever more seldom, or a block that nobody can rebuild would never come to rest.
-            lookup.asked.insert(dropped, cx.now + LINGER * lookup.waves.max(1));
+            lookup.make_room(cx, peer, is_news, peers);
         }
         is_news
     }
@@ -226,15 +265,15 @@ impl Holders {
         let Some(lookup) = self.lookups.get_mut(&root) else { return };
         lookup.forget(peer);
         lookup.unheard.insert(peer.0);
-        for peer in std::mem::take(&mut lookup.unheard).iter().map(PeerId) {
-            if !lookup.claims.contains_key(&peer) {
-                lookup.asked.entry(peer).and_modify(|at| *at = now + WAVE_GAP);
-            }
-        }
+        lookup.recall_unheard(now + WAVE_GAP);
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
         for lookup in self.lookups.values_mut() {
+            // A false claim can also end with its link.
+            if lookup.claims.contains_key(&peer) {
+                lookup.recall_unheard(lookup.wave_at);
+            }
             lookup.forget(peer);
             lookup.asked.remove(&peer);
         }

@@ -27,6 +27,10 @@ impl Ledbat {
         Self { target, share: 1.0, updated_at: Time::ZERO }
     }
 
+    pub fn target(&self) -> Duration {
+        self.target
+    }
+
     pub fn share(&self) -> f64 {
         self.share
     }

@@ -315,6 +315,11 @@ impl Membership {
         self.told.range(rounds).next_back().map(|(&slot, _)| slot).or(first)
     }
 
+    /// Those of these slots whose proposers the chain has named.
+    pub fn named(&self, slots: std::ops::RangeInclusive<Slot>) -> impl Iterator<Item = Slot> {
+        self.told.range(slots).map(|(&slot, _)| slot)
+    }
+
     /// Whether `key` had `slot` by the schedule of any epoch that began no later. It may have
     /// published before the next epoch was announced.
     pub fn was_proposer(&self, slot: Slot, key: PublicKey) -> bool {

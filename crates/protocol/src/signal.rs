@@ -98,6 +98,8 @@ pub(crate) enum Demand {
     Standing(f64),
     /// A share for pieces that were asked for, until the given time.
     Request(f64, Time),
+    /// The same for an overdue block. Only this may be more than the downlink is believed to carry.
+    Overdue(f64, Time),
     /// A share for a validator that may send seeds now, which is renewed likewise.
     Seeds,
 }

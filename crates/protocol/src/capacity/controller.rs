@@ -100,6 +100,8 @@ struct Probe {
     floor: f64,
     /// The claim that it checks, and what trains had found before.
     dispute: Option<(f64, f64)>,
+    /// Its trains are no slower than this.
+    least_train: f64,
     tries: u32,
     /// What the last train delivered and lost, if it met no queue. Once a faster train has delivered
     /// more, that loss is known to be random.
@@ -193,12 +195,13 @@ impl Controller {
 
     /// The rate and the length of the next train, while a probe is under way.
     pub fn train(&self) -> Option<(f64, Duration)> {
-        let (claim, proven) = self.probe.as_ref()?.dispute.unwrap_or((self.rate, self.rate));
+        let probe = self.probe.as_ref()?;
+        let (claim, proven) = probe.dispute.unwrap_or((self.rate, self.rate));
         let (short, long) = (millis(self.tuning.train_ms), millis(self.tuning.confirm_ms));
         Some(match self.state {
             State::Startup { best } => ((STARTUP_GAIN * best).max(FIRST_TRAIN), short),
             State::Confirm { train } => (train, long),
-            _ if claim == proven => (ROUTINE_GAIN * self.rate, short),
+            _ if claim == proven => ((ROUTINE_GAIN * self.rate).max(probe.least_train), short),
             // A fall that was not believed is real if twice the claim fills the link.
             _ if claim < self.rate => (STARTUP_GAIN * claim, short),
             // That overfills the link even if a third of the helpers send nothing.
@@ -276,6 +279,16 @@ impl Controller {
         let floor = if self.confidence == Confidence::Measured { least } else { 0.0 };
         self.probe = Some(Probe { floor, dispute: self.dispute(), ..Probe::default() });
         self.unheeded = None;
+    }
+
+    /// Has a probe look for more room, and says whether one does.
+    pub fn begin_search(&mut self) -> bool {
+        let may_have_room = self.rate < self.ceiling;
+        if may_have_room && self.probe.is_none() {
+            self.begin_probe();
+        }
+        self.probe.iter_mut().for_each(|probe| probe.least_train = FIRST_TRAIN);
+        may_have_room
     }
 
     /// A block has met another flow's queue.

@@ -67,6 +67,9 @@ struct Shares {
     flows_until: Time,
     request: f64,
     request_until: Time,
+    /// Neither the level nor the path's limit lowers this share.
+    overdue: f64,
+    overdue_until: Time,
     /// The most that the path carries, in bytes a second, and until when that is believed.
     limit: f64,
     limit_until: Time,
@@ -112,10 +115,11 @@ impl Grants {
             .or(until(shares.proposes_until, PROPOSER_SHARE));
         let share =
             usual.unwrap_or(0.0).max(until(shares.request_until, shares.request).unwrap_or(0.0));
+        let least = rate * until(shares.overdue_until, shares.overdue).unwrap_or(0.0);
         let boost = until(shares.flows_until, self.boost).unwrap_or(1.0);
         let limit = until(shares.limit_until, shares.limit).unwrap_or(f64::INFINITY);
         let excess = self.debts.get(&peer).map_or(0.0, |debt| debt / self.allowed_debt());
-        (rate * self.level * (boost * share).min(1.0)).min(limit)
+        (rate * self.level * (boost * share).min(1.0)).min(limit).max(least)
             / excess.clamp(1.0, MAX_DEBT).powi(DEBT_POWER)
     }
 
@@ -136,6 +140,9 @@ impl Grants {
             }
             Demand::Request(share, until) => {
                 (shares.request, shares.request_until) = (share, until)
+            }
+            Demand::Overdue(share, until) => {
+                (shares.overdue, shares.overdue_until) = (share, until)
             }
             Demand::Seeds => shares.proposes_until = now + STANDING_FOR,
         }

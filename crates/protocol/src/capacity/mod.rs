@@ -148,6 +148,10 @@ pub(crate) struct View<'a> {
     pub is_proposing: bool,
     /// Whether it is seeding its own block, and so picks its paths itself.
     pub is_seeding: bool,
+    /// Whether its upload is capped, which leaves no room for trains.
+    pub is_capped: bool,
+    /// Whether pieces wait only because of what the uplink is believed to carry.
+    pub has_backlog: bool,
     /// How long after it was due the timer ran.
     pub lateness: Duration,
 }
@@ -481,8 +485,15 @@ impl Capacity {
                 || (view.live_block_bytes > 0 && controller.load() > controller.rate() / 2.0)
         };
         let are_helpers_busy = view.live_block_ms > LONG_BLOCK_MS;
-        self.is_reserved =
-            view.is_proposing || are_helpers_busy || self.gauges.iter().any(is_needed);
+        let is_busy = are_helpers_busy || self.gauges.iter().any(is_needed);
+        // A backlog does not wait for a turn that may never end, nor for a block that has outlasted its cap.
+        let may_search = !view.is_capped && (!is_busy || view.is_seeding);
+        let uplink = &mut self.gauges[Direction::Up as usize];
+        if may_search && view.has_backlog {
+            self.prober.on_backlog(now, uplink);
+        }
+        let is_searching = may_search && self.prober.is_searching(uplink);
+        self.is_reserved = (view.is_proposing || is_busy) && !is_searching;
         if self.is_reserved {
             self.trains.stop();
             self.prober.interrupt(now, &mut self.gauges);

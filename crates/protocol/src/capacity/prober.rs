@@ -42,6 +42,12 @@ const BUDGET_SHARE: f64 = 0.004;
 const ROUTINE_WAIT: Duration = Duration::from_secs(150);
 /// Liars may have moved an uplink's estimate, so its check may run this long before it can be paid for.
 const CREDIT: Duration = Duration::from_secs(60);
+/// A backlog has the uplink probed this long after its last train, which takes under 4% of its time. Getting
+/// past a policer's burst costs more, so a probe that has borne one out is followed by a longer wait.
+const BACKLOG_WAIT: Duration = Duration::from_secs(4);
+const POLICED_WAIT: Duration = Duration::from_secs(12);
+/// A train of which fewer packets were read says nothing. They may be control packets that a queue has bunched.
+const MIN_READ_PACKETS: f64 = 4.0;
 /// Allowed for a helper to wake up and to answer.
 const SLACK: Duration = Duration::from_millis(30);
 
@@ -59,6 +65,8 @@ struct Schedule {
     /// The share of the helpers that took part in the last train. The others' part is asked for on top,
     /// or a third that send nothing would keep every train from growing.
     turnout: f64,
+    /// Whether the last probe was for a backlog. Peers can cause one, so it must put off no other.
+    is_for_backlog: bool,
 }
 
 /// A train that has been sent or asked for.
@@ -76,6 +84,9 @@ pub(super) struct Prober {
     /// By direction.
     schedules: [Schedule; 2],
     trial: Option<Trial>,
+    /// When a backlog may next start a probe, and the estimate before its last.
+    backlog_at: Time,
+    backlog_rate: f64,
     /// The peers that take only slow trains. There is one entry for each link at most.
     limits: FxHashMap<PeerId, f64>,
 }
@@ -86,9 +97,23 @@ impl Prober {
         let paid_at = cx.now + FIRST_WAIT + millis(tuning.start_spread_ms * lot);
         // Nodes that started together would otherwise all ask a slow peer for help in the same minute.
         let wait = ROUTINE_WAIT.mul_f64(0.1 + 1.3 * lot);
-        let schedule =
-            Schedule { probes: 0, paid_at, wait, expected: 0.0, found: 0.0, turnout: 1.0 };
-        Self { tuning, schedules: [schedule; 2], trial: None, limits: FxHashMap::default() }
+        let schedule = Schedule {
+            probes: 0,
+            paid_at,
+            wait,
+            expected: 0.0,
+            found: 0.0,
+            turnout: 1.0,
+            is_for_backlog: false,
+        };
+        Self {
+            tuning,
+            schedules: [schedule; 2],
+            trial: None,
+            backlog_at: Time::ZERO,
+            backlog_rate: 0.0,
+            limits: FxHashMap::default(),
+        }
     }
 
     /// Whether a train is under way, which the meter of this direction is given over to.
@@ -116,6 +141,21 @@ impl Prober {
         }
     }
 
+    /// Old blocks wait for the `uplink`, and meet no queue. They keep below its estimate, and so could
+    /// never show that to be too low. Their askers' word is not taken for it either, so a probe begins.
+    pub fn on_backlog(&mut self, now: Time, uplink: &mut Gauge) {
+        let schedule = &mut self.schedules[Direction::Up as usize];
+        if now >= self.backlog_at && uplink.controller.begin_search() {
+            (self.backlog_at, self.backlog_rate) = (now + BACKLOG_WAIT, uplink.controller.rate());
+            schedule.is_for_backlog = true;
+        }
+    }
+
+    /// Whether such a probe is under way.
+    pub fn is_searching(&self, uplink: &Gauge) -> bool {
+        self.schedules[Direction::Up as usize].is_for_backlog && uplink.controller.train().is_some()
+    }
+
     /// Reads the train that has ended, and starts the next that is due.
     pub fn tick(
         &mut self,
@@ -140,6 +180,7 @@ impl Prober {
                 || (gauge.controller.dispute().is_some() && cx.now + credit >= schedule.paid_at);
             if is_due && gauge.controller.train().is_none() {
                 schedule.probes += 1;
+                schedule.is_for_backlog = false;
                 if schedule.probes > 2 {
                     schedule.wait = ROUTINE_WAIT;
                 }
@@ -212,9 +253,16 @@ impl Prober {
         gauge.restart(cx.now);
         // Helpers refuse when they are busy, and the few that are left may be liars.
         let reading = reading.filter(|reading| 2 * reading.paths >= trial.helpers.len());
+        let reading = reading.filter(|reading| reading.all.sent >= MIN_READ_PACKETS);
         gauge.controller.on_train(reading, trial.is_fastest);
         let schedule = &mut self.schedules[trial.direction as usize];
         schedule.turnout = reading.map_or(1.0, |it| it.paths as f64 / trial.helpers.len() as f64);
+        if schedule.is_for_backlog {
+            let controller = &gauge.controller;
+            let is_policed = controller.is_policed() && agree(self.backlog_rate, controller.rate());
+            self.backlog_at = cx.now + if is_policed { POLICED_WAIT } else { BACKLOG_WAIT };
+            return;
+        }
         schedule.found = gauge.controller.rate();
         let cost = Duration::from_secs_f64(trial.bytes / schedule.found);
         schedule.paid_at = match schedule.probes {

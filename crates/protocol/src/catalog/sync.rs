@@ -230,7 +230,12 @@ impl Sync {
         }
         self.questions += u64::from(self.is_synced);
         let first = self.first_to_ask(&peers.members);
-        let known = known_from(first, catalog, &peers.members);
+        let mut known = known_from(first, catalog, &peers.members);
+        // Most earlier rounds have no block at all, so they are asked for in only one cycle of the spans in three.
+        let cycle = self.questions / (2 * older_spans(&peers.members)).max(1);
+        if cycle % 3 == 2 {
+            known = known.difference(&with_lacked_rounds(first, catalog, &peers.members));
+        }
         let is_new =
             |peer: &PeerId| !self.asked.contains_key(peer) && !self.answered.contains(peer);
         for peer in peers.links.live().filter(is_new).choose_multiple(&mut cx.rng, count) {
@@ -303,7 +308,7 @@ impl Sync {
 
     fn first_to_ask(&self, members: &Membership) -> Slot {
         let (calendar, last) = (members.calendar(), *members.live_slots().end());
-        let older_spans = calendar.distance(members.oldest_slot(), last) / SPAN;
+        let older_spans = older_spans(members);
         let turn =
             (self.questions / 2).checked_rem(older_spans).filter(|_| self.questions % 2 == 1);
         let spans = 1 + turn.map_or(0, |turn| turn + 1);
@@ -437,6 +442,18 @@ impl Sync {
         assert!(self.asked.keys().all(|&peer| peers.links.get(peer).is_some()));
         assert!(self.answered.len() < ANY_ANSWERS);
     }
+}
+
+fn older_spans(members: &Membership) -> u64 {
+    members.calendar().distance(members.oldest_slot(), *members.live_slots().end()) / SPAN
+}
+
+/// The heights, counted from that of `first`, in which some round that has been named has no header.
+fn with_lacked_rounds(first: Slot, catalog: &Catalog, members: &Membership) -> IndexSet {
+    let calendar = members.calendar();
+    let named = members.named(calendar.until(first, SPAN - 1));
+    let lacked = named.filter(|&slot| catalog.blocks_of(slot).next().is_none());
+    lacked.map(|slot| calendar.distance(first, slot) as u32).collect()
 }
 
 /// The heights, counted from that of `first`, for which this node wants no header: it has one, or

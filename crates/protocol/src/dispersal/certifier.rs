@@ -38,6 +38,8 @@ pub(super) struct Certifier {
     pub wanted_at: Time,
     /// Whether the slot is still this node's, and the others have enough stake for a certificate.
     is_possible: bool,
+    /// Whether the slot is still this node's, and there are others to have its block.
+    is_owed: bool,
     /// One for each validator at most.
     receipts: BTreeMap<PublicKey, Signature>,
     signers: IndexSet,
@@ -61,6 +63,7 @@ impl Certifier {
             started_at: now,
             wanted_at: now,
             is_possible: me.is_some_and(|me| Certificate::is_obtainable(epoch, me)),
+            is_owed: me.is_some() && epoch.roster().validators().len() > 1,
             receipts: BTreeMap::new(),
             signers: IndexSet::default(),
             asked: IndexSet::default(),
@@ -84,9 +87,10 @@ impl Certifier {
         now - self.started_at
     }
 
-    /// Whether a certificate is possible and has not been made, so that the proposer should stay up.
+    /// Whether the proposer should stay up: until it has a certificate or, if there can be none, until
+    /// the block has spread.
     pub fn is_needed(&self) -> bool {
-        self.certificate.is_none() && self.is_possible
+        self.certificate.is_none() && (self.is_possible || (self.is_owed && !self.has_spread))
     }
 
     /// Whether it is time to ask for receipts.

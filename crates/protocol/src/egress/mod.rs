@@ -101,6 +101,8 @@ pub(crate) struct Egress {
     queue: Bucket,
     /// The operator's limit on the uplink, in bytes a second.
     ceiling: Option<f64>,
+    /// The queue that there would be if the uplink carried that. Pieces that keep the other full would stop a train.
+    ceiling_queue: Bucket,
     overhead: Overhead,
     scavenger: Scavenger,
     /// One for each block and blob of the catalog at most.
@@ -189,12 +191,19 @@ impl Egress {
         self.overhead.is_capped()
     }
 
+    /// Whether pieces wait only because of what the uplink is believed to carry.
+    pub fn has_backlog(&self) -> bool {
+        self.scavenger.has_backlog()
+    }
+
     /// When a packet of a train may next go. The cap has no room for any.
     pub fn padding_at(&self) -> Time {
         if self.is_capped() {
             return Time::NEVER;
         }
-        self.ceiling.map_or(Time::ZERO, |_| self.room_at(Pace::Live))
+        self.ceiling.map_or(Time::ZERO, |_| {
+            self.ceiling_queue.free_at().before(millis(self.tuning.queue_ms) / 2)
+        })
     }
 
     /// The wire bytes that have been sent for a block.
@@ -210,6 +219,7 @@ impl Egress {
             tuning,
             queue: Bucket::new(send_rate, Duration::ZERO),
             ceiling: None,
+            ceiling_queue: Bucket::new(send_rate, Duration::ZERO),
             overhead: Overhead::new(now),
             scavenger: Scavenger::new(send_rate, millis(tuning.scavenger_delay_ms)),
             accounts: FxHashMap::default(),
@@ -388,6 +398,7 @@ impl Egress {
         self.scavenger.on_padding(cx.now, bytes);
         if let Some(ceiling) = self.ceiling {
             self.queue.spend_at_rate(cx.now, bytes, ceiling);
+            self.ceiling_queue.spend_at_rate(cx.now, bytes, ceiling);
         }
     }
 
@@ -441,6 +452,9 @@ impl Egress {
     fn count(&mut self, cx: &mut Cx, purpose: Purpose, bytes: usize) {
         cx.counters.sent_bytes.add(purpose, bytes);
         self.queue.spend(cx.now, bytes);
+        if let Some(ceiling) = self.ceiling {
+            self.ceiling_queue.spend_at_rate(cx.now, bytes, ceiling);
+        }
         self.scavenger.on_sent(cx.now, bytes);
     }
 

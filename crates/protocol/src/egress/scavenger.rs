@@ -17,6 +17,9 @@ const MAX_SHARE: f64 = 0.9;
 const MAX_DEBT: Duration = Duration::from_millis(50);
 /// A train overfills the uplink on purpose. Its queue is still being reported for this long.
 const TRAIN_WAKE: Duration = Duration::from_secs(1);
+/// It has a backlog if the node sends this share of all that the scavenger is ever allowed, for this long.
+const BACKLOG_SHARE: f64 = 0.6;
+const BACKLOG_SPAN: Duration = Duration::from_millis(700);
 
 pub(super) struct Scavenger {
     /// The queue that there would be, if the uplink carried only the share.
@@ -26,6 +29,11 @@ pub(super) struct Scavenger {
     lead: i64,
     /// Until when a queue may be a train's.
     train_until: Time,
+    /// When the present span began, and all the bytes sent in it.
+    span: (Time, usize),
+    /// Its pieces and the seeds in that span, less the pieces that were relayed. Those show the uplink's rate themselves.
+    span_lead: i64,
+    has_backlog: bool,
 }
 
 impl Scavenger {
@@ -35,6 +43,9 @@ impl Scavenger {
             ledbat: Ledbat::new(target),
             lead: 0,
             train_until: Time::ZERO,
+            span: (Time::ZERO, 0),
+            span_lead: 0,
+            has_backlog: false,
         }
     }
 
@@ -43,8 +54,14 @@ impl Scavenger {
         self.queue.free_at()
     }
 
+    /// Whether only the estimate of the uplink held pieces back in the last span, and no queue.
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
     /// Counts a packet of any kind.
     pub fn on_sent(&mut self, now: Time, bytes: usize) {
+        self.span.1 += bytes;
         if self.queue.free_at() < now + MAX_DEBT {
             self.queue.spend(now, bytes);
         }
@@ -52,16 +69,25 @@ impl Scavenger {
 
     pub fn on_padding(&mut self, now: Time, bytes: usize) {
         self.on_sent(now, bytes);
+        self.span.1 -= bytes;
         self.train_until = now + TRAIN_WAKE;
     }
 
     pub fn on_piece(&mut self, pace: Pace) {
         self.lead += if pace == Pace::Scavenger { 1 } else { -1 };
+        self.span_lead += if pace == Pace::Live { -1 } else { 1 };
     }
 
     /// Takes in the uplink's rate, and the queue in front of it. A queue that live pieces or a train
     /// have made is no reason to be slow after them.
     pub fn update(&mut self, now: Time, uplink: f64, delay: Duration) {
+        if now - self.span.0 >= BACKLOG_SPAN {
+            let (began_at, bytes) = std::mem::replace(&mut self.span, (now, 0));
+            let allowed = MAX_SHARE * uplink * (now - began_at).as_secs_f64();
+            self.has_backlog = std::mem::take(&mut self.span_lead) > 0
+                && delay < self.ledbat.target()
+                && bytes as f64 > BACKLOG_SHARE * allowed;
+        }
         let is_ours = std::mem::take(&mut self.lead) > 0 && now >= self.train_until;
         self.ledbat.update(now, if is_ours { delay } else { Duration::ZERO });
         self.queue.set_rate(MAX_SHARE * self.ledbat.share() * uplink);

@@ -33,7 +33,10 @@ use crate::{PeerId, PublicKey, Purpose, Slot, Swarm, Time, UpstreamStatus};
 const HOUSEKEEPING: Duration = Duration::from_millis(250);
 /// A block that a client waits for is asked for again if it has gained nothing for this long.
 const STALLED: Duration = Duration::from_secs(1);
-/// After this long it is given up: over twice the time of its proposer's cap.
+/// However it gains, it is asked for again this often. One upstream may be dripping it,
+/// while the others have not been asked.
+const LATE: Duration = Duration::from_secs(2);
+/// After this long without gain it is given up: over twice the time of its proposer's cap.
 const GIVE_UP: Duration = Duration::from_secs(15);
 /// Old blocks are asked for until so many are under way, which leaves room for live ones.
 const MAX_OLD: usize = MAX_FEEDS / 2;
@@ -48,6 +51,8 @@ struct Arrival {
     sharers: Vec<usize>,
     first_chunk_at: Option<Time>,
     gained_at: Time,
+    /// When the upstreams are next asked for it, although it gains.
+    find_at: Time,
 }
 
 impl Arrival {
@@ -239,6 +244,7 @@ impl Follower {
             sharers,
             first_chunk_at: None,
             gained_at: now,
+            find_at: now + LATE,
         });
         Some(self.arrivals.len() - 1)
     }
@@ -309,12 +315,16 @@ impl Follower {
         }
         let is_coming = |root| {
             let arrival = self.arrival(root).map(|at| &self.arrivals[at]);
-            arrival.is_some_and(|it| it.is_gathered() || now - it.gained_at < STALLED)
+            arrival
+                .is_some_and(|it| it.is_gathered() || now < it.find_at.min(it.gained_at + STALLED))
         };
         // A random choice keeps roots that nobody has from standing in the way of others.
         let sought = Vec::from_iter(self.swarm.awaited().filter(|&root| !is_coming(root)));
         let room = MAX_OLD.saturating_sub(self.arrivals.len()).max(1);
         let sought = sought.into_iter().choose_multiple(&mut self.swarm.cx(now).rng, room);
+        for arrival in self.arrivals.iter_mut().filter(|it| sought.contains(&it.id.root)) {
+            arrival.find_at = now + LATE;
+        }
         for (at, upstream) in self.upstreams.iter_mut().enumerate() {
             upstream.tend(self.swarm.cx(now));
             sought.iter().for_each(|&root| upstream.find(root));

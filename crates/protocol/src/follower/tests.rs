@@ -299,3 +299,15 @@ fn it_gets_a_block_that_is_announced_under_a_later_slot_and_reports_it_when_that
     rig.handle(Input::Slot(SLOT + 9));
     assert_eq!(pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id), [block.id()]);
 }
+
+#[test]
+fn an_upstream_that_drips_a_block_does_not_keep_the_others_from_being_asked() {
+    let (mut rig, old) = (Rig::new(), Sample::new(SLOT - 10, 32));
+    rig.handle(Input::Fetch(old.id().root, rig.now + ms(9000)));
+    rig.announce(0, ALIAS, old.header);
+    for index in 0..6 {
+        rig.give_chunks(0, &old, index..index + 1);
+        rig.run(STALLED / 2);
+    }
+    assert_eq!(pick!(rig.heard, (to, Message::Find(_)) => *to), [0, 1, 2]);
+}

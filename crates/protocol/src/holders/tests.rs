@@ -154,17 +154,38 @@ fn false_claims_that_fill_a_lookup_make_way_for_the_one_that_they_kept_out() {
     while !world.holders.get(sought()).is_some_and(HolderLookup::is_exhausted) {
         seek_after(&mut world, WAVE_GAP);
     }
-    (1..honest).for_each(|liar| _ = claim(&mut world, liar, set(0..64)));
+    (1..honest).for_each(|liar| _ = claim(&mut world, liar, set(1..64)));
     let is_kept = |world: &mut World| {
-        claim(world, honest, set(0..32));
+        claim(world, honest, set(1..33));
         lookup(world).claims().any(|(peer, _)| peer == PeerId(honest))
     };
     assert!(!is_kept(&mut world));
     world.distrust(PeerId(1));
     world.holders.on_claim_failed(world.cx.now, sought(), PeerId(1));
     assert_eq!(sorted(seek_after(&mut world, WAVE_GAP)), [PeerId(1), PeerId(honest)]);
-    claim(&mut world, 1, set(0..64));
+    claim(&mut world, 1, set(1..64));
     assert!(is_kept(&mut world));
+}
+
+#[test]
+fn a_whole_holder_is_never_forgotten_for_lack_of_room_and_nor_is_the_only_claim_to_a_chunk() {
+    let last = MAX_CLAIMS as u32 + 1;
+    for (others, own) in [(0..9, 0..32), (0..64, 0..32), (1..64, 0..32), (0..9, 20..30)] {
+        let mut world = World::linked(last + 1);
+        while !world.holders.get(sought()).is_some_and(HolderLookup::is_exhausted) {
+            seek_after(&mut world, WAVE_GAP);
+        }
+        (1..last).for_each(|peer| _ = claim(&mut world, peer, set(others.clone())));
+        world.distrust(PeerId(last));
+        claim(&mut world, last, set(own.clone()));
+        let kept = |world: &World| {
+            let mut claims = lookup(world).claims();
+            claims.find(|&(peer, _)| peer == PeerId(last)).map(|(_, chunks)| chunks.clone())
+        };
+        assert_eq!(kept(&world), Some(set(own)));
+        claim(&mut world, last, IndexSet::EMPTY);
+        assert_eq!((kept(&world), lookup(&world).offered()), (None, &set(others)));
+    }
 }
 
 #[test]

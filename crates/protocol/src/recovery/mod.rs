@@ -26,7 +26,7 @@ pub(crate) use self::watchers::{Watchers, servable};
 use crate::catalog::{Catalog, Outcome, Record};
 use crate::cx::Cx;
 use crate::signal::{Goal, Seek, Signal};
-use crate::transfers::{Env, Transfers};
+use crate::transfers::{Env, OVERDUE, Transfers};
 use crate::{Answer, BlockId, Output, PeerId, Time};
 
 /// News that could start a fetch is acted on no more often than this, since peers can cause it.
@@ -84,6 +84,11 @@ impl Recovery {
         self.requests.since(root).is_some_and(|since| now - since > MISSED_AFTER)
     }
 
+    /// Whether a client has waited for this root for so long that nothing may hold it back.
+    pub fn is_overdue(&self, now: Time, root: Root) -> bool {
+        self.requests.since(root).is_some_and(|since| now - since >= OVERDUE)
+    }
+
     /// When [`plan`](Self::plan) is next due, apart from housekeeping.
     pub fn deadline(&self) -> Time {
         self.plan_at
@@ -110,6 +115,11 @@ impl Recovery {
     /// A new link may lead to the part of the network that has the headers that clients wait for.
     pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId, catalog: &Catalog) {
         self.requests.ask_newcomer(cx, peer, |root| catalog.with_root(root).next().is_none());
+    }
+
+    /// A peer looks for this root, so others that do have less need to look far.
+    pub fn on_seeker(&mut self, peer: PeerId, root: Root) {
+        self.requests.on_seeker(peer, root);
     }
 
     /// Gives clients a verdict.
@@ -172,6 +182,7 @@ impl Recovery {
 
         // Whether a fetch has room shows only after the one before it has asked for its chunks.
         let mut may_start = transfers.has_room_to_fetch(cx.now);
+        let mut may_rescue = transfers.has_room_for_overdue(cx.now);
         let mut may_read = transfers.has_room_to_read(cx.now);
         for ((_, is_remote, attempts, since), record) in wanted {
             let id = record.header.id();
@@ -186,7 +197,8 @@ impl Recovery {
                 // One that must wait looks for holders meanwhile, or the first would get its whole window.
                 let holders = if may_start { 0 } else { transfers.holders_sought() };
                 let Some(goal) = self.pursue(cx, record, holders, env) else { continue };
-                if std::mem::take(&mut may_start) {
+                if may_start || (may_rescue && self.is_overdue(cx.now, id.root)) {
+                    (may_start, may_rescue) = (false, false);
                     self.start(cx, id, goal);
                 } else {
                     self.is_waiting_for_room = true;
@@ -202,7 +214,7 @@ impl Recovery {
         let goal = reachable_goal(record, is_urgent, env);
         let attempts = self.attempts.get(&id).copied().unwrap_or_default();
         // Custody can wait for the disk.
-        let may_go = is_urgent || !env.custody.is_busy(cx.now);
+        let may_go = is_urgent || !(env.custody.is_busy(cx.now) || env.custody.is_failing(cx.now));
         let found = env.holders.get(id.root).map_or(0, |lookup| lookup.whole_holders().count());
         let has_few = is_urgent && found < holders;
         // After a failure the claims are in doubt, so the lookup goes on.
@@ -235,11 +247,11 @@ impl Recovery {
             let is_untried =
                 has_links && env.holders.get(id.root).is_none_or(|lookup| !lookup.is_exhausted());
             let has_hope = is_untried || reachable_goal(record, true, env).is_some();
-            if has_hope && !self.has_failed(id) {
+            if has_hope && !self.has_failed(id) && !transfers.is_starved(id.root) {
                 coming.insert(id.root);
             }
         }
-        self.requests.look_further(cx, &coming, env.peers);
+        self.requests.look_further(cx, &coming, env);
     }
 
     fn has_failed(&self, id: BlockId) -> bool {

@@ -1,114 +1,210 @@
 //! The roots that clients wait for, and the last resort for those that no link can supply.
 //!
 //! Such a root may be a slot's third, of which nobody has told us, or be held only by validators
-//! that have left. So peers are asked for its headers, and strangers are dialled. Both have one
-//! budget for all roots together, so the cost does not grow with their number.
+//! that have left. So every link is asked for its headers in turn, and then every stranger is
+//! dialled. Both have one budget for all roots together, so the cost does not grow with their number.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IteratorRandom, SliceRandom};
 use swell_codec::Root;
 
 use crate::cx::Cx;
 use crate::peers::Peers;
 use crate::signal::Signal;
+use crate::transfers::Env;
 use crate::wire::Message;
-use crate::{Dropped, PeerId, Time};
+use crate::{Dropped, IndexSet, PeerId, Time};
 
 /// As many as a driver lets clients wait for. A further request pushes out the one that ends first.
 const MAX_REQUESTS: usize = 4096;
 /// A client that gave up usually asks again, so its request stands for this much longer.
 const LINGER: Duration = Duration::from_secs(1);
-/// A root is first asked for after this long, since its header is usually on its way, and then
-/// after twice as long each time, up to 4 s.
+/// A root is first asked for after this long, since its header is usually on its way. That is also
+/// the time between passes. Once every link has been asked the wait grows, up to 4 s.
 const FIRST_FIND: Duration = Duration::from_millis(250);
 const MAX_FIND_DOUBLINGS: u32 = 4;
 /// Each pass of housekeeping asks for this many roots, each of this many peers: about 16 kB a second.
+/// A root that is going round the links for the first time may have up to all of that.
 const FINDS_PER_PASS: usize = 4;
 const FIND_PEERS: usize = 8;
 /// A new link is asked for this many roots, which fit in one packet.
 const NEWCOMER_FINDS: usize = 16;
 /// Once a root has been asked for this often, each pass also dials one stranger.
 const FINDS_BEFORE_DIALLING: u32 = 2;
-/// That link is kept for this long, unless it is of use. So a node has eight such at most, and as many
-/// from others that are looking too.
+/// While a root is this old and few others look for it, so many passes dial them all, if that takes no
+/// more than this share of the link.
+const HURRY: std::ops::Range<Duration> = Duration::from_millis(1500)..Duration::from_secs(12);
+const SWEEP_PASSES: f64 = 20.0;
+const DIALLING_SHARE: f64 = 0.1;
+/// A root that most look for has one dialled this often.
+const SHARED_DIAL_GAP: Duration = Duration::from_secs(1);
+/// What a handshake and its first messages cost.
+const HANDSHAKE_BYTES: f64 = 6500.0;
+/// Such a link is kept for this long, unless it is of use.
 const STRANGER_LINGER: Duration = Duration::from_secs(2);
+
+/// How fast strangers are dialled for a root.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Haste {
+    /// Most contacts look for it too, so the holder's neighbours will find it.
+    Shared,
+    Steady,
+    Hurried,
+}
 
 struct Request {
     since: Time,
     until: Time,
     finds: u32,
     find_at: Time,
+    /// The links that have been asked in this round of them, and whether there has been a whole round.
+    asked: IndexSet,
+    is_swept: bool,
+    /// The peers that are known to look for it too.
+    seekers: IndexSet,
 }
 
-pub(super) struct Requests(BTreeMap<Root, Request>);
+impl Request {
+    /// Up to `count` links that have not been asked in this round.
+    fn next_links(&mut self, cx: &mut Cx, count: usize, peers: &Peers) -> Vec<PeerId> {
+        let unasked = || peers.links.live().filter(|peer| !self.asked.contains(peer.0));
+        let (left, chosen) = (unasked().count(), unasked().choose_multiple(&mut cx.rng, count));
+        chosen.iter().for_each(|peer| _ = self.asked.insert(peer.0));
+        if left <= count {
+            self.is_swept |= !self.asked.is_empty();
+            self.asked = IndexSet::EMPTY;
+        }
+        chosen
+    }
+
+    /// Only the contacts' word counts, and most of that is honest.
+    fn haste(&self, now: Time, contacts: &[PeerId]) -> Haste {
+        let seeking = contacts.iter().filter(|peer| self.seekers.contains(peer.0)).count();
+        if 2 * seeking > contacts.len() {
+            Haste::Shared
+        } else if HURRY.contains(&(now - self.since)) {
+            Haste::Hurried
+        } else {
+            Haste::Steady
+        }
+    }
+}
+
+pub(super) struct Requests {
+    roots: BTreeMap<Root, Request>,
+    /// When each stranger was last dialled. There is one entry for each validator at most.
+    dialled: BTreeMap<PeerId, Time>,
+    /// Housekeeping may run early, and the budgets are for a time.
+    pass_at: Time,
+    shared_dial_at: Time,
+}
 
 impl Requests {
     pub fn new() -> Self {
-        Self(BTreeMap::new())
+        Self {
+            roots: BTreeMap::new(),
+            dialled: BTreeMap::new(),
+            pass_at: Time::ZERO,
+            shared_dial_at: Time::ZERO,
+        }
     }
 
     /// Since when a client has waited for this root, if one does.
     pub fn since(&self, root: Root) -> Option<Time> {
-        self.0.get(&root).map(|request| request.since)
+        self.roots.get(&root).map(|request| request.since)
     }
 
     pub fn roots(&self) -> impl Iterator<Item = Root> {
-        self.0.keys().copied()
+        self.roots.keys().copied()
     }
 
     /// Adds or renews a request, and says whether it is new.
     pub fn add(&mut self, cx: &mut Cx, root: Root, until: Time) -> bool {
         let until = until + LINGER;
-        if let Some(request) = self.0.get_mut(&root) {
+        if let Some(request) = self.roots.get_mut(&root) {
             request.until = request.until.max(until);
             return false;
         }
-        if self.0.len() >= MAX_REQUESTS
-            && let Some((&first, _)) = self.0.iter().min_by_key(|(_, request)| request.until)
+        if self.roots.len() >= MAX_REQUESTS
+            && let Some((&first, _)) = self.roots.iter().min_by_key(|(_, request)| request.until)
         {
             cx.count_drop(Dropped::Fetch);
-            self.0.remove(&first);
+            self.roots.remove(&first);
         }
-        self.0
-            .insert(root, Request { since: cx.now, until, finds: 0, find_at: cx.now + FIRST_FIND });
+        self.roots.insert(
+            root,
+            Request {
+                since: cx.now,
+                until,
+                finds: 0,
+                find_at: cx.now + FIRST_FIND,
+                asked: IndexSet::EMPTY,
+                is_swept: false,
+                seekers: IndexSet::EMPTY,
+            },
+        );
         true
     }
 
     pub fn remove(&mut self, root: Root) {
-        self.0.remove(&root);
+        self.roots.remove(&root);
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.0.retain(|_, request| now < request.until);
+        self.roots.retain(|_, request| now < request.until);
     }
 
-    /// Housekeeping: looks for the roots that are not `coming`. The newest requests go first, so
-    /// that a pile of hopeless ones does not hold them up.
-    pub fn look_further(&mut self, cx: &mut Cx, coming: &BTreeSet<Root>, peers: &Peers) {
-        let now = cx.now;
+    /// A peer looks for this root too.
+    pub fn on_seeker(&mut self, peer: PeerId, root: Root) {
+        self.roots.entry(root).and_modify(|request| _ = request.seekers.insert(peer.0));
+    }
+
+    /// Housekeeping: looks for the roots that are not `coming`. Those that some link has yet to be asked
+    /// for go first, and of them the newest, so that a pile of hopeless ones does not hold them up.
+    pub fn look_further(&mut self, cx: &mut Cx, coming: &BTreeSet<Root>, env: &Env) {
+        let (now, peers) = (cx.now, env.peers);
+        if now < self.pass_at {
+            return;
+        }
+        self.pass_at = now + FIRST_FIND;
         let mut stuck: Vec<_> =
-            self.0.iter_mut().filter(|(root, _)| !coming.contains(root)).collect();
-        if stuck.iter().any(|(_, request)| request.finds >= FINDS_BEFORE_DIALLING) {
-            dial_stranger(cx, peers);
+            self.roots.iter_mut().filter(|(root, _)| !coming.contains(root)).collect();
+        let has_waited = |request: &&Request| request.finds >= FINDS_BEFORE_DIALLING;
+        let hurries = stuck.iter().map(|(_, request)| &**request).filter(has_waited);
+        let contacts = env.overlays.of(peers.members.current_epoch()).contacts();
+        let contacts = Vec::from_iter(contacts.all_live(&peers.links));
+        let haste = hurries.map(|request| request.haste(now, &contacts)).max();
+        if haste > Some(Haste::Shared) || (haste.is_some() && now >= self.shared_dial_at) {
+            self.shared_dial_at = now + SHARED_DIAL_GAP;
+            dial_strangers(cx, &mut self.dialled, haste == Some(Haste::Hurried), peers);
         }
         stuck.retain(|(_, request)| now >= request.find_at);
-        stuck.sort_by_key(|(_, request)| Reverse(request.since));
+        stuck.sort_by_key(|(_, request)| (request.is_swept, Reverse(request.since)));
+        let mut budget = FINDS_PER_PASS * FIND_PEERS;
         for (&root, request) in stuck.into_iter().take(FINDS_PER_PASS) {
-            request.finds += 1;
-            request.find_at = now + FIRST_FIND * (1 << request.finds.min(MAX_FIND_DOUBLINGS));
-            for peer in peers.links.live().choose_multiple(&mut cx.rng, FIND_PEERS) {
+            let is_sweeping = !request.is_swept;
+            let most = if is_sweeping { FIND_PEERS << request.finds.min(2) } else { FIND_PEERS };
+            if budget == 0 {
+                break;
+            }
+            for peer in request.next_links(cx, most.min(budget), peers) {
+                budget -= 1;
                 cx.send(peer, Message::Find(root));
             }
+            request.finds += 1;
+            let doublings =
+                if request.is_swept { request.finds.min(MAX_FIND_DOUBLINGS) } else { 0 };
+            request.find_at = now + FIRST_FIND * (1 << doublings);
         }
     }
 
     /// Asks a peer that has just connected for the roots that are overdue and `is_unknown`.
     pub fn ask_newcomer(&self, cx: &mut Cx, peer: PeerId, is_unknown: impl Fn(Root) -> bool) {
         let mut overdue: Vec<_> =
-            self.0.iter().filter(|(_, r)| cx.now - r.since >= FIRST_FIND).collect();
+            self.roots.iter().filter(|(_, r)| cx.now - r.since >= FIRST_FIND).collect();
         overdue.sort_by_key(|(_, request)| Reverse(request.since));
         let roots = overdue.into_iter().map(|(&root, _)| root);
         for root in roots.filter(|&root| is_unknown(root)).take(NEWCOMER_FINDS) {
@@ -117,17 +213,36 @@ impl Requests {
     }
 
     pub fn check_invariants(&self) {
-        assert!(self.0.len() <= MAX_REQUESTS);
+        assert!(self.roots.len() <= MAX_REQUESTS);
     }
 }
 
-/// Dials a random validator of a random retained epoch.
-fn dial_stranger(cx: &mut Cx, peers: &Peers) {
+/// Dials validators of the retained epochs: at random, but those that were `dialled` longest ago first.
+fn dial_strangers(
+    cx: &mut Cx,
+    dialled: &mut BTreeMap<PeerId, Time>,
+    is_hurried: bool,
+    peers: &Peers,
+) {
     let now = cx.now;
-    let epoch = peers.members.epochs().choose(&mut cx.rng).expect("there is always an epoch");
-    let members = (0..epoch.lanes().count()).flat_map(|lane| epoch.lanes().members(lane));
-    let strangers: Vec<_> = members.filter(|&&peer| peers.can_dial(now, epoch, peer)).collect();
-    if let Some(&&peer) = strangers.choose(&mut cx.rng) {
+    let mut strangers = IndexSet::EMPTY;
+    for epoch in peers.members.epochs() {
+        let members = (0..epoch.lanes().count()).flat_map(|lane| epoch.lanes().members(lane));
+        for peer in members.filter(|&&peer| peers.can_dial(now, epoch, peer)) {
+            strangers.insert(peer.0);
+        }
+    }
+    let mut strangers = Vec::from_iter(strangers.iter().map(PeerId));
+    strangers.shuffle(&mut cx.rng);
+    strangers.sort_by_cached_key(|peer| dialled.get(peer).copied());
+    let unlinked = strangers.len() as f64;
+    let link = peers.capacity.uplink().min(peers.capacity.downlink());
+    let affordable = DIALLING_SHARE * link * FIRST_FIND.as_secs_f64() / HANDSHAKE_BYTES;
+    let count = if is_hurried { (unlinked / SWEEP_PASSES).ceil().min(affordable) } else { 1.0 };
+    // The overlay keeps half of the room for dials.
+    let count = (count as usize).min(peers.links.dial_room() / 2).max(1);
+    for peer in strangers.into_iter().take(count) {
+        dialled.insert(peer, now);
         cx.raise(Signal::Connect(peer, STRANGER_LINGER));
     }
 }

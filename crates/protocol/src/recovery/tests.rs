@@ -293,3 +293,17 @@ fn a_plan_looks_at_few_of_the_slots_that_one_root_was_signed_for() {
         .for_each(|slot| rig.admit(header_by(PROPOSER, slot, 9, 0)));
     assert!((1..300).contains(&seeks(&rig.plan()).len()));
 }
+
+#[test]
+fn nothing_is_fetched_for_custody_while_the_disk_refuses_saves() {
+    let mut rig = Rig::new();
+    rig.admit(header(OLD));
+    rig.offer(header(OLD), set(0..64));
+    let other = Sample::new(OLD + 1, 32);
+    for (result, count) in [(Err(crate::DiskError), 0), (Ok(()), 1)] {
+        let World { cx, custody, config, .. } = &mut rig.world;
+        custody.save(cx, Box::new(other.header), crate::ToSave::Pieces(other.pieces(&set(0..1))));
+        custody.on_saved(cx, other.id(), result, config);
+        assert_eq!(fetches(&rig.plan()).len(), count);
+    }
+}

@@ -497,6 +497,8 @@ impl Swarm {
         self.retry_announcements();
         self.route();
         self.ask_for_blobs();
+        let is_overdue = |root| self.recovery.is_overdue(now, root);
+        self.transfers.review_overdue(&mut self.cx, is_overdue, env!(self));
         let is_busy =
             self.transfers.tick(&mut self.cx, |root| self.recovery.is_requested(root), env!(self))
                 || self.ahead.is_waiting();
@@ -525,6 +527,8 @@ impl Swarm {
                 || (is_next && !members.is_between_blocks(now, TURN_NOTICE))
                 || (live_block_bytes == 0 && members.may_be_named_soon(now)),
             is_seeding: self.transfers.is_seeding_block(),
+            is_capped: self.egress.is_capped(),
+            has_backlog: self.egress.has_backlog(),
             lateness: now - self.tick_at.min(self.housekeeping_at),
         };
         capacity.tick(&mut self.cx, &view);

@@ -101,6 +101,11 @@ impl Swarm {
     pub(super) fn on_message(&mut self, peer: PeerId, message: Message) {
         let cx = &mut self.cx;
         let peers = &self.peers;
+        match &message {
+            Message::Find(root) => self.recovery.on_seeker(peer, *root),
+            Message::Watch(header) => self.recovery.on_seeker(peer, header.id().root),
+            _ => {}
+        }
         match message {
             Message::Keep(keep) => {
                 if keep {

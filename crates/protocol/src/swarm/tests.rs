@@ -14,6 +14,7 @@ mod explaining;
 mod fetching;
 mod leases;
 mod network;
+mod overdue;
 mod own_blobs;
 mod publishing;
 mod rates;

@@ -59,8 +59,11 @@ impl Transfers {
         let is_ours = spare > 0.5 && self.is_fetching_old();
         let delay = if is_ours { env.peers.capacity.downlink_delay() } else { Duration::ZERO };
         self.ledbat.update(now, delay);
+        let overdue_rate = self.overdue_rate(spare, env);
         let spare = spare * self.ledbat.share();
-        let full = downlink * millis(self.tuning.fetcher.window_ms).as_secs_f64();
+        let window_s = millis(self.tuning.fetcher.window_ms).as_secs_f64();
+        let full = downlink * window_s;
+        let mut overdue_bytes = (overdue_rate * window_s) as usize;
         let fetchers = self.memory.iter().filter_map(Transfer::fetcher);
         let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();
         let mut live_window =
@@ -75,6 +78,7 @@ impl Transfers {
         let is_asking = |t: &Transfer| t.fetcher().is_some_and(|f| f.requests().next().is_some());
         let clients_wait =
             self.memory.iter().any(|t| !t.is_live() && is_asking(t) && is_requested(t.id().root));
+        let is_yielding = old_window.is_yielding;
         for transfer in self.memory.iter_mut() {
             let alias = transfer.alias();
             let window = match transfer.tier() {
@@ -87,6 +91,17 @@ impl Transfers {
                 }
                 _ => Some(&mut live_window),
             };
+            if transfer.is_overdue() {
+                // It has its usual window or the backstop's, whichever is larger, and takes from both.
+                let mut none = Window { bytes: 0, is_yielding, may_hedge: true, slow: &slow };
+                let usual = window.unwrap_or(&mut none);
+                let bytes = usual.bytes.max(overdue_bytes);
+                let mut own = Window { bytes, ..*usual };
+                transfer.tick(cx, Some(&mut own), env);
+                usual.bytes = usual.bytes.saturating_sub(bytes - own.bytes);
+                overdue_bytes = overdue_bytes.saturating_sub(bytes - own.bytes);
+                continue;
+            }
             if window.is_none() && transfer.fetcher().is_some() {
                 cx.records.on_held_up(now, transfer.id());
             }
@@ -96,7 +111,8 @@ impl Transfers {
         if !self.has_spare_window {
             self.window_full_at = now;
         }
-        grant_requests(cx, &self.memory, spare, env);
+        self.has_overdue_window = overdue_bytes as f64 > overdue_rate * window_s / 4.0;
+        grant_requests(cx, &self.memory, spare, overdue_rate / downlink, env);
     }
 }
 
@@ -207,27 +223,34 @@ pub(super) fn spare_share(memory: &Memory, downlink: f64) -> f64 {
 }
 
 /// Divides the downlink among the holders that were asked by name, by how much each owes. Those of
-/// old blocks divide only the `spare` share of it. Members that were asked for a lane have shares of their own.
-fn grant_requests(cx: &mut Cx, memory: &Memory, spare: f64, env: &Env) {
-    let mut shares: BTreeMap<PeerId, f64> = BTreeMap::new();
-    let mut total = 0.0;
-    for transfer in memory.iter() {
-        for (peer, chunks) in transfer.fetcher().into_iter().flat_map(|fetcher| fetcher.requests())
-        {
-            let bytes = f64::from(chunks) * transfer.held().layout().chunk_bytes() as f64;
-            *shares.entry(peer).or_default() +=
-                if transfer.is_live() { bytes } else { spare * bytes };
-            total += bytes;
+/// old blocks divide only the `spare` share of it, and those of overdue ones the `overdue` share at least.
+/// Members that were asked for a lane have shares of their own.
+fn grant_requests(cx: &mut Cx, memory: &Memory, spare: f64, overdue: f64, env: &Env) {
+    let divide = |share_of: &dyn Fn(&Transfer) -> Option<f64>| {
+        let mut shares: BTreeMap<PeerId, f64> = BTreeMap::new();
+        let mut total = 0.0;
+        for (transfer, share) in memory.iter().filter_map(|t| Some((t, share_of(t)?))) {
+            let fetcher = transfer.fetcher().into_iter();
+            for (peer, chunks) in fetcher.flat_map(|it| it.expected().chain(it.volunteers())) {
+                let bytes = f64::from(chunks) * transfer.held().layout().chunk_bytes() as f64;
+                *shares.entry(peer).or_default() += share * bytes;
+                total += bytes;
+            }
         }
-    }
-    shares.values_mut().for_each(|bytes| *bytes /= total);
-    for (peer, share) in
-        memory.iter().filter_map(Transfer::fetcher).flat_map(|it| it.lane_shares(cx.now, env))
-    {
+        shares.values_mut().for_each(|bytes| *bytes /= total);
+        shares
+    };
+    let mut shares = divide(&|transfer| Some(if transfer.is_live() { 1.0 } else { spare }));
+    let lanes =
+        memory.iter().filter_map(Transfer::fetcher).flat_map(|it| it.lane_shares(cx.now, env));
+    for (peer, share) in lanes {
         let most = shares.entry(peer).or_default();
         *most = most.max(share);
     }
     for (peer, share) in shares {
         cx.raise(Signal::Grant(peer, Demand::Request(share, cx.now + REQUEST_LIFE)));
+    }
+    for (peer, share) in divide(&|transfer| transfer.is_overdue().then_some(overdue)) {
+        cx.raise(Signal::Grant(peer, Demand::Overdue(share, cx.now + REQUEST_LIFE)));
     }
 }

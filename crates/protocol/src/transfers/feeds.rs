@@ -253,6 +253,10 @@ impl Feeds {
         self.feeds.get(&peer).is_some_and(|feed| !feed.wanted_chunks.is_empty())
     }
 
+    pub fn askers(&self) -> impl Iterator<Item = PeerId> {
+        self.feeds.iter().filter(|(_, feed)| !feed.wanted_chunks.is_empty()).map(|(&peer, _)| peer)
+    }
+
     /// The next `count` chunks that each asker wants, of those that are `obtainable`.
     pub fn next_wanted(&self, obtainable: &IndexSet, count: usize) -> IndexSet {
         let mut wanted = IndexSet::default();
@@ -261,6 +265,18 @@ impl Feeds {
                 .add_all(&feed.wanted_chunks.intersection(obtainable).iter().take(count).collect());
         }
         wanted
+    }
+
+    /// The askers for which some of those chunks are not `held`.
+    pub fn waiting_for(&self, obtainable: &IndexSet, held: &IndexSet, count: usize) -> Vec<PeerId> {
+        let waits = |feed: &Feed| {
+            let wanted = feed.wanted_chunks.intersection(obtainable);
+            wanted.iter().take(count).any(|index| !held.contains(index))
+        };
+        let waiting = self.feeds.iter().filter(|(_, feed)| waits(feed));
+        let mut askers = Vec::from_iter(waiting.map(|(&peer, _)| peer));
+        askers.sort_unstable();
+        askers
     }
 
     /// Drops the requests for chunks that are not `obtainable`, and returns who made them.

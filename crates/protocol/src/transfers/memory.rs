@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use swell_codec::Root;
 use tracing::debug;
 
@@ -23,7 +24,7 @@ use crate::catalog::NO_ALIAS;
 use crate::cx::Cx;
 use crate::explain::Step;
 use crate::signal::{Alias, Seek, Signal};
-use crate::{BlockId, Dropped, Event, Slot, Time};
+use crate::{BlockId, Dropped, Event, PeerId, Slot, Time};
 
 /// The most blocks of each use. Slots of 100 ms have 40 live blocks, and a node retains 104.
 const MAX_BLOCKS: usize = 128;
@@ -39,6 +40,8 @@ pub(super) const LIVE_FOR: Duration = Duration::from_secs(4);
 const LIVE_GIVE_UP: Duration = Duration::from_secs(15);
 /// An old block that gains nothing, or that nobody uses, leaves after this long.
 const IDLE: Duration = Duration::from_millis(1500);
+/// An overdue fetch is given this long, in which its rescue has tried every holder.
+const OVERDUE_IDLE: Duration = Duration::from_secs(6);
 /// While other fetches wait for its room, an old block keeps it for this long.
 const FETCH_TURN: Duration = Duration::from_secs(4);
 /// An unsaved block is as safe as can be told once so many peers claim it, or over a third of the links.
@@ -125,6 +128,10 @@ impl Memory {
 
     pub fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn position(&self, alias: Alias) -> Option<usize> {
+        self.entries.iter().position(|entry| entry.alias == alias)
     }
 
     /// The block at this position, and the others.
@@ -217,6 +224,15 @@ impl Memory {
             }
             _ => true,
         };
+        // A block makes way sooner the more blocks its askers want, so that they cannot push out a modest one's.
+        let mut open: FxHashMap<PeerId, usize> = FxHashMap::default();
+        for peer in self.iter().filter(|_| purpose == Use::Serve).flat_map(Transfer::askers) {
+            *open.entry(peer).or_default() += 1;
+        }
+        let crowd = |transfer: &Transfer| {
+            let counts = transfer.askers().filter_map(|peer| open.get(&peer).copied());
+            Reverse(if open.is_empty() { 0 } else { counts.min().unwrap_or(usize::MAX) })
+        };
         let worth = |transfer: &Transfer| {
             let is_awaited =
                 transfer.fetcher().is_some() || transfer.is_decoding() || transfer.is_seeding();
@@ -226,7 +242,7 @@ impl Memory {
                 self.iter().filter_map(items_of).filter(|&slot| Some(slot) == items_of(transfer));
             let fellows = Reverse(fellows.count());
             let kind = (use_of(transfer), !(transfer.is_live() && is_stray(transfer)));
-            (kind, fellows, is_awaited, transfer.is_unsaved(), transfer.used_at())
+            (kind, fellows, is_awaited, transfer.is_unsaved(), crowd(transfer), transfer.used_at())
         };
         let positions = self.iter().enumerate();
         let positions = positions.filter(|&(at, it)| !self.entries[at].is_last_copy && may_go(it));
@@ -293,7 +309,8 @@ impl Memory {
         });
         let blocks = self.entries.iter_mut().filter(|e| e.transfer.label().block().is_some());
         for Entry { transfer, is_reported_missing, .. } in blocks {
-            let is_stalled = now - transfer.gained_at() > IDLE;
+            let patience = if transfer.is_overdue() { OVERDUE_IDLE } else { IDLE };
+            let is_stalled = now - transfer.gained_at() > patience;
             if transfer.is_live() && transfer.fetcher().is_some() {
                 let is_over = transfer.id().slot < first_live
                     || (is_stalled && transfer.age(now) > LIVE_GIVE_UP);

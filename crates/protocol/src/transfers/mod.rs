@@ -11,8 +11,10 @@
 //! | [`fetcher`] | if it does not come, it gets another source |
 //!
 //! This module also shares out what the blocks compete for: their order on each link, in the [`scheduler`], the
-//! [`downlink`] and its [`reservations`], reads from the disk, and [`memory`]. Blocks that have the same root are [`twins`].
+//! [`downlink`] and its [`reservations`], the [`turns`] of those who ask for old ones, and [`memory`]. Blocks that have the same root are [`twins`].
+//! Above all that stands the [`backstop`], for a block that a client has waited too long for.
 
+mod backstop;
 mod blobs;
 mod downlink;
 mod env;
@@ -25,6 +27,7 @@ mod scheduler;
 mod seeder;
 mod storage;
 mod transfer;
+mod turns;
 mod twins;
 mod verified;
 mod waiting;
@@ -34,6 +37,7 @@ use std::time::Duration;
 
 use swell_codec::{Encoded, Pieces, Root, Verdict};
 
+pub(crate) use self::backstop::OVERDUE;
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::Tuning as FeedTuning;
 pub(crate) use self::fetcher::Tuning as FetcherTuning;
@@ -44,6 +48,7 @@ pub(crate) use self::scheduler::{Outgoing, Priority, Tuning as SchedulerTuning};
 pub(crate) use self::seeder::{PLAIN_COST, Tuning as SeederTuning};
 pub(crate) use self::transfer::LimitTuning;
 use self::transfer::Transfer;
+use self::turns::Turns;
 pub(crate) use self::verified::{Checked, Verified};
 use self::waiting::{Awaited, Waiting};
 use crate::blob::Label;
@@ -63,8 +68,6 @@ const FLOWING: Duration = Duration::from_millis(300);
 const STRAGGLERS: Duration = Duration::from_millis(1500);
 /// The most blocks for which one peer may have requests open.
 const MAX_OPEN_REQUESTS: usize = 16;
-/// The most reads under way for askers. A client's read waits behind them.
-const MAX_READS: usize = 4;
 
 pub(crate) struct Transfers {
     tuning: Tuning,
@@ -73,6 +76,7 @@ pub(crate) struct Transfers {
     findings: (Slot, seeder::Findings),
     waiting: Waiting,
     reservations: Reservations,
+    turns: Turns,
     /// The scheduler's scratch list, kept so that a piece costs no allocation.
     candidates: Vec<Candidate>,
     /// Steers the window of old blocks by the queue in front of the downlink.
@@ -81,6 +85,8 @@ pub(crate) struct Transfers {
     has_spare_window: bool,
     /// When they last did not.
     window_full_at: Time,
+    /// Whether the overdue blocks left some of their least window unused.
+    has_overdue_window: bool,
     /// Counts the ticks. Old blocks take turns by it.
     ticks: usize,
 }
@@ -219,10 +225,12 @@ impl Transfers {
             findings: Default::default(),
             waiting: Waiting::default(),
             reservations: Reservations::default(),
+            turns: Turns::default(),
             candidates: Vec::new(),
             ledbat: Ledbat::new(millis(config.tuning.scheduler.old_delay_ms)),
             has_spare_window: true,
             window_full_at: Time::ZERO,
+            has_overdue_window: true,
             ticks: 0,
         }
     }
@@ -283,7 +291,7 @@ impl Transfers {
     }
 
     pub fn fetch(&mut self, cx: &mut Cx, record: &Record, goal: Goal, env: &Env) {
-        self.has_spare_window = false;
+        (self.has_spare_window, self.has_overdue_window) = (false, false);
         if let Some(transfer) = self.memory.open(cx, record.named(), Use::Fetch, env) {
             transfer.fetch(cx, goal, self.tuning.fetcher, env);
         }
@@ -499,6 +507,7 @@ impl Transfers {
     /// Runs every block's timers, and says whether any needs them again soon.
     pub fn tick(&mut self, cx: &mut Cx, is_requested: impl Fn(Root) -> bool, env: &Env) -> bool {
         self.ticks += 1;
+        self.turns.on_tick();
         self.memory.tend(cx, env);
         self.finish_items_first(cx.now);
         self.share_downlink(cx, is_requested, env);
@@ -510,26 +519,6 @@ impl Transfers {
             || self.memory.iter().any(|transfer| {
                 transfer.fetcher().is_some() || transfer.is_spreading() || transfer.is_rationing()
             })
-    }
-
-    /// Starts the reads that askers wait for, and says whether there are any. Reading keeps just
-    /// ahead of sending, so asking costs the disk no more than it costs the uplink.
-    fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
-        let is_loading = |transfer: &Transfer| {
-            transfer.is_serving() && env.custody.is_loading(transfer.id().root)
-        };
-        let mut reads = self.memory.iter().filter(|transfer| is_loading(transfer)).count();
-        let mut is_sending = false;
-        for transfer in self.memory.iter_mut_from(self.ticks).filter(|transfer| transfer.has_read())
-        {
-            let is_idle =
-                !env.custody.is_loading(transfer.id().root) && transfer.answer().is_none();
-            if reads < MAX_READS && is_idle {
-                reads += usize::from(transfer.read_for_askers(cx, env));
-            }
-            is_sending |= cx.now - transfer.used_at() < FLOWING;
-        }
-        reads > 0 || is_sending
     }
 
     pub fn check_invariants(&self, catalog: &Catalog, env: &Env) {

@@ -8,7 +8,8 @@
 //! | 2 | the receiver's [`Rank`] | entry, lane-mate, subscriber, asker |
 //! | 3 | the transfer's [`Turn`] | overdue, as they began, ahead of its slot |
 //!
-//! A peer of the spare rank waits with the old blocks, whatever the transfer's tier.
+//! A peer of the spare rank waits with the old blocks, whatever the transfer's tier. Those who ask for
+//! old blocks take [turns](super::turns), and have a part of the scavenger's pace whatever else waits for it.
 //!
 //! A peer's downlink is shared by tier and turn alone, which together are a transfer's [`Standing`].
 //! Blocks that shared a slow downlink would all be late, so they take it one after the other. A transfer
@@ -200,6 +201,7 @@ impl Transfers {
         let order = Order { now: cx.now, slot: env.peers.members.slot() };
         let count = self.memory.len();
         self.candidates.clear();
+        let mut has_old = false;
         for (position, transfer) in self.memory.iter_mut().enumerate() {
             for rank in transfer.ready_ranks(cx.now) {
                 let Standing(tier, turn) = order.standing(transfer);
@@ -210,11 +212,23 @@ impl Transfers {
                     } else {
                         position
                     };
+                    has_old |= !transfer.is_live();
                     self.candidates.push(Candidate { priority, turn, tie, position });
                 }
             }
         }
         self.candidates.sort_unstable();
+        let chosen = has_old.then(|| self.turns.choose(cx.now, &mut self.memory, env)).flatten();
+        if let Some(chosen) = chosen.and_then(|alias| self.memory.position(alias))
+            && let Some(at) = self.candidates.iter().position(|it| it.position == chosen)
+        {
+            let is_passed = |it: &Candidate| {
+                (it.priority.0, it.turn) == (Tier::Old, Turn::Any)
+                    || (self.turns.is_due() && it.priority.pace() == Pace::Scavenger)
+            };
+            let first = self.candidates.iter().position(is_passed).unwrap_or(at);
+            self.candidates[first..=at].rotate_right(1);
+        }
         self.candidates.iter().find_map(|&Candidate { priority, turn, position, .. }| {
             let Priority(tier, rank) = priority;
             let (transfer, others) = self.memory.split_at(position);
@@ -231,6 +245,9 @@ impl Transfers {
                 })
             };
             let (pick, piece) = transfer.next(cx, rank, must_wait, env)?;
+            if chosen.is_some() && priority.pace() == Pace::Scavenger {
+                self.turns.on_sent(!transfer.is_live());
+            }
             let is_proof = matches!(pick.id, PieceId::Proof(_));
             let purpose = if is_proof { Purpose::Proof } else { pick.purpose };
             Some(Outgoing { peer: pick.peer, piece, purpose, pace: priority.pace() })

@@ -1,5 +1,6 @@
 //! The rig for all of a block's life, and the tests of what blocks compete for.
 
+use super::turns::MAX_READS;
 use super::waiting::PROOF_PATIENCE;
 use super::*;
 use crate::fixture::*;
@@ -401,4 +402,59 @@ fn a_block_is_under_way_only_if_its_fetch_will_bring_what_is_needed() {
     assert!(
         rig.transfers.answer(block.id().root).is_some() && rig.transfers.answer(root(0)).is_none()
     );
+}
+
+#[test]
+fn askers_take_turns_at_the_disk_however_many_blocks_each_asks_for() {
+    let mut rig = Rig::new();
+    let blocks = Vec::from_iter((1..=49).map(|slot| Sample::new(slot, 32)));
+    for (block, nth) in blocks.iter().zip(0..) {
+        rig.world.custody.restore(&block.header, set(0..32));
+        rig.want(PeerId(2 + nth / 16), block.header, set(0..1));
+    }
+    let read = pick!(rig.tick_after(NANO).outputs, Output::Load(id, _) => id.slot);
+    assert_eq!(sorted(read.iter().map(|slot| (slot - 1) / 16)), [0, 1, 2, 3]);
+}
+
+#[test]
+fn askers_take_turns_on_the_uplink_however_many_blocks_each_asks_for() {
+    let mut rig = Rig::new();
+    let [greedy, modest] = [2, 3].map(PeerId);
+    for slot in OLD..OLD + 8 {
+        let block = Sample::new(slot, 128);
+        rig.fetch(block.header, Goal::Block);
+        rig.verdict(&block);
+        rig.want(if slot == OLD { modest } else { greedy }, block.header, set(0..128));
+    }
+    let served = [(); 96].map(|()| {
+        rig.tick_after(NANO);
+        rig.next().unwrap().peer
+    });
+    assert_eq!(served.iter().filter(|&&peer| peer == modest).count(), 48);
+}
+
+#[test]
+fn an_old_block_has_a_part_of_the_uplink_while_peers_ask_for_a_contested_one() {
+    let mut rig = Rig::new();
+    let (old, live) = (Sample::new(OLD, 32), Sample::new(SLOT, 128));
+    rig.fetch(old.header, Goal::Block);
+    rig.verdict(&old);
+    rig.announce(live.header);
+    rig.announce(header_by(PROPOSER, SLOT, 9, 1));
+    rig.verdict(&live);
+    rig.want(PeerId(2), live.header, set(0..128));
+    rig.want(PeerId(3), old.header, set(0..32));
+    let alias = rig.get(old.header).unwrap().alias();
+    assert_eq!((0..40).filter(|_| rig.next().unwrap().piece.alias == alias).count(), 10);
+}
+
+#[test]
+fn peers_that_ask_for_many_blocks_do_not_push_a_modest_ones_out_of_memory() {
+    let mut rig = Rig::new();
+    rig.want(PROPOSER, header(OLD), set(0..1));
+    for nth in 0..200 {
+        rig.world.wait(NANO);
+        rig.want(PeerId(2 + nth / 16), header_by(PROPOSER, OLD, 9, 1 + nth as u8), set(0..1));
+    }
+    assert!(rig.transfers.memory.len() < 200 && rig.get(header(OLD)).is_some());
 }

@@ -371,6 +371,16 @@ impl Transfer {
         self.live.iter_mut().for_each(|live| live.inflow.excuse(now));
     }
 
+    /// An overdue block whose lanes are too slow is asked for by name.
+    pub fn set_overdue(&mut self, cx: &mut Cx, is_overdue: bool, are_lanes_slow: bool) {
+        if let State::Fetching(fetcher) = &mut self.state {
+            if is_overdue && are_lanes_slow {
+                fetcher.leave_lanes(cx);
+            }
+            fetcher.set_overdue(cx.now, is_overdue && !fetcher.follows_lanes(), &self.held);
+        }
+    }
+
     pub fn measure_inflow(&mut self, now: Time) {
         self.live.iter_mut().for_each(|live| live.inflow.measure(now, &self.held));
     }

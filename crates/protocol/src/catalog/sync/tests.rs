@@ -275,6 +275,27 @@ fn an_answer_has_one_part_and_the_last_of_the_askers_own_headers_however_many_ar
 }
 
 #[test]
+fn an_earlier_round_that_was_named_and_has_no_header_is_asked_for_now_and_then() {
+    let roster = crate::Roster::new(validators(0..2)).unwrap();
+    let epoch = crate::Epoch::first(0, roster, [1; 32], std::sync::Arc::new(crate::Told));
+    let config = Config { rounds_per_height: 10.try_into().unwrap(), ..config(ME) };
+    let mut world = World::with(config, epoch.into(), 50);
+    world.link([PROPOSER]);
+    for slot in [20, 22] {
+        world.peers.members.name(slot, key(PROPOSER).public());
+    }
+    world.know(header(22));
+    let mut sync = Sync { is_synced: true, ..Sync::new(START, 50, &world.config) };
+    let asked = [(); 6].map(|()| {
+        world.wait(SYNC_GAP);
+        sync.on_link_down(PROPOSER);
+        sync.ask_for_headers(&mut world.cx, &[], &world.catalog, &world.peers);
+        pick!(world.sent(), (_, Message::Sync { known, .. }) => !known.contains(2))[0]
+    });
+    assert_eq!(asked, [false, true, false, false, true, false]);
+}
+
+#[test]
 fn only_heights_whose_last_named_round_has_no_header_are_asked_for() {
     let roster = crate::Roster::new(validators(0..2)).unwrap();
     let epoch = crate::Epoch::first(0, roster, [1; 32], std::sync::Arc::new(crate::Told));

@@ -163,11 +163,17 @@ fn a_proposer_is_not_needed_for_ever_or_for_a_certificate_that_cannot_exist() {
     assert!(rig.dispersal.is_needed());
     rig.tend_at(LIFETIME);
     assert!(!rig.dispersal.is_needed());
-    for (stake, is_needed) in [(5, true), (6, false)] {
+    for stake in [5, 6] {
         let mut list = validators(0..4);
         list[0].stake = stake;
-        assert_eq!(Rig::new(list, 3).dispersal.is_needed(), is_needed);
+        let mut rig = Rig::new(list, 3);
+        for peer in 1..=3 {
+            assert!(rig.dispersal.is_needed(), "the block has yet to spread");
+            rig.sign(peer);
+        }
+        assert!(!rig.dispersal.is_needed());
     }
+    assert!(!Rig::new(validators(0..1), 0).dispersal.is_needed());
 }
 
 #[test]

@@ -3,7 +3,7 @@ use crate::fixture::*;
 
 /// The roots that one pass asks for, once for each peer, and how many strangers it dials.
 fn look(world: &mut World, requests: &mut Requests) -> (Vec<Root>, usize) {
-    requests.look_further(&mut world.cx, &[root(999)].into(), &world.peers);
+    world.call(|cx, env| requests.look_further(cx, &[root(999)].into(), env));
     let effects = world.effects();
     let dials = pick!(effects.signals, Signal::Connect(peer, _) => *peer);
     assert!(dials.iter().all(|&peer| world.peers.links.get(peer).is_none() && peer != ME));
@@ -38,19 +38,57 @@ fn one_request_too_many_pushes_out_the_one_that_ends_first() {
 
 #[test]
 fn a_root_that_is_not_coming_is_asked_for_ever_less_often_and_then_among_strangers() {
-    let mut world = World::new(40);
-    world.link((1..30).map(crate::PeerId));
+    let mut world = World::new(28);
+    world.link((1..=FIND_PEERS as u32).map(PeerId));
     let mut requests = Requests::new();
     for root in [root(0), root(999)] {
         requests.add(&mut world.cx, root, Time::NEVER);
     }
     for finds in 0..40 {
         let dials = usize::from(finds >= FINDS_BEFORE_DIALLING);
-        world.wait(FIRST_FIND * 2u32.pow(finds.min(MAX_FIND_DOUBLINGS)) - NANO);
-        assert_eq!(look(&mut world, &mut requests), (vec![], dials));
-        world.wait(NANO);
-        assert_eq!(look(&mut world, &mut requests), (vec![root(0); FIND_PEERS], dials));
+        for passes_left in (0..2u32.pow(finds.min(MAX_FIND_DOUBLINGS))).rev() {
+            world.wait(FIRST_FIND);
+            let asked = vec![root(0); if passes_left == 0 { FIND_PEERS } else { 0 }];
+            assert_eq!(look(&mut world, &mut requests), (asked, dials));
+            assert_eq!(look(&mut world, &mut requests), (vec![], 0), "an early pass has no budget");
+        }
     }
+}
+
+/// Whom so many passes ask for a root, and whom they dial.
+fn sweep(world: &mut World, seekers: &[PeerId], passes: usize) -> (Vec<PeerId>, Vec<PeerId>) {
+    let mut requests = Requests::new();
+    requests.add(&mut world.cx, root(0), Time::NEVER);
+    seekers.iter().for_each(|&peer| requests.on_seeker(peer, root(0)));
+    world.effects();
+    for _ in 0..passes {
+        world.wait(FIRST_FIND);
+        world.call(|cx, env| requests.look_further(cx, &BTreeSet::new(), env));
+    }
+    let effects = world.effects();
+    let asked = pick!(effects.sent(), (peer, Message::Find(_)) => *peer);
+    (sorted(asked), sorted(pick!(effects.signals, Signal::Connect(peer, _) => *peer)))
+}
+
+#[test]
+fn every_link_is_asked_for_a_root_before_any_is_asked_again() {
+    assert_eq!(sweep(&mut World::linked(120), &[], 5).0, sorted((1..120).map(PeerId)));
+}
+
+#[test]
+fn every_stranger_is_dialled_within_nine_seconds_unless_most_contacts_are_looking_too() {
+    let mut world = World::new(1000);
+    let links = Vec::from_iter((1..200).map(PeerId));
+    world.link(links.clone());
+    world.subscribe();
+    let rate = 100.0 * crate::BYTES_PER_MBIT;
+    let believed = world.peers.capacity.rates();
+    world.peers.capacity.falsify(rate / believed.up, rate / believed.down);
+    let mut dialled = sweep(&mut world, &[], 36).1;
+    dialled.dedup();
+    let is_stranger = |&peer: &PeerId| world.peers.can_dial(world.now(), &world.epoch, peer);
+    assert_eq!(dialled.len(), (1..1000).map(PeerId).filter(is_stranger).count());
+    assert!(dialled.len() > 700 && sweep(&mut world, &links, 36).1.len() <= 9);
 }
 
 #[test]

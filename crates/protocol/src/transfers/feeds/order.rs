@@ -76,6 +76,18 @@ impl Feeds {
         }
     }
 
+    /// The spare feeds that may have something to send. All of an old block's are spare.
+    pub fn ready_spares(&self) -> impl Iterator<Item = PeerId> {
+        self.ready[Rank::Spare as usize].iter().map(|&(_, peer)| peer)
+    }
+
+    /// Makes a feed of an old block the next to be served, and says whether it is ready.
+    pub fn put_first(&mut self, peer: PeerId) -> bool {
+        let position = self.ready_spares().position(|other| other == peer);
+        let position = position.filter(|_| !self.is_live);
+        position.inspect(|&at| self.ready[Rank::Spare as usize].rotate_left(at)).is_some()
+    }
+
     /// Puts a feed behind the others of its level.
     pub(super) fn enqueue(&mut self, peer: PeerId) {
         let (rank, level) = self.standing(&self.feeds[&peer]);

@@ -5,8 +5,10 @@
 //! stalls, or is old, chunks are asked for by name from peers that claim them: only the deficit,
 //! each chunk of one holder, a short window at a time. So exactly k chunks anywhere are enough.
 //! A slow holder takes up no window, and once the window has no better use others are asked beside it.
+//! A block that is overdue and still starved has a [`rescue`], which waits for nobody.
 
 mod lanes;
+mod rescue;
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -17,6 +19,7 @@ use tracing::debug;
 
 use self::lanes::LaneMonitor;
 pub(crate) use self::lanes::Tuning;
+use self::rescue::Rescue;
 use super::env::Env;
 use super::verified::Verified;
 use crate::blob::Label;
@@ -79,6 +82,8 @@ pub(super) struct Fetcher {
     retracted: IndexSet,
     /// Requests begin at this index, so that nodes with one holder get different chunks to trade.
     first_index: u32,
+    /// Present while the block is overdue.
+    rescue: Option<Rescue>,
 }
 
 impl Fetcher {
@@ -96,6 +101,7 @@ impl Fetcher {
             requests: BTreeMap::new(),
             retracted: IndexSet::EMPTY,
             first_index: cx.rng.random_range(0..layout.groups() / 2) * layout.group_size(),
+            rescue: None,
         }
     }
 
@@ -120,6 +126,34 @@ impl Fetcher {
 
     pub fn follows_lanes(&self) -> bool {
         self.lanes.is_some()
+    }
+
+    pub fn set_overdue(&mut self, now: Time, is_overdue: bool, held: &Verified) {
+        if is_overdue != self.is_overdue() {
+            self.rescue = is_overdue.then(|| Rescue::new(now, held));
+        }
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.rescue.is_some()
+    }
+
+    /// Whether it is overdue, and hardly gains.
+    pub fn is_starved(&self) -> bool {
+        self.rescue.as_ref().is_some_and(Rescue::is_starved)
+    }
+
+    /// The holders that owe chunks, and how many of those are expected. A rescue expects few of a mere claim.
+    pub fn expected(&self) -> impl Iterator<Item = (PeerId, u32)> {
+        let rescue = self.rescue.as_ref().filter(|rescue| rescue.has_begun());
+        let most = move |peer| rescue.map_or(u32::MAX, |rescue| 1 + rescue.credit(peer));
+        self.requests().map(move |(peer, owed)| (peer, owed.min(most(peer))))
+    }
+
+    /// The peers that send chunks of an overdue block unasked, as its proposer may, and how many are expected.
+    pub fn volunteers(&self) -> impl Iterator<Item = (PeerId, u32)> {
+        let credits = self.rescue.iter().flat_map(Rescue::credits);
+        credits.filter(|(peer, credit)| *credit > 0 && !self.requests.contains_key(peer))
     }
 
     /// How many more chunks are needed.
@@ -164,6 +198,7 @@ impl Fetcher {
         } else if let Some(request) = self.requests.get_mut(&peer) {
             request.heard_at = now;
         }
+        self.rescue.iter_mut().for_each(|rescue| rescue.on_chunk(peer));
     }
 
     pub fn on_holding(
@@ -245,9 +280,18 @@ impl Fetcher {
         if let Some(lanes) = &mut self.lanes {
             return lanes.tick(cx, held, &view_for(lanes, env));
         }
-        self.check_deadlines(cx, held, window.is_yielding, env);
+        self.rescue.iter_mut().for_each(|rescue| rescue.review(cx.now, held, window));
+        // A rescue waits for nobody, so it can leave a busy holder its time.
+        let is_rescued = self.rescue.as_ref().is_some_and(Rescue::has_begun);
+        self.check_deadlines(cx, held, window.is_yielding || is_rescued, env);
         let lookup = env.holders.get(self.id().root);
-        let is_short = lookup.is_none_or(|lookup| self.ask(cx, lookup, held, window, env));
+        let is_short = match lookup {
+            Some(lookup) if is_rescued => {
+                self.ask_side_by_side(cx, lookup, held, window, env);
+                self.is_starved()
+            }
+            _ => lookup.is_none_or(|lookup| self.ask(cx, lookup, held, window, env)),
+        };
         let is_urgent = self.goal == Goal::Block;
         let whole = lookup.into_iter().flat_map(HolderLookup::whole_holders);
         let whole = whole.filter(|peer| !window.slow.contains(peer.0));

@@ -73,9 +73,8 @@ impl Transfer {
         }
     }
 
-    /// Reads from disk what askers want next, and says whether it did. An asker that wants what is
-    /// not there is told what is.
-    pub fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
+    /// Gives the askers that wait for a read. One that wants what is not there is told what is.
+    pub fn review_askers(&mut self, cx: &mut Cx, env: &Env) -> Vec<PeerId> {
         let id = self.id();
         let on_disk = env.custody.held_of(id.root);
         if self.is_serving() {
@@ -85,6 +84,13 @@ impl Transfer {
                 cx.send(peer, Message::Holding(id, obtainable.clone()));
             }
         }
+        self.feeds.waiting_for(&on_disk, self.held.chunks(), READ_AHEAD)
+    }
+
+    /// Reads from disk what askers want next, and says whether it did.
+    pub fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
+        let id = self.id();
+        let on_disk = env.custody.held_of(id.root);
         let wanted = self.feeds.next_wanted(&on_disk, READ_AHEAD);
         let unread: IndexSet =
             wanted.difference(self.held.chunks()).iter().take(MAX_READ).collect();

@@ -187,6 +187,21 @@ impl Transfer {
         seeds.into_iter().chain(feeds.into_iter().flatten())
     }
 
+    /// The peers that have asked for chunks that they have not been sent, in no order.
+    pub fn askers(&self) -> impl Iterator<Item = PeerId> {
+        self.feeds.askers()
+    }
+
+    /// The peers for which an old block may have a piece now.
+    pub fn ready_askers(&self) -> impl Iterator<Item = PeerId> {
+        self.feeds.ready_spares()
+    }
+
+    /// Serves such a peer next, and says whether it is one.
+    pub fn put_first(&mut self, peer: PeerId) -> bool {
+        self.feeds.put_first(peer)
+    }
+
     /// Whether it has pieces for a peer that others should wait for. Nothing waits for the feeds of this
     /// node's own block, which may themselves be waiting for its allowance.
     pub fn has_pieces_for(&self, peer: PeerId) -> bool {

@@ -1,0 +1,73 @@
+//! The backstop: what a block is given once a client has waited too long for it.
+//!
+//! Hold-ups, the share that live blocks leave, the queue's feedback and the estimate of the downlink all
+//! protect the live block, and each could starve a wanted one for ever. None has a say here. An *overdue*
+//! block is asked for by name, at no less than a least rate, and keeps what it has gained. If it is still
+//! starved, its fetcher begins a rescue, and `recovery` looks beyond this node's links.
+
+use std::time::Duration;
+
+use swell_codec::Root;
+
+use super::Transfers;
+use super::env::Env;
+use super::fetcher::Fetcher;
+use super::transfer::Transfer;
+use crate::Time;
+use crate::cx::Cx;
+
+/// A block is overdue when a client has waited this long for it, and it has been live for no less.
+/// That is past its deadline under attack.
+pub(crate) const OVERDUE: Duration = Duration::from_secs(3);
+/// Overdue blocks are asked for fast enough to be in after this long, if the downlink allows.
+const TIME_LEFT_S: f64 = 3.0;
+/// They have this share of the downlink, whatever live blocks take.
+const LEAST_SHARE: f64 = 0.25;
+/// While nothing queues or is dropped in front of the downlink, they may have this many times what it is
+/// believed to have to spare. What then arrives corrects an estimate that is too low.
+const PROBING_GAIN: f64 = 2.0;
+const NO_QUEUE: Duration = Duration::from_millis(25);
+/// In bytes a second, whatever is believed. It brings one batch in each window.
+const LEAST_RATE: f64 = 64e3;
+
+impl Transfer {
+    pub(super) fn is_overdue(&self) -> bool {
+        self.fetcher().is_some_and(Fetcher::is_overdue)
+    }
+}
+
+impl Transfers {
+    /// Notes which fetches are overdue, given the roots that are. A live one leaves its lanes, unless
+    /// they will bring it in time or nothing could be much faster.
+    pub fn review_overdue(&mut self, cx: &mut Cx, is_overdue: impl Fn(Root) -> bool, env: &Env) {
+        let downlink = env.peers.capacity.downlink();
+        for transfer in self.memory.iter_mut().filter(|t| t.label().block().is_some()) {
+            let has_had_time = !transfer.is_live() || transfer.age(cx.now) >= OVERDUE;
+            let is_overdue = has_had_time && is_overdue(transfer.id().root);
+            let inflow = transfer.inflow();
+            let least = (inflow.missing / TIME_LEFT_S).min(LEAST_RATE.max(downlink / 2.0));
+            transfer.set_overdue(cx, is_overdue, inflow.rate < least);
+        }
+    }
+
+    /// Whether one more overdue block could be fetched without slowing those under way.
+    pub fn has_room_for_overdue(&self, now: Time) -> bool {
+        self.has_overdue_window && self.has_room_to_read(now)
+    }
+
+    /// Whether this root is being fetched, is overdue, and hardly gains.
+    pub fn is_starved(&self, root: Root) -> bool {
+        let fetchers = self.memory.iter().filter(|t| t.id().root == root);
+        fetchers.filter_map(Transfer::fetcher).any(Fetcher::is_starved)
+    }
+
+    /// The least rate of all overdue blocks together, where live ones leave the `spare` share of the downlink.
+    pub(super) fn overdue_rate(&self, spare: f64, env: &Env) -> f64 {
+        let capacity = &env.peers.capacity;
+        let overdue = self.memory.iter().filter(|transfer| transfer.is_overdue());
+        let bytes: u64 = overdue.map(|transfer| transfer.held().layout().block_bytes()).sum();
+        let is_clear = capacity.downlink_delay() < NO_QUEUE && !capacity.is_downlink_full();
+        let share = LEAST_SHARE.max(if is_clear { PROBING_GAIN * spare } else { spare / 2.0 });
+        (bytes as f64 / TIME_LEFT_S).min(share * capacity.downlink()).max(LEAST_RATE)
+    }
+}

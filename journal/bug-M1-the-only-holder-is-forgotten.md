@@ -1,0 +1,15 @@
+# M1: with over 64 links, everybody forgets a block's only holder
+
+**How it showed.** 120 validators lose their disks, but for one slow signer. All ask it at once, and wait 39 s (simulated). With a proposer that returns alone, 71 s.
+
+**Cause.** A lookup kept 64 claims, and dropped first that of a peer that had failed. The swamped holder is late for everybody, so it went before 64 claims that added nothing,
+and was asked again only after 6 s for each wave so far.
+
+**Fix.** A claim that has no room and has the first k chunks is kept as one bit, so no number of claims can push out a whole holder. Of the others, the only claim to a chunk goes last.
+Dropped claims are also asked for again when a claimant's link ends (`holders.rs`).
+
+**Tests.** `a_whole_holder_is_never_forgotten_…`, and `scenarios/faults/one-slow-signer.toml`.
+
+**Cost.** A bit for each link and lookup. Such a holder is asked for no parity.
+
+**Weak point.** Exactly k chunks that are spread over more than 64 holders, each the only one with its part, still do not fit. Lanes make 32 such parts at most.

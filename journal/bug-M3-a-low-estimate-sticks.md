@@ -1,0 +1,19 @@
+# M3: a low estimate of a link sticks
+
+**How it showed.** After a burst of loss, on a narrow path, or on a link that had recovered, a block took 14 to 49 s. A downlink of 1 Gbps was read as 2.7 kB/s from one packet. A fetch beside TCP took 13.7 s.
+
+**Cause.** Old blocks may use 0.9 of the uplink's estimate, raising it takes 0.9, and the next probe was minutes away. The downlink's window was a product of its estimate and of two shares, with no floor.
+
+**Fix.** An uplink that carries over half of its estimate with no queue is probed, from 3 Mbit/s up (`egress/scavenger.rs`, `capacity/prober.rs`). The askers' word is not taken for it, since they may lie.
+The downlink needs no probe: the [backstop](bug-M5-a-decoy-holds-up-a-block.md) asks for twice the estimate while nothing queues, and what arrives raises it. A train of under four packets is not read.
+
+**What failed first.** Three more things vetoed that probe on real processes, and each had to go: the node's own turn, which never ends on a halted chain; heavy loss that had been taken for a policer;
+and, under `max_up_mbps`, the pieces that kept the pacer full, so that no padding left. Counting relayed pieces as a backlog had every node probe after each large block.
+
+**After.** Real processes, one run each: the recovered link 4.5 s (49 s before); 6.6 s after 70% loss and 8.9 s after 85% (17 s to over 45 s); 6.9 s at worst in 12 tries on the narrow path.
+
+**Tests.** `old_blocks_that_wait_for_a_clear_uplink_…`, `an_estimate_of_the_downlink_that_is_far_too_low_…`, and `fetch-beside-tcp` and `train-of-one-packet` in `scenarios/links`.
+
+**Cost.** While old blocks fill an uplink, a train of 100 ms every 4 s, which leeches can bring about. One may run just before the node's turn.
+
+**Weak point.** Heavy loss that lasts through two probes passes for a policer twice, and the third then waits 12 s.

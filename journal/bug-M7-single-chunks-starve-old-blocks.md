@@ -1,0 +1,15 @@
+# M7: requests for single chunks starve old blocks
+
+**How it showed.** Seven keys asked for one chunk at a time of 16 blocks each. Three holders then served a 16 MB block to nobody for over 60 s.
+
+**Cause.** Reads went round the blocks, four in a tick, so the honest request waited longer than its asker did. The uplink and the table of 128 blocks were shared by block too,
+and contested blocks and a live block's spare peers went before all old ones without end.
+
+**Fix.** Turns go by peer, at the disk and on the uplink, and outlast links (`transfers/turns.rs`). Old blocks have one in four of the scavenger's pieces. The block that leaves a full table is one whose askers want the most.
+The block now comes in 1.8 s on real processes.
+
+**Tests.** `askers_take_turns_…`, `an_old_block_has_a_part_of_the_uplink_…` and `peers_that_ask_for_many_blocks_…` in `transfers/tests.rs`.
+
+**Cost.** Items and contested blocks can lose a quarter of the scavenger's pace.
+
+**Limit.** Equal turns are all that can be had without knowing who is honest. With L leeches, a lone holder gives an asker 0.9/(L+1) of its uplink: 16 MB from 100 Mbps take 12 s at L = 7.

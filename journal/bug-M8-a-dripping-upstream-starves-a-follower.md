@@ -1,0 +1,11 @@
+# M8: one dripping upstream starves a follower
+
+**How it showed.** One upstream of four sent a chunk every 0.8 s, and the follower lacked an old block until it had expired. In a second tier, a follower waited three slots.
+
+**Cause.** No Find went out while anything came, and only a Find makes an honest upstream announce an old block. In the second tier, a live header was taken for a block on its way.
+
+**Fix.** While a client waits, all upstreams are asked every 2 s, however the block gains (`follower/mod.rs`). The block came in 2.5 s on real processes. An upstream looks for any block that it lacks, live or not.
+
+**Tests.** `an_upstream_that_drips_a_block_…`, and `scenarios/followers/second-tier-asks-for-a-rival.toml`.
+
+**Cost.** Three small messages for each upstream and 2 s of a slow block.
