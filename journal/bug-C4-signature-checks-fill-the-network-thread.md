@@ -11,6 +11,7 @@ link's. Live slots and others are counted apart. Two cases in which a liar could
 recipe's own signature is checked after its block is accepted. A receipt is signed once for all who ask within 30 s, and one for an old block is charged as a check. A follower treats its upstreams alike.
 
 **Tests.** In `swarm/tests/bounds.rs`: `signature_checks_that_come_to_nothing_have_one_bound_for_all_peers` and `receipts_for_old_blocks_are_signed_within_the_same_bound`.
+With real nodes and the same 333 keys, blocks of 16 MB now take 0.34 to 0.42 s, and the thread is 29% busy.
 
 **Cost.** Under attack, a forger of a known block's header may go unbanned, and an honest peer that has just sent several stand-ins of live slots has its next header put off for a few seconds.
 A burst of true headers is not bounded, beyond two for each slot.
