@@ -11,3 +11,6 @@ There are now two pairs of copies, and a reservation overwrites the older pair. 
 
 **Cost.** The file grows from three pages to five; the format's number stays, and each build reads the other's file. The first reservation in an old file syncs twice.
 A cut that tears both pages of a pair costs the next turn, since it looks like the loss of the last reservation.
+
+**What failed.** Checking the other pair for rot within each reservation. Publishing then waited for a disk whose reads hang, which
+`reads_that_hang_leave_threads_for_publishing` caught. The check now follows the signature, on the reader's thread.

@@ -199,6 +199,24 @@ impl Guard {
         Ok(())
     }
 
+    /// Writes every copy again if one has rotted under the running node. It reads, and so is no part
+    /// of a reservation, which must not wait for a disk whose reads hang.
+    pub fn mend(&self) -> io::Result<()> {
+        let file = self.file()?;
+        let is_intact = |at| matches!(self.seal.read(&*file, NAME, at), Ok(Some(_)));
+        let intact = PAIRS.map(|pair| pair.map(is_intact));
+        // The lock may be held across a slow sync, so it is taken only if there is cause.
+        if intact == [[true; 2]; 2] {
+            return Ok(());
+        }
+        let mut state = locked(&self.state);
+        let Some(floor) = state.floor.filter(|_| state.is_paired) else { return Ok(()) };
+        let lost = intact.iter().position(|pair| *pair == [false; 2]);
+        (state.weaker_pair, state.is_paired) = (lost.unwrap_or(state.weaker_pair), false);
+        let (spans, slots) = (state.spans.clone(), state.slots.keys().copied().collect());
+        self.write_reservations(&*self.file()?, &mut state, floor, &spans, &slots)
+    }
+
     /// Writes what this process remembers to a new file, after the old one was deleted. Whatever
     /// a file that has taken its place refuses is refused too.
     pub(crate) fn rewrite(&self, disk: &dyn Disk) -> io::Result<()> {
@@ -267,12 +285,7 @@ impl Guard {
             file.sync().map(|()| state.weaker_pair ^= 1)
         };
         if state.is_paired {
-            let is_intact = |&at: &u64| matches!(self.seal.read(file, NAME, at), Ok(Some(_)));
-            if PAIRS[state.weaker_pair ^ 1].iter().any(is_intact) {
-                return write(state, 2);
-            }
-            // The pair that should stand meanwhile has rotted under the running node.
-            (state.weaker_pair, state.is_paired) = (state.weaker_pair ^ 1, false);
+            return write(state, 2);
         }
         match write(state, 2).and_then(|()| write(state, 2)) {
             // The file of an earlier build cannot grow on a full disk, and is used as that build used it.

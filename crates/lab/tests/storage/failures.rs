@@ -172,6 +172,7 @@ impl Promises {
         for block in &blocks[places] {
             let slot = block.header.slot;
             self.signed.extend(signs(store, slot, block.root()).then_some(slot));
+            store.guard().mend().ok();
             for indexes in [0..5, 40..43] {
                 store.save(&block.header, block.pieces(indexes)).ok();
                 self.take_claims(store, blocks);

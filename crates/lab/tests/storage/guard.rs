@@ -174,12 +174,13 @@ fn losing_either_or_both_copies_of_the_last_reservation_does_not_take_it_back() 
 }
 
 #[test]
-fn rot_under_a_running_node_is_mended_by_its_next_reservation() {
+fn rot_under_a_running_node_is_mended_after_its_next_signature() {
     let disk = MemoryDisk::default();
     let store = open(&disk);
     sign(&store, 7, A).unwrap();
     disk.open("guard").unwrap().write_at(0, &[0xff; 5 * 4096]).unwrap();
     sign(&store, 8, A).unwrap();
+    store.guard().mend().unwrap();
     drop(store);
     let store = open(&disk);
     assert_eq!([9, 8, 7].map(|slot| sign(&store, slot, B).is_ok()), [true, false, false]);

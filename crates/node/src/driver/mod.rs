@@ -399,6 +399,7 @@ impl Driver {
             self.handle(hint);
         }
         self.handle(Input::Publish(slot, encoded));
+        self.workers.mend_guard();
         Ok(Publication { commitment, proposer: self.swarm().key(), epoch, certificate })
     }
 

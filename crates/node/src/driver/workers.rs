@@ -258,6 +258,12 @@ impl Workers {
         });
     }
 
+    /// If the queue is full, or this fails, the next signature mends the guard.
+    pub fn mend_guard(&mut self) {
+        let store = self.store.clone();
+        self.dropped.load += u64::from(!self.reader.spawn(move || _ = store.guard().mend()));
+    }
+
     /// If the queue is full, the next slot's inspection makes up for this one.
     pub fn inspect(&mut self) {
         let store = self.store.clone();
