@@ -110,16 +110,20 @@ def is_catching_up(get):
 
 
 def may_be_catching_up(h, get):
-    """It is new, or was lately out of step; or so were over a third of the validators."""
+    """It is new, or was lately out of step; or so were over a third of the validators; or it is a
+    follower that nobody has served."""
     since, until = get["began"] - SETTLED_S, get["t"]
     away = [node for node in h.nodes if not h.live(node, since, until)]
-    return not h.live(get["node"], since, until) or 3 * len(away) > len(h.nodes)
+    upstreams = h.upstreams.get(get["node"])
+    is_unserved = get["node"] in h.facts.get("unlisted", ()) or (
+        upstreams is not None and not any(h.live(node, since, until) for node in upstreams)
+    )
+    return not h.live(get["node"], since, until) or 3 * len(away) > len(h.nodes) or is_unserved
 
 
 @promise("2b", timing=True)
 def answers_in_time(h):
-    """Within the timeout, a live node gives the bytes, invalid or missing; 503 needs a bad disk,
-    or a node with cause to be catching up."""
+    """Within the timeout, a live node gives the bytes, invalid or missing; 503 needs a cause."""
     for e in h.all("get"):
         # A fault that comes when the answer is already overdue is no excuse.
         if "expect" not in e and h.live(e["node"], e["began"], min(e["t"], answer_due(e))):
