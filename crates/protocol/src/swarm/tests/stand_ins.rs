@@ -190,3 +190,52 @@ fn a_loan_is_kept_once_a_client_asks_for_it_or_its_proposers_header_comes() {
         assert!(node.swarm().has_verdict(block.id().root));
     }
 }
+
+/// Stand-ins, twins and loans in any order. The network checks every node's invariants after each step.
+fn mix(seed: u64) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut network = Network::ready(8);
+    let blocks = Vec::from_iter((0..4).map(|slot| Sample::new(SLOT + slot, 32)));
+    for _ in 0..80 {
+        let [node, other] = [0; 2].map(|_| rng.random_range(0..8));
+        let block = &blocks[rng.random_range(0..blocks.len())];
+        let (root, near) = (block.id().root, network.slot + rng.random_range(0..7) - 3);
+        let theirs = stand_in(PeerId(other as u32), near, block);
+        match rng.random_range(0..14) {
+            0 => network.begin_slot(network.slot + 1),
+            1 => network.handle(node, Input::Slot(near + rng.random_range(0..2) * 200)),
+            2 => network.disk_errors = f64::from(rng.random_range(0..2)),
+            3 => network.work_time = ms(rng.random_range(0..500)),
+            4 | 5 => network.handle(node, Input::Fetch(root, network.now + ms(5000))),
+            6 => network.handle(1, Input::Publish(near, block.encoded.clone())),
+            _ if node == other => {}
+            7 => network.say(other, node, Message::Headers(vec![theirs])),
+            8 => network.say(other, node, Message::Watch(theirs.into())),
+            9 => network.say(other, node, want(block, set(0..8))),
+            _ => {
+                network.say(other, node, Message::Find(root));
+                network.run(ms(300));
+                network.handle(node, Input::Lent(block.encoded.clone()));
+            }
+        }
+        network.run(ms([0, 10, 100, 2000][rng.random_range(0..4)]));
+    }
+    for (node, events) in network.events.iter().enumerate() {
+        let heard = pick!(events, Event::Available(id, _) => *id);
+        for record in network.swarm(node).catalog.iter().filter(|it| !it.is_stand_in) {
+            assert!(record.outcome.is_none() || heard.contains(&record.header.id()));
+        }
+    }
+}
+
+#[test]
+fn no_mix_of_stand_ins_twins_and_loans_breaks_a_node_or_hides_a_verdict() {
+    (0..2).for_each(mix);
+}
+
+#[test]
+#[ignore = "a longer search"]
+fn many_more_mixes_of_stand_ins_twins_and_loans() {
+    let has_failed = |&seed: &u64| std::panic::catch_unwind(|| mix(seed)).is_err();
+    assert_eq!(sorted((2..40).filter(has_failed).take(5)), [0; 0]);
+}
