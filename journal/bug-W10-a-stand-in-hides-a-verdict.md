@@ -9,7 +9,8 @@ stand-in's name for known, so an early announcement was dropped and never judged
 
 **Fix.** A header is judged as if no stand-in were there. An early announcement whose pieces are taken by name stays held, at a follower too. A record knows
 whether its verdict has been reported, and a stand-in's verdict is reported for every accepted header of its root, then or later. A header that takes a
-stand-in's place gives its transfer the new label, and makes it live in whatever state it is. A fetch by name goes on beside the lanes.
+stand-in's place gives its transfer the new label, and makes it live in whatever state it is. A fetch by name goes on beside the lanes. The header is also saved,
+in a batch with no chunks, or a restart would bring the stand-in back. That costs a sync, and earlier releases ignore it.
 
 **Tests.** `a_verdict_under_a_stand_in_is_reported_once…` and `a_block_is_relayed_under_its_own_header…` in `swarm/tests/stand_ins.rs`. On real processes the
 event now comes for 3 blocks of 3, and the victim relays 1.27 times the block.

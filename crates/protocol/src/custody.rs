@@ -72,6 +72,8 @@ pub(crate) struct Custody {
     busy_since: Time,
     /// Until when the disk is taken to refuse saves.
     failing_until: Time,
+    /// The proposers' headers of blocks that the disk has only under stand-ins.
+    headers_due: BTreeMap<BlockId, Header>,
 }
 
 /// Questions that other parts ask.
@@ -178,6 +180,7 @@ impl Custody {
             max_queued_bytes: max_block_bytes.saturating_mul(BLOCKS_SAVING).max(MIN_SAVING_BYTES),
             busy_since: Time::ZERO,
             failing_until: Time::ZERO,
+            headers_due: BTreeMap::new(),
         }
     }
 
@@ -213,6 +216,24 @@ impl Custody {
         cx.output(Output::Save(header, chunks));
     }
 
+    /// A proposer's header has taken a stand-in's place, and must do so after a restart too.
+    pub fn replace_stand_in(&mut self, cx: &mut Cx, header: Header) {
+        self.headers_due.insert(header.id(), header);
+        self.save_headers(cx);
+    }
+
+    /// Housekeeping: saves each such header, with no chunks, until the disk has taken it.
+    pub fn save_headers(&mut self, cx: &mut Cx) {
+        for (id, header) in std::mem::take(&mut self.headers_due) {
+            if self.knows(id) {
+                self.headers_due.insert(id, header);
+                if self.may_save(cx.now, id, false) {
+                    self.save(cx, header.into(), ToSave::Pieces(Pieces::from_iter([])));
+                }
+            }
+        }
+    }
+
     pub fn on_saved(
         &mut self,
         cx: &mut Cx,
@@ -242,6 +263,8 @@ impl Custody {
         if !chunks.is_empty() {
             let receipt = Receipt::sign(&config.chain, &config.key, id, stored.held.clone());
             cx.report(Event::Custody(id, Box::new(receipt)));
+        } else {
+            self.headers_due.remove(&id);
         }
         if self.has_first_k(id) {
             cx.raise(Signal::KeptWhole(id));

@@ -368,7 +368,9 @@ impl Index {
 fn held(entries: &[Entry]) -> Option<Held> {
     let chunks = union(entries.iter().map(Entry::sound));
     let unsynced = union(entries.iter().filter(|entry| !entry.is_synced).map(Entry::claimed));
-    Some(Held { header: entries.first()?.batch.header, chunks, unsynced })
+    // A batch with no chunks was saved to put the proposer's header in a stand-in's place.
+    let named = entries.iter().rfind(|entry| entry.batch.chunks.is_empty()).or(entries.first())?;
+    Some(Held { header: named.batch.header, chunks, unsynced })
 }
 
 fn union(sets: impl Iterator<Item = IndexSet>) -> IndexSet {

@@ -266,3 +266,18 @@ fn nothing_but_a_save_waits_for_a_stuck_sync() {
         outcome.expect("something waited for the sync");
     });
 }
+
+#[test]
+fn a_save_of_no_chunks_gives_a_block_another_header() {
+    let (disk, block) = (MemoryDisk::default(), Block::new(5, 5_000));
+    let stand_in = swell_protocol::Header::stand_in(&chain(), &key(), 5, block.header.commitment);
+    let store = open(&disk);
+    store.save(&stand_in, block.pieces(0..8)).unwrap();
+    store.save(&block.header, block.pieces([])).unwrap();
+    store.save(&stand_in, block.pieces(8..9)).unwrap();
+    drop(store);
+    let store = open(&disk);
+    let held = store.inventory().remove(0);
+    assert_eq!((held.header, held.chunks), (block.header, (0..9).into()));
+    assert_eq!(block.load(&store), block.pieces(0..9));
+}

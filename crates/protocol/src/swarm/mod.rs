@@ -565,6 +565,7 @@ impl Swarm {
             Some((record, self.transfers.rationed(record.header.id(), held, true)))
         });
         self.tend_wanted();
+        self.custody.save_headers(&mut self.cx);
         self.holders.tend(now);
         self.grant_proposers();
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));

@@ -90,6 +90,9 @@ impl Swarm {
                 if let Some(record) = self.catalog.get(block) {
                     self.egress.on_header(now, record, &self.peers.members);
                     self.transfers.on_admitted(record);
+                    if record.was_stand_in {
+                        self.custody.replace_stand_in(cx, record.header);
+                    }
                 }
                 self.keep_loan(block);
                 self.announce_to_followers(block);

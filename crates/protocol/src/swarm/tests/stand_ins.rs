@@ -239,3 +239,15 @@ fn many_more_mixes_of_stand_ins_twins_and_loans() {
     let has_failed = |&seed: &u64| std::panic::catch_unwind(|| mix(seed)).is_err();
     assert_eq!(sorted((2..40).filter(has_failed).take(5)), [0; 0]);
 }
+
+#[test]
+fn a_header_that_takes_the_place_of_a_saved_stand_in_is_saved_too_as_soon_as_the_disk_allows() {
+    let (mut node, block) = (with_rounds(), Sample::new(HEIGHT + 1, 32));
+    node.handle(Input::Slot(HEIGHT + 1));
+    assert!(fetches_under(&mut node, block.header, &block));
+    node.is_disk_full = true;
+    node.during(ms(100), |node| begin(node, HEIGHT + 1, PROPOSER));
+    let seen = node.during(ms(10_000), |node| node.is_disk_full = false);
+    let saved = pick!(seen.outputs, Output::Save(header, it) => (**header, it.indexes().len()));
+    assert_eq!(saved, [(block.header, 0)]);
+}
