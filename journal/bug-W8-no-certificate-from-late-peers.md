@@ -7,7 +7,7 @@ advises, gave `wrong_time`. A longer timeout did not help beyond 30 s.
 publish had to be within a slot of its time, even of the same bytes. The search ended after 30 s, whoever still waited.
 
 **Fix.** Each attempt asks again 32 of the collectors and of the peers that have not signed. A collector asks again, ever more seldom, those that have not
-answered. The same bytes may be published for as long as they are retained, which renews the search and seeds nothing. The driver tells the protocol each
+answered. The same bytes may be published for as long as they are retained and the guard lists their slot, which renews the search and seeds nothing. The driver tells the protocol each
 second which certificates are awaited, and the search ends 30 s after the last such word.
 
 **Tests.** The last three of `swarm/tests/publishing.rs`, and `receipts_that_are_overdue_are_asked_for…` there.

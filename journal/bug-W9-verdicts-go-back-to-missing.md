@@ -7,7 +7,8 @@ available block dropped it after seven more blocks, and said *missing*.
 they were on any disk.
 
 **Fix.** The catalog remembers 32,768 invalid roots, beyond their retention, and such a get is answered at once. A get of a retained block that has had a
-verdict never ends in *missing*: it gives the error `unreadable`, and the fetch goes on. A node asks its peers who else has each old block that its disk has
+verdict never ends in *missing*: it gives the error `unreadable`, and the fetch goes on. No `missing` event follows a block's verdict, and an invalid root that is
+signed again is reported at once. A node asks its peers who else has each old block that its disk has
 not taken. Those with the fewest holders, and then the oldest, have a room that no other block can take.
 
 **Tests.** `swarm/tests/verdicts.rs`, and `a_block_that_was_available_is_not_called_missing…` among the node's.

@@ -289,7 +289,7 @@ impl Node {
     /// Sends `block` to every validator, and returns as soon as its root is known.
     ///
     /// `slot` must be this validator's, and about now. Publishing the same bytes again is harmless, and
-    /// is taken for as long as the block is retained.
+    /// is taken for as long as the block is retained, and among this node's last 48.
     /// Other bytes for the same slot are refused, even after a restart. Items that are
     /// [`known`](Self::known) or went [`ahead`](Self::ahead) are found in it, and do not travel again.
     pub async fn publish(&self, slot: Slot, block: impl Into<Bytes>) -> Result<Publication, Error> {

@@ -444,10 +444,12 @@ impl Catalog {
 
     /// Reports each verdict on a root's blocks in these `slots` that the chain has not heard of. A stand-in's slot is
     /// not its block's, so its verdict is reported for the proposers' headers, whenever they come.
+    /// So is that of an invalid root which is signed again.
     fn report_verdicts(&mut self, cx: &mut Cx, root: Root, slots: RangeInclusive<Slot>) {
         let stand_in =
             self.judged.get(&root).and_then(|&slot| self.unexpired(BlockId { slot, root }));
-        let inherited = stand_in.and_then(|record| record.outcome);
+        let inherited =
+            stand_in.and_then(|record| record.outcome).or(self.condemned.outcome_of(root));
         for &(_, slot) in self.roots.range((root, *slots.start())..=(root, *slots.end())) {
             let id = BlockId { slot, root };
             let record = self.records.get_mut(&id).filter(|it| !it.is_stand_in && !it.is_reported);

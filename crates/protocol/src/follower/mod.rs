@@ -310,7 +310,9 @@ impl Follower {
         let is_lost = |it: &mut Arrival| !it.is_gathered() && now - it.gained_at > GIVE_UP;
         for Arrival { id, .. } in Vec::from_iter(self.arrivals.extract_if(.., is_lost)) {
             debug!(block = ?id, "a block is given up");
-            self.swarm.cx(now).report(Event::Missing(id));
+            if !self.swarm.is_reported(id) {
+                self.swarm.cx(now).report(Event::Missing(id));
+            }
             self.end(id.root);
         }
         let is_coming = |root| {

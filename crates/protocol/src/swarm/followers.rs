@@ -238,6 +238,10 @@ impl Swarm {
         header.slot >= self.slot() && self.catalog.get(header.id()).is_none_or(|it| it.is_stand_in)
     }
 
+    pub(crate) fn is_reported(&self, id: BlockId) -> bool {
+        self.catalog.is_reported(id)
+    }
+
     /// Opens the record that tells the operator where a block's time went.
     pub(crate) fn explain_arrival(&mut self, id: BlockId) {
         explain::open(&mut self.cx, id, Origin::Followed, &self.peers);

@@ -316,6 +316,7 @@ impl Memory {
                     || (is_stalled && transfer.age(now) > LIVE_GIVE_UP);
                 if (is_over || transfer.age(now) > live_for)
                     && !std::mem::replace(is_reported_missing, true)
+                    && !env.catalog.is_reported(transfer.id())
                 {
                     cx.report(Event::Missing(transfer.id()));
                 }

@@ -63,3 +63,14 @@ fn known_issue_w9_memory_holds_only_so_many_blocks_that_neither_the_disk_nor_a_p
         assert!(answer_at_once(&mut node, &block).is_some(), "a last copy was dropped");
     }
 }
+
+#[test]
+fn an_invalid_root_that_is_signed_again_and_not_sent_is_reported_invalid_and_never_missing() {
+    let (mut node, block) = (with_full_disk(), Sample::invalid(SLOT));
+    node.during(ms(50), |node| seed(node, &block));
+    let signer = config(PROPOSER);
+    let again = Header::sign(&signer.chain, &signer.key, SLOT + 1, block.header.commitment);
+    let seen = node.during(ms(20_000), |node| node.say(PROPOSER, Message::Headers(vec![again])));
+    assert_eq!(pick!(seen.outputs, Output::Event(Event::Missing(id)) => *id), []);
+    assert_eq!(pick!(seen.outputs, Output::Event(Event::Invalid(id)) => *id), [again.id()]);
+}
