@@ -10,6 +10,10 @@ publish had to be within a slot of its time, even of the same bytes. The search 
 answered. The same bytes may be published for as long as they are retained and the guard lists their slot, which renews the search and seeds nothing. The driver tells the protocol each
 second which certificates are awaited, and the search ends 30 s after the last such word.
 
+The fix of W1 brought the bug back for a proposer whose peers had gone three slots ahead, since a node that is behind made no certificate. It now does if
+validators with over two thirds of the stake say that they are still in the block's epoch. Then those who differ are too few to have shown it to be behind
+by themselves, so liars gain nothing that silence would not give them (`a_node_that_is_behind_certifies_only_if…`).
+
 **Tests.** The last three of `swarm/tests/publishing.rs`, and `receipts_that_are_overdue_are_asked_for…` there.
 
 **Cost.** While a block has no certificate after 3.5 s, 32 small messages in 750 ms, from the proposer's overhead. Other bytes for an old slot of one's own

@@ -136,6 +136,15 @@ impl Agreement {
         }
     }
 
+    /// The first slot of this node's current epoch, if validators with over two thirds of the stake
+    /// are in it, counting this node, and whatever their slots.
+    pub fn confirmed_epoch(&self, members: &Membership) -> Option<Slot> {
+        let (epoch, own) = (members.current_epoch(), self.own.epochs[0]);
+        let fellows = self.heard.iter().filter(|(_, its)| its.epochs[0] == own).map(|(&it, _)| it);
+        let stake: u128 = fellows.chain(members.me()).map(|it| u128::from(epoch.stake(it))).sum();
+        (own.0 == epoch.first_slot() && 3 * stake > 2 * epoch.total_stake()).then_some(own.0)
+    }
+
     /// Whether the peer goes by another set, if it has said.
     pub fn differs(&self, peer: PeerId) -> Option<bool> {
         self.heard.get(&peer).map(|its| !self.own.agrees(its))

@@ -13,6 +13,7 @@
 
 mod blocks;
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 

@@ -66,6 +66,8 @@ pub(crate) struct Membership {
     least_step_back: Slot,
     slots_follow_clock: bool,
     is_out_of_step: bool,
+    /// The first slot of an epoch that peers have shown to be theirs, although this node is out of step.
+    confirmed_epoch: Option<Slot>,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceCell<Option<Slot>>,
 }
@@ -88,6 +90,7 @@ impl Membership {
             least_step_back: if config.slots_follow_clock { config.leeway() } else { 1 },
             slots_follow_clock: config.slots_follow_clock,
             is_out_of_step: false,
+            confirmed_epoch: None,
             far_turn: OnceCell::new(),
         }
     }
@@ -171,6 +174,15 @@ impl Membership {
     /// Whether peers have shown that the slot or the validator set here is not the network's.
     pub fn is_out_of_step(&self) -> bool {
         self.is_out_of_step
+    }
+
+    /// Whether a certificate may be made by this epoch's stakes. Out of step, they may be an old set's.
+    pub fn trusts_stakes(&self, epoch: &Epoch) -> bool {
+        !self.is_out_of_step || self.confirmed_epoch == Some(epoch.first_slot())
+    }
+
+    pub fn set_confirmed_epoch(&mut self, first_slot: Option<Slot>) {
+        self.confirmed_epoch = first_slot;
     }
 
     pub fn set_out_of_step(&mut self, is_out_of_step: bool) {

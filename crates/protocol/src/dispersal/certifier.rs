@@ -160,8 +160,7 @@ impl Certifier {
             self.signers.iter().map(|peer| u128::from(epoch.stake(PeerId(peer)))).sum();
         let can_wait = signed < live.len() && self.age(cx.now) < PATIENCE;
         let needed = if can_wait { epoch.total_stake() / 2 } else { epoch.total_stake() / 3 };
-        // The stakes of a node that is out of step may be those of an old set.
-        if stake > needed && !peers.members.is_out_of_step() {
+        if stake > needed && peers.members.trusts_stakes(epoch) {
             self.certify(cx, epoch);
         } else if cx.now >= self.ask_at || (self.attempts == 0 && 2 * signed > live.len()) {
             self.ask(cx, contacts, peers);

@@ -438,6 +438,8 @@ impl Swarm {
         }
         let is_out_of_step = self.is_behind() || self.is_outvoted();
         self.peers.members.set_out_of_step(is_out_of_step);
+        let confirmed = is_out_of_step.then(|| self.agreement.confirmed_epoch(&self.peers.members));
+        self.peers.members.set_confirmed_epoch(confirmed.flatten());
     }
 
     fn review_restart(&mut self) {

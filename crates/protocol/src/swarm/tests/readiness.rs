@@ -340,3 +340,26 @@ fn evidence_of_a_live_equivocation_goes_to_all_at_once_and_that_of_old_ones_drip
     let seen = node.watch(ms(40_000));
     assert_eq!(at_first + old.map(|slot| told(&seen, slot)).sum::<usize>(), 3 * 30);
 }
+
+#[test]
+fn a_node_that_is_behind_certifies_only_if_over_two_thirds_are_still_in_its_epoch() {
+    let (mut node, block) = (Scripted::ready(4, MY_SLOT), Sample::new(MY_SLOT, 32));
+    node.answers_sync = false;
+    node.publish(&block);
+    answer(&mut node, 8, |_| Some(MY_SLOT + 9));
+    assert!(node.swarm().is_behind());
+    let word = word_of(Scripted::new(4, MY_SLOT));
+    for (peer, is_certified) in [(PeerId(1), false), (PeerId(2), true)] {
+        let seen = node.during(ms(600), |node| {
+            node.say(peer, word.clone());
+            for peer in (1..4).map(PeerId) {
+                let receipt = Receipt::sign(&told().chain, &key(peer), block.id(), set(0..32));
+                let receipts = vec![(receipt.signer, receipt.signature)];
+                node.say(peer, Message::Receipts(block.id(), receipts));
+            }
+        });
+        let certificates = pick!(seen.outputs, Output::Event(Event::Dispersed(_)) => ());
+        assert_eq!(certificates.len(), usize::from(is_certified));
+    }
+    assert!(node.swarm().is_behind());
+}
