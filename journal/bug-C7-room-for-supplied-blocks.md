@@ -9,7 +9,10 @@ that asked for 400 real old roots left no room at any node, and one stranger did
 without a request. Each loan counts against one asker, and a full room takes from whoever has most. A loan that this node turns out to need is kept as any block.
 `supply` still gives `TooManySupplied`, since success means that the block is on disk for the retention.
 
-**Tests.** The last three of `swarm/tests/stand_ins.rs`.
+Supplied blocks that a fast chain has left behind stay for their leases, and 800 of them filled the room again. That bound is now on their bytes, up to 4,096 blocks.
+
+**Tests.** `a_halted_chain_with_no_room…`, `a_key_that_keeps_its_loans_busy…`, `a_loan_is_kept_once…` and a random mix, in `swarm/tests/stand_ins.rs`.
+On real processes the validator now gets 900 of 900.
 
 **Cost.** Up to three times the largest block of memory, which live blocks take back. A lent block is supplied again for each peer that asks later.
 

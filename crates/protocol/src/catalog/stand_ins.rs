@@ -50,9 +50,13 @@ impl Catalog {
         let max = max_supplied(members) / part;
         let held = self.iter().filter(|record| record.is_stand_in).count();
         // Those whose slots a jump has left behind stay for their leases, and have as much room again.
-        let all = self.records.values().filter(|record| record.is_stand_in).count();
-        let [held, all] = [held, all].map(|count| count.saturating_sub(self.lent.len()));
-        held < max as usize && all < 2 * max as usize
+        // Small ones may be more, since a chain that runs fast leaves them behind all the time.
+        let all = self.records.values().filter(|record| record.is_stand_in);
+        let bytes: u64 = all.clone().map(|it| it.header.commitment.layout().block_bytes()).sum();
+        let are_small = bytes < max.saturating_mul(self.max_block_bytes);
+        let most = (2 * max).max(if are_small { MAX_SUPPLIED / part } else { 0 });
+        let [held, all] = [held, all.count()].map(|count| count.saturating_sub(self.lent.len()));
+        held < max as usize && all < most as usize
     }
 
     pub fn sign_stand_in(commitment: Commitment, config: &Config, members: &Membership) -> Header {

@@ -177,16 +177,19 @@ fn a_block_of_a_slot_that_was_only_guessed_at_the_start_is_supplied_like_an_old_
 
 #[test]
 fn jumps_do_not_give_room_for_supplied_blocks_without_end() {
-    let mut node = start(false, Some(100), SLOT);
-    let mut supplied = 0;
-    for _ in 0..4 {
-        while let Some(header) = node.swarm().stand_in(header_by(ME, 0, supplied, 0).commitment) {
-            node.handle(Input::Supplied(header.into(), set(0..1)));
-            supplied += 1;
+    for (least_bytes, most) in [(config(ME).max_block_bytes - 1000, 800), (0, 4096)] {
+        let mut node = start(false, Some(100), SLOT);
+        let block = |number| header_by(ME, 0, least_bytes + number, 0).commitment;
+        let mut supplied = 0;
+        for _ in 0..12 {
+            while let Some(header) = node.swarm().stand_in(block(supplied)) {
+                node.handle(Input::Supplied(header.into(), set(0..1)));
+                supplied += 1;
+            }
+            node.handle(Input::Slot(node.swarm().slot() + 200));
         }
-        node.handle(Input::Slot(node.swarm().slot() + 200));
+        assert_eq!(supplied, most);
     }
-    assert_eq!(supplied, 800);
 }
 
 #[test]
