@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::{Calendar, ChainId, LinkRates, SecretKey, Tuning};
+use crate::{Calendar, ChainId, LinkRates, SecretKey, Slot, Tuning};
 
 /// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended, at least.
 pub const RETAINED_SLOTS: u64 = 100;
@@ -44,6 +44,8 @@ pub struct Config {
     pub max_memory_bytes: Option<NonZeroU64>,
     /// The last [`Output::Remember`](crate::Output::Remember) of an earlier process.
     pub remembered: Option<LinkRates>,
+    /// The last slot that an earlier process may have signed for, by the signing guard.
+    pub last_signed: Option<Slot>,
     /// Seeds every random choice. Peers should not be able to guess it.
     pub seed: [u8; 32],
     /// The values that were chosen by experiment.
@@ -68,6 +70,7 @@ impl Config {
             max_down: None,
             max_memory_bytes: None,
             remembered: None,
+            last_signed: None,
             seed,
             tuning: Tuning::default(),
         }

@@ -113,6 +113,11 @@ impl Sample {
         Self::of(slot, Encoded::commit_unchecked(sound.layout().block_bytes(), chunks).unwrap())
     }
 
+    /// The same root, as another slot's proposer signs it.
+    pub fn signed_for(self, slot: Slot) -> Self {
+        Self::of(slot, swell_codec::encode(self.encoded.block()).unwrap())
+    }
+
     fn of(slot: Slot, encoded: Encoded) -> Self {
         let config = config(proposer_of(slot));
         let header = Header::sign(&config.chain, &config.key, slot, encoded.commitment());

@@ -420,8 +420,13 @@ impl Membership {
 
     /// The first slot for which a block can have been published within the last `span`.
     pub fn first_slot_within(&self, span: Duration) -> Slot {
+        self.first_slot_before(self.slot, span)
+    }
+
+    /// The same, as of any `slot`.
+    pub fn first_slot_before(&self, slot: Slot, span: Duration) -> Slot {
         let slots = span.div_duration_f64(self.slot_duration).ceil().min(LOOKAHEAD as f64) as Slot;
-        self.calendar.before(self.slot, slots + self.leeway() - 1)
+        self.calendar.before(slot, slots + self.leeway() - 1)
     }
 
     pub fn check_invariants(&self) {

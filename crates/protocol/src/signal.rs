@@ -66,6 +66,8 @@ pub(crate) enum Signal {
     Seeding(f64),
     /// Most contacts hold this node's own block, so further seeds would be wasted.
     Spread(BlockId),
+    /// A peer has itself sent its receipt for this node's block.
+    Signed(BlockId, PeerId),
     /// Most of those who were asked have this node's own blob, whose items have this length.
     Confirmed(BlockId, u64),
     /// This node alone has another's block, and is sending it in its proposer's place. That needs so many more bytes.

@@ -183,6 +183,11 @@ impl Guard {
         Ok(())
     }
 
+    /// The last slot that has been reserved.
+    pub fn last_slot(&self) -> Option<Slot> {
+        locked(&self.state).slots.keys().next_back().copied()
+    }
+
     /// Binds a reserved slot to `root`, which may then be signed. It does not sync.
     pub fn record(&self, slot: Slot, root: Root) -> Result<(), GuardError> {
         let mut state = locked(&self.state);

@@ -5,8 +5,8 @@ use crate::facts::{Attribution, Facts};
 
 /// The bound, as a multiple of the coded block.
 const MARGIN: f64 = 1.2;
-/// Blocks under this size get [`FIXED_COSTS_BYTES`] more.
-const SMALL_BLOCK_BYTES: u64 = 2_000_000;
+/// An empty block gets [`FIXED_COSTS_BYTES`] more, which fades to nothing at this size.
+const SMALL_BLOCK_BYTES: f64 = 1_000_000.0;
 const FIXED_COSTS_BYTES: f64 = 256_000.0;
 
 pub(super) fn within_bound(facts: &Facts) -> Verdict {
@@ -20,8 +20,8 @@ pub(super) fn within_bound(facts: &Facts) -> Verdict {
         };
         let offered_bytes = facts.offered_bytes(index);
         let coded = f64::from(origin.n) / f64::from(origin.k) * offered_bytes as f64;
-        let small = offered_bytes < SMALL_BLOCK_BYTES;
-        let bound = (MARGIN * coded + if small { FIXED_COSTS_BYTES } else { 0.0 }) as u64;
+        let smallness = (1.0 - offered_bytes as f64 / SMALL_BLOCK_BYTES).max(0.0);
+        let bound = (MARGIN * coded + FIXED_COSTS_BYTES * smallness) as u64;
         if sent > bound && attribution == Attribution::Unknown {
             verdict.unjudged += 1;
             continue;

@@ -129,6 +129,11 @@ impl Disk {
         }
     }
 
+    pub fn last_signed(&self) -> Option<Slot> {
+        let Self::Real(real) = self else { return None };
+        real.store().guard().last_slot()
+    }
+
     pub fn remembered(&self) -> Option<LinkRates> {
         match self {
             Self::Real(real) => real.store().remembered(),

@@ -132,6 +132,9 @@ impl Certifier {
             if !self.receipt(signer, signature).is_valid(chain, &self.header) {
                 return cx.raise(Signal::Offence(peer, Offence::BadReceipt));
             }
+            if validator == peer {
+                cx.raise(Signal::Signed(self.header.id(), peer));
+            }
             self.signers.insert(validator.0);
             self.receipts.insert(signer, signature);
         }

@@ -13,9 +13,10 @@ use crate::{Dropped, Time};
 pub(crate) const WINDOW: Duration = Duration::from_millis(6200);
 /// The cap as a multiple of the block: 1.2 x n/k, where n = 2k.
 pub(super) const CAP_IN_BLOCKS: f64 = 2.4;
-/// Headers and handshakes do not shrink with the block. So the cap of a block below
-/// [`SMALL_BLOCK_BYTES`] is raised by [`FIXED_COSTS_BYTES`].
-const SMALL_BLOCK_BYTES: u64 = 2_000_000;
+/// Headers and handshakes do not shrink with the block. So the cap of an empty block is
+/// [`FIXED_COSTS_BYTES`], and that extra fades to nothing at this length. The cap never falls as the
+/// block grows, so a lower bound on the length gives a lower bound on the cap.
+const SMALL_BLOCK_BYTES: f64 = 1_000_000.0;
 const FIXED_COSTS_BYTES: f64 = 256_000.0;
 /// The overhead that may go at once: a short message on each of 200 links, and a few handshakes.
 pub(super) const OVERHEAD_BURST: f64 = 44_000.0;
@@ -32,7 +33,7 @@ pub(super) fn overhead_rate(block_bytes: u64) -> f64 {
 
 /// The wire bytes that a block of this length may spend on pieces while it is capped.
 pub(crate) fn allowance_bytes(block_bytes: u64) -> usize {
-    let fixed = if block_bytes < SMALL_BLOCK_BYTES { FIXED_COSTS_BYTES } else { 0.0 };
+    let fixed = FIXED_COSTS_BYTES * (1.0 - block_bytes as f64 / SMALL_BLOCK_BYTES).max(0.0);
     let cap = CAP_IN_BLOCKS * block_bytes as f64 + fixed;
     let overhead = OVERHEAD_BURST + overhead_rate(block_bytes) * WINDOW.as_secs_f64();
     (cap - overhead - SLACK_BYTES - block_bytes as f64 / SLACK_PART) as usize
@@ -76,6 +77,10 @@ impl Allowance {
     /// Counts what was spent before it was opened.
     pub fn take(&mut self, bytes: usize) {
         self.spent += bytes;
+    }
+
+    pub fn ends_at(&self) -> Time {
+        self.ends_at
     }
 
     pub fn has_ended(&self, now: Time) -> bool {

@@ -16,6 +16,7 @@
 //! other, and their sum keeps the cap.
 
 mod allowance;
+mod draws;
 mod items;
 mod overhead;
 mod scavenger;
@@ -27,6 +28,7 @@ use rustc_hash::FxHashMap;
 
 use self::allowance::Allowance;
 pub(crate) use self::allowance::{WINDOW, allowance_bytes};
+use self::draws::Draws;
 use self::items::{Items, Payer};
 use self::overhead::Overhead;
 use self::scavenger::Scavenger;
@@ -81,6 +83,8 @@ struct Account {
     allowance: Option<Allowance>,
     /// The peers that have been sent its pieces, if it is this node's own.
     entries: IndexSet,
+    /// None of its pieces go before this time, since its root is capped under another slot.
+    shut_until: Time,
 }
 
 /// What the block that last used a link will pay for on it.
@@ -119,6 +123,9 @@ pub(crate) struct Egress {
     started_at: Time,
     /// Whether this node is known to have published a block shortly before it restarted.
     has_published: bool,
+    /// No train leaves before this time.
+    quiet_until: Time,
+    pub draws: Draws,
 }
 
 /// What may be sent.
@@ -150,11 +157,17 @@ impl Egress {
     /// When one of this node's own blocks may next send a piece. Any other block always may.
     /// Beyond its allowance, a block may have the overhead that nobody has needed.
     pub fn allowed_at(&self, block: Alias) -> Time {
-        match self.allowance(block) {
+        let allowed_at = match self.allowance(block) {
             None => Time::ZERO,
             Some(allowance) if !allowance.is_published() => allowance.allowed_at(),
             Some(allowance) => allowance.allowed_at().min(self.overhead.surplus_at()),
-        }
+        };
+        allowed_at.max(self.shut_until(block))
+    }
+
+    /// Until when a block sends nothing, because its root is capped under another slot.
+    pub fn shut_until(&self, block: Alias) -> Time {
+        self.accounts.get(&block).map_or(Time::ZERO, |account| account.shut_until)
     }
 
     /// Whether this is a block of this node's own, and all that is sent of it counts against the cap.
@@ -196,14 +209,20 @@ impl Egress {
         self.scavenger.has_backlog()
     }
 
+    /// Whether trains must wait, since the cap is in force or may be.
+    pub fn is_quiet(&self, now: Time) -> bool {
+        self.is_capped() || now < self.quiet_until
+    }
+
     /// When a packet of a train may next go. The cap has no room for any.
     pub fn padding_at(&self) -> Time {
         if self.is_capped() {
             return Time::NEVER;
         }
-        self.ceiling.map_or(Time::ZERO, |_| {
+        let room_at = self.ceiling.map_or(Time::ZERO, |_| {
             self.ceiling_queue.free_at().before(millis(self.tuning.queue_ms) / 2)
-        })
+        });
+        room_at.max(self.quiet_until)
     }
 
     /// The wire bytes that have been sent for a block.
@@ -230,6 +249,8 @@ impl Egress {
             provoked: Shares::new(PROVOKED_EACH, (PROVOKED_SHARE * send_rate, CREDIT_LIFE)),
             started_at: now,
             has_published: false,
+            quiet_until: Time::ZERO,
+            draws: Draws::default(),
         }
     }
 
@@ -268,6 +289,23 @@ impl Egress {
             now,
             (now < until && (may_have || self.has_published)).then_some(until),
         );
+    }
+
+    /// Says whether only the clock shows that this node's last block is old. It may have leapt, so trains,
+    /// which could pass a small block's cap many times over, wait until that must have ended.
+    pub fn set_doubts_clock(&mut self, doubts: bool) {
+        self.quiet_until = if doubts { self.started_at + WINDOW } else { Time::ZERO };
+    }
+
+    /// These blocks have one root. While any of them is capped, the others send nothing: anybody can
+    /// sign a root again, and would then draw its chunks beside the cap, and ahead of its seeds.
+    pub fn shut_twins(&mut self, now: Time, twins: &[Alias]) {
+        let ends = twins.iter().filter_map(|&twin| self.allowance(twin)).map(Allowance::ends_at);
+        let Some(until) = ends.max().filter(|&until| now < until) else { return };
+        for &twin in twins {
+            let until = if self.caps(now, twin) { Time::ZERO } else { until };
+            self.accounts.entry(twin).or_default().shut_until = until;
+        }
     }
 
     /// A block of this node's own that has no allowance yet is from an earlier process, which may
@@ -312,6 +350,7 @@ impl Egress {
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
+        self.draws.on_link_down(peer);
         self.credits.remove(&peer);
     }
 

@@ -431,3 +431,15 @@ fn credit_lapses_and_cannot_be_saved_up_or_outlive_its_link() {
     rig.egress.check_invariants(|_| false);
     assert_eq!(rig.sent(Purpose::Control), 0);
 }
+
+#[test]
+fn the_allowance_never_falls_as_the_block_grows_and_has_no_extra_from_a_megabyte_on() {
+    let lengths = || (0..3_000_000).step_by(1000);
+    assert!(lengths().map(allowance_bytes).is_sorted());
+    for block_bytes in [1_000_000, 1_500_000] {
+        let mut rig = Rig::new(FAST);
+        rig.publish(block_bytes);
+        rig.send_all(ms(6000));
+        assert!(rig.total() <= block_bytes * 12 / 5, "{}", rig.total());
+    }
+}

@@ -139,7 +139,7 @@ impl Swarm {
                     || egress.allowed_at(record.alias) > now);
             let k = record.header.commitment.layout().k();
             match self.transfers.held(id.root) {
-                _ if is_reserved => Source::Nothing,
+                _ if is_reserved || now < egress.shut_until(record.alias) => Source::Nothing,
                 Some(held) if held.has_verdict() => Source::Whole(held),
                 _ if self.custody.held_of(id.root).len() >= k => Source::Disk,
                 held => arriving(id.root).or(held).map_or(Source::Nothing, Source::Arriving),

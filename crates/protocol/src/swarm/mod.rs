@@ -17,7 +17,7 @@ use crate::agreement::Agreement;
 use crate::ahead::Ahead;
 use crate::capacity::{Capacity, Contact, View};
 use crate::catalog::{
-    Announcements, Answers, Catalog, Deletion, Evidence, Outcome, Retention, Sync,
+    Announcements, Answers, Catalog, Deletion, Evidence, NO_ALIAS, Outcome, Retention, Sync,
 };
 use crate::custody::Custody;
 use crate::cx::Cx;
@@ -303,6 +303,7 @@ impl Swarm {
         self.announcements.prune(&aliases);
         self.egress.prune(&aliases);
         self.egress.prune_items(oldest);
+        self.egress.draws.prune(|root| self.catalog.with_root(root).next().is_some());
         self.answers.prune(first_kept, &self.peers.members);
         let Peers { links, members, .. } = &mut self.peers;
         for peer in links.linked().to_vec().into_iter().filter(|&peer| !members.admits(peer)) {
@@ -371,10 +372,14 @@ impl Swarm {
         // Items that never left are either in the block or unused, and have paid for others.
         let capped_bytes = (block_bytes + unused_bytes).max(self.ahead.taken_bytes(slot));
         self.egress.open_allowance(record.alias, capped_bytes, cx.now);
+        if self.transfers.live_alias(header.id()).is_none() {
+            self.egress.draws.on_publish(header.id().root, block_bytes);
+        }
         let items = self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
         self.transfers.publish(cx, record, block.clone(), env!(self));
         self.transfers.after_items(header.id(), items);
         self.dispersal.on_publish(cx, header, &self.peers);
+        self.shut_twins(header.id().root);
         self.seed_recipe(header, hint.and_then(|hint| hint.recipe), items);
         self.on_verdict(header.id(), &Verdict::Available(block));
     }
@@ -420,6 +425,7 @@ impl Swarm {
                 self.answers.on_stand_in(header.id());
             }
             self.retention.renew(self.cx.now, header.id(), false, &mut self.catalog);
+            self.shut_twins(header.id().root);
         }
     }
 
@@ -442,11 +448,30 @@ impl Swarm {
         self.peers.members.set_confirmed_epoch(confirmed.flatten());
     }
 
+    fn shut_twins(&mut self, root: Root) {
+        if self.egress.is_capped() {
+            let twins = self.catalog.with_root(root).map(|record| record.alias);
+            let twins = Vec::from_iter(twins.filter(|&alias| alias != NO_ALIAS));
+            self.egress.shut_twins(self.cx.now, &twins);
+        }
+    }
+
+    /// Whether a peer has had its fill of one of this node's own blocks, which others hold.
+    fn refuses(&self, root: Root, peer: PeerId) -> bool {
+        let contacts = self.overlays.of(self.peers.members.current_epoch()).contacts();
+        self.egress.draws.refuses(root, peer, contacts)
+    }
+
+    /// The signing guard knows of a block that no disk or peer may have kept. Only later blocks show
+    /// that it is old whatever the clock says.
     fn review_restart(&mut self) {
-        self.egress.set_may_have_published(
-            self.cx.now,
-            self.sync.may_have_published(self.cx.now, WINDOW, &self.config, &self.peers),
-        );
+        let (now, members, signed) = (self.cx.now, &self.peers.members, self.config.last_signed);
+        let may_have = signed.is_some_and(|slot| slot >= members.first_slot_within(WINDOW))
+            || self.sync.may_have_published(now, WINDOW, &self.config, &self.peers);
+        self.egress.set_may_have_published(now, may_have);
+        let newest = self.catalog.iter().rfind(|record| !record.is_stand_in);
+        let old = newest.map_or(0, |record| members.first_slot_before(record.header.slot, WINDOW));
+        self.egress.set_doubts_clock(self.config.slots_follow_clock && signed >= Some(old));
     }
 }
 
@@ -525,7 +550,7 @@ impl Swarm {
             contacts: &contacts.all_live(links).map(contact).collect::<Vec<_>>(),
             live_block_bytes,
             live_block_ms: 1e3 * live_block_bytes as f64 / contacts.cost().pace,
-            is_proposing: self.egress.is_capped()
+            is_proposing: self.egress.is_quiet(now)
                 || (is_next && !members.is_between_blocks(now, TURN_NOTICE))
                 || (live_block_bytes == 0 && members.may_be_named_soon(now)),
             is_seeding: self.transfers.is_seeding_block(),
@@ -606,7 +631,7 @@ impl Swarm {
         };
         let Outgoing { peer, piece, purpose, pace } =
             self.transfers.next(&mut self.cx, is_open, env!(self))?;
-        let block = piece.alias;
+        let (block, hop) = (piece.alias, piece.hop);
         if self.peers.links.is_stale(peer, block) {
             // Its Announce has just been raised, and must arrive first.
             self.cx
@@ -618,6 +643,12 @@ impl Swarm {
         let packet = self.peers.links.carry(&self.cx, peer, piece, intake);
         self.egress.on_paced(pace);
         self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
+        if let Some(id) = self.catalog.id_of(block) {
+            self.egress.draws.on_piece(id.root, peer, hop, packet.wire_bytes());
+            if purpose == Purpose::Repair && self.refuses(id.root, peer) {
+                self.transfers.on_stop(peer, id);
+            }
+        }
         if purpose == Purpose::Seed
             && self.egress.allowed_at(block) > now
             && let Some(id) = self.catalog.id_of(block)

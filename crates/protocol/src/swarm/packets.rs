@@ -99,6 +99,11 @@ impl Swarm {
     }
 
     pub(super) fn on_message(&mut self, peer: PeerId, message: Message) {
+        if let Message::Want { block, .. } | Message::NeedProof(block, _) = message
+            && self.refuses(block.root, peer)
+        {
+            return self.cx.count_drop(Dropped::Request);
+        }
         let cx = &mut self.cx;
         let peers = &self.peers;
         match &message {

@@ -94,6 +94,7 @@ impl Swarm {
                         self.custody.replace_stand_in(cx, record.header);
                     }
                 }
+                self.shut_twins(block.root);
                 self.keep_loan(block);
                 self.announce_to_followers(block);
                 self.wake();
@@ -135,6 +136,7 @@ impl Swarm {
                 self.peers.capacity.open_at(now, least_rate);
                 self.tick_at = now;
             }
+            Signal::Signed(block, peer) => self.egress.draws.on_signed(block.root, peer),
             Signal::Spread(block) => {
                 self.transfers.on_spread(block);
                 if let Some(recipe) = self.catalog.recipe_of(block.slot) {
@@ -144,6 +146,7 @@ impl Swarm {
             Signal::StandingIn(block, needed_bytes) => {
                 let Some(record) = self.catalog.get(block) else { return };
                 self.egress.stand_in(now, record, needed_bytes);
+                self.shut_twins(block.root);
             }
             Signal::Confirmed(blob, item_bytes) => {
                 self.transfers.on_spread(blob);

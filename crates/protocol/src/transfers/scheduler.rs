@@ -235,7 +235,12 @@ impl Transfers {
             let slot = transfer.id().slot;
             let must_wait = |peer| {
                 let is_reserved = |slot, tier| self.reservations.has(peer, slot, tier);
-                others.iter().any(|other| {
+                // A twin that its root's cap has shut would hold this one back for as long.
+                let is_shut = |other: &Transfer| {
+                    !is_open(other.alias(), priority)
+                        && env.catalog.with_root(other.id().root).nth(1).is_some()
+                };
+                others.iter().filter(|other| !is_shut(other)).any(|other| {
                     let is_before = order.standing(other) < Standing(tier, turn);
                     match (is_reserved(slot, tier), is_reserved(other.id().slot, other.tier())) {
                         (true, false) => false,

@@ -25,8 +25,8 @@ impl Transfers {
     /// The block under which a root is served: the one of which most is in memory.
     pub fn source<'a>(&self, root: Root, catalog: &'a Catalog) -> Option<&'a Record> {
         let in_memory = self.memory.iter().filter(|transfer| transfer.id().root == root);
-        let known =
-            in_memory.filter_map(|it| Some((it.held().count(), catalog.unexpired(it.id())?)));
+        let known = in_memory
+            .filter_map(|it| Some(((it.held().count(), it.is_own()), catalog.unexpired(it.id())?)));
         let most = known.max_by_key(|&(count, record)| (count, record.header.slot));
         most.map(|(_, record)| record).or_else(|| catalog.with_root(root).next())
     }

@@ -16,11 +16,11 @@ fn ahead(block: usize, unused_bytes: u64, error: Option<&str>) -> Event {
 
 #[test]
 fn p4_counts_into_the_block_only_the_unused_items_that_the_node_took() {
-    let bound = 360_000 + 256_000;
+    let bound = 360_000 + 217_600;
     for (sent, error, status) in [
         (bound, None, Status::Held),
         (bound + 1, None, Status::Broken),
-        (240_001 + 256_000, Some("out of turn"), Status::Broken),
+        (240_001 + 230_400, Some("out of turn"), Status::Broken),
     ] {
         let mut script = calm_with(|items| items.ahead = true);
         script.add(T0 - 1.0, 0, ahead(0, 50_000, error)).traffic(0, sent);

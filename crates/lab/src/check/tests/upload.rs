@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn p4_holds_to_the_byte() {
-    let bound = 240_000 + 256_000;
+    let bound = 240_000 + 230_400;
     assert_eq!(Script::calm().traffic(0, bound).broken(), NONE);
     assert_eq!(Script::calm().traffic(0, bound + 1).broken(), ["P4"]);
 }

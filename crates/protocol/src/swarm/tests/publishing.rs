@@ -135,3 +135,62 @@ fn receipts_are_sought_for_as_long_as_a_client_waits_and_no_longer() {
     node.run(ms(10_000));
     assert_eq!(node.watch(ms(1000)).told(is_request_for_receipts), []);
 }
+
+/// What a peer draws in so many seconds by asking for all of a block, on a new link each second.
+fn draw(node: &mut Scripted, peer: PeerId, block: &Sample, seconds: u32) -> f64 {
+    let layout = block.layout();
+    let (proofs, chunks) = (set(0..layout.groups()), set(0..layout.n()));
+    let mut pieces = 0;
+    for _ in 0..seconds {
+        node.disconnect(peer);
+        let seen = node.during(ms(1000), |node| {
+            node.connect(peer);
+            let (proofs, chunks) = (proofs.clone(), chunks.clone());
+            node.say(peer, Message::Want { block: block.id(), proofs, chunks });
+        });
+        pieces += seen.pieces(peer).len();
+    }
+    pieces as f64 / f64::from(layout.k())
+}
+
+#[test]
+fn signing_a_root_again_draws_nothing_beside_its_cap() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    let (block, twin) =
+        (Sample::new(MY_SLOT, 256), Sample::new(MY_SLOT, 256).signed_for(MY_SLOT + 1));
+    node.publish(&block);
+    node.announce(PROPOSER, &twin);
+    node.send_chunks(PROPOSER, &twin, &set(0..256), crate::wire::Hop::Seed);
+    draw(&mut node, PROPOSER, &twin, 5);
+    let bytes = &node.swarm().counters().sent_bytes;
+    let sent = bytes.total() - bytes.get(crate::Purpose::Train);
+    assert!(sent < block.layout().block_bytes() * 12 / 5 + 256_000, "{sent}");
+    assert!(draw(&mut node, PROPOSER, &twin, 4) >= 1.0, "it is served when the cap has ended");
+}
+
+#[test]
+fn an_asker_cannot_draw_a_block_without_end_unless_its_proposer_may_be_the_last_holder() {
+    let mut node = Scripted::ready(7, MY_SLOT);
+    let (block, leech) = (Sample::new(MY_SLOT, 256), PeerId(1));
+    node.publish(&block);
+    (2..6).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    draw(&mut node, leech, &block, 7);
+    assert!((0..6).any(|_| draw(&mut node, leech, &block, 1) == 0.0));
+    assert!(draw(&mut node, PeerId(6), &block, 2) >= 1.0, "one that has not had it is served");
+    (2..4).for_each(|peer| node.disconnect(PeerId(peer)));
+    assert!(draw(&mut node, leech, &block, 2) >= 1.0);
+}
+
+#[test]
+#[should_panic(expected = "times the block")]
+fn known_issue_t5_each_asker_draws_a_block_once_beyond_the_cap() {
+    let mut node = Scripted::ready(7, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 256);
+    node.publish(&block);
+    (3..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    for leech in [1, 2].repeat(6) {
+        draw(&mut node, PeerId(leech), &block, 1);
+    }
+    let (sent, bytes) = (node.status().blocks[0].sent_bytes, block.layout().block_bytes());
+    assert!(sent < bytes * 12 / 5 + 256_000, "{} times the block", sent / bytes);
+}

@@ -416,7 +416,7 @@ impl Fetcher {
         is_short
     }
 
-    /// The trusted holders, nearest first, and the others. The proposer of a live slot is among the
+    /// The trusted holders, nearest first, and the others. The proposer is always among the
     /// others, since its upload is capped.
     fn rank<'a>(&self, now: Time, lookup: &'a HolderLookup, env: &Env) -> (Claims<'a>, Claims<'a>) {
         let peers = env.peers;
@@ -498,9 +498,7 @@ fn view_for<'a>(monitor: &LaneMonitor, env: &Env<'a>) -> lanes::View<'a> {
 }
 
 fn peer_is_proposer(peer: PeerId, label: &Label, env: &Env) -> bool {
-    let members = &env.peers.members;
-    members.live_slots().contains(&label.id().slot)
-        && members.key_of(peer) == Some(label.proposer())
+    env.peers.members.key_of(peer) == Some(label.proposer())
 }
 
 #[cfg(test)]

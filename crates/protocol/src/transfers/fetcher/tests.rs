@@ -266,14 +266,15 @@ fn holders_that_have_failed_get_a_small_batch_each_and_only_for_what_no_other_ha
 }
 
 #[test]
-fn the_proposer_of_a_live_slot_is_asked_only_if_nobody_else_will_do() {
+fn the_proposer_is_asked_only_if_nobody_else_will_do() {
     let asked = |slot, holders: &[PeerId]| {
         let claims = pick!(holders, peer => (*peer, set(0..2 * K)));
         sizes(&Rig::new(slot, Goal::Block, &claims).tick())
     };
     assert_eq!(asked(SLOT, &[PROPOSER, A]), [(A, K)]);
     assert_eq!(asked(SLOT, &[PROPOSER]), [(PROPOSER, K)]);
-    assert_eq!(asked(OLD, &[PROPOSER, A]), [(PROPOSER, K / 2), (A, K / 2)]);
+    assert_eq!(asked(OLD, &[PROPOSER, A]), [(A, K)]);
+    assert_eq!(asked(OLD, &[PROPOSER]), [(PROPOSER, K)]);
 }
 
 #[test]

@@ -125,9 +125,11 @@ impl Budget {
     }
 
     /// The least rate at which to try the uplink. A slower proposer would hold up every receiver.
-    /// Liars can talk it down, so it is never less than would use the allowance within its window.
+    /// Liars can talk it down, so it is never less than would meet the deadline.
     pub fn least_rate(&self) -> f64 {
-        let slowest = self.allowance / WINDOW.as_secs_f64();
+        let in_time =
+            self.layout.block_bytes() as f64 / millis(self.tuning.longest_ms).as_secs_f64();
+        let slowest = in_time.max(self.allowance / WINDOW.as_secs_f64());
         let affordable = self.margin / millis(self.tuning.monitor_ms).as_secs_f64();
         let unknown = self.pace.max(self.layout.block_bytes() as f64 / USUAL_BLOCK_S);
         let receivers = self.slow_downlink.map_or(unknown, |slow| slow.min(self.pace));

@@ -87,6 +87,9 @@ tunable! {
     /// The uplink is tried at this share of the slowest receivers' pace, whatever its estimate. It is
     /// under 1, so that a proposer which is one of the slowest keeps a good estimate.
     least_pace = 0.8;
+    /// And always at the rate that sends the block's bare bytes in this long, which is a little under what
+    /// the deadline assumes of a link.
+    longest_ms = 1800.0, at least 1.0;
     /// Each group goes whole to one entry if there are this many for the square of the lanes.
     whole_groups = 64.0;
     /// In each lane, proofs go this share of the block's chunks ahead of their own. A proof has then

@@ -116,6 +116,8 @@ impl Rig {
 fn every_piece_goes_once_to_a_member_of_its_lane_with_each_proof_before_its_chunks() {
     for k in [32, 100, K] {
         let mut rig = Rig::with(k, tuning(), |_, _| {});
+        // The largest has too small a margin for all of it to be at risk at once.
+        rig.confirms = k == K;
         let picks = rig.send(usize::MAX);
         assert_eq!(sorted(chunks(&picks)), sorted(0..2 * k as u16));
         let mut proofs = IndexSet::default();

@@ -147,7 +147,7 @@ fn a_third_that_seem_best_in_every_way_get_under_half_of_a_short_block() {
 
 #[test]
 fn if_every_chunk_has_gone_and_none_has_spread_they_all_go_again() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::with(K / 2, Tuning::default(), |_, _| {});
     rig.send(usize::MAX);
     rig.tick();
     assert!(!rig.seeder.has_work());
