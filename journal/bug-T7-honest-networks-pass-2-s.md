@@ -15,4 +15,4 @@ On 8 seeds of 3 blocks (simulated), none of these was enough:
 | `overlay.contacts=3` | 1.94 | 2.26 | 2 |
 | `seeder.monitor_ms=400` | 1.94 | 2.26 | 1 |
 
-**Not tried.** Shared uplinks, blocks over 46 MB, and `brief-storm` on real processes, which needs a quiet machine.
+**Not tried.** A receiver that underrates its downlink fifteenfold (3.7 s), shared uplinks, blocks over 46 MB, and `brief-storm` on real processes, which needs a quiet machine.
