@@ -15,3 +15,6 @@ has torn no longer hides all later ones; and a log that cannot be read is no lon
 
 **What failed.** Waiting for Swell's custody before the vote mends the first case, but is not enough: a notarised block may be finalised after any number of failed views,
 and custody ends after so many views.
+
+**A second reader** changed one bit of a block in an archive. The ledger took it unchecked, and so differed from everybody else's. And one unreadable file ended the validator whenever a peer
+wanted that block. The archive now checks a block's root as it reads, which costs an encoding. A block that is damaged or unreadable is fetched from peers, and written again. The same test covers the damage.

@@ -34,7 +34,7 @@ impl Archive {
         spawn_blocking(move || {
             let _alone = writing.lock().unwrap();
             let (new, path) = (folder.join("new"), folder.join(root.to_string()));
-            if !path.try_exists()? {
+            if !fs::read(&path).is_ok_and(|held| held == block) {
                 let mut file = File::create(&new)?;
                 file.write_all(&block)?;
                 file.sync_all()?;
@@ -45,12 +45,23 @@ impl Archive {
         .await?
     }
 
+    /// Gives the block, if it is there and has its root. Peers have those that this disk has damaged.
     pub async fn get(&self, root: Root) -> io::Result<Option<Bytes>> {
         let path = self.folder.join(root.to_string());
-        match spawn_blocking(move || fs::read(path)).await? {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            read => Ok(Some(read?.into())),
-        }
+        let read = move || {
+            let block = Bytes::from(fs::read(path)?);
+            let encoded = swell_codec::encode(block.clone());
+            match encoded.is_ok_and(|it| it.commitment().root() == root) {
+                true => Ok(block),
+                false => Err(io::Error::other("it has another root")),
+            }
+        };
+        let block = spawn_blocking(read).await?.inspect_err(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::warn!(%root, %error, "a block in the archive is damaged or unreadable");
+            }
+        });
+        Ok(block.ok())
     }
 
     /// Gives Swell the blocks that peers look for, and that it does not have.

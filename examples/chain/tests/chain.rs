@@ -91,6 +91,12 @@ fn a_crash_of_everybody_loses_no_block_even_if_swell_has_none_of_them() {
     fs::remove_dir_all(out.join("0/blocks")).ok();
     let mut log = fs::File::options().append(true).open(out.join("1/log.jsonl")).unwrap();
     log.write_all(b"{\"type\":\"fina").unwrap();
+    // A third has lost its ledger, and a bit of its first block.
+    fs::remove_file(out.join("2/log.jsonl")).unwrap();
+    let first = out.join("2/blocks").join(before[0]["root"].as_str().unwrap());
+    let mut block = fs::read(&first).unwrap();
+    *block.last_mut().unwrap() ^= 1;
+    fs::write(first, block).unwrap();
 
     let start = |index: usize| {
         let numbers = [index.to_string(), std::process::id().to_string()];
