@@ -13,3 +13,5 @@ unchanged, on the first run with no stall, and a test fails if no run is without
 **Cost.** None to the node. That a calm network asks for no more is asserted in virtual time, by `each_path_beats_the_plain_block…`.
 
 **What failed.** Nothing else was tried.
+
+**A second reader** stopped the tests for 200 ms again and again, and no round of 13 failed.

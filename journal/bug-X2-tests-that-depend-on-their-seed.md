@@ -18,3 +18,5 @@ The third checks directly that its two validators asked for more of each block, 
 **Cost.** The first is now a long test.
 
 **What failed.** A bound on each of several runs fails more often than one on a single run. The first test's margin is still small: 1.40 MB against 1.44.
+
+**A second reader** found that the mean let one run of `the_download_is_spread_over_the_upstreams…` pass its bounds, although no draw had. The first run is again held to them by itself.

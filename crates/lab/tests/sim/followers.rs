@@ -49,9 +49,12 @@ fn the_download_is_spread_over_the_upstreams_and_little_comes_twice() {
         let upstreams =
             outcome.remains.range(VALIDATORS..).flat_map(|(_, it)| &it.status.upstreams);
         for (sum, upstream) in useful_bytes.iter_mut().zip(upstreams) {
+            assert!(run_number > 0 || upstream.useful_bytes > 150_000);
             *sum += upstream.useful_bytes;
         }
-        downloads += outcome.followers().download_mean.unwrap();
+        let download = outcome.followers().download_mean.unwrap();
+        assert!(run_number > 0 || download < 1.7, "{download}");
+        downloads += download;
     }
     assert!(useful_bytes.iter().all(|&sum| sum > RUNS * 150_000), "{useful_bytes:?}");
     assert!(downloads < RUNS as f64 * 1.7, "{downloads}");
