@@ -8,4 +8,7 @@
 
 **Test.** `streams::a_secret_that_is_given_as_a_config_or_a_roster_is_not_printed`, in `crates/swell/tests/cli`.
 
-**Cost.** An operator has to look the line up. The lab still quotes a scenario's line.
+**Cost.** An operator has to look the line up.
+
+**A second reader** gave the key to `swell sim` and `swell testnet`, which quoted it. They now quote no line of a file that is one word, or has 32 hexadecimal digits in a row.
+The same test covers them.

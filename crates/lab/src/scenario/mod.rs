@@ -110,7 +110,14 @@ impl Scenario {
 
     /// Parses and validates a scenario's text.
     pub fn parse(text: &str) -> Result<Self, Error> {
-        let scenario: Self = toml::from_str(text).map_err(Error::Syntax)?;
+        let scenario: Self = toml::from_str(text).map_err(|mut error: toml::de::Error| {
+            // The error quotes the line at fault, which may be a key or a token that was given by mistake.
+            let has_key = text.split(|c: char| !c.is_ascii_hexdigit()).any(|it| it.len() >= 32);
+            if has_key || text.split_whitespace().count() == 1 {
+                error.set_input(None);
+            }
+            Error::Syntax(error)
+        })?;
         scenario.validate()?;
         Ok(scenario)
     }

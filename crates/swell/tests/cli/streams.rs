@@ -24,7 +24,9 @@ fn a_secret_that_is_given_as_a_config_or_a_roster_is_not_printed() {
     fs::write(network.path("noted"), format!("# The key:\n{secret}")).unwrap();
     fs::write(network.path("named"), format!("key = {:?}", secret.trim())).unwrap();
     for file in ["net/validator-0/key", "noted", "named"] {
-        for command in ["run --config", "run @0 --roster", "doctor --json --config"] {
+        for command in
+            ["run --config", "run @0 --roster", "doctor --json --config", "sim", "testnet"]
+        {
             let output = network.output(&format!("{command} {file}"));
             let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
             assert!(!output.status.success() && !said.contains(&secret[..16]), "{said}");
