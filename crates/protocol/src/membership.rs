@@ -243,6 +243,12 @@ impl Membership {
         self.is_near(slot, if *blob == Content::Items { 1 } else { NEAR_ROUNDS })
     }
 
+    /// Whether a blob that was taken is still of use. A late epoch can give its slot to another key.
+    pub fn still_wants(&self, blob: &crate::BlobHeader) -> bool {
+        let slot = blob.id().slot;
+        self.has_use_for(slot, blob.content()) && self.proposer(slot) == Some(blob.proposer())
+    }
+
     /// Whether items may be sent ahead for `slot`: this one, the next round, or the first of a coming
     /// height. A cache has room for no more, so the proposers of other rounds could push these out.
     pub fn is_open_to_items(&self, slot: Slot) -> bool {

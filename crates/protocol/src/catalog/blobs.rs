@@ -104,10 +104,9 @@ impl Catalog {
         alias
     }
 
-    /// Forgets the blobs of slots that are no longer near, and returns the aliases that they had.
+    /// Forgets the blobs that are no longer wanted, and returns the aliases that they had.
     pub fn prune_blobs(&mut self, members: &Membership) -> IndexSet {
-        let old = (self.blobs)
-            .extract_if(.., |id, blob| !members.has_use_for(id.slot, blob.header.content()));
+        let old = (self.blobs).extract_if(.., |_, blob| !members.still_wants(&blob.header));
         let aliases = old.map(|(_, record)| record.alias);
         aliases.inspect(|alias| _ = self.ids.remove(alias)).map(u32::from).collect()
     }

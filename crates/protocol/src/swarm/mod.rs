@@ -330,6 +330,10 @@ impl Swarm {
         }
         self.overlays.add(&mut self.cx, epoch.clone(), &self.peers.for_overlay());
         self.catalog.reschedule(0, &self.peers.members);
+        self.transfers.prune(&mut self.cx, env!(self));
+        let aliases = self.catalog.prune_blobs(&self.peers.members);
+        self.announcements.prune(&aliases);
+        self.egress.prune(&aliases);
         self.dispersal.on_epoch(self.cx.now, epoch.first_slot(), &self.peers);
         for record in self.catalog.in_slots(epoch.first_slot()..=Slot::MAX) {
             self.recovery.review_custody(record.header.id());

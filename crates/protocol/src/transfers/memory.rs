@@ -270,7 +270,7 @@ impl Memory {
                 header.slot >= members.oldest_slot() || is_leased
             }
             Label::Blob(header) => {
-                members.has_use_for(header.id().slot, header.content())
+                members.still_wants(header)
                     && transfer.epoch().is_some_and(|epoch| members.has_epoch(epoch.first_slot()))
             }
         });

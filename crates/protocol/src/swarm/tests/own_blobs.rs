@@ -139,3 +139,20 @@ fn a_recipe_is_given_up_when_its_block_is_certified() {
     assert!(seen.outputs.iter().any(|it| matches!(it, Output::Event(crate::Event::Dispersed(_)))));
     assert_eq!(pieces_of(&node, &seen, &recipe), 0);
 }
+
+#[test]
+fn a_slot_that_a_late_epoch_gives_to_another_key_has_room_for_that_keys_blobs() {
+    let (mut node, slot) = (Scripted::ready(4, SLOT), SLOT + 1);
+    let announce = |node: &mut Scripted, from, tag: u16| {
+        let (signer, commitment) = (config(from), Sample::new(tag.into(), 1).header.commitment);
+        let blob = BlobHeader::sign(&signer.chain, &signer.key, slot, commitment, Content::Items);
+        let id = blob.id();
+        node.say(from, Message::AnnounceBlob(ALIAS + tag, blob.into()));
+        node.run(ms(45));
+        node.swarm().catalog.blob(id).is_some()
+    };
+    let last = crate::MAX_ITEM_BLOBS as u16;
+    assert!((1..=last).all(|tag| announce(&mut node, PROPOSER, tag)));
+    node.add_epoch(slot, 4, PEER);
+    assert!(announce(&mut node, PEER, last + 1));
+}
