@@ -23,3 +23,6 @@ fit beside it, up to three times the bytes that the peer has sent from there.
 
 **Cost.** A node cannot dial through something that answers with a longer Retry of its own. A peer whose address changes in the middle
 of a block may meet that loop, and must then dial again.
+
+**A second reader** changed a dialler's address in the middle of a block, and the second rule did cut that honest peer off. A drain now simply ends
+after three of QUIC's challenges, and the link lasts; see N-edge6. So that part of the cost is gone. Loss of 30% on a path of 300 ms cut nobody off.

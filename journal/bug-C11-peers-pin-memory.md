@@ -23,3 +23,6 @@ The padded block now takes 78 MB, as its control does. The sixty keys take the n
 
 The bounds are for each link, so that no key can take another's room. By arithmetic, 333 keys can still hold 175 MB in queues, and as much
 again in messages that they send out of order.
+
+**A second reader** ran a link at 22 Mbps both ways through 30% loss, a round trip of 300 ms and an outage of 3 s, and it was not closed
+(`a_busy_link_outlasts_…`).

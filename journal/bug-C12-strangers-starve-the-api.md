@@ -11,3 +11,8 @@ request. All strangers together get eight turns and then none for a millisecond.
 
 **Cost.** During such a flood, a monitor that keeps its connection waits its turn. Strangers that connect anew for each request are not rationed,
 since they look like the chain until it has been read. They are accepted one at a time, in turn with the chain's work.
+
+**A second reader** had two processes connect anew for each request, with short requests, long heads and pipelines. On a connection that the chain had kept, the publish took
+0.16 s at most. But they fill the kernel's queue of new connections, and a new one of the chain's then took up to 11 s, and twice over 30 s.
+That is **open**, with the test `known_issue_c12_…`. Nothing was tried: no connection can be told from another before it is read, rationing would only empty the queue
+more slowly, and clients can have more cores than its one thread. It needs a listener that strangers cannot reach, such as a Unix socket.

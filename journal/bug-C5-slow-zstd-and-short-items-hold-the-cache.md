@@ -21,3 +21,5 @@ The honest `publish` now takes 0.01 s after the slow batch, and 0.37 s with the 
 **Cost.** The format is narrower. What this release and the last one write fits it, and a packer stores a column plainly if it ever did not.
 A proposer whose batches overflow a receiver's smaller cache three times has no later, smaller ones taken there. In a block whose items
 overlap every few bytes, fewer are found.
+
+**A second reader** had this release and the last one send each other 16 blocks of mixed text, zeros and noise, of 20 kB to 8 MB, twice. No recipe was refused.

@@ -1,11 +1,16 @@
 # N-edge5: a flood from many hosts shuts out diallers whose address is not in the roster
 
-**Open.** With 2,000 first packets a second from as many addresses, a validator behind a NAT got no answer to its dial. Followers are in the same place.
+**How it showed.** With 2,000 first packets a second from as many addresses, a validator behind a NAT got no answer to its dial. Nor did a follower, or a validator whose own address was forged.
 
-**Cause.** Until a handshake is over, such a dialler looks like any stranger, and all strangers share 50 handshakes and 200 replies a second (`transport/gate.rs`).
-Without those limits a flood would take the network thread or the uplink instead.
+**Cause.** Until a handshake was over, such a dialler looked like any stranger, and all strangers share 50 handshakes and 200 replies a second (`transport/gate.rs`).
 
-**What might mend it.** Neither has been tried. A host from which a roster key has once connected could get budgets of its own, which would not help a first dial, or one after
-a restart. Those need a proof of the key in the first packet that is cheap to check, and that changes the wire.
+**Fix.** A dialler picks the first connection id, and QUIC gives it no meaning. It is now a *pass* (`transport/pass.rs`): the start of the dialler's key, a nonce, and a tag under a secret that
+the two keys have in common. Checking one costs a hash, and once for each key a multiplication. A validator or a named follower that shows one has budgets for its key.
+The last release takes a pass for a random id, so the wire version is the same.
 
-**Test.** `known_issue_n_edge5_…` in `transport/tests/hostile/unkeyed.rs`, which is expected to fail.
+**Tests.** `a_flood_from_many_hosts_does_not_shut_out_…` and `a_flood_that_forges_…` in `transport/tests/hostile/unkeyed.rs`, and `pass::tests`.
+
+**Cost.** Whoever reads a dial learns whose it is, and can repeat its pass to spend that key's budgets at that node, which leaves the dialler where it was before.
+A validator can draw twice as many retries, and each dial costs an X25519, for which the Ed25519 key is now used too. A dialler of the last release has no pass.
+
+**Open** for followers that their upstream does not name. Any host may be one, so nothing can tell them from the flood. Test: `known_issue_n_edge5_…`.

@@ -259,6 +259,17 @@ mod tests {
 
     use super::*;
 
+    /// That nothing accepts here stands for strangers that connect faster than one thread can answer.
+    #[test]
+    #[should_panic(expected = "the chain cannot connect")]
+    fn known_issue_c12_strangers_that_keep_connecting_fill_the_queue_of_new_connections() {
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), "the token of this test").unwrap();
+        let address = server.local_addr().unwrap();
+        let connect = || std::net::TcpStream::connect_timeout(&address, Duration::from_millis(500));
+        let _strangers = (0..4 * BACKLOG).map_while(|_| connect().ok()).count();
+        connect().expect("the chain cannot connect");
+    }
+
     #[test]
     fn a_burst_of_connections_waits_to_be_accepted() {
         let server = Server::bind_monitor(([127, 0, 0, 1], 0).into()).unwrap();

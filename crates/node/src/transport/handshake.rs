@@ -8,6 +8,7 @@
 //! would otherwise time out half-done handshakes and begin them again for ever.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use quinn_proto::{ConnectionError, ConnectionHandle, Incoming, TransportErrorCode};
@@ -49,7 +50,8 @@ impl Transport {
         self.next_dials = now.time + DIAL_BURST.1;
         for _ in 0..DIAL_BURST.0 {
             let Some(Dial { peer, key, address }) = self.dials.pop_front() else { return };
-            let config = self.settings.client(address);
+            let (mut config, pass) = (self.settings.client(address), self.passes.make(key));
+            config.initial_dst_cid_provider(Arc::new(move || pass));
             match self.endpoint.connect(self.clock.instant(now.time), config, address) {
                 Ok((handle, connection)) => {
                     self.by_peer.insert(peer, handle);
@@ -80,8 +82,9 @@ impl Transport {
     pub(super) fn accept(&mut self, now: Now, incoming: Incoming) {
         let remote = incoming.remote_address();
         let proven = incoming.remote_address_validated();
+        let holder = self.passes.holder(incoming.orig_dst_cid());
         let buffer = &mut self.wire.buffer;
-        match self.gate.admit(now.time, remote, proven, &self.wire.cap) {
+        match self.gate.admit(now.time, remote, holder, proven, &self.wire.cap) {
             Admission::Accept(priority) => {
                 let config = self.settings.server(remote);
                 match self.endpoint.accept(self.clock.instant(now.time), incoming, config, buffer) {

@@ -10,6 +10,7 @@
 //! | `version` | which wire version a connection uses |
 //! | `handshake` | when to dial, and which connections to keep |
 //! | `gate` | whose handshakes get our time |
+//! | `pass` | how a dial shows whose it is, wherever it comes from |
 //! | `allowance` | what one key may make us send and do |
 //! | `budget` | token buckets, and what may be sent while the upload is capped |
 //! | `session` | one connection's stages and timers |
@@ -24,6 +25,7 @@ mod endpoint;
 mod gate;
 mod handshake;
 mod inputs;
+mod pass;
 mod path;
 mod probe;
 mod quic;
@@ -53,6 +55,7 @@ use endpoint::Endpoint;
 use gate::Gate;
 use handshake::Dial;
 use inputs::Inputs;
+use pass::Passes;
 use path::LinkTrust;
 pub use probe::{Probed, probe};
 use quic::QuicClock;
@@ -91,6 +94,7 @@ pub struct Transport {
     clock: QuicClock,
     wire: Wire,
     gate: Gate,
+    passes: Passes,
     /// By [`ConnectionHandle`], which quinn keeps small.
     sessions: Vec<Option<Box<Session>>>,
     /// Each peer's connection, or our dial to it.
@@ -126,6 +130,7 @@ impl Transport {
             has_new_epochs: false,
             seats: Seats::default(),
             endpoint: settings.endpoint(),
+            passes: settings.passes(),
             settings,
             clock: QuicClock::new(Instant::now()),
             wire: Wire::new(socket),
@@ -148,6 +153,11 @@ impl Transport {
 
     /// Says whose keys are welcome, and which addresses come first in a flood.
     pub fn admit(&mut self, epochs: Vec<Arc<Epoch>>, addresses: HashSet<SocketAddr>) {
+        let validators = epochs.iter().flat_map(|epoch| epoch.roster().validators());
+        let validators = validators.map(|it| (it.key, it.address.is_some()));
+        let keys = || self.seats.listed().map(|key| (key, false)).chain(validators.clone());
+        self.passes.welcome(keys().map(|(key, _)| key));
+        self.gate.set_keys(keys());
         self.epochs = epochs;
         self.has_new_epochs = true;
         self.gate.set_listed(addresses);

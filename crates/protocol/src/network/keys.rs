@@ -34,6 +34,14 @@ impl SecretKey {
         PublicKey(self.0.verifying_key().to_bytes())
     }
 
+    /// A secret that only this key's holder and the other's can compute, by X25519 on the same keys.
+    /// Anybody can compute it if the other [has no secret](PublicKey::has_secret).
+    pub fn common_secret(&self, other: &PublicKey) -> [u8; 32] {
+        let point = VerifyingKey::from_bytes(&other.0)
+            .map(|other| other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()));
+        blake3::derive_key("swell 1 common secret", point.unwrap_or_default().as_bytes())
+    }
+
     pub(crate) fn sign(&self, statement: &[u8]) -> Signature {
         Signature(self.0.sign(statement).to_bytes())
     }

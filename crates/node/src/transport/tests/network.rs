@@ -34,6 +34,8 @@ pub struct Conditions {
     pub mtu: usize,
     /// The most datagrams in a burst.
     pub segments: usize,
+    /// An address, and the one under which a NAT shows it.
+    pub moved: Option<(SocketAddr, SocketAddr)>,
     random: ChaCha8Rng,
     /// When each is due, from where, to where.
     flying: VecDeque<(Instant, SocketAddr, SocketAddr, Vec<u8>)>,
@@ -118,6 +120,7 @@ impl Network {
             loss: 0.0,
             mtu: 1500,
             segments: 64,
+            moved: None,
             random: ChaCha8Rng::seed_from_u64(0),
             flying: VecDeque::new(),
         };
@@ -175,6 +178,15 @@ impl Network {
         let following = crate::followers::Following { other_followers: 1, ..Default::default() };
         self.transport(node).seats = following.seats();
         self.transport(node).admit(vec![epoch], Default::default());
+    }
+
+    /// From now on the node's roster has only its first validator, and it names this follower.
+    pub fn name_follower(&mut self, node: usize, follower: usize) {
+        self.shorten_roster(node, 1);
+        let followers = vec![key(follower).public()];
+        let transport = self.transport(node);
+        transport.seats = crate::followers::Following { followers, ..Default::default() }.seats();
+        transport.admit(transport.epochs.clone(), Default::default());
     }
 
     /// The most handshakes that the real protocol affords while its upload is capped.
@@ -324,7 +336,13 @@ impl Socket for Port {
             let fits = datagram.len() + usize::from(header_bytes(self.0)) <= conditions.mtu;
             if fits && !conditions.random.random_bool(conditions.loss) {
                 let due = now + conditions.delay;
-                conditions.flying.push_back((due, self.0, burst.route.remote, datagram.into()));
+                let (from, to) = match conditions.moved {
+                    Some((inner, outer)) if self.0 == inner => (outer, burst.route.remote),
+                    Some((inner, outer)) if burst.route.remote == outer => (self.0, inner),
+                    Some((inner, _)) if burst.route.remote == inner => continue,
+                    _ => (self.0, burst.route.remote),
+                };
+                conditions.flying.push_back((due, from, to, datagram.into()));
             }
         }
         Ok(())

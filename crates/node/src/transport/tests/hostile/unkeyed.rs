@@ -169,19 +169,49 @@ fn a_short_piece_does_not_keep_its_datagram_in_memory() {
     assert!(!bytes.try_reclaim(101));
 }
 
-#[test]
-#[should_panic(expected = "it is shut out")]
-fn known_issue_n_edge5_a_flood_from_many_hosts_shuts_out_a_validator_behind_a_nat() {
-    let mut network = Network::new(2);
-    network.unlist_addresses(0);
-    for round in 0..3000 {
-        for host in [1000 + 2 * round, 1001 + 2 * round] {
-            network.inject(address(host, false), 0, network.first_packet());
+/// What node 0 hears of node 1's dial, in a flood of 2,000 first packets a second from these addresses.
+fn dial_in_a_flood(mut network: Network, host: impl Fn(usize) -> usize) -> Vec<Heard> {
+    for round in 0..1500 {
+        for number in [2 * round, 2 * round + 1] {
+            network.inject(address(host(number), false), 0, network.first_packet());
         }
         if round == 500 {
             network.dial(1, 0);
         }
         network.run(ms(1));
     }
-    assert_eq!(network.take_heard(0), [Heard::Connected(1)], "it is shut out");
+    network.take_heard(0)
+}
+
+#[test]
+fn a_flood_from_many_hosts_does_not_shut_out_a_validator_behind_a_nat() {
+    for is_capped in [false, true] {
+        let mut network = Network::new(2);
+        network.unlist_addresses(0);
+        if is_capped {
+            network.cap_upload();
+        }
+        assert_eq!(dial_in_a_flood(network, |number| 1000 + number), [Heard::Connected(1)]);
+    }
+}
+
+#[test]
+fn a_flood_from_many_hosts_does_not_shut_out_a_follower_that_is_named() {
+    let mut network = Network::new(2);
+    network.name_follower(0, 1);
+    let seat = swell_protocol::FollowerId(0).connection().index();
+    assert_eq!(dial_in_a_flood(network, |number| 1000 + number), [Heard::Connected(seat)]);
+}
+
+#[test]
+fn a_flood_that_forges_a_validators_address_does_not_shut_it_out() {
+    assert_eq!(dial_in_a_flood(Network::new(2), |_| 1), [Heard::Connected(1)]);
+}
+
+#[test]
+#[should_panic(expected = "it is shut out")]
+fn known_issue_n_edge5_a_flood_from_many_hosts_shuts_out_a_follower_that_is_not_named() {
+    let mut network = Network::new(2);
+    network.shorten_roster(0, 1);
+    assert!(!dial_in_a_flood(network, |number| 1000 + number).is_empty(), "it is shut out");
 }
