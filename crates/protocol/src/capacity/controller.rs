@@ -436,6 +436,8 @@ impl Controller {
         let old = self.rate;
         let floor = self.probe.as_ref().map_or(0.0, |probe| probe.floor);
         let is_routine = floor > 0.0 && self.probe.as_ref().is_some_and(|it| it.dispute.is_none());
+        let disputed =
+            self.probe.as_ref().and_then(|probe| probe.dispute).map(|(_, proven)| proven);
         let confirm_gain = self.tuning.confirm_gain;
         let confirm = |rate: f64| Confirm { train: confirm_gain * rate };
         let (state, rate) = match (self.state, event) {
@@ -459,6 +461,12 @@ impl Controller {
             (Startup { .. }, TrainFilled { rate, .. }) if agree(rate, old) => (STEADY, rate),
             (Steady { .. }, TrainFilled { rate, .. }) if is_routine && rate < GROWTH * old => {
                 (STEADY, rate.min(old))
+            }
+            // Two probes agree already, and a third train would pass the budget for padding.
+            (Steady { .. }, TrainFilled { rate, is_policer: false })
+                if disputed.is_some_and(|proven| agree(rate, proven)) =>
+            {
+                (STEADY, rate.min(disputed.unwrap_or(rate)))
             }
             (_, TrainFilled { rate, .. }) => (confirm(rate), rate),
             (_, TrainPassed(rate)) if rate > AGREEMENT * old => (Startup { best: rate }, rate),

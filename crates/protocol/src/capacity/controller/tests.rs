@@ -35,6 +35,19 @@ fn lucky_reference_paths_do_not_overturn_a_measured_rate() {
 }
 
 #[test]
+fn a_check_that_finds_the_proven_rate_again_takes_one_train() {
+    for (share, takes_more) in [(1.01, false), (0.85, true), (1.2, true)] {
+        let mut controller = controller(Direction::Up, STEADY);
+        controller.end_probe();
+        controller.step(Overloaded(0.75 * RATE));
+        controller.begin_probe();
+        controller.step(filled(share));
+        assert_eq!(controller.state != STEADY, takes_more, "{share}");
+        assert_near(controller.rate(), if takes_more { share * RATE } else { RATE });
+    }
+}
+
+#[test]
 fn each_event_leads_to_the_state_and_the_rate_of_the_specification() {
     let startup = |share| Startup { best: share * RATE };
     let confirm = |share| Confirm { train: Tuning::default().confirm_gain * (share * RATE) };
