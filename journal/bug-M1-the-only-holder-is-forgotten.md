@@ -8,7 +8,10 @@ and was asked again only after 6 s for each wave so far.
 **Fix.** A claim that has no room and has the first k chunks is kept as one bit, so no number of claims can push out a whole holder. Of the others, the only claim to a chunk goes last.
 Dropped claims are also asked for again when a claimant's link ends (`holders.rs`).
 
-**Tests.** `a_whole_holder_is_never_forgotten_…`, and `scenarios/faults/one-slow-signer.toml`.
+That left 13 s with the proposer, of which its restart takes 6. It had sent 4,600 chunks, of which 1,207 were different. So a holder now sends first the chunks that nobody has had, and the askers trade the rest
+(`transfers/feeds/order.rs`). With the slow signer, that took one seed from 10.1 to 8.2 s.
+
+**Tests.** `a_whole_holder_is_never_forgotten_…` and `a_holder_that_many_ask_…`; `one-slow-signer` and `only-holder-returns` in `scenarios/faults`.
 
 **Cost.** A bit for each link and lookup. Such a holder is asked for no parity.
 

@@ -134,6 +134,9 @@ pub(super) struct Feeds {
     is_live: bool,
     /// Of the chunks that are asked for, these go first.
     preferred: IndexSet,
+    /// The chunks that have been sent by name, and how many pieces an old block has been asked to send.
+    sent: IndexSet,
+    picks: u32,
 }
 
 impl Feeds {
@@ -154,6 +157,8 @@ impl Feeds {
             expected: u32::MAX,
             is_live: false,
             preferred: IndexSet::EMPTY,
+            sent: IndexSet::EMPTY,
+            picks: 0,
         }
     }
 
@@ -429,6 +434,9 @@ impl Feeds {
         links: &Links,
         must_wait: impl Fn(PeerId) -> bool,
     ) -> Option<Pick> {
+        if !self.is_live {
+            self.favour_unsent(now, held, links);
+        }
         loop {
             let (level, peer) = *self.ready[rank as usize].front()?;
             let link = links.get(peer).expect("a feed has a link");
@@ -472,6 +480,9 @@ impl Feeds {
             }
         }
         if let Some(id) = feed.take_wanted(held, &self.preferred) {
+            if let PieceId::Chunk(index) = id {
+                self.sent.insert(index.into());
+            }
             return pick(id, Hop::Relay, Purpose::Repair);
         }
         let is_at_limit =

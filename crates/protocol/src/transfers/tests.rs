@@ -458,3 +458,15 @@ fn peers_that_ask_for_many_blocks_do_not_push_a_modest_ones_out_of_memory() {
     }
     assert!(rig.transfers.memory.len() < 200 && rig.get(header(OLD)).is_some());
 }
+
+#[test]
+fn a_holder_that_many_ask_sends_each_chunk_once_before_it_sends_many_twice() {
+    let mut rig = Rig::new();
+    let block = Sample::new(OLD, 128);
+    rig.fetch(block.header, Goal::Block);
+    rig.verdict(&block);
+    (2..10).for_each(|peer| _ = rig.want(PeerId(peer), block.header, set(0..8)));
+    (10..14).for_each(|peer| _ = rig.want(PeerId(peer), block.header, set(0..64)));
+    let sent = [(); 88].map(|()| rig.next().unwrap().piece.id);
+    assert!((0..64).all(|index| sent.contains(&Chunk(index))));
+}

@@ -7,12 +7,18 @@
 //! nothing. The higher levels, and old blocks, get only what the uplink has to spare.
 
 use super::{Feed, Feeds, Log, Tuning};
-use crate::PeerId;
+use crate::links::Links;
 use crate::transfers::scheduler::Rank;
+use crate::transfers::verified::Verified;
 use crate::wire::Hop;
+use crate::{PeerId, Time};
 
 /// A portion has so many pieces more, for the losses of a log that is still short.
 pub(super) const FREE_PIECES: u32 = 16;
+/// The asker whose turn it is has one in so many of an old block's pieces, even if they have gone to others.
+pub(super) const TURN_PART: u32 = 4;
+/// So many askers are looked through for one that wants another chunk.
+const MAX_LOOKS: usize = 64;
 
 impl Feeds {
     /// Opens a standing feed of the lane, unless the peer has a feed, has said stop, or would be a spare
@@ -86,6 +92,25 @@ impl Feeds {
         let position = self.ready_spares().position(|other| other == peer);
         let position = position.filter(|_| !self.is_live);
         position.inspect(|&at| self.ready[Rank::Spare as usize].rotate_left(at)).is_some()
+    }
+
+    /// Lets the chunks of an old block that nobody has been sent go first, since askers can have the others
+    /// from each other. So a lone holder that all ask sends little twice. Whoever's turn it is keeps a part.
+    pub(super) fn favour_unsent(&mut self, now: Time, held: &Verified, links: &Links) {
+        self.picks = self.picks.wrapping_add(1);
+        self.preferred = held.chunks().difference(&self.sent);
+        if self.picks.is_multiple_of(TURN_PART) || self.preferred.is_empty() {
+            return;
+        }
+        let wants_unsent = |peer: PeerId| {
+            self.feeds[&peer].wanted_chunks.first_common(&self.preferred).is_some()
+                && links.get(peer).and_then(|link| link.ready_at()).is_some_and(|at| at <= now)
+        };
+        let position = self.ready_spares().take(MAX_LOOKS).position(wants_unsent);
+        let queue = &mut self.ready[Rank::Spare as usize];
+        if let Some(feed) = position.and_then(|at| queue.remove(at)) {
+            queue.push_front(feed);
+        }
     }
 
     /// Puts a feed behind the others of its level.
