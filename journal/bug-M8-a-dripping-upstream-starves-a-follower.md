@@ -6,6 +6,8 @@
 
 **Fix.** While a client waits, all upstreams are asked every 2 s, however the block gains (`follower/mod.rs`). The block came in 2.5 s on real processes. An upstream looks for any block that it lacks, live or not.
 
-**Tests.** `an_upstream_that_drips_a_block_…`, and `scenarios/followers/second-tier-asks-for-a-rival.toml`.
+Followers also came after every old block, and had the disk only when it was idle, so one validator that kept asking could starve them. They now have one piece in four beside it, and a read in 100 ms.
 
-**Cost.** Three small messages for each upstream and 2 s of a slow block.
+**Tests.** `an_upstream_that_drips_a_block_…`, `validators_that_keep_the_disk_and_the_uplink_busy_…`, and `scenarios/followers/second-tier-asks-for-a-rival.toml`.
+
+**Cost.** Three small messages for each upstream and 2 s of a slow block. Followers can take a quarter from validators' old blocks.

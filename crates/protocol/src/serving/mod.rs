@@ -36,6 +36,10 @@ const REQUEST_BURST: Duration = Duration::from_secs(2);
 const RUN: usize = 8;
 /// One read for a follower has this many bytes. There is one in a tick at most, for all of them.
 const READ_BYTES: usize = 512 << 10;
+/// Validators can ask for old blocks without end. So followers let only so many pieces of those go first,
+/// and wait for an idle disk for only this long after their last read.
+const MAX_PASSED: u32 = 3;
+const DISK_PATIENCE: Duration = Duration::from_millis(100);
 /// The pause after a read that failed.
 const PAUSE: Duration = Duration::from_secs(1);
 /// A search for a block that this node has missed lasts this long, and that root's next begins no
@@ -154,6 +158,8 @@ pub(crate) struct Serving {
     seats: Vec<Seat>,
     /// How many pieces the first has had in this turn.
     run: usize,
+    /// How many pieces that validators have asked for have gone since followers were last due.
+    passed: u32,
     may_read_at: Time,
     /// The searches that began lately. Each seat has few, since it must wait for its next.
     searches: Vec<(Root, Time)>,
@@ -326,6 +332,21 @@ impl Serving {
             link.due().max(allowed_at(seat.id)).min(piece_at.max(room_at))
         };
         self.seats.iter().map(due).min().unwrap_or(Time::NEVER)
+    }
+
+    /// A piece that a validator has asked for has gone at the scavenger's pace.
+    pub fn on_passed(&mut self) {
+        self.passed = self.passed.saturating_add(1);
+    }
+
+    /// Whether followers go first this once.
+    pub fn take_turn(&mut self) -> bool {
+        self.passed >= MAX_PASSED && std::mem::take(&mut self.passed) > 0
+    }
+
+    /// Whether followers have waited long enough for the disk to be idle.
+    pub fn is_read_due(&self, now: Time) -> bool {
+        self.seats.iter().all(|seat| now - seat.read_at >= DISK_PATIENCE)
     }
 
     pub fn waits_for_disk(&self) -> bool {

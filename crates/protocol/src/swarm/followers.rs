@@ -162,10 +162,12 @@ impl Swarm {
         self.serving.deadline(self.egress.room_at(Pace::Scavenger), allowed_at)
     }
 
-    /// Starts a read for a follower, if the disk has nothing else to do.
+    /// Starts a read for a follower, if the disk has nothing else to do or they have waited for long enough.
     pub(super) fn read_for_follower(&mut self) {
+        let now = self.cx.now;
         if self.serving.waits_for_disk()
-            && self.custody.is_idle()
+            && (self.custody.is_idle()
+                || (self.serving.is_read_due(now) && !self.custody.is_busy(now)))
             && let Some((block, chunks)) =
                 self.serving.next_read(self.cx.now, |root| self.custody.held_of(root))
         {

@@ -22,7 +22,7 @@ use crate::catalog::{
 use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::dispersal::Dispersal;
-use crate::egress::{Egress, WINDOW};
+use crate::egress::{Egress, Pace, WINDOW};
 use crate::explain::Step;
 use crate::holders::Holders;
 use crate::links::Links;
@@ -489,8 +489,12 @@ impl Swarm {
     ) -> Option<(PeerId, Packet)> {
         self.cx.now = now;
         self.run_timers();
-        let next = self.next_control().or_else(|| self.next_piece());
-        next.or_else(|| self.next_padding()).or_else(|| self.next_for_follower(arriving))
+        let next = self.next_control().or_else(|| {
+            let is_due = self.egress.has_room(now, Pace::Scavenger) && self.serving.take_turn();
+            is_due.then(|| self.next_for_follower(&arriving)).flatten()
+        });
+        let next = next.or_else(|| self.next_piece()).or_else(|| self.next_padding());
+        next.or_else(|| self.next_for_follower(arriving))
     }
 
     /// Makes sure that the timers run, since something has started to move.
@@ -646,6 +650,9 @@ impl Swarm {
         let intake = || self.peers.capacity.intake(now, peer);
         let packet = self.peers.links.carry(&self.cx, peer, piece, intake);
         self.egress.on_paced(pace);
+        if pace == Pace::Scavenger && matches!(purpose, Purpose::Repair | Purpose::Proof) {
+            self.serving.on_passed();
+        }
         self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
         if let Some(id) = self.catalog.id_of(block) {
             self.egress.draws.on_piece(id.root, peer, hop, packet.wire_bytes());

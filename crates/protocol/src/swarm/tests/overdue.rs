@@ -148,3 +148,30 @@ fn old_blocks_that_wait_for_a_clear_uplink_have_its_estimate_checked() {
     node.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..4096)))));
     assert_eq!(node.watch(LIMIT).chunks(HOLDER).len() / 4000, 1);
 }
+
+#[test]
+fn validators_that_keep_the_disk_and_the_uplink_busy_do_not_starve_a_follower() {
+    let mut node = Scripted::ready(4, SLOT);
+    let follower = crate::FollowerId(0).connection();
+    let [large, unread, small] =
+        [(0, 4096), (1, 32), (2, 64)].map(|(age, k)| Sample::new(OLD_SLOT - age, k));
+    node.connect(follower);
+    for block in [&large, &unread, &small] {
+        let chunks = set(0..block.layout().n());
+        node.handle(Input::Restored { header: Box::new(block.header), chunks });
+    }
+    for block in [&large, &unread] {
+        let chunks = set(0..block.layout().k());
+        node.say(HOLDER, Message::Want { block: block.id(), proofs: set(0..0), chunks });
+    }
+    node.run(ms(50));
+    node.handle(Input::Loaded(large.id(), Ok(large.pieces(&set(0..4096)))));
+    let stripe = crate::wire::Stripe { index: 0, count: 1 };
+    let seen = node.during(ms(300), |node| node.say(follower, Message::Follow(small.id(), stripe)));
+    let read = pick!(seen.outputs, Output::Load(id, chunks) if *id == small.id() => chunks.clone());
+    assert_eq!(read.len(), 1);
+    let loaded = Input::Loaded(small.id(), Ok(small.pieces(&read[0])));
+    let seen = node.during(ms(500), |node| node.handle(loaded));
+    assert_eq!(seen.chunks(follower).len(), 64);
+    assert!(seen.chunks(HOLDER).len() > 3 * 64);
+}
