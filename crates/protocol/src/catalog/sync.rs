@@ -93,6 +93,8 @@ pub(crate) struct Sync {
     informed: usize,
     answered_at: Time,
     is_synced: bool,
+    /// Whether so many have answered that one of them would know of a block that it has just published.
+    has_enough_answers: bool,
     asked_at: Time,
     ask_at: Time,
     /// How many questions there have been since it was synced.
@@ -123,6 +125,7 @@ impl Sync {
             informed: 0,
             answered_at: now,
             is_synced: false,
+            has_enough_answers: false,
             asked_at: now,
             ask_at: now,
             questions: 0,
@@ -179,8 +182,9 @@ impl Sync {
         peers: &Peers,
     ) -> bool {
         // Signing twice is worse than passing the cap, so only signing waits for a peer that remembers.
-        let is_chain_new = self.informed == 0 && self.answered.len() >= INFORMED_ANSWERS;
-        let is_settled = (self.is_synced || is_chain_new) && now - self.started_at >= HEADER_TIME;
+        let is_chain_new = self.informed == 0 && self.witnesses.words.len() >= INFORMED_ANSWERS;
+        let is_settled =
+            (self.has_enough_answers || is_chain_new) && now - self.started_at >= HEADER_TIME;
         !is_settled && (!config.slots_follow_clock || peers.members.could_have_published(span))
     }
 
@@ -398,8 +402,12 @@ impl Sync {
         let members = &peers.members;
         let others = count_others(members.current_epoch(), members);
         let since = if self.informed == 0 { self.answered_at } else { self.started_at };
-        self.is_synced |= self.informed >= INFORMED_ANSWERS
-            || self.answered.len() >= others.min(ANY_ANSWERS)
+        // A validator of an earlier or later set may have seen a header too.
+        let most = members.epochs().iter().map(|epoch| count_others(epoch, members)).max();
+        self.has_enough_answers |= (self.informed >= INFORMED_ANSWERS && !self.is_synced)
+            || self.witnesses.words.len() >= most.unwrap_or(0).min(ANY_ANSWERS);
+        self.is_synced |= self.has_enough_answers
+            || self.answered.len() >= others
             || (now - since > PATIENCE && !self.answered.is_empty());
         if self.is_synced {
             self.answered.clear();

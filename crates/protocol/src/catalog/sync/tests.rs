@@ -159,6 +159,18 @@ fn a_node_may_have_published_until_a_header_has_had_time_to_come_back() {
 }
 
 #[test]
+fn waiting_does_not_show_that_a_node_has_not_published() {
+    let mut rig = Rig::new(4);
+    rig.world.config.slots_follow_clock = false;
+    let peer = rig.ask()[0];
+    rig.hear(peer, SLOT, false);
+    rig.world.wait(PATIENCE + NANO);
+    rig.tend();
+    let World { config, peers, cx, .. } = &rig.world;
+    assert!(rig.sync.is_synced && rig.sync.may_have_published(cx.now, ms(6000), config, peers));
+}
+
+#[test]
 fn a_node_has_not_published_if_its_first_few_peers_know_of_no_block_at_all() {
     let mut rig = Rig::new(40);
     rig.world.config.slots_follow_clock = false;
