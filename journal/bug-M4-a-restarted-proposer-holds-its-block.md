@@ -5,6 +5,7 @@
 **Cause.** It sends nothing of a recent block for 6.2 s from its own start, and the fetch from one holder then took 7 s.
 
 **Fix, in part.** The backstop for wanted blocks has shortened the fetch. `faults/proposer-returns-as-the-only-holder` holds on 18 of 20 seeds, and one of the other two is among the known issues.
+Among 1,000 validators with 16 MB, one run that had broken the promise now keeps it.
 
 **Why the wait stays.** Bounding it by the slot's time would break promise 4: a block may be published a slot late, or again at any time, so its slot does not say when its cap began.
 A sound bound needs that time on disk before the first piece leaves, and a clock that counts the time for which the process was down and cannot leap. That was not built.

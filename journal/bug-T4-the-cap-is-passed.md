@@ -5,11 +5,12 @@
 | One key signed the root again, and drew 10 times the block in 6 s | The allowance belonged to a slot's record | While a root is capped, its other slots send nothing, to validators or followers | `signing_a_root_again_draws_nothing_beside_its_cap` |
 | A restarted proposer's probes sent 3.6 MB against 354 kB | Neither its disk nor its peer had the header | The signing guard's last slot puts the cap in force (`Config::last_signed`) | `faults/power-lost-before-the-header-is-saved` |
 | The same with a clock 26 s ahead: three times the cap | The clock said that the block was old | No probe leaves for 6.2 s, unless later blocks show that it is | `faults/restart-with-a-clock-ahead` |
+| The same with a disk that was rolled back: 1.5 MB for a block of 2 kB | Guard, custody and peers all lacked the block | No probe leaves for 6.2 s if the schedule gives the node a recent turn, unless its disk is new and it knows of no block | `faults/rolled-back-just-after-publishing` |
 | 4.93 MB against 4.92, in 12 of 20 seeds | The cap fell by 256 kB at 2 MB, and the node knew only a lower bound on the length | The extra fades evenly, so the cap never falls | `items/unused-items-pass-2-mb` |
 
-Each of the three scenarios now holds on 20 seeds.
+All the scenarios but the rolled-back disk were run on 20 seeds, and hold.
 
-**Cost.** If an honest proposer repeats a root within 6.2 s, the first proposer relays none of the second block. A node that restarts with no block later than its own last
+**Cost.** If an honest proposer repeats a root within 6.2 s, the first proposer relays none of the second block. A node that restarts around its turn, or with no block later than its own last,
 measures its link 6.2 s later.
 
 **What is left.** With a wrong clock, only probes are held. Pieces and handshakes go by the clock, since holding them too would delay by 6.2 s every block whose only holder comes back to a halted chain.

@@ -370,6 +370,7 @@ impl Builder {
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
             .map_err(|cause| StartError::Store { path: self.data_dir, cause })?;
         config.remembered = store.remembered();
+        config.has_run = store.was_used();
         config.last_signed = store.guard().last_slot();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);

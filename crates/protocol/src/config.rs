@@ -46,6 +46,8 @@ pub struct Config {
     pub remembered: Option<LinkRates>,
     /// The last slot that an earlier process may have signed for, by the signing guard.
     pub last_signed: Option<Slot>,
+    /// Whether an earlier process has run on this disk.
+    pub has_run: bool,
     /// Seeds every random choice. Peers should not be able to guess it.
     pub seed: [u8; 32],
     /// The values that were chosen by experiment.
@@ -71,6 +73,7 @@ impl Config {
             max_memory_bytes: None,
             remembered: None,
             last_signed: None,
+            has_run: false,
             seed,
             tuning: Tuning::default(),
         }

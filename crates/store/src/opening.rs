@@ -16,6 +16,11 @@ pub(crate) struct Opening {
 }
 
 impl Store {
+    /// Whether a node had run in this directory before it was opened, or may have.
+    pub fn was_used(&self) -> bool {
+        locked(&self.opening).is_used != Some(false)
+    }
+
     /// Does what is left to do, and notes in the store's health why that was not all.
     pub(crate) fn go_on_opening(&self) -> Result<(), OpenError> {
         let mut opening = locked(&self.opening);

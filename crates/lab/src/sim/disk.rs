@@ -129,6 +129,10 @@ impl Disk {
         }
     }
 
+    pub fn was_used(&self) -> bool {
+        matches!(self, Self::Real(real) if real.store().was_used())
+    }
+
     pub fn last_signed(&self) -> Option<Slot> {
         let Self::Real(real) = self else { return None };
         real.store().guard().last_slot()

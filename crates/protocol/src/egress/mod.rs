@@ -291,9 +291,14 @@ impl Egress {
         );
     }
 
-    /// Says whether only the clock shows that this node's last block is old. It may have leapt, so trains,
-    /// which could pass a small block's cap many times over, wait until that must have ended.
-    pub fn set_doubts_clock(&mut self, doubts: bool) {
+    /// Whether the cap of an earlier process may still be in force.
+    pub fn has_just_started(&self, now: Time) -> bool {
+        now < self.started_at + WINDOW
+    }
+
+    /// Says whether only a clock or a disk, which may be wrong, shows that this node has no recent block.
+    /// Trains could pass a small block's cap many times over, so they then wait until that must have ended.
+    pub fn hold_trains(&mut self, doubts: bool) {
         self.quiet_until = if doubts { self.started_at + WINDOW } else { Time::ZERO };
     }
 

@@ -469,13 +469,20 @@ impl Swarm {
     /// The signing guard knows of a block that no disk or peer may have kept. Only later blocks show
     /// that it is old whatever the clock says.
     fn review_restart(&mut self) {
+        if !self.egress.has_just_started(self.cx.now) {
+            return self.egress.set_may_have_published(self.cx.now, false);
+        }
         let (now, members, signed) = (self.cx.now, &self.peers.members, self.config.last_signed);
         let may_have = signed.is_some_and(|slot| slot >= members.first_slot_within(WINDOW))
             || self.sync.may_have_published(now, WINDOW, &self.config, &self.peers);
         self.egress.set_may_have_published(now, may_have);
         let newest = self.catalog.iter().rfind(|record| !record.is_stand_in);
         let old = newest.map_or(0, |record| members.first_slot_before(record.header.slot, WINDOW));
-        self.egress.set_doubts_clock(self.config.slots_follow_clock && signed >= Some(old));
+        let doubts_clock = self.config.slots_follow_clock && signed >= Some(old);
+        // A disk that was rolled back or lost has forgotten a block that no peer may have seen.
+        let is_new = !self.config.has_run && newest.is_none();
+        let doubts_disk = !is_new && members.could_have_published(WINDOW);
+        self.egress.hold_trains(doubts_clock || doubts_disk);
     }
 }
 
