@@ -20,3 +20,9 @@ The same mistake dropped validator sets, truncated one that was given again, and
 stays, as a fault, until the operator deletes it. A wrong key whose start met an unread identity runs on, writing nothing, instead of exiting.
 
 **Not chosen.** Deleting an unread segment after a retention: nothing says what is in it, and damage bounds what stays.
+
+**A second reader** lost or deleted the identity, and a wrong key then took the directory over. Now a guard that is whole and has another seal stops the start
+(`another_keys_directory_is_left_alone_though_its_identity_is_lost`). If the guard is lost as well, nothing says whose the directory is.
+The wait for unread files counted heights as fast as a chain replayed them, so with a retention of over 20 minutes it could end before a lease. It now counts them as a lease does.
+Segments that had been deleted by hand were closed under the index's lock, which the network thread takes; they are now closed outside it.
+Each of the two lines that spare a block that is found late was taken out in turn, and `a_segment_that_cannot_be_opened_…` failed for each.

@@ -12,3 +12,7 @@ or its slots have expired. Later ones come into use when it is given again, or w
 **Tests.** The tests of sets in `crates/node/tests/nodes/unread.rs`, and `crates/lab/tests/storage/failures.rs`.
 
 **Cost.** The first call after a start syncs each kept set once more. A set gets 507 while an earlier one cannot be saved.
+
+**A second reader** found that a node with a damaged set went on signing in that set's slots, by the turns and stakes of the set before, and forgot the gap once the chain gave a later one.
+It now signs nothing there, and an empty description keeps the gap across restarts (`a_node_does_not_sign_in_the_slots_of_a_set_that_is_damaged_or_was_skipped`).
+That costs its turns until the set is given again or the next one begins. Once a later set has been given, only a restart with the lost one in the roster fills the gap.

@@ -9,3 +9,5 @@ A starting node syncs its key, token and roster, and the name of its data direct
 `scripts/power-cuts/run --cuts 0` lost all 7 files of `swell init` before, and loses none now.
 
 **Cost.** Two syncs for each file. Changing a roster needs a folder that can be written, and breaks hard links to it.
+
+**A second reader** put `--cuts 0` into CI, where it takes about a second. The control `no-sync` did not reach `swell init`; now it does, and loses all 7 files.

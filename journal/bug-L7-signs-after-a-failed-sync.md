@@ -13,3 +13,5 @@ A later sync succeeds with nothing to do, since Linux marks the pages of a faile
 **Cost.** While syncs fail, `/custody` leaves out the last batch of each segment, though it is served. The fix relies on `posix_fadvise`, which Linux heeds for clean pages that nobody has mapped.
 
 **Not chosen.** Writing the batch again in place, which would put acknowledged chunks at risk at every start.
+
+**A second reader** found the same mistake in [the guard](bug-W2-an-unread-guard-is-overwritten.md). A `File` that wraps another must pass on `forget_cache`, or it loses this fix.

@@ -14,3 +14,14 @@ A cut that tears both pages of a pair costs the next turn, since it looks like t
 
 **What failed.** Checking the other pair for rot within each reservation. Publishing then waited for a disk whose reads hang, which
 `reads_that_hang_leave_threads_for_publishing` caught. The check now follows the signature, on the reader's thread.
+
+**A second reader** tore the pages of each write, with a chain that then replays from far back, and got a second root in four ways. Each is mended, and has a test that failed.
+
+- A reservation whose sync had failed was still in the page cache at the next start, and passed for the newer pair. So the only pair with the last signed slot was
+  overwritten. A start now syncs the file and drops its cache before it reads, and the guard is unread until that works.
+- When reads failed, the check for rot took the newer pair for lost, and overwrote it first. The older pair now always goes first.
+- After an earlier build had signed, and its two pages were lost, the two stale pages were believed. Losing pages 0 and 1 now counts as losing a pair.
+- A root on record was ignored if its reservation was lost. Its slot is now refused.
+
+Also, only one of the two pages that an earlier build reads had the last slot, so going back to that build halved its protection. Recording a root now writes the other, with no sync.
+That costs one more write of a page for each block. A power cut before the kernel has written it, followed at once by that build, still leaves it with one copy.

@@ -55,8 +55,8 @@ def clean_up():
             traceback.print_exc()
 
 
-def sh(*words):
-    done = subprocess.run([str(word) for word in words], capture_output=True, text=True)
+def sh(*words, env=None):
+    done = subprocess.run([str(word) for word in words], capture_output=True, text=True, env={**os.environ, **(env or {})})
     if done.returncode:
         raise RuntimeError(f"{words}: {done.stdout}{done.stderr}")
     return done.stdout.strip()

@@ -423,6 +423,8 @@ impl Builder {
         let items = Items::new(&config, stock, workers.coding_pool(), mailer.clone())?;
 
         let now = clock.now();
+        let outliving =
+            crate::driver::Outliving::new(now.time, config.slot_duration, calendar.retained());
         let first = epochs[0].clone();
         let mut engine = if upstreams.is_empty() {
             check_place(&config, epochs);
@@ -440,8 +442,7 @@ impl Builder {
             transport,
             addresses,
             kept,
-            heights_begun: 0,
-            started_at: now.time,
+            outliving,
             workers,
             items,
             clients,

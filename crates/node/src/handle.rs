@@ -363,7 +363,7 @@ impl Node {
         let give_up = async {
             let was_sought = self.renew_lease(root, deadline).await || was_sought;
             let look = move |at: &mut Driver| {
-                let lacks_set = at.kept.unread_before(at.swarm().slot() + 1).is_some();
+                let lacks_set = at.lacks_set(at.swarm().slot());
                 let is_hidden = lacks_set || at.workers.store().may_hide(root);
                 at.report_losses();
                 let holding = if is_hidden { Holding::Block } else { at.holding_for(root, slot) };

@@ -201,7 +201,8 @@ impl Custody {
         let present: BTreeSet<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
         writer.tail.take_if(|tail| !present.contains(&tail.number));
         writer.next_segment = writer.next_segment.max(present.last().map_or(0, |last| last + 1));
-        self.index().keep_segments(&present);
+        let files = self.index().keep_segments(&present);
+        drop(files);
         Ok(())
     }
 }

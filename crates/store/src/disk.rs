@@ -57,7 +57,8 @@ pub trait File: Debug + Send + Sync {
     fn sync(&self) -> io::Result<()>;
 
     /// After a sync that succeeded, makes reads show what the disk has: the writes of an earlier
-    /// sync that failed are forgotten. A file with no cache need do nothing.
+    /// sync that failed are forgotten. A file with no cache need do nothing, but one that wraps
+    /// another must pass this on.
     fn forget_cache(&self) {}
 }
 

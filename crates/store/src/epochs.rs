@@ -91,12 +91,15 @@ impl Epochs {
         Ok(())
     }
 
-    /// Deletes, durably, the sets that a node has gone on without. They would hide later ones.
+    /// Gives an empty description, durably, to the sets that a node has gone on without. They then hide
+    /// no later ones, and a restart still knows of the gap. A file that cannot be read is deleted.
     pub fn discard(&self, is_skipped: impl Fn(Slot) -> bool) -> io::Result<()> {
         let _writing = locked(&self.synced);
         let mut skipped = self.disk.list()?;
         skipped.retain(|name| slot_of(name).is_some_and(&is_skipped));
-        skipped.iter().try_for_each(|name| self.disk.remove(name))?;
+        for name in &skipped {
+            self.write(name, &[], true)?.or_else(|_| self.disk.remove(name))?;
+        }
         self.disk.sync_names()
     }
 

@@ -45,6 +45,13 @@ impl Seal {
     /// The payload of the frame at `offset`, if an intact one is there. An error proves nothing, so
     /// nothing may be deleted, overwritten or called missing because of it.
     pub fn read(&self, file: &dyn File, name: &str, offset: u64) -> io::Result<Option<Vec<u8>>> {
+        let frame = Self::read_unchecked(file, offset)?;
+        let frame = frame.filter(|(payload, tag)| self.tag(name, offset, payload) == tag[..]);
+        Ok(frame.map(|(payload, _)| payload))
+    }
+
+    /// The payload and the tag of whatever looks like a frame at `offset`.
+    pub fn read_unchecked(file: &dyn File, offset: u64) -> io::Result<Option<(Vec<u8>, Vec<u8>)>> {
         let mut prefix = [0; PREFIX_BYTES];
         let is_there = read_if_there(file, offset, &mut prefix)?;
         let [.., a, b, c, d] = prefix;
@@ -55,7 +62,7 @@ impl Seal {
         let mut payload = vec![0; len + blake3::OUT_LEN];
         let is_there = read_if_there(file, offset + PREFIX_BYTES as u64, &mut payload)?;
         let tag = payload.split_off(len);
-        Ok((is_there && self.tag(name, offset, &payload) == tag[..]).then_some(payload))
+        Ok(is_there.then_some((payload, tag)))
     }
 
     /// What shows that `payload` was written at this offset of the file with this name.

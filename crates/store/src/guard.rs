@@ -90,6 +90,8 @@ struct State {
     is_paired: bool,
     /// The number of the last write.
     serial: u64,
+    /// What it wrote, if that was this process and it was synced.
+    last: Vec<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -115,6 +117,10 @@ impl Guard {
         }
         let mut state = locked(&self.state);
         let file: Arc<dyn File> = disk.create(NAME)?.into();
+        // The last process may have left a pair that is only in the page cache. If that were taken for
+        // the newer, the only one with the last signed slot would be overwritten.
+        file.sync()?;
+        file.forget_cache();
         let mut found = self.read(&*file)?;
         // With no identity nothing has been signed, unless the guard itself says so.
         if !used && found.slots.is_empty() && found.floor.unwrap_or(0) == 0 {
@@ -124,9 +130,6 @@ impl Guard {
             disk.sync_names()?;
         } else if found.is_in_doubt {
             tracing::warn!("the signing guard is damaged; this node will skip its next turn");
-        } else if let Err(error) = file.sync() {
-            // The last process may have died with one copy written and not yet synced.
-            tracing::warn!(%error, "cannot sync the signing guard; check the disk");
         }
         (*state, *locked(&self.file)) = (found, Some(file));
         Ok(())
@@ -139,6 +142,15 @@ impl Guard {
     /// Whether the directory has a guard with our seal, which no other key could have written.
     pub(crate) fn is_in(&self, disk: &dyn Disk) -> bool {
         disk.open(NAME).and_then(|file| self.read(&*file)).is_ok_and(|found| found.floor.is_some())
+    }
+
+    /// Whether it has a guard that is whole, since two copies agree, and yet has not our seal.
+    pub(crate) fn is_anothers(&self, disk: &dyn Disk) -> bool {
+        let Ok(file) = disk.open(NAME) else { return false };
+        let unchecked = |&at| Seal::read_unchecked(&*file, at).ok()?.map(|(payload, _)| payload);
+        let copies = Vec::from_iter(PAIRS.as_flattened().iter().filter_map(unchecked));
+        BTreeSet::from_iter(&copies).len() < copies.len()
+            && self.read(&*file).is_ok_and(|found| found.floor.is_none())
     }
 
     /// Refuses everything from now on.
@@ -201,6 +213,10 @@ impl Guard {
         if let Err(error) = self.file().and_then(|file| self.write_roots(&*file, &state)) {
             tracing::warn!(slot, %error, "cannot record a signed root; check the disk");
         }
+        // An earlier build takes either of its two pages to have every signed slot. The twin stands.
+        if let Some(file) = self.file().ok().filter(|_| state.is_paired && !state.last.is_empty()) {
+            self.write_page(&*file, PAIRS[state.weaker_pair][0], &state.last).ok();
+        }
         Ok(())
     }
 
@@ -209,15 +225,14 @@ impl Guard {
     pub fn mend(&self) -> io::Result<()> {
         let file = self.file()?;
         let is_intact = |at| matches!(self.seal.read(&*file, NAME, at), Ok(Some(_)));
-        let intact = PAIRS.map(|pair| pair.map(is_intact));
         // The lock may be held across a slow sync, so it is taken only if there is cause.
-        if intact == [[true; 2]; 2] {
+        if PAIRS.into_iter().flatten().all(is_intact) {
             return Ok(());
         }
         let mut state = locked(&self.state);
         let Some(floor) = state.floor.filter(|_| state.is_paired) else { return Ok(()) };
-        let lost = intact.iter().position(|pair| *pair == [false; 2]);
-        (state.weaker_pair, state.is_paired) = (lost.unwrap_or(state.weaker_pair), false);
+        // The older pair goes first all the same: the newer may only have been unread.
+        state.is_paired = false;
         let (spans, slots) = (state.spans.clone(), state.slots.keys().copied().collect());
         self.write_reservations(&*self.file()?, &mut state, floor, &spans, &slots)
     }
@@ -287,7 +302,7 @@ impl Guard {
             for &at in PAIRS[state.weaker_pair][..copies].iter().rev() {
                 self.write_page(file, at, &payload)?;
             }
-            file.sync().map(|()| state.weaker_pair ^= 1)
+            file.sync().map(|()| (state.weaker_pair, state.last) = (state.weaker_pair ^ 1, payload))
         };
         if state.is_paired {
             return write(state, 2);
@@ -307,22 +322,26 @@ impl Guard {
         let (mut state, mut unread) = (State::default(), Ok(()));
         // The oldest write in each pair. A copy with no number has every slot that was signed.
         let mut serials = [None; 2];
-        for (pair, serial) in PAIRS.iter().zip(&mut serials) {
-            let copies = pair.map(read);
+        let pairs = PAIRS.map(|pair| pair.map(read));
+        // If an earlier build ran last, the other two pages are stale.
+        let may_be_stale = pairs.iter().all(|[first, _]| !matches!(first, Ok(Some(_))));
+        for (copies, serial) in pairs.into_iter().zip(&mut serials) {
             let found = Vec::from_iter(copies.iter().flatten().flatten().map(|it| state.add(it)));
             *serial = match found.contains(&None) {
                 true => Some(UNNUMBERED),
                 false => found.into_iter().flatten().min(),
             };
-            if let Some(error) =
-                copies.into_iter().find_map(Result::err).filter(|_| serial.is_none())
+            if let Some(error) = copies
+                .into_iter()
+                .find_map(Result::err)
+                .filter(|_| serial.is_none() || may_be_stale)
             {
                 unread = Err(error);
             }
         }
         if !serials.contains(&Some(UNNUMBERED)) {
             unread?;
-            state.is_in_doubt = serials.contains(&None);
+            state.is_in_doubt = serials.contains(&None) || may_be_stale;
             state.is_paired = !state.is_in_doubt;
         }
         state.weaker_pair = (serials[1] < serials[0]).into();
@@ -334,7 +353,11 @@ impl Guard {
             && let Some((root, rest)) = rest.split_first_chunk()
         {
             let signed = Claim::Signed(Root::from_bytes(*root));
-            state.slots.entry(Slot::from_le_bytes(*slot)).and_modify(|claim| *claim = signed);
+            let claim = state.slots.entry(Slot::from_le_bytes(*slot)).and_modify(|it| *it = signed);
+            // Its reservation may be the one that was lost.
+            if state.is_in_doubt {
+                claim.or_insert(Claim::Unknown);
+            }
             roots = rest;
         }
         Ok(state)

@@ -1,7 +1,7 @@
 //! Whose directory this is, and in which format.
 //!
 //! Only an intact record that names another version, chain or key stops a node. A damaged one must
-//! not, and need not: every other frame is sealed with the chain and the key as well. One that
+//! not, unless the guard is plainly another's: it is sealed with the chain and the key as well. One that
 //! cannot be read is neither, and the directory is [only read](crate::gate) until more is known.
 
 use std::io;
@@ -42,6 +42,18 @@ pub(crate) fn check(disk: &dyn Disk, chain: &ChainId, key: &PublicKey) -> Result
         Some(error) if intact == 0 => Err(error.into()),
         unread => Ok(unread.is_some() || intact == COPIES.len()),
     }
+}
+
+/// Whether a copy, however damaged, still has most of our chain's id and of our key.
+pub(crate) fn resembles(disk: &dyn Disk, chain: &ChainId, key: &PublicKey) -> bool {
+    let Ok(file) = disk.open(NAME) else { return false };
+    let has_most = |at, ours: &[u8; 32]| {
+        let mut found = [0; 32];
+        file.read_at(at, &mut found).is_ok()
+            && found.iter().zip(ours).filter(|(found, ours)| found == ours).count() > 16
+    };
+    // The magic number, the length and the format come first.
+    COPIES.iter().any(|at| has_most(at + 12, &chain.0) && has_most(at + 44, &key.0))
 }
 
 /// Marks the directory as ours, durably.

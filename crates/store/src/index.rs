@@ -333,9 +333,11 @@ impl Index {
         self.segments.remove(&number)?.file
     }
 
-    /// Stops claiming whatever was in other segments than these.
-    pub fn keep_segments(&mut self, present: &BTreeSet<u64>) {
-        self.segments.retain(|number, _| present.contains(number));
+    /// Stops claiming whatever was in other segments than these. The caller closes their files too.
+    #[must_use]
+    pub fn keep_segments(&mut self, present: &BTreeSet<u64>) -> Vec<Arc<dyn File>> {
+        let gone = self.segments.extract_if(.., |number, _| !present.contains(number));
+        let files = gone.filter_map(|(_, segment)| segment.file).collect();
         self.troubles.retain(|number, _| present.contains(number));
         self.blocks.retain(|&block, entries| {
             for entry in entries.extract_if(.., |entry| !present.contains(&entry.segment)) {
@@ -344,6 +346,7 @@ impl Index {
             }
             !entries.is_empty()
         });
+        files
     }
 
     pub fn take_lost(&mut self) -> Vec<(BlockId, IndexSet)> {

@@ -86,6 +86,12 @@ pub enum OpenError {
     /// It was made for another key.
     #[error("the data directory belongs to validator {0}; use that key, or an empty directory")]
     OtherKey(PublicKey),
+    /// Its identity is lost, and its guard was made for another key or chain.
+    #[error(
+        "the data directory has lost its identity, and was written for another key or chain; use \
+         those, or an empty directory"
+    )]
+    OtherSeal,
     /// The file system refused.
     #[error("cannot use the data directory ({0}); check its permissions and free space")]
     Io(#[from] io::Error),
@@ -374,6 +380,7 @@ impl Store {
             (None, Err(fault)) => tracing::error!("{fault}"),
             (Some(_), Ok(())) => {
                 tracing::info!("the disk works again, and custody has resumed");
+                self.go_on_opening().ok();
                 self.custody.survey();
             }
             _ => {}

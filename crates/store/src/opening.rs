@@ -60,7 +60,14 @@ impl Store {
             }
         };
         let mut unread = Ok(());
+        // With its identity lost, another's files would read as empty, and be pruned.
+        let check_seal =
+            || match !identity::resembles(disk, chain, key) && self.guard.is_anothers(disk) {
+                true => Err(OpenError::OtherSeal),
+                false => Ok(()),
+            };
         if !opening.is_identified && !is_used {
+            check_seal()?;
             // The guard comes first, so that a marked directory has always had one.
             self.guard.open(disk, false)?;
             identity::write(disk, chain, key)?;
@@ -68,9 +75,10 @@ impl Store {
             *step = identity::NAME;
             let mended = match identity::check(disk, chain, key) {
                 Ok(true) => Ok(()),
-                Ok(false) => identity::write(disk, chain, key),
+                Ok(false) => check_seal().map(|()| identity::write(disk, chain, key))?,
                 // The operator has deleted a file that could never be read.
                 Err(OpenError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
+                    check_seal()?;
                     identity::write(disk, chain, key)
                 }
                 // What bears our seal shows whose directory this is, if not its format.

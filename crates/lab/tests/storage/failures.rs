@@ -440,3 +440,79 @@ fn a_set_whose_file_cannot_be_read_can_be_given_again() {
     store.epochs().keep(30, &[30; 100], 0).unwrap();
     promises.assert_kept(&store, &blocks);
 }
+
+/// Ruins the roots, and the pages of the guard that `work` changes, as a power cut in it may.
+fn tear_guard(below: &MemoryDisk, work: impl FnOnce()) {
+    let page = |at| {
+        let mut page = [0; 4096];
+        below.open("guard").unwrap().read_at(at, &mut page).map(|()| page).unwrap()
+    };
+    let before = [0, 1, 2, 3, 4].map(|nth| (4096 * nth, page(4096 * nth)));
+    work();
+    for (at, _) in before.into_iter().filter(|&(at, was)| at == 8192 || page(at) != was) {
+        below.open("guard").unwrap().write_at(at, &[0xff; 4096]).unwrap();
+    }
+}
+
+/// The chain replays from far back, so doubting its next slots is no help.
+fn signs_again(below: &MemoryDisk, slot: Slot) -> bool {
+    let store = open(below);
+    signs(&store, 20, OTHER);
+    signs(&store, slot, OTHER)
+}
+
+#[test]
+fn a_reservation_that_is_only_in_the_cache_does_not_put_the_last_real_one_at_risk() {
+    for failed_syncs in [0..1, 0..2] {
+        let (below, disk, blocks, _) = used();
+        let store = open(&disk);
+        assert!(signs(&store, 100, blocks[0].root()));
+        disk.fail(&[Call::Sync], "guard", failed_syncs);
+        store.reserve(101).unwrap_err();
+        drop(store);
+        let store = open(&disk);
+        tear_guard(&below, move || store.reserve(102).unwrap());
+        assert!(!signs_again(&below, 100));
+    }
+}
+
+#[test]
+fn failed_reads_do_not_have_the_last_reservation_overwritten_first() {
+    for last in [100, 101] {
+        let (below, disk, blocks, _) = used();
+        let store = open(&disk);
+        assert!((100..=last).all(|slot| signs(&store, slot, blocks[0].root())));
+        disk.open("guard").unwrap().sync().unwrap();
+        disk.fail(&[Call::Read], "guard", 0..usize::MAX);
+        disk.0.cut_power_after(3);
+        tear_guard(&below, move || _ = store.guard().mend());
+        assert!(!signs_again(&below, last));
+    }
+}
+
+#[test]
+fn another_keys_directory_is_left_alone_though_its_identity_is_lost() {
+    for is_deleted in [false, true] {
+        let (below, _, blocks, promises) = used();
+        below.open("identity").unwrap().write_at(0, &[0; 8192]).unwrap();
+        if is_deleted {
+            below.remove("identity").unwrap();
+        }
+        let (before, stranger) = (contents(&below), SecretKey::from_bytes([2; 32]));
+        let store = Store::open(Arc::new(below.clone()), &chain(), &stranger, Options::default());
+        assert!(store.is_err() && contents(&below) == before);
+        promises.assert_kept(&open(&below), &blocks);
+    }
+}
+
+#[test]
+fn the_same_flip_in_every_page_does_not_make_our_directory_anothers() {
+    for offset in 0..120 {
+        let (below, ..) = used();
+        for (name, mut bytes) in contents(&below) {
+            bytes.iter_mut().skip(offset).step_by(4096).for_each(|byte| *byte ^= 1);
+            below.open(&name).unwrap().write_at(0, &bytes).unwrap();
+        }
+        open(&below);
+    }
+}

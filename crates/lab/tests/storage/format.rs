@@ -54,3 +54,15 @@ fn its_guard_goes_on_with_a_full_disk_and_a_lost_copy() {
         }
     }
 }
+
+#[test]
+fn pages_that_an_earlier_build_left_behind_do_not_stand_in_for_its_own() {
+    // This build made the guard, and the earlier one then signed for slot 30.
+    let (disk, first, mut stale) = (earlier(), MemoryDisk::default(), [0; 2 * 4096]);
+    drop(open(&first));
+    first.open("guard").unwrap().read_at(3 * 4096, &mut stale).unwrap();
+    let guard = disk.open("guard").unwrap();
+    guard.write_at(3 * 4096, &stale).unwrap();
+    guard.write_at(0, &[0xff; 3 * 4096]).unwrap();
+    assert!(open(&disk).reserve(30).is_err());
+}

@@ -185,3 +185,25 @@ fn rot_under_a_running_node_is_mended_after_its_next_signature() {
     let store = open(&disk);
     assert_eq!([9, 8, 7].map(|slot| sign(&store, slot, B).is_ok()), [true, false, false]);
 }
+
+#[test]
+fn a_root_on_record_is_heeded_though_every_copy_of_its_reservation_is_lost() {
+    let disk = MemoryDisk::default();
+    sign(&open(&disk), 100, A).unwrap();
+    for nth in [0, 1, 3, 4] {
+        disk.open("guard").unwrap().write_at(4096 * nth, &[0xff; 4096]).unwrap();
+    }
+    sign(&open(&disk), 20, B).unwrap_err();
+    assert!(sign(&open(&disk), 100, B).is_err());
+}
+
+#[test]
+fn either_page_that_an_earlier_build_reads_has_every_signed_slot() {
+    let disk = MemoryDisk::default();
+    let store = open(&disk);
+    for slot in 100..104 {
+        sign(&store, slot, A).unwrap();
+        let has_slot = |nth| page(&disk, nth).as_chunks().0.contains(&slot.to_le_bytes());
+        assert!(has_slot(0) && has_slot(1));
+    }
+}

@@ -2,9 +2,10 @@
 //!
 //! Sets go in order, so one that is damaged or unread holds back all that follow. They wait here until
 //! it has been read or given again, or all its slots have expired. A chain that goes on without giving
-//! a damaged set again has the last word: the others are then used without it.
+//! a damaged set again has the last word: the others are then used without it. The node still does not
+//! know whose turns and stakes its slots have, and signs nothing in them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use swell_protocol::{Calendar, PublicKey, Slot};
 use swell_store::{Kept, Store};
@@ -24,8 +25,13 @@ pub struct KeptSets {
     /// The first slot of the builder's last set. The disk is needed only for later ones.
     pub after: Slot,
     /// Those that are not in use, oldest first; or why the directory could not be listed.
-    waiting: Result<VecDeque<(Slot, Kept<ValidatorSet>)>, String>,
+    waiting: Result<VecDeque<Waiting>, String>,
+    /// The first slots of those that the node has gone on without.
+    skipped: BTreeSet<Slot>,
 }
+
+/// A set's first slot, and its file. That has no set if an earlier process went on without it.
+type Waiting = (Slot, Kept<Option<ValidatorSet>>);
 
 impl KeptSets {
     /// Reads the sets that follow the one at `newest`.
@@ -38,12 +44,21 @@ impl KeptSets {
             (set.check_rounds(terms.calendar).is_ok() && !has_follower).then_some(set)
         };
         let usable = |(slot, kept): (Slot, Kept)| match kept {
-            Kept::Intact(json) => (slot, parse(&json).map_or(Kept::Damaged, Kept::Intact)),
+            Kept::Intact(json) if json.is_empty() => (slot, Kept::Intact(None)),
+            Kept::Intact(json) => {
+                (slot, parse(&json).map(Some).map_or(Kept::Damaged, Kept::Intact))
+            }
             Kept::Damaged => (slot, Kept::Damaged),
             Kept::Unread(cause) => (slot, Kept::Unread(cause)),
         };
         let waiting = store.epochs().after(newest).map_err(|error| error.to_string());
-        Self { terms, after, waiting: waiting.map(|sets| sets.into_iter().map(usable).collect()) }
+        let waiting = waiting.map(|sets| sets.into_iter().map(usable).collect());
+        Self { terms, after, waiting, skipped: BTreeSet::new() }
+    }
+
+    /// Takes what a later reading has found.
+    pub fn update(&mut self, later: Self) {
+        self.waiting = later.waiting;
     }
 
     /// The sets that can now follow the one at `newest`, when slots before `oldest` have expired. If
@@ -58,8 +73,9 @@ impl KeptSets {
                 Kept::Damaged if !is_over && giving.is_none() => break,
                 _ => {}
             }
-            if let Some((_, Kept::Intact(set))) = waiting.pop_front() {
-                sets.push(set);
+            match waiting.pop_front() {
+                Some((_, Kept::Intact(Some(set)))) => sets.push(set),
+                other => self.skipped.extend(other.map(|(slot, _)| slot)),
             }
         }
         sets
@@ -72,6 +88,21 @@ impl KeptSets {
             Kept::Unread(cause) if *first_slot < slot => Some(&**cause),
             _ => None,
         })
+    }
+
+    /// The first slot of a set that was skipped, and that `slot` may belong to. The set in use for
+    /// `slot` begins at `in_use`.
+    pub fn gap(&self, in_use: Slot, slot: Slot) -> Option<Slot> {
+        self.skipped.range(..=slot).next_back().copied().filter(|&skipped| skipped > in_use)
+    }
+
+    /// Whether `slot` may have another set than that one. A follower signs nothing, and a set that is
+    /// unfit for it stays so.
+    pub fn lacks(&self, in_use: Slot, slot: Slot) -> bool {
+        let first = self.waiting.iter().flatten().next();
+        let is_lost = first.is_some_and(|it| it.0 <= slot) || self.gap(in_use, slot).is_some();
+        self.unread_before(slot.saturating_add(1)).is_some()
+            || (is_lost && self.terms.follower.is_none())
     }
 
     /// What to tell the operator, if any set is held back.

@@ -9,6 +9,7 @@ mod clients;
 pub mod inbox;
 mod items;
 mod kept;
+mod outliving;
 mod prepare;
 mod snapshot;
 mod workers;
@@ -37,6 +38,7 @@ pub use clients::{Clients, FETCH_LEASE, Holding};
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
 pub use kept::{KeptSets, Terms};
+pub use outliving::Outliving;
 pub use prepare::Preparation;
 pub use snapshot::{BEHIND, OUTVOTED, SLOW_DISK};
 pub use workers::{QueueDrops, Workers};
@@ -47,9 +49,6 @@ const READS_PER_TURN: usize = 4;
 
 /// How often the wall clock is read again, damage is reported, and waits that are over are ended.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Files that stay unread may hide a retained block for twice the retained heights, and at least this long.
-const UNREAD_HIDES_FOR: Duration = Duration::from_mins(20);
 
 /// A live block that takes longer than this from its header is logged as late.
 const DUE: Duration = Duration::from_secs(2);
@@ -62,9 +61,7 @@ pub struct Driver {
     pub transport: Transport,
     pub addresses: AddressBook,
     pub kept: KeptSets,
-    /// How many heights have begun since the start.
-    pub heights_begun: u64,
-    pub started_at: Time,
+    pub outliving: Outliving,
     pub workers: Workers,
     pub items: Items,
     pub clients: Clients,
@@ -331,9 +328,8 @@ impl Driver {
     fn begin_slot(&mut self, slot: Slot) {
         if slot != self.swarm().slot() {
             let calendar = self.swarm().calendar();
-            self.heights_begun += u64::from(calendar.distance(slot, self.swarm().slot()) > 0);
-            let has_waited = self.now.time - self.started_at > UNREAD_HIDES_FOR;
-            if has_waited && self.heights_begun > 2 * calendar.retained() {
+            let is_new_height = calendar.distance(slot, self.swarm().slot()) > 0;
+            if is_new_height && self.outliving.on_height(self.now.time) {
                 self.workers.store().outlive_unread();
             }
             self.handle(Input::Slot(slot));
@@ -375,7 +371,7 @@ impl Driver {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
         // The slot's turn and its stakes may be another set's than this node goes by.
-        if self.kept.unread_before(slot.saturating_add(1)).is_some() {
+        if self.lacks_set(slot) {
             return Err(PublishError::CatchingUp);
         }
         turn::may_publish(self, slot, bytes, root)?;
@@ -401,6 +397,21 @@ impl Driver {
         self.handle(Input::Publish(slot, encoded));
         self.workers.mend_guard();
         Ok(Publication { commitment, proposer: self.swarm().key(), epoch, certificate })
+    }
+
+    /// Whether this node was given a set for `slot` that it now lacks.
+    pub fn lacks_set(&self, slot: Slot) -> bool {
+        self.kept.lacks(self.epoch_of(slot).map_or(slot, |epoch| epoch.first_slot()), slot)
+    }
+
+    /// What to tell the operator, if this slot's set was skipped.
+    fn gap_fault(&self) -> Option<String> {
+        let now = self.swarm().slot();
+        let slot = self.kept.gap(self.epoch_of(now)?.first_slot(), now)?;
+        Some(format!(
+            "the validator set of slot {slot} was lost, and this node signs nothing until the next \
+             begins; to sign sooner, restart it with that set in its roster"
+        ))
     }
 
     pub fn epoch_of(&self, slot: Slot) -> Option<Arc<Epoch>> {

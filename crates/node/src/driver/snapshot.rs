@@ -24,7 +24,7 @@ impl Status {
         let until_turn = driver.timetable.as_ref().zip(next_turn).map(|(t, slot)| t.until(slot));
         let (connections, narrow_paths) = driver.transport.connections();
         let fault = store.health().err().map(|fault| fault.to_string());
-        let fault = fault.or_else(|| driver.kept.fault());
+        let fault = fault.or_else(|| driver.kept.fault()).or_else(|| driver.gap_fault());
         Self {
             swarm: swarm.status(),
             next_turn,

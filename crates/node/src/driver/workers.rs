@@ -250,7 +250,7 @@ impl Workers {
             let kept =
                 sets.map(|(terms, after, newest)| KeptSets::read(&store, terms, after, newest));
             mailer.send_blocking(|driver| {
-                kept.into_iter().for_each(|kept| driver.kept = kept);
+                kept.into_iter().for_each(|kept| driver.kept.update(kept));
                 driver.use_kept_sets(None);
             });
             store.retry();

@@ -275,3 +275,24 @@ async fn a_follower_starts_though_only_an_unread_set_has_its_upstream() {
     let disk = Refusing(Directory::new(cluster.data_dir(0)).unwrap(), String::new(), refusal);
     follower().disk(Arc::new(disk)).start().unwrap();
 }
+
+#[tokio::test]
+async fn a_node_does_not_sign_in_the_slots_of_a_set_that_is_damaged_or_was_skipped() {
+    let cluster = with_three_sets().await;
+    std::fs::write(cluster.data_dir(0).join("20.epoch"), "").unwrap();
+    let is_refused = async |node: &Node| {
+        node.advance_slot(29).await.unwrap();
+        let refused = node.publish(29, "a block").await;
+        matches!(refused, Err(Error::Refused(swell_node::PublishError::CatchingUp)))
+    };
+    let node = cluster.builder(0).start().unwrap();
+    assert!(is_refused(&node).await);
+    give(&node, &cluster, 40).await.unwrap();
+    assert!(is_refused(&node).await);
+    node.shutdown().await;
+    let node = cluster.builder(0).start().unwrap();
+    assert!(is_refused(&node).await && fault(&node).await.is_some());
+    node.advance_slot(30).await.unwrap();
+    node.publish(30, "a block").await.unwrap();
+    assert_eq!(fault(&node).await, None);
+}
