@@ -16,4 +16,4 @@ A validator that has been sent the whole block by its proposer, has lost it, and
 
 **What is left, and why.** The bound and promise 2 conflict. Take a validator that has not had the block, and says that it can reach only the proposer. If that is true, promise 2 needs
 the proposer to send it k chunks, and any number of validators can be so placed one after another. The proposer sees the same whether it is true or not. So each key gets the block once, and
-that is all. The count is not on disk, and followers are not in it. `known_issue_t5_each_asker_draws_a_block_once_beyond_the_cap` shows it.
+that is all: the key that drew 71 times the block now takes its proposer to 3.6, from 12 s on. The count is not on disk, and followers are not in it. `known_issue_t5_each_asker_draws_a_block_once_beyond_the_cap` shows it.
