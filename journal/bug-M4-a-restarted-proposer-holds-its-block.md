@@ -4,7 +4,8 @@
 
 **Cause.** It sends nothing of a recent block for 6.2 s from its own start, and the fetch from one holder then took 7 s.
 
-**Fix, in part.** The backstop for wanted blocks has shortened the fetch. `faults/proposer-returns-as-the-only-holder` holds on 18 of 20 seeds, and one of the other two is among the known issues.
+**Fix.** The wait stays, and the fetch is shorter: wanted blocks have a backstop, and a holder that many ask sends first the chunks that nobody has had.
+`faults/proposer-returns-as-the-only-holder` holds on seeds 1 to 30. With the backstop alone, 2 of 20 still broke the promise.
 Among 1,000 validators with 16 MB, one run that had broken the promise now keeps it.
 
 **Why the wait stays.** Bounding it by the slot's time would break promise 4: a block may be published a slot late, or again at any time, so its slot does not say when its cap began.
