@@ -9,11 +9,12 @@ The downlink needs no probe: the [backstop](bug-M5-a-decoy-holds-up-a-block.md) 
 
 **What failed first.** Three more things vetoed that probe on real processes, and each had to go: the node's own turn, which never ends on a halted chain; heavy loss that had been taken for a policer;
 and, under `max_up_mbps`, the pieces that kept the pacer full, so that no padding left. Counting relayed pieces as a backlog had every node probe after each large block.
+On 2.2 Mbps, confirming trains took so long that `restarted-proposer-loses-an-allowance-7002355` missed its 12 s, so a slow link now has none for a backlog.
 
 **After.** Real processes, one run each: the recovered link 4.5 s (49 s before); 6.6 s after 70% loss and 8.9 s after 85% (17 s to over 45 s); 6.9 s at worst in 12 tries on the narrow path.
 
 **Tests.** `old_blocks_that_wait_for_a_clear_uplink_…`, `an_estimate_of_the_downlink_that_is_far_too_low_…`, and `fetch-beside-tcp` and `train-of-one-packet` in `scenarios/links`.
 
-**Cost.** While old blocks fill an uplink, a train of 100 ms every 4 s, which leeches can bring about. One may run just before the node's turn.
+**Cost.** While old blocks fill an uplink, a train every 4 s, of 100 ms or on a slow link of up to 500 ms, which leeches can bring about. One may run just before the node's turn.
 
 **Weak point.** Heavy loss that lasts through two probes passes for a policer twice, and the third then waits 12 s.

@@ -438,6 +438,8 @@ impl Controller {
         let is_routine = floor > 0.0 && self.probe.as_ref().is_some_and(|it| it.dispute.is_none());
         let disputed =
             self.probe.as_ref().and_then(|probe| probe.dispute).map(|(_, proven)| proven);
+        // Each train takes a slow link half a second, which a backlog cannot spare for a second opinion.
+        let slow_link = self.probe.as_ref().map_or(0.0, |probe| STARTUP_GAIN * probe.least_train);
         let confirm_gain = self.tuning.confirm_gain;
         let confirm = |rate: f64| Confirm { train: confirm_gain * rate };
         let (state, rate) = match (self.state, event) {
@@ -458,6 +460,7 @@ impl Controller {
                 (STEADY, rate.max(floor))
             }
             (_, TrainFilled { rate, .. }) if rate < AGREEMENT * floor => (STEADY, floor),
+            (_, TrainFilled { rate, is_policer: false }) if rate < slow_link => (STEADY, rate),
             (Startup { .. }, TrainFilled { rate, .. }) if agree(rate, old) => (STEADY, rate),
             (Steady { .. }, TrainFilled { rate, .. }) if is_routine && rate < GROWTH * old => {
                 (STEADY, rate.min(old))

@@ -42,7 +42,7 @@ const BUDGET_SHARE: f64 = 0.004;
 const ROUTINE_WAIT: Duration = Duration::from_secs(150);
 /// Liars may have moved an uplink's estimate, so its check may run this long before it can be paid for.
 const CREDIT: Duration = Duration::from_secs(60);
-/// A backlog has the uplink probed this long after its last train, which takes under 4% of its time. Getting
+/// A backlog has the uplink probed this long after its last train, which takes 4% of a fast link. Getting
 /// past a policer's burst costs more, so a probe that has borne one out is followed by a longer wait.
 const BACKLOG_WAIT: Duration = Duration::from_secs(4);
 const POLICED_WAIT: Duration = Duration::from_secs(12);
