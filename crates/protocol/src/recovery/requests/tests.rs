@@ -102,3 +102,14 @@ fn a_pass_asks_for_a_few_roots_however_many_there_are_newest_first() {
     let newest: Vec<_> = (0..100).rev().take(FINDS_PER_PASS).map(root).collect();
     assert_eq!(look(&mut world, &mut requests).0, newest);
 }
+
+#[test]
+#[should_panic(expected = "were not dialled")]
+fn known_issue_m2_a_slow_link_does_not_dial_a_thousand_strangers_in_time() {
+    let mut world = World::new(1000);
+    world.link((1..200).map(PeerId));
+    let (rate, believed) = (10.0 * crate::BYTES_PER_MBIT, world.peers.capacity.rates());
+    world.peers.capacity.falsify(rate / believed.up, rate / believed.down);
+    let missed = 800_usize.saturating_sub(sweep(&mut world, &[], 48).1.len());
+    assert!(missed == 0, "{missed} were not dialled");
+}
