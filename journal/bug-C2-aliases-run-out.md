@@ -23,3 +23,12 @@ restored blocks with no bound, and `take_alias` asserted that one was free.
 are dropped. A block that gives its alias back loses its count of bytes sent, and the alias's next block may wait a round trip on some links. No format or message changes.
 
 **Not taken.** One cap on all blobs: the liar then fills it, and honest proposers get no recipe through. Restoring only 54,000 blocks: the rest were acknowledged.
+
+**A second reader** tried what follows once peers make the free aliases go round, by asking for old blocks. Three things broke, and are mended.
+
+- A follower kept a request under an alias that had passed to another block, and banned its honest upstream. It now goes by the latest Announce:
+  `an_upstream_is_not_blamed_when_its_alias_passes_to_another_block`, `a_block_that_is_asked_for_comes_under_its_upstreams_new_alias`. An older follower still does as before.
+- The aliases of blobs, loans and expired blocks were reused with no wait, though a peer that lags still has those. They now wait too, but only while over 47,800 are taken,
+  or every block on an old link would: `no_piece_overtakes_the_news_that_its_alias_has_passed_from_a_blob_to_its_own`.
+- A node that took an alias back forgot what its peers call that block. A holder that had kept it in memory did not announce it again, so its pieces were dropped.
+  The last 256 such names of each peer are now kept: `a_holder_need_not_announce_a_block_again_that_has_given_its_alias_back_here`.

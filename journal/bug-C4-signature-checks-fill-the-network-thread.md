@@ -17,3 +17,7 @@ With real nodes and the same 333 keys, blocks of 16 MB now take 0.34 to 0.42 s, 
 A burst of true headers is not bounded, beyond two for each slot.
 
 **Not taken.** A higher price: one packet can hold 112 headers and be taken on credit, and a new link has a full bucket. A cache of refused headers: the attacker signs new ones.
+
+**A second reader** found a way round the bound. A header in the node's own name is checked at once, and if that failed the verdict was put off with the rest, so a peer whose share
+was spent could repeat a forgery for nothing. A peer now loses that privilege at its first failure, which no honest one has:
+`a_forgery_in_the_nodes_own_name_is_not_checked_for_nothing_once_the_bound_is_reached`. The burst of true headers is [N-bounds2](bug-N-bounds2-saved-up-headers.md).

@@ -46,3 +46,8 @@ The cost: a node that is over 16 rounds from a proposer may have to fetch its bl
 - True headers of old slots are checked as fast as they come. Each is checked once, but liars can save theirs up.
 - A node looks at 128 old gaps in custody every 6 s. Tens of thousands of headers with no block behind them delay a real gap by as many such turns. Clients' requests do not wait for them.
 - The rate limit on messages is for each link. Those that need no signature are cheap, and their sum has no limit but the downlink.
+
+**A second reader** timed each kind of request against a root that was signed for 20,000 slots. Other fixes had brought back loops over all of them: a Find took 9.5 ms, and a refused header 7 to 9 ms.
+A third root of a slot, if a client awaited it, took 1.5 ms to count the catalog, even with its check put off. They now take 14, 2 to 4, and 9 µs, and a plan for such a root 1.5 ms in place of 8.3.
+A Sync takes 0.4 ms, at a price of 50, and each other kind that was timed under 7 µs. The test is `no_message_goes_through_all_the_slots_that_one_root_was_signed_for`.
+Two of the loose bounds are open bugs: [N-bounds2](bug-N-bounds2-saved-up-headers.md) and [N-bounds3](bug-N-bounds3-junk-gaps.md).

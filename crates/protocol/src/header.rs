@@ -9,6 +9,12 @@ use crate::{PublicKey, SecretKey, Signature};
 /// outlive connections and upgrades, and this must not follow the wire's versions.
 const STATEMENT_VERSION: u8 = 1;
 
+#[cfg(test)]
+thread_local! {
+    /// How often a test has had a proposer's signature checked.
+    pub(crate) static CHECKS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 /// A slot's number.
 pub type Slot = u64;
 
@@ -86,6 +92,8 @@ impl Header {
 
     /// Whether `proposer` signed this header for `chain`.
     pub fn is_signed_by(&self, chain: &ChainId, proposer: &PublicKey) -> bool {
+        #[cfg(test)]
+        CHECKS.set(CHECKS.get() + 1);
         self.proposer == *proposer
             && proposer.signed(&chain.statement(KIND, self.id()), &self.signature)
     }

@@ -15,7 +15,7 @@ use crate::blob::Label;
 use crate::cx::Cx;
 use crate::signal::{Alias, Signal};
 use crate::wire::Message;
-use crate::{Dropped, IndexSet, Offence, PeerId, Slot, Time};
+use crate::{BlockId, Dropped, IndexSet, Offence, PeerId, Slot, Time};
 
 /// An early header is refused after this long: about as far as a chain's nodes are apart in time.
 const PATIENCE: Duration = Duration::from_millis(150);
@@ -26,6 +26,8 @@ const MAX_HELD: usize = 4;
 /// So many of a peer's aliases are remembered: several times the blocks and blobs that it can have in
 /// memory. It announces a block again when it reads that back.
 const MAX_ALIASES: usize = 1024;
+/// So many more are remembered for blocks that have given our alias back: the newest.
+const MAX_LAID_BY: usize = 256;
 
 /// What an alias on a peer's piece stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +44,9 @@ pub(crate) enum Meaning {
 struct Names {
     /// The peer's aliases, each with ours for the same block. Newest last, and one for each block.
     aliases: Vec<(Alias, Alias)>,
+    /// The same for blocks that have no alias of ours. A peer that still has one in memory does not
+    /// announce it again.
+    laid_by: Vec<(Alias, BlockId)>,
     refused: IndexSet,
     /// The block of which the peer was last told to send no more.
     stopped: Option<Alias>,
@@ -97,6 +102,7 @@ impl Announcements {
         let id = label.id();
         let names = self.names.entry(peer).or_default();
         names.aliases.retain(|&(alias, ours)| alias != theirs && Ok(ours) != judged);
+        names.laid_by.retain(|&(alias, block)| alias != theirs && block != id);
         let held = self.held.entry(peer).or_default();
         let earlier = held.extract_if(.., |held| held.alias == theirs).next();
         let since = earlier.filter(|held| held.label == label).map(|held| held.since);
@@ -170,6 +176,31 @@ impl Announcements {
     pub fn prune(&mut self, ours: &IndexSet) {
         for names in self.names.values_mut() {
             names.aliases.retain(|&(_, alias)| !ours.contains(alias.into()));
+        }
+    }
+
+    /// These blocks have given our aliases back, and may yet move again.
+    pub fn lay_by(&mut self, ours: &FxHashMap<Alias, BlockId>) {
+        for Names { aliases, laid_by, .. } in self.names.values_mut() {
+            let idle = aliases.extract_if(.., |(_, alias)| ours.contains_key(alias));
+            laid_by.extend(idle.map(|(theirs, alias)| (theirs, ours[&alias])));
+            laid_by.drain(..laid_by.len().saturating_sub(MAX_LAID_BY));
+        }
+    }
+
+    /// Gives a peer's alias its meaning again, if it was laid by and its block can have one of `ours`.
+    pub fn recall(
+        &mut self,
+        peer: PeerId,
+        theirs: Alias,
+        ours: impl FnOnce(BlockId) -> Option<Alias>,
+    ) {
+        let Some(Names { aliases, laid_by, .. }) = self.names.get_mut(&peer) else { return };
+        let block = laid_by.extract_if(.., |(alias, _)| *alias == theirs).next();
+        if let Some(ours) = block.and_then(|(_, id)| ours(id)) {
+            aliases.retain(|&(_, alias)| alias != ours);
+            aliases.drain(..(aliases.len() + 1).saturating_sub(MAX_ALIASES));
+            aliases.push((theirs, ours));
         }
     }
 

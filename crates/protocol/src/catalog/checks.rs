@@ -6,6 +6,7 @@
 //! shares of their own, so that an honest peer's answers about old blocks cost it no new one.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Refusal;
@@ -35,11 +36,14 @@ pub(crate) struct Checks {
     shares: [Shares; 2],
     /// Without one, the header is from this node's disk, and is always checked.
     case: Option<Case>,
+    /// The peers that have sent a header in this node's name that it did not sign. No honest one does.
+    misquoters: BTreeSet<PeerId>,
 }
 
 impl Checks {
     pub fn new() -> Self {
-        Self { shares: [(); 2].map(|()| Shares::new(EACH, COMMON)), case: None }
+        let shares = [(); 2].map(|()| Shares::new(EACH, COMMON));
+        Self { shares, case: None, misquoters: BTreeSet::new() }
     }
 
     /// The checks from now until [`end`](Self::end) are for one header from this peer.
@@ -79,6 +83,19 @@ impl Checks {
             None => {}
         }
         Ok(check())
+    }
+
+    /// Checks a header in this node's own name whatever its sender has spent, until one of them fails.
+    pub(super) fn run_at_once(&mut self, check: impl FnOnce() -> bool) -> bool {
+        let peer = self.case.as_ref().map(|case| case.peer);
+        let is_signed = peer.is_none_or(|peer| !self.misquoters.contains(&peer)) && check();
+        self.misquoters.extend(peer.filter(|_| !is_signed));
+        is_signed
+    }
+
+    /// Whether a check would be put off, so that other work on this header is in vain.
+    pub(super) fn is_spent(&self) -> bool {
+        self.case.as_ref().is_some_and(|case| !case.may_check)
     }
 
     /// Whether to check another signature of a known block, which can only expose a forger. An honest

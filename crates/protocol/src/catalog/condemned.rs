@@ -40,6 +40,11 @@ impl Catalog {
         self.get(id).is_some_and(|record| record.is_reported)
     }
 
+    /// Whether this root has been found invalid. It does not look at the root's slots.
+    pub fn is_condemned(&self, root: Root) -> bool {
+        self.condemned.roots.contains(&root)
+    }
+
     /// The verdict that this process has reached on a root, under any header.
     pub fn outcome_of(&self, root: Root) -> Option<Outcome> {
         let condemned = self.condemned.outcome_of(root);

@@ -114,6 +114,8 @@ pub(crate) struct Catalog {
     records: BTreeMap<BlockId, Record>,
     /// The keys of the records, by root. There may be thousands, and peers ask by root.
     roots: BTreeSet<(Root, Slot)>,
+    /// Those of them that are stand-ins.
+    stand_ins: BTreeSet<(Root, Slot)>,
     /// The block or blob of each alias.
     ids: FxHashMap<Alias, BlockId>,
     /// The roots of the last blocks that were deleted, oldest first.
@@ -133,6 +135,12 @@ pub(crate) struct Catalog {
     oldest: Slot,
 }
 
+#[cfg(test)]
+thread_local! {
+    /// How often a test has had a record looked up.
+    pub(crate) static LOOKUPS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 fn first_in(slot: Slot) -> BlockId {
     BlockId { slot, root: Root::from_bytes([0; 32]) }
 }
@@ -141,6 +149,8 @@ fn first_in(slot: Slot) -> BlockId {
 impl Catalog {
     /// A block's record, expired or not.
     pub fn get(&self, id: BlockId) -> Option<&Record> {
+        #[cfg(test)]
+        LOOKUPS.set(LOOKUPS.get() + 1);
         self.records.get(&id)
     }
 
@@ -203,6 +213,7 @@ impl Catalog {
             max_block_bytes: config.max_block_bytes,
             records: BTreeMap::new(),
             roots: BTreeSet::new(),
+            stand_ins: BTreeSet::new(),
             ids: FxHashMap::default(),
             deleted: VecDeque::new(),
             condemned: Default::default(),
@@ -233,7 +244,8 @@ impl Catalog {
         if header.proposer == members.key() && !is_known && !self.own.contains_key(&header.slot) {
             // The check is never put off for a slot that could yet be signed: peers say this only once.
             let is_urgent = header.slot >= *members.live_slots().start();
-            if !(is_urgent && header.is_signed_by(&self.chain, &header.proposer)) {
+            let check = || header.is_signed_by(&self.chain, &header.proposer);
+            if !(is_urgent && self.checks.run_at_once(check)) {
                 self.verify(&header)?;
             }
             self.checks.on_useful();
@@ -308,7 +320,7 @@ impl Catalog {
         let life = |of: &Header| members.calendar().distance(members.oldest_slot(), of.slot) + 1;
         let newest = self.with_root(header.id().root).find(|record| !record.is_stand_in);
         newest.is_none_or(|known| life(header) / 2 >= life(&known.header))
-            && self.has_room_for_client(members)
+            && (self.checks.is_spent() || self.has_room_for_client(members))
     }
 
     fn has_room_for_client(&self, members: &Membership) -> bool {
@@ -367,6 +379,7 @@ impl Catalog {
         record.is_scheduled = is_scheduled;
         record.is_passing = false;
         if std::mem::take(&mut record.is_stand_in) {
+            self.stand_ins.remove(&(header.id().root, header.slot));
             (record.is_for_client, record.was_stand_in) = (false, true);
             (record.seen_at, record.timing) = (now, Timing::default());
         }
@@ -481,6 +494,7 @@ impl Catalog {
         for id in blocks {
             let Some(record) = self.records.remove(&id) else { continue };
             self.roots.remove(&(id.root, id.slot));
+            self.stand_ins.remove(&(id.root, id.slot));
             self.ids.remove(&record.alias);
             // A stand-in says how old its block is only by having served a lease.
             if !record.is_hearsay && (!record.is_stand_in || record.lease.is_some()) {
@@ -496,6 +510,7 @@ impl Catalog {
         let aliased = self.records.values().filter(|record| record.alias != NO_ALIAS);
         assert_eq!(self.ids.len(), aliased.count() + self.blobs.len());
         assert_eq!(self.roots.len(), self.records.len());
+        assert_eq!(self.stand_ins.len(), self.records.values().filter(|it| it.is_stand_in).count());
         for (id, record) in &self.records {
             assert_eq!(*id, record.header.id());
             let named = Some(*id).filter(|_| record.alias != NO_ALIAS);

@@ -12,12 +12,14 @@ use std::cmp::Reverse;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+
 use super::{Catalog, Record};
 use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::membership::{Membership, NEAR_ROUNDS};
 use crate::signal::Alias;
-use crate::{BlockId, Dropped, IndexSet, Slot};
+use crate::{BlockId, Dropped, Slot};
 
 /// The alias of a record that has none at present. No piece or announcement carries it.
 pub(crate) const NO_ALIAS: Alias = 0;
@@ -96,6 +98,12 @@ impl Catalog {
         self.get(id).filter(|record| record.alias != NO_ALIAS)
     }
 
+    /// Lowers the limits to one record, and leaves memory as it is.
+    #[cfg(test)]
+    pub fn cramp(&mut self) {
+        self.room = Room::new(NonZeroU64::new(1));
+    }
+
     /// Whether headers of this slot have made way, and so are not taken again unasked.
     pub(super) fn is_crowded_out(&self, slot: Slot, members: &Membership) -> bool {
         slot < self.room.crowded_before && !is_likely_final(slot, members)
@@ -104,6 +112,12 @@ impl Catalog {
     /// Whether it is time to [make room](Self::make_room).
     pub fn is_crowded(&self) -> bool {
         self.lacks_aliases() || self.may_have_too_many_bare()
+    }
+
+    /// Whether so many aliases are taken that peers can have the rest go round in a second, by asking
+    /// for old blocks.
+    pub fn reuses_aliases_soon(&self) -> bool {
+        self.ids.len() + 2 * self.room.batch >= self.room.max_aliased
     }
 
     fn lacks_aliases(&self) -> bool {
@@ -117,15 +131,15 @@ impl Catalog {
     }
 
     /// Drops bare records and takes aliases back, but for those of blocks that are `in_use`. Returns
-    /// the aliases that are now free.
+    /// the aliases that are now free, with the blocks that had them.
     pub fn make_room(
         &mut self,
         cx: &mut Cx,
         members: &Membership,
         is_in_use: impl Fn(&Record) -> bool,
         is_stored: impl Fn(BlockId) -> bool,
-    ) -> IndexSet {
-        let mut freed = IndexSet::EMPTY;
+    ) -> FxHashMap<Alias, BlockId> {
+        let mut freed = FxHashMap::default();
         if self.may_have_too_many_bare() {
             self.room.added = 0;
             let bare =
@@ -140,8 +154,9 @@ impl Catalog {
             for id in Vec::from_iter(bare.filter(may_go).take(excess).map(|(&id, _)| id)) {
                 let record = self.records.remove(&id).expect("it has just been listed");
                 self.roots.remove(&(id.root, id.slot));
+                self.stand_ins.remove(&(id.root, id.slot));
                 self.ids.remove(&record.alias);
-                freed.insert(record.alias.into());
+                freed.insert(record.alias, id);
                 self.room.crowded_before = self.room.crowded_before.max(id.slot.saturating_add(1));
                 cx.count_drop(Dropped::BareHeader);
             }
@@ -161,7 +176,7 @@ impl Catalog {
                 if let Some(record) = record.filter(|record| !is_in_use(record)) {
                     record.alias = NO_ALIAS;
                     self.ids.remove(&alias);
-                    freed.insert(alias.into());
+                    freed.insert(alias, record.header.id());
                 }
             }
         }

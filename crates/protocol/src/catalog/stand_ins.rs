@@ -5,11 +5,11 @@
 //! anybody's word. The stand-in gives the block a place in the catalog and on disk, at this node's
 //! current slot. It is never live, and no peer is owed anything of it.
 
-use swell_codec::Commitment;
+use swell_codec::{Commitment, Root};
 
 use super::{Catalog, Record};
 use crate::membership::Membership;
-use crate::{BlockId, Config, Header, IndexSet, Time};
+use crate::{BlockId, Config, Header, IndexSet, Slot, Time};
 
 /// The chain may hand over this many blocks for each retained slot, so that the disk has a bound.
 /// Further ones are only lent to the peers that want them.
@@ -22,6 +22,12 @@ fn max_supplied(members: &Membership) -> u64 {
 }
 
 impl Catalog {
+    /// Whether this root is kept under a stand-in. It does not look at the root's other slots.
+    pub fn has_stand_in(&self, root: Root) -> bool {
+        let mut slots = self.stand_ins.range((root, 0)..=(root, Slot::MAX)).rev();
+        slots.any(|&(root, slot)| self.unexpired(BlockId { slot, root }).is_some())
+    }
+
     /// Whether to take the commitment of a header that was refused, for a client that waits for its
     /// root. A header that the schedule speaks against is not taken. One of a slot that has yet to
     /// come is, since a node that is behind may need the block in order to get there.
@@ -69,6 +75,7 @@ impl Catalog {
         if self.get(header.id()).is_none() {
             let record = self.record(now, header, false);
             (record.is_stand_in, record.is_for_client) = (true, true);
+            self.stand_ins.insert((header.id().root, header.slot));
         }
         &self.records[&header.id()]
     }
@@ -105,6 +112,7 @@ impl Catalog {
         for id in self.lent.extract_if(.., |&id| is_over(id)) {
             if let Some(record) = self.records.remove(&id) {
                 self.roots.remove(&(id.root, id.slot));
+                self.stand_ins.remove(&(id.root, id.slot));
                 self.ids.remove(&record.alias);
                 aliases.insert(record.alias.into());
             }

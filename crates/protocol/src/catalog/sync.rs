@@ -233,6 +233,9 @@ impl Sync {
             return;
         }
         self.questions += u64::from(self.is_synced);
+        if peers.links.live().next().is_none() {
+            return;
+        }
         let first = self.first_to_ask(&peers.members);
         let mut known = known_from(first, catalog, &peers.members);
         // Most earlier rounds have no block at all, so they are asked for in only one cycle of the spans in three.

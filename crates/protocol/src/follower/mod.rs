@@ -195,6 +195,7 @@ impl Follower {
         let (id, judged) = (header.id(), self.swarm.judge(PeerId(from as u32), header));
         let is_pending = judged.is_ok() && self.swarm.is_pending(&header);
         let (cx, upstream) = (self.swarm.cx(now), &mut self.upstreams[from]);
+        upstream.on_alias(alias, id, judged == Ok(true));
         if is_pending {
             upstream.keep_early(cx, alias, header);
         }
@@ -224,7 +225,7 @@ impl Follower {
             self.swarm.cx(now).count_drop(Dropped::Transfer);
             self.upstreams[from].stop(root);
         }
-        self.upstreams[from].ask(Ask { id, alias, stripe, waiting: Vec::new() });
+        self.upstreams[from].ask(Ask { id, alias: Some(alias), stripe, waiting: Vec::new() });
         self.forget_unasked();
     }
 

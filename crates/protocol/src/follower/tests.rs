@@ -311,3 +311,24 @@ fn an_upstream_that_drips_a_block_does_not_keep_the_others_from_being_asked() {
     }
     assert_eq!(pick!(rig.heard, (to, Message::Find(_)) => *to), [0, 1, 2]);
 }
+
+#[test]
+fn an_upstream_is_not_blamed_when_its_alias_passes_to_another_block() {
+    let mut rig = Rig::new();
+    let (old, new) = (Sample::new(SLOT - 1, 48), Sample::new(SLOT, 32));
+    rig.announce(0, ALIAS, old.header);
+    rig.announce(0, ALIAS, new.header);
+    assert_eq!(rig.stripes().len(), 2);
+    rig.give_chunks(0, &new, 0..32);
+    assert_eq!(pick!(rig.outputs, Output::Close(peer) => *peer), []);
+    assert_eq!(pick!(rig.outputs, Output::Rebuild(id, ..) => *id), [new.id()]);
+}
+
+#[test]
+fn a_block_that_is_asked_for_comes_under_its_upstreams_new_alias() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    rig.announce(0, ALIAS + 1, block.header);
+    rig.announce(0, ALIAS, block.header);
+    rig.give_chunks(0, &block, 0..32);
+    assert_eq!(pick!(rig.outputs, Output::Rebuild(id, ..) => *id), [block.id()]);
+}

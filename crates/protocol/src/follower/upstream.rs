@@ -30,7 +30,8 @@ const MAX_EARLY: usize = 16;
 pub(super) struct Ask {
     /// As the upstream names it.
     pub id: BlockId,
-    pub alias: Alias,
+    /// It has none once that has passed to another block, until it is announced again.
+    pub alias: Option<Alias>,
     pub stripe: Stripe,
     /// Its chunks that have overtaken their proofs.
     pub waiting: Vec<Piece>,
@@ -183,7 +184,23 @@ impl Upstream {
     }
 
     pub fn ask_of(&mut self, alias: Alias) -> Option<&mut Ask> {
-        self.connection.as_mut()?.asks.iter_mut().find(|ask| ask.alias == alias)
+        self.connection.as_mut()?.asks.iter_mut().find(|ask| ask.alias == Some(alias))
+    }
+
+    /// It has named a block. An upstream with very many may have had another alias for it, and may
+    /// have used this one for another block. Pieces come under it only if the block `is_wanted`.
+    pub fn on_alias(&mut self, alias: Alias, id: BlockId, is_wanted: bool) {
+        let Some(Connection { asks, early, .. }) = &mut self.connection else { return };
+        early.retain(|(was, header)| (*was == alias) == (header.id() == id));
+        if !is_wanted {
+            return;
+        }
+        // An alias that two requests claim serves neither, until one is announced again.
+        if let Some(other) = asks.iter_mut().find(|ask| ask.alias == Some(alias)) {
+            other.alias.take_if(|_| other.id != id);
+        } else if let Some(ask) = asks.iter_mut().find(|ask| ask.id == id) {
+            ask.alias = Some(alias);
+        }
     }
 
     pub fn ask(&mut self, ask: Ask) {
@@ -242,7 +259,7 @@ impl Upstream {
         }
         let stamp = packet.stamp.filter(|_| session.affords(cx, packet))?;
         if let Some(Piece { alias, id: PieceId::Chunk(_), .. }) = packet.piece
-            && asks.iter().any(|ask| ask.alias == alias && ask.waiting.len() >= MAX_WAITING)
+            && asks.iter().any(|ask| ask.alias == Some(alias) && ask.waiting.len() >= MAX_WAITING)
         {
             cx.count_drop(Dropped::UncheckablePiece);
             return None;

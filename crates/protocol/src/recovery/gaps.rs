@@ -64,4 +64,15 @@ mod tests {
         }
         assert_eq!((seen.len(), gaps.all.len(), gaps.window_end), (999, 999, None));
     }
+
+    #[test]
+    #[should_panic(expected = "a real gap waits")]
+    fn known_issue_n_bounds3_headers_with_no_block_keep_an_older_gap_waiting() {
+        let mut gaps = Gaps::default();
+        (0..13_000).for_each(|slot| gaps.insert(BlockId { slot, root: root(0) }));
+        let is_seen =
+            |wait: &Duration| gaps.in_view(START + *wait, |_| true).iter().any(|id| id.slot == 0);
+        let wait = (0..).map(|turn| STAY * turn).find(is_seen).unwrap();
+        assert!(wait < 10 * STAY, "a real gap waits for {wait:?}");
+    }
 }

@@ -186,12 +186,11 @@ impl Recovery {
         let mut may_read = transfers.has_room_to_read(cx.now);
         for ((_, is_remote, attempts, since), record) in wanted {
             let id = record.header.id();
-            let is_invalid = |record: &Record| record.outcome == Some(Outcome::Invalid);
             if since.is_some() && !is_remote && attempts == 0 {
                 if std::mem::take(&mut may_read) {
                     self.start(cx, id, Goal::Block);
                 }
-            } else if since.is_some() && catalog.with_root(id.root).any(is_invalid) {
+            } else if since.is_some() && catalog.is_condemned(id.root) {
                 self.answer(cx, id.root, Answer::Invalid(None));
             } else {
                 // One that must wait looks for holders meanwhile, or the first would get its whole window.

@@ -19,7 +19,7 @@ impl Swarm {
         }
         if judged != Err(Refusal::Forged)
             && self.catalog.get(header.id()).is_none_or(|record| record.header != header)
-            && self.catalog.with_root(header.id().root).any(|record| record.is_stand_in)
+            && self.catalog.has_stand_in(header.id().root)
         {
             let members = &self.peers.members;
             self.answers.set_aside(self.cx.now, (header, false), &self.config.chain, members);
@@ -87,9 +87,24 @@ impl Swarm {
         };
         let is_stored = |id| self.custody.knows(id);
         let freed = self.catalog.make_room(&mut self.cx, &self.peers.members, is_in_use, is_stored);
-        self.peers.links.on_aliases_taken(&freed);
-        self.announcements.prune(&freed);
-        self.egress.prune(&freed);
+        let aliases = freed.keys().map(|&alias| u32::from(alias)).collect();
+        self.peers.links.on_aliases_taken(&aliases);
+        self.announcements.lay_by(&freed);
+        self.egress.prune(&aliases);
+    }
+
+    /// The blocks and blobs with these aliases are gone, though a peer may keep them a little longer.
+    pub(super) fn forget_aliases(&mut self, aliases: &IndexSet) {
+        if self.catalog.reuses_aliases_soon() {
+            self.peers.links.on_aliases_taken(aliases);
+        }
+        self.announcements.prune(aliases);
+        self.egress.prune(aliases);
+    }
+
+    /// A piece has come under an alias that a peer announced before this node took its own back.
+    pub(super) fn recall_alias(&mut self, peer: PeerId, theirs: Alias) {
+        self.announcements.recall(peer, theirs, |id| Some(self.catalog.give_alias(id)?.alias));
     }
 
     /// The peers that send this node each block unasked: its providers, or with one lane its links.

@@ -300,8 +300,7 @@ impl Swarm {
         cx.records.prune(first_kept);
         aliases.add_all(&self.catalog.prune_blobs(&self.peers.members));
         self.ahead.prune(self.peers.members.live_slots());
-        self.announcements.prune(&aliases);
-        self.egress.prune(&aliases);
+        self.forget_aliases(&aliases);
         self.egress.prune_items(oldest);
         self.egress.draws.prune(|root| self.catalog.with_root(root).next().is_some());
         self.answers.prune(first_kept, &self.peers.members);

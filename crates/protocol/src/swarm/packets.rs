@@ -72,6 +72,7 @@ impl Swarm {
     }
 
     fn on_piece(&mut self, peer: PeerId, piece: Piece, sample: capacity::Sample) {
+        self.recall_alias(peer, piece.alias);
         let cx = &mut self.cx;
         let meaning = self.announcements.meaning(peer, piece.alias);
         let purpose = self.transfers.on_piece(cx, peer, meaning, piece, env!(self));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use swell_codec::{Encoded, Root, Verdict};
 
 use super::Swarm;
-use crate::catalog::{Catalog, Outcome};
+use crate::catalog::Catalog;
 use crate::transfers::Env;
 use crate::{BlockId, Event, FollowerId};
 
@@ -16,7 +16,7 @@ impl Swarm {
     /// Whether a peer that looks for this root gains by the chain's copy. A header says nothing of
     /// that, since any proposer can sign any root and send none of it.
     pub(super) fn may_be_supplied(&self, root: Root) -> bool {
-        self.lacks(root) && self.catalog.outcome_of(root) != Some(Outcome::Invalid)
+        self.lacks(root) && !self.catalog.is_condemned(root)
     }
 
     /// Whether the disk has room for this block. Those that only followers want may take half of it.
@@ -73,8 +73,7 @@ impl Swarm {
         let aliases = self.catalog.end_loans(|id| self.transfers.loan(id).is_none());
         if !aliases.is_empty() {
             aliases.iter().for_each(|alias| self.transfers.forget(alias as _));
-            self.announcements.prune(&aliases);
-            self.egress.prune(&aliases);
+            self.forget_aliases(&aliases);
         }
     }
 

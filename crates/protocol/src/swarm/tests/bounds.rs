@@ -336,3 +336,110 @@ fn no_piece_overtakes_the_news_that_its_alias_has_passed_from_a_retained_block_t
     assert!(seen.chunks(LIAR).is_empty() && !seen.chunks(PeerId(3)).is_empty());
     assert_eq!(node.watch(ms(300)).chunks(LIAR), set(0..16));
 }
+
+#[test]
+fn a_forgery_in_the_nodes_own_name_is_not_checked_for_nothing_once_the_bound_is_reached() {
+    let mut node = with_rounds();
+    begin(&mut node, HEIGHT, PROPOSER);
+    let replayed = Header::stand_in(&config(ME).chain, &key(PROPOSER), HEIGHT, junk(0));
+    let forged = Header { proposer: key(ME).public(), ..signed(LIAR, HEIGHT, junk(1)) };
+    hear(&mut node, LIAR, Message::Headers(vec![replayed; 200]));
+    assert!(node.swarm().counters().dropped.get(Dropped::UncheckedHeader) > 0);
+    let before = crate::header::CHECKS.get();
+    hear(&mut node, LIAR, Message::Headers(vec![forged; 100]));
+    assert!(crate::header::CHECKS.get() - before <= 2);
+}
+
+/// A node that gives back every idle alias, and a block whose record can turn its counter.
+fn short_of_aliases() -> (Scripted, BlockId) {
+    let mut node = with_rounds();
+    node.swarm_mut().catalog.cramp();
+    let idle = signed(PROPOSER, HEIGHT - 8 * ROUNDS, junk(0));
+    node.handle(Input::Restored { header: idle.into(), chunks: set(0..64) });
+    (node, idle.id())
+}
+
+#[test]
+fn no_piece_overtakes_the_news_that_its_alias_has_passed_from_a_blob_to_its_own() {
+    let (mut node, idle) = short_of_aliases();
+    let (bytes, new) = (Sample::new(HEIGHT, 32), Sample::new(HEIGHT + 30, 32));
+    begin(&mut node, HEIGHT + 1, PROPOSER);
+    let seen = node.during(ms(100), |node| {
+        let blob = items(PROPOSER, HEIGHT + 1, bytes.header.commitment);
+        node.say(PROPOSER, Message::AnnounceBlob(ALIAS, blob));
+        node.send_chunks(PROPOSER, &bytes, &set(0..1), Hop::Seed);
+    });
+    let alias = pick!(seen.messages(LIAR), Message::AnnounceBlob(alias, _) => *alias)[0];
+    (2..=30).for_each(|round| begin(&mut node, HEIGHT + round, PROPOSER));
+    let swarm = node.swarm_mut();
+    while swarm.catalog.give_alias(idle).unwrap().alias != alias - 1 {
+        swarm.route();
+    }
+
+    let seen = node.during(ms(10), |node| {
+        node.announce(PROPOSER, &new);
+        node.send_chunks(PROPOSER, &new, &set(0..16), Hop::Seed);
+    });
+    assert_eq!(pick!(seen.messages(LIAR), Message::Announce(alias, _) => *alias), [alias]);
+    assert!(seen.chunks(LIAR).is_empty(), "a peer that is some rounds behind still has the blob");
+    assert_eq!(node.watch(ms(300)).chunks(LIAR), set(0..16));
+}
+
+#[test]
+fn a_holder_need_not_announce_a_block_again_that_has_given_its_alias_back_here() {
+    let (mut node, idle) = short_of_aliases();
+    let block = Sample::new(HEIGHT - 9 * ROUNDS + 1, 32);
+    node.handle(Input::Proposer(block.header.slot, key(PROPOSER).public()));
+    node.announce(PROPOSER, &block);
+    node.swarm_mut().catalog.give_alias(idle);
+    node.swarm_mut().route();
+    assert_eq!(node.swarm().catalog.get(block.id()).unwrap().alias, crate::catalog::NO_ALIAS);
+
+    node.handle(Input::Fetch(block.id().root, node.now + ms(5000)));
+    node.run(ms(100));
+    let seen = node.during(ms(100), |node| {
+        node.say(PROPOSER, Message::Holding(block.id(), set(0..64)));
+    });
+    assert!(seen.told(|message| matches!(message, Message::Want { .. })).contains(&PROPOSER));
+    let seen = node.during(ms(10), |n| n.send_chunks(PROPOSER, &block, &set(0..32), Hop::Relay));
+    assert!(seen.has(&block));
+}
+
+#[test]
+#[should_panic(expected = "checked at one instant")]
+fn known_issue_n_bounds2_true_headers_that_liars_have_saved_up_are_all_checked_at_once() {
+    let mut node = with_rounds_among(16, config(ME));
+    let mut slots = HEIGHT - 9 * ROUNDS..;
+    let before = crate::header::CHECKS.get();
+    for liar in (2..7).map(PeerId) {
+        let slots = Vec::from_iter(slots.by_ref().take(350));
+        slots.iter().for_each(|&slot| node.handle(Input::Proposer(slot, key(liar).public())));
+        for batch in slots.chunks(Message::MAX_BATCH) {
+            let headers = batch.iter().map(|&slot| signed(liar, slot, junk(slot)));
+            node.say(liar, Message::Headers(headers.collect()));
+        }
+    }
+    let checked = crate::header::CHECKS.get() - before;
+    assert!(checked < 1000, "{checked} headers of five liars were checked at one instant");
+}
+
+#[test]
+fn no_message_goes_through_all_the_slots_that_one_root_was_signed_for() {
+    let mut node = with_rounds();
+    for slot in HEIGHT - 9 * ROUNDS..HEIGHT - 8 * ROUNDS {
+        node.handle(Input::Proposer(slot, key(LIAR).public()));
+        hear(&mut node, LIAR, Message::Headers(vec![signed(LIAR, slot, junk(0))]));
+    }
+    let stale = signed(LIAR, 5, junk(0));
+    for message in [
+        Message::Find(junk(0).root()),
+        Message::Headers(vec![stale]),
+        Message::Announce(ALIAS, stale.into()),
+        Message::Watch(stale.into()),
+        Message::Query(stale.id()),
+    ] {
+        let before = crate::catalog::LOOKUPS.get();
+        hear(&mut node, LIAR, message.clone());
+        assert!(crate::catalog::LOOKUPS.get() - before < 100, "{message:?}");
+    }
+}
