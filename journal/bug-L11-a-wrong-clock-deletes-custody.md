@@ -6,7 +6,7 @@ A block that was supplied while the clock was behind went when the clock was put
 
 **The cause.** Blocks were deleted by slot. A young process took a count of later headers for time, and an old one believed a clock that had been steady.
 
-**The fix.** Each saved block has a *lease* (`catalog/retention.rs`). It is deleted only when its slot has expired and T + 2 slots of this node's running time
+**The fix.** Each saved block has a *lease* (`catalog/retention.rs`). It is deleted only when its slot has expired and T slots and the leeway of this node's running time
 have passed since its last save. Until then it is served by root. The store keeps each segment's age in the file `ages`, so a node that
 restarts often still deletes. Every way of losing that file makes blocks younger. [L2](bug-L2-custody-under-a-stand-in-goes-early.md),
 [L3](bug-L3-supply-saves-nothing.md) and [L8](bug-L8-a-fast-chain-shortens-custody.md) use the same lease.
@@ -15,10 +15,14 @@ restarts often still deletes. Every way of losing that file makes blocks younger
 `ages_add_up_across_restarts_and_are_never_more_than_the_time_since_a_save`; `deleting_is_prompt_after_an_absence_a_pause_or_many_restarts`.
 
 **What it cost.** Disk: a node cannot tell an absence from a leap, so what it had before a long stop, and old custody that it fetches after one, stay for up to a
-retention more. That is up to twice the usual. One more file, of which a page is written about once a second with no sync. The format is still 3.
+retention more. That is up to twice the usual after one stop, and more at a node that is stopped more than it runs. One more file, of which a page is written about once a second with no sync. The format is still 3.
 
 **What is left.** While the clock says that a slot has expired, `/custody` does not list its chunks, although they are served: with a right clock, a node that was away would
-otherwise list old blocks. If a clock stays far ahead, a block that was published more than a slot early has the retention from its save, and not from its slot.
+otherwise list old blocks.
 
 **Options that were not taken.** One first slot to keep, for all blocks, would have left the store as it was. But one late block from any proposer would then keep a whole
 retention of others. A stamp in each manifest would have changed the format. Syncing `ages` would put a sync a second in front of saves, to gain only space after a power cut.
+
+**A second reader tried** short slots, where a block may be published almost three seconds early. A lease of T + 2 slots then ended too soon at a node whose clock was ahead, so it now has the whole leeway, which keeps blocks
+up to three seconds longer. And a segment could be given a deleted one's number and contents, as when a block is supplied again under the same slot after a restart, and so got its age. Numbers that `ages` lists
+are no longer used again. Tests: `a_clock_that_is_ahead_does_not_shorten_custody_of_a_block_that_was_published_early` and `a_block_that_is_saved_again_after_its_deletion_does_not_get_its_old_age`.

@@ -15,3 +15,7 @@ only slots that have not expired, as before. While min(4 T, 4,096) stand-ins hav
 `a_block_under_a_stand_in_outlasts_a_jump_a_replay_and_a_halt_and_then_goes` and `a_chain_that_replays_its_history_is_not_held_up_by_leases_and_does_not_fill_the_disk`.
 
 **What it cost.** Disk: after a jump, stand-ins stay for a retention. On a chain that skips most heights, they stay until about T / 2 slots have really begun.
+
+**A second reader tried** to use up the room for stand-ins that a jump leaves behind. Supplied blocks counted towards it, so peers could have it filled, and a block that the node's own client
+fetched was then not saved. They no longer count, since they have a room of their own; a restarted node cannot tell them apart, and counts them until their leases end.
+Test: `what_peers_have_had_supplied_does_not_keep_a_clients_block_from_the_disk`.

@@ -13,3 +13,8 @@ too. A block of the current height is kept under its proposer's header, unless t
 
 **What it cost.** Supplying an old block that is still held now takes a write, a sync and one of the places for supplied blocks, so it can fail with `TooManySupplied`.
 A jump of the slot frees those places once, and not again until the leases end.
+
+**A second reader tried** to make `supply` fail for a block that awaits a vote, and could. With the room used up by peers, it failed for a live block of the height before, and for any before the chain had told
+the process a slot. A block that has a record in a live slot now needs no room: it is saved again in that slot, under a stand-in. Also, a block of the current height was taken to be kept, although the height had stalled for
+500 s and its ten minutes were nearly over. It is now saved again, which costs a second copy if it is supplied more than the leeway after its save. Tests:
+`a_live_block_can_be_supplied_although_peers_have_used_up_the_room` and `a_block_that_is_supplied_in_a_height_that_has_stalled_has_ten_minutes_from_then`.

@@ -14,3 +14,5 @@ The node with the full disk says slot 10.
 
 **Not taken.** Listing only the later slot's chunks would let any proposer take acknowledged chunks off the list, by signing the root again and sending little. Keeping a root's
 older saves for its latest slot would let it keep whole old segments on the disk.
+
+**A second reader** read the listing against stand-ins, unsynced files and expired twins, and ran both cases again on real processes. It held.

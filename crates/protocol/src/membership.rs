@@ -21,6 +21,9 @@ use crate::{Slot, Time, Validator};
 /// The most proposers that are remembered: ten rounds for each of 100 ms heights in ten minutes. Then the
 /// oldest makes way, if its slot is past. Its block is kept, and can be fetched as one of a missed round can.
 const MAX_TOLD: usize = 1 << 16;
+/// Epochs that a chain has outrun stay only while there are at most so many in all. A driver takes
+/// only so many, and one that replays its history must not be refused the next.
+const MAX_WITH_OUTRUN: usize = 200;
 /// So many of the slots that began last are remembered.
 const RECENT_SLOTS: usize = 8;
 /// Nodes that are in step are taken to be so many rounds apart at most.
@@ -163,7 +166,8 @@ impl Membership {
 
     /// Keeps the epochs from this slot on, which a fast chain has left behind before its time.
     pub fn set_outrun(&mut self, slot: Option<Slot>) {
-        self.outrun = slot;
+        let first = self.epochs[self.epochs.len().saturating_sub(MAX_WITH_OUTRUN)].first_slot();
+        self.outrun = slot.map(|slot| slot.max(first));
     }
 
     /// The first slot whose epoch has not expired.

@@ -34,6 +34,11 @@ impl Ages {
         Self(payload.as_chunks().0.as_chunks().0.iter().map(entry).collect())
     }
 
+    /// The number after the last segment that is listed.
+    pub fn end(&self) -> u64 {
+        self.0.last_key_value().map_or(0, |(&(number, _), _)| number.saturating_add(1))
+    }
+
     pub fn of(&self, segment: Contents) -> Age {
         self.0.get(&segment).copied().unwrap_or_default()
     }

@@ -74,6 +74,12 @@ impl Custody {
         Self { disk, seal, retained_slots, writer, index, survey }
     }
 
+    /// Gives no new segment a number before this one.
+    pub fn number_from(&self, first: u64) {
+        let mut writer = locked(&self.writer);
+        writer.next_segment = writer.next_segment.max(first);
+    }
+
     /// The index. It must not be held across any I/O.
     pub fn index(&self) -> MutexGuard<'_, Index> {
         locked(&self.index)

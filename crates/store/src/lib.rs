@@ -256,6 +256,8 @@ impl Store {
         store.go_on_opening()?;
         store.custody.survey();
         *locked(&store.ages) = Ages::read(&*store.disk, &store.seal);
+        // A new segment must not be taken for a deleted one that had the same blocks, and their age.
+        store.custody.number_from(locked(&store.ages).end());
         // The inventory has all that has been found so far.
         store.take_found();
         store.expire(0);

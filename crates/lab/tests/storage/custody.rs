@@ -115,6 +115,19 @@ fn a_block_that_is_spared_is_served_and_keeps_only_its_own_segment() {
 }
 
 #[test]
+fn a_block_that_is_saved_again_after_its_deletion_does_not_get_its_old_age() {
+    use swell_protocol::{Age, Input};
+    let (disk, block) = (MemoryDisk::default(), Block::new(1, 3_000));
+    let store = open(&disk);
+    store.save(&block.header, block.pieces(0..8)).unwrap();
+    (0..3).for_each(|_| store.grow_older(Age { heights: 100, ..Age::default() }));
+    store.prune(2);
+    drop(store);
+    open(&disk).save(&block.header, block.pieces(0..8)).unwrap();
+    assert!(matches!(open(&disk).ages()[..], [Input::Aged { age, .. }] if age == Age::default()));
+}
+
+#[test]
 fn ages_add_up_across_restarts_and_are_never_more_than_the_time_since_a_save() {
     use swell_protocol::{Age, Input};
     let disk = MemoryDisk::default();

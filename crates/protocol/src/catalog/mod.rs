@@ -82,6 +82,8 @@ pub(crate) struct Record {
     pub was_stand_in: bool,
     /// It is a stand-in for which the disk had no room. Its block is fetched, and is not saved.
     pub is_passing: bool,
+    /// It is a stand-in that took room for supplied blocks, which peers can have filled.
+    is_supplied: bool,
     /// Some of it has been saved, or is being saved. Only [`Retention`] may then delete it.
     pub lease: Option<Lease>,
     /// Its slot was over when its header came, and it has had no verdict. Anybody with an old slot can
@@ -367,6 +369,7 @@ impl Catalog {
             is_stand_in: false,
             was_stand_in: false,
             is_passing: false,
+            is_supplied: false,
             lease: None,
             is_hearsay: false,
             is_one_too_many: false,

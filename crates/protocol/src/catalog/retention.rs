@@ -26,6 +26,9 @@ const REVIEW: Duration = Duration::from_secs(1);
 /// A slot counts for so many heights at most, and so many can be saved up by a chain that stalls.
 /// A longer jump may only mean that this node has caught up.
 const MAX_STEP: u32 = 2;
+/// While so many blocks are spared, going through them in every slot would hold up the network
+/// thread. It is then done once in each [`REVIEW`].
+const MANY_SPARED: usize = 1024;
 
 /// What the wall clock has shown, and when by the monotonic one: two readings a slot at most.
 struct Readings(VecDeque<(Time, Slot)>);
@@ -70,12 +73,20 @@ pub(crate) struct Lease {
 pub(crate) struct Deletion {
     /// Epochs and proposers are kept from this slot on.
     pub first_kept: Slot,
-    /// Before this one, only the `spared` blocks are left on the disk.
-    pub before: Slot,
-    pub spared: Vec<BlockId>,
+    /// Before this slot, only these blocks are left on the disk. Absent if that has been put off.
+    pub spared: Option<(Slot, Vec<BlockId>)>,
     /// The first slot that a chain has outrun, and whose block is still owed.
     pub outrun: Option<Slot>,
     pub aliases: IndexSet,
+}
+
+/// What the last look at the leases found.
+#[derive(Default)]
+struct Pass {
+    before: Slot,
+    /// The first slot of a spared block that has its proposer's header.
+    first_spared: Option<Slot>,
+    next_at: Time,
 }
 
 pub(crate) struct Retention {
@@ -83,6 +94,8 @@ pub(crate) struct Retention {
     readings: Option<Readings>,
     /// For how long a block is kept, at least. It is zero if only slots count.
     span: Duration,
+    /// The time that is promised, whatever the slots do.
+    promised: Option<Duration>,
     slot_duration: Duration,
     /// How many heights are promised, and how many are kept.
     retained: u32,
@@ -93,15 +106,19 @@ pub(crate) struct Retention {
     /// The time and the heights that the disk has been told of.
     noted: (Time, u64),
     review_at: Time,
+    pass: Pass,
 }
 
 impl Retention {
     pub fn new(now: Time, slot: Slot, config: &Config) -> Self {
         let kept = config.calendar().kept() as u32;
         let least = config.retained_for().or(config.slots_follow_clock.then_some(Duration::ZERO));
+        // A block may be published almost a leeway before its slot.
+        let slots = (config.calendar().retained() + config.leeway()) as u32;
         Self {
             readings: config.slots_follow_clock.then(|| Readings::new(now, slot)),
-            span: least.map_or(Duration::ZERO, |it| it.max(config.slot_duration * (kept - 2))),
+            span: least.map_or(Duration::ZERO, |it| it.max(config.slot_duration * slots)),
+            promised: config.retained_for(),
             slot_duration: config.slot_duration,
             retained: config.calendar().retained() as u32,
             kept,
@@ -109,6 +126,7 @@ impl Retention {
             counted_until: now,
             noted: (now, 0),
             review_at: now,
+            pass: Pass::default(),
         }
     }
 
@@ -121,7 +139,8 @@ impl Retention {
         self.counted_until += self.slot_duration * counted as u32;
     }
 
-    /// Begins a block's lease again. It ends before the slot of a block that came on time expires.
+    /// Begins a block's lease again. Unless slots are short, it ends before the slot of a block that
+    /// came on time expires.
     pub fn renew(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
         let Some(record) = catalog.records.get_mut(&id) else { return };
         let was_guessed = record.lease.is_some_and(|lease| lease.is_guessed);
@@ -169,6 +188,12 @@ impl Retention {
         })
     }
 
+    /// Whether a block will be kept from now for as long as is promised in time, if anything is.
+    pub fn has_time_left(&self, now: Time, record: &Record) -> bool {
+        let lease = record.lease.filter(|lease| lease.is_on_disk);
+        self.promised.is_none_or(|span| lease.is_some_and(|lease| lease.ends_at >= now + span))
+    }
+
     /// Whether a client is told that a block is in custody. By a clock that is right, a block whose
     /// slot has expired is old, even if this node was away meanwhile.
     pub fn is_promised(&self, record: &Record, members: &Membership) -> bool {
@@ -197,10 +222,18 @@ impl Retention {
         // Until a chain has told the slot, it is that of the newest block, which may have come early.
         let is_guess = self.readings.is_none() && members.time_into_slot(now).is_none();
         let before = calendar.oldest(if is_guess { *members.live_slots().start() } else { slot });
-        let (over, spared): (Vec<_>, Vec<_>) =
-            catalog.leased_before(before).partition(|&(_, lease)| self.is_over(now, lease));
-        let dated = |&(id, lease): &(BlockId, Lease)| (!lease.is_guessed).then_some(id.slot);
-        let first_spared = spared.iter().find_map(dated);
+        let is_due = now >= self.pass.next_at || before < self.pass.before;
+        let mut aliases = IndexSet::EMPTY;
+        let spared = is_due.then(|| {
+            let (over, spared): (Vec<_>, Vec<_>) =
+                catalog.leased_before(before).partition(|&(_, lease)| self.is_over(now, lease));
+            aliases = catalog.forget(over.into_iter().map(|(id, _)| id));
+            let dated = |&(id, lease): &(BlockId, Lease)| (!lease.is_guessed).then_some(id.slot);
+            let next_at = if spared.len() < MANY_SPARED { now } else { now + REVIEW };
+            self.pass = Pass { before, first_spared: spared.iter().find_map(dated), next_at };
+            (before, spared.into_iter().map(|(id, _)| id).collect())
+        });
+        let first_spared = self.pass.first_spared.or((!is_due).then_some(self.pass.before));
         // One fewer than are kept, so that a late reading of a right clock does not delay anything.
         let first_kept = match &mut self.readings {
             None => before,
@@ -209,11 +242,11 @@ impl Retention {
                 confirmed.unwrap_or(0).min(first_spared.unwrap_or(before))
             }
         };
-        let mut aliases = catalog.prune(first_kept);
-        aliases.add_all(&catalog.forget(over.into_iter().map(|(id, _)| id)));
+        if is_due {
+            aliases.add_all(&catalog.prune(first_kept));
+        }
         let outrun = first_spared.filter(|_| self.readings.is_none());
-        let spared = spared.into_iter().map(|(id, _)| id).collect();
-        Deletion { first_kept, before, spared, outrun, aliases }
+        Deletion { first_kept, spared, outrun, aliases }
     }
 }
 

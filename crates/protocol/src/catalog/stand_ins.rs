@@ -80,12 +80,26 @@ impl Catalog {
         &self.records[&header.id()]
     }
 
+    /// Adds the header under which a block that the chain has handed over was saved.
+    pub fn add_supplied(&mut self, now: Time, header: Header) {
+        let is_new = self.get(header.id()).is_none() || self.lent.contains(&header.id());
+        self.add_stand_in(now, header);
+        self.records.entry(header.id()).and_modify(|record| record.is_supplied |= is_new);
+    }
+
+    /// A record of this root in a live slot that already has its room on the disk.
+    pub fn live_with_room(&self, root: Root, members: &Membership) -> Option<BlockId> {
+        let live =
+            self.with_root(root).take_while(|it| it.header.slot >= *members.live_slots().start());
+        live.filter(|it| !it.is_passing).map(|it| it.header.id()).find(|id| !self.lent.contains(id))
+    }
+
     /// Adds a stand-in for a block that a client waits for. A chain that replays its history leaves
     /// them behind faster than their leases end, so beyond some number they are not saved.
     pub fn add_fetched(&mut self, now: Time, header: Header, members: &Membership) {
         let is_new = self.get(header.id()).is_none();
-        let is_stand_in = |(id, _): &(BlockId, _)| self.records[id].is_stand_in;
-        let left_behind = self.leased_before(self.oldest).filter(is_stand_in).count();
+        let leased = self.leased_before(self.oldest).map(|(id, _)| &self.records[&id]);
+        let left_behind = leased.filter(|it| it.is_stand_in && !it.is_supplied).count();
         let is_passing = is_new && left_behind as u64 >= max_supplied(members);
         self.add_stand_in(now, header);
         self.records.entry(header.id()).and_modify(|record| record.is_passing |= is_passing);

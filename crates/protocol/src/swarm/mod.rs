@@ -160,7 +160,7 @@ impl Engine for Swarm {
             Input::Lost(block, chunks) => self.custody.on_lost(cx, block, &chunks),
             Input::Unsynced(block, chunks) => self.custody.on_unsynced(block, chunks),
             Input::Supplied(header, chunks) => {
-                self.catalog.add_stand_in(now, *header);
+                self.catalog.add_supplied(now, *header);
                 let is_guessed = header.is_stand_in(&self.config.chain);
                 self.retention.on_saved(now, header.id(), is_guessed, &mut self.catalog);
                 self.custody.restore(&header, chunks);
@@ -288,7 +288,7 @@ impl Swarm {
         let cx = &mut self.cx;
         let oldest = self.peers.members.oldest_slot();
         self.catalog.expire(oldest);
-        let Deletion { first_kept, before, spared, outrun, mut aliases } =
+        let Deletion { first_kept, spared, outrun, mut aliases } =
             self.retention.delete(cx.now, &self.peers.members, &mut self.catalog);
         self.peers.members.set_outrun(outrun);
         self.peers.members.prune(first_kept);
@@ -296,7 +296,9 @@ impl Swarm {
         cx.output(Output::Prune(first_kept.min(self.peers.members.oldest_with_epoch())));
         self.transfers.prune(cx, env!(self));
         self.overlays.prune(|epoch| self.peers.members.has_epoch(epoch));
-        self.custody.prune(cx, before, spared);
+        if let Some((before, spared)) = spared {
+            self.custody.prune(cx, before, spared);
+        }
         cx.records.prune(first_kept);
         aliases.add_all(&self.catalog.prune_blobs(&self.peers.members));
         self.ahead.prune(self.peers.members.live_slots());

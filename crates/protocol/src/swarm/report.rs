@@ -117,17 +117,30 @@ impl Swarm {
         let height = self.calendar().before(self.slot(), 0);
         let current = records().find(|it| it.is_scheduled && it.header.slot >= height);
         let is_clock = self.config.slots_follow_clock;
+        let lasts = |record| self.retention.has_time_left(self.cx.now, record);
+        let is_saving = |id| self.custody.saving().any(|saving| saving == id);
         match current.filter(|_| is_told || is_clock) {
-            _ if records().any(|record| is_whole(record) && has_time(record)) => Supplying::Kept,
-            Some(record) if is_whole(record) && !is_clock => Supplying::Kept,
-            Some(record) if self.custody.saving().any(|id| id == record.header.id()) => {
-                Supplying::Wait
+            _ if records().any(|record| is_whole(record) && has_time(record)) => {
+                return Supplying::Kept;
             }
-            Some(record) => Supplying::Save(record.header.into()),
-            None => {
-                self.stand_in(commitment).map_or(Supplying::NoRoom, |it| Supplying::Save(it.into()))
+            Some(record) if is_whole(record) && !is_clock && lasts(record) => {
+                return Supplying::Kept;
             }
+            // Its height has stalled. A stand-in's lease waits for heights, so one more save will do.
+            Some(record) if is_whole(record) && !is_clock => {}
+            Some(record) if is_saving(record.header.id()) => return Supplying::Wait,
+            Some(record) => return Supplying::Save(record.header.into()),
+            None => {}
         }
+        // Peers can use up the room, and a vote may wait for a live block. That can do without.
+        let live = self.catalog.live_with_room(commitment.root(), &self.peers.members);
+        if live.is_some_and(is_saving) {
+            return Supplying::Wait;
+        }
+        let (chain, key) = (&self.config.chain, &self.config.key);
+        let in_its_place = || Some(Header::stand_in(chain, key, live?.slot, commitment));
+        let header = self.stand_in(commitment).or_else(in_its_place);
+        header.map_or(Supplying::NoRoom, |header| Supplying::Save(header.into()))
     }
 
     /// Whether what the disk holds of this block may be listed as custody.

@@ -40,7 +40,7 @@ impl Custody {
     pub fn discover(&self, names: &[String]) {
         let mut numbers: Vec<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
         numbers.sort_unstable_by(|a, b| b.cmp(a));
-        locked(&self.writer).next_segment = numbers.first().map_or(0, |last| last + 1);
+        self.number_from(numbers.first().map_or(0, |last| last + 1));
         self.index().expect_segments(&numbers);
         let unsettled = |number| Unsettled { number, unscanned: None, is_synced: false };
         locked(&self.survey).segments = numbers.into_iter().map(unsettled).collect();

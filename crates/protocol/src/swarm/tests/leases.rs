@@ -255,3 +255,94 @@ fn a_slot_that_was_guessed_from_an_early_block_deletes_nothing_that_is_still_owe
     node.run(ms(3000));
     assert!(node.swarm().is_promised(BlockId { slot: SLOT, root: header(SLOT).id().root }));
 }
+
+/// Peers have the chain supply old blocks until the disk has no room for more.
+fn use_up_the_room(node: &mut Scripted) {
+    let block = |number| header_by(ME, 0, number, 0).commitment;
+    let mut number = node.swarm().slot() * 10;
+    while let Some(header) = node.swarm().stand_in(block(number)) {
+        node.handle(Input::Supplied(header.into(), set(0..1)));
+        number += 1;
+    }
+}
+
+#[test]
+fn a_live_block_can_be_supplied_although_peers_have_used_up_the_room() {
+    for (heights_on, is_told) in [(1, true), (2, true), (0, false)] {
+        let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
+        receive(&mut node, &block);
+        go_on(&mut node, heights_on, SLOT_MS);
+        use_up_the_room(&mut node);
+        assert!(supply(&mut node, &block, is_told) && !supply(&mut node, &block, is_told));
+        node.handle(Input::Slot(SLOT + 500));
+        assert!(is_served(&mut node, &block));
+    }
+}
+
+#[test]
+fn what_peers_have_had_supplied_does_not_keep_a_clients_block_from_the_disk() {
+    let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(3, 32));
+    use_up_the_room(&mut node);
+    node.handle(Input::Slot(SLOT + 200));
+    use_up_the_room(&mut node);
+    assert_eq!(pick!(fetch(&mut node, &block).outputs, Output::Save(..) => ()).len(), 1);
+    assert!(!supply(&mut node, &block, true));
+}
+
+#[test]
+fn a_block_that_is_supplied_in_a_height_that_has_stalled_has_ten_minutes_from_then() {
+    let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    assert!(!supply(&mut node, &block, true));
+    node.run(ms(500_000));
+    supply(&mut node, &block, true);
+    go_on(&mut node, 1000, 1);
+    node.run(ms(598_000));
+    assert!(is_served(&mut node, &block));
+}
+
+#[test]
+fn a_chain_that_replays_many_epochs_keeps_only_so_many_for_its_leases() {
+    let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    for slot in (1..=300).map(|epoch| SLOT + 100 * epoch) {
+        node.add_epoch(slot, 4, PROPOSER);
+        node.handle(Input::Slot(slot));
+    }
+    assert!(node.swarm().peers.members.epochs().len() <= 200);
+    let seen = node.during(ms(0), |node| go_on(node, 1, 1));
+    let pruned = pick!(seen.outputs, Output::Prune(slot) => *slot);
+    assert!(pruned.last() > Some(&(SLOT + 100 * 100)));
+    assert!(is_served(&mut node, &block));
+}
+
+#[test]
+fn a_clock_that_is_ahead_does_not_shorten_custody_of_a_block_that_was_published_early() {
+    let config = Config { retained_slots: Some(100), slot_duration: ms(100), ..config(ME) };
+    let (early, block) = (config.leeway() - 1, Sample::new(SLOT, 32));
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    receive(&mut node, &block);
+    go_on(&mut node, early + 99, 100);
+    assert!(is_served(&mut node, &block));
+}
+
+#[test]
+fn a_fast_chain_does_not_go_through_all_its_leases_in_every_slot() {
+    let mut node = start(false, None, SLOT + 2000);
+    for slot in SLOT..SLOT + 2000 {
+        node.handle(Input::Restored { header: header(slot).into(), chunks: set(0..1) });
+    }
+    node.handle(Input::Slot(SLOT + 3000));
+    let seen = node.during(ms(0), |node| go_on(node, 1000, 3));
+    let spared = pick!(seen.outputs, Output::Delete { spared, .. } => spared.len());
+    assert!((2..=8).contains(&spared.len()) && spared.iter().all(|&count| count == 2000));
+}
+
+#[test]
+#[should_panic(expected = "its custody is still owed")]
+fn known_issue_l8_a_node_with_no_block_of_an_outrun_epoch_still_deals_with_its_validators() {
+    let mut node = start(false, None, SLOT).settled();
+    node.add_epoch(SLOT + 1, 2, PROPOSER);
+    go_on(&mut node, 1000, 1);
+    assert!(node.swarm().peers.members.admits(PEER), "its custody is still owed");
+}
