@@ -12,3 +12,6 @@ That was not enough: an asker that had been told "I have nothing" in the middle 
 **Tests.** `a_supplied_block_is_served_again_after_failed_reads` and `custody_that_is_unread_at_the_start_…`, in `crates/node/tests/nodes/unread.rs`.
 
 **Cost.** Up to four failing reads of 512 kB a second, for as long as a disk refuses, and one thread from the first failure on.
+
+**Found by the audit.** While a segment was unread, `/custody` and `Node::custody` still listed nothing for its blocks. They now give the same transient error as a get.
+`custody_that_is_unread_at_the_start_is_never_missing…` asserts it.

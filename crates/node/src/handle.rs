@@ -464,9 +464,12 @@ impl Node {
         self.ask(move |driver| driver.swarm().header(root)).await
     }
 
-    /// The chunks of `root` that this node has synced to its disk.
+    /// The chunks of `root` that this node has synced to its disk. While part of the disk is unread,
+    /// finding none is a [transient](Error::is_transient) error.
     pub fn custody(&self, root: Root) -> Result<IndexSet, Error> {
-        Ok(self.0.store.upgrade().ok_or(Error::Stopped)?.indexes(root))
+        let store = self.0.store.upgrade().ok_or(Error::Stopped)?;
+        let (was_incomplete, chunks) = (store.is_incomplete(), store.indexes(root));
+        if was_incomplete && chunks.is_empty() { Err(Error::Unreadable) } else { Ok(chunks) }
     }
 
     /// Whether the disk may have the block of `root`, or its evidence, and cannot say so now.

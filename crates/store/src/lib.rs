@@ -306,7 +306,7 @@ impl Store {
     }
 
     /// Whether there may be retained blocks that are not in the index.
-    fn is_incomplete(&self) -> bool {
+    pub fn is_incomplete(&self) -> bool {
         let is_listed = locked(&self.health).is_listed;
         !self.has_outlived_unread.load(Ordering::Relaxed)
             && (!is_listed || self.custody.index().is_incomplete())

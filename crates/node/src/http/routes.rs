@@ -366,10 +366,15 @@ pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<
     get,
     path = "/v1/blocks/{root}/custody",
     params(("root" = String, Path)),
-    responses((status = 200, body = Custody))
+    responses(
+        (status = 200, body = Custody),
+        (status = 503, body = Problem, description = "Part of the disk is unread, and may have some"),
+    )
 )]
 pub async fn custody(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Custody>> {
     let Path(root) = root?;
+    // This fails where an empty list might be wrong.
+    node.custody(root)?;
     let (slot, chunks) = node.ask(move |driver| driver.listing(root)).await?;
     Ok(Json(Custody { root, slot, chunks: chunks.iter().collect() }))
 }

@@ -105,6 +105,8 @@ async fn custody_that_is_unread_at_the_start_is_never_missing_and_is_served_once
         assert!(holder.get(root, Duration::ZERO).await.unwrap_err().is_transient());
         assert!(holder.chunk(root, 0).await.unwrap_err().is_transient());
         assert!(fault(&holder).await.is_some());
+        let listed = holder.custody(root);
+        assert!(listed.map_or_else(|it| it.is_transient(), |it| !it.is_empty()), "{refused:?}");
 
         *refusal.lock().unwrap() = None;
         let asker = cluster.builder(1).slot(10).start().unwrap();
