@@ -16,7 +16,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} has too few peers, another roster than theirs, or too slow a disk"
+          summary: "{{ $labels.instance }} has too few peers, another roster than theirs, or a slow or failing disk"
           description: Run swell doctor on its host.
 
       - alert: SwellDiskFailing

@@ -18,3 +18,8 @@ On real processes the validator now gets 900 of 900.
 
 **Not done.** Evicting supplied blocks from the disk would have broken what `supply` promises. So one key can still have the disk's room filled, with blocks
 of the chain's own history. That keeps nobody from getting a block, but a chain that supplies unasked is refused until the room returns.
+
+**A second reader** looked for a way to keep room on the disk, and found none that is worth its cost. A share for each asker falls to many keys, and a part kept for
+unasked blocks to a peer that asks for the very root. So the refusal is a known issue (`known_issue_c7_…`), and the examples no longer warn of it.
+A loan also ended after 5 s while a follower was still fetching it, since only validators' requests counted as use. Each piece for a follower now renews it
+(`a_loan_lasts_for_as_long_as…`).

@@ -19,3 +19,7 @@ event now comes for 3 blocks of 3, and the victim relays 1.27 times the block.
 a slot. Only the get that asked for it hears.
 
 **Not done.** Letting every fetch by name go live would have put the blocks that a lagging node fetches ahead of the ones that are really flowing.
+
+**A second reader** stopped the relaying with the proposer's real header. A peer sent it early, to a node whose client had waited over 2 s, which took the block
+to have passed and fetched it by name. Such a block now goes live if a peer that was not asked for it announces it, while its slot is current and the node
+does not lag (`a_block_is_relayed_though_a_peer_offered_it_first…`).

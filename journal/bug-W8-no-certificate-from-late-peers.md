@@ -18,3 +18,10 @@ by themselves, so liars gain nothing that silence would not give them (`a_node_t
 
 **Cost.** While a block has no certificate after 3.5 s, 32 small messages in 750 ms, from the proposer's overhead. Other bytes for an old slot of one's own
 are now encoded before they are refused, with `already_signed`.
+
+**A second reader** broke it twice. With several lanes, a late peer fetched only its lane, and so never signed, however often it was asked. It now fetches the
+whole block if it is still asked after 2 s (`a_late_peer_fetches_more_than_its_lane…`). That costs a download for each such block, at the priority of custody. A
+hostile lane-mate can cause it only for the last eight heights.
+
+And the relaxed gate brought back W1's false certificate for a node with most of an old set's stake: with 60%, one liar's 10% confirmed its epoch against all
+the others. Those who confirm must now also have a third of the others' stake (`a_node_with_most_of_an_old_sets_stake…`).

@@ -17,4 +17,11 @@ not taken. Those with the fewest holders, and then the oldest, have a room that 
 
 **Left open.** That room is finite. A node with no disk and no peer that has its blocks loses the later ones, and gives `unreadable` for them
 (`known_issue_w9_…`). The only other way is not to say *available* of what cannot be kept. A chain whose disks are full would then halt after three blocks,
-and a full disk is promised not to stop delivery. For the same reason such a node stays ready. It gives no receipt, so no certificate counts on it.
+and a full disk is promised not to stop delivery. It gives no receipt, so no certificate counts on it.
+
+**A second reader** found that such a node still said that it was ready. It is now not ready once every save has failed for over a second, until one succeeds
+(`a_node_whose_saves_keep_failing_is_not_ready…`). That stops neither relaying nor serving, but a balancer will take it out of service, and the monitoring
+check now expects that alert too. By reading, false claims can rank a last copy only behind blocks that have fewer honest holders than there are liars, and a
+block has no place in the reserved room for its first 4 s. Both stay in the known issue.
+An available block that the disk had not taken, and that was signed again and not sent, raised `missing` for its new slot, since a fetch begins only with the disk.
+It now has its twin's verdict at once (`an_unsaved_block_that_is_signed_again…`).

@@ -115,7 +115,8 @@ def check_alerts(ask, instances):
     for alert in ask("alerts")["alerts"]:
         index = instances.index(alert["labels"]["instance"])
         raised.setdefault(alert["labels"]["alertname"], set()).add(index)
-    expected = {"SwellDiskFailing": {FULL_DISK}, "SwellDown": {DEAD}, "SwellNotReady": {CUT_OFF}}
+    expected = {"SwellDiskFailing": {FULL_DISK}, "SwellDown": {DEAD}}
+    expected["SwellNotReady"] = {CUT_OFF, FULL_DISK}
     assert all(raised.get(name) == nodes for name, nodes in expected.items()), raised
     assert raised.get("SwellProposerMisbehaving"), raised
     assert not {"SwellPeerMisbehaving", "SwellCustodyDamaged", "SwellIncompatiblePeers"} & set(raised)

@@ -178,7 +178,8 @@ func (s *sidecar) serveArchive(ctx context.Context) error {
 		if err != nil {
 			return
 		}
-		if _, err := s.node.Supply(ctx, payload); err != nil {
+		_, err = s.node.Supply(ctx, payload)
+		if err != nil && !errors.Is(err, swell.ErrTooManySupplied) {
 			log.Printf("block %s was not supplied: %v", event.Root, err)
 			return
 		}

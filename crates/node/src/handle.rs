@@ -23,7 +23,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout_at;
 
 use crate::driver::inbox::Mailer;
-use crate::driver::{BEHIND, Driver, FETCH_LEASE, Holding, OUTVOTED, SLOW_DISK, SharedStock};
+use crate::driver::{
+    BEHIND, Driver, FAILING_DISK, FETCH_LEASE, Holding, OUTVOTED, SLOW_DISK, SharedStock,
+};
 use crate::items::{BadItems, Hint};
 #[cfg(feature = "metrics")]
 use crate::metrics::SocketId;
@@ -448,7 +450,8 @@ impl Node {
         let cause = |driver: &mut Driver| {
             let outvoted = driver.swarm().is_outvoted().then_some(OUTVOTED);
             let behind = driver.swarm().is_behind().then_some(BEHIND);
-            outvoted.or(behind).or(driver.swarm().is_disk_slow().then_some(SLOW_DISK))
+            let failing = driver.swarm().is_disk_failing().then_some(FAILING_DISK);
+            outvoted.or(behind).or(failing).or(driver.swarm().is_disk_slow().then_some(SLOW_DISK))
         };
         self.ask(cause).await.ok()?
     }

@@ -137,12 +137,16 @@ impl Agreement {
     }
 
     /// The first slot of this node's current epoch, if validators with over two thirds of the stake
-    /// are in it, counting this node, and whatever their slots.
+    /// are in it, counting this node, and whatever their slots. Its own stake may be most of that, so
+    /// they must also have a third of the others' stake, without which those could prove it behind.
     pub fn confirmed_epoch(&self, members: &Membership) -> Option<Slot> {
         let (epoch, own) = (members.current_epoch(), self.own.epochs[0]);
         let fellows = self.heard.iter().filter(|(_, its)| its.epochs[0] == own).map(|(&it, _)| it);
-        let stake: u128 = fellows.chain(members.me()).map(|it| u128::from(epoch.stake(it))).sum();
-        (own.0 == epoch.first_slot() && 3 * stake > 2 * epoch.total_stake()).then_some(own.0)
+        let stake = |peer| u128::from(epoch.stake(peer));
+        let (theirs, mine) = (fellows.map(stake).sum::<u128>(), members.me().map_or(0, stake));
+        let total = epoch.total_stake();
+        let are_enough = 3 * (theirs + mine) > 2 * total && 3 * theirs >= total - mine;
+        (own.0 == epoch.first_slot() && are_enough).then_some(own.0)
     }
 
     /// Whether the peer goes by another set, if it has said.

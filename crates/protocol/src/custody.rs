@@ -42,6 +42,8 @@ const BUSY_AFTER: Duration = Duration::from_secs(1);
 const SLOW_AFTER: Duration = Duration::from_secs(5);
 /// A disk whose last save failed gets no old blocks for this long. Live ones show sooner if it has mended.
 const FAILING_FOR: Duration = Duration::from_secs(30);
+/// A disk that has refused every save for this long has failed the first retry too.
+const REFUSING_AFTER: Duration = Duration::from_secs(1);
 
 static NOTHING: IndexSet = IndexSet::EMPTY;
 
@@ -71,7 +73,8 @@ pub(crate) struct Custody {
     max_queued_bytes: u64,
     /// When the queue was last empty.
     busy_since: Time,
-    /// Until when the disk is taken to refuse saves.
+    /// Since and until when the disk is taken to refuse saves.
+    failing_since: Time,
     failing_until: Time,
     /// The proposers' headers of blocks that the disk has only under stand-ins.
     headers_due: BTreeMap<BlockId, Header>,
@@ -153,6 +156,11 @@ impl Custody {
         now < self.failing_until
     }
 
+    /// Whether that has gone on for longer than one mishap takes.
+    pub fn is_refusing(&self, now: Time) -> bool {
+        self.is_failing(now) && now - self.failing_since > REFUSING_AFTER
+    }
+
     /// Whether the disk is falling behind, or has stopped.
     pub fn is_slow(&self, now: Time) -> bool {
         !self.queue.is_empty() && now - self.busy_since > SLOW_AFTER
@@ -180,6 +188,7 @@ impl Custody {
             queue: Vec::new(),
             max_queued_bytes: max_block_bytes.saturating_mul(BLOCKS_SAVING).max(MIN_SAVING_BYTES),
             busy_since: Time::ZERO,
+            failing_since: Time::ZERO,
             failing_until: Time::ZERO,
             headers_due: BTreeMap::new(),
         }
@@ -244,6 +253,9 @@ impl Custody {
     ) {
         if let Some(position) = self.queue.iter().position(|&(queued, _)| queued == id) {
             self.queue.remove(position);
+        }
+        if !self.is_failing(cx.now) {
+            self.failing_since = cx.now;
         }
         self.failing_until = if result.is_err() { cx.now + FAILING_FOR } else { Time::ZERO };
         // The block may have been pruned meanwhile.

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use swell_node::{Event, Node, Root};
+use swell_node::{Error, Event, Node, Root};
 use tokio::task::spawn_blocking;
 
 #[derive(Clone)]
@@ -71,6 +71,8 @@ impl Archive {
             if let Event::Wanted { root } = event
                 && let Some(block) = self.get(root).await?
                 && let Err(error) = node.supply(block).await
+                // The peer is served from memory then.
+                && !matches!(error, Error::TooManySupplied)
             {
                 tracing::warn!(%root, %error, "a block was not supplied");
             }

@@ -58,6 +58,10 @@ var (
 	ErrInvalid = &Refusal{Word: "invalid"}
 )
 
+// ErrTooManySupplied says that [Client.Supply] has not kept a block. The peers that wanted it get it
+// from memory all the same.
+var ErrTooManySupplied = &Refusal{Word: "too_many_supplied"}
+
 // Event is something that happened at the node. /openapi.json lists the types.
 type Event struct {
 	Type string `json:"type"`

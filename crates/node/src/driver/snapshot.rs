@@ -8,6 +8,10 @@ use crate::status::{Counters, Counts, ItemsStatus, Status, StoreStatus};
 pub const SLOW_DISK: &str = "the disk is too slow, so this node's custody and its own blocks are \
     late; find what else uses the disk, or use a faster one";
 
+/// What the log and the readiness check say of a disk that takes nothing.
+pub const FAILING_DISK: &str = "the disk is full or failing, so this node keeps new blocks only in \
+    memory, and signs no receipts; see swell status, and make room or replace the disk";
+
 /// What they say of a node whose validator set is not its peers'.
 pub const OUTVOTED: &str = "this node's roster differs from that of validators with over a third \
     of the stake, or of all its upstreams; fetch the network's roster and reload, or have the chain give its validator set";

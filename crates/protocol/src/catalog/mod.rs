@@ -84,6 +84,8 @@ pub(crate) struct Record {
     pub is_passing: bool,
     /// It is a stand-in that took room for supplied blocks, which peers can have filled.
     is_supplied: bool,
+    /// Its proposer lacks a certificate, so this node should have all of it, and not only its lane.
+    pub is_receipt_overdue: bool,
     /// Some of it has been saved, or is being saved. Only [`Retention`] may then delete it.
     pub lease: Option<Lease>,
     /// Its slot was over when its header came, and it has had no verdict. Anybody with an old slot can
@@ -370,6 +372,7 @@ impl Catalog {
             was_stand_in: false,
             is_passing: false,
             is_supplied: false,
+            is_receipt_overdue: false,
             lease: None,
             is_hearsay: false,
             is_one_too_many: false,
@@ -423,6 +426,12 @@ impl Catalog {
             record.is_for_client &= record.is_scheduled || !stands;
             record.is_scheduled = stands;
         }
+    }
+
+    /// Says whether that is news.
+    pub fn on_receipt_overdue(&mut self, id: BlockId) -> bool {
+        let record = self.records.get_mut(&id);
+        record.is_some_and(|record| !std::mem::replace(&mut record.is_receipt_overdue, true))
     }
 
     pub fn on_gathered(&mut self, now: Time, id: BlockId, first_chunk_at: Time) {

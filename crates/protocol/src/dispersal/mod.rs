@@ -31,6 +31,10 @@ const LIFETIME: Duration = Duration::from_secs(30);
 /// A collector asks its lane-mates again no sooner than this, and then at twice the request's age.
 const COLLECT_AGAIN: Duration = Duration::from_secs(2);
 
+/// A collector can have its lane-mates fetch a block of so many heights ago. Only a proposer can have an
+/// older one fetched, or any key could make a node that was away download all that it missed.
+const COLLECTED_HEIGHTS: u64 = 8;
+
 /// Receipts are asked for so many blocks at each housekeeping, the newest. A height may have had
 /// thousands of rounds, and a question for each would close a link.
 const MAX_ASKING: usize = 16;
@@ -68,6 +72,20 @@ impl Dispersal {
     /// Whether a peer has lately asked for this block's receipt, so that asking again costs nothing.
     pub fn has_been_asked(&self, id: BlockId) -> bool {
         self.requests.contains_key(&id)
+    }
+
+    /// Whether this peer's request shows that the block's proposer still lacks a certificate.
+    pub fn is_overdue(&self, now: Time, id: BlockId, peer: PeerId, peers: &Peers) -> bool {
+        let members = &peers.members;
+        self.requests.get(&id).is_some_and(|Requests { header, since, waiting, .. }| {
+            let is_collector = || {
+                id.slot >= members.calendar().before(members.slot(), COLLECTED_HEIGHTS)
+                    && lane_mates(header, peers).any(|mate| mate == peer)
+            };
+            waiting.contains(peer.0)
+                && now - *since >= COLLECT_AGAIN
+                && (proposer_of(header, peers) == Some(peer) || is_collector())
+        })
     }
 
     /// Starts to seek a certificate, or reports again the one that there is.

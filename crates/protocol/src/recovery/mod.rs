@@ -142,8 +142,8 @@ impl Recovery {
         self.planned_at = cx.now;
         self.plan_at = Time::NEVER;
         self.is_waiting_for_room = false;
-        let gaps =
-            self.gaps.in_view(cx.now, |id| catalog.get(id).and_then(|r| gap(r, env)).is_some());
+        let is_open = |record| gap(record, env).is_some() || owes_receipt(record, env);
+        let gaps = self.gaps.in_view(cx.now, |id| catalog.get(id).is_some_and(is_open));
         let requests = &self.requests;
         self.attempts.retain(|&id, _| self.gaps.contains(id) || requests.since(id.root).is_some());
 
@@ -276,6 +276,14 @@ fn gap(record: &Record, env: &Env) -> Option<crate::IndexSet> {
     Some(duty.difference(env.custody.held(header.id()))).filter(|missing| !missing.is_empty())
 }
 
+/// Whether the proposer waits for a receipt, for which a lane is not enough.
+fn owes_receipt(record: &Record, env: &Env) -> bool {
+    record.is_receipt_overdue
+        && record.is_for_all()
+        && record.outcome != Some(Outcome::Invalid)
+        && !env.custody.has_first_k(record.header.id())
+}
+
 /// What a fetch could bring, by the holders' claims. For custody that is this node's lane; or, if
 /// no link has all of that, the whole block, from which it follows; or else what there is.
 fn reachable_goal(record: &Record, is_urgent: bool, env: &Env) -> Option<Goal> {
@@ -286,7 +294,7 @@ fn reachable_goal(record: &Record, is_urgent: bool, env: &Env) -> Option<Goal> {
     let held = env.custody.held_of(root);
     let reachable = held.len() + lookup.offered().difference(&held).len();
     let has_block = is_local || reachable >= k;
-    if is_urgent || is_local {
+    if is_urgent || is_local || (has_block && owes_receipt(record, env)) {
         return has_block.then_some(Goal::Block);
     }
     let missing = gap(record, env)?;

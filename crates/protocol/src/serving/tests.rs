@@ -262,3 +262,18 @@ fn searches_for_followers_are_few_and_a_root_rests_between_them() {
     assert_eq!([may(ms(0), 1), may(NANO, 2), may(SEARCH_GAP, 2)], [true, false, true]);
     assert_eq!([may(SEARCH_REST - NANO, 1), may(SEARCH_REST, 1)], [false, true]);
 }
+
+#[test]
+fn a_loan_lasts_for_as_long_as_a_follower_takes_to_fetch_it() {
+    let (mut rig, block) = (Rig::new(1, SLOT), Sample::new(SLOT, 8192));
+    rig.say(Message::Keep(true), ms(300));
+    rig.say(Message::Find(block.id().root), ms(600));
+    rig.swarm.handle(rig.now, Input::Lent(block.encoded.clone()));
+    rig.say(Message::Find(block.id().root), ms(100));
+    rig.say(Message::Follow(block.id(), Stripe { index: 0, count: 1 }), ms(6000));
+    let sent = chunks(&rig.pieces).len();
+    assert!((1..8192).contains(&sent), "{sent}");
+    (0..20).for_each(|_| rig.say(Message::Keep(true), ms(1000)));
+    assert_eq!(chunks(&rig.pieces).len(), 8192);
+    assert!(rig.swarm.status().blocks.is_empty());
+}

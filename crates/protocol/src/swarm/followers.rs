@@ -149,6 +149,7 @@ impl Swarm {
         if let Some((id, packet @ Packet { piece: Some(piece), .. })) = &next {
             let bytes = packet.wire_bytes();
             egress.on_paced(Pace::Scavenger);
+            self.transfers.renew_loan(now, piece.alias);
             egress.charge_piece(cx, id.connection(), piece.alias, Purpose::Follower, bytes);
         }
         if next.is_some() || serving.waits_for_disk() {

@@ -125,6 +125,17 @@ impl Swarm {
             Label::Blob(header) => self.at_cost_of(peer, id.slot, |it| it.admit_blob(header)),
             Label::Block(header) => self.at_cost_of(peer, id.slot, |it| it.admit(**header, true)),
         };
+        // The block was taken to have passed, perhaps on a liar's word, and yet it comes unasked.
+        if own.is_ok()
+            && self.transfers.is_fetched_without(id, peer)
+            && id.slot >= self.peers.members.slot()
+            && !self.sync.is_behind(&self.peers)
+            && !self.announcements.have_passed(id.slot, &self.feeders())
+            && let Some(record) = self.catalog.get(id)
+            && record.header.proposer != self.peers.members.key()
+        {
+            self.transfers.on_flowing(&mut self.cx, record, &self.catalog, env!(self));
+        }
         // Chunks that are sought by name are taken under any header that has their root.
         let is_taken = |refusal| refusal != Refusal::Forged && label.block().is_some();
         let asker = || self.transfers.asker_of(id.root);

@@ -234,6 +234,11 @@ impl Swarm {
                         &self.custody,
                         peers,
                     );
+                    if self.dispersal.is_overdue(cx.now, block, peer, peers)
+                        && self.catalog.on_receipt_overdue(block)
+                    {
+                        self.recovery.review_custody(block);
+                    }
                 }
             }
             Message::Receipts(block, receipts) => {

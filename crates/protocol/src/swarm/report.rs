@@ -231,10 +231,14 @@ impl Swarm {
 
     /// Whether it has caught up with its peers, has a source for at least half of the lanes, is not
     /// outvoted, and has a disk that keeps up. A slow disk delays its receipts, and the blocks that it publishes.
+    /// One that takes nothing leaves its blocks in memory alone.
     pub fn is_ready(&self) -> bool {
+        if self.is_disk_slow() || self.is_disk_failing() {
+            return false;
+        }
         if self.is_follower() {
             let is_in_touch = self.upstreams.iter().any(|it| it.rtt_ms.is_some());
-            return is_in_touch && self.is_caught_up() && !self.is_disk_slow();
+            return is_in_touch && self.is_caught_up();
         }
         let links = &self.peers.links;
         let epoch = self.peers.members.current_epoch();
@@ -243,7 +247,7 @@ impl Swarm {
         let supplied = 1 + providers.filter(|&peer| links.is_live(peer)).count();
         // With a lane or two, its own is half of them even if it is cut off.
         let is_in_touch = links.live().next().is_some() || epoch.roster().validators().len() == 1;
-        self.is_caught_up() && is_in_touch && 2 * supplied >= lanes && !self.is_disk_slow()
+        self.is_caught_up() && is_in_touch && 2 * supplied >= lanes
     }
 
     /// Whether so many validators go by another validator set that some of them must be honest.
@@ -254,6 +258,11 @@ impl Swarm {
     /// Whether saves have been under way for several seconds without a pause.
     pub fn is_disk_slow(&self) -> bool {
         self.custody.is_slow(self.cx.now)
+    }
+
+    /// Whether every save has failed for over a second.
+    pub fn is_disk_failing(&self) -> bool {
+        self.custody.is_refusing(self.cx.now)
     }
 
     /// The memory that the saves under way hold.

@@ -1,5 +1,7 @@
 //! Where each [`Signal`] goes. This is the one place in which one part's decision reaches another.
 
+use swell_codec::Verdict;
+
 use super::Swarm;
 use crate::signal::Signal;
 use crate::transfers::Env;
@@ -96,6 +98,9 @@ impl Swarm {
                 }
                 self.shut_twins(block.root);
                 self.keep_loan(block);
+                if let Some(twin) = self.transfers.unsaved_twin(block) {
+                    self.on_verdict(block, &Verdict::Available(twin.clone()));
+                }
                 self.announce_to_followers(block);
                 self.wake();
             }

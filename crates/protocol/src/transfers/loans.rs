@@ -30,6 +30,13 @@ impl Transfers {
         self.memory.get(id).filter(|transfer| transfer.borrower().is_some())?.held().whole()
     }
 
+    /// A follower has been sent a piece of this block, so if it is on loan it is not idle.
+    pub fn renew_loan(&mut self, now: Time, alias: Alias) {
+        if let Some(transfer) = self.memory.by_alias_mut(alias) {
+            transfer.renew_loan(now);
+        }
+    }
+
     /// If this block is on loan, it is from now on saved and kept as any other.
     pub fn keep(&mut self, now: Time, id: BlockId) {
         if let Some(transfer) = self.memory.get_mut(id) {

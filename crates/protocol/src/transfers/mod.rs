@@ -239,13 +239,27 @@ impl Transfers {
     /// that is not in the slot's roster has no providers, and fetches only what clients ask for.
     pub fn on_header(&mut self, cx: &mut Cx, record: &Record, catalog: &Catalog, env: &Env) {
         let id = record.header.id();
-        let members = &env.peers.members;
-        // Subscribers wait for the lane, even if a peer has given this node the block early, by name.
         let is_new = record.outcome.is_none()
             && self.memory.get(id).is_none_or(Transfer::is_serving)
             && !env.custody.can_rebuild(id);
+        if is_new || record.was_stand_in {
+            self.on_flowing(cx, record, catalog, env);
+        }
+    }
+
+    /// Whether a block is, or has just been, fetched by name, and not from this peer.
+    pub fn is_fetched_without(&self, id: BlockId, peer: PeerId) -> bool {
+        self.memory
+            .get(id)
+            .is_some_and(|it| !it.is_live() && !it.is_serving() && !it.has_asked(peer))
+    }
+
+    /// Makes a fresh block live in whatever state it is. Subscribers wait for the lane, even if a peer
+    /// has given this node the block early, by name.
+    pub fn on_flowing(&mut self, cx: &mut Cx, record: &Record, catalog: &Catalog, env: &Env) {
+        let id = record.header.id();
+        let members = &env.peers.members;
         let is_fresh = record.is_scheduled
-            && (is_new || record.was_stand_in)
             && cx.now - record.seen_at < LIVE_FOR
             && record.may_flow(members)
             && self.live_alias(id).is_none();

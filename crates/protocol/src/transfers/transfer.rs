@@ -197,6 +197,12 @@ impl Transfer {
         self.feeds.is_asking(peer)
     }
 
+    /// Whether this node has had chunks of this peer, or waits for some.
+    pub fn has_asked(&self, peer: PeerId) -> bool {
+        self.senders.contains(peer.0)
+            || self.fetcher().is_some_and(|fetcher| fetcher.sources().any(|it| it == peer))
+    }
+
     pub fn age(&self, now: Time) -> Duration {
         now - self.started_at
     }

@@ -4,7 +4,9 @@
 //! how long a block is kept. It decides nothing about chunks that are asked for by name: those are
 //! served under whichever slot the holder has, and taken under whichever slot they come.
 
-use swell_codec::Root;
+use std::sync::Arc;
+
+use swell_codec::{Encoded, Root};
 
 use super::transfer::Transfer;
 use super::{Env, Transfers, Use, Verified, accept};
@@ -59,6 +61,13 @@ impl Transfers {
         if let Some(transfer) = self.memory.get_mut(record.header.id()) {
             transfer.relabel(record.header.into());
         }
+    }
+
+    /// The block that a fetch is for, if a twin has it and the disk, where the fetch begins, does not.
+    pub fn unsaved_twin(&self, id: BlockId) -> Option<&Arc<Encoded>> {
+        self.memory.get(id)?.fetcher()?;
+        let twins = self.memory.iter().filter(|it| it.id().root == id.root && it.is_unsaved());
+        twins.filter_map(|it| it.held().whole()).next()
     }
 
     /// The blocks with this root that are still being fetched.

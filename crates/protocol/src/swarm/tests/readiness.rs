@@ -363,3 +363,27 @@ fn a_node_that_is_behind_certifies_only_if_over_two_thirds_are_still_in_its_epoc
     }
     assert!(node.swarm().is_behind());
 }
+
+#[test]
+fn a_node_with_most_of_an_old_sets_stake_does_not_certify_on_one_liars_word() {
+    let mut list = validators(0..5);
+    list[0].stake = 6;
+    let start = || Scripted::with(config(ME), epoch(list.clone()), MY_SLOT);
+    let mut later = start();
+    later.add_epoch(MY_SLOT, 5, ME);
+    let (stale, true_word) = (word_of(start()), word_of(later));
+    let (mut node, block) = (start().settled(), Sample::new(MY_SLOT, 32));
+    node.answers_sync = false;
+    node.publish(&block);
+    answer(&mut node, 8, |peer| (peer > 1).then_some(FAR));
+    assert!(node.swarm().is_behind());
+    let seen = node.during(ms(1000), |node| {
+        for peer in (1..5).map(PeerId) {
+            node.say(peer, if peer == PeerId(1) { stale.clone() } else { true_word.clone() });
+            let receipt = Receipt::sign(&told().chain, &key(peer), block.id(), set(0..32));
+            let receipts = vec![(receipt.signer, receipt.signature)];
+            node.say(peer, Message::Receipts(block.id(), receipts));
+        }
+    });
+    assert_eq!(pick!(seen.outputs, Output::Event(Event::Dispersed(_)) => ()), []);
+}

@@ -251,3 +251,82 @@ fn a_header_that_takes_the_place_of_a_saved_stand_in_is_saved_too_as_soon_as_the
     let saved = pick!(seen.outputs, Output::Save(header, it) => (**header, it.indexes().len()));
     assert_eq!(saved, [(block.header, 0)]);
 }
+
+#[test]
+fn a_block_is_relayed_though_a_peer_offered_it_first_to_a_client_that_had_waited_long() {
+    let block = Sample::new(SLOT, 256);
+    let all = set(0..block.layout().k());
+    for served in [IndexSet::EMPTY, all.clone()] {
+        let mut node = Scripted::ready(16, SLOT);
+        let subscriber = node.add_subscriber();
+        let (early, lane) = (node.members(node.my_lane())[0], node.my_lane());
+        node.during(ms(2500), |node| ask_for(node, &block));
+        node.during(ms(50), |node| node.say(early, Message::Headers(vec![block.header])));
+        node.during(ms(50), |node| node.say(early, Message::Holding(block.id(), all.clone())));
+        let seen = node.during(ms(50), |node| {
+            node.announce(early, &block);
+            node.send_chunks(early, &block, &served, Hop::Relay);
+            node.announce(early, &block);
+        });
+        let announced = |seen: &Seen| seen.told(|it| matches!(it, Message::Announce(..)));
+        assert_eq!(announced(&seen), [], "an answer does not show that the block is flowing");
+        let seeds = node.lane_chunks(lane, &block).intersection(&all);
+        let seen = node.during(ms(1000), |node| {
+            node.announce(PROPOSER, &block);
+            node.send_chunks(PROPOSER, &block, &seeds, Hop::Seed);
+        });
+        assert!(seeds.is_subset(&seen.chunks(subscriber)), "{}", served.len());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the chain is refused")]
+fn known_issue_c7_one_key_can_have_the_disks_room_for_supplied_blocks_filled() {
+    let config = Config { retained_slots: Some(100), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    let old = |number| header_by(ME, 0, number, 0).commitment;
+    for commitment in (0..400).map(old) {
+        node.during(ms(250), |node| node.say(PEER, Message::Find(commitment.root())));
+        if let Some(header) = node.swarm().stand_in(commitment) {
+            node.handle(Input::Supplied(header.into(), IndexSet::EMPTY));
+        }
+    }
+    assert!(node.swarm().stand_in(old(400)).is_some(), "the chain is refused");
+}
+
+/// A node among 16 learns of a block when it has passed, and gets what it asks of a holder. Says
+/// whether it signs for the block, if `asker` wants that so often.
+fn signs_late(is_asked_by_proposer: bool, lag: Slot, times: u32) -> bool {
+    let (mut node, block) = (Scripted::ready(16, SLOT + lag), Sample::new(SLOT, 256));
+    let mates = node.members(node.my_lane());
+    let asker = if is_asked_by_proposer { PROPOSER } else { mates[1] };
+    let (holder, all) = (mates[0], set(0..block.layout().n()));
+    node.say(holder, Message::Headers(vec![block.header]));
+    (0..200).any(|step| {
+        if step % 15 == 0 && step / 15 < times {
+            node.say(asker, Message::WantReceipts { block: block.id(), lane: false });
+        }
+        let seen = node.watch(ms(50));
+        for (id, chunks) in pick!(seen.outputs, Output::Load(id, chunks) => (*id, chunks.clone())) {
+            node.handle(Input::Loaded(id, Ok(block.pieces(&chunks))));
+        }
+        for message in seen.messages(holder) {
+            match message {
+                Message::Watch(_) => node.say(holder, Message::Holding(block.id(), all.clone())),
+                Message::Want { chunks, .. } => {
+                    node.announce(holder, &block);
+                    node.send_chunks(holder, &block, &chunks, Hop::Relay);
+                }
+                _ => {}
+            }
+        }
+        seen.told(|message| matches!(message, Message::Receipts(..))).contains(&asker)
+    })
+}
+
+#[test]
+fn a_late_peer_fetches_more_than_its_lane_if_its_receipt_is_asked_for_again_and_again() {
+    assert!(signs_late(true, 3, 10) && signs_late(false, 3, 10) && signs_late(true, 50, 10));
+    assert!(!signs_late(true, 3, 1), "one request is usual");
+    assert!(!signs_late(false, 50, 10), "only a proposer can have an old block fetched");
+}

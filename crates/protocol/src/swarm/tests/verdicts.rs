@@ -74,3 +74,25 @@ fn an_invalid_root_that_is_signed_again_and_not_sent_is_reported_invalid_and_nev
     assert_eq!(pick!(seen.outputs, Output::Event(Event::Missing(id)) => *id), []);
     assert_eq!(pick!(seen.outputs, Output::Event(Event::Invalid(id)) => *id), [again.id()]);
 }
+
+#[test]
+fn a_node_whose_saves_keep_failing_is_not_ready_until_one_succeeds() {
+    let (mut node, block) = (with_full_disk(), Sample::new(SLOT, 32));
+    node.during(ms(300), |node| seed(node, &block));
+    assert!(node.swarm().is_ready(), "one failure may be nothing");
+    for _ in 0..20 {
+        node.run(ms(3000));
+        assert!(!node.swarm().is_ready());
+    }
+    node.during(ms(9000), |node| node.is_disk_full = false);
+    assert!(node.swarm().is_ready());
+}
+
+#[test]
+fn an_unsaved_block_that_is_signed_again_and_not_sent_is_reported_available_and_never_missing() {
+    let mut node = with_full_disk();
+    let again = receive(&mut node, &[]).signed_for(SLOT + 2);
+    let seen = node.during(ms(20_000), |node| node.announce(PROPOSER, &again));
+    assert_eq!(pick!(seen.outputs, Output::Event(Event::Missing(id)) => *id), []);
+    assert!(seen.has(&again));
+}

@@ -28,6 +28,12 @@ impl Transfer {
         (self.borrower, self.storage) = (Some(peer), None);
     }
 
+    pub fn renew_loan(&mut self, now: Time) {
+        if self.borrower.is_some() {
+            self.used_at = now;
+        }
+    }
+
     /// If it is on loan, it becomes a block like any other.
     pub fn keep(&mut self, now: Time) {
         if self.borrower.take().is_some() {
