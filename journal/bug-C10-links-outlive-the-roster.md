@@ -12,3 +12,5 @@ in one. Both dial again, and are let in as what they now are.
 `a_follower_whose_key_joins_the_roster_is_made_to_dial_again_and_is_then_a_validator` in the transport's tests.
 
 **Cost.** One handshake for each such link. A clock that leaps past an epoch's end closes the links to those who are in no later one, until it is put right.
+
+**A second reader** ran both cases again once leases had come, which keep epochs for longer, and the fix held.

@@ -13,3 +13,5 @@ uplink for all together. What that does not cover is overhead, as before for oth
 With real nodes, the block now takes 0.7 s under either attack, as it does with none.
 
 **Cost.** A follower that catches up on many blocks has most of its answers from the overhead, which is 2% of the uplink while a block flows. No format or message changes.
+
+**A second reader** ran both attacks again, and read for credit that a timer or a second key could provoke. The fix held.

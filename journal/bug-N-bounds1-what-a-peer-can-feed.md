@@ -51,3 +51,6 @@ The cost: a node that is over 16 rounds from a proposer may have to fetch its bl
 A third root of a slot, if a client awaited it, took 1.5 ms to count the catalog, even with its check put off. They now take 14, 2 to 4, and 9 µs, and a plan for such a root 1.5 ms in place of 8.3.
 A Sync takes 0.4 ms, at a price of 50, and each other kind that was timed under 7 µs. The test is `no_message_goes_through_all_the_slots_that_one_root_was_signed_for`.
 Two of the loose bounds are open bugs: [N-bounds2](bug-N-bounds2-saved-up-headers.md) and [N-bounds3](bug-N-bounds3-junk-gaps.md).
+
+The swarm fuzzer then found two faults of its own, and none of the node's. It did not know that a client's word now gives a stand-in for a slot that has expired or is yet to come, whoever signed the header,
+so a run now ends once a forged block that a client has asked for is of such a slot. And it checked every piece that had overtaken its header again with each packet, which could take a minute.
