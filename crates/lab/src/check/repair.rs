@@ -5,7 +5,6 @@
 //! is starved if it waited at a live node for the whole limit inside one of them.
 
 use std::cell::LazyCell;
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::Verdict;
@@ -80,30 +79,27 @@ impl<'a> Repair<'a> {
                     let until_s = wait.start.max(start_s + LIVE_AFTER_S);
                     facts.lives[node].live(start_s - LIVE_BEFORE_S, until_s)
                 };
-                let owed = start_s..self.end_of_sending(origin, said);
-                self.judge(&mut verdict, root, present, || vec![owed]);
+                self.judge(&mut verdict, root, present, || self.checkable(origin, said));
             }
         }
         verdict
     }
 
-    /// Until when an inconsistent block can be found invalid. That ends with its proposer, if nothing
-    /// shows that k chunks ever left it: no verdict, and not k in anybody else's custody.
-    fn end_of_sending(&self, origin: Origin, said: &RootFacts) -> f64 {
+    /// When an inconsistent block can be found invalid: until its proposer's process ends, and whenever
+    /// live nodes hold k chunks. A verdict from before the proposer is back shows that it got out.
+    fn checkable(&self, origin: Origin, said: &RootFacts) -> Vec<Span> {
         let facts = self.facts;
         let proposer = facts.plan.blocks[origin.block].proposer;
-        let others = || said.dialogues.iter().filter(|&(&node, _)| node != proposer);
-        let has_verdict = others().any(|(_, dialogue)| {
-            dialogue.reports.iter().any(|report| report.answer == Answer::Invalid)
-        });
-        let acks = others().flat_map(|(_, dialogue)| &dialogue.acks);
-        let saved: BTreeSet<u32> =
-            acks.flat_map(|(_, indexes)| indexes.iter().cloned().flatten()).collect();
-        let expiry_s = facts.expiry_s(origin.block);
-        if has_verdict || saved.len() >= origin.k as usize {
-            return expiry_s;
-        }
-        facts.lives[proposer].next_exit_s(facts.publishes[origin.block].start_s).min(expiry_s)
+        let (life, start_s) = (&facts.lives[proposer], facts.publishes[origin.block].start_s);
+        let (exit_s, expiry_s) = (life.next_exit_s(start_s), facts.expiry_s(origin.block));
+        let mut returns = life.spans(Condition::is_live).into_iter().map(|span| span.start);
+        let back_s = returns.find(|&t_s| t_s > exit_s).unwrap_or(f64::INFINITY);
+        let others = said.dialogues.iter().filter(|&(&node, _)| node != proposer);
+        let mut reports = others.flat_map(|(_, dialogue)| &dialogue.reports);
+        let got_out = reports.any(|it| it.answer == Answer::Invalid && it.t_s < back_s);
+        let until_s = if got_out { expiry_s } else { exit_s };
+        let spans = self.recoverable(origin, said).into_iter().chain(Some(start_s..until_s));
+        covered(spans.map(|span| (span, 0..1)).collect(), 1, expiry_s)
     }
 
     pub(super) fn invalid_spreads(&self) -> Verdict {

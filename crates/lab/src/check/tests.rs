@@ -370,6 +370,7 @@ fn invalid_is_owed_after_its_proposer_has_gone_only_if_the_block_got_out() {
     let k = script().k;
     assert_eq!(script().ack(T0 + 1.0, 1, 0..k - 1).broken(), NONE);
     assert_eq!(script().ack(T0 + 1.0, 1, 0..k - 1).ack(T0 + 1.0, 2, k..k + 1).broken(), ["P3c"]);
+    assert_eq!(script().ack(T0 + 1.0, 1, 0..k).apply(T0 + 7.0, 1, Action::Kill).broken(), NONE);
     assert_eq!(script().ask(4, T0, T0 + 1.0, Answer::Invalid).broken(), ["P3c", "P3d"]);
 }
 

@@ -52,7 +52,12 @@ impl Facts<'_> {
                 let agree =
                     (own + other).abs_diff(egress) as f64 <= COUNTER_TOLERANCE * egress as f64;
                 // An equivocator's further roots, and a misleader's blobs, are sent from outside the node.
-                if agree || (own + other < egress && has_sent_from_outside(self, block)) {
+                // And the pieces that it withholds are cut out after its node has counted them.
+                let is_explained = match own + other < egress {
+                    true => has_sent_from_outside(self, block),
+                    false => has_withheld(self, block),
+                };
+                if agree || is_explained {
                     (own, Attribution::Sound)
                 } else {
                     (egress, Attribution::Miscounted)
@@ -79,6 +84,16 @@ fn has_sent_from_outside(facts: &Facts, block: usize) -> bool {
         });
         let began_s = publish.ahead_s.filter(|_| has_own_blobs).unwrap_or(publish.start_s);
         other.proposer == proposer && (other.variants() > 1 || has_own_blobs) && began_s < end_s
+    })
+}
+
+/// Whether a block's proposer withheld another of its blocks, before the block's window closed.
+fn has_withheld(facts: &Facts, block: usize) -> bool {
+    let proposer = facts.plan.blocks[block].proposer;
+    let end_s = facts.publishes[block].start_s + TRAFFIC_WINDOW_S;
+    facts.plan.blocks.iter().zip(&facts.publishes).any(|(other, publish)| {
+        let withholds = other.conduct.misleading().is_some_and(|it| it.withholds);
+        other.proposer == proposer && withholds && publish.start_s < end_s
     })
 }
 
