@@ -11,3 +11,5 @@ by the clock: it was for each pass of housekeeping, which naming a proposer brin
 **Tests.** `the_chain_is_asked_for_a_block_of_which_the_node_has_only_a_header_or_a_part`, and `the_chain_hears_of_no_more_roots_for_naming_this_node_often`.
 
 **Cost.** A chain also hears of recent blocks that its node has yet to get. It looks in its store, and finds nothing.
+
+**A second reader** read it against loans, followers and a liar's header of the current height, and found no way to keep the chain from being asked.

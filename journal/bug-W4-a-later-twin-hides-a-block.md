@@ -13,3 +13,6 @@ in case it is a live block's. A header beyond the live slots gives a stand-in, a
 follower. On real processes the four cases now take 0.9 to 3.1 s.
 
 **Cost.** A client can have a block whose slot has not begun at its node. If a live block comes early while its root is being fetched, its first pieces go to that fetch.
+
+**A second reader tried** a flood of later headers for a wanted root, and false pieces under one. The liar got one record and then a ban, and the block still came
+(`headers_of_later_slots_get_a_liar…`).

@@ -330,3 +330,21 @@ fn a_late_peer_fetches_more_than_its_lane_if_its_receipt_is_asked_for_again_and_
     assert!(!signs_late(true, 3, 1), "one request is usual");
     assert!(!signs_late(false, 50, 10), "only a proposer can have an old block fetched");
 }
+
+#[test]
+fn headers_of_later_slots_get_a_liar_one_record_and_no_false_chunk_taken() {
+    let (mut node, block, liar) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32), PeerId(3));
+    let later = |slot| Header::sign(&config(liar).chain, &key(liar), slot, block.header.commitment);
+    ask_for(&mut node, &block);
+    for slot in SLOT + 9..SLOT + 40 {
+        node.during(ms(10), |node| node.say(liar, Message::Headers(vec![later(slot)])));
+    }
+    assert_eq!(node.status().blocks.len(), 1);
+    node.during(ms(50), |node| node.say(liar, Message::Holding(block.id(), set(0..32))));
+    let seen = node.during(ms(50), |node| {
+        node.say(liar, Message::Announce(ALIAS, Box::new(later(SLOT + 9))));
+        node.send_chunks(liar, &Sample::new(SLOT + 1, 32), &set(0..1), Hop::Relay);
+    });
+    assert_eq!(seen.closed(), [liar]);
+    assert!(node.during(ms(50), |node| seed(node, &block)).has(&block));
+}
