@@ -10,3 +10,5 @@ enough to hear all of the current set, which here was one peer.
 **Test.** `waiting_does_not_show_that_a_node_has_not_published`, and the seed, which is among the wide seeds.
 
 **The cost.** A node that starts near its turn, with one or two of its peers answering, talks and probes slowly for up to 3 s more.
+
+A second reader put the old rule back, and saw the test fail.

@@ -15,6 +15,9 @@ of its own is noted first of all, and peers keep aside the signed headers behind
 **The cost.** A node that starts asks all its contacts one short question, and is ready when two thirds of the stake have answered, or 3 s after the first. While over a third of the stake does not answer, it
 loses a turn that falls in the two slots of its start, or 3 s of shorter ones. The wire gains one optional message, which earlier releases skip.
 
-**What is left.** Without two thirds, a wiped node whose few peers know of no block at all cannot be told from one of a new network, which must begin. It withholds only the slot that it started in.
-Withholding the first slot that the chain tells as well would close most of that, and would cost a new network its first turns whenever over a third is late.
+**A second reader** took out `Unsure` and the urgent check of a node's own header, and saw their tests fail. Real networks of 4 and 7 that mixed this build with the one before began, and restarted.
+A wiped node with one ignorant peer still signed slot 500 if its chain told that first. A first slot beyond the live ones is now withheld (`with_one_ignorant_peer_a_far_slot…`), which costs that turn to a new network
+that begins at such a slot with over a third away. Liars could also take turns: see [N-sync2](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md).
+
+**What is left.** Without two thirds, a wiped node whose few peers know of no block at all, and whose chain tells the slots again from the first, sees just what a node of a new network sees, which must begin.
 Test: `known_issue_w2_…`.

@@ -18,3 +18,5 @@ spare heights past the one that is certain, and only the certain one makes a blo
 sooner, since the guess is earlier.
 
 **Not taken.** A larger sample of contacts. Liars can win contacts by seeming near, and once readiness decides who may sign, any chance of a false majority is a way to take a turn.
+
+A second reader found that one sample was left, in the rule for signing among over 128 validators: see [N-sync2](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md).

@@ -11,3 +11,6 @@ releases ignore. The simulator's clients record the refusal, and the checker all
 **Tests.** `nodes/catching_up.rs`.
 
 **The cost.** A new transient error, and one small message to each follower for a height, every 1.5 s at most. A follower of an earlier release's node still cannot tell that it is behind.
+
+A second reader found the checker's excuse too wide: a validator that was outside any set of a run might refuse at any time. Only the sets in force during the call, or the 12 s before it, count now
+(`being_outside_the_set_excuses…`).

@@ -148,7 +148,7 @@ fn may_refuse(facts: &Facts, node: usize, get: &Get, due_s: f64) -> bool {
 
 /// Whether the harness had given a node cause to doubt its slot or its validator set in this time: it
 /// was new, cut off or out of step; or so were others, who with the liars have over a third of the
-/// stake; or the set was changing under it. What liars say is no cause by itself.
+/// stake; or it was outside the set, or that came late. What liars say is no cause by itself.
 fn may_be_catching_up(facts: &Facts, node: usize, from_s: f64, to_s: f64) -> bool {
     let plan = facts.plan;
     let is_troubled = |&v: &usize| !facts.lives[v].live(from_s, to_s);
@@ -158,16 +158,21 @@ fn may_be_catching_up(facts: &Facts, node: usize, from_s: f64, to_s: f64) -> boo
         epoch.members.iter().any(is_troubled)
             && 3 * unsound.map(stake).sum::<u128>() > epoch.members.iter().map(stake).sum()
     };
-    let is_changing = |epoch: &Epoch| {
+    let begins_s = |epoch: &Epoch| plan.slot_start(epoch.first_slot).as_secs_f64();
+    let is_in_force = |epoch: &Epoch| {
+        let mut later = plan.epochs.iter().filter(|it| it.first_slot > epoch.first_slot);
+        begins_s(epoch) <= to_s && later.all(|it| from_s <= begins_s(it))
+    };
+    let is_outside = |epoch: &Epoch| !plan.is_follower(node) && !epoch.has(node);
+    let is_late = |epoch: &Epoch| {
         let told_s = epoch.told_at.iter().fold(epoch.announced_at, |a, &b| a.max(b)).as_secs_f64();
-        let begins_s = plan.slot_start(epoch.first_slot).as_secs_f64();
-        let is_late = begins_s <= to_s && from_s <= told_s;
-        is_late || (!plan.is_follower(node) && !epoch.has(node))
+        begins_s(epoch) <= to_s && from_s <= told_s
     };
     let upstreams_are_troubled =
         || plan.is_follower(node) && (0..facts.lives.len()).any(|v| is_troubled(&v));
     from_s < 0.0
         || is_troubled(&node)
         || upstreams_are_troubled()
-        || plan.epochs.iter().any(|epoch| is_outnumbered(epoch) || is_changing(epoch))
+        || plan.epochs.iter().any(is_late)
+        || plan.epochs.iter().any(|it| is_in_force(it) && (is_outnumbered(it) || is_outside(it)))
 }

@@ -40,7 +40,8 @@ const INFORMED_ANSWERS: usize = 3;
 const ANY_ANSWERS: usize = 16;
 /// So long after the first answer it waits for no more. With none it signs nothing, since no peer would get the block.
 /// While no peer knows of any block, the wait begins again with each answer: links come slowly when many
-/// nodes start at once, and the peer that remembers may be the last.
+/// nodes start at once, and the peer that remembers may be the last. Once only a third is left it does not, or
+/// liars could draw it out.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A header that reaches anybody reaches everybody within this long.
 const HEADER_TIME: Duration = Duration::from_secs(1);
@@ -77,8 +78,6 @@ impl Doubt {
 pub(crate) struct Sync {
     started_at: Time,
     slots_follow_clock: bool,
-    /// A network of so many validators links everybody to everybody.
-    mesh_size: usize,
     /// The first slot that it saw, and whether another has begun since.
     first_slot: Slot,
     has_slot_begun: bool,
@@ -116,7 +115,6 @@ impl Sync {
         Self {
             started_at: now,
             slots_follow_clock: config.slots_follow_clock,
-            mesh_size: config.tuning.overlay.entries as usize,
             first_slot: slot,
             has_slot_begun: false,
             asked: BTreeMap::new(),
@@ -129,7 +127,7 @@ impl Sync {
             asked_at: now,
             ask_at: now,
             questions: 0,
-            witnesses: Witnesses::default(),
+            witnesses: Witnesses::new(config.tuning.overlay.entries as usize),
             settles_at: Time::NEVER,
             doubt: None,
             vouched: BTreeSet::new(),
@@ -148,6 +146,11 @@ impl Sync {
         };
         self.vouched.contains(&epoch.first_slot())
             || (self.doubt.is_some() && (self.slots_follow_clock || is_backed()))
+    }
+
+    /// Whether some peer has answered, and the short wait for the others has yet to end.
+    pub fn is_settling(&self) -> bool {
+        self.settles_at != Time::NEVER && self.doubt.is_none()
     }
 
     /// Whether it would know by now if it had signed `slot`. A slot that it `has_signed` is in no doubt.
@@ -208,11 +211,22 @@ impl Sync {
         let seems_behind = 2 * contacts.iter().copied().filter(is_ahead).count() > contacts.len();
         self.witnesses.forget(cx.now, !seems_behind && !contacts.is_empty(), peers);
         self.ask_for_headers(cx, &contacts, catalog, peers);
-        let needs_proof = seems_behind && !self.is_behind(peers);
+        let needs_proof = (seems_behind || self.is_contested(members)) && !self.is_behind(peers);
         self.ask_for_words(cx, &contacts, needs_proof, peers);
         if needs_proof {
             self.dial_more(cx, peers);
         }
+    }
+
+    /// Whether its contacts in a large network keep it from signing, though they may all be liars.
+    fn is_contested(&self, members: &Membership) -> bool {
+        let is_contested = |epoch: &Arc<Epoch>| {
+            epoch.first_slot() >= members.current_epoch().first_slot()
+                && !self.vouched.contains(&epoch.first_slot())
+                && !self.witnesses.is_mesh(epoch)
+                && self.witnesses.contest(epoch, members)
+        };
+        !members.is_out_of_step() && members.epochs().iter().any(is_contested)
     }
 
     fn ask_for_headers(
@@ -225,7 +239,7 @@ impl Sync {
         let count = if self.is_synced {
             usize::from(cx.now >= self.ask_at)
         } else if self.answered.len() > self.informed {
-            ANY_ANSWERS - self.answered.len()
+            ANY_ANSWERS.saturating_sub(self.answered.len())
         } else {
             INFORMED_ANSWERS - self.informed
         };
@@ -336,6 +350,7 @@ impl Sync {
         members: &Membership,
     ) -> bool {
         let Some(own) = self.asked.remove(&peer) else { return false };
+        let has_heard_most = self.witnesses.has_heard_most(members.current_epoch(), members);
         let words = &mut self.witnesses.words;
         let earlier = words.get(&peer).copied();
         let word = Word {
@@ -352,14 +367,14 @@ impl Sync {
             self.follow_ups[usize::from(was_ahead)] += FOLLOW_UPS;
         }
         let is_news = earlier.is_none() && words.len() < ANY_ANSWERS && self.informed == 0;
-        if self.doubt.is_none() && is_news {
+        if is_news && !has_heard_most {
+            self.answered_at = now;
             self.settles_at = now + PATIENCE;
         }
         words.insert(peer, word);
         if !self.is_synced {
             self.answered.insert(peer);
         }
-        self.answered_at = now;
         self.informed += usize::from(has_blocks);
         true
     }
@@ -391,11 +406,13 @@ impl Sync {
         !was_ahead && word.is_ahead(members)
     }
 
-    /// A slot has begun. The first that a chain tells is the one in which this node really started.
-    pub fn on_slot(&mut self, slot: Slot) {
+    /// A slot has begun. The first that a chain tells is the one in which this node really started,
+    /// unless the chain seems new and goes on from the slot that was guessed.
+    pub fn on_slot(&mut self, slot: Slot, members: &Membership) {
         self.has_slot_begun = true;
         if let Some(doubt) = &mut self.doubt {
-            let is_guess = std::mem::take(&mut doubt.is_guess);
+            let goes_on = doubt.is_chain_new && slot <= *members.calendar().live(doubt.slot).end();
+            let is_guess = std::mem::take(&mut doubt.is_guess) && !goes_on;
             doubt.slot = if is_guess { slot } else { doubt.slot.min(slot) };
         }
     }
@@ -424,9 +441,8 @@ impl Sync {
         let live = members.epoch_of(*members.live_slots().start()).map_or(0, |it| it.first_slot());
         for epoch in members.epochs().iter().filter(|it| self.is_synced && it.first_slot() >= live)
         {
-            let is_mesh = epoch.roster().validators().len() <= self.mesh_size;
             if !self.vouched.contains(&epoch.first_slot())
-                && self.witnesses.vouch(epoch, is_mesh, is_new, members)
+                && self.witnesses.vouch(epoch, is_new, members)
             {
                 self.vouched.insert(epoch.first_slot());
             }
@@ -440,7 +456,7 @@ impl Sync {
             && catalog.iter().next().is_none()
             && !self.witnesses.words.values().any(is_later);
         let slot = if is_told { members.slot() } else { members.slot().min(self.first_slot) };
-        Doubt { slot, is_chain_new, is_guess: is_told && !is_chain_new && !self.has_slot_begun }
+        Doubt { slot, is_chain_new, is_guess: is_told && !self.has_slot_begun }
     }
 
     /// A question on a connection that has ended went with it.

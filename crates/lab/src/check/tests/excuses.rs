@@ -31,6 +31,18 @@ fn a_refusal_breaks_p2b_unless_the_harness_gave_cause() {
 }
 
 #[test]
+fn being_outside_the_set_excuses_a_refusal_only_at_that_time() {
+    for (first_slot, broken) in [(4, &[][..]), (8, &["P2b"])] {
+        let mut script = Script::calm();
+        let mut without = script.run.plan.epochs[0].clone();
+        without.first_slot = first_slot;
+        without.members.retain(|&member| member != 3);
+        script.run.plan.epochs.push(without);
+        assert_eq!(script.refuse(30.0, 3).broken(), broken, "{first_slot}");
+    }
+}
+
+#[test]
 fn a_node_that_only_refuses_breaks_p2a_and_p2c_whatever_its_cause() {
     let mut script = Script::calm();
     let fault = Action::SetDiskFault(Some(crate::plan::DiskFault::Full));

@@ -76,12 +76,30 @@ pub(super) fn count_others(epoch: &Epoch, members: &Membership) -> usize {
 }
 
 /// It has one word for each validator at most.
-#[derive(Default)]
 pub(super) struct Witnesses {
     pub words: BTreeMap<PeerId, Word>,
+    /// A network of so many validators links everybody to everybody.
+    mesh_size: usize,
 }
 
 impl Witnesses {
+    pub fn new(mesh_size: usize) -> Self {
+        Self { words: BTreeMap::new(), mesh_size }
+    }
+
+    pub fn is_mesh(&self, epoch: &Epoch) -> bool {
+        epoch.roster().validators().len() <= self.mesh_size
+    }
+
+    /// Whether only liars may be left to answer: a third at most, by number and by stake.
+    pub fn has_heard_most(&self, epoch: &Epoch, members: &Membership) -> bool {
+        let others = Weight::of_others(epoch, members);
+        let heard = self.weigh(epoch, |word| word.is_witness(members));
+        heard.count > 0
+            && 3 * (others.stake - heard.stake) <= epoch.total_stake()
+            && 3 * (others.count - heard.count) <= epoch.roster().validators().len()
+    }
+
     fn weigh(&self, epoch: &Epoch, counts: impl Fn(&Word) -> bool) -> Weight {
         let counted = self.words.iter().filter(|(_, word)| counts(word));
         let stakes = counted.filter_map(|(&peer, _)| Some(epoch.validator(peer)?.stake));
@@ -110,7 +128,7 @@ impl Witnesses {
 
     /// Whether the epoch is vouched for. If the chain `is_new`, it has no certificate that rich
     /// absentees could have signed, and two thirds by number will do too.
-    pub fn vouch(&self, epoch: &Epoch, is_mesh: bool, is_new: bool, members: &Membership) -> bool {
+    pub fn vouch(&self, epoch: &Epoch, is_new: bool, members: &Membership) -> bool {
         let others = Weight::of_others(epoch, members);
         let vouches = |word: &Word| word.is_witness(members) && !word.is_unsure;
         let heard = self.weigh(epoch, vouches);
@@ -119,15 +137,21 @@ impl Witnesses {
             || (is_new && 3 * (others.count - heard.count) <= epoch.roster().validators().len());
         others.count == 0
             || (are_few_left && heard.count > 0)
-            || (!is_mesh && chosen.count >= ENOUGH_CONTACTS && !self.contest(epoch, members))
+            || (!self.is_mesh(epoch)
+                && chosen.count >= ENOUGH_CONTACTS
+                && !self.contest(epoch, members))
     }
 
     /// Whether the contacts that are ahead or go by another set outweigh the witnesses and this node.
+    /// In a large network they are a sample, which one rich liar could outweigh, so they are counted.
     pub fn contest(&self, epoch: &Epoch, members: &Membership) -> bool {
         let own = epoch.total_stake() - Weight::of_others(epoch, members).stake;
         let ayes = self.weigh(epoch, |word| word.is_chosen && !word.is_against(members));
         let noes = self.weigh(epoch, |word| word.is_chosen && word.is_against(members));
-        noes.stake > ayes.stake + own
+        match self.is_mesh(epoch) {
+            true => noes.stake > ayes.stake + own,
+            false => noes.count > ayes.count + 1,
+        }
     }
 
     /// The earliest slot that any of the epoch's witnesses was in when it first answered.

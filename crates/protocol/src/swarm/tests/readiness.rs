@@ -100,6 +100,68 @@ fn a_third_that_is_silent_or_lies_does_not_keep_a_node_from_beginning() {
     }
 }
 
+/// A node that has just started, and dials its own contacts.
+fn dialling(validators: Vec<crate::Validator>) -> Scripted {
+    let mut node = Scripted::with(config(ME), epoch(validators), MY_SLOT);
+    node.answers_dials = true;
+    started(node, 0..0)
+}
+
+#[test]
+fn one_rich_contact_takes_no_turn_in_a_large_network() {
+    let mut validators = validators(0..400);
+    let rich = asked(&dialling(validators.clone()).watch(ms(1000)))[0].0;
+    validators[rich as usize].stake *= 190;
+    let mut node = dialling(validators);
+    answer(&mut node, 5, |peer| Some(if peer == rich { FAR } else { MY_SLOT }));
+    assert_eq!(may_sign(&node, MY_SLOT), Ok(()));
+}
+
+#[test]
+fn liars_that_are_most_of_its_contacts_hold_a_node_up_only_until_it_has_heard_others() {
+    let mut other = Scripted::new(4, MY_SLOT);
+    other.add_epoch(MY_SLOT, 4, PROPOSER);
+    let (word, mut node) = (word_of(other), dialling(validators(0..400)));
+    // Half of its lane-mates are honest, so that it has no other cause to dial.
+    let (epoch, contacts) = (node.epoch.clone(), asked(&node.watch(ms(20_000))));
+    let is_mate = |peer: &PeerId| epoch.lanes().lane_of(*peer) == epoch.lanes().lane_of(ME);
+    let (mates, others): (Vec<_>, Vec<_>) = contacts.iter().copied().partition(is_mate);
+    let liars = mates.into_iter().skip(1).step_by(2).chain(others.into_iter().take(100));
+    let liars = Vec::from_iter(liars);
+    let agreed = word_of(Scripted::new(400, MY_SLOT));
+    for &peer in liars.iter().chain(contacts.iter().filter(|peer| !liars.contains(peer))) {
+        node.say(peer, if liars.contains(&peer) { word.clone() } else { agreed.clone() });
+        node.say(peer, Message::Synced { slot: MY_SLOT, has_blocks: true });
+    }
+    assert_eq!(may_sign(&node, MY_SLOT), CATCHING_UP);
+    answer(&mut node, 30, |_| Some(MY_SLOT));
+    assert_eq!(may_sign(&node, MY_SLOT), Ok(()));
+}
+
+#[test]
+fn liars_that_answer_one_by_one_do_not_take_a_new_networks_first_turn() {
+    let mut node = started(Scripted::new(13, MY_SLOT), 1..13);
+    answer_with(&mut node, 1, false, |peer| (peer > 4).then_some(MY_SLOT));
+    node.run(ms(1500));
+    node.say(PeerId(1), Message::Synced { slot: MY_SLOT, has_blocks: false });
+    node.run(ms(1500));
+    assert_eq!(may_sign(&node, MY_SLOT), Ok(()));
+}
+
+#[test]
+fn with_slow_links_and_one_of_four_away_it_is_settling_until_it_may_sign() {
+    let mut node = started(Scripted::new(4, MY_SLOT), 0..0);
+    node.run(ms(2000));
+    assert!(!node.swarm().is_settling());
+    let mut node = started(node, 1..3);
+    answer_with(&mut node, 1, false, |_| Some(MY_SLOT));
+    for _ in 0..300 {
+        assert_ne!(node.swarm().is_settling(), may_sign(&node, MY_SLOT).is_ok());
+        node.run(ms(10));
+    }
+    assert!(!node.swarm().is_settling());
+}
+
 #[test]
 fn liars_that_answer_first_do_not_clear_a_node_to_sign() {
     let mut node = started(Scripted::new(30, MY_SLOT), 1..11);
@@ -251,14 +313,22 @@ fn a_peer_that_has_restarted_with_only_a_stand_in_does_not_clear_a_node_to_sign(
     assert_eq!(turns, [CATCHING_UP, Ok(())]);
 }
 
-/// Two of four validators are down, and the third has lost its disk too, or missed every block. That
-/// is just what a new network looks like, when half of it is up.
+#[test]
+fn with_one_ignorant_peer_a_far_slot_shows_that_the_chain_is_not_new() {
+    let mut node = started(Scripted::with(told(), named(4), 0), 1..2);
+    answer_with(&mut node, 5, false, |_| Some(0));
+    let turns = [500, 501].map(|slot| take_turn(&mut node, slot));
+    assert_eq!(turns, [CATCHING_UP, Ok(())]);
+}
+
+/// Two of four validators are down, the third has lost its disk too or missed every block, and the
+/// chain tells its slots from the first. That is just what a new network looks like, when half of it is up.
 #[test]
 #[should_panic(expected = "it would sign again")]
 fn known_issue_w2_with_one_ignorant_peer_a_wiped_node_takes_the_chain_for_new() {
     let mut node = started(Scripted::with(told(), named(4), 0), 1..2);
     answer_with(&mut node, 5, false, |_| Some(0));
-    assert!(take_turn(&mut node, 500).is_err(), "it would sign again");
+    assert!(take_turn(&mut node, 1).is_err(), "it would sign again");
 }
 
 #[test]

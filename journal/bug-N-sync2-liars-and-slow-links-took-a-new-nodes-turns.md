@@ -1,0 +1,17 @@
+# N-sync2: liars and slow links took a new node's turns
+
+**How it showed.** In four ways, when a second reader attacked the fixes of W2 and W3.
+
+1. Among 400 validators, one contact with under a third of the stake said that it was ahead. It outweighed all the other contacts, and the node signed nothing.
+2. So did liars that were most of its contacts and named another set, and the node asked nobody else.
+3. In a new network, each late answer of a liar began the wait of 3 s again.
+4. Three real nodes of four started together, and the first publish was refused. A publish waited for 4 s, the links took about 2 s, and the wait for the fourth 3 s more.
+
+**The fix.** In a large network contacts are a sample, so they are counted and not weighed. If most are against a node that has not been vouched for, it dials others until two thirds of the stake have answered.
+Only a peer's first answer begins the wait again, and none does once two thirds by number and by stake have answered. A publish waits for up to 8 s if it meets that wait.
+
+**Tests.** In `swarm/tests/readiness.rs`: `one_rich_contact…`, `liars_that_are_most_of_its_contacts…` and `liars_that_answer_one_by_one…`. For the fourth, `with_slow_links…` covers the protocol's part only.
+
+**The cost.** If two thirds have all lost their disks, the one peer that remembers has 3 s after them to answer, and no longer 3 s after each straggler.
+
+**What is left.** Among over 128 validators, 24 lying contacts that answer before the honest ones can still vouch for a wiped node. This was read, and not run.
