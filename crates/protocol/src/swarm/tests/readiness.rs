@@ -313,6 +313,29 @@ fn a_peer_that_has_restarted_with_only_a_stand_in_does_not_clear_a_node_to_sign(
     assert_eq!(turns, [CATCHING_UP, Ok(())]);
 }
 
+/// They cannot tell that block from one of the asker's, nor can the asker tell its disk from an old one.
+#[test]
+#[should_panic(expected = "it loses its turn")]
+fn known_issue_n_sync3_peers_that_have_just_fetched_a_supplied_block_cost_a_restarted_node_a_turn()
+{
+    let mut peer = Scripted::with(told(), named(4), MY_SLOT).settled();
+    let old = header(MY_SLOT - 500);
+    let supplied = Header::stand_in(&told().chain, &key(PeerId(2)), MY_SLOT, old.commitment);
+    peer.handle(Input::Fetch(old.id().root, peer.now + ms(1000)));
+    peer.say(PeerId(2), Message::Headers(vec![supplied]));
+    let sync = Message::Sync { first: 0, known: set(0..256), own: true };
+    let said = peer.during(ms(100), |peer| peer.say(PROPOSER, sync)).messages(PROPOSER);
+    let is_answer = |it: &&Message| matches!(it, Message::Synced { .. } | Message::Optional(..));
+
+    let mut node = started(Scripted::with(told(), named(4), MY_SLOT - 1), 1..4);
+    node.handle(Input::Slot(MY_SLOT));
+    for peer in asked(&node.watch(ms(300))) {
+        said.iter().filter(is_answer).for_each(|message| node.say(peer, message.clone()));
+    }
+    node.run(ms(4000));
+    assert!(take_turn(&mut node, MY_SLOT + 1).is_ok(), "it loses its turn");
+}
+
 #[test]
 fn with_one_ignorant_peer_a_far_slot_shows_that_the_chain_is_not_new() {
     let mut node = started(Scripted::with(told(), named(4), 0), 1..2);
