@@ -13,4 +13,10 @@ If it is still starved, it is [asked for side by side](bug-M6-liars-take-turns-a
 
 **Not deleted.** The rules below it stay, since they decide the first 3 s, and all that no client waits for.
 
-**Weak points.** It is for roots that a client asks for. A holder still sends its live blocks first, and keeps to the asker's reservation, which lasts 4 s at most for each block.
+**A second reader** had the client ask for the decoy too, as a chain does for every proposal. The decoy was then overdue first, and took the backstop's whole window for as long as it lasted:
+a block of 64 chunks did not come in 7 s on 4 Mbps (scripted). A live decoy needed about 70% of the link for that, and an old one half, or an eighth beside a live one.
+Now live blocks, and up to four old ones that have been overdue for 3 s, share a second window in equal parts. Up to seven decoys then kept no block away.
+So up to twice as much may be on its way, at the same granted rate, and a backlog of blocks that each take over 3 s is fetched up to five at a time.
+Tests: `a_decoy_that_is_overdue_too_…` and `an_old_decoy_beside_a_live_one_…`.
+
+**Weak points.** The limit of four has not been broken, but a fifth lasting decoy takes its window as before. It is for roots that a client asks for. A holder still sends its live blocks first, and keeps to the asker's reservation, which lasts 4 s at most for each block.

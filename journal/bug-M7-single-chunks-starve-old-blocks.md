@@ -12,4 +12,7 @@ The block now comes in 1.8 s on real processes.
 
 **Cost.** Items and contested blocks can lose a quarter of the scavenger's pace.
 
-**Limit.** Equal turns are all that can be had without knowing who is honest. With L leeches, a lone holder gives an asker 0.9/(L+1) of its uplink: 16 MB from 100 Mbps take 12 s at L = 7.
+**Limit.** Equal turns are all that can be had without knowing who is honest. With L leeches, a lone holder gives an asker 0.9/(L+1) of its uplink: 16 MB from 100 Mbps take about 12 s at L = 7.
+
+**A second reader** made a test of that, `known_issue_m7_…`: with 10 leeches among 31, an asker had 1,556 of 2,700 chunks after 12 s. It breaks a promise, and is a known issue.
+Leeches that ask just as the honest node does cannot be told from it, so no order of turns mends it.

@@ -15,6 +15,7 @@ use super::fetcher::Fetcher;
 use super::transfer::Transfer;
 use crate::Time;
 use crate::cx::Cx;
+use crate::signal::Alias;
 
 /// A block is overdue when a client has waited this long for it, and it has been live for no less.
 /// That is past its deadline under attack.
@@ -29,6 +30,8 @@ const PROBING_GAIN: f64 = 2.0;
 const NO_QUEUE: Duration = Duration::from_millis(25);
 /// In bytes a second, whatever is believed. It brings one batch in each window.
 const LEAST_RATE: f64 = 64e3;
+/// So many old blocks may step aside. If all could, a backlog on a slow link would be fetched all at once.
+const MAX_ASIDE: usize = 4;
 
 impl Transfer {
     pub(super) fn is_overdue(&self) -> bool {
@@ -59,6 +62,18 @@ impl Transfers {
     pub fn is_starved(&self, root: Root) -> bool {
         let fetchers = self.memory.iter().filter(|t| t.id().root == root);
         fetchers.filter_map(Transfer::fetcher).any(Fetcher::is_starved)
+    }
+
+    /// The overdue blocks that share a window of their own in equal parts: the live ones, and old ones that
+    /// have had their time. The others take theirs in order, and a liar's decoy would use it up for long.
+    pub(super) fn overdue_aside(&self, now: Time) -> Vec<Alias> {
+        let has_had_time = |transfer: &&Transfer| {
+            let since = transfer.fetcher().and_then(Fetcher::overdue_since);
+            since.is_some_and(|since| (now - since).as_secs_f64() >= TIME_LEFT_S)
+        };
+        let live = self.memory.iter().filter(|t| t.is_live() && t.is_overdue());
+        let old = self.memory.iter().filter(|t| !t.is_live()).filter(has_had_time);
+        live.chain(old.take(MAX_ASIDE)).map(Transfer::alias).collect()
     }
 
     /// The least rate of all overdue blocks together, where live ones leave the `spare` share of the downlink.

@@ -64,6 +64,8 @@ impl Transfers {
         let window_s = millis(self.tuning.fetcher.window_ms).as_secs_f64();
         let full = downlink * window_s;
         let mut overdue_bytes = (overdue_rate * window_s) as usize;
+        let aside = self.overdue_aside(now);
+        let aside_part = overdue_bytes / aside.len().max(1);
         let fetchers = self.memory.iter().filter_map(Transfer::fetcher);
         let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();
         let mut live_window =
@@ -95,11 +97,13 @@ impl Transfers {
                 // It has its usual window or the backstop's, whichever is larger, and takes from both.
                 let mut none = Window { bytes: 0, is_yielding, may_hedge: true, slow: &slow };
                 let usual = window.unwrap_or(&mut none);
-                let bytes = usual.bytes.max(overdue_bytes);
+                let mut part = aside_part;
+                let least = if aside.contains(&alias) { &mut part } else { &mut overdue_bytes };
+                let bytes = usual.bytes.max(*least);
                 let mut own = Window { bytes, ..*usual };
                 transfer.tick(cx, Some(&mut own), env);
                 usual.bytes = usual.bytes.saturating_sub(bytes - own.bytes);
-                overdue_bytes = overdue_bytes.saturating_sub(bytes - own.bytes);
+                *least = least.saturating_sub(bytes - own.bytes);
                 continue;
             }
             if window.is_none() && transfer.fetcher().is_some() {

@@ -175,3 +175,131 @@ fn validators_that_keep_the_disk_and_the_uplink_busy_do_not_starve_a_follower() 
     assert_eq!(seen.chunks(follower).len(), 64);
     assert!(seen.chunks(HOLDER).len() > 3 * 64);
 }
+
+/// A liar that claims the `decoy`, and sends so many of the chunks that are asked of it in each step.
+fn feed(liar: PeerId, decoy: &Sample, per_step: usize) -> impl FnMut(&mut Scripted, &Seen) {
+    let alias = ALIAS + 1;
+    let (mut owed, mut proofs) = (IndexSet::EMPTY, IndexSet::EMPTY);
+    move |node, seen| {
+        for message in seen.messages(liar) {
+            match message {
+                Message::Watch(header) if *header == decoy.header => {
+                    node.say(liar, Message::Holding(decoy.id(), set(0..decoy.layout().n())))
+                }
+                Message::Want { block, chunks, .. } if block == decoy.id() => {
+                    node.say(liar, Message::Announce(alias, Box::new(decoy.header)));
+                    owed.add_all(&chunks)
+                }
+                _ => {}
+            }
+        }
+        for index in Vec::from_iter(owed.iter().take(per_step)) {
+            owed.remove(index);
+            let group = decoy.layout().group_of(index);
+            let proof = proofs.insert(group).then_some(PieceId::Proof(group as u16));
+            for id in proof.into_iter().chain([PieceId::Chunk(index as u16)]) {
+                node.send_piece(liar, Piece { alias, ..decoy.piece(id, Hop::Relay) });
+            }
+        }
+    }
+}
+
+/// Whether a block comes on 4 Mbps, 4 s after the client has asked for decoys. Each has a liar of its own,
+/// and a rate in chunks for each step. Eight of those fill the link.
+fn comes_after(decoys: &[(&Sample, usize)], block: &Sample) -> bool {
+    let mut node = Scripted::ready(25, SLOT + 1);
+    node.handle(Input::Falsify { up: 1.0, down: 4.0 / node.status().down_mbps });
+    let mut liars = Vec::new();
+    for (&(decoy, per_step), nth) in decoys.iter().zip(0..) {
+        node.handle(Input::Fetch(decoy.id().root, node.now + ms(60_000)));
+        node.say(PROPOSER, Message::Announce(ALIAS + 1 + nth, Box::new(decoy.header)));
+        liars.push(feed(PeerId(3 + u32::from(nth)), decoy, per_step));
+    }
+    let mut meddle = |node: &mut Scripted, seen: &Seen| {
+        liars.iter_mut().for_each(|liar| liar(node, seen));
+    };
+    for _ in 0..200 {
+        node.run(STEP);
+        let seen = std::mem::take(&mut node.seen);
+        meddle(&mut node, &seen);
+    }
+    comes(&mut node, block, meddle)
+}
+
+#[test]
+fn a_decoy_that_is_overdue_too_does_not_use_up_the_backstop() {
+    for decoy in [SLOT + 1, OLD_SLOT - 1].map(|slot| Sample::new(slot, 8192)) {
+        for block in [SLOT, OLD_SLOT].map(|slot| Sample::new(slot, 64)) {
+            for per_step in 1..=8 {
+                assert!(
+                    comes_after(&[(&decoy, per_step)], &block),
+                    "{per_step} in a step, of slot {}",
+                    decoy.header.slot
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn an_old_decoy_beside_a_live_one_does_not_use_up_the_backstop() {
+    let [live, old] =
+        [(SLOT + 1, 8192), (OLD_SLOT - 1, 4096)].map(|(slot, k)| Sample::new(slot, k));
+    for block in [SLOT, OLD_SLOT].map(|slot| Sample::new(slot, 64)) {
+        for (fast, slow) in [(4, 2), (5, 1), (5, 3), (6, 2), (7, 1)] {
+            assert!(comes_after(&[(&live, fast), (&old, slow)], &block), "{fast} and {slow}");
+        }
+    }
+}
+
+/// The block takes the uplink 1.3 s, as 16 MB take 100 Mbps.
+#[test]
+#[should_panic(expected = "the leeches have made the block late")]
+fn known_issue_m7_leeches_make_the_block_of_a_lone_holder_late() {
+    let k = 2700_u32;
+    let block = Sample::new(OLD_SLOT, k as usize);
+    let is_in_time = |leeches: u32| {
+        let mut node = Scripted::ready(31, SLOT);
+        node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..k) });
+        let want = Message::Want { block: block.id(), proofs: set(0..0), chunks: set(0..k) };
+        (0..=leeches).for_each(|nth| node.say(PeerId(HOLDER.0 + nth), want.clone()));
+        node.run(ms(50));
+        node.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..k)))));
+        node.watch(ms(12_000)).chunks(HOLDER).len() == k
+    };
+    assert!(is_in_time(0));
+    assert!(is_in_time(10), "the leeches have made the block late");
+}
+
+#[test]
+#[should_panic(expected = "a new link has renewed the quota")]
+fn known_issue_n_fetch1_a_key_that_dials_again_has_a_new_quota() {
+    let mut node = Scripted::ready(4, SLOT);
+    let block = Sample::new(OLD_SLOT, 64);
+    node.handle(Input::Restored {
+        header: Box::new(block.header),
+        chunks: set(0..block.layout().n()),
+    });
+    let sent = [(); 2].map(|()| {
+        node.disconnect(HOLDER);
+        node.connect(HOLDER);
+        node.run(ms(500));
+        node.seen = Seen::default();
+        node.say(
+            HOLDER,
+            Message::Want { block: block.id(), proofs: set(0..0), chunks: set(0..64) },
+        );
+        let mut count = 0;
+        for _ in 0..30 {
+            node.run(STEP);
+            let seen = std::mem::take(&mut node.seen);
+            count += seen.chunks(HOLDER).len();
+            for chunks in pick!(seen.outputs, Output::Load(_, chunks) => chunks.clone()) {
+                node.handle(Input::Loaded(block.id(), Ok(block.pieces(&chunks))));
+            }
+        }
+        count
+    });
+    assert_eq!(sent[0], 64);
+    assert!(sent[1] < 64, "a new link has renewed the quota");
+}

@@ -138,6 +138,10 @@ impl Fetcher {
         self.rescue.is_some()
     }
 
+    pub fn overdue_since(&self) -> Option<Time> {
+        self.rescue.as_ref().map(|rescue| rescue.since)
+    }
+
     /// Whether it is overdue, and hardly gains.
     pub fn is_starved(&self) -> bool {
         self.rescue.as_ref().is_some_and(Rescue::is_starved)

@@ -29,6 +29,7 @@ const GAIN: f64 = 2.0;
 
 /// What is kept of a fetch that is overdue. Each map has one entry for each validator at most.
 pub(super) struct Rescue {
+    pub since: Time,
     /// When the next check is due, and the count of chunks at the last.
     check_at: Time,
     checked_count: u32,
@@ -46,6 +47,7 @@ pub(super) struct Rescue {
 impl Rescue {
     pub fn new(now: Time, held: &Verified) -> Self {
         Self {
+            since: now,
             check_at: now + CHECK,
             checked_count: held.count(),
             is_starved: false,
