@@ -1,0 +1,13 @@
+# N-fetch2: a low estimate of the downlink slows catching up
+
+**How it showed.** `faults/region-returns` breaks its bound of 1.5 floors on some draws. With its own seed, validator 68 takes 1.56; the median of the 32 takes 1.12. Seeds 1 to 6 gave 1.24 to 1.43 at worst.
+
+**Cause, in that run.** The trace shows three things.
+
+- Under 4% loss in bursts, its first probes left the downlink at 2.7 MB/s, of a true 8.75. The region was then cut off, and the estimate stayed there for 56 s.
+- After the return, only what arrives raises it: to 3.9 MB/s after 1.1 s, 4.4 after 1.75 s, and 7.7 after 2.25 s. For the first 1.5 s about half of the link or more was idle.
+- About a seventh of the chunks came twice, nearly all after the first 1.4 s.
+
+**Open.** Nothing was changed. Two things are worth a try: a probe of the downlink when old blocks are wanted and its last probe ended on loss with no queue, and a faster rise while nothing queues.
+
+**Test.** The scenario keeps its seed and its bound, and is marked as expected to break `Lag`. Any change to the protocol draws its run anew, so its passing alone would prove nothing.
