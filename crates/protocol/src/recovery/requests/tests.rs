@@ -113,3 +113,8 @@ fn known_issue_m2_a_slow_link_does_not_dial_a_thousand_strangers_in_time() {
     let missed = 800_usize.saturating_sub(sweep(&mut world, &[], 48).1.len());
     assert!(missed == 0, "{missed} were not dialled");
 }
+
+#[test]
+fn once_every_link_has_been_asked_only_a_few_are_asked_at_a_time() {
+    assert_eq!(sweep(&mut World::linked(30), &[], 40).0.len(), 29 + 2 * FIND_PEERS);
+}
