@@ -25,3 +25,6 @@ hostile lane-mate can cause it only for the last eight heights.
 
 And the relaxed gate brought back W1's false certificate for a node with most of an old set's stake: with 60%, one liar's 10% confirmed its epoch against all
 the others. Those who confirm must now also have a third of the others' stake (`a_node_with_most_of_an_old_sets_stake…`).
+
+**A bug of that fix.** A validator that had left the set, and was still linked, also fetched each block whose receipt was overdue, from its proposer.
+Only members of the block's epoch do so now. `tests/regressions/one-entry-takes-all-2694.toml` broke P4 without this.

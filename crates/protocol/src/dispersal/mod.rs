@@ -82,7 +82,11 @@ impl Dispersal {
                 id.slot >= members.calendar().before(members.slot(), COLLECTED_HEIGHTS)
                     && lane_mates(header, peers).any(|mate| mate == peer)
             };
-            waiting.contains(peer.0)
+            // The receipt of a validator that has left counts for nothing, and it gets no new blocks.
+            let is_member = (members.epoch_of(id.slot).zip(members.me()))
+                .is_some_and(|(epoch, me)| epoch.validator(me).is_some());
+            is_member
+                && waiting.contains(peer.0)
                 && now - *since >= COLLECT_AGAIN
                 && (proposer_of(header, peers) == Some(peer) || is_collector())
         })
