@@ -15,3 +15,5 @@ between items that went ahead, a node with an empty cache now downloads the reci
 
 **What is left.** If most nodes lose their caches after they have confirmed, the block still waits for the cap to end. Transactions that go ahead and are made to mislead the finder
 can still make it skip others, in proportion to their number. A node of an earlier build confirms as it did.
+
+A second reader had every node lose what it had confirmed: blocks took up to 7.3 s, with the cap kept. `known_issue_t2_…` shows it.

@@ -14,3 +14,8 @@ All the scenarios but the rolled-back disk were run on 20 seeds, and hold.
 measures its link 6.2 s later.
 
 **What is left.** With a wrong clock, only probes are held. Pieces and handshakes go by the clock, since holding them too would delay by 6.2 s every block whose only holder comes back to a halted chain.
+
+**A second reader** published one root in two of a proposer's own slots, 5 s apart. Once the first slot's window had ended, an asker drew under that slot, and the proposer sent 4.2 times the block
+in the second's 6 s (scripted). The earlier slot is now shut too, after one piece, which costs its askers the rest of that window. Test: `a_root_that_its_proposer_repeats_is_capped_under_the_earlier_slot_too`.
+With four nodes restarted 5 s before two of them proposed, with disks kept or emptied, blocks took 1.6 s as before (simulated).
+The wrong clock does free the pieces: 3.9 times the block, in `known-issues/T4-a-wrong-clock-frees-a-restarted-proposers-pieces`.

@@ -16,3 +16,5 @@ On 8 seeds of 3 blocks (simulated), none of these was enough:
 | `seeder.monitor_ms=400` | 1.94 | 2.26 | 1 |
 
 **Not tried.** A receiver that underrates its downlink fifteenfold (3.7 s), shared uplinks, blocks over 46 MB, and `brief-storm` on real processes, which needs a quiet machine.
+
+A second reader added small scenarios for shared uplinks (2.05 to 2.64 s on 5 seeds) and a block of 64 MB (2.05 to 2.14 s on 3), and tried no fix. With syncs of 0.3 s a proposer's block now takes 1.96 s, and with 0.5 s, 2.17 (simulated).

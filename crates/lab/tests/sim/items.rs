@@ -405,3 +405,22 @@ fn items_that_no_cache_takes_are_not_confirmed_and_leave_their_block_its_cap() {
     let text = "loss = { rate = 0.05 }\n[blocks]\ncount = 2\nsize_mb = 2\nitems.ahead = true";
     run_meddled(plan(12, text), |_| MissesItems(true)).holds(&["P2a", "P4", "P5c"]);
 }
+
+/// Confirms each blob, and then no longer has its items.
+struct LosesItems;
+
+impl Meddler for LosesItems {
+    fn output(&mut self, now: Time, output: Output, swarm: &mut dyn Engine) -> Option<Output> {
+        let Output::Items(blob, _) = output else { return Some(output) };
+        swarm.handle(now, Input::Kept(blob));
+        None
+    }
+}
+
+#[test]
+#[should_panic(expected = "the block waits for the cap")]
+fn known_issue_t2_a_block_is_late_if_every_cache_loses_what_it_confirmed() {
+    let text = "loss = { rate = 0.05 }\n[blocks]\ncount = 2\nsize_mb = 2\nitems.ahead = true";
+    let took_s = run_meddled(plan(12, text), |_| LosesItems).p99_s();
+    assert!(took_s < 2.0, "the block waits for the cap: {took_s} s");
+}

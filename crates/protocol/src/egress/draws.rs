@@ -5,14 +5,15 @@
 //! allowance, that peer has been sent enough to rebuild it, and others are known to hold it.
 //!
 //! A peer that has not had so much is always served. It may be honest, and reach nobody else.
+//! Where the others that are known may all be liars, its portion grows, ever more slowly, so that no block is stranded.
 
 use rustc_hash::FxHashMap;
 use swell_codec::Root;
 
-use super::allowance_bytes;
+use super::{WINDOW, allowance_bytes};
 use crate::overlay::Contacts;
 use crate::wire::Hop;
-use crate::{IndexSet, PeerId};
+use crate::{IndexSet, PeerId, Time};
 
 /// So many times its length rebuilds a block, with its proofs and framing, though a fifth is lost.
 const PORTION: f64 = 1.4;
@@ -21,6 +22,7 @@ const LEAST_PORTION_BYTES: f64 = 64_000.0;
 
 #[derive(Default)]
 struct Drawn {
+    published_at: Time,
     block_bytes: u64,
     in_all: usize,
     /// One for each validator at most.
@@ -36,8 +38,8 @@ pub(crate) struct Draws {
 }
 
 impl Draws {
-    pub fn on_publish(&mut self, root: Root, block_bytes: u64) {
-        self.roots.insert(root, Drawn { block_bytes, ..Drawn::default() });
+    pub fn on_publish(&mut self, now: Time, root: Root, block_bytes: u64) {
+        self.roots.insert(root, Drawn { published_at: now, block_bytes, ..Drawn::default() });
     }
 
     /// Seeds do not count against their entry, which did not ask for them and may not have kept them.
@@ -61,25 +63,34 @@ impl Draws {
     }
 
     /// Whether a peer must get this root from others.
-    pub fn refuses(&self, root: Root, peer: PeerId, contacts: &Contacts) -> bool {
+    pub fn refuses(&self, now: Time, root: Root, peer: PeerId, contacts: &Contacts) -> bool {
         self.roots.get(&root).is_some_and(|drawn| {
             let portion = PORTION * drawn.block_bytes as f64 + LEAST_PORTION_BYTES;
+            let had = drawn.by_peer.get(&peer).map_or(0.0, |&bytes| bytes as f64 / portion);
             drawn.in_all >= allowance_bytes(drawn.block_bytes)
-                && drawn.by_peer.get(&peer).is_some_and(|&bytes| bytes as f64 >= portion)
-                && drawn.is_held_beside(peer, contacts)
+                && had >= 1.0
+                && drawn.portions(now, peer, contacts).is_some_and(|most| had >= most)
         })
     }
 }
 
 impl Drawn {
-    /// Whether an honest validator other than the asker holds it. The holders have over a third of the stake
-    /// of the whole network or, where that is too large to be linked to, half of that of the contacts.
-    fn is_held_beside(&self, asker: PeerId, contacts: &Contacts) -> bool {
+    /// How many portions an asker may have, if enough others hold the block for there to be a limit.
+    ///
+    /// Holders with over a third of all stake include an honest one. A large network's proposer is not linked to
+    /// so many, and goes by half of its contacts' stake. That proves nothing, since liars may be all the contacts
+    /// that are left. So the asker then has one more portion whenever the block's age doubles.
+    fn portions(&self, now: Time, asker: PeerId, contacts: &Contacts) -> Option<f64> {
         let stake = |peer| u128::from(contacts.epoch().stake(peer));
         let all = || (0..contacts.lane_count()).flat_map(|lane| contacts.of_lane(lane));
         let holders = all().filter(|&peer| peer != asker && self.holders.contains(peer.0));
         let held: u128 = holders.map(stake).sum();
-        3 * held > contacts.epoch().total_stake()
-            || (!contacts.is_full_mesh() && 2 * held > all().map(stake).sum())
+        if 3 * held > contacts.epoch().total_stake() {
+            return Some(1.0);
+        }
+        let windows = (now - self.published_at).as_nanos() / WINDOW.as_nanos();
+        let doublings = windows.max(1).ilog2();
+        (!contacts.is_full_mesh() && 2 * held > all().map(stake).sum())
+            .then_some(f64::from(1 + doublings))
     }
 }

@@ -254,6 +254,11 @@ impl Egress {
         }
     }
 
+    /// Whether this block had a cap, which has ended.
+    pub fn has_capped(&self, now: Time, block: Alias) -> bool {
+        self.allowance(block).is_some_and(|allowance| allowance.has_ended(now))
+    }
+
     pub fn with_ceiling(self, ceiling: Option<f64>) -> Self {
         Self { ceiling, ..self }
     }

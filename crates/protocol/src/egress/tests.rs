@@ -443,3 +443,12 @@ fn the_allowance_never_falls_as_the_block_grows_and_has_no_extra_from_a_megabyte
         assert!(rig.total() <= block_bytes * 12 / 5, "{}", rig.total());
     }
 }
+
+#[test]
+#[should_panic(expected = "over 2.4 times")]
+fn known_issue_t5_a_small_block_has_more_than_its_share() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(300_000);
+    rig.send_all(ms(6000));
+    assert!(rig.total() <= 720_000, "{} is over 2.4 times the block", rig.total());
+}

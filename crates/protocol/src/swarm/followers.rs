@@ -155,6 +155,9 @@ impl Swarm {
         if next.is_some() || serving.waits_for_disk() {
             self.wake();
         }
+        if let Some((_, Packet { piece: Some(piece), .. })) = &next {
+            self.shut_if_repeated(piece.alias);
+        }
         next.map(|(id, packet)| (id.connection(), packet))
     }
 

@@ -378,7 +378,7 @@ impl Swarm {
         let capped_bytes = (block_bytes + unused_bytes).max(self.ahead.taken_bytes(slot));
         self.egress.open_allowance(record.alias, capped_bytes, cx.now);
         if self.transfers.live_alias(header.id()).is_none() {
-            self.egress.draws.on_publish(header.id().root, block_bytes);
+            self.egress.draws.on_publish(cx.now, header.id().root, block_bytes);
         }
         let items = self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
         self.transfers.publish(cx, record, block.clone(), env!(self));
@@ -461,10 +461,19 @@ impl Swarm {
         }
     }
 
+    /// A piece of this block has gone. If its cap has ended, that of a later slot with its root may not have.
+    fn shut_if_repeated(&mut self, block: crate::signal::Alias) {
+        if self.egress.has_capped(self.cx.now, block)
+            && let Some(id) = self.catalog.id_of(block)
+        {
+            self.shut_twins(id.root);
+        }
+    }
+
     /// Whether a peer has had its fill of one of this node's own blocks, which others hold.
     fn refuses(&self, root: Root, peer: PeerId) -> bool {
         let contacts = self.overlays.of(self.peers.members.current_epoch()).contacts();
-        self.egress.draws.refuses(root, peer, contacts)
+        self.egress.draws.refuses(self.cx.now, root, peer, contacts)
     }
 
     /// The signing guard knows of a block that no disk or peer may have kept. Only later blocks show
@@ -668,6 +677,7 @@ impl Swarm {
                 self.transfers.on_stop(peer, id);
             }
         }
+        self.shut_if_repeated(block);
         if purpose == Purpose::Seed
             && self.egress.allowed_at(block) > now
             && let Some(id) = self.catalog.id_of(block)

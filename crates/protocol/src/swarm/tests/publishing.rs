@@ -2,8 +2,8 @@
 
 use super::scripted::*;
 use crate::fixture::*;
-use crate::wire::{Message, Packet};
-use crate::{Dropped, Event, Incident, IndexSet, Input, Output, PeerId, Receipt};
+use crate::wire::{Message, Packet, Stripe};
+use crate::{Dropped, Event, FollowerId, Incident, IndexSet, Input, Output, PeerId, Receipt};
 
 fn sign(node: &mut Scripted, peer: PeerId, block: &Sample) {
     let chunks = set(0..block.layout().k());
@@ -143,14 +143,34 @@ fn draw(node: &mut Scripted, peer: PeerId, block: &Sample, seconds: u32) -> f64 
     let mut pieces = 0;
     for _ in 0..seconds {
         node.disconnect(peer);
-        let seen = node.during(ms(1000), |node| {
+        let mut seen = node.during(ms(100), |node| {
             node.connect(peer);
             let (proofs, chunks) = (proofs.clone(), chunks.clone());
-            node.say(peer, Message::Want { block: block.id(), proofs, chunks });
+            let ask = match FollowerId::of(peer) {
+                Some(_) => Message::Follow(block.id(), Stripe { index: 0, count: 1 }),
+                None => Message::Want { block: block.id(), proofs, chunks },
+            };
+            node.say(peer, ask);
         });
+        for _ in 0..9 {
+            pieces += seen.pieces(peer).len();
+            seen = node.during(ms(100), |node| {
+                for output in &seen.outputs {
+                    if let Output::Load(id, chunks) = output {
+                        node.handle(Input::Loaded(*id, Ok(block.pieces(chunks))));
+                    }
+                }
+            });
+        }
         pieces += seen.pieces(peer).len();
     }
     pieces as f64 / f64::from(layout.k())
+}
+
+fn is_refused(node: &mut Scripted, peer: PeerId, block: &Sample) -> bool {
+    let before = node.swarm().counters().dropped.get(Dropped::Request);
+    draw(node, peer, block, 1);
+    node.swarm().counters().dropped.get(Dropped::Request) > before
 }
 
 #[test]
@@ -193,4 +213,79 @@ fn known_issue_t5_each_asker_draws_a_block_once_beyond_the_cap() {
     }
     let (sent, bytes) = (node.status().blocks[0].sent_bytes, block.layout().block_bytes());
     assert!(sent < bytes * 12 / 5 + 256_000, "{} times the block", sent / bytes);
+}
+
+#[test]
+#[should_panic(expected = "it is refused")]
+fn known_issue_t5_a_validator_that_loses_a_block_and_reaches_only_its_proposer_is_refused() {
+    let mut node = Scripted::ready(7, MY_SLOT);
+    let (block, asker) = (Sample::new(MY_SLOT, 256), PeerId(1));
+    node.publish(&block);
+    (2..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    draw(&mut node, asker, &block, 13);
+    assert!(!(0..12).all(|_| is_refused(&mut node, asker, &block)), "it is refused");
+}
+
+/// They are all of its contacts, since nobody else is left, but have under a third of the stake.
+#[test]
+fn signers_that_may_all_be_liars_do_not_strand_a_block_at_its_proposer() {
+    let mut node = Scripted::new(400, MY_SLOT);
+    let (block, asker) = (Sample::new(MY_SLOT, 256), PeerId(399));
+    let liars = || (1..130).map(PeerId);
+    node.unreachable = (130..399).map(PeerId).collect();
+    liars().for_each(|liar| node.connect(liar));
+    node.run(ms(8000));
+    node.publish(&block);
+    liars().for_each(|liar| sign(&mut node, liar, &block));
+    assert!(draw(&mut node, asker, &block, 10) >= 1.4);
+    assert!(is_refused(&mut node, asker, &block), "it is bounded all the same");
+    assert!(draw(&mut node, asker, &block, 20) >= 1.0);
+}
+
+#[test]
+fn a_root_that_its_proposer_repeats_is_capped_under_the_earlier_slot_too() {
+    [PeerId(2), FollowerId(0).connection()].into_iter().for_each(draw_a_repeated_root);
+}
+
+fn draw_a_repeated_root(asker: PeerId) {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    node.add_epoch(MY_SLOT + 1, 4, ME);
+    let block = Sample::new(MY_SLOT, 256);
+    node.publish(&block);
+    node.run(ms(5000));
+    let sent = |node: &Scripted| {
+        let bytes = &node.swarm().counters().sent_bytes;
+        bytes.total() - bytes.get(crate::Purpose::Train)
+    };
+    let before = sent(&node);
+    node.handle(Input::Slot(MY_SLOT + 1));
+    node.publish(&Sample::new(MY_SLOT, 256).signed_for(MY_SLOT + 1));
+    draw(&mut node, asker, &block, 6);
+    let sent = sent(&node) - before;
+    assert_eq!(node.status().blocks.len(), 2);
+    assert!(sent < block.layout().block_bytes() * 12 / 5 + 164_000, "{sent}");
+    assert!(draw(&mut node, asker, &block, 4) >= 1.0, "it is served when the cap has ended");
+}
+
+#[test]
+#[should_panic(expected = "times the block")]
+fn known_issue_t5_a_restarted_proposer_can_be_drawn_without_end() {
+    let mut node = Scripted::ready(7, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 256);
+    node.announce(PeerId(2), &block);
+    node.send_chunks(PeerId(2), &block, &set(0..256), crate::wire::Hop::Seed);
+    (2..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    let drawn = draw(&mut node, PeerId(1), &block, 10);
+    assert!(drawn < 4.0, "{drawn} times the block");
+}
+
+#[test]
+#[should_panic(expected = "times the block")]
+fn known_issue_t5_a_follower_can_draw_a_block_without_end() {
+    let mut node = Scripted::ready(7, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 256);
+    node.publish(&block);
+    (1..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    let drawn = draw(&mut node, FollowerId(0).connection(), &block, 14);
+    assert!(drawn < 4.0, "{drawn} times the block");
 }
