@@ -212,6 +212,10 @@ impl Sync {
         self.witnesses.forget(cx.now, !seems_behind && !contacts.is_empty(), peers);
         self.ask_for_headers(cx, &contacts, catalog, peers);
         let needs_proof = (seems_behind || self.is_contested(members)) && !self.is_behind(peers);
+        // A peer's clock may have leapt and been put right, so the proof is checked again while it stands.
+        if self.slots_follow_clock && self.is_behind(peers) {
+            self.follow_ups[1] = self.follow_ups[1].max(1);
+        }
         self.ask_for_words(cx, &contacts, needs_proof, peers);
         if needs_proof {
             self.dial_more(cx, peers);
