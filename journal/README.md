@@ -57,3 +57,107 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [A search that also draws chains and clients](wider-search.md).
 - [Late blocks, traced](late-blocks-traced.md), and how many links a node has.
 - [Faults on separate machines](faults-on-machines.md), and [the soak](soak.md).
+
+**Bugs**
+
+Each file says how the bug showed, its cause, the fix, its test and what the fix cost. What is still open is in the README's [known issues](../README.md#known-issues).
+
+*Lost data*
+
+- [L1: reads that failed at a start deleted custody](bug-L1-failed-reads-delete-custody.md)
+- [L2: custody under a stand-in goes early](bug-L2-custody-under-a-stand-in-goes-early.md)
+- [L3: `supply` saves nothing](bug-L3-supply-saves-nothing.md)
+- [L4: custody is listed under a later slot](bug-L4-custody-is-listed-under-a-later-slot.md)
+- [L5: a validator set that had been confirmed was gone after a restart](bug-L5-confirmed-validator-sets-are-lost.md)
+- [L6: a new key was never synced](bug-L6-the-key-is-never-synced.md)
+- [L7: a node signed for chunks that it had failed to sync at its start](bug-L7-signs-after-a-failed-sync.md)
+- [L8: a fast chain shortens custody](bug-L8-a-fast-chain-shortens-custody.md)
+- [L9: the CometBFT example finalised a payload that was about to expire](bug-L9-a-payload-about-to-expire.md)
+- [L10: the Simplex example could lose a finalised block](bug-L10-votes-before-the-save.md)
+- [L11: a wrong clock deletes custody](bug-L11-a-wrong-clock-deletes-custody.md)
+
+*Wrong answers*
+
+- [W1: a node certified by the stakes of an old set](bug-W1-certificate-by-an-old-set.md)
+- [W2, the guard's part: a guard that could not be read was taken for a lost one](bug-W2-an-unread-guard-is-overwritten.md)
+- [W2: a node signed two roots for a slot, after it lost its disk](bug-W2-signing-twice-after-a-lost-disk.md)
+- [W3: a fresh block was called expired, on a few peers' word](bug-W3-expired-on-a-few-peers-word.md)
+- [W4: a later twin hid a block from a node that was behind](bug-W4-a-later-twin-hides-a-block.md)
+- [W5: a node said missing before it had caught up](bug-W5-missing-before-catching-up.md)
+- [W6: after passing read errors, intact custody was never served again](bug-W6-unread-custody-is-never-served-again.md)
+- [W7: `swell get > FILE` exits with 0 and a truncated block](bug-W7-get-exits-0-with-a-truncated-block.md)
+- [W8: no certificate, although every peer held the block](bug-W8-no-certificate-from-late-peers.md)
+- [W9: with a full disk, a verdict went back to missing](bug-W9-verdicts-go-back-to-missing.md)
+- [W10: a stand-in hid a verdict, and kept a block from going live](bug-W10-a-stand-in-hides-a-verdict.md)
+
+*Crashes, hangs and security holes*
+
+- [C1: whoever listens at a roster address freezes every node that dials it](bug-C1-a-long-retry-token-freezes-diallers.md)
+- [C2: one validator aborts all the others by using up their aliases](bug-C2-aliases-run-out.md)
+- [C3: seventeen validator sets kept a node from starting](bug-C3-seventeen-sets-stop-the-start.md)
+- [C4: keys that keep to their rate limit fill the network thread with signature checks](bug-C4-signature-checks-fill-the-network-thread.md)
+- [C5: slow zstd, and short items, hold the cache's lock for seconds](bug-C5-slow-zstd-and-short-items-hold-the-cache.md)
+- [C6: one bad sector ended publishing, and one bad inode stopped the start](bug-C6-one-bad-sector-or-inode.md)
+- [C7: the room for supplied blocks did not return, and one key could use it up](bug-C7-room-for-supplied-blocks.md)
+- [C8: one header without data kept every chain from being asked for an old block](bug-C8-a-header-stops-supplies.md)
+- [C9: answers to Sync, and old evidence, clogged links](bug-C9-answers-that-clog-links.md)
+- [C10: a link keeps the rights that it had at its handshake](bug-C10-links-outlive-the-roster.md)
+- [C11: padded datagrams and withheld acknowledgements pin memory](bug-C11-peers-pin-memory.md)
+- [C12: clients without the token starve the API](bug-C12-strangers-starve-the-api.md)
+- [C13: a key or token that is given as a config or a roster is printed](bug-C13-a-secret-given-as-a-config-is-printed.md)
+- [C14: a stalled reader of the log freezes the node](bug-C14-a-stalled-log-freezes-the-node.md)
+- [C15: forged second packets, keys of small order, and port 0](bug-C15-forged-packets-weak-keys-and-port-0.md)
+- [C16: answers that a peer provokes go ahead of a live block](bug-C16-provoked-answers-starve-live-blocks.md)
+- [C17: a full catalog refuses every new header](bug-C17-a-full-catalog-halts-the-chain.md)
+
+*Blocks that stayed missing*
+
+- [M1: with over 64 links, everybody forgets a block's only holder](bug-M1-the-only-holder-is-forgotten.md)
+- [M2: a root that one node has is not found](bug-M2-a-root-at-one-node-is-not-found.md)
+- [M3: a low estimate of a link sticks](bug-M3-a-low-estimate-sticks.md)
+- [M4: a restarted proposer withholds its block](bug-M4-a-restarted-proposer-holds-its-block.md)
+- [M4: SIGTERM drops the block of a proposer with two thirds of the stake](bug-M4-sigterm-drops-a-large-proposers-block.md)
+- [M5: a decoy holds up a certified block](bug-M5-a-decoy-holds-up-a-block.md)
+- [M6: liars take turns at claiming a block](bug-M6-liars-take-turns-at-a-claim.md)
+- [M7: requests for single chunks starve old blocks](bug-M7-single-chunks-starve-old-blocks.md)
+- [M8: one dripping upstream starves a follower](bug-M8-a-dripping-upstream-starves-a-follower.md)
+- [M9: earlier rounds never return to custody, and a full disk fetches in vain](bug-M9-custody-is-not-restored-or-is-fetched-in-vain.md)
+
+*The deadline and the cap*
+
+- [T1: the allowance is spent before the block is out](bug-T1-the-allowance-is-spent-too-soon.md)
+- [T2: confirmed items must travel again, on a spent cap](bug-T2-confirmed-items-travel-again.md)
+- [T3: an empty cache waits out a ration, and a refused recipe throttles its block](bug-T3-rations-and-refused-recipes.md)
+- [T4: the proposer's cap is passed](bug-T4-the-cap-is-passed.md)
+- [T5: the cap ended after 6 s, and was wider under 2 MB](bug-T5-the-cap-ended-after-6-s.md)
+- [T6: colluders pass the promised 2.8 s](bug-T6-liars-slow-the-proposer.md)
+- [T7: honest networks pass 2 s](bug-T7-honest-networks-pass-2-s.md)
+
+*Tests that misled*
+
+- [X1: tests asserted that a recipe wins a race](bug-X1-tests-that-race-a-recipe.md)
+- [X2: three simulated tests depended on their seed](bug-X2-tests-that-depend-on-their-seed.md)
+- [X3: nothing ran most of the scenarios](bug-X3-scenarios-that-nothing-ran.md)
+- [X4: the checker blamed a new proposer that the guarantees excuse](bug-X4-a-new-proposer-behind-tcp.md)
+- [X4: the checker blamed honest nodes, and the guard's syncs were free](bug-X4-errors-of-the-checker.md)
+- [X5: the search fails some seeds, and cannot see some bugs](bug-X5-what-the-search-misses.md)
+
+*Found while mending those*
+
+- [N-bounds1: every table, queue and loop that a peer can feed](bug-N-bounds1-what-a-peer-can-feed.md)
+- [N-bounds2: true headers that liars have saved up are checked all at once](bug-N-bounds2-saved-up-headers.md)
+- [N-bounds3: headers with no block behind them delay the refill of older custody](bug-N-bounds3-junk-gaps.md)
+- [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
+- [N-edge2: validators whose names are slow hold up every dial](bug-N-edge2-slow-names-hold-up-every-dial.md)
+- [N-edge3: headers of blobs that never come push out others' finished blobs](bug-N-edge3-empty-headers-push-out-finished-blobs.md)
+- [N-edge4: `ahead` sends nothing after a `publish` was cancelled](bug-N-edge4-ahead-sends-nothing-after-a-cancelled-publish.md)
+- [N-edge5: a flood from many hosts shuts out diallers whose address is not in the roster](bug-N-edge5-a-flood-shuts-out-unlisted-diallers.md)
+- [N-edge6: a change of address ends a busy link](bug-N-edge6-a-change-of-address-ends-a-busy-link.md)
+- [N-edge7: a slot that a late epoch gives to another key keeps the first key's blobs](bug-N-edge7-a-late-epoch-leaves-another-keys-blobs.md)
+- [N-fetch1: a new link renews an asker's quota](bug-N-fetch1-a-new-link-renews-the-quota.md)
+- [N-fetch2: a low estimate of the downlink slows catching up](bug-N-fetch2-a-low-downlink-estimate-slows-catching-up.md)
+- [N-rates1: checking a disputed rate passed the budget for padding](bug-N-rates1-a-check-passes-the-budget-for-padding.md)
+- [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)
+- [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
+- [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)
+- [N-sync4: a peer's leap of one second kept a node from signing for eleven](bug-N-sync4-a-stale-proof-of-being-behind.md)

@@ -68,8 +68,10 @@ def run(program, path):
     began = time.monotonic()
     with tempfile.TemporaryDirectory(prefix="swell-") as out:
         command = [program, "sim", path, "--json", "--out", f"{out}/run", *noted(path, "Run with")]
+        # The longest runs would otherwise end long after all the others.
+        threads = "8" if size(path)[1] >= MAX_ATTACK_MB else "2"
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
-                              env=dict(os.environ, RAYON_NUM_THREADS="2"))
+                              env=dict(os.environ, RAYON_NUM_THREADS=threads))
     wrong = problem(path, done.returncode, done.stdout)
     word = "FAILED" if wrong else "known" if noted(path, "Expected to break") else "ok"
     text = f"{word:6} {path.relative_to(SCENARIOS)} ({time.monotonic() - began:.0f} s)"

@@ -1,0 +1,14 @@
+# X5: the search fails some seeds, and cannot see some bugs
+
+**How it showed.** At 702784d, 48 of 47,385 fresh seeds broke a promise. The small seeds have 40 validators at most, the fuzzer checks no progress, and the lab's power cuts avoid the real write path.
+
+**Cause.** Most of those seeds were M3, T1 to T4, or errors of the checker (X4).
+
+**Fix, in part.** With those mended, 11 of the 48 seeds still failed. Of 2,076 fresh ones 3 failed: two were N-sync4, and in one a wiped node of four gave up its turn, as W2 has it do.
+The fuzzer has learnt rounds, stand-ins and larger blocks, and `scripts/power-cuts/run` cuts power under the real write path.
+
+**Still open.** The remaining seeds have not been traced. The search does not draw lone holders above 64 links, and the fuzzer still checks no progress.
+
+**Test.** Two of the seeds are in `scenarios/known-issues`, as `X5-*.toml`.
+
+**Cost.** None.
