@@ -19,4 +19,4 @@ Now live blocks, and up to four old ones that have been overdue for 3 s, share a
 So up to twice as much may be on its way, at the same granted rate, and a backlog of blocks that each take over 3 s is fetched up to five at a time.
 Tests: `a_decoy_that_is_overdue_too_…` and `an_old_decoy_beside_a_live_one_…`.
 
-**Weak points.** The limit of four has not been broken, but a fifth lasting decoy takes its window as before. It is for roots that a client asks for. A holder still sends its live blocks first, and keeps to the asker's reservation, which lasts 4 s at most for each block.
+**Weak points.** The limit of four has not been broken, but a fifth lasting decoy takes its window as before. With up to 12 old decoys, at several rates and with or without a live one, the block still came within 12 s (scripted; `more_old_decoys_than_may_step_aside_…`). It is for roots that a client asks for. A holder still sends its live blocks first, and keeps to the asker's reservation, which lasts 4 s at most for each block.

@@ -14,6 +14,6 @@ Only a peer's first answer begins the wait again, and none does once two thirds 
 
 **The cost.** If two thirds have all lost their disks, the one peer that remembers has 3 s after them to answer, and no longer 3 s after each straggler.
 
-**What is left.** Among over 128 validators, 24 lying contacts that answer before the honest ones can still vouch for a wiped node. This was read, and not run.
+**What is left.** Among over 128 validators, 24 lying contacts that answer before the honest ones can still vouch for a wiped node. Scripted, 40 of 400 did. This and the next have expected failures, `known_issue_n_sync2_…`.
 With just 30% offline every other peer must answer. Where seven real nodes of ten started together and one published at once, 3 of 12 publishes were still refused after 8 s, on a busy machine.
 The proposer's last link was slow to come in each; why was not found.

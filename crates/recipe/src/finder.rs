@@ -163,4 +163,26 @@ mod tests {
         let (found, has_skipped) = finder.find(&[0; 1 << 20], (&known, 1, Place::Known));
         assert!(has_skipped && found.len() < (1 << 20) / 60, "{}", found.len());
     }
+
+    /// Three transactions begin with one long pattern. The first's anchor is all over the one that is
+    /// in the block, which spends the ration. The second's is at its end, and is paid for by what follows.
+    #[test]
+    #[should_panic(expected = "an honest item is skipped")]
+    fn known_issue_t2_misleading_items_that_went_ahead_hide_no_other() {
+        let hasher = Hasher::new(&[1; 32]);
+        let pattern = || [1, 2, 3].into_iter().cycle().take(16_000);
+        let first = Vec::from_iter(pattern().chain([0]));
+        let [second, third] =
+            [0, 1].map(|last| Vec::from_iter(pattern().chain(50..70).chain([last])));
+        let honest = Vec::from_iter(100..200);
+        let is_found = |before: &[u8]| {
+            let (mut ahead, known) = (Shelf::new(hasher), Shelf::new(hasher));
+            [&honest, &first, &second].into_iter().for_each(|item| ahead.push(Item::new(item)));
+            let finder = Finder { hasher, ahead: &ahead, sent: 3, known: &known };
+            let (found, _) = finder.find_ahead(&[before, &honest].concat());
+            found.iter().any(|(_, place)| matches!(place, Place::Ahead(0)))
+        };
+        assert!(is_found(&first));
+        assert!(is_found(&third), "an honest item is skipped");
+    }
 }

@@ -516,3 +516,17 @@ fn the_same_flip_in_every_page_does_not_make_our_directory_anothers() {
         open(&below);
     }
 }
+
+#[test]
+#[should_panic(expected = "the wrong key has deleted custody")]
+fn known_issue_l1_another_keys_directory_is_left_alone_with_no_identity_and_no_guard() {
+    let (below, ..) = used();
+    let before = files(&below, ".custody");
+    ["identity", "guard"].into_iter().for_each(|name| below.remove(name).unwrap());
+    let stranger = SecretKey::from_bytes([2; 32]);
+    if let Ok(store) = Store::open(Arc::new(below.clone()), &chain(), &stranger, Options::default())
+    {
+        store.prune(1);
+    }
+    assert!(files(&below, ".custody") == before, "the wrong key has deleted custody");
+}

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use swell_node::{Error, Node, Outcome, Root, Slot};
 use swell_store::{Directory, Disk, File, Lock};
 
-use crate::common::{Cluster, PATIENCE, advance, block, eventually, ready};
+use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready};
 
 /// Which call fails, for the files whose names end how.
 type Refusal = Arc<Mutex<Option<(&'static str, &'static str)>>>;
@@ -297,4 +297,28 @@ async fn a_node_does_not_sign_in_the_slots_of_a_set_that_is_damaged_or_was_skipp
     node.advance_slot(30).await.unwrap();
     node.publish(30, "a block").await.unwrap();
     assert_eq!(fault(&node).await, None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it lists only a part")]
+async fn known_issue_w6_custody_that_is_partly_unread_is_listed_whole_or_not_at_all() {
+    let (cluster, chain) = (Cluster::new(2), swell_protocol::ChainId::named("test"));
+    let encoded = swell_codec::encode(block(1, 200_000)).unwrap();
+    let header = swell_protocol::Header::sign(&chain, &key(0), 0, encoded.commitment());
+    // Each start begins a segment.
+    for indexes in [0..8, 8..16] {
+        let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
+        let store = swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap();
+        let pieces = swell_codec::Pieces::from_iter(indexes.map(|index| encoded.chunk(index)));
+        store.save(&header, pieces).unwrap();
+    }
+    let count = async |refused| {
+        let (node, _) = start(&cluster, refused);
+        let listed = node.custody(header.id().root);
+        node.shutdown().await;
+        listed.ok().map(|chunks| chunks.len())
+    };
+    assert_eq!(count(None).await, Some(16));
+    let listed = count(Some(("read", "000000000000.custody"))).await;
+    assert!(listed.is_none_or(|count| count == 16), "it lists only a part: {listed:?}");
 }

@@ -274,3 +274,25 @@ fn a_link_behind_a_policer_is_probed_only_once() {
     model.idle(Duration::from_secs(3000));
     assert_eq!(model.padding_bytes, 0.0);
 }
+
+/// Old blocks may take 0.9 of the estimate. The loss is over when the 12 s begin.
+#[test]
+#[should_panic(expected = "the estimate lets only")]
+fn known_issue_m3_an_uplink_carries_16_mb_in_12_s_after_heavy_loss() {
+    let carried_mb = |loss| {
+        let mut model = measured(Model::new(Up, 100.0, QUEUE, 0));
+        model.link.loss = loss;
+        model.block();
+        model.view.has_backlog = true;
+        model.send(ms(1500), |_| 0.9);
+        model.link.loss = 0.0;
+        let step = |_| {
+            model.send(ms(100), |_| 0.9);
+            0.1 * (0.9 * model.error()).min(1.0) * model.link.rate / 1e6
+        };
+        (0..120).map(step).sum::<f64>()
+    };
+    assert!(carried_mb(0.0) >= 16.0);
+    let mb = carried_mb(0.7);
+    assert!(mb >= 16.0, "the estimate lets only {mb:.1} MB leave");
+}

@@ -346,3 +346,58 @@ fn known_issue_l8_a_node_with_no_block_of_an_outrun_epoch_still_deals_with_its_v
     go_on(&mut node, 1000, 1);
     assert!(node.swarm().peers.members.admits(PEER), "its custody is still owed");
 }
+
+#[test]
+#[should_panic(expected = "lost custody is not sought")]
+fn known_issue_l8_lost_custody_of_an_outrun_slot_is_fetched_again() {
+    let is_sought = |slots| {
+        let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
+        receive(&mut node, &block);
+        go_on(&mut node, slots, 1);
+        node.run(ms(20_000));
+        assert!(node.swarm().is_promised(block.id()));
+        let lost = Input::Lost(block.id(), set(0..block.layout().n()));
+        let seen = node.during(ms(50_000), |node| {
+            node.handle(lost);
+            for _ in 0..100 {
+                node.run(ms(100));
+                let outputs = std::mem::take(&mut node.seen.outputs);
+                for id in pick!(outputs, Output::Load(id, _) => *id) {
+                    node.handle(Input::Loaded(id, Ok(block.pieces(&set(0..0)))));
+                }
+            }
+        });
+        !seen.told(|it| matches!(it, Message::Query(_) | Message::Watch(_))).is_empty()
+    };
+    assert!(is_sought(10));
+    assert!(is_sought(1000), "lost custody is not sought");
+}
+
+#[test]
+#[should_panic(expected = "it is available and not saved")]
+fn known_issue_l2_a_node_that_replays_its_history_saves_what_it_calls_available() {
+    let (mut node, block) = (start(false, Some(100), SLOT + 1000).settled(), Sample::new(SLOT, 32));
+    for number in 0..400 {
+        let (commitment, slot) = (header_by(ME, 0, number, 0).commitment, node.swarm().slot());
+        let header = Header::stand_in(&config(ME).chain, &key(ME), slot, commitment);
+        node.handle(Input::Restored { header: header.into(), chunks: set(0..1) });
+    }
+    node.handle(Input::Slot(SLOT + 2000));
+    let mut outputs = fetch(&mut node, &block).outputs;
+    outputs.extend(node.watch(ms(10_000)).outputs);
+    let available = pick!(outputs, Output::Answer(root, crate::Answer::Available(_)) => *root);
+    assert_eq!(available, [block.id().root]);
+    assert!(!pick!(outputs, Output::Save(..) => ()).is_empty(), "it is available and not saved");
+}
+
+#[test]
+#[should_panic(expected = "it is served and not listed")]
+fn known_issue_l11_custody_is_listed_though_the_clock_has_leapt() {
+    let (mut node, block) = (start(true, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    assert!(node.swarm().is_promised(block.id()));
+    node.handle(Input::Slot(SLOT + 2000));
+    go_on(&mut node, 32, SLOT_MS);
+    assert!(is_served(&mut node, &block));
+    assert!(node.swarm().is_promised(block.id()), "it is served and not listed");
+}

@@ -15,12 +15,17 @@ const LIMIT: Duration = ms(7000);
 
 /// Whether a client gets the block in time from a holder that keeps to its grant. `meddle` runs at each step,
 /// and sees what the node did in the one before.
-fn comes(
+fn comes(node: &mut Scripted, block: &Sample, meddle: impl FnMut(&mut Scripted, &Seen)) -> bool {
+    comes_within(LIMIT, node, block, meddle)
+}
+
+fn comes_within(
+    limit: Duration,
     node: &mut Scripted,
     block: &Sample,
     mut meddle: impl FnMut(&mut Scripted, &Seen),
 ) -> bool {
-    let end = node.now + LIMIT;
+    let end = node.now + limit;
     let (mut owed, mut proofs) = (IndexSet::EMPTY, IndexSet::EMPTY);
     let (mut grant, mut saved) = (0.0, 0.0_f64);
     node.handle(Input::Fetch(block.id().root, end));
@@ -207,6 +212,10 @@ fn feed(liar: PeerId, decoy: &Sample, per_step: usize) -> impl FnMut(&mut Script
 /// Whether a block comes on 4 Mbps, 4 s after the client has asked for decoys. Each has a liar of its own,
 /// and a rate in chunks for each step. Eight of those fill the link.
 fn comes_after(decoys: &[(&Sample, usize)], block: &Sample) -> bool {
+    comes_after_within(LIMIT, decoys, block)
+}
+
+fn comes_after_within(limit: Duration, decoys: &[(&Sample, usize)], block: &Sample) -> bool {
     let mut node = Scripted::ready(25, SLOT + 1);
     node.handle(Input::Falsify { up: 1.0, down: 4.0 / node.status().down_mbps });
     let mut liars = Vec::new();
@@ -223,7 +232,7 @@ fn comes_after(decoys: &[(&Sample, usize)], block: &Sample) -> bool {
         let seen = std::mem::take(&mut node.seen);
         meddle(&mut node, &seen);
     }
-    comes(&mut node, block, meddle)
+    comes_within(limit, &mut node, block, meddle)
 }
 
 #[test]
@@ -302,4 +311,14 @@ fn known_issue_n_fetch1_a_key_that_dials_again_has_a_new_quota() {
     });
     assert_eq!(sent[0], 64);
     assert!(sent[1] < 64, "a new link has renewed the quota");
+}
+
+#[test]
+fn more_old_decoys_than_may_step_aside_do_not_keep_a_block_for_12_s() {
+    let decoys = Vec::from_iter((1..=7).map(|age| Sample::new(OLD_SLOT - age, 4096)));
+    let block = Sample::new(OLD_SLOT, 256);
+    for (count, per_step) in [(5, 4), (7, 1)] {
+        let decoys = Vec::from_iter(decoys[..count].iter().map(|decoy| (decoy, per_step)));
+        assert!(comes_after_within(ms(12_000), &decoys, &block), "{count}");
+    }
 }

@@ -480,3 +480,40 @@ fn a_node_with_most_of_an_old_sets_stake_does_not_certify_on_one_liars_word() {
     });
     assert_eq!(pick!(seen.outputs, Output::Event(Event::Dispersed(_)) => ()), []);
 }
+
+/// The liars are a tenth. One of the contacts that have yet to answer may hold what it has signed.
+#[test]
+#[should_panic(expected = "liars alone have cleared it to sign")]
+fn known_issue_n_sync2_lying_contacts_that_answer_first_vouch_for_a_wiped_node() {
+    let mut node = dialling(validators(0..400));
+    let contacts = asked(&node.watch(ms(20_000)));
+    assert!(contacts.len() > 100 && may_sign(&node, MY_SLOT) == CATCHING_UP);
+    for &liar in &contacts[..40] {
+        node.say(liar, Message::Synced { slot: MY_SLOT, has_blocks: true });
+    }
+    node.run(ms(300));
+    assert!(may_sign(&node, MY_SLOT).is_err(), "liars alone have cleared it to sign");
+}
+
+/// Seven of ten start together, and a publish waits for 8 s at most.
+#[test]
+#[should_panic(expected = "the first publish is refused")]
+fn known_issue_n_sync2_with_three_of_ten_offline_one_slow_link_costs_the_first_publish() {
+    let may_sign_in_time = |last_link_s| {
+        let mut node = started(Scripted::new(10, MY_SLOT), 0..0);
+        node.run(ms(2000));
+        let mut node = started(node, 1..6);
+        for second in 2..8 {
+            if second == last_link_s {
+                node.connect(PeerId(6));
+            }
+            answer_with(&mut node, 1, false, |_| Some(MY_SLOT));
+            if may_sign(&node, MY_SLOT).is_ok() {
+                return true;
+            }
+        }
+        false
+    };
+    assert!(may_sign_in_time(2));
+    assert!((3..8).all(may_sign_in_time), "the first publish is refused");
+}

@@ -348,3 +348,22 @@ fn headers_of_later_slots_get_a_liar_one_record_and_no_false_chunk_taken() {
     assert_eq!(seen.closed(), [liar]);
     assert!(node.during(ms(50), |node| seed(node, &block)).has(&block));
 }
+
+#[test]
+#[should_panic(expected = "only the get has heard")]
+fn known_issue_w10_a_block_whose_own_header_never_comes_has_an_event() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+    let (header, all) = (stand_in(PEER, SLOT, &block), set(0..32));
+    let seen = node.during(ms(30_000), |node| {
+        ask_for(node, &block);
+        node.say(PEER, Message::Headers(vec![header]));
+        node.run(ms(50));
+        node.say(PEER, Message::Holding(header.id(), all.clone()));
+        node.run(ms(50));
+        node.say(PEER, Message::Announce(ALIAS, Box::new(header)));
+        node.send_chunks(PEER, &block, &all, Hop::Relay);
+    });
+    let answers = pick!(seen.outputs, Output::Answer(root, Answer::Available(_)) => *root);
+    assert_eq!(answers, [block.id().root]);
+    assert!(!verdicts(&seen).is_empty(), "only the get has heard");
+}
