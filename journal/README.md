@@ -41,6 +41,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 - [Catching up beside live blocks](catching-up.md), and [overlapping blocks](overlapping-blocks.md).
 - [Where the CPU goes](cpu.md), and why a block does not [start before it is encoded](starting-early.md).
 - [The full size, on 125 machines](full-size.md).
+- [What the fixes cost](what-the-fixes-cost.md), on paired seeds.
 - [Beside commonware, BitTorrent, gossipsub and SEACAST](peers.md), and [the delay on their links](the-delay-line.md).
 
 **How we know**

@@ -14,3 +14,6 @@ releases ignore. The simulator's clients record the refusal, and the checker all
 
 A second reader found the checker's excuse too wide: a validator that was outside any set of a run might refuse at any time. Only the sets in force during the call, or the 12 s before it, count now
 (`being_outside_the_set_excuses…`).
+
+**The first reproduction no longer fits.** It began a new network with two validators of four at slot 500, and published at once. That turn is now withheld (W2), since it cannot be told from two
+wiped nodes of an old chain. With slot 496 told first, the same script shows the bug at 702784d, and not now.

@@ -1,6 +1,6 @@
 # X3: nothing ran most of the scenarios
 
-**How it showed.** 159 of 187 files were only parsed. Run with their own seeds at 702784d, `faults/fastest-lost`, `attacks/found-proofless-entries` and `attacks/dead-proposer-dial-storm` broke their bounds.
+**How it showed.** 159 of 187 files were only parsed. Run with their own seeds at 702784d, `faults/fastest-lost`, `faults/region-returns`, `attacks/found-proofless-entries` and `attacks/dead-proposer-dial-storm` broke their bounds.
 
 **Cause.** No test read the folders.
 
