@@ -133,6 +133,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [T5: the cap ended after 6 s, and was wider under 2 MB](bug-T5-the-cap-ended-after-6-s.md)
 - [T6: colluders pass the promised 2.8 s](bug-T6-liars-slow-the-proposer.md)
 - [T7: honest networks pass 2 s](bug-T7-honest-networks-pass-2-s.md)
+- [T8: liars that share a lane spend the allowance](bug-T8-liars-that-share-a-lane.md)
 
 *Tests that misled*
 

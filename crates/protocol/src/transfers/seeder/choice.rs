@@ -1,5 +1,6 @@
 //! Choosing the lane and the entry for the next burst.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::{Burst, ORPHAN_AFTER, Seeder, copy_time};
@@ -13,6 +14,8 @@ use crate::{PeerId, Time};
 const SPARED_PACE: f64 = 0.5;
 /// An entry reports its first seed at once, which takes a round trip and this long.
 const REPORT_TIME: Duration = Duration::from_millis(8);
+/// With so many lanes, one that liars fill can claim about half of the block, or more.
+const FEW_LANES: RangeInclusive<usize> = 2..=3;
 
 /// How far an entry is relied on. Among those that are ready, the best tier is used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,7 +82,7 @@ impl Seeder {
             .map(|peer| (tier(now, peer, contacts, peers), peer))
             .collect();
         let fit = tiers.iter().filter(|&&(tier, _)| tier != Tier::Poor).count();
-        let limit = self.budget.entry_limit(now, self.share(lane, contacts), fit);
+        let limit = self.entry_limit(now, lane, fit, contacts, peers);
         let has_had_news = now - self.started_at >= millis(self.tuning.monitor_ms);
         let is_pair = self.lanes.len() == 1 && tiers.len() <= 2 && has_had_news;
         // Where a limit is less than a burst, chance decides who gets one, and nothing that they claim.
@@ -105,6 +108,25 @@ impl Seeder {
             let costs = open.iter().map(|&(tier, peer)| (tier, cost_ms(peer), peer));
             costs.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., peer)| peer)
         })
+    }
+
+    /// How many chunks may be at risk at one of a lane's `fit` entries. In a small network all the liars
+    /// may sit in one lane, and claim a large share for it. So no third of all the entries may have more
+    /// than the margin, whatever their lanes.
+    fn entry_limit(
+        &self,
+        now: Time,
+        lane: usize,
+        fit: usize,
+        contacts: &Contacts,
+        peers: &Peers,
+    ) -> f64 {
+        let in_lane = self.budget.entry_limit(now, self.share(lane, contacts), fit);
+        if !FEW_LANES.contains(&self.lanes.len()) || !contacts.is_full_mesh() {
+            return in_lane;
+        }
+        let liars = (contacts.all_live(&peers.links).count() + 1) / 3;
+        in_lane.min(self.budget.entry_limit(now, 1.0, 3 * liars))
     }
 
     /// Whether an entry should have reported its first seed by now, as another has. One that lags takes
