@@ -311,19 +311,12 @@ impl Node {
         self.ask(move |driver| driver.publish(slot, Arc::new(encoded), hint)).await?
     }
 
-    /// Asks the protocol, and gives it a moment if it is catching up. Links take a while when all nodes
-    /// start together, so the moment is doubled if the first answers come meanwhile.
+    /// Asks the protocol, and gives it a moment if it is catching up.
     async fn may_publish(&self, slot: Slot, bytes: u64, root: Option<Root>) -> Result<(), Error> {
         let (patience, pause) = CATCHING_UP;
-        let (began, mut was_settling) = (Instant::now(), false);
+        let give_up_at = Instant::now() + patience;
         loop {
-            let ask = move |at: &mut Driver| {
-                (at.may_publish(slot, bytes, root), at.swarm().is_settling())
-            };
-            let (answer, is_settling) = self.ask(ask).await?;
-            was_settling |= is_settling;
-            let give_up_at = began + if was_settling { 2 * patience } else { patience };
-            match answer {
+            match self.ask(move |driver| driver.may_publish(slot, bytes, root)).await? {
                 Err(PublishError::CatchingUp) if Instant::now() < give_up_at => {
                     tokio::time::sleep(pause).await;
                 }

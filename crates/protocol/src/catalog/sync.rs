@@ -148,11 +148,6 @@ impl Sync {
             || (self.doubt.is_some() && (self.slots_follow_clock || is_backed()))
     }
 
-    /// Whether some peer has answered, and the short wait for the others has yet to end.
-    pub fn is_settling(&self) -> bool {
-        self.settles_at != Time::NEVER && self.doubt.is_none()
-    }
-
     /// Whether it would know by now if it had signed `slot`. A slot that it `has_signed` is in no doubt.
     pub fn may_sign(&self, slot: Slot, has_signed: bool, members: &Membership) -> bool {
         let Some(epoch) = members.epoch_of(slot) else { return false };

@@ -93,11 +93,6 @@ impl Swarm {
         has_heard && !members.is_out_of_step()
     }
 
-    /// Whether it has had its first answer since it started, and waits a few seconds for the others.
-    pub fn is_settling(&self) -> bool {
-        self.sync.is_settling()
-    }
-
     /// Whether validators with over a third of the stake are beyond its live slots, or all the
     /// upstreams that it is in touch with.
     pub fn is_behind(&self) -> bool {

@@ -149,20 +149,6 @@ fn liars_that_answer_one_by_one_do_not_take_a_new_networks_first_turn() {
 }
 
 #[test]
-fn with_slow_links_and_one_of_four_away_it_is_settling_until_it_may_sign() {
-    let mut node = started(Scripted::new(4, MY_SLOT), 0..0);
-    node.run(ms(2000));
-    assert!(!node.swarm().is_settling());
-    let mut node = started(node, 1..3);
-    answer_with(&mut node, 1, false, |_| Some(MY_SLOT));
-    for _ in 0..300 {
-        assert_ne!(node.swarm().is_settling(), may_sign(&node, MY_SLOT).is_ok());
-        node.run(ms(10));
-    }
-    assert!(!node.swarm().is_settling());
-}
-
-#[test]
 fn liars_that_answer_first_do_not_clear_a_node_to_sign() {
     let mut node = started(Scripted::new(30, MY_SLOT), 1..11);
     answer(&mut node, 10, |_| Some(MY_SLOT));
