@@ -18,3 +18,6 @@ fetches an unknown block of the oldest slots as one of a round that it missed. M
 
 **A second reader** ran both cases again once leases and the gate on signing had come, and the fix held: 0.5 s after 54,200 headers, and 0.1 s after 54,000 blocks. In the first, the two honest nodes
 that run now need two thirds of the stake, or neither signs. What junk headers still cost is [N-bounds3](bug-N-bounds3-junk-gaps.md).
+
+**The reproduction with 54,000 real blocks** took six minutes at 702784d. With all the fixes it did not end in 20, on a busy machine, so it gave no answer there. Each slot walks the retained
+records, on the network thread and in the store, and a block took about 30 ms at 18,000 of them. Which fix added to that has not been traced.

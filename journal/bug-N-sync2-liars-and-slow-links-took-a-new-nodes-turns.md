@@ -10,7 +10,7 @@
 **The fix.** In a large network contacts are a sample, so they are counted and not weighed. If most are against a node that has not been vouched for, it dials others until two thirds of the stake have answered.
 Only a peer's first answer begins the wait again, and none does once two thirds by number and by stake have answered.
 
-**Tests.** In `swarm/tests/readiness.rs`: `one_rich_contact…`, `liars_that_are_most_of_its_contacts…` and `liars_that_answer_one_by_one…`. For the fourth, `with_slow_links…` covers the protocol's part only.
+**Tests.** In `swarm/tests/readiness.rs`: `one_rich_contact…`, `liars_that_are_most_of_its_contacts…` and `liars_that_answer_one_by_one…`. The fourth is not mended: see the end.
 
 **The cost.** If two thirds have all lost their disks, the one peer that remembers has 3 s after them to answer, and no longer 3 s after each straggler.
 
