@@ -196,7 +196,7 @@ impl Custody {
 
     fn stored_mut(&mut self, header: &Header) -> &mut Stored {
         let k = header.commitment.layout().k();
-        self.blocks.entry(key(header.id())).or_insert_with(|| Stored { k, ..Stored::default() })
+        self.blocks.open(header.id(), k)
     }
 
     pub fn restore(&mut self, header: &Header, chunks: IndexSet) {
@@ -343,8 +343,7 @@ impl Custody {
     /// Forgets the blocks before a slot that are not `spared`, which are in order, and has the disk
     /// delete them.
     pub fn prune(&mut self, cx: &mut Cx, before: Slot, spared: Vec<BlockId>) {
-        let is_spared = |id| spared.binary_search(&id).is_ok();
-        self.blocks.retain(|&(root, slot), _| slot >= before || is_spared(BlockId { slot, root }));
+        self.blocks.prune(before, |id| spared.binary_search(id).is_ok());
         cx.output(Output::Delete { before, spared });
     }
 

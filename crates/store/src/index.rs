@@ -27,6 +27,8 @@ pub(crate) struct Index {
     blocks: BTreeMap<BlockId, Vec<Entry>>,
     /// Their keys, by root. There may be thousands, and the network thread asks by root.
     roots: BTreeSet<(Root, Slot)>,
+    /// Those with k sound chunks, which the network thread counts for every status.
+    whole: BTreeSet<BlockId>,
     segments: BTreeMap<u64, Segment>,
     /// Earlier slots are not found by root, but for the spared blocks, which are not pruned either.
     oldest: Slot,
@@ -165,6 +167,7 @@ impl Index {
                 places.extend(unsynced.map(|entry| entry.batch.place()));
                 !entries.is_empty()
             });
+            self.roots.retain(|&(root, slot)| self.blocks.contains_key(&BlockId { slot, root }));
         }
         places
     }
@@ -217,6 +220,17 @@ impl Index {
         segment.print = segment.print.wrapping_add(root ^ block.slot ^ entry.batch.end());
         self.roots.insert((block.root, block.slot));
         self.blocks.entry(block).or_default().push(entry);
+        self.recount(block);
+    }
+
+    /// It must follow any change to which of a block's chunks are sound.
+    fn recount(&mut self, block: BlockId) {
+        match held(self.of_block(block)) {
+            Some(it) if it.chunks.len() >= it.header.commitment.layout().k() => {
+                self.whole.insert(block)
+            }
+            _ => self.whole.remove(&block),
+        };
     }
 
     /// Takes note of what came of reading `wanted` from a batch. Says how many are newly damaged.
@@ -231,12 +245,14 @@ impl Index {
         listed.unreadable = listed.unreadable.difference(&intact);
         let failed = wanted.difference(&intact).difference(&listed.damaged);
         if failed.is_empty() {
+            self.recount(block);
             return 0;
         }
         let damaged = failed.difference(&reading.unreadable);
         listed.damaged.add_all(&damaged);
         listed.unreadable.add_all(&failed.difference(&damaged));
         self.doubted.insert(block);
+        self.recount(block);
         self.lost.entry(block).or_default().add_all(&failed);
         self.damaged_chunks += u64::from(damaged.len());
         damaged.len()
@@ -314,8 +330,11 @@ impl Index {
     pub fn prune(&mut self, before: Option<Slot>) -> Vec<u64> {
         let before = before.unwrap_or(self.oldest);
         let is_kept = |block: &BlockId| block.slot >= before || self.spared.contains(block);
-        self.blocks.retain(|block, _| is_kept(block));
-        self.roots.retain(|&(root, slot)| is_kept(&BlockId { slot, root }));
+        let first = BlockId { slot: before, root: Root::from_bytes([0; 32]) };
+        for (block, _) in self.blocks.extract_if(..first, |block, _| !is_kept(block)) {
+            self.roots.remove(&(block.root, block.slot));
+            self.whole.remove(&block);
+        }
         self.lost.retain(|block, _| is_kept(block));
         let spared = self.spared.iter().flat_map(|&block| self.of_block(block));
         let needed = BTreeSet::from_iter(spared.map(|entry| entry.segment));
@@ -337,8 +356,11 @@ impl Index {
     #[must_use]
     pub fn keep_segments(&mut self, present: &BTreeSet<u64>) -> Vec<Arc<dyn File>> {
         let gone = self.segments.extract_if(.., |number, _| !present.contains(number));
-        let files = gone.filter_map(|(_, segment)| segment.file).collect();
+        let files = Vec::from_iter(gone.map(|(_, segment)| segment.file));
         self.troubles.retain(|number, _| present.contains(number));
+        if files.is_empty() {
+            return Vec::new();
+        }
         self.blocks.retain(|&block, entries| {
             for entry in entries.extract_if(.., |entry| !present.contains(&entry.segment)) {
                 self.damaged_chunks += u64::from(entry.claimed().len());
@@ -346,7 +368,9 @@ impl Index {
             }
             !entries.is_empty()
         });
-        files
+        self.roots.retain(|&(root, slot)| self.blocks.contains_key(&BlockId { slot, root }));
+        Vec::from_iter(self.lost.keys().copied()).into_iter().for_each(|block| self.recount(block));
+        files.into_iter().flatten().collect()
     }
 
     pub fn take_lost(&mut self) -> Vec<(BlockId, IndexSet)> {
@@ -356,11 +380,10 @@ impl Index {
     }
 
     pub fn usage(&self) -> Usage {
-        let is_whole = |held: &&Held| held.chunks.len() >= held.header.commitment.layout().k();
         Usage {
             custody_blocks: self.blocks.len() as u64,
             custody_bytes: self.segments.values().map(|segment| segment.bytes).sum(),
-            whole_blocks: self.inventory().iter().filter(is_whole).count() as u64,
+            whole_blocks: self.whole.len() as u64,
             damaged_chunks: self.damaged_chunks,
             failed_reads: self.failed_reads,
             ..Usage::default()

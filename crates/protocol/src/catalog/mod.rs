@@ -120,6 +120,10 @@ pub(crate) struct Catalog {
     roots: BTreeSet<(Root, Slot)>,
     /// Those of them that are stand-ins.
     stand_ins: BTreeSet<(Root, Slot)>,
+    /// Those that are for clients, and some that no longer are.
+    for_clients: BTreeSet<BlockId>,
+    /// The roots whose last records have gone, until the router has heard of it.
+    departed: Vec<Root>,
     /// The block or blob of each alias.
     ids: FxHashMap<Alias, BlockId>,
     /// The roots of the last blocks that were deleted, oldest first.
@@ -218,6 +222,8 @@ impl Catalog {
             records: BTreeMap::new(),
             roots: BTreeSet::new(),
             stand_ins: BTreeSet::new(),
+            for_clients: BTreeSet::new(),
+            departed: Vec::new(),
             ids: FxHashMap::default(),
             deleted: VecDeque::new(),
             condemned: Default::default(),
@@ -273,6 +279,7 @@ impl Catalog {
         }
         self.verify(&header)?;
         let alias = self.insert(cx, header, is_scheduled, peers);
+        self.for_clients.extend(is_for_client.then(|| header.id()));
         self.records.entry(header.id()).and_modify(|record| {
             record.is_for_client = is_for_client;
             record.is_hearsay =
@@ -330,7 +337,9 @@ impl Catalog {
     fn has_room_for_client(&self, members: &Membership) -> bool {
         let max = MAX_FOR_CLIENTS + members.calendar().retained() as usize;
         // Leases end no faster than time passes, which a chain that catches up cannot wait for.
-        self.iter().filter(|record| record.is_for_client).count() < max
+        let unexpired = self.for_clients.range(first_in(self.oldest)..);
+        self.for_clients.len() < max
+            || unexpired.filter(|id| self.records[id].is_for_client).count() < max
     }
 
     /// Adds a header that this node has just signed.
@@ -495,8 +504,7 @@ impl Catalog {
 
     /// Forgets the blocks before `slot` that have no lease, and returns the aliases that they had.
     pub fn prune(&mut self, slot: Slot) -> IndexSet {
-        self.own.retain(|&signed, _| signed >= slot);
-        self.judged.retain(|&root, &mut slot| self.records.contains_key(&BlockId { slot, root }));
+        self.own = self.own.split_off(&slot);
         let old = self.records.range(..first_in(slot)).filter(|(_, it)| it.lease.is_none());
         self.forget(Vec::from_iter(old.map(|(&id, _)| id)))
     }
@@ -504,10 +512,7 @@ impl Catalog {
     fn forget(&mut self, blocks: impl IntoIterator<Item = BlockId>) -> IndexSet {
         let mut aliases = IndexSet::EMPTY;
         for id in blocks {
-            let Some(record) = self.records.remove(&id) else { continue };
-            self.roots.remove(&(id.root, id.slot));
-            self.stand_ins.remove(&(id.root, id.slot));
-            self.ids.remove(&record.alias);
+            let Some(record) = self.remove(id) else { continue };
             // A stand-in says how old its block is only by having served a lease.
             if !record.is_hearsay && (!record.is_stand_in || record.lease.is_some()) {
                 self.deleted.drain(..(self.deleted.len() + 1).saturating_sub(MAX_DELETED));
@@ -516,6 +521,27 @@ impl Catalog {
             aliases.insert(record.alias.into());
         }
         aliases
+    }
+
+    /// Takes a record out of every table, so that none has to be searched for what has gone.
+    fn remove(&mut self, id: BlockId) -> Option<Record> {
+        let record = self.records.remove(&id)?;
+        self.roots.remove(&(id.root, id.slot));
+        self.stand_ins.remove(&(id.root, id.slot));
+        self.for_clients.remove(&id);
+        self.ids.remove(&record.alias);
+        if self.judged.get(&id.root) == Some(&id.slot) {
+            self.judged.remove(&id.root);
+        }
+        if self.roots.range((id.root, 0)..=(id.root, Slot::MAX)).next().is_none() {
+            self.departed.push(id.root);
+        }
+        Some(record)
+    }
+
+    /// A root whose last record has gone.
+    pub fn next_departed(&mut self) -> Option<Root> {
+        self.departed.pop()
     }
 
     pub fn check_invariants(&self) {
@@ -527,6 +553,7 @@ impl Catalog {
             assert_eq!(*id, record.header.id());
             let named = Some(*id).filter(|_| record.alias != NO_ALIAS);
             assert_eq!(self.id_of(record.alias), named, "two blocks share an alias");
+            assert!(!record.is_for_client || self.for_clients.contains(id));
             assert!(!record.is_stand_in || (record.is_for_client && !record.is_scheduled));
         }
         for (id, record) in &self.blobs {

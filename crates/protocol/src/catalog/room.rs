@@ -152,10 +152,7 @@ impl Catalog {
                 !is_owed && !is_in_use(record)
             };
             for id in Vec::from_iter(bare.filter(may_go).take(excess).map(|(&id, _)| id)) {
-                let record = self.records.remove(&id).expect("it has just been listed");
-                self.roots.remove(&(id.root, id.slot));
-                self.stand_ins.remove(&(id.root, id.slot));
-                self.ids.remove(&record.alias);
+                let record = self.remove(id).expect("it has just been listed");
                 freed.insert(record.alias, id);
                 self.room.crowded_before = self.room.crowded_before.max(id.slot.saturating_add(1));
                 cx.count_drop(Dropped::BareHeader);

@@ -54,10 +54,10 @@ impl Catalog {
     /// Whether there are fewer than one `part` of those that the chain may supply.
     fn has_fewer_stand_ins(&self, part: u64, members: &Membership) -> bool {
         let max = max_supplied(members) / part;
-        let held = self.iter().filter(|record| record.is_stand_in).count();
+        let held = self.stand_ins.iter().filter(|&&(_, slot)| slot >= self.oldest).count();
         // Those whose slots a jump has left behind stay for their leases, and have as much room again.
         // Small ones may be more, since a chain that runs fast leaves them behind all the time.
-        let all = self.records.values().filter(|record| record.is_stand_in);
+        let all = self.stand_ins.iter().map(|&(root, slot)| &self.records[&BlockId { slot, root }]);
         let bytes: u64 = all.clone().map(|it| it.header.commitment.layout().block_bytes()).sum();
         let are_small = bytes < max.saturating_mul(self.max_block_bytes);
         let most = (2 * max).max(if are_small { MAX_SUPPLIED / part } else { 0 });
@@ -76,6 +76,7 @@ impl Catalog {
             let record = self.record(now, header, false);
             (record.is_stand_in, record.is_for_client) = (true, true);
             self.stand_ins.insert((header.id().root, header.slot));
+            self.for_clients.insert(header.id());
         }
         &self.records[&header.id()]
     }
@@ -123,11 +124,8 @@ impl Catalog {
     /// Forgets the stand-ins of the loans that are over, and returns the aliases that they had.
     pub fn end_loans(&mut self, is_over: impl Fn(BlockId) -> bool) -> IndexSet {
         let mut aliases = IndexSet::EMPTY;
-        for id in self.lent.extract_if(.., |&id| is_over(id)) {
-            if let Some(record) = self.records.remove(&id) {
-                self.roots.remove(&(id.root, id.slot));
-                self.stand_ins.remove(&(id.root, id.slot));
-                self.ids.remove(&record.alias);
+        for id in Vec::from_iter(self.lent.extract_if(.., |&id| is_over(id))) {
+            if let Some(record) = self.remove(id) {
                 aliases.insert(record.alias.into());
             }
         }

@@ -4,14 +4,14 @@
 //! many times a second. So the sums of such roots are remembered, until the table next changes.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 
 use rustc_hash::FxHashMap;
 use swell_codec::Root;
 
-use super::{Stored, slots_of};
-use crate::{IndexSet, Slot};
+use super::{Stored, key, slots_of};
+use crate::{BlockId, IndexSet, Slot};
 
 /// A root with fewer slots is added up afresh each time.
 const MANY_SLOTS: usize = 16;
@@ -28,10 +28,25 @@ pub(super) struct Sum {
 #[derive(Default)]
 pub(super) struct Blocks {
     table: BTreeMap<(Root, Slot), Stored>,
+    /// Its keys, oldest first, so that pruning looks only at what has expired.
+    by_slot: BTreeSet<BlockId>,
     sums: RefCell<FxHashMap<Root, Sum>>,
 }
 
 impl Blocks {
+    /// A block's entry, which is made if need be.
+    pub fn open(&mut self, id: BlockId, k: u32) -> &mut Stored {
+        self.by_slot.insert(id);
+        self.entry(key(id)).or_insert_with(|| Stored { k, ..Stored::default() })
+    }
+
+    pub fn prune(&mut self, before: Slot, is_spared: impl Fn(&BlockId) -> bool) {
+        let first = BlockId { slot: before, root: Root::from_bytes([0; 32]) };
+        for id in Vec::from_iter(self.by_slot.extract_if(..first, |id| !is_spared(id))) {
+            self.remove(&key(id));
+        }
+    }
+
     pub fn sum(&self, root: Root) -> Sum {
         if let Some(sum) = self.sums.borrow().get(&root) {
             return sum.clone();

@@ -58,8 +58,8 @@ impl Draws {
         self.roots.values_mut().for_each(|drawn| _ = drawn.holders.remove(peer.0));
     }
 
-    pub fn prune(&mut self, is_known: impl Fn(Root) -> bool) {
-        self.roots.retain(|&root, _| is_known(root));
+    pub fn forget(&mut self, root: Root) {
+        self.roots.remove(&root);
     }
 
     /// Whether a peer must get this root from others.

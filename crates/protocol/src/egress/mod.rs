@@ -365,8 +365,10 @@ impl Egress {
     }
 
     pub fn prune(&mut self, aliases: &IndexSet) {
-        self.accounts.retain(|&alias, _| !aliases.contains(alias.into()));
-        self.payers.retain(|&alias, _| !aliases.contains(alias.into()));
+        for alias in aliases.iter().map(|alias| alias as Alias) {
+            self.accounts.remove(&alias);
+            self.payers.remove(&alias);
+        }
     }
 }
 

@@ -304,7 +304,6 @@ impl Swarm {
         self.ahead.prune(self.peers.members.live_slots());
         self.forget_aliases(&aliases);
         self.egress.prune_items(oldest);
-        self.egress.draws.prune(|root| self.catalog.with_root(root).next().is_some());
         self.answers.prune(first_kept, &self.peers.members);
         let Peers { links, members, .. } = &mut self.peers;
         for peer in links.linked().to_vec().into_iter().filter(|&peer| !members.admits(peer)) {

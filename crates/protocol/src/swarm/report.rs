@@ -315,7 +315,7 @@ impl Swarm {
             })
         };
         let next = members.epochs().iter().find(|next| next.first_slot() > epoch.first_slot());
-        let unlisted = self.catalog.iter().count().saturating_sub(LISTED_BLOCKS);
+        let listed = Vec::from_iter(self.catalog.iter().rev().take(LISTED_BLOCKS));
         Status {
             key: members.key(),
             slot: members.slot(),
@@ -336,12 +336,7 @@ impl Swarm {
             down_confidence: self.peers.capacity.down_confidence(),
             lanes: (0..epoch.lanes().count()).map(lane_status).collect(),
             peers: links.linked().iter().filter_map(peer_status).collect(),
-            blocks: self
-                .catalog
-                .iter()
-                .skip(unlisted)
-                .map(|record| self.block_status(record))
-                .collect(),
+            blocks: listed.into_iter().rev().map(|record| self.block_status(record)).collect(),
             ahead: self.egress.sent_ahead().collect(),
             followers: self.serving.ids().len(),
             upstreams: self.upstreams.clone(),

@@ -17,6 +17,9 @@ impl Swarm {
         if self.catalog.is_crowded() {
             self.make_room();
         }
+        while let Some(root) = self.catalog.next_departed() {
+            self.egress.draws.forget(root);
+        }
     }
 
     /// Takes inputs that a peer sent together as if each had come alone: it finds no signal waiting,

@@ -443,3 +443,20 @@ fn no_message_goes_through_all_the_slots_that_one_root_was_signed_for() {
         assert!(crate::catalog::LOOKUPS.get() - before < 100, "{message:?}");
     }
 }
+
+#[test]
+fn a_new_slot_does_not_look_at_every_retained_block() {
+    let mut node = with_rounds();
+    for round in 1..200 {
+        let block = swell_codec::encode(Vec::from(u64::to_be_bytes(round)).into()).unwrap();
+        begin(&mut node, HEIGHT + round, ME);
+        node.handle(Input::Publish(HEIGHT + round, block.into()));
+        node.run(ms(50));
+    }
+    begin(&mut node, HEIGHT + 9 * ROUNDS, PROPOSER);
+    node.run(ms(60_000));
+    let before = crate::catalog::LOOKUPS.get();
+    begin(&mut node, HEIGHT + 10 * ROUNDS, PROPOSER);
+    let lookups = crate::catalog::LOOKUPS.get() - before;
+    assert!(lookups < 100, "{lookups} of 199 blocks were looked at");
+}
