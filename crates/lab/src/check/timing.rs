@@ -143,12 +143,13 @@ fn may_refuse(facts: &Facts, node: usize, get: &Get, due_s: f64) -> bool {
     let mut sought = dialogues.filter(|dialogue| dialogue.gets.iter().any(overlaps));
     conditions.any(|condition| !condition.is_up() || condition.disk_fault.is_some())
         || sought.nth(MAX_SEARCHES).is_some()
-        || may_be_catching_up(facts, node, get.start_s - CATCH_UP_S, due_s)
+        || (get.is_catching_up && may_be_catching_up(facts, node, get.start_s - CATCH_UP_S, due_s))
 }
 
 /// Whether the harness had given a node cause to doubt its slot or its validator set in this time: it
 /// was new, cut off or out of step; or so were others, who with the liars have over a third of the
-/// stake; or it was outside the set, or that came late. What liars say is no cause by itself.
+/// stake; or it was outside the set, or that came late; or it follows only liars and nodes that had
+/// such cause. What liars say is no cause by itself.
 fn may_be_catching_up(facts: &Facts, node: usize, from_s: f64, to_s: f64) -> bool {
     let plan = facts.plan;
     let is_troubled = |&v: &usize| !facts.lives[v].live(from_s, to_s);
@@ -168,8 +169,12 @@ fn may_be_catching_up(facts: &Facts, node: usize, from_s: f64, to_s: f64) -> boo
         let told_s = epoch.told_at.iter().fold(epoch.announced_at, |a, &b| a.max(b)).as_secs_f64();
         begins_s(epoch) <= to_s && from_s <= told_s
     };
-    let upstreams_are_troubled =
-        || plan.is_follower(node) && (0..facts.lives.len()).any(|v| is_troubled(&v));
+    let upstreams_are_troubled = || {
+        let upstreams = &plan.validators[node].upstreams;
+        let is_unsure = |&v: &usize| may_be_catching_up(facts, v, from_s, to_s);
+        upstreams.iter().any(is_unsure)
+            && upstreams.iter().all(|v| is_unsure(v) || !facts.honest[*v])
+    };
     from_s < 0.0
         || is_troubled(&node)
         || upstreams_are_troubled()

@@ -106,6 +106,8 @@ pub(crate) struct Get {
     pub end: Option<(f64, Answer)>,
     /// Whether that end was the node saying that it is overloaded.
     pub is_refused: bool,
+    /// The refusal was `catching_up`.
+    pub is_catching_up: bool,
 }
 
 pub(crate) struct Report {
@@ -207,7 +209,13 @@ impl<'a> Facts<'a> {
                 self.publishes[block].counters = Some((root_bytes, other_bytes));
             }
             Event::GetStart { root, timeout_s } if self.honest[node] => {
-                let get = Get { start_s: t_s, timeout_s, end: None, is_refused: false };
+                let get = Get {
+                    start_s: t_s,
+                    timeout_s,
+                    end: None,
+                    is_refused: false,
+                    is_catching_up: false,
+                };
                 self.dialogue(root, node).gets.push(get);
             }
             Event::GetEnd { root, answer } if self.honest[node] => {
@@ -222,11 +230,12 @@ impl<'a> Facts<'a> {
                 });
                 dialogue.reports.push(Report { asked_s, t_s, answer });
             }
-            Event::GetRefused { root } if self.honest[node] => {
+            Event::GetRefused { root, is_catching_up } if self.honest[node] => {
                 let open = self.dialogue(root, node).gets.iter_mut().rfind(|get| get.end.is_none());
                 if let Some(get) = open {
                     get.end = Some((t_s, Answer::Missing));
                     get.is_refused = true;
+                    get.is_catching_up = is_catching_up;
                 }
             }
             Event::Applied { action: Action::GiveUp } => {

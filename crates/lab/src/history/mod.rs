@@ -141,7 +141,11 @@ pub enum Event {
     /// A client had its answer, and any bytes, in hand. A call that broke off has no such record.
     GetEnd { root: Digest, answer: Answer },
     /// A node ended a get by saying that it was overloaded or catching up, which is neither a verdict nor "missing".
-    GetRefused { root: Digest },
+    GetRefused {
+        root: Digest,
+        #[serde(default)]
+        is_catching_up: bool,
+    },
     /// A node gave a verdict other than in answer to a `get`, as in its stream of events.
     Report { root: Digest, answer: Answer },
     /// A node acknowledged custody of these chunks. Acknowledgements add up, and may repeat.

@@ -69,7 +69,7 @@ impl Client {
             {
                 let ending = match was_caught_up && is_caught_up {
                     true => Event::GetEnd { root: root.into(), answer: Answer::Missing },
-                    false => Event::GetRefused { root: root.into() },
+                    false => Event::GetRefused { root: root.into(), is_catching_up: true },
                 };
                 self.record(now, ending);
                 wish.call = Call::Idle;

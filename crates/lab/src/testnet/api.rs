@@ -207,6 +207,12 @@ impl Refusal {
     pub fn is_overload(&self) -> bool {
         matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
     }
+
+    /// Whether it said the second of those.
+    pub fn is_catching_up(&self) -> bool {
+        let problem = serde_json::from_str::<serde_json::Value>(&self.reason);
+        problem.is_ok_and(|problem| problem["error"] == "catching_up")
+    }
 }
 
 /// A stream of server-sent events.

@@ -124,8 +124,8 @@ fn ending(root: Root, outcome: anyhow::Result<Answer>) -> Option<Event> {
     match outcome {
         Ok(answer) => Some(Event::GetEnd { root, answer }),
         Err(error) => {
-            let is_busy = error.downcast_ref().is_some_and(Refusal::is_overload);
-            is_busy.then_some(Event::GetRefused { root })
+            let refusal = error.downcast_ref::<Refusal>().filter(|it| it.is_overload())?;
+            Some(Event::GetRefused { root, is_catching_up: refusal.is_catching_up() })
         }
     }
 }

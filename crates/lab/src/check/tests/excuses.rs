@@ -4,9 +4,13 @@ use super::*;
 
 impl Script {
     fn refuse(&mut self, t_s: f64, node: usize) -> &mut Self {
+        self.refuse_as(t_s, node, true)
+    }
+
+    fn refuse_as(&mut self, t_s: f64, node: usize, is_catching_up: bool) -> &mut Self {
         let root = self.root;
         self.add(t_s, node, Event::GetStart { root, timeout_s: 4.0 });
-        self.add(t_s + 0.1, node, Event::GetRefused { root })
+        self.add(t_s + 0.1, node, Event::GetRefused { root, is_catching_up })
     }
 
     fn seek_absent(&mut self, t_s: f64, node: usize, roots: u16) -> &mut Self {
@@ -28,6 +32,26 @@ fn a_refusal_breaks_p2b_unless_the_harness_gave_cause() {
     assert_eq!(Script::calm().seek_absent(29.0, 3, 256).refuse(30.0, 3).broken(), NONE);
     let fault = Action::SetDiskFault(Some(crate::plan::DiskFault::Full));
     assert_eq!(Script::calm().apply(25.0, 3, fault).refuse(30.0, 3).broken(), NONE);
+}
+
+#[test]
+fn a_restart_excuses_catching_up_and_no_other_refusal() {
+    for (is_catching_up, broken) in [(true, &[][..]), (false, &["P2b"])] {
+        let mut script = Script::calm();
+        script.bounce(25.0, 3, DiskState::Kept).refuse_as(30.0, 3, is_catching_up);
+        assert_eq!(script.broken(), broken);
+    }
+}
+
+#[test]
+fn a_follower_is_excused_only_if_it_has_no_sound_upstream() {
+    let follower = NODES - 1;
+    for (upstreams, broken) in [(&[3][..], &[][..]), (&[4], &["P2b"]), (&[3, 4], &["P2b"])] {
+        let mut script = Script::calm();
+        script.run.plan.validators[follower].upstreams = upstreams.to_vec();
+        script.bounce(25.0, 3, DiskState::Kept).refuse(30.0, follower);
+        assert_eq!(script.broken(), broken, "{upstreams:?}");
+    }
 }
 
 #[test]
