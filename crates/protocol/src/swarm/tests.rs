@@ -451,7 +451,7 @@ fn no_order_of_the_drivers_inputs_breaks_a_node_or_gets_an_honest_one_banned() {
 }
 
 #[test]
-#[ignore = "a longer search"]
+#[ignore = "long: .ci/run runs it"]
 fn many_more_orders_of_the_drivers_inputs() {
     let has_failed = |&seed: &u64| std::panic::catch_unwind(|| do_odd_things(seed)).is_err();
     assert_eq!(sorted((2..500).filter(has_failed).take(5)), [0; 0]);

@@ -234,7 +234,7 @@ fn no_mix_of_stand_ins_twins_and_loans_breaks_a_node_or_hides_a_verdict() {
 }
 
 #[test]
-#[ignore = "a longer search"]
+#[ignore = "long: .ci/run runs it"]
 fn many_more_mixes_of_stand_ins_twins_and_loans() {
     let has_failed = |&seed: &u64| std::panic::catch_unwind(|| mix(seed)).is_err();
     assert_eq!(sorted((2..40).filter(has_failed).take(5)), [0; 0]);
