@@ -117,6 +117,25 @@ impl IndexSet {
         runs
     }
 
+    /// How many runs there are.
+    pub(crate) fn run_count(&self) -> u32 {
+        let before = std::iter::once(&0).chain(&self.0);
+        let starts = self.0.iter().zip(before).map(|(word, last)| word & !(word << 1 | last >> 63));
+        starts.map(u64::count_ones).sum()
+    }
+
+    /// The members as bits, least significant first, up to the last one's byte.
+    pub(crate) fn to_bitmap(&self) -> Vec<u8> {
+        let mut bitmap = Vec::from_iter(self.0.iter().flat_map(|word| word.to_le_bytes()));
+        bitmap.truncate(self.end().div_ceil(8) as usize);
+        bitmap
+    }
+
+    pub(crate) fn from_bitmap(bitmap: &[u8]) -> Self {
+        let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+        Self(bitmap.chunks(8).map(word).collect())
+    }
+
     /// Adds a run of consecutive numbers.
     pub fn insert_run(&mut self, run: Range<u32>) {
         self.grow(run.end.div_ceil(64) as usize);

@@ -33,6 +33,13 @@ impl Shares {
         let own = self.own.entry(peer).or_insert_with(|| Bucket::new(self.each.0, self.each.1));
         own.try_spend(now, units) || self.common.try_spend(now, units)
     }
+
+    /// The same for work that has been done. If neither part has any, the debt is the peer's.
+    pub fn spend(&mut self, now: Time, peer: PeerId, units: usize) {
+        if !self.try_spend(now, peer, units) {
+            self.own.entry(peer).and_modify(|own| own.spend(now, units));
+        }
+    }
 }
 
 #[cfg(test)]

@@ -4,25 +4,33 @@
 //! in a ban. Any other can be provoked again and again with the same bytes, so it is charged to its
 //! peer's [`Shares`]. While those are spent, that peer's new headers are not judged. Live slots have
 //! shares of their own, so that an honest peer's answers about old blocks cost it no new one.
+//!
+//! Liars can also keep back true headers, two for each retained slot, and send them together. So a new
+//! record that nobody has asked for, and that is not of a near slot, is charged to a third set of shares.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::Refusal;
 use crate::cx::Cx;
 use crate::shares::Shares;
-use crate::{Dropped, PeerId, Time};
+use crate::{Dropped, IndexSet, PeerId, Time};
 
 /// The checks that may come to nothing in a second, and for how long they are saved up: for each peer,
 /// and for all beyond that. For a third of 1,000, both kinds of slot then take under 900 a second.
 const EACH: (f64, Duration) = (0.5, Duration::from_secs(4));
 const COMMON: (f64, Duration) = (250.0, Duration::from_secs(1));
+/// The new records that all peers may cause unasked, beyond their own parts: a twentieth of the thread.
+const COMMON_UNASKED: (f64, Duration) = (1000.0, Duration::from_millis(250));
+/// The answers to so many Syncs are free, the last. A liar cannot save one up for long.
+const MAX_QUESTIONS: usize = 4;
 
 /// The judging of one header from a peer.
 struct Case {
     peer: PeerId,
     is_live: bool,
+    is_expected: bool,
     may_check: bool,
     may_check_again: bool,
     checks: Cell<usize>,
@@ -34,6 +42,9 @@ struct Case {
 pub(crate) struct Checks {
     /// For other slots, and for live ones.
     shares: [Shares; 2],
+    unasked: Shares,
+    /// The peers that were last asked for headers, and how many each may still send.
+    questions: VecDeque<(PeerId, usize)>,
     /// Without one, the header is from this node's disk, and is always checked.
     case: Option<Case>,
     /// The peers that have sent a header in this node's name that it did not sign. No honest one does.
@@ -43,16 +54,39 @@ pub(crate) struct Checks {
 impl Checks {
     pub fn new() -> Self {
         let shares = [(); 2].map(|()| Shares::new(EACH, COMMON));
-        Self { shares, case: None, misquoters: BTreeSet::new() }
+        let unasked = Shares::new(EACH, COMMON_UNASKED);
+        Self {
+            shares,
+            unasked,
+            questions: VecDeque::new(),
+            case: None,
+            misquoters: BTreeSet::new(),
+        }
     }
 
-    /// The checks from now until [`end`](Self::end) are for one header from this peer.
-    pub fn begin(&mut self, now: Time, peer: PeerId, is_live: bool) {
+    /// This node has asked a peer for the headers of the heights that are not `known`.
+    pub fn on_sync(&mut self, peer: PeerId, known: &IndexSet) {
+        if let most @ 1.. = super::sync::longest_answer(known) {
+            self.questions.truncate(MAX_QUESTIONS - 1);
+            self.questions.push_front((peer, most));
+        }
+    }
+
+    fn question(&mut self, peer: PeerId) -> Option<&mut usize> {
+        self.questions.iter_mut().find(|it| it.0 == peer && it.1 > 0).map(|(_, left)| left)
+    }
+
+    /// The checks from now until [`end`](Self::end) are for one header from this peer. It `is_expected` if
+    /// there can be only a few of its kind.
+    pub fn begin(&mut self, now: Time, peer: PeerId, is_live: bool, is_expected: bool) {
+        let has_room =
+            is_expected || self.question(peer).is_some() || self.unasked.allows(now, peer);
         let shares = &self.shares[usize::from(is_live)];
         self.case = Some(Case {
             peer,
             is_live,
-            may_check: shares.allows(now, peer),
+            is_expected,
+            may_check: has_room && shares.allows(now, peer),
             may_check_again: shares.common.free_at() <= now,
             checks: Cell::new(0),
             checks_again: Cell::new(0),
@@ -70,6 +104,12 @@ impl Checks {
             shares.try_spend(cx.now, case.peer, case.checks.get());
         }
         shares.common.spend(cx.now, case.checks_again.get());
+        if case.is_useful && !case.is_expected {
+            match self.question(case.peer) {
+                Some(left) => *left -= 1,
+                None => self.unasked.spend(cx.now, case.peer, 1),
+            }
+        }
     }
 
     /// Runs one check of a signature, unless it must be put off.

@@ -470,6 +470,11 @@ impl Sync {
     }
 }
 
+/// The most headers of other validators that answer a question about the heights that are not `known`.
+pub(super) fn longest_answer(known: &IndexSet) -> usize {
+    if u64::from(known.len()) < SPAN { answers::MAX_LAST + answers::MAX_OTHERS } else { 0 }
+}
+
 fn older_spans(members: &Membership) -> u64 {
     members.calendar().distance(members.oldest_slot(), *members.live_slots().end()) / SPAN
 }

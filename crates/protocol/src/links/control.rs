@@ -9,13 +9,16 @@ use crate::wire::{Message, Packet};
 const WINDOW: usize = 32;
 /// A peer that lets this many messages pile up is not listening, and loses the link.
 const MAX_QUEUED: usize = 512;
-/// So does one for which so many bytes of sets wait. One message can have 16 kB of them.
+/// So does one for which so many bytes of sets and headers wait. One message can have 16 kB of them.
 pub(super) const MAX_QUEUED_BYTES: usize = 512 << 10;
+/// Messages that have come before their turn may take so much: a window of headers, or four of the
+/// longest. Any more come again.
+pub(super) const MAX_EARLY_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Control {
     outgoing: VecDeque<(Message, Progress)>,
-    /// What the sets in `outgoing` take.
+    /// What the messages in `outgoing` take, beyond their places.
     queued_bytes: usize,
     /// So many of the first of `outgoing` must be delivered before another piece goes.
     pub ahead_of_pieces: usize,
@@ -36,7 +39,7 @@ enum Progress {
 impl Control {
     /// Queues a message, unless the queue is full.
     pub fn push(&mut self, message: Message) -> bool {
-        let queued_bytes = self.queued_bytes + set_bytes(&message);
+        let queued_bytes = self.queued_bytes + heap_bytes(&message);
         let room = self.outgoing.len() < MAX_QUEUED && queued_bytes <= MAX_QUEUED_BYTES;
         if room {
             self.queued_bytes = queued_bytes;
@@ -89,7 +92,7 @@ impl Control {
         while let Some((message, _)) =
             self.outgoing.pop_front_if(|(_, state)| *state == Progress::Delivered)
         {
-            self.queued_bytes -= set_bytes(&message);
+            self.queued_bytes -= heap_bytes(&message);
             self.ahead_of_pieces = self.ahead_of_pieces.saturating_sub(1);
             self.oldest = self.oldest.wrapping_add(1);
         }
@@ -104,9 +107,21 @@ impl Control {
         }
     }
 
-    /// Whether all these are within the window, or repeats.
+    /// Whether all these are within the window, or repeats, and those that must wait have room.
     pub fn has_room_for(&self, messages: &[(u16, Message)]) -> bool {
-        messages.iter().all(|(number, _)| self.position(*number).is_none_or(|at| at < WINDOW))
+        if messages.is_empty() {
+            return true;
+        }
+        let mut window: [_; WINDOW] = std::array::from_fn(|at| self.incoming.get(at)?.as_ref());
+        for (number, message) in messages {
+            match self.position(*number) {
+                Some(WINDOW..) => return false,
+                Some(at) => window[at] = Some(message),
+                None => {}
+            }
+        }
+        let early = window.into_iter().skip_while(Option::is_some).flatten();
+        early.map(heap_bytes).sum::<usize>() <= MAX_EARLY_BYTES
     }
 
     /// Takes messages that it [has room for](Self::has_room_for), and returns those whose turn it is.
@@ -130,11 +145,14 @@ impl Control {
     }
 }
 
-/// What a message's sets take in memory, which may be a thousand times what they take in a packet.
-fn set_bytes(message: &Message) -> usize {
+/// What a message takes in memory beyond its place. Sets may take a thousand times what they do in a packet.
+fn heap_bytes(message: &Message) -> usize {
     match message {
         Message::Holding(_, set) | Message::Sync { known: set, .. } => set.memory_bytes(),
         Message::Want { proofs, chunks, .. } => proofs.memory_bytes() + chunks.memory_bytes(),
+        Message::Headers(headers) => size_of_val(&headers[..]),
+        Message::Receipts(_, receipts) => size_of_val(&receipts[..]),
+        Message::Optional(_, bytes) => bytes.len(),
         _ => 0,
     }
 }

@@ -10,6 +10,7 @@ mod link;
 #[cfg(test)]
 mod link_tests;
 mod outbound;
+mod requests;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -20,6 +21,7 @@ use rustc_hash::FxHashMap;
 use tracing::debug;
 
 pub(crate) use self::link::Link;
+pub(crate) use self::requests::Requests;
 use crate::bucket::Bucket;
 use crate::capacity::{Intake, Sample};
 use crate::cx::Cx;
@@ -56,6 +58,9 @@ const REQUEST_BURST: Duration = Duration::from_secs(2);
 const MAX_BACKLOG: usize = 64;
 /// Nor while their sets take so much. The rest of the queue has room for the answers to one window.
 const MAX_BACKLOG_BYTES: usize = control::MAX_QUEUED_BYTES / 2;
+/// Beyond so much for all links, the one with the most is closed. If a third of 1,000 take equal parts,
+/// each has more than the longest answer to Sync.
+const MAX_ALL_QUEUED_BYTES: usize = 32 << 20;
 
 /// What is remembered of dialling a validator, whether it is connected or not.
 #[derive(Default)]
@@ -95,6 +100,9 @@ pub(crate) struct Links {
     sessions: FxHashMap<PeerId, Box<Session>>,
     /// The keys of `sessions`, in the order of connecting.
     linked: Vec<PeerId>,
+    /// What waits to go on all of them, in bytes of memory.
+    queued_bytes: usize,
+    requests: Requests,
     dials: FxHashMap<PeerId, Dial>,
     dials_under_way: usize,
     /// A lower limit on dials under way, while this node's upload is capped.
@@ -138,6 +146,11 @@ impl Links {
     /// Whether a connected peer says that it has a use for the link.
     pub fn is_kept_by(&self, peer: PeerId) -> bool {
         self.sessions.get(&peer).is_some_and(|session| session.they_keep)
+    }
+
+    /// What the messages that wait to go to a peer take in memory.
+    pub fn backlog_bytes(&self, peer: PeerId) -> usize {
+        self.get(peer).map_or(0, Link::backlog_bytes)
     }
 
     /// The least round trip to a connected peer.
@@ -237,6 +250,7 @@ impl Links {
     pub fn end_session(&mut self, cx: &mut Cx, peer: PeerId) {
         if let Some(mut session) = self.sessions.remove(&peer) {
             self.linked.retain(|&other| other != peer);
+            self.queued_bytes -= session.link.backlog_bytes();
             report_lost(cx, peer, session.link.abandon());
             cx.raise(Signal::LinkDown(peer));
         }
@@ -314,6 +328,16 @@ impl Links {
                 session.link.hold_pieces();
             }
         }
+        while self.queued_bytes > MAX_ALL_QUEUED_BYTES {
+            let most = self.linked.iter().max_by_key(|&&peer| self.backlog_bytes(peer));
+            cx.count_drop(Dropped::ClogLink);
+            self.close(cx, *most.expect("only links have queues"));
+        }
+    }
+
+    /// A peer's messages have been answered, and its queue had taken `before` bytes until then.
+    pub fn on_answered(&mut self, now: Time, peer: PeerId, before: usize) {
+        self.requests.on_answered(now, peer, self.backlog_bytes(peer).saturating_sub(before));
     }
 
     /// These aliases have been taken from blocks that have not expired. A piece that overtook the news
@@ -340,7 +364,9 @@ impl Links {
     /// Says whether a report that has come is within its sender's rate limit.
     pub fn admit_report(&mut self, cx: &mut Cx, peer: PeerId, report: &Message) -> bool {
         let session = self.sessions.get_mut(&peer);
-        let is_taken = session.is_some_and(|s| s.requests.try_spend(cx.now, report.price()));
+        let price = report.price();
+        let is_taken =
+            session.is_some_and(|it| self.requests.take(cx.now, peer, &mut it.requests, price));
         if !is_taken {
             cx.count_drop(Dropped::FloodMessage);
         }
@@ -378,7 +404,7 @@ impl Links {
                 && (session.link.backlog() >= MAX_BACKLOG
                     || session.link.backlog_bytes() >= MAX_BACKLOG_BYTES)
                 && session.link.unanswered_probes() == 0;
-            if is_backed_up || !session.requests.try_spend(cx.now, price.max(1)) {
+            if is_backed_up || !self.requests.take(cx.now, peer, &mut session.requests, price) {
                 cx.count_drop(Dropped::FloodMessage);
                 return None;
             }
@@ -485,7 +511,9 @@ impl Links {
     /// Changes a link, and sets its timer afterwards.
     fn with_link<T>(&mut self, peer: PeerId, change: impl FnOnce(&mut Link) -> T) -> Option<T> {
         let session = self.sessions.get_mut(&peer)?;
+        self.queued_bytes -= session.link.backlog_bytes();
         let result = change(&mut session.link);
+        self.queued_bytes += session.link.backlog_bytes();
         arm(&mut self.timers, peer, session);
         Some(result)
     }
@@ -494,6 +522,8 @@ impl Links {
         assert_eq!(self.linked.len(), self.sessions.len());
         assert_eq!(self.dials_under_way, self.dials.values().filter(|d| d.is_under_way).count());
         assert!(self.dials_under_way <= MAX_DIALS);
+        let queued = self.linked.iter().map(|&peer| self.backlog_bytes(peer));
+        assert_eq!(self.queued_bytes, queued.sum::<usize>());
         for peer in &self.linked {
             let session = &self.sessions[peer];
             assert!(session.armed <= session.due(), "a link would miss its timer");

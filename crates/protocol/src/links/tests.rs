@@ -326,3 +326,64 @@ fn a_link_outlasts_a_long_slot_and_a_short_slot_does_not_hurry_its_end() {
         [LINK_LINGER, LINK_LINGER, ms(16_000), ms(20_000)]
     );
 }
+
+/// A node among 1,000 that has links to a third of them, and to [`PEER`].
+fn besieged() -> (World, Vec<PeerId>) {
+    let (mut world, liars) = (World::new(1000), Vec::from_iter((10..343).map(PeerId)));
+    world.link(liars.iter().copied().chain([PEER]));
+    (world, liars)
+}
+
+fn longest_holding() -> Message {
+    Message::Holding(crate::BlockId { slot: 1, root: root(0) }, (0..crate::IndexSet::LIMIT).into())
+}
+
+#[test]
+fn what_waits_on_all_links_has_one_bound_and_the_longest_queues_make_way() {
+    let (mut world, liars) = besieged();
+    let (links, cx) = (&mut world.peers.links, &mut world.cx);
+    (0..8).for_each(|_| links.send(cx, PEER, longest_holding()));
+    for _ in 0..60 {
+        liars.iter().for_each(|&liar| links.send(cx, liar, longest_holding()));
+        let queued = links.linked.iter().map(|&peer| links.get(peer).unwrap().backlog_bytes());
+        assert!(queued.sum::<usize>() <= 32 << 20);
+    }
+    assert!(links.get(PEER).is_some());
+    links.check_invariants();
+}
+
+#[test]
+fn messages_that_come_before_their_turn_pin_little_and_are_taken_in_it() {
+    let mut world = one_link();
+    let mut send = |nth| receive(&mut world, nth, true, Some(longest_holding()));
+    let early = (1..32).take_while(|&nth| send(nth)).count();
+    assert!((1..=8).contains(&early), "{early} were kept");
+    assert!((0..32).all(send));
+}
+
+#[test]
+fn messages_have_one_bound_for_all_peers_which_dialling_again_does_not_lift() {
+    let (mut world, liars) = besieged();
+    let mut taken = 0;
+    for step in 0..100 {
+        world.cx.now += ms(100);
+        let (links, cx) = (&mut world.peers.links, &mut world.cx);
+        for &liar in &liars {
+            if step % 10 == 0 {
+                links.end_session(cx, liar);
+                links.on_connected(cx.now, liar, PACKET_BYTES);
+            }
+            let stamp = Stamp { number: 0, ticks: 0, urgent: true };
+            let batch = || vec![(0, Message::Keep(true)); 20];
+            while links.on_stamped(cx, liar, stamp, 100, batch()).is_some() {
+                taken += 20;
+            }
+        }
+        let modest = (4 * step..4 * step + 4).all(|nth| {
+            receive(&mut world, nth, true, Some(Message::Keep(true)))
+                && receive(&mut world, nth, true, None)
+        });
+        assert!(modest);
+    }
+    assert!(taken < 330_000, "{taken} were taken in 10 s");
+}

@@ -18,7 +18,7 @@ use crate::bucket::Bucket;
 use crate::capacity::Intake;
 use crate::catalog::Record;
 use crate::cx::Cx;
-use crate::links::Link;
+use crate::links::{Link, Requests};
 use crate::signal::{Alias, Shipment};
 use crate::transfers::Verified;
 use crate::wire::{Hop, Message, Packet, Piece, Stripe};
@@ -86,9 +86,19 @@ impl Session {
     /// Whether the other end may ask for the work that this packet causes. If not, the packet is
     /// not acknowledged, and will come again.
     pub fn affords(&mut self, cx: &mut Cx, packet: &Packet) -> bool {
+        let now = cx.now;
+        self.pays(cx, packet, |link, price| link.try_spend(now, price.max(1)))
+    }
+
+    fn pays(
+        &mut self,
+        cx: &mut Cx,
+        packet: &Packet,
+        take: impl FnOnce(&mut Bucket, usize) -> bool,
+    ) -> bool {
         let is_urgent = packet.stamp.is_some_and(|stamp| stamp.urgent);
-        let price = packet.messages.len().max(is_urgent.into());
-        let is_paid = price == 0 || self.requests.try_spend(cx.now, price);
+        let price = packet.messages.len();
+        let is_paid = (price == 0 && !is_urgent) || take(&mut self.requests, price);
         if !is_paid {
             cx.count_drop(Dropped::FloodMessage);
         }
@@ -156,6 +166,7 @@ impl Seat {
 pub(crate) struct Serving {
     /// One for each connection, in the order of their turns.
     seats: Vec<Seat>,
+    requests: Requests,
     /// How many pieces the first has had in this turn.
     run: usize,
     /// How many pieces that validators have asked for have gone since followers were last due.
@@ -214,14 +225,18 @@ impl Serving {
 
     /// Takes in a packet, and gives the messages whose turn has come.
     pub fn on_packet(&mut self, cx: &mut Cx, id: FollowerId, packet: Packet) -> Vec<Message> {
-        let Some(seat) = self.seat(id) else { return Vec::new() };
+        let Some(seat) = self.seats.iter_mut().find(|seat| seat.id == id) else {
+            return Vec::new();
+        };
         if let Some(ack) = &packet.ack {
             let mut lost = Vec::new();
             seat.session.link.acknowledged(cx.now, ack, &mut lost);
             seat.on_lost(lost);
         }
         let (stamp, wire_bytes) = (packet.stamp, packet.wire_bytes());
-        let stamp = stamp.filter(|_| seat.session.affords(cx, &packet));
+        let (now, all) = (cx.now, &mut self.requests);
+        let take = |link: &mut Bucket, price| all.take(now, id.connection(), link, price);
+        let stamp = stamp.filter(|_| seat.session.pays(cx, &packet, take));
         let link = &mut seat.session.link;
         let taken = stamp.and_then(|it| link.receive(cx.now, it, wire_bytes, packet.messages));
         taken.map(|(_, messages)| messages).unwrap_or_default()

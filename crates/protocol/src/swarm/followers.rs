@@ -226,7 +226,8 @@ impl Swarm {
 
     /// Takes in an upstream's header, and says whether its block is wanted.
     pub(crate) fn judge(&mut self, upstream: PeerId, header: Header) -> Result<bool, Refusal> {
-        let judged = self.at_cost_of(upstream, header.slot, |it| it.take_header(header, false));
+        let named = (header.id(), header.proposer);
+        let judged = self.at_cost_of(upstream, named, |it| it.take_header(header, false));
         let root = header.id().root;
         self.route();
         let is_new = |record: &Record| self.is_live(record) && record.outcome.is_none();

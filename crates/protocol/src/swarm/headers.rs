@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use super::Swarm;
 use crate::blob::Label;
 use crate::catalog::{Catalog, Meaning, Record, Refusal};
+use crate::membership::NEAR_ROUNDS;
 use crate::signal::{Alias, Signal};
 use crate::transfers::Env;
-use crate::{Dropped, Header, IndexSet, Offence, PeerId, Slot};
+use crate::{BlockId, Dropped, Header, IndexSet, Offence, PeerId, PublicKey};
 
 impl Swarm {
     /// Takes in a header. Its block may go live only if it `may_flow` through the lanes.
@@ -27,15 +28,20 @@ impl Swarm {
         judged
     }
 
-    /// Judges a header of `slot` at the cost of the peer that sent it.
+    /// Judges a header of this block or blob at the cost of the peer that sent it.
     pub(super) fn at_cost_of<T>(
         &mut self,
         peer: PeerId,
-        slot: Slot,
+        (id, signer): (BlockId, PublicKey),
         judge: impl FnOnce(&mut Self) -> T,
     ) -> T {
-        let is_live = self.peers.members.live_slots().contains(&slot);
-        self.catalog.checks.begin(self.cx.now, peer, is_live);
+        let members = &self.peers.members;
+        let is_live = members.live_slots().contains(&id.slot);
+        let is_expected = members.is_near(id.slot, NEAR_ROUNDS)
+            || signer == members.key()
+            || (self.recovery.is_requested(id.root)
+                && self.catalog.with_root(id.root).all(|record| record.is_stand_in));
+        self.catalog.checks.begin(self.cx.now, peer, is_live, is_expected);
         let judged = judge(self);
         self.catalog.checks.end(&mut self.cx);
         judged
@@ -47,7 +53,8 @@ impl Swarm {
         let is_missed = header.slot < self.peers.members.slot()
             || self.recovery.is_missed(self.cx.now, header.id().root)
             || self.announcements.have_passed(header.slot, &self.feeders());
-        match self.at_cost_of(peer, header.slot, |swarm| swarm.take_header(header, !is_missed)) {
+        let named = (header.id(), header.proposer);
+        match self.at_cost_of(peer, named, |swarm| swarm.take_header(header, !is_missed)) {
             Ok(()) => {}
             Err(Refusal::Forged) => self.cx.raise(Signal::Offence(peer, Offence::BadHeader)),
             Err(Refusal::Early) => self.cx.count_drop(Dropped::FutureHeader),
@@ -122,8 +129,12 @@ impl Swarm {
     pub(super) fn on_announce(&mut self, peer: PeerId, theirs: Alias, label: Label) {
         let id = label.id();
         let own = match &label {
-            Label::Blob(header) => self.at_cost_of(peer, id.slot, |it| it.admit_blob(header)),
-            Label::Block(header) => self.at_cost_of(peer, id.slot, |it| it.admit(**header, true)),
+            Label::Blob(header) => {
+                self.at_cost_of(peer, (id, header.proposer()), |it| it.admit_blob(header))
+            }
+            Label::Block(header) => {
+                self.at_cost_of(peer, (id, header.proposer), |it| it.admit(**header, true))
+            }
         };
         // The block was taken to have passed, perhaps on a liar's word, and yet it comes unasked.
         if own.is_ok()

@@ -56,7 +56,11 @@ impl Swarm {
         self.peers.capacity.on_received(peer, sample);
         self.route();
         self.egress.set_provoker(Some(peer));
-        self.one_by_one(peer, messages, |swarm, message| swarm.on_message(peer, message));
+        if !messages.is_empty() {
+            let queued = self.peers.links.backlog_bytes(peer);
+            self.one_by_one(peer, messages, |swarm, message| swarm.on_message(peer, message));
+            self.peers.links.on_answered(now, peer, queued);
+        }
         self.egress.set_provoker(None);
         if let Some(piece) = piece.filter(|_| self.peers.links.get(peer).is_some()) {
             self.on_piece(peer, piece, sample);

@@ -59,6 +59,9 @@ impl Swarm {
                 {
                     self.watchers.remember(cx, peer, id.root, chunks.len());
                 }
+                if let Message::Sync { known, .. } = &message {
+                    self.catalog.checks.on_sync(peer, known);
+                }
                 self.peers.links.send(cx, peer, message);
             }
             Signal::Report(peer, block, chunks) => {

@@ -234,7 +234,10 @@ impl Field for Message {
             22 => Self::More(get(input)?),
             23 => Self::Follow(get(input)?, Stripe { index: get(input)?, count: get(input)? }),
             24 => Self::Reserve(get(input)?, get(input)?),
-            tag @ FIRST_OPTIONAL_TAG.. => Self::Optional(tag, get(input)?),
+            // A slice would keep its whole packet in memory.
+            tag @ FIRST_OPTIONAL_TAG.. => {
+                Self::Optional(tag, Bytes::copy_from_slice(&get::<Bytes>(input)?))
+            }
             _ => return Err(Malformed),
         })
     }

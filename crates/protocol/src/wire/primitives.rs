@@ -267,21 +267,21 @@ impl Header {
 /// bitmap, whichever is shorter.
 impl Field for IndexSet {
     fn write(&self, sink: &mut impl Sink) {
-        let mut end = 0;
-        let steps: Vec<[u32; 2]> = (self.runs().into_iter())
-            .map(|run| [run.start - std::mem::replace(&mut end, run.end), run.end - run.start])
-            .collect();
-        let mut as_runs = Count(0);
-        steps.as_flattened().iter().for_each(|step| step.write(&mut as_runs));
-        let bitmap_bytes = end.div_ceil(8);
-        if as_runs.0 <= bitmap_bytes as usize {
-            sink.put(&(2 * steps.len() as u32));
-            steps.as_flattened().iter().for_each(|step| step.write(sink));
-        } else {
-            let mut bitmap = vec![0u8; bitmap_bytes as usize];
-            self.iter().for_each(|index| bitmap[index as usize / 8] |= 1 << (index % 8));
-            sink.put(&(2 * bitmap_bytes + 1)).raw(&bitmap);
+        let bitmap_bytes = self.end().div_ceil(8);
+        // A run takes two bytes at least, and any peer can ask for a set that has thousands.
+        if 2 * self.run_count() <= bitmap_bytes {
+            let mut end = 0;
+            let steps: Vec<[u32; 2]> = (self.runs().into_iter())
+                .map(|run| [run.start - std::mem::replace(&mut end, run.end), run.end - run.start])
+                .collect();
+            let mut as_runs = Count(0);
+            steps.as_flattened().iter().for_each(|step| step.write(&mut as_runs));
+            if as_runs.0 <= bitmap_bytes as usize {
+                sink.put(&(2 * steps.len() as u32));
+                return steps.as_flattened().iter().for_each(|step| step.write(sink));
+            }
         }
+        sink.put(&(2 * bitmap_bytes + 1)).raw(&self.to_bitmap());
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
@@ -291,10 +291,7 @@ impl Field for IndexSet {
             if count > Self::LIMIT / 8 {
                 return Err(Malformed);
             }
-            let bitmap = take(input, count as usize)?;
-            return Ok((0..8 * count)
-                .filter(|i| bitmap[*i as usize / 8] >> (i % 8) & 1 == 1)
-                .collect());
+            return Ok(Self::from_bitmap(&take(input, count as usize)?));
         }
         let (mut set, mut end) = (Self::default(), 0u32);
         for _ in 0..count {

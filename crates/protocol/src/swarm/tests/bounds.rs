@@ -125,6 +125,8 @@ fn headers_of_failed_rounds_make_way_for_new_ones_while_no_height_passes() {
     node.handle(Input::Restored { header: header(saved).into(), chunks: set(0..64) });
     for slot in slots {
         let twin = signed(LIAR, slot, junk(2 * slot + 1));
+        // Unasked, so many would take a minute.
+        node.swarm_mut().catalog.checks.on_sync(LIAR, &IndexSet::EMPTY);
         hear(&mut node, LIAR, Message::Headers(vec![header(slot), twin]));
         // The evidence would fill the links, since no time passes.
         for peer in (1..4).map(PeerId).filter(|_| slot % 100 == 99) {
@@ -406,8 +408,7 @@ fn a_holder_need_not_announce_a_block_again_that_has_given_its_alias_back_here()
 }
 
 #[test]
-#[should_panic(expected = "checked at one instant")]
-fn known_issue_n_bounds2_true_headers_that_liars_have_saved_up_are_all_checked_at_once() {
+fn true_headers_that_liars_have_saved_up_are_not_all_checked_at_once() {
     let mut node = with_rounds_among(16, config(ME));
     let mut slots = HEIGHT - 9 * ROUNDS..;
     let before = crate::header::CHECKS.get();
@@ -459,4 +460,48 @@ fn a_new_slot_does_not_look_at_every_retained_block() {
     begin(&mut node, HEIGHT + 10 * ROUNDS, PROPOSER);
     let lookups = crate::catalog::LOOKUPS.get() - before;
     assert!(lookups < 100, "{lookups} of 199 blocks were looked at");
+}
+
+#[test]
+fn saved_up_headers_keep_out_no_answer_to_sync_no_live_header_and_none_that_a_client_waits_for() {
+    let mut node = with_rounds();
+    let old = |height| signed(PROPOSER, HEIGHT - height * ROUNDS, junk(height));
+    let flood = HEIGHT - 60 * ROUNDS..HEIGHT - 59 * ROUNDS;
+    flood.clone().for_each(|slot| node.handle(Input::Proposer(slot, key(LIAR).public())));
+    (1..=51).for_each(|height| node.handle(Input::Proposer(old(height).slot, old(1).proposer)));
+    let is_question = |it: &Message| matches!(it, Message::Sync { known, .. } if known.len() < 256);
+    while !node.watch(ms(250)).told(is_question).contains(&PROPOSER) {}
+
+    let flood = flood.map(|slot| signed(LIAR, slot, junk(slot)));
+    hear(&mut node, LIAR, Message::Headers(flood.collect()));
+    assert!(node.swarm().counters().dropped.get(Dropped::UncheckedHeader) > 0);
+    hear(&mut node, PROPOSER, Message::Headers((1..=50).map(old).collect()));
+    node.handle(Input::Fetch(old(51).id().root, node.now + ms(1000)));
+    hear(&mut node, LIAR, Message::Headers(vec![old(51)]));
+    let live = signed(PROPOSER, HEIGHT + 1, junk(0));
+    begin(&mut node, live.slot, PROPOSER);
+    hear(&mut node, LIAR, Message::Announce(ALIAS, live.into()));
+    for header in (1..=51).map(old).chain([live]) {
+        assert!(node.swarm().catalog.get(header.id()).is_some_and(|it| it.header == header));
+    }
+}
+
+#[test]
+fn followers_messages_have_one_bound_for_all_of_them() {
+    let (mut node, mut sent) = (with_rounds(), 0);
+    let now = node.now;
+    for follower in (0..256).map(|id| crate::FollowerId(id).connection()) {
+        for _ in 0..2 {
+            node.connect(follower);
+            for number in 1..=400 {
+                let stamp = Some(crate::wire::Stamp { number, ticks: 0, urgent: false });
+                let messages = vec![(number, Message::Keep(true))];
+                let packet = Packet { stamp, messages, ..Packet::default() };
+                node.swarm_mut().handle(now, Input::Packet(follower, packet));
+                sent += 1;
+            }
+        }
+    }
+    let taken = sent - node.swarm().counters().dropped.get(Dropped::FloodMessage);
+    assert!(taken < 70_000, "{taken} were taken");
 }

@@ -1,0 +1,47 @@
+//! The bound on the work that all peers together may ask for.
+//!
+//! Each link has a rate limit, but a third of 1,000 keys have 333 of those, and a new one for each dial.
+//! So messages are also charged to [`Shares`]. While few peers are busy, only the link's own limit binds.
+
+use std::time::Duration;
+
+use crate::bucket::Bucket;
+use crate::shares::Shares;
+use crate::{PeerId, Time};
+
+/// What a key may spend in a second whatever others do, and for how long it may save that up. A provider
+/// says less, even with ten blocks a second or with all the items that may go ahead.
+const EACH: (f64, Duration) = (50.0, Duration::from_secs(4));
+/// What all share beyond that: as much as 25 links at their limits.
+const COMMON: (f64, Duration) = (5000.0, Duration::from_secs(2));
+/// Writing an answer takes time, so each so many of its bytes cost as much as a message.
+const ANSWER_BYTES: usize = 512;
+
+pub(crate) struct Requests(Shares);
+
+impl Default for Requests {
+    fn default() -> Self {
+        Self(Shares::new(EACH, COMMON))
+    }
+}
+
+impl Requests {
+    /// Whether a peer may send messages of this price, given its `link`'s limit. An urgent packet with
+    /// none counts only there, since it may be a seed or a probe.
+    pub fn take(&mut self, now: Time, peer: PeerId, link: &mut Bucket, price: usize) -> bool {
+        match price {
+            0 => link.try_spend(now, 1),
+            _ => {
+                link.free_at() <= now
+                    && self.0.try_spend(now, peer, price)
+                    && link.try_spend(now, price)
+            }
+        }
+    }
+
+    pub fn on_answered(&mut self, now: Time, peer: PeerId, bytes: usize) {
+        if bytes >= ANSWER_BYTES {
+            self.0.spend(now, peer, bytes / ANSWER_BYTES);
+        }
+    }
+}
