@@ -21,8 +21,14 @@ The padded block now takes 78 MB, as its control does. The sixty keys take the n
 
 **Cost.** A peer that stalls for 4 to 8 s in the middle of a block loses its connection, and dials again. Proofs and short chunks are copied once more.
 
-The bounds are for each link, so that no key can take another's room. By arithmetic, 333 keys can still hold 175 MB in queues, and as much
-again in messages that they send out of order.
+**The total.** Those bounds were for each link, and by arithmetic 333 keys could still hold 175 MB in queues, and as much again in messages that they sent out of order. So could followers in open seats, with the latter.
+
+- All queues together now hold 32 MiB of sets, headers and receipts. Beyond that the link with the most is closed, so a key loses its link only if it has 32 MiB divided by the number of links, or more.
+- Messages that come before their turn may take 64 KiB on a link, which is 21 MiB for 333. Further ones are declined and come again, and one whose turn it is always has room.
+- An optional message is copied out of its packet.
+
+Tests, in `links/tests.rs`: `what_waits_on_all_links_…` and `messages_that_come_before_their_turn_…`. Under such an attack, an honest link with over 96 kB waiting may be closed, and is dialled again.
+Not counted are the 512 places of a queue, and a link's record of packets in flight, which has 8,192 at most and grows only as this node sends.
 
 **A second reader** ran a link at 22 Mbps both ways through 30% loss, a round trip of 300 ms and an outage of 3 s, and it was not closed
 (`a_busy_link_outlasts_…`).

@@ -19,5 +19,10 @@ fetches an unknown block of the oldest slots as one of a round that it missed. M
 **A second reader** ran both cases again once leases and the gate on signing had come, and the fix held: 0.5 s after 54,200 headers, and 0.1 s after 54,000 blocks. In the first, the two honest nodes
 that run now need two thirds of the stake, or neither signs. What junk headers still cost is [N-bounds3](bug-N-bounds3-junk-gaps.md).
 
-**The reproduction with 54,000 real blocks** took six minutes at 702784d. With all the fixes it did not end in 20, on a busy machine, so it gave no answer there. Each slot walks the retained
-records, on the network thread and in the store, and a block took about 30 ms at 18,000 of them. Which fix added to that has not been traced.
+**The fixes made each slot slower,** so that the reproduction with 54,000 real blocks, which took six minutes at 702784d, did not end in 20. By `perf`, half of the time went on
+the table of what peers have drawn (T5), which looked up each of the node's own roots in the catalog in every slot. Smaller passes were older: over the signed slots, custody, the accounts of upload and,
+twice, the store's index. Every status also built a list of all custody on the network thread, and `/metrics` needs no token.
+
+Now a record leaves the catalog in one place, which clears the other tables of it, and pruning looks only at expired slots. The store keeps its count of whole blocks, and
+the room for clients' records and for stand-ins is counted from their own tables. A block takes 3 to 4 ms at 3,000 records and at 51,000, where it took 9 ms at 12,000. The reproduction ends in under four minutes, on a busy
+machine, and another's block then comes in 0.1 s. It costs some 100 bytes for each saved block. Test: `a_new_slot_does_not_look_at_every_retained_block`, which counts only lookups in the catalog.

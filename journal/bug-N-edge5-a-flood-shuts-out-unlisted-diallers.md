@@ -13,4 +13,10 @@ The last release takes a pass for a random id, so the wire version is the same.
 **Cost.** Whoever reads a dial learns whose it is, and can repeat its pass to spend that key's budgets at that node, which leaves the dialler where it was before.
 A validator can draw twice as many retries, and each dial costs an X25519, for which the Ed25519 key is now used too. A dialler of the last release has no pass.
 
-**Open** for followers that their upstream does not name. Any host may be one, so nothing can tell them from the flood. Test: `known_issue_n_edge5_…`.
+**Followers that are not named** have no pass, but they can echo a Retry, which a forged address cannot. What shut them out was our own limit of 200 retries a second. A node with open seats now also spends an eighth of
+its uplink on retries while no live block needs it, whatever the address. A Retry is under an eighth of the packet that it answers, so that meets a forged flood about as large as the uplink, and amplifies nothing.
+With 25 Mbps idle the same flood no longer keeps a follower out, even if it forges the follower's own address. Tests: `a_forged_flood_does_not_shut_out_…` and `retries_for_strangers_take_an_eighth_…`.
+
+**The rest cannot be mended.** Such a follower is a fresh key at some address, and so is a stranger. A host that receives at its address does all that a follower does, and with as many keys as there are seats it
+need not even flood. A share for each address was weighed and not built: it would leave that as it is, and only raise the price from one host to several. Against a forged flood, a real first packet looks like the
+others until it has been answered, so it is answered with the same probability, and a node that answered more would take the uplink from blocks. Test: `known_issue_n_edge5_…`, which has no idle uplink.

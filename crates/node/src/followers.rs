@@ -131,6 +131,11 @@ impl Seats {
         Some(connection(seat))
     }
 
+    /// Whether some are for keys that the operator has not named.
+    pub fn are_open(&self) -> bool {
+        self.keys.len() > self.listed
+    }
+
     /// The keys that the operator has named.
     pub fn listed(&self) -> impl Iterator<Item = PublicKey> {
         self.keys[..self.listed].iter().flatten().copied()

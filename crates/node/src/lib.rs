@@ -60,6 +60,7 @@ mod handle;
 pub mod http;
 #[doc(hidden)]
 pub mod items;
+mod log;
 #[cfg(feature = "metrics")]
 mod metrics;
 mod prints;

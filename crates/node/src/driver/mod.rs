@@ -29,6 +29,7 @@ use tokio::sync::oneshot;
 
 use crate::clock::{Now, Timetable};
 use crate::items::Hint;
+use crate::log::Log;
 use crate::transport::Transport;
 use crate::turn::{self, Host};
 use crate::{Clock, Error, Publication, ValidatorSet};
@@ -83,7 +84,9 @@ impl Driver {
     /// Runs until it is told to stop, and returns once the data directory is free again.
     pub fn run(mut self, mut inbox: Inbox) {
         let mut last_traffic = self.now.real;
+        let mut log = Log::default();
         while !inbox.is_stopping() {
+            log.intercept();
             let datagrams = self.datagrams();
             let more = self.turn(&mut inbox);
             let traffic = self.datagrams() > datagrams;
@@ -238,6 +241,7 @@ impl Host for Driver {
 
     fn limit_handshakes(&mut self, affordable: Option<usize>) {
         self.transport.limit_handshakes(affordable);
+        self.transport.set_idle_uplink(|| self.engine.swarm().idle_uplink());
     }
 
     fn receive(&mut self) -> bool {

@@ -29,6 +29,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::lobby::{ACCEPT_PAUSE, Lobby, MAX_GUESTS};
 use super::locked;
 use crate::Node;
 use crate::handle::MAX_TIMEOUT;
@@ -40,9 +41,10 @@ pub const MAX_API_POOL: usize = 2048;
 /// The most connections from monitors, of which an operator has a few.
 pub const MAX_MONITOR_POOL: usize = 64;
 
-/// A pool takes at most one in this many of the process's descriptors. Three pools then leave over
-/// a third of them to the disk and the rest.
+/// A pool takes at most one in this many of the process's descriptors. So does the lobby, in the second.
+/// Three pools and the lobby then leave over a third of them to the disk and the rest.
 const DESCRIPTORS_PER_CONNECTION: u64 = 5;
+const DESCRIPTORS_PER_GUEST: u64 = 16;
 
 /// Accepting pauses when this many evicted connections have yet to close.
 const MAX_CLOSING: usize = 8;
@@ -67,9 +69,6 @@ const FIRST_POLLS: usize = 6;
 
 /// Strangers get so many turns, and then none for so long: about a tenth of the thread.
 const TURNS: (u64, Duration) = (8, Duration::from_millis(1));
-
-/// After a failure to accept, which usually means no descriptors, trying again at once would spin.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// Once the node has stopped, answers that are still being written get this long.
 const GRACE: Duration = Duration::from_secs(1);
@@ -211,11 +210,45 @@ impl Pools {
     }
 }
 
-/// Serves `router` until the node stops, with at most `max_pool` connections in each pool.
-pub async fn serve(listener: TcpListener, router: Router, max_pool: usize, node: Node) {
+/// Where new connections come from. Monitors have no token by which a lobby could tell them apart.
+pub enum Door {
+    Api(Lobby),
+    Monitor(TcpListener),
+}
+
+impl Door {
+    pub fn open(
+        listener: std::net::TcpListener,
+        token: Option<blake3::Hash>,
+        node: &Node,
+    ) -> io::Result<Self> {
+        let capacity = share_of_descriptors(DESCRIPTORS_PER_GUEST, MAX_GUESTS);
+        match token {
+            Some(token) => {
+                Lobby::open(listener, token, capacity, node.0.shed.clone()).map(Self::Api)
+            }
+            None => TcpListener::from_std(listener).map(Self::Monitor),
+        }
+    }
+
+    async fn next(&self) -> io::Result<TcpStream> {
+        match self {
+            Self::Api(lobby) => TcpStream::from_std(lobby.next().await),
+            Self::Monitor(listener) => Ok(listener.accept().await?.0),
+        }
+    }
+}
+
+/// One in so many of the process's descriptors, and at most `max`.
+fn share_of_descriptors(one_in: u64, max: usize) -> usize {
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (descriptors / one_in).clamp(1, max as u64) as usize
+}
+
+/// Serves `router` until the node stops, with at most `max_pool` connections in each pool.
+pub async fn serve(door: Door, router: Router, max_pool: usize, node: Node) {
     let pools = Arc::new(Pools {
-        capacity: (descriptors / DESCRIPTORS_PER_CONNECTION).clamp(1, max_pool as u64) as usize,
+        capacity: share_of_descriptors(DESCRIPTORS_PER_CONNECTION, max_pool),
         strangers: Pool::default(),
         trusted: Pool::default(),
         turns: Default::default(),
@@ -229,7 +262,7 @@ pub async fn serve(listener: TcpListener, router: Router, max_pool: usize, node:
             if tasks.len() >= members + MAX_CLOSING {
                 tasks.join_next().await;
             }
-            let Ok((stream, _)) = listener.accept().await else {
+            let Ok(stream) = door.next().await else {
                 pools.shed.count(Shed::Accept);
                 sleep(ACCEPT_PAUSE).await;
                 continue;
@@ -243,7 +276,7 @@ pub async fn serve(listener: TcpListener, router: Router, max_pool: usize, node:
         () = accepting => {}
         () = node.stopped() => {}
     }
-    drop(listener);
+    drop(door);
     tokio::time::timeout(GRACE, tasks.join_all()).await.ok();
 }
 

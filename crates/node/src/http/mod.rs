@@ -4,11 +4,12 @@
 //! the OpenAPI document do not, since they change nothing and hold no secret. A second
 //! server, for monitors on other hosts, can offer the probes and metrics alone.
 //!
-//! No client can use up what others need: `connections` limits descriptors and time, `memory` limits
-//! bodies, and `scrapes` limits the work that needs no token.
+//! No client can use up what others need: `lobby` keeps strangers from filling the queue of new connections,
+//! `connections` limits descriptors and time, `memory` limits bodies, and `scrapes` limits the work that needs no token.
 
 mod connections;
 mod failure;
+mod lobby;
 mod memory;
 pub mod model;
 mod routes;
@@ -31,14 +32,15 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use crate::shed::Shed;
 use crate::{Node, StartError};
-use connections::{Connection, MAX_API_POOL, MAX_MONITOR_POOL};
+use connections::{Connection, Door, MAX_API_POOL, MAX_MONITOR_POOL};
 use failure::Failure;
 use memory::Budget;
 use scrapes::Scrapes;
 
 /// Connections that may wait to be accepted. The usual 128 are too few for a client that asks for a
 /// backlog of blocks at once, and each one beyond them is retried only after a second.
-const BACKLOG: i32 = 1024;
+/// This many, which is all that Linux allows by default, also outlast a pause of the lobby in a flood.
+const BACKLOG: i32 = 4096;
 
 /// So little of an answer waits in the kernel that the client finds it still in the processor's cache.
 const SEND_BUFFER_BYTES: usize = 256 << 10;
@@ -167,7 +169,7 @@ impl Server {
 
     /// Serves until the node stops.
     pub async fn serve(self, node: Node) -> io::Result<()> {
-        let listener = tokio::net::TcpListener::from_std(self.listener)?;
+        let door = Door::open(self.listener, self.token, &node)?;
         let shared = Shared {
             uploads: Budget::new(&node, Shed::UploadMemory),
             downloads: Budget::new(&node, Shed::DownloadMemory),
@@ -179,7 +181,7 @@ impl Server {
             Some(token) => (router(token), MAX_API_POOL),
             None => (probes(), MAX_MONITOR_POOL),
         };
-        connections::serve(listener, router.with_state(shared), max_pool, node).await;
+        connections::serve(door, router.with_state(shared), max_pool, node).await;
         Ok(())
     }
 }
@@ -231,10 +233,8 @@ async fn authorise(
     request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
-    let shown = request.headers().get(header::AUTHORIZATION).and_then(|value| {
-        let (scheme, token) = value.to_str().ok()?.split_once(' ')?;
-        scheme.eq_ignore_ascii_case("bearer").then(|| blake3::hash(token.trim().as_bytes()))
-    });
+    let shown = request.headers().get(header::AUTHORIZATION);
+    let shown = shown.and_then(|value| hash_of_token(value.to_str().ok()?.as_bytes()));
     if shown != Some(token) {
         let advice = "the token is missing or wrong; send `Authorization: Bearer TOKEN`, \
                       with the contents of this node's token file";
@@ -248,6 +248,12 @@ async fn authorise(
     }
 }
 
+/// The hash of the token in the value of an `Authorization` header.
+fn hash_of_token(value: &[u8]) -> Option<blake3::Hash> {
+    let (scheme, token) = str::from_utf8(value).ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| blake3::hash(token.trim().as_bytes()))
+}
+
 /// Nothing here can panic halfway through a change, so a poisoned lock still guards a true state.
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
@@ -259,7 +265,7 @@ mod tests {
 
     use super::*;
 
-    /// That nothing accepts here stands for strangers that connect faster than one thread can answer.
+    /// That nothing accepts here stands for strangers that connect faster than the lobby can close them.
     #[test]
     #[should_panic(expected = "the chain cannot connect")]
     fn known_issue_c12_strangers_that_keep_connecting_fill_the_queue_of_new_connections() {

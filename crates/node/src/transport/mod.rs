@@ -184,6 +184,13 @@ impl Transport {
         self.wire.limit(affordable);
     }
 
+    /// Says how much of the uplink no block needs at present, in bytes a second.
+    pub fn set_idle_uplink(&mut self, rate: impl FnOnce() -> f64) {
+        if self.seats.are_open() {
+            self.gate.set_idle_uplink(rate());
+        }
+    }
+
     pub fn fd(&self) -> BorrowedFd<'_> {
         self.wire.fd()
     }

@@ -287,6 +287,12 @@ impl Swarm {
         self.egress.affordable_handshakes(self.cx.now)
     }
 
+    /// The estimate of its uplink, in bytes a second, or zero while a live block needs that.
+    pub fn idle_uplink(&self) -> f64 {
+        let is_needed = self.egress.is_capped() || self.transfers.is_flowing(self.cx.now);
+        if is_needed { 0.0 } else { self.peers.capacity.send_rate() }
+    }
+
     /// Totals since the start.
     pub fn counters(&self) -> &Counters {
         &self.cx.counters

@@ -209,8 +209,34 @@ fn a_flood_that_forges_a_validators_address_does_not_shut_it_out() {
 }
 
 #[test]
+fn a_forged_flood_does_not_shut_out_a_follower_that_is_not_named_while_the_uplink_is_idle() {
+    let seat = swell_protocol::FollowerId(0).connection().index();
+    for host in [|number| 1000 + number, |_| 1] {
+        let mut network = Network::new(2);
+        network.shorten_roster(0, 1);
+        network.transport(0).set_idle_uplink(|| 25.0 * swell_protocol::BYTES_PER_MBIT);
+        assert_eq!(dial_in_a_flood(network, host), [Heard::Connected(seat)]);
+    }
+}
+
+#[test]
+fn retries_for_strangers_take_an_eighth_of_an_idle_uplink() {
+    let sent_bytes = [0.0, 1e6].map(|rate| {
+        let mut network = Network::new(2);
+        network.shorten_roster(0, 1);
+        network.transport(0).set_idle_uplink(|| rate);
+        for number in 0..2000 {
+            network.inject(address(1000 + number, false), 0, network.first_packet());
+            network.run(ms(number as u64 % 2));
+        }
+        network.counters(0).sent_bytes
+    });
+    assert!((90_000..125_000).contains(&(sent_bytes[1] - sent_bytes[0])), "{sent_bytes:?}");
+}
+
+#[test]
 #[should_panic(expected = "it is shut out")]
-fn known_issue_n_edge5_a_flood_from_many_hosts_shuts_out_a_follower_that_is_not_named() {
+fn known_issue_n_edge5_with_no_idle_uplink_a_flood_shuts_out_a_follower_that_is_not_named() {
     let mut network = Network::new(2);
     network.shorten_roster(0, 1);
     assert!(!dial_in_a_flood(network, |number| 1000 + number).is_empty(), "it is shut out");
