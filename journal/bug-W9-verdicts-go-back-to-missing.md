@@ -8,20 +8,25 @@ they were on any disk.
 
 **Fix.** The catalog remembers 32,768 invalid roots, beyond their retention, and such a get is answered at once. A get of a retained block that has had a
 verdict never ends in *missing*: it gives the error `unreadable`, and the fetch goes on. No `missing` event follows a block's verdict, and an invalid root that is
-signed again is reported at once. A node asks its peers who else has each old block that its disk has
-not taken. Those with the fewest holders, and then the oldest, have a room that no other block can take.
+signed again is reported at once.
+
+*Available* is now said only of a block that will stay (`transfers/memory/last_copies.rs`). An unsaved block gets a place in a room that no other block can take, from its verdict on. If there is none,
+the verdict is withheld, from gets and from events, until the disk takes the block, a place comes free, or a linked peer signs for it. Only a block with such a *keeper* gives up its place, those that most
+peers claim first. A claim alone is not enough, since nodes whose disks are all full would each rely on the others' memory. A block that a live one had pushed out while it was with the codec was called
+available and kept nowhere. It is now taken back.
 
 **Tests.** `swarm/tests/verdicts.rs`, and `a_block_that_was_available_is_not_called_missing…` among the node's.
 
-**Cost.** While the disk fails or lags, up to three times the largest block more memory (96 MB by default), and a search for the holders of each unsaved block.
+**Cost.** While the disk fails or lags, up to three times the largest block more memory (96 MB by default, and one block), a search for the holders of each unsaved block, and eight requests for a receipt.
+A node whose room is full of blocks with no keeper has each new one a round trip and a peer's sync later. If no peer's disk works either, it calls no more blocks available (after 96 MB, or 128 blocks) until
+one does, or those expire. It still relays them, and `publish` still works. A chain that calls `supply` before it votes had halted by then anyway.
 
-**Left open.** That room is finite. A node with no disk and no peer that has its blocks loses the later ones, and gives `unreadable` for them
-(`known_issue_w9_…`). The only other way is not to say *available* of what cannot be kept. A chain whose disks are full would then halt after three blocks,
-and a full disk is promised not to stop delivery. It gives no receipt, so no certificate counts on it.
+**What cannot be mended.** Take a node with a full disk among healthy peers. It must call each block available within 2 s. After a retention of 16 MB blocks that is 1.6 GB which does not compress, so bounded memory
+has let some go. Now let every other node lose its disk. Nothing that the node saw beforehand told this run from one in which they do not, so one of delivery, the bound on memory and this promise must
+give way (`known_issue_w9_…`). A keeper that lies, or that answers for a block under a stand-in, where a claim has to do since a receipt names a slot, is the same case. The node gave no receipt, so no certificate counts on it.
 
 **A second reader** found that such a node still said that it was ready. It is now not ready once every save has failed for over a second, until one succeeds
 (`a_node_whose_saves_keep_failing_is_not_ready…`). That stops neither relaying nor serving, but a balancer will take it out of service, and the monitoring
-check now expects that alert too. By reading, false claims can rank a last copy only behind blocks that have fewer honest holders than there are liars, and a
-block has no place in the reserved room for its first 4 s. Both stay in the known issue.
+check now expects that alert too.
 An available block that the disk had not taken, and that was signed again and not sent, raised `missing` for its new slot, since a fetch begins only with the disk.
 It now has its twin's verdict at once (`an_unsaved_block_that_is_signed_again…`).

@@ -148,7 +148,8 @@ impl Engine for Swarm {
                 if result.is_ok() {
                     self.retention.on_saved(now, block, false, &mut self.catalog);
                 }
-                self.custody.on_saved(cx, block, result, &self.config)
+                self.custody.on_saved(cx, block, result, &self.config);
+                self.release_verdicts();
             }
             Input::Loaded(block, result) => {
                 self.custody.on_loaded(cx, block, &result);
@@ -401,15 +402,46 @@ impl Swarm {
     }
 
     fn on_verdict(&mut self, id: BlockId, verdict: &Verdict) {
-        self.recovery.answer(&mut self.cx, id.root, verdict.into());
+        // A follower promises no custody, and a verdict that has been given stands.
+        let may_wait = matches!(verdict, Verdict::Available(_))
+            && !self.is_follower()
+            && self.catalog.outcome_of(id.root).is_none();
+        // A live block may have taken its memory while it was with the codec.
+        if may_wait
+            && self.transfers.chunks(id).is_none()
+            && self.catalog.give_alias(id).is_some()
+            && let Some(record) = self.catalog.unexpired(id)
+        {
+            self.transfers.make_room(&mut self.cx, record, env!(self));
+        }
         let twins = self.transfers.unfinished(id.root).into_iter().filter(|&twin| twin != id);
-        for id in std::iter::once(id).chain(twins) {
+        let ids = Vec::from_iter(std::iter::once(id).chain(twins));
+        for &id in &ids {
             self.catalog.keep(id);
             self.transfers.keep(self.cx.now, id);
-            self.catalog.on_verdict(&mut self.cx, id, verdict);
             self.transfers.on_verdict(&mut self.cx, id, verdict, env!(self));
         }
+        if !(may_wait && self.transfers.withhold(id, env!(self))) {
+            self.give_verdict(ids, verdict);
+        }
         self.wake();
+    }
+
+    /// Tells clients and the chain the verdict on these blocks, which have one root.
+    fn give_verdict(&mut self, ids: Vec<BlockId>, verdict: &Verdict) {
+        self.recovery.answer(&mut self.cx, ids[0].root, verdict.into());
+        for id in ids {
+            self.catalog.on_verdict(&mut self.cx, id, verdict);
+        }
+    }
+
+    /// Gives the verdicts that were withheld, if their blocks are now safe.
+    fn release_verdicts(&mut self) {
+        for (id, block) in self.transfers.release(env!(self)) {
+            let is_whole = |twin: &BlockId| twin.root == id.root && self.transfers.is_whole(*twin);
+            let ids = Vec::from_iter(self.transfers.ids().filter(is_whole));
+            self.give_verdict(ids, &Verdict::Available(block));
+        }
     }
 
     fn on_restored(&mut self, header: Header, chunks: IndexSet) {
@@ -555,6 +587,7 @@ impl Swarm {
                 || self.ahead.is_waiting();
         let is_busy = is_busy || is_flowing || self.announcements.held().next().is_some();
         self.tick_at = if is_busy { now + TICK } else { Time::NEVER };
+        self.release_verdicts();
         self.route();
         self.end_loans();
         self.read_for_follower();

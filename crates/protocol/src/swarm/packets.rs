@@ -246,6 +246,10 @@ impl Swarm {
                 }
             }
             Message::Receipts(block, receipts) => {
+                let key = peers.members.key_of(peer);
+                if receipts.iter().any(|&(signer, _)| Some(signer) == key) {
+                    self.transfers.on_receipt(block, peer);
+                }
                 self.dispersal.on_receipts(
                     cx,
                     peer,
@@ -254,6 +258,7 @@ impl Swarm {
                     &self.overlays,
                     peers,
                 );
+                self.release_verdicts();
             }
             Message::WantTrain { kb_per_s, wait_ms, span_ms } => {
                 let [wait, span] = [wait_ms, span_ms].map(|ms| Duration::from_millis(ms.into()));

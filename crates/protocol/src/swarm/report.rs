@@ -200,7 +200,7 @@ impl Swarm {
 
     /// Whether this node has reached a root's verdict since it started, and so may not call it missing.
     pub fn has_verdict(&self, root: Root) -> bool {
-        self.catalog.outcome_of(root).is_some()
+        self.catalog.outcome_of(root).is_some() || self.transfers.is_withheld(root)
     }
 
     /// The layout of the recipe that has been announced for this slot's block.

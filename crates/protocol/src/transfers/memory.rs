@@ -3,9 +3,10 @@
 //! Memory has five uses, and none can take from one before it. A live block always gets room.
 //! Old blocks that this node fetches share half of it. What is read from disk for peers has a small
 //! cache of its own, and blobs of items have a third. A verdict that the disk has not taken stays until its room is needed.
-//! Those that the fewest peers have may be last copies, and have a room beside these, which nothing else can take.
+//! Those that no peer keeps are [`last_copies`], and have a room beside these, which nothing else can take.
 //! [`loans`] share another half, and give way to live blocks.
 
+mod last_copies;
 mod loans;
 
 use std::cmp::Reverse;
@@ -16,6 +17,7 @@ use rustc_hash::FxHashMap;
 use swell_codec::Root;
 use tracing::debug;
 
+use self::last_copies::LastCopy;
 use super::env::Env;
 use super::feeds;
 use super::transfer::Transfer;
@@ -23,7 +25,7 @@ use crate::blob::Label;
 use crate::catalog::NO_ALIAS;
 use crate::cx::Cx;
 use crate::explain::Step;
-use crate::signal::{Alias, Seek, Signal};
+use crate::signal::Alias;
 use crate::{BlockId, Dropped, Event, PeerId, Slot, Time};
 
 /// The most blocks of each use. Slots of 100 ms have 40 live blocks, and a node retains 104.
@@ -44,8 +46,6 @@ const IDLE: Duration = Duration::from_millis(1500);
 const OVERDUE_IDLE: Duration = Duration::from_secs(6);
 /// While other fetches wait for its room, an old block keeps it for this long.
 const FETCH_TURN: Duration = Duration::from_secs(4);
-/// An unsaved block is as safe as can be told once so many peers claim it, or over a third of the links.
-const AMPLE_HOLDERS: usize = 16;
 
 /// Why a block is in memory, in order of importance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,14 +70,18 @@ fn use_of(transfer: &Transfer) -> Use {
 struct Entry {
     alias: Alias,
     is_reported_missing: bool,
-    /// Whether it is in the room for last copies.
-    is_last_copy: bool,
+    last_copy: LastCopy,
     transfer: Box<Transfer>,
 }
 
 impl Entry {
     fn new(transfer: Box<Transfer>) -> Self {
-        Self { alias: transfer.alias(), is_reported_missing: false, is_last_copy: false, transfer }
+        Self {
+            alias: transfer.alias(),
+            is_reported_missing: false,
+            last_copy: LastCopy::default(),
+            transfer,
+        }
     }
 }
 
@@ -188,7 +192,8 @@ impl Memory {
     }
 
     fn is_full(&self, purpose: Use) -> bool {
-        let all = || self.entries.iter().filter(|it| !it.is_last_copy).map(|it| &*it.transfer);
+        let all =
+            || self.entries.iter().filter(|it| !it.last_copy.has_place).map(|it| &*it.transfer);
         let same = || all().filter(|transfer| use_of(transfer) == purpose);
         same().count() >= self.max_count
             || match purpose {
@@ -210,8 +215,10 @@ impl Memory {
         is_near: impl Fn(Slot) -> bool,
     ) -> Option<usize> {
         // Where it is the number of live blocks that is too great, no other's going would help.
-        let same =
-            self.entries.iter().filter(|it| !it.is_last_copy && use_of(&it.transfer) == purpose);
+        let same = self
+            .entries
+            .iter()
+            .filter(|it| !it.last_copy.has_place && use_of(&it.transfer) == purpose);
         let are_too_many = same.count() >= self.max_count;
         // Liars may have had hundreds of the live rounds, and can announce a block for each.
         let is_stray = |it: &Transfer| it.fetcher().is_some() && !is_near(it.id().slot);
@@ -245,7 +252,8 @@ impl Memory {
             (kind, fellows, is_awaited, transfer.is_unsaved(), crowd(transfer), transfer.used_at())
         };
         let positions = self.iter().enumerate();
-        let positions = positions.filter(|&(at, it)| !self.entries[at].is_last_copy && may_go(it));
+        let positions =
+            positions.filter(|&(at, it)| !self.entries[at].last_copy.has_place && may_go(it));
         positions.min_by_key(|(_, transfer)| worth(transfer)).map(|(position, _)| position)
     }
 
@@ -345,33 +353,8 @@ impl Memory {
             is_needed || now - transfer.used_at() <= patience
         });
         self.shed_cache();
-        self.choose_last_copies(cx, env);
-    }
-
-    /// Asks who else has the old blocks that the disk has not taken. Those with the fewest holders, and
-    /// then the oldest, are kept whatever else comes, as far as half of the memory again will hold them.
-    fn choose_last_copies(&mut self, cx: &mut Cx, env: &Env) {
-        let mut unsaved = Vec::new();
-        for (position, Entry { transfer, is_last_copy, .. }) in self.entries.iter_mut().enumerate()
-        {
-            *is_last_copy = false;
-            if transfer.is_unsaved() && !transfer.is_live() && transfer.age(cx.now) > FETCH_TURN {
-                let ample = AMPLE_HOLDERS.min(env.peers.links.linked().len() / 3 + 1);
-                let lookup = env.holders.get(transfer.id().root);
-                let holders = lookup.map_or(0, |it| it.whole_holders().count()).min(ample);
-                let seek = Seek { is_urgent: false, is_short: holders < ample };
-                cx.raise(Signal::Seek(transfer.id(), seek));
-                unsaved.push((holders, position));
-            }
-        }
-        unsaved.sort_unstable();
-        let mut room = self.max_bytes / 2;
-        for (_, position) in unsaved.into_iter().take(self.max_count) {
-            let entry = &mut self.entries[position];
-            if let Some(left) = room.checked_sub(entry.transfer.bytes()) {
-                (room, entry.is_last_copy) = (left, true);
-            }
-        }
+        self.choose_last_copies(env);
+        self.seek_keepers(cx, env);
     }
 
     fn shed_cache(&mut self) {

@@ -159,13 +159,27 @@ impl Transfers {
         self.memory.get(id).filter(|t| t.is_live() || t.fetcher().is_some()).map(Transfer::alias)
     }
 
+    /// Whether a root's block is here, and may not yet be called available.
+    pub fn is_withheld(&self, root: Root) -> bool {
+        self.memory.is_withheld(root)
+    }
+
+    /// The verdict on a root whose block is in memory, unless that is withheld.
     pub fn answer(&self, root: Root) -> Option<Answer> {
+        if self.is_withheld(root) {
+            return None;
+        }
         self.memory.iter().filter(|transfer| transfer.id().root == root).find_map(Transfer::answer)
     }
 
     /// The chunks of a block that are in memory.
     pub fn chunks(&self, id: BlockId) -> Option<&IndexSet> {
         self.memory.get(id).map(|transfer| transfer.held().chunks())
+    }
+
+    /// Whether all of a block is in memory.
+    pub fn is_whole(&self, id: BlockId) -> bool {
+        self.memory.get(id).is_some_and(|transfer| transfer.held().whole().is_some())
     }
 
     /// Whether the block needs no further fetch: for its verdict if `is_whole`, or else for custody.
@@ -477,6 +491,7 @@ impl Transfers {
         for transfer in self.memory.iter_mut() {
             transfer.on_link_down(peer);
         }
+        self.memory.on_link_down(peer);
         self.reservations.on_link_down(peer);
         let dropped = self
             .waiting
@@ -495,6 +510,21 @@ impl Transfers {
             transfer.on_verdict(cx, verdict, env);
             self.waiting.discard(transfer.alias());
         }
+    }
+
+    /// Says whether a block that has just been rebuilt could be lost, so that its verdict must wait.
+    pub fn withhold(&mut self, id: BlockId, env: &Env) -> bool {
+        self.memory.withhold(id, env)
+    }
+
+    /// The blocks whose verdicts need wait no longer.
+    pub fn release(&mut self, env: &Env) -> Vec<(BlockId, Arc<Encoded>)> {
+        self.memory.release(env)
+    }
+
+    /// A peer has signed for a block.
+    pub fn on_receipt(&mut self, id: BlockId, peer: PeerId) {
+        self.memory.on_receipt(id, peer);
     }
 
     pub fn on_loaded(&mut self, cx: &mut Cx, id: BlockId, pieces: Option<&Pieces>, env: &Env) {

@@ -15,15 +15,33 @@ fn with_full_disk() -> Scripted {
     node
 }
 
-/// A block comes in the next slot, and these peers say that they have it too if they are asked.
-fn receive(node: &mut Scripted, holders: &[u32]) -> Sample {
+/// A block comes in the next slot. These peers have saved it, and say so if they are asked. Also says
+/// whether it is called available within 500 ms.
+fn offer(node: &mut Scripted, holders: &[u32]) -> (Sample, bool) {
     let block = Sample::new(node.swarm().slot() + 1, 512);
     node.handle(Input::Slot(block.header.slot));
-    let seen = node.during(ms(6000), |node| seed(node, &block));
-    assert!(seen.has(&block));
+    let early = node.during(ms(400), |node| seed(node, &block));
+    let asked = early.told(|it| matches!(it, Message::WantReceipts { .. }));
+    let seen = node.during(ms(100), |node| {
+        let keepers = asked.iter().filter(|peer| holders.contains(&peer.0));
+        keepers.for_each(|&peer| sign_for(node, peer, &block));
+    });
+    node.run(ms(5500));
     for &peer in holders {
         node.say(PeerId(peer), Message::Holding(block.id(), set(0..512)));
     }
+    let is_available = early.has(&block) || seen.has(&block);
+    (block, is_available)
+}
+
+fn sign_for(node: &mut Scripted, peer: PeerId, block: &Sample) {
+    let receipt = crate::Receipt::sign(&config(peer).chain, &key(peer), block.id(), set(0..512));
+    node.say(peer, Message::Receipts(block.id(), vec![(receipt.signer, receipt.signature)]));
+}
+
+fn receive(node: &mut Scripted, holders: &[u32]) -> Sample {
+    let (block, is_available) = offer(node, holders);
+    assert!(is_available);
     block
 }
 
@@ -37,7 +55,7 @@ fn answer_at_once(node: &mut Scripted, block: &Sample) -> Option<Answer> {
 fn an_invalid_root_is_answered_at_once_without_its_evidence_and_after_its_retention() {
     let (mut node, block) = (with_full_disk(), Sample::invalid(SLOT));
     node.during(ms(50), |node| seed(node, &block));
-    (0..12).for_each(|_| _ = receive(&mut node, &[]));
+    (0..12).for_each(|_| _ = receive(&mut node, &[2]));
     assert!(matches!(answer_at_once(&mut node, &block), Some(Answer::Invalid(_))));
     node.now += config(ME).slot_duration * 200;
     node.handle(Input::Slot(SLOT + 200));
@@ -56,11 +74,61 @@ fn an_unsaved_block_that_no_peer_has_outlasts_those_that_peers_have() {
 }
 
 #[test]
-#[should_panic(expected = "a last copy was dropped")]
-fn known_issue_w9_memory_holds_only_so_many_blocks_that_neither_the_disk_nor_a_peer_has() {
+fn a_block_that_neither_the_disk_nor_a_peer_keeps_is_called_available_only_if_it_will_stay() {
     let mut node = with_full_disk();
-    for block in Vec::from_iter((0..12).map(|_| receive(&mut node, &[]))) {
-        assert!(answer_at_once(&mut node, &block).is_some(), "a last copy was dropped");
+    let blocks = Vec::from_iter((0..12).map(|_| offer(&mut node, &[])));
+    assert!(blocks[..3].iter().all(|(_, is_available)| *is_available));
+    for (block, is_available) in &blocks {
+        let is_answered = answer_at_once(&mut node, block).is_some();
+        assert_eq!(is_answered, *is_available, "a last copy was dropped");
+    }
+    let (last, _) = &blocks[11];
+    assert!(node.swarm().has_verdict(last.id().root), "it is not missing either");
+    receive(&mut node, &[3]);
+    assert!(node.during(ms(10_000), |node| node.is_disk_full = false).has(last));
+}
+
+#[test]
+fn a_claim_or_a_receipt_from_before_a_new_link_does_not_cost_a_block_its_place() {
+    let mut node = with_full_disk();
+    let blocks = Vec::from_iter((0..3).map(|_| receive(&mut node, &[2])));
+    node.connect(PeerId(2));
+    for _ in 0..12 {
+        for block in &blocks {
+            node.say(PeerId(3), Message::Holding(block.id(), set(0..1024)));
+        }
+        offer(&mut node, &[]);
+    }
+    assert!(blocks.iter().all(|block| answer_at_once(&mut node, block).is_some()));
+}
+
+#[test]
+fn a_withheld_verdict_reaches_a_waiting_client_with_the_first_receipt() {
+    let mut node = with_full_disk();
+    let (block, is_available) = (0..5).map(|_| offer(&mut node, &[])).last().unwrap();
+    assert!(!is_available && answer_at_once(&mut node, &block).is_none());
+    sign_for(&mut node, PeerId(3), &block);
+    assert!(matches!(node.take_answer(), Some(Answer::Available(_))));
+}
+
+#[test]
+fn a_block_that_lost_its_memory_while_it_was_with_the_codec_is_kept_once_it_is_available() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT - 10, 32));
+    node.say(PROPOSER, Message::Headers(vec![block.header]));
+    let verdict = swell_codec::Verdict::Available(block.encoded.clone());
+    let seen = node.during(ms(100), |node| node.handle(Input::Rebuilt(block.id(), verdict)));
+    assert!(seen.has(&block));
+    assert_eq!(pick!(seen.outputs, Output::Event(Event::Custody(id, _)) => *id), [block.id()]);
+}
+
+#[test]
+#[should_panic(expected = "its keepers have gone")]
+fn known_issue_w9_memory_holds_only_so_many_blocks_whose_keepers_go_later() {
+    let mut node = with_full_disk();
+    let blocks = Vec::from_iter((0..12).map(|_| receive(&mut node, &[2])));
+    node.disconnect(PeerId(2));
+    for block in blocks {
+        assert!(answer_at_once(&mut node, &block).is_some(), "its keepers have gone");
     }
 }
 

@@ -1,6 +1,6 @@
 use super::*;
 use crate::fixture::*;
-use crate::signal::Goal;
+use crate::signal::{Goal, Signal};
 use crate::transfers::tests::{OLD, Rig};
 use crate::wire::Hop;
 use crate::{Header, PeerId, Slot};
@@ -43,10 +43,11 @@ fn a_live_block_always_gets_room_from_the_cache_first_and_from_what_is_awaited_l
     let awaited = Sample::new(SLOT - 2, 32);
     rig.announce(awaited.header);
     rig.give(PROPOSER, &awaited, set(0..16), Hop::Seed);
-    let unsaved = rig.complete(SLOT - 1);
     let saved = rig.complete(SLOT);
     rig.saved(&saved, Ok(()));
     let cached = cache(&mut rig, OLD);
+    // It has no place among the last copies.
+    let unsaved = rig.complete(SLOT - 1);
     for (nth, evicted) in [cached, saved, unsaved, awaited].iter().enumerate() {
         let rival = header_by(PROPOSER, SLOT + 1, 9, nth as u8);
         rig.world.wait(NANO);
