@@ -16,10 +16,12 @@ On real processes the validator now gets 900 of 900.
 
 **Cost.** Up to three times the largest block of memory, which live blocks take back. A lent block is supplied again for each peer that asks later.
 
-**Not done.** Evicting supplied blocks from the disk would have broken what `supply` promises. So one key can still have the disk's room filled, with blocks
-of the chain's own history. That keeps nobody from getting a block, but a chain that supplies unasked is refused until the room returns.
+**A room of the chain's own.** Evicting supplied blocks would have broken what `supply` promises, so one key could still have the room filled in 25 s, and a chain that supplied unasked was refused
+until it returned. Such blocks now have as much room again. The node tells the two kinds apart by counting: each `wanted` makes one later supply of its root an answer, so that asking twice does not
+carry a block into the chain's room. A block that the chain has had to fetch since is its own. Tests: `no_peer_can_fill_the_room…` and the two after it. That doubles the most that supplied blocks can take of the disk.
 
-**A second reader** looked for a way to keep room on the disk, and found none that is worth its cost. A share for each asker falls to many keys, and a part kept for
-unasked blocks to a peer that asks for the very root. So the refusal is a known issue (`known_issue_c7_…`), and the examples no longer warn of it.
-A loan also ended after 5 s while a follower was still fetching it, since only validators' requests counted as use. Each piece for a follower now renews it
+A peer that has filled the first room, and asks for the very root that the chain is about to supply unasked, and that the node lacks, has that call taken for an answer. The calls are the same, so nothing can
+tell them apart. The block is lent, and is kept once the chain has supplied it more often than it was wanted. A share for each asker was weighed, and falls to many keys.
+
+**A second reader.** A loan also ended after 5 s while a follower was still fetching it, since only validators' requests counted as use. Each piece for a follower now renews it
 (`a_loan_lasts_for_as_long_as…`).

@@ -84,6 +84,8 @@ pub(crate) struct Record {
     pub is_passing: bool,
     /// It is a stand-in that took room for supplied blocks, which peers can have filled.
     is_supplied: bool,
+    /// It took that room although no peer had asked for it.
+    is_unasked: bool,
     /// Its proposer lacks a certificate, so this node should have all of it, and not only its lane.
     pub is_receipt_overdue: bool,
     /// Some of it has been saved, or is being saved. Only [`Retention`] may then delete it.
@@ -338,8 +340,9 @@ impl Catalog {
         let max = MAX_FOR_CLIENTS + members.calendar().retained() as usize;
         // Leases end no faster than time passes, which a chain that catches up cannot wait for.
         let unexpired = self.for_clients.range(first_in(self.oldest)..);
+        let counts = |record: &&Record| record.is_for_client && !record.is_unasked;
         self.for_clients.len() < max
-            || unexpired.filter(|id| self.records[id].is_for_client).count() < max
+            || unexpired.map(|id| &self.records[id]).filter(counts).count() < max
     }
 
     /// Adds a header that this node has just signed.
@@ -381,6 +384,7 @@ impl Catalog {
             was_stand_in: false,
             is_passing: false,
             is_supplied: false,
+            is_unasked: false,
             is_receipt_overdue: false,
             lease: None,
             is_hearsay: false,

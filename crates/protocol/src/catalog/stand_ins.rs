@@ -11,7 +11,8 @@ use super::{Catalog, Record};
 use crate::membership::Membership;
 use crate::{BlockId, Config, Header, IndexSet, Slot, Time};
 
-/// The chain may hand over this many blocks for each retained slot, so that the disk has a bound.
+/// The chain may hand over this many blocks for each retained slot unasked, and as many for peers, so
+/// that the disk has a bound.
 /// Further ones are only lent to the peers that want them.
 const SUPPLIED_PER_SLOT: u64 = 4;
 /// The clients' other records keep their room, however long the retention.
@@ -19,6 +20,11 @@ const MAX_SUPPLIED: u64 = 4096;
 
 fn max_supplied(members: &Membership) -> u64 {
     (SUPPLIED_PER_SLOT * members.calendar().retained()).min(MAX_SUPPLIED)
+}
+
+/// How many blocks a room has, and how many small ones, if it is this `part` of that for supplied blocks.
+fn room(members: &Membership, part: fn(u64) -> u64) -> [u64; 2] {
+    [max_supplied(members), MAX_SUPPLIED].map(part)
 }
 
 impl Catalog {
@@ -41,28 +47,35 @@ impl Catalog {
             && self.has_room_for_client(members)
     }
 
-    /// Whether the chain may hand over one more block.
+    /// Whether the chain may hand over one more block that a peer wants.
     pub fn has_room_for_supplied(&self, members: &Membership) -> bool {
-        self.has_fewer_stand_ins(1, members)
+        self.has_fewer_stand_ins(room(members, |max| max), |_| true)
     }
 
     /// Whether one more may be sought for a follower, who can make up roots with a hostile upstream.
     pub fn has_room_for_followers(&self, members: &Membership) -> bool {
-        self.has_fewer_stand_ins(2, members)
+        self.has_fewer_stand_ins(room(members, |max| max / 2), |_| true)
     }
 
-    /// Whether there are fewer than one `part` of those that the chain may supply.
-    fn has_fewer_stand_ins(&self, part: u64, members: &Membership) -> bool {
-        let max = max_supplied(members) / part;
-        let held = self.stand_ins.iter().filter(|&&(_, slot)| slot >= self.oldest).count();
+    /// Whether the chain may hand over one more that nobody has asked for. Those have as much room
+    /// again. A restart forgets which they were, so the sum has a bound too.
+    pub fn has_room_for_unasked(&self, members: &Membership) -> bool {
+        self.has_fewer_stand_ins(room(members, |max| max), |record| record.is_unasked)
+            && self.has_fewer_stand_ins(room(members, |max| max * 2), |_| true)
+    }
+
+    /// Whether the stand-ins that `count`, and are not on loan, leave some of this [`room`].
+    fn has_fewer_stand_ins(&self, [max, max_small]: [u64; 2], counts: fn(&Record) -> bool) -> bool {
+        let all = self.stand_ins.iter().map(|&(root, slot)| BlockId { slot, root });
+        let all = all.filter(|id| !self.lent.contains(id)).map(|id| &self.records[&id]);
+        let all = all.filter(|record| counts(record));
+        let held = all.clone().filter(|record| record.header.slot >= self.oldest).count();
         // Those whose slots a jump has left behind stay for their leases, and have as much room again.
         // Small ones may be more, since a chain that runs fast leaves them behind all the time.
-        let all = self.stand_ins.iter().map(|&(root, slot)| &self.records[&BlockId { slot, root }]);
         let bytes: u64 = all.clone().map(|it| it.header.commitment.layout().block_bytes()).sum();
         let are_small = bytes < max.saturating_mul(self.max_block_bytes);
-        let most = (2 * max).max(if are_small { MAX_SUPPLIED / part } else { 0 });
-        let [held, all] = [held, all.count()].map(|count| count.saturating_sub(self.lent.len()));
-        held < max as usize && all < most as usize
+        let most = (2 * max).max(if are_small { max_small } else { 0 });
+        held < max as usize && all.count() < most as usize
     }
 
     pub fn sign_stand_in(commitment: Commitment, config: &Config, members: &Membership) -> Header {
@@ -82,10 +95,13 @@ impl Catalog {
     }
 
     /// Adds the header under which a block that the chain has handed over was saved.
-    pub fn add_supplied(&mut self, now: Time, header: Header) {
+    pub fn add_supplied(&mut self, now: Time, header: Header, is_unasked: bool) {
         let is_new = self.get(header.id()).is_none() || self.lent.contains(&header.id());
         self.add_stand_in(now, header);
-        self.records.entry(header.id()).and_modify(|record| record.is_supplied |= is_new);
+        self.records.entry(header.id()).and_modify(|record| {
+            record.is_supplied |= is_new;
+            record.is_unasked |= is_new && is_unasked;
+        });
     }
 
     /// A record of this root in a live slot that already has its room on the disk.

@@ -18,12 +18,16 @@ const ROOTS_PER_PASS: usize = 4;
 const PASS_GAP: Duration = Duration::from_millis(250);
 /// So many askers are remembered, to be told when the block is here: 16 s of them at least.
 const MAX_REPORTED: usize = 256;
+/// So many reports are remembered until the chain answers them: four minutes of them at least.
+const MAX_UNANSWERED: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Wanted {
     /// Each link's last few questions. The link that has waited longest is first.
     asked: VecDeque<(PeerId, VecDeque<Root>)>,
     reported: VecDeque<(PeerId, Root)>,
+    /// A root is here once for each report, since a chain may answer each.
+    unanswered: VecDeque<Root>,
     pass_at: Time,
 }
 
@@ -63,6 +67,24 @@ impl Wanted {
     pub fn on_reported(&mut self, peer: PeerId, root: Root) {
         self.reported.truncate(MAX_REPORTED - 1);
         self.reported.push_front((peer, root));
+        self.unanswered.truncate(MAX_UNANSWERED - 1);
+        self.unanswered.push_front(root);
+    }
+
+    /// Whether a chain that hands over this block is taken to answer a report.
+    pub fn is_unanswered(&self, root: Root) -> bool {
+        self.unanswered.contains(&root)
+    }
+
+    /// The chain has handed over a block. Says whether that answers a report.
+    pub fn on_handed_over(&mut self, root: Root) -> bool {
+        let position = self.unanswered.iter().rposition(|&reported| reported == root);
+        position.and_then(|position| self.unanswered.remove(position)).is_some()
+    }
+
+    /// The chain has had to get this block itself, so it had no answer to the reports so far.
+    pub fn on_fetched(&mut self, root: Root) {
+        self.unanswered.retain(|&reported| reported != root);
     }
 
     /// The peers that wait for the chain to hand over this root's block.

@@ -161,7 +161,8 @@ impl Engine for Swarm {
             Input::Lost(block, chunks) => self.custody.on_lost(cx, block, &chunks),
             Input::Unsynced(block, chunks) => self.custody.on_unsynced(block, chunks),
             Input::Supplied(header, chunks) => {
-                self.catalog.add_supplied(now, *header);
+                let is_unasked = !self.wanted.on_handed_over(header.id().root);
+                self.catalog.add_supplied(now, *header, is_unasked);
                 let is_guessed = header.is_stand_in(&self.config.chain);
                 self.retention.on_saved(now, header.id(), is_guessed, &mut self.catalog);
                 self.custody.restore(&header, chunks);
@@ -429,7 +430,11 @@ impl Swarm {
 
     /// Tells clients and the chain the verdict on these blocks, which have one root.
     fn give_verdict(&mut self, ids: Vec<BlockId>, verdict: &Verdict) {
-        self.recovery.answer(&mut self.cx, ids[0].root, verdict.into());
+        let root = ids[0].root;
+        if self.recovery.is_requested(root) {
+            self.wanted.on_fetched(root);
+        }
+        self.recovery.answer(&mut self.cx, root, verdict.into());
         for id in ids {
             self.catalog.on_verdict(&mut self.cx, id, verdict);
         }

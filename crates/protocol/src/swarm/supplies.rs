@@ -2,6 +2,7 @@
 //!
 //! The disk's room for them returns only as they expire, and any peer can have it filled. So a block
 //! that finds no room there is *lent*: served from memory, under a stand-in that goes when it does.
+//! And the blocks that the chain hands over unasked have a room that no peer can fill.
 
 use std::sync::Arc;
 
@@ -22,7 +23,9 @@ impl Swarm {
     /// Whether the disk has room for this block. Those that only followers want may take half of it.
     pub(super) fn has_room_for_supplied(&self, root: Root) -> bool {
         let askers = self.wanted.askers(root);
-        if !askers.is_empty() && askers.iter().all(|&peer| FollowerId::of(peer).is_some()) {
+        if !self.wanted.is_unanswered(root) {
+            self.catalog.has_room_for_unasked(&self.peers.members)
+        } else if !askers.is_empty() && askers.iter().all(|&peer| FollowerId::of(peer).is_some()) {
             self.catalog.has_room_for_followers(&self.peers.members)
         } else {
             self.catalog.has_room_for_supplied(&self.peers.members)
@@ -32,6 +35,7 @@ impl Swarm {
     pub(super) fn on_lent(&mut self, block: Arc<Encoded>) {
         self.end_loans();
         let (commitment, root) = (block.commitment(), block.commitment().root());
+        self.wanted.on_handed_over(root);
         let (askers, is_requested) = (self.wanted.askers(root), self.recovery.is_requested(root));
         if !self.may_be_supplied(root) || (askers.is_empty() && !is_requested) {
             return;

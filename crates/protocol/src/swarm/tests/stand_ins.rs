@@ -279,19 +279,54 @@ fn a_block_is_relayed_though_a_peer_offered_it_first_to_a_client_that_had_waited
     }
 }
 
-#[test]
-#[should_panic(expected = "the chain is refused")]
-fn known_issue_c7_one_key_can_have_the_disks_room_for_supplied_blocks_filled() {
+/// Says whether the chain's old block of this number finds room on the disk.
+fn supply(node: &mut Scripted, number: u64) -> bool {
+    let header = node.swarm().stand_in(header_by(ME, 0, number, 0).commitment);
+    header.inspect(|&it| node.handle(Input::Supplied(it.into(), IndexSet::EMPTY))).is_some()
+}
+
+fn find(node: &mut Scripted, root: Root) {
+    assert_eq!(wanted(&node.during(ms(250), |node| node.say(PEER, Message::Find(root)))), [root]);
+}
+
+/// A node for which one key has had 400 old blocks supplied.
+fn with_room_filled_by_a_peer() -> Scripted {
     let config = Config { retained_slots: Some(100), ..config(ME) };
     let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
-    let old = |number| header_by(ME, 0, number, 0).commitment;
-    for commitment in (0..400).map(old) {
-        node.during(ms(250), |node| node.say(PEER, Message::Find(commitment.root())));
-        if let Some(header) = node.swarm().stand_in(commitment) {
-            node.handle(Input::Supplied(header.into(), IndexSet::EMPTY));
-        }
+    for number in 0..410 {
+        find(&mut node, header_by(ME, 0, number, 0).id().root);
+        assert_eq!(supply(&mut node, number), number < 400);
     }
-    assert!(node.swarm().stand_in(old(400)).is_some(), "the chain is refused");
+    node
+}
+
+#[test]
+fn no_peer_can_fill_the_room_for_blocks_that_the_chain_supplies_unasked() {
+    let mut node = with_room_filled_by_a_peer();
+    assert!((1000..1400).all(|number| supply(&mut node, number)), "the chain is refused");
+    assert!(!supply(&mut node, 1400));
+}
+
+#[test]
+fn each_wanted_counts_one_supply_as_a_peers_however_late_the_chain_answers() {
+    let (mut node, block) = (with_room_filled_by_a_peer(), Sample::new(1, 32));
+    (0..3).for_each(|_| find(&mut node, block.id().root));
+    (0..250).for_each(|tag| find(&mut node, root(tag)));
+    (0..250).for_each(|tag| find(&mut node, root(tag)));
+    for _ in 0..3 {
+        assert!(node.swarm().stand_in(block.header.commitment).is_none());
+        node.handle(Input::Lent(block.encoded.clone()));
+    }
+    assert!(node.swarm().stand_in(block.header.commitment).is_some());
+}
+
+#[test]
+fn a_block_that_the_chain_had_to_fetch_is_its_own_though_a_peer_wanted_it() {
+    let (mut node, block) = (with_room_filled_by_a_peer(), Sample::new(SLOT, 32));
+    find(&mut node, block.id().root);
+    ask_for(&mut node, &block);
+    node.during(ms(50), |node| seed(node, &block));
+    assert!(node.swarm().stand_in(block.header.commitment).is_some());
 }
 
 /// A node among 16 learns of a block when it has passed, and gets what it asks of a holder. Says
