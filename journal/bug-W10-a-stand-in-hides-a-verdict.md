@@ -15,8 +15,11 @@ in a batch with no chunks, or a restart would bring the stand-in back. That cost
 **Tests.** `a_verdict_under_a_stand_in_is_reported_once…` and `a_block_is_relayed_under_its_own_header…` in `swarm/tests/stand_ins.rs`. On real processes the
 event now comes for 3 blocks of 3, and the victim relays 1.27 times the block.
 
-**Cost.** While such a fetch and the lanes both run, some chunks come twice. A block whose own header never comes still has no event, since an event names
-a slot. Only the get that asked for it hears.
+**Cost.** While such a fetch and the lanes both run, some chunks come twice.
+
+**A block whose own header never comes** had no event, since `available` and `invalid` name a slot. It now raises the new event `verdict`, with its root and `valid`
+(`a_block_whose_own_header_never_comes…`). `available` with the stand-in's slot would have told readers a slot that is not the block's, and one with no slot would have broken those that read it.
+A Rust `match` on every kind of event needs one more arm.
 
 **Not done.** Letting every fetch by name go live would have put the blocks that a lagging node fetches ahead of the ones that are really flowing.
 

@@ -47,6 +47,15 @@ pub enum Event {
         #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
     },
+    /// A block that a client asked for has its verdict, and this node has no header that gives its slot,
+    /// as when a chain has supplied it. `available` or `invalid` follows if such a header comes.
+    Verdict {
+        /// The block's root.
+        #[cfg_attr(feature = "http", schema(value_type = String))]
+        root: Root,
+        /// Whether it is available. If not, its encoding is inconsistent.
+        valid: bool,
+    },
     /// Too few chunks have come in a slot's time. It may still become available.
     Missing {
         /// The block's slot.
@@ -113,6 +122,7 @@ impl Event {
                 verdict_ms: ms(timing.verdict),
             },
             News::Invalid(BlockId { slot, root }) => Self::Invalid { slot, root },
+            News::Verdict(root, valid) => Self::Verdict { root, valid },
             News::Missing(BlockId { slot, root }) => Self::Missing { slot, root },
             News::Custody(BlockId { slot, root }, receipt) => Self::Custody { slot, root, receipt },
             News::Dispersed(certificate) => {
@@ -131,6 +141,7 @@ impl Event {
             Self::Announced { .. } => "announced",
             Self::Available { .. } => "available",
             Self::Invalid { .. } => "invalid",
+            Self::Verdict { .. } => "verdict",
             Self::Missing { .. } => "missing",
             Self::Custody { .. } => "custody",
             Self::Dispersed { .. } => "dispersed",

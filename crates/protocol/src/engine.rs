@@ -311,6 +311,8 @@ pub enum Event {
     Available(BlockId, Timing),
     /// The block's encoding is inconsistent.
     Invalid(BlockId),
+    /// A block has its verdict, and no proposer's header gives it a slot. It says whether it is valid.
+    Verdict(Root, bool),
     /// Too few chunks have come in a slot's time. It may still become available.
     Missing(BlockId),
     /// Chunks are on disk. The receipt covers all that this node keeps of the block.

@@ -155,6 +155,9 @@ impl Clients {
             News::Invalid(BlockId { slot, root }) => {
                 tracing::warn!(slot, %root, "a block is inconsistently encoded");
             }
+            News::Verdict(root, false) => {
+                tracing::warn!(%root, "a block is inconsistently encoded");
+            }
             News::Missing(BlockId { slot, root }) => {
                 tracing::warn!(slot, %root, "a block was announced and has not arrived");
             }

@@ -79,7 +79,9 @@ async fn an_expired_block_is_called_so_and_comes_back_when_a_chain_supplies_it()
         assert_eq!(next_named(&mut events, "wanted").await, Event::Wanted { root });
         assert_eq!(nodes[2].supply(bytes.clone()).await.unwrap(), root);
     };
+    let mut heard = late.events();
     tokio::join!(chain, assert_everywhere(std::slice::from_ref(&late), root, &bytes));
+    assert_eq!(next_named(&mut heard, "verdict").await, Event::Verdict { root, valid: true });
 
     late.shutdown().await;
     nodes[2].shutdown().await;

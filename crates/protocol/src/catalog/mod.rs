@@ -454,7 +454,7 @@ impl Catalog {
         }
     }
 
-    /// Notes a verdict, and reports it if it is the first.
+    /// Notes a verdict, and reports it if it is the first: by its root alone, if no header gives a slot.
     pub fn on_verdict(&mut self, cx: &mut Cx, id: BlockId, verdict: &Verdict) {
         let Some(record) = self.records.get_mut(&id).filter(|r| r.outcome.is_none()) else {
             return;
@@ -478,6 +478,9 @@ impl Catalog {
         }
         let slots = if is_for_all_slots { 0..=Slot::MAX } else { id.slot..=id.slot };
         self.report_verdicts(cx, id.root, slots);
+        if is_for_all_slots && self.with_root(id.root).all(|record| record.is_stand_in) {
+            cx.report(Event::Verdict(id.root, outcome == Outcome::Available));
+        }
     }
 
     /// Reports each verdict on a root's blocks in these `slots` that the chain has not heard of. A stand-in's slot is

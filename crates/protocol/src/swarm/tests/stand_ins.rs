@@ -222,8 +222,10 @@ fn mix(seed: u64) {
     }
     for (node, events) in network.events.iter().enumerate() {
         let heard = pick!(events, Event::Available(id, _) => *id);
-        for record in network.swarm(node).catalog.iter().filter(|it| !it.is_stand_in) {
-            assert!(record.outcome.is_none() || heard.contains(&record.header.id()));
+        let roots = pick!(events, Event::Verdict(root, _) | Event::Available(BlockId { root, .. }, _) => *root);
+        for record in network.swarm(node).catalog.iter().filter(|it| it.outcome.is_some()) {
+            let id = record.header.id();
+            assert!(heard.contains(&id) || (record.is_stand_in && roots.contains(&id.root)));
         }
     }
 }
@@ -385,20 +387,22 @@ fn headers_of_later_slots_get_a_liar_one_record_and_no_false_chunk_taken() {
 }
 
 #[test]
-#[should_panic(expected = "only the get has heard")]
-fn known_issue_w10_a_block_whose_own_header_never_comes_has_an_event() {
-    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
-    let (header, all) = (stand_in(PEER, SLOT, &block), set(0..32));
-    let seen = node.during(ms(30_000), |node| {
-        ask_for(node, &block);
-        node.say(PEER, Message::Headers(vec![header]));
-        node.run(ms(50));
-        node.say(PEER, Message::Holding(header.id(), all.clone()));
-        node.run(ms(50));
-        node.say(PEER, Message::Announce(ALIAS, Box::new(header)));
-        node.send_chunks(PEER, &block, &all, Hop::Relay);
-    });
-    let answers = pick!(seen.outputs, Output::Answer(root, Answer::Available(_)) => *root);
-    assert_eq!(answers, [block.id().root]);
-    assert!(!verdicts(&seen).is_empty(), "only the get has heard");
+fn a_block_whose_own_header_never_comes_has_one_event_that_names_no_slot() {
+    for (block, is_valid) in [(Sample::new(SLOT, 32), true), (Sample::invalid(SLOT), false)] {
+        let mut node = Scripted::ready(4, SLOT);
+        let (header, all) = (stand_in(PEER, SLOT, &block), set(0..32));
+        let seen = node.during(ms(30_000), |node| {
+            ask_for(node, &block);
+            node.say(PEER, Message::Headers(vec![header]));
+            node.run(ms(50));
+            node.say(PEER, Message::Holding(header.id(), all.clone()));
+            node.run(ms(50));
+            node.say(PEER, Message::Announce(ALIAS, Box::new(header)));
+            node.send_chunks(PEER, &block, &all, Hop::Relay);
+        });
+        assert_eq!(pick!(seen.outputs, Output::Answer(root, _) => *root), [block.id().root]);
+        let heard = pick!(seen.outputs, Output::Event(Event::Verdict(root, it)) => (*root, *it));
+        assert_eq!(heard, [(block.id().root, is_valid)], "only the get has heard");
+        assert_eq!(verdicts(&seen), []);
+    }
 }
