@@ -93,6 +93,11 @@ impl HolderLookup {
         self.is_exhausted
     }
 
+    /// How often peers have been asked.
+    pub fn waves(&self) -> u32 {
+        self.waves
+    }
+
     fn forget(&mut self, peer: PeerId) {
         if self.claims.remove(&peer).is_some() | self.whole.remove(peer.0) {
             self.count_offers();

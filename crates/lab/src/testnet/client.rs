@@ -112,6 +112,7 @@ impl Harness {
             Notice::Lagged { missed } => {
                 return eprintln!("The history lacks {missed} events of validator {}.", node.index);
             }
+            Notice::Verdict { .. } => return,
             Notice::Announced { .. } | Notice::Dispersed { .. } | Notice::Wanted { .. } => return,
         };
         self.record(node.index, event);

@@ -27,7 +27,7 @@ use crate::catalog::{Catalog, Outcome, Record};
 use crate::cx::Cx;
 use crate::signal::{Goal, Seek, Signal};
 use crate::transfers::{Env, OVERDUE, Transfers};
-use crate::{Answer, BlockId, Output, PeerId, Time};
+use crate::{Answer, BlockId, Header, Output, PeerId, Time};
 
 /// News that could start a fetch is acted on no more often than this, since peers can cause it.
 const PLAN_GAP: Duration = Duration::from_millis(10);
@@ -130,20 +130,21 @@ impl Recovery {
     }
 
     /// A block's custody should be looked at: it is new, or damaged, or has a new epoch.
-    pub fn review_custody(&mut self, id: BlockId) {
-        self.gaps.insert(id);
-        self.attempts.remove(&id);
+    pub fn review_custody(&mut self, header: &Header) {
+        self.gaps.insert(header.id(), header.proposer);
+        self.attempts.remove(&header.id());
         self.wake();
     }
 
     /// Seeks the holders of every block that is wanted, and starts the fetches that can finish.
-    /// Clients come first, in order of asking, and then custody, newest first.
+    /// Clients come first, in order of asking, and then custody, newest first but for [`gaps`] that waste questions.
     pub fn plan(&mut self, cx: &mut Cx, catalog: &Catalog, transfers: &Transfers, env: &Env) {
         self.planned_at = cx.now;
         self.plan_at = Time::NEVER;
         self.is_waiting_for_room = false;
         let is_open = |record| gap(record, env).is_some() || owes_receipt(record, env);
-        let gaps = self.gaps.in_view(cx.now, |id| catalog.get(id).is_some_and(is_open));
+        let waves = |id: BlockId| env.holders.get(id.root).map_or(0, |lookup| lookup.waves());
+        let gaps = self.gaps.in_view(cx.now, |id| catalog.get(id).is_some_and(is_open), waves);
         let requests = &self.requests;
         self.attempts.retain(|&id, _| self.gaps.contains(id) || requests.since(id.root).is_some());
 
@@ -175,7 +176,8 @@ impl Recovery {
                 taken.extend(since.map(|_| id.root));
                 let attempts = self.attempts.get(&id).map_or(0, |attempts| attempts.count);
                 let is_remote = env.custody.held_of(id.root).len() < k_of(record);
-                wanted.push(((since.is_none(), is_remote, attempts, since), record));
+                let wasted = if since.is_none() { self.gaps.wasted_on(id) } else { 0 };
+                wanted.push(((since.is_none(), is_remote, wasted, attempts, since), record));
             }
         }
         wanted.sort_by_key(|&(order, _)| order);
@@ -184,7 +186,7 @@ impl Recovery {
         let mut may_start = transfers.has_room_to_fetch(cx.now);
         let mut may_rescue = transfers.has_room_for_overdue(cx.now);
         let mut may_read = transfers.has_room_to_read(cx.now);
-        for ((_, is_remote, attempts, since), record) in wanted {
+        for ((_, is_remote, _, attempts, since), record) in wanted {
             let id = record.header.id();
             if since.is_some() && !is_remote && attempts == 0 {
                 if std::mem::take(&mut may_read) {

@@ -30,7 +30,7 @@ impl Rig {
 
     fn admit(&mut self, header: Header) {
         self.world.know(header);
-        self.recovery.review_custody(header.id());
+        self.recovery.review_custody(&header);
     }
 
     fn request(&mut self, header: Header) {
@@ -100,7 +100,7 @@ fn custody_fetches_just_the_missing_chunks_of_its_lane_and_then_no_more() {
     rig.offer(header(OLD), set(0..64));
     assert_eq!(fetches(&rig.plan()), [(OLD, Goal::Chunks(rig.duty().difference(&set(0..20))))]);
     rig.world.custody.restore(&header(OLD), rig.duty());
-    assert!(rig.plan().is_empty() && rig.recovery.gaps.in_view(START, |_| true).is_empty());
+    assert!(rig.plan().is_empty() && rig.recovery.gaps.in_view(START, |_| true, |_| 0).is_empty());
     assert!(rig.recovery.attempts.is_empty());
 }
 

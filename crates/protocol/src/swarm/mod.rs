@@ -338,7 +338,7 @@ impl Swarm {
         self.egress.prune(&aliases);
         self.dispersal.on_epoch(self.cx.now, epoch.first_slot(), &self.peers);
         for record in self.catalog.in_slots(epoch.first_slot()..=Slot::MAX) {
-            self.recovery.review_custody(record.header.id());
+            self.recovery.review_custody(&record.header);
         }
         self.housekeeping_at = self.cx.now;
         self.on_schedule_changed();
@@ -453,14 +453,14 @@ impl Swarm {
         if let Some(is_other) = self.catalog.get(header.id()).map(|it| it.header != header) {
             self.retention.renew(self.cx.now, header.id(), is_other, &mut self.catalog);
             self.custody.restore(&header, chunks);
-            self.recovery.review_custody(header.id());
+            self.recovery.review_custody(&header);
             if self.custody.has_first_k(header.id()) {
                 self.cx.raise(Signal::KeptWhole(header.id()));
             }
         } else if let Some(record) = self.catalog.restore(self.cx.now, header, &self.peers.members)
         {
             self.custody.restore(&header, chunks);
-            self.recovery.review_custody(header.id());
+            self.recovery.review_custody(&header);
             self.egress.on_header(self.cx.now, record, &self.peers.members);
             if record.is_stand_in {
                 self.answers.on_stand_in(header.id());

@@ -238,10 +238,11 @@ impl Swarm {
                         &self.custody,
                         peers,
                     );
+                    let header = record.header;
                     if self.dispersal.is_overdue(cx.now, block, peer, peers)
                         && self.catalog.on_receipt_overdue(block)
                     {
-                        self.recovery.review_custody(block);
+                        self.recovery.review_custody(&header);
                     }
                 }
             }

@@ -94,8 +94,8 @@ impl Swarm {
                 self.overlays.widen(cx, epoch, lane, count, &self.peers.for_overlay())
             }
             Signal::Admitted(block) => {
-                self.recovery.review_custody(block);
                 if let Some(record) = self.catalog.get(block) {
+                    self.recovery.review_custody(&record.header);
                     self.egress.on_header(now, record, &self.peers.members);
                     self.transfers.on_admitted(record);
                     if record.was_stand_in {
@@ -137,7 +137,9 @@ impl Swarm {
             Signal::Load(block, chunks) => self.custody.load(cx, block, chunks),
             Signal::CustodyLost(block) => {
                 self.transfers.on_custody_lost(block);
-                self.recovery.review_custody(block);
+                if let Some(record) = self.catalog.get(block) {
+                    self.recovery.review_custody(&record.header);
+                }
             }
             Signal::KeptWhole(block) => {
                 let Some(record) = self.catalog.get(block) else { return };

@@ -1,5 +1,7 @@
 //! Old blocks: finding who holds one, fetching it, and answering others who look for one.
 
+use std::sync::Arc;
+
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Hop, Message};
@@ -222,4 +224,22 @@ fn fewer_old_chunks_are_asked_for_if_they_queue_in_front_of_the_downlink() {
     };
     let [free, queued] = [0, 400].map(ms).map(asked);
     assert!(queued > 0.0 && queued < free / 3.0, "{free}, {queued}");
+}
+
+#[test]
+fn thousands_of_headers_with_no_block_do_not_keep_an_older_gap_from_being_sought() {
+    let (liar, now) = (PeerId(3), 20_000);
+    let config = Config { retained_slots: Some(20_000), ..config(ME) };
+    let roster = crate::Roster::new(validators(0..40)).unwrap();
+    let turns = (0..=now).map(|slot| if slot < 100 { PROPOSER } else { liar }.index());
+    let schedule = Arc::new(crate::Listed(turns.collect()));
+    let epoch = Arc::new(crate::Epoch::first(0, roster, [1; 32], schedule));
+    let mut node = Scripted::with(config, epoch, now).settled();
+    let real = header_by(PROPOSER, 50, 9, 0);
+    for header in (100..3100).map(|slot| header_by(liar, slot, slot, 1)).chain([real]) {
+        node.handle(Input::Restored { header: header.into(), chunks: IndexSet::EMPTY });
+    }
+    let is_about_it = |it: &Message| matches!(it, Message::Watch(header) if **header == real);
+    let asked = node.watch(ms(15_000)).told(is_about_it);
+    assert_eq!(asked.len(), 39, "a real gap waits");
 }
