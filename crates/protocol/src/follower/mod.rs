@@ -95,6 +95,12 @@ impl Engine for Follower {
                 self.arrivals.retain(|arrival| arrival.id.root != id.root);
                 self.swarm.adopt(id.root, &verdict);
             }
+            // The disk can now give the verdict, which ends the arrival.
+            Input::Supplied(ref header, _) if self.arrival(header.id().root).is_some() => {
+                let root = header.id().root;
+                self.swarm.handle(now, input);
+                self.swarm.handle(now, Input::Fetch(root, now + GIVE_UP));
+            }
             Input::Slot(_) | Input::Proposer(..) | Input::Epoch(_) => {
                 self.swarm.handle(now, input);
                 for from in 0..count {

@@ -332,3 +332,18 @@ fn a_block_that_is_asked_for_comes_under_its_upstreams_new_alias() {
     rig.give_chunks(0, &block, 0..32);
     assert_eq!(pick!(rig.outputs, Output::Rebuild(id, ..) => *id), [block.id()]);
 }
+
+#[test]
+fn a_block_that_is_supplied_while_it_arrives_is_available_and_never_missing() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    rig.announce(0, ALIAS, block.header);
+    rig.give_chunks(0, &block, 0..5);
+    rig.handle(Input::Supplied(block.header.into(), set(0..32)));
+    rig.run(ms(50));
+    assert_eq!(pick!(rig.outputs, Output::Load(_, chunks) => chunks.clone()), [set(0..32)]);
+    rig.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..32)))));
+    rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+    rig.run(GIVE_UP * 2);
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id), [block.id()]);
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), []);
+}

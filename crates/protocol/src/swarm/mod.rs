@@ -169,12 +169,16 @@ impl Engine for Swarm {
                 if !is_guessed && self.custody.has_first_k(header.id()) {
                     cx.raise(Signal::KeptWhole(header.id()));
                 }
+                self.transfers.on_custody_gained(cx, header.id().root, env!(self));
                 self.wanted.on_supplied(cx, *header);
                 self.recovery.wake();
             }
             Input::Lent(block) => self.on_lent(block),
             Input::Falsify { up, down } => self.peers.capacity.falsify(up, down),
-            Input::Restored { header, chunks } => self.on_restored(*header, chunks),
+            Input::Restored { header, chunks } => {
+                self.on_restored(*header, chunks);
+                self.transfers.on_custody_gained(&mut self.cx, header.id().root, env!(self));
+            }
             Input::Aged { block, age, has_other_header } => {
                 Retention::on_aged(block, age, has_other_header, &mut self.catalog)
             }

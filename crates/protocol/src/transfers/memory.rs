@@ -325,6 +325,7 @@ impl Memory {
                 if (is_over || transfer.age(now) > live_for)
                     && !std::mem::replace(is_reported_missing, true)
                     && !env.catalog.is_reported(transfer.id())
+                    && env.custody.held_of(transfer.id().root).len() < transfer.held().layout().k()
                 {
                     cx.report(Event::Missing(transfer.id()));
                 }

@@ -533,6 +533,13 @@ impl Transfers {
         }
     }
 
+    /// Chunks have reached the disk by another way: the chain has supplied them, or they were unread.
+    pub fn on_custody_gained(&mut self, cx: &mut Cx, root: Root, env: &Env) {
+        for transfer in self.memory.of_root_mut(root) {
+            transfer.on_custody_gained(cx, env);
+        }
+    }
+
     pub fn on_custody_lost(&mut self, id: BlockId) {
         for transfer in self.memory.of_root_mut(id.root) {
             transfer.on_custody_lost();

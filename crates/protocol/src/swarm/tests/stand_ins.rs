@@ -406,3 +406,29 @@ fn a_block_whose_own_header_never_comes_has_one_event_that_names_no_slot() {
         assert_eq!(verdicts(&seen), []);
     }
 }
+
+#[test]
+fn a_block_that_reaches_the_disk_while_its_lanes_have_stalled_is_answered_and_never_missing() {
+    let (block, all) = (Sample::new(SLOT, 32), set(0..32));
+    let inputs = [
+        Input::Supplied(block.header.into(), all.clone()),
+        Input::Supplied(stand_in(ME, SLOT + 1, &block).into(), all.clone()),
+        Input::Restored { header: block.header.into(), chunks: all.clone() },
+    ];
+    for input in inputs {
+        let mut node = Scripted::ready(4, SLOT);
+        node.during(ms(300), |node| {
+            node.announce(PROPOSER, &block);
+            node.send_chunks(PROPOSER, &block, &set(0..5), Hop::Seed);
+        });
+        let seen = node.during(ms(100), |node| node.handle(input));
+        let loads = pick!(seen.outputs, Output::Load(id, chunks) => (*id, chunks.clone()));
+        let seen = node.during(ms(20_000), |node| {
+            for (id, chunks) in loads {
+                node.handle(Input::Loaded(id, Ok(block.pieces(&chunks))));
+            }
+        });
+        assert_eq!(pick!(seen.outputs, Output::Event(Event::Missing(id)) => *id), []);
+        assert!(seen.has(&block));
+    }
+}

@@ -72,6 +72,14 @@ impl Transfer {
         }
     }
 
+    /// The disk has chunks that it lacked when the fetch began, so the fetch begins with it again.
+    pub fn on_custody_gained(&mut self, cx: &mut Cx, env: &Env) {
+        if self.fetcher().is_some() {
+            self.storage.iter_mut().for_each(Storage::on_fetch_begins);
+            self.read_custody(cx, env);
+        }
+    }
+
     pub fn on_custody_lost(&mut self) {
         let is_serving = self.is_serving();
         if let Some(storage) = &mut self.storage {
