@@ -231,7 +231,13 @@ impl Follower {
             self.swarm.cx(now).count_drop(Dropped::Transfer);
             self.upstreams[from].stop(root);
         }
-        self.upstreams[from].ask(Ask { id, alias: Some(alias), stripe, waiting: Vec::new() });
+        self.upstreams[from].ask(Ask {
+            id,
+            alias: Some(alias),
+            twin: None,
+            stripe,
+            waiting: Vec::new(),
+        });
         self.forget_unasked();
     }
 
@@ -317,10 +323,13 @@ impl Follower {
         let is_lost = |it: &mut Arrival| !it.is_gathered() && now - it.gained_at > GIVE_UP;
         for Arrival { id, .. } in Vec::from_iter(self.arrivals.extract_if(.., is_lost)) {
             debug!(block = ?id, "a block is given up");
-            if !self.swarm.is_reported(id) {
+            if self.swarm.may_call_missing(id) {
                 self.swarm.cx(now).report(Event::Missing(id));
             }
             self.end(id.root);
+        }
+        for arrival in self.arrivals.iter().filter(|it| now - it.gained_at > STALLED) {
+            self.upstreams.iter_mut().for_each(|upstream| upstream.ask_for_twin(arrival.id.root));
         }
         let is_coming = |root| {
             let arrival = self.arrival(root).map(|at| &self.arrivals[at]);

@@ -347,3 +347,33 @@ fn a_block_that_is_supplied_while_it_arrives_is_available_and_never_missing() {
     assert_eq!(pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id), [block.id()]);
     assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), []);
 }
+
+#[test]
+fn a_block_that_stalls_is_asked_for_under_the_slot_that_its_upstream_has_named_since() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    let again = block.clone().signed_for(SLOT + 1);
+    rig.announce(0, ALIAS + 1, block.header);
+    rig.announce(0, ALIAS, again.header);
+    rig.run(STALLED * 2);
+    assert_eq!(pick!(rig.heard, (_, Message::Follow(id, _)) => *id).pop(), Some(again.id()));
+    rig.give_chunks(0, &block, 0..32);
+    rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+    let heard = pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id);
+    assert_eq!(sorted(heard), [block.id(), again.id()]);
+}
+
+#[test]
+fn it_calls_missing_neither_a_block_that_it_holds_nor_one_under_a_stand_ins_slot() {
+    let (mut rig, held, old) = (Rig::new(), Sample::new(SLOT - 9, 32), Sample::new(1, 32));
+    rig.handle(Input::Restored { header: held.header.into(), chunks: set(0..32) });
+    rig.announce(0, ALIAS, held.signed_for(SLOT).header);
+    rig.handle(Input::Fetch(old.id().root, rig.now + ms(2000)));
+    let upstream = config(PeerId(11));
+    let stand_in = Header::stand_in(&upstream.chain, &upstream.key, SLOT, old.header.commitment);
+    rig.announce(0, ALIAS + 1, stand_in);
+    let lacked = Sample::new(SLOT + 1, 32);
+    rig.announce(0, ALIAS + 2, lacked.header);
+    assert_eq!(rig.stripes().len(), 3);
+    rig.run(GIVE_UP * 2);
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), [lacked.id()]);
+}

@@ -32,6 +32,8 @@ pub(super) struct Ask {
     pub id: BlockId,
     /// It has none once that has passed to another block, until it is announced again.
     pub alias: Option<Alias>,
+    /// Another block with its root that the upstream has announced since, and its alias.
+    pub twin: Option<(BlockId, Alias)>,
     pub stripe: Stripe,
     /// Its chunks that have overtaken their proofs.
     pub waiting: Vec<Piece>,
@@ -192,6 +194,12 @@ impl Upstream {
     pub fn on_alias(&mut self, alias: Alias, id: BlockId, is_wanted: bool) {
         let Some(Connection { asks, early, .. }) = &mut self.connection else { return };
         early.retain(|(was, header)| (*was == alias) == (header.id() == id));
+        for ask in asks.iter_mut() {
+            ask.twin.take_if(|&mut (_, was)| was == alias);
+            if is_wanted && ask.id.root == id.root && ask.id != id {
+                ask.twin = Some((id, alias));
+            }
+        }
         if !is_wanted {
             return;
         }
@@ -216,6 +224,17 @@ impl Upstream {
         let again =
             asks.find(|ask| ask.id.root == root).map(|ask| Message::Follow(ask.id, ask.stripe));
         again.into_iter().for_each(|message| self.send(message));
+    }
+
+    /// Asks for a root that has stalled under the name that was announced last, if that is another.
+    /// The upstream may no longer have the first: its slot may have expired, or its loan ended.
+    pub fn ask_for_twin(&mut self, root: Root) {
+        let mut asks = self.connection.iter().flat_map(|it| &it.asks);
+        let ask = asks.find(|ask| ask.id.root == root);
+        if let Some(((id, alias), stripe)) = ask.and_then(|ask| Some((ask.twin?, ask.stripe))) {
+            self.stop(root);
+            self.ask(Ask { id, alias: Some(alias), twin: None, stripe, waiting: Vec::new() });
+        }
     }
 
     pub fn stop(&mut self, root: Root) {

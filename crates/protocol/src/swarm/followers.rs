@@ -245,8 +245,11 @@ impl Swarm {
         header.slot >= self.slot() && self.catalog.get(header.id()).is_none_or(|it| it.is_stand_in)
     }
 
-    pub(crate) fn is_reported(&self, id: BlockId) -> bool {
-        self.catalog.is_reported(id)
+    /// Whether the chain may hear that this block is missing. An upstream's stand-in names no true slot.
+    pub(crate) fn may_call_missing(&self, id: BlockId) -> bool {
+        self.catalog.get(id).is_some_and(|record| !record.is_stand_in)
+            && !self.has_verdict(id.root)
+            && self.lacks(id.root)
     }
 
     /// Opens the record that tells the operator where a block's time went.
