@@ -66,16 +66,22 @@ impl Catalog {
 
     /// Whether the stand-ins that `count`, and are not on loan, leave some of this [`room`].
     fn has_fewer_stand_ins(&self, [max, max_small]: [u64; 2], counts: fn(&Record) -> bool) -> bool {
-        let all = self.stand_ins.iter().map(|&(root, slot)| BlockId { slot, root });
-        let all = all.filter(|id| !self.lent.contains(id)).map(|id| &self.records[&id]);
-        let all = all.filter(|record| counts(record));
-        let held = all.clone().filter(|record| record.header.slot >= self.oldest).count();
+        if self.stand_ins.len() < max as usize {
+            return true;
+        }
+        let (mut held, mut all, mut bytes) = (0, 0, 0);
+        let ids = self.stand_ins.iter().map(|&(root, slot)| BlockId { slot, root });
+        let records = ids.filter(|id| !self.lent.contains(id)).map(|id| &self.records[&id]);
+        for Record { header, .. } in records.filter(|record| counts(record)) {
+            held += u64::from(header.slot >= self.oldest);
+            all += 1;
+            bytes += header.commitment.layout().block_bytes();
+        }
         // Those whose slots a jump has left behind stay for their leases, and have as much room again.
         // Small ones may be more, since a chain that runs fast leaves them behind all the time.
-        let bytes: u64 = all.clone().map(|it| it.header.commitment.layout().block_bytes()).sum();
         let are_small = bytes < max.saturating_mul(self.max_block_bytes);
         let most = (2 * max).max(if are_small { max_small } else { 0 });
-        held < max as usize && all.count() < most as usize
+        held < max && all < most
     }
 
     pub fn sign_stand_in(commitment: Commitment, config: &Config, members: &Membership) -> Header {
