@@ -17,8 +17,11 @@ restarts often still deletes. Every way of losing that file makes blocks younger
 **What it cost.** Disk: a node cannot tell an absence from a leap, so what it had before a long stop, and old custody that it fetches after one, stay for up to a
 retention more. That is up to twice the usual after one stop, and more at a node that is stopped more than it runs. One more file, of which a page is written about once a second with no sync. The format is still 3.
 
-**What is left.** While the clock says that a slot has expired, `/custody` does not list its chunks, although they are served: with a right clock, a node that was away would
-otherwise list old blocks.
+**The listing.** `/custody` left out every slot that the clock called expired, since a node that was away must not list old blocks. It now lists such a slot if the clock has leapt while the node ran,
+or if one peer's slot still retains it; a liar gains only a true list. Until the node has caught up, it gives 503. Tests: `custody_is_listed_though_the_clock_has_leapt` and `after_a_boot_with_the_clock_ahead_custody_is_listed_on_one_peers_word`.
+
+**What cannot be mended.** Take two nodes with the same disk. One was away for 2,000 slots. The other restarts at once, after every clock in the network has leapt by 2,000 slots. They read the same clock and
+hear the same from every peer, and one must not list the block while the other should. Both serve it until its lease ends (`known_issue_l11_…`). A 503 for both would follow every long absence, for a retention.
 
 **Options that were not taken.** One first slot to keep, for all blocks, would have left the store as it was. But one late block from any proposer would then keep a whole
 retention of others. A stamp in each manifest would have changed the format. Syncing `ages` would put a sync a second in front of saves, to gain only space after a power cut.

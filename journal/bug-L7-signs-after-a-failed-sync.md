@@ -10,8 +10,11 @@ A later sync succeeds with nothing to do, since Linux marks the pages of a faile
 **Tests.** `a_batch_whose_sync_fails_at_the_start_is_served_and_never_claimed` and `no_failed_sync_breaks_a_promise` in the store's tests;
 `custody_that_cannot_be_synced_at_the_start_is_served_and_not_signed_for` with real nodes.
 
-**Cost.** While syncs fail, `/custody` leaves out the last batch of each segment, though it is served. The fix relies on `posix_fadvise`, which Linux heeds for clean pages that nobody has mapped.
+**Cost.** While syncs fail, `/custody` gives 503 for the block of each segment's last batch, though it is served. The fix relies on `posix_fadvise`, which Linux heeds for clean pages that nobody has mapped.
 
 **Not chosen.** Writing the batch again in place, which would put acknowledged chunks at risk at every start.
 
 **A second reader** found the same mistake in [the guard](bug-W2-an-unread-guard-is-overwritten.md). A `File` that wraps another must pass on `forget_cache`, or it loses this fix.
+
+**A third reader** found that chunks of a last batch that could not be read at the start were listed, though a power cut may have torn them. They now wait until they have been read
+(`a_batch_that_may_be_torn_is_not_claimed_until_it_has_been_read`).

@@ -12,9 +12,15 @@ Leases end on a timer, so a chain that has halted gets its disk back. A `retaine
 
 **What it cost.** Such a chain needs disk for ten minutes of its blocks, where it needed room for T. A full disk acknowledges nothing.
 
-**What is left.** Lost custody of slots that the chain has outrun is not fetched again unasked. A node that holds no block of an outrun epoch does not dial the validators that left with it.
+**A node with no block of an epoch** dropped that epoch's leavers when its slots expired, and could not fetch what only they had. Now an epoch stays for ten minutes of running time after its last live slot.
+A node cannot know when the epochs from before its start ended, and must not let in every validator that was ever removed. So for its first ten minutes it remembers them, and deals with their validators only
+while a client has waited over 2 s for a block. The cost is that a removed validator may have a link for that long. Lost custody of an outrun slot is now fetched again, for as long as its lease lasts.
+Tests: `a_node_with_no_block_of_an_outrun_epoch_…`, `a_young_node_dials_those_who_left_before_its_start_…` and `lost_custody_of_an_outrun_slot_is_fetched_again`; with real nodes, `a_newcomer_to_a_fast_chain_…` and `rot_is_mended_in_a_slot_that_the_chain_has_outrun`.
+
+**One slot that is told far ahead,** where `retained_slots` is given, deleted all custody for good. The chain's word still expires it, since the node cannot tell that from catching up. But after a jump of
+over a quarter of the retention the files stay for a retention's time and an eighth, and a stand-in's slot no longer says where a restart begins. So a restart undoes the mistake, unless the node has since saved a block that was
+signed for the false slot. Test: `a_restart_undoes_one_slot_that_was_told_far_ahead`.
 
 **A second reader tried** a chain that replays its history, and found two bugs that the fix had caused. One leased block kept every later epoch, so the 257th validator set in ten minutes was refused. Outrun epochs now stay
 only among the last 200. And every slot went through every lease, on the network thread; beyond 1,024 spared blocks that is now done once a second, so deletion can be a second later. Tests:
-`a_chain_that_replays_many_epochs_keeps_only_so_many_for_its_leases` and `a_fast_chain_does_not_go_through_all_its_leases_in_every_slot`. The leavers that are not dialled have the expected failure `known_issue_l8_…`.
-Keeping every epoch for ten minutes would mend that, but a node that starts behind its chain would then let in every validator that was ever removed.
+`a_chain_that_replays_many_epochs_keeps_only_so_many_for_its_leases` and `a_fast_chain_does_not_go_through_all_its_leases_in_every_slot`.

@@ -15,3 +15,7 @@ That was not enough: an asker that had been told "I have nothing" in the middle 
 
 **Found by the audit.** While a segment was unread, `/custody` and `Node::custody` still listed nothing for its blocks. They now give the same transient error as a get.
 `custody_that_is_unread_at_the_start_is_never_missing…` asserts it.
+
+**Short lists.** That left a 200 with a part of a block's chunks, if the rest was in an unread file or in a batch whose sync had failed. Now `/custody` gives 503 then, unless it has all that the node
+ever saves of a block: the first k chunks, and its lane in each epoch. So new blocks are still listed beside a file that stays unread. `Node::custody` does not know the lanes, and gives its error for every root meanwhile.
+Tests: `custody_that_is_partly_unread_is_listed_whole_or_not_at_all` and `while_a_segment_is_unread_custody_is_listed_only_where_the_list_is_whole`.

@@ -368,7 +368,7 @@ impl Builder {
         }
         config.slots_follow_clock = self.genesis_unix_ms.is_some();
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
-            .map_err(|cause| StartError::Store { path: self.data_dir, cause })?;
+            .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
         config.remembered = store.remembered();
         config.has_run = store.was_used();
         config.last_signed = store.guard().last_slot();
@@ -384,7 +384,9 @@ impl Builder {
             .genesis_unix_ms
             .map(|genesis| Timetable::new(clock.clone(), genesis, config.slot_duration));
         // The newest block may have come before its slot, by the leeway at most.
-        let newest = held.iter().map(|held| held.header.slot).max().unwrap_or(0);
+        // A stand-in's slot may be one that the chain was wrong about.
+        let newest = held.iter().rfind(|held| !held.header.is_stand_in(&config.chain));
+        let newest = newest.map_or(0, |held| held.header.slot);
         let chain_slot = given_slot.max(*calendar.live(newest).start());
         let slot = match &timetable {
             Some(timetable) => timetable.slot(),
@@ -425,6 +427,9 @@ impl Builder {
         let now = clock.now();
         let outliving =
             crate::driver::Outliving::new(now.time, config.slot_duration, calendar.retained());
+        let has_no_leases = timetable.is_none() && config.retained_slots.is_some();
+        let slots = if has_no_leases { calendar.retained() as u32 } else { 0 };
+        let jumps = crate::driver::Jumps::new(calendar, config.slot_duration * slots);
         let first = epochs[0].clone();
         let mut engine = if upstreams.is_empty() {
             check_place(&config, epochs);
@@ -443,6 +448,7 @@ impl Builder {
             addresses,
             kept,
             outliving,
+            jumps,
             workers,
             items,
             clients,
@@ -454,8 +460,10 @@ impl Builder {
             now,
             next_chores: now.real,
             preparation,
+            refusal: None,
         };
         let (alive, running) = watch::channel(());
+        let (refused, refusal) = std::sync::mpsc::channel();
         let node = Node(Arc::new(Shared {
             mailer,
             store: Arc::downgrade(driver.workers.store()),
@@ -466,12 +474,17 @@ impl Builder {
             shed: driver.clients.shed.clone(),
             events: driver.clients.events.downgrade(),
             running,
+            refusal: refusal.into(),
             local_addr,
             max_block_bytes,
             settings_print,
         }));
         std::thread::Builder::new().name("swell-network".into()).spawn(move || {
-            driver.run(inbox);
+            if let Err(cause) = driver.run(inbox) {
+                let error = StartError::Store { path: self.data_dir, cause };
+                tracing::error!("{error}");
+                refused.send(error).ok();
+            }
             drop(alive);
         })?;
         Ok(node)

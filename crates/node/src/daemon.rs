@@ -82,7 +82,7 @@ pub fn run(builder: Builder, config: &ConfigFile) -> Result<(), StartError> {
         node.shutdown().await;
         serving.join_all().await.into_iter().collect::<Result<(), _>>()?;
         tracing::info!("stopped");
-        Ok(())
+        node.take_refusal().map_or(Ok(()), Err)
     })
 }
 

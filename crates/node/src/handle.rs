@@ -276,6 +276,8 @@ pub(crate) struct Shared {
     pub events: broadcast::WeakSender<Event>,
     /// Closes when the network thread has ended.
     pub running: watch::Receiver<()>,
+    /// Why it has ended, if nobody asked it to.
+    pub refusal: std::sync::Mutex<std::sync::mpsc::Receiver<crate::StartError>>,
     pub local_addr: SocketAddr,
     pub max_block_bytes: u64,
     pub settings_print: String,
@@ -467,12 +469,11 @@ impl Node {
         self.ask(move |driver| driver.swarm().header(root)).await
     }
 
-    /// The chunks of `root` that this node has synced to its disk. While part of the disk is unread,
-    /// finding none is a [transient](Error::is_transient) error.
+    /// The chunks of `root` that this node has synced to its disk. While a part of the disk that may
+    /// have more is unread, it gives a [transient](Error::is_transient) error.
     pub fn custody(&self, root: Root) -> Result<IndexSet, Error> {
         let store = self.0.store.upgrade().ok_or(Error::Stopped)?;
-        let (was_incomplete, chunks) = (store.is_incomplete(), store.indexes(root));
-        if was_incomplete && chunks.is_empty() { Err(Error::Unreadable) } else { Ok(chunks) }
+        if store.may_have_more(root) { Err(Error::Unreadable) } else { Ok(store.indexes(root)) }
     }
 
     /// Whether the disk may have the block of `root`, or its evidence, and cannot say so now.
@@ -544,6 +545,12 @@ impl Node {
     /// Returns once the node has stopped.
     pub async fn stopped(&self) {
         self.0.running.clone().changed().await.ok();
+    }
+
+    /// Why a node has [stopped](Self::stopped) by itself: its data directory was unread at the start, and
+    /// has proved to be another's. Only the first call gets it.
+    pub fn take_refusal(&self) -> Option<crate::StartError> {
+        self.0.refusal.lock().ok()?.try_recv().ok()
     }
 
     /// Runs `question` on the network thread.

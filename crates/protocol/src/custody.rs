@@ -156,9 +156,10 @@ impl Custody {
         now < self.failing_until
     }
 
-    /// Whether that has gone on for longer than one mishap takes.
+    /// Whether that has gone on for longer than one mishap takes. A save that nothing has followed is one.
     pub fn is_refusing(&self, now: Time) -> bool {
-        self.is_failing(now) && now - self.failing_since > REFUSING_AFTER
+        let has_failed_again = self.failing_until >= self.failing_since + FIRST_RETRY + FAILING_FOR;
+        self.is_failing(now) && has_failed_again && now - self.failing_since > REFUSING_AFTER
     }
 
     /// Whether the disk is falling behind, or has stopped.

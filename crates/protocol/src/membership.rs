@@ -300,6 +300,11 @@ impl Membership {
         self.epochs.iter().any(|epoch| epoch.first_slot() == first_slot)
     }
 
+    /// Whether an epoch is still held that has no slot from this one on.
+    pub fn has_epoch_before(&self, slot: Slot) -> bool {
+        self.position(slot) > Some(0)
+    }
+
     /// Whether an epoch needs subscriptions: it has live slots, or follows one that has.
     pub fn is_active(&self, first_slot: Slot) -> bool {
         let live = self.live_slots();

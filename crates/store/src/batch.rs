@@ -20,15 +20,13 @@ use swell_codec::{Buffer, Chunk, Layout, Proof};
 use swell_protocol::{Header, IndexSet, ToSave};
 
 use crate::disk::{File, PAGE_BYTES, read_if_there};
-use crate::frame::Seal;
+use crate::frame::{MAX_FAILED_PAGES, Seal};
 
 /// A batch is gathered into writes of this size: few, since each waits for the disk, and small enough
 /// to stay in the processor's cache.
 const WRITE_BYTES: usize = 1 << 20;
 /// A whole batch is checked this much at a time, so that starting a node takes little memory.
 const CHECK_BYTES: usize = 512 << 10;
-/// A scan gives up for now after so many failed reads, since each may take seconds.
-const MAX_FAILED_PAGES: usize = 64;
 
 /// What one save wrote, and where. It takes one bit of memory for each of the block's chunks.
 #[derive(Debug)]

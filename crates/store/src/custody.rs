@@ -180,9 +180,9 @@ impl Custody {
         reading
     }
 
-    pub fn prune(&self, before: Option<Slot>) {
+    pub fn prune(&self, before: Option<Slot>, first_kept: Slot) {
         let mut writer = locked(&self.writer);
-        let expired = self.index().prune(before);
+        let expired = self.index().prune(before, first_kept);
         for number in expired {
             writer.tail.take_if(|tail| tail.number == number);
             match self.disk.remove(&segment_name(number)) {
@@ -217,7 +217,7 @@ fn segment_name(number: u64) -> String {
     format!("{number:012}.custody")
 }
 
-fn segment_number(name: &str) -> Option<u64> {
+pub(crate) fn segment_number(name: &str) -> Option<u64> {
     let number = name.strip_suffix(".custody").filter(|digits| digits.len() == 12)?.parse().ok()?;
     (segment_name(number) == name).then_some(number)
 }

@@ -4,17 +4,44 @@
 //! recovery searches damaged files for frames, and those files are mostly chunks that a hostile
 //! proposer chose. The hash also covers the frame's place, so a misdirected write counts as damage.
 
+use std::collections::HashSet;
 use std::io;
 
 use swell_protocol::{ChainId, SecretKey};
 
-use crate::disk::{File, read_if_there};
+use crate::disk::{File, PAGE_BYTES, read_if_there};
 
 const MAGIC: &[u8; 4] = b"swl1";
 const PREFIX_BYTES: usize = MAGIC.len() + size_of::<u32>();
 
 /// The longest payload is the manifest of a batch with every other chunk: a little over 128 KiB.
 const MAX_PAYLOAD_BYTES: usize = 256 << 10;
+
+/// A search of a file gives up for now after so many failed reads, since each may take seconds.
+pub(crate) const MAX_FAILED_PAGES: usize = 64;
+
+/// What files say of who wrote them. A later one outweighs an earlier.
+#[derive(Debug)]
+pub(crate) enum Mark {
+    /// Nothing, since they are empty or ruined.
+    None,
+    /// Nothing yet.
+    Unread(io::Error),
+    /// A frame is whole, since two copies agree, and has not our seal.
+    Anothers,
+    /// A frame has our seal, which no other key could have made.
+    Ours,
+}
+
+impl Mark {
+    pub fn or(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Ours, _) | (_, Self::Ours) => Self::Ours,
+            (Self::Anothers, _) | (_, Self::Anothers) => Self::Anothers,
+            (Self::None, mark) | (mark, _) => mark,
+        }
+    }
+}
 
 /// Makes and checks frames.
 #[derive(Clone)]
@@ -50,8 +77,29 @@ impl Seal {
         Ok(frame.map(|(payload, _)| payload))
     }
 
+    /// Who wrote a file whose frames are there twice. It reads every page, until one has our seal.
+    pub fn mark(&self, file: &dyn File, name: &str) -> io::Result<Mark> {
+        let (mut mark, mut seen, mut failures) = (Mark::None, HashSet::new(), 0);
+        for at in (0..file.bytes()?).step_by(PAGE_BYTES) {
+            match Self::read_unchecked(file, at) {
+                Ok(Some((payload, tag))) if self.tag(name, at, &payload) == tag[..] => {
+                    return Ok(Mark::Ours);
+                }
+                Ok(Some((payload, _))) if !seen.insert(blake3::hash(&payload)) => {
+                    mark = Mark::Anothers;
+                }
+                Ok(_) => {}
+                Err(error) => (mark, failures) = (mark.or(Mark::Unread(error)), failures + 1),
+            }
+            if failures == MAX_FAILED_PAGES {
+                break;
+            }
+        }
+        Ok(mark)
+    }
+
     /// The payload and the tag of whatever looks like a frame at `offset`.
-    pub fn read_unchecked(file: &dyn File, offset: u64) -> io::Result<Option<(Vec<u8>, Vec<u8>)>> {
+    fn read_unchecked(file: &dyn File, offset: u64) -> io::Result<Option<(Vec<u8>, Vec<u8>)>> {
         let mut prefix = [0; PREFIX_BYTES];
         let is_there = read_if_there(file, offset, &mut prefix)?;
         let [.., a, b, c, d] = prefix;

@@ -139,20 +139,6 @@ impl Guard {
         locked(&self.file).is_some()
     }
 
-    /// Whether the directory has a guard with our seal, which no other key could have written.
-    pub(crate) fn is_in(&self, disk: &dyn Disk) -> bool {
-        disk.open(NAME).and_then(|file| self.read(&*file)).is_ok_and(|found| found.floor.is_some())
-    }
-
-    /// Whether it has a guard that is whole, since two copies agree, and yet has not our seal.
-    pub(crate) fn is_anothers(&self, disk: &dyn Disk) -> bool {
-        let Ok(file) = disk.open(NAME) else { return false };
-        let unchecked = |&at| Seal::read_unchecked(&*file, at).ok()?.map(|(payload, _)| payload);
-        let copies = Vec::from_iter(PAIRS.as_flattened().iter().filter_map(unchecked));
-        BTreeSet::from_iter(&copies).len() < copies.len()
-            && self.read(&*file).is_ok_and(|found| found.floor.is_none())
-    }
-
     /// Refuses everything from now on.
     pub(crate) fn close(&self) {
         *locked(&self.file) = None;
@@ -240,6 +226,10 @@ impl Guard {
     /// Writes what this process remembers to a new file, after the old one was deleted. Whatever
     /// a file that has taken its place refuses is refused too.
     pub(crate) fn rewrite(&self, disk: &dyn Disk) -> io::Result<()> {
+        // It remembers nothing, and must yet read what is there.
+        if !self.is_open() {
+            return Ok(());
+        }
         let mut state = locked(&self.state);
         let file: Arc<dyn File> = disk.create(NAME)?.into();
         let found = self.read(&*file)?;

@@ -1,7 +1,7 @@
 //! Whose directory this is, and in which format.
 //!
 //! Only an intact record that names another version, chain or key stops a node. A damaged one must
-//! not, unless the guard is plainly another's: it is sealed with the chain and the key as well. One that
+//! not, unless the guard or custody is plainly another's: they are sealed with the chain and the key. One that
 //! cannot be read is neither, and the directory is [only read](crate::gate) until more is known.
 
 use std::io;

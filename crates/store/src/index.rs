@@ -45,7 +45,7 @@ pub(crate) struct Index {
     troubles: BTreeMap<u64, Trouble>,
 }
 
-/// One batch, and what reading it has shown. The two sets are usually empty.
+/// One batch, and what reading it has shown. The sets are usually empty.
 #[derive(Clone)]
 pub(crate) struct Entry {
     pub segment: u64,
@@ -54,6 +54,8 @@ pub(crate) struct Entry {
     damaged: IndexSet,
     /// The last read of these failed. They are still claimed, but are worth saving again.
     unreadable: IndexSet,
+    /// Those of them that have never been read, in a batch that may be torn. They are not acknowledged.
+    unproven: IndexSet,
     /// If not, it may be only in the page cache. It is read, and nothing more.
     is_synced: bool,
 }
@@ -83,7 +85,7 @@ impl Entry {
 
     /// Those of them that may be acknowledged.
     fn synced(&self) -> IndexSet {
-        if self.is_synced { self.claimed() } else { IndexSet::default() }
+        if self.is_synced { self.claimed().difference(&self.unproven) } else { IndexSet::default() }
     }
 
     /// The chunks with which nothing is known to be wrong.
@@ -172,12 +174,13 @@ impl Index {
         places
     }
 
-    /// Lists a batch that a scan has found, with its damaged and its unread chunks.
+    /// Lists a batch that a scan has found, with its damaged and its unread chunks. One that `is_last`
+    /// may be torn.
     pub fn add_found(
         &mut self,
         segment: u64,
         batch: Batch,
-        is_synced: bool,
+        (is_last, is_synced): (bool, bool),
         (damaged, unreadable): (IndexSet, IndexSet),
     ) {
         if !self.segments.contains_key(&segment) {
@@ -187,7 +190,9 @@ impl Index {
         self.spared.insert(batch.header.id());
         self.doubted.extend((!unreadable.is_empty()).then(|| batch.header.id()));
         self.damaged_chunks += u64::from(damaged.len());
-        self.list(Entry { segment, batch: Arc::new(batch), damaged, unreadable, is_synced });
+        let unproven = if is_last { unreadable.clone() } else { IndexSet::EMPTY };
+        let (batch, is_synced) = (Arc::new(batch), is_synced || !is_last);
+        self.list(Entry { segment, batch, damaged, unreadable, unproven, is_synced });
     }
 
     /// The segment's file, if it is kept open.
@@ -206,8 +211,8 @@ impl Index {
 
     /// Lists a batch that has been saved to a segment that has been added.
     pub fn add(&mut self, segment: u64, batch: Batch) {
-        let (damaged, unreadable) = Default::default();
-        self.list(Entry { segment, batch: Arc::new(batch), damaged, unreadable, is_synced: true });
+        let ((damaged, unreadable, unproven), batch) = (Default::default(), Arc::new(batch));
+        self.list(Entry { segment, batch, damaged, unreadable, unproven, is_synced: true });
     }
 
     fn list(&mut self, entry: Entry) {
@@ -243,6 +248,7 @@ impl Index {
         let intact: IndexSet = reading.intact.iter().map(Chunk::index).collect();
         self.found.extend(listed.unreadable.first_common(&intact).map(|_| block));
         listed.unreadable = listed.unreadable.difference(&intact);
+        listed.unproven = listed.unproven.difference(&intact);
         let failed = wanted.difference(&intact).difference(&listed.damaged);
         if failed.is_empty() {
             self.recount(block);
@@ -310,6 +316,11 @@ impl Index {
         union(self.of_root(root).map(Entry::synced))
     }
 
+    /// Whether some chunks of `root` are here that an earlier process may or may not have synced.
+    pub fn has_unproven(&self, root: Root) -> bool {
+        !union(self.of_root(root).map(Entry::claimed)).is_subset(&self.indexes(root))
+    }
+
     pub fn inventory(&self) -> Vec<Held> {
         self.blocks.values().filter_map(|entries| held(entries)).collect()
     }
@@ -326,8 +337,8 @@ impl Index {
     }
 
     /// Forgets the blocks before this slot, or else those that have expired, unless they are spared.
-    /// Gives the segments that are known to hold no other.
-    pub fn prune(&mut self, before: Option<Slot>) -> Vec<u64> {
+    /// Gives the segments that are known to hold no other, and none from `first_kept` on.
+    pub fn prune(&mut self, before: Option<Slot>, first_kept: Slot) -> Vec<u64> {
         let before = before.unwrap_or(self.oldest);
         let is_kept = |block: &BlockId| block.slot >= before || self.spared.contains(block);
         let first = BlockId { slot: before, root: Root::from_bytes([0; 32]) };
@@ -338,7 +349,8 @@ impl Index {
         self.lost.retain(|block, _| is_kept(block));
         let spared = self.spared.iter().flat_map(|&block| self.of_block(block));
         let needed = BTreeSet::from_iter(spared.map(|entry| entry.segment));
-        let expired = self.segments.iter().filter(|(_, of)| of.last_slot < Some(before));
+        let expired =
+            self.segments.iter().filter(|(_, of)| of.last_slot < Some(before.min(first_kept)));
         let expired = expired.filter(|(number, _)| !needed.contains(number));
         let is_scanned = |number: &u64| self.troubles.get(number).is_none_or(|it| it.is_scanned);
         expired.map(|(&number, _)| number).filter(is_scanned).collect()

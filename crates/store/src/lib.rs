@@ -86,10 +86,10 @@ pub enum OpenError {
     /// It was made for another key.
     #[error("the data directory belongs to validator {0}; use that key, or an empty directory")]
     OtherKey(PublicKey),
-    /// Its identity is lost, and its guard was made for another key or chain.
+    /// Its identity is lost or unread, and its guard or its custody was made for another key or chain.
     #[error(
-        "the data directory has lost its identity, and was written for another key or chain; use \
-         those, or an empty directory"
+        "the data directory's identity is lost or unread, and it was written for another key or \
+         chain; use those, or an empty directory"
     )]
     OtherSeal,
     /// The file system refused.
@@ -220,6 +220,8 @@ struct Health {
     fault: Option<Fault>,
     /// Why the directory is not yet wholly open.
     unopened: Option<Fault>,
+    /// Why it never will be, until that is taken.
+    refusal: Option<OpenError>,
     /// Why the last reservation was not written.
     unreserved: Option<Fault>,
     is_listed: bool,
@@ -272,7 +274,7 @@ impl Store {
     /// Tries again whatever could not be opened, read or synced. It gives up early on a disk that
     /// still fails, and goes on from there when it is next called. See [`take_found`](Self::take_found).
     pub fn retry(&self) {
-        self.go_on_opening().ok();
+        self.try_opening();
         self.custody.survey();
         self.custody.reread();
         self.log_unread();
@@ -307,9 +309,15 @@ impl Store {
 
     /// Whether there may be retained blocks that are not in the index.
     pub fn is_incomplete(&self) -> bool {
+        self.look(|_| ()).1
+    }
+
+    /// Asks the index, and says whether it [was incomplete](Self::is_incomplete) at that moment.
+    fn look<T>(&self, question: impl FnOnce(&index::Index) -> T) -> (T, bool) {
         let is_listed = locked(&self.health).is_listed;
-        !self.has_outlived_unread.load(Ordering::Relaxed)
-            && (!is_listed || self.custody.index().is_incomplete())
+        let index = self.custody.index();
+        let has_outlived = self.has_outlived_unread.load(Ordering::Relaxed);
+        (question(&index), !has_outlived && (!is_listed || index.is_incomplete()))
     }
 
     /// Says that every block from before the start has expired, so that files which are still unread
@@ -382,7 +390,7 @@ impl Store {
             (None, Err(fault)) => tracing::error!("{fault}"),
             (Some(_), Ok(())) => {
                 tracing::info!("the disk works again, and custody has resumed");
-                self.go_on_opening().ok();
+                self.try_opening();
                 self.custody.survey();
             }
             _ => {}
@@ -423,7 +431,7 @@ impl Store {
     /// [`Guard::reserve`], in a new directory if the old one has been deleted.
     pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
         if !self.guard.is_open() {
-            self.go_on_opening().ok();
+            self.try_opening();
         }
         self.reclaim().map_err(io::Error::other)?;
         let outcome = match self.guard.reserve(slot) {
@@ -445,7 +453,7 @@ impl Store {
 
     fn prepare_to_write(&self) -> Result<(), Fault> {
         if !self.disk.is_open() {
-            self.go_on_opening().ok();
+            self.try_opening();
         }
         let unopened = locked(&self.health).unopened.clone();
         unopened.filter(|_| !self.disk.is_open()).map_or_else(|| self.reclaim(), Err)
@@ -489,7 +497,14 @@ impl Store {
         self.custody.index().indexes(root)
     }
 
-    /// The same, for each slot that they were saved under, oldest first.
+    /// Whether more of `root` may have been acknowledged than [`indexes`](Self::indexes) gives after this
+    /// call. It does not touch the disk.
+    pub fn may_have_more(&self, root: Root) -> bool {
+        let (has_unproven, is_incomplete) = self.look(|index| index.has_unproven(root));
+        has_unproven || is_incomplete
+    }
+
+    /// The chunks in custody and synced, for each slot that they were saved under, oldest first.
     pub fn indexes_by_slot(&self, root: Root) -> Vec<(Slot, IndexSet)> {
         self.custody.index().by_slot(root)
     }
@@ -504,8 +519,7 @@ impl Store {
         if index >= IndexSet::LIMIT {
             return Ok(None);
         }
-        let was_incomplete = self.is_incomplete();
-        let entries: Vec<_> = self.custody.index().of_root(root).cloned().collect();
+        let (entries, was_incomplete) = self.look(|it| Vec::from_iter(it.of_root(root).cloned()));
         match self.custody.read(&entries, (index..index + 1).into())?.pop() {
             None if was_incomplete => Err(io::Error::other("part of the custody is still unread")),
             chunk => Ok(chunk),
@@ -527,14 +541,19 @@ impl Store {
     /// Drops all that is not spared of the slots before this one. It waits for a save that is under way.
     pub fn prune(&self, before: Slot) {
         if self.disk.is_open() {
-            self.custody.prune(Some(before));
+            self.custody.prune(Some(before), Slot::MAX);
         }
     }
 
     /// Drops all that has expired by the time that no save is under way.
     pub fn prune_expired(&self) {
+        self.prune_expired_before(Slot::MAX);
+    }
+
+    /// The same, but a file that has a slot from `first_kept` on stays, for a restart to find.
+    pub fn prune_expired_before(&self, first_kept: Slot) {
         if self.disk.is_open() {
-            self.custody.prune(None);
+            self.custody.prune(None, first_kept);
         }
     }
 

@@ -5,6 +5,8 @@
 
 use std::io;
 
+use crate::custody::segment_number;
+use crate::frame::Mark;
 use crate::{Fault, OpenError, Store, guard, identity, locked};
 
 #[derive(Default)]
@@ -13,12 +15,29 @@ pub(crate) struct Opening {
     is_used: Option<bool>,
     /// Whether the identity has been read, or written.
     is_identified: bool,
+    /// Whether a record with our seal has been found.
+    has_our_seal: bool,
 }
 
 impl Store {
     /// Whether a node had run in this directory before it was opened, or may have.
     pub fn was_used(&self) -> bool {
         locked(&self.opening).is_used != Some(false)
+    }
+
+    /// Why the directory has proved to be another's, if it was unread at the start. The node must stop.
+    /// This does not touch the disk.
+    pub fn take_refusal(&self) -> Option<OpenError> {
+        locked(&self.health).refusal.take()
+    }
+
+    /// Does what is left to do again, and keeps what would have stopped the start.
+    pub(crate) fn try_opening(&self) {
+        if let Err(foreign) = self.go_on_opening()
+            && !matches!(foreign, OpenError::Io(_))
+        {
+            locked(&self.health).refusal = Some(foreign);
+        }
     }
 
     /// Does what is left to do, and notes in the store's health why that was not all.
@@ -56,16 +75,17 @@ impl Store {
                 let names = disk.list()?;
                 self.custody.discover(&names);
                 locked(&self.health).is_listed = true;
-                *opening.is_used.insert(names.iter().any(|name| name == identity::NAME))
+                let is_sign =
+                    |name: &String| name == identity::NAME || segment_number(name).is_some();
+                *opening.is_used.insert(names.iter().any(is_sign))
             }
         };
         let mut unread = Ok(());
         // With its identity lost, another's files would read as empty, and be pruned.
-        let check_seal =
-            || match !identity::resembles(disk, chain, key) && self.guard.is_anothers(disk) {
-                true => Err(OpenError::OtherSeal),
-                false => Ok(()),
-            };
+        let check_seal = || match identity::resembles(disk, chain, key) {
+            true => Ok(()),
+            false => self.is_ours().map(drop),
+        };
         if !opening.is_identified && !is_used {
             check_seal()?;
             // The guard comes first, so that a marked directory has always had one.
@@ -82,10 +102,8 @@ impl Store {
                     identity::write(disk, chain, key)
                 }
                 // What bears our seal shows whose directory this is, if not its format.
-                Err(OpenError::Io(error))
-                    if self.guard.is_in(disk) || self.usage().custody_blocks > 0 =>
-                {
-                    unread = Err(error.into());
+                Err(OpenError::Io(error)) if opening.has_our_seal || self.is_ours()? => {
+                    (opening.has_our_seal, unread) = (true, Err(error.into()));
                     Ok(())
                 }
                 Err(error) => return Err(error),
@@ -99,5 +117,33 @@ impl Store {
         self.disk.set_open(true);
         self.guard.open(disk, is_used).inspect_err(|_| *step = guard::NAME)?;
         unread
+    }
+
+    /// Whether the guard or any segment has our seal. If none has, one that is plainly another's is an
+    /// error, and so is one that is unread.
+    fn is_ours(&self) -> Result<bool, OpenError> {
+        let (disk, mut mark) = (&*self.disk.inner, Mark::None);
+        let mut names = disk.list()?;
+        names.retain(|name| name == guard::NAME || segment_number(name).is_some());
+        // The guard, and then the newest custody.
+        names.sort_unstable_by(|a, b| b.cmp(a));
+        for name in names {
+            let found = disk.open(&name).and_then(|file| self.seal.mark(&*file, &name));
+            mark = mark.or(match found.unwrap_or_else(Mark::Unread) {
+                Mark::Unread(error) => {
+                    Mark::Unread(io::Error::new(error.kind(), format!("{name}: {error}")))
+                }
+                found => found,
+            });
+            if let Mark::Ours = mark {
+                break;
+            }
+        }
+        match mark {
+            Mark::None => Ok(false),
+            Mark::Unread(error) => Err(error.into()),
+            Mark::Anothers => Err(OpenError::OtherSeal),
+            Mark::Ours => Ok(true),
+        }
     }
 }

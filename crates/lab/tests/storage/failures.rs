@@ -1,14 +1,15 @@
 //! A failure at every single call that a start, a signature, a save and a prune make to the disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use swell_codec::Root;
 use swell_lab::disk::{self, FaultyDisk, MemoryDisk, Unsynced};
 use swell_lab::plan::DiskFault;
-use swell_protocol::{IndexSet, SecretKey, Slot};
+use swell_protocol::{Age, IndexSet, Input, LinkRates, SecretKey, Slot};
 use swell_store::{Disk, File, Lock, OpenError, Options, Store};
 
 use crate::{Block, chain, files, key, open};
@@ -152,6 +153,9 @@ struct Promises {
     signed: BTreeSet<Slot>,
     sets: BTreeSet<Slot>,
     pruned_before: Slot,
+    /// The seconds that the store has been told of, and for each slot those up to its last save.
+    seconds: u64,
+    saved_at: BTreeMap<Slot, u64>,
 }
 
 impl Promises {
@@ -174,14 +178,24 @@ impl Promises {
             self.signed.extend(signs(store, slot, block.root()).then_some(slot));
             store.guard().mend().ok();
             for indexes in [0..5, 40..43] {
-                store.save(&block.header, block.pieces(indexes)).ok();
+                if store.save(&block.header, block.pieces(indexes)).is_ok() {
+                    self.saved_at.insert(slot, self.seconds + 1);
+                }
                 self.take_claims(store, blocks);
+                self.seconds += 1;
+                store.grow_older(Age { time: Duration::from_secs(1), heights: 1 });
             }
             // Every set is given twice, as a chain does after an error, and so is the first.
             for slot in [slot, slot, blocks[0].header.slot] {
                 let kept = store.epochs().keep(slot, &[slot as u8; 100], 0);
                 self.sets.extend(kept.is_ok().then_some(slot));
             }
+            // One is skipped, and another is deleted when it has expired.
+            store.epochs().keep(2, b"skipped", 0).ok();
+            store.epochs().discard(|slot| slot == 2).ok();
+            store.epochs().keep(0, b"expired", 1).ok();
+            store.epochs().keep(3, b"the next", 1).ok();
+            store.remember(LinkRates { up: 1e6, down: 1e6 });
             self.pruned_before = slot.saturating_sub(45);
             store.prune(self.pruned_before);
             store.grow_older(Default::default());
@@ -194,6 +208,16 @@ impl Promises {
         for (block, index) in self.owed(blocks) {
             let chunk = store.chunk(block.root(), index);
             assert!(!matches!(chunk, Ok(None)), "a chunk of {:?} is called missing", block.id());
+            let root = block.root();
+            assert!(
+                store.may_have_more(root) || store.indexes(root).contains(index),
+                "a list is short"
+            );
+        }
+        for aged in store.ages() {
+            let Input::Aged { block, age, .. } = aged else { unreachable!() };
+            let most = self.saved_at.get(&block.slot).map_or(self.seconds, |at| self.seconds - at);
+            assert!(age.time.as_secs().max(age.heights) <= most, "{block:?} has aged too fast");
         }
         assert!(!self.signed.iter().any(|&slot| signs(store, slot, OTHER)), "it signs twice");
     }
@@ -232,10 +256,14 @@ impl Drop for Case {
 }
 
 /// Fails each call in turn, alone or with those after it, in a life that follows `earlier` blocks.
-fn fail_everywhere(kinds: &'static [Call], earlier: usize) {
+/// Those may have left `damaged` pages, which a start or a signature mends.
+fn fail_everywhere(kinds: &'static [Call], (earlier, damaged): (usize, &[(&str, u64)])) {
     let (blocks, pristine, mut before) = (blocks(), MemoryDisk::default(), Promises::default());
     if earlier > 0 {
         before.work(&open(&pristine), &blocks, 0..earlier);
+    }
+    for &(name, page) in damaged {
+        pristine.open(name).unwrap().write_at(4096 * page, &[0xff; 100]).unwrap();
     }
     for first in 0.. {
         let mut has_failed = false;
@@ -266,24 +294,31 @@ fn fail_everywhere(kinds: &'static [Call], earlier: usize) {
     }
 }
 
+const PASTS: [(usize, &[(&str, u64)]); 4] = [
+    (0, &[]),
+    (3, &[]),
+    (3, &[("identity", 0), ("guard", 0), ("000000000001.custody", 0)]),
+    (3, &[("identity", 0), ("identity", 1), ("guard", 4), ("ages", 0)]),
+];
+
 #[test]
 fn no_failed_read_breaks_a_promise() {
-    [0, 3].into_iter().for_each(|earlier| fail_everywhere(&[Call::Read], earlier));
+    PASTS.into_iter().for_each(|earlier| fail_everywhere(&[Call::Read], earlier));
 }
 
 #[test]
 fn no_failed_write_breaks_a_promise() {
-    [0, 3].into_iter().for_each(|earlier| fail_everywhere(&[Call::Write], earlier));
+    PASTS.into_iter().for_each(|earlier| fail_everywhere(&[Call::Write], earlier));
 }
 
 #[test]
 fn no_failed_sync_breaks_a_promise() {
-    [0, 3].into_iter().for_each(|earlier| fail_everywhere(&[Call::Sync], earlier));
+    PASTS.into_iter().for_each(|earlier| fail_everywhere(&[Call::Sync], earlier));
 }
 
 #[test]
 fn no_disk_that_stops_altogether_breaks_a_promise() {
-    [0, 3].into_iter().for_each(|earlier| fail_everywhere(ANY, earlier));
+    PASTS.into_iter().for_each(|earlier| fail_everywhere(ANY, earlier));
 }
 
 /// A disk after three blocks, in two segments.
@@ -365,9 +400,11 @@ fn an_unread_guard_signs_nothing_and_is_not_overwritten() {
 fn another_keys_directory_is_left_alone_while_its_identity_is_unread() {
     let (below, disk, blocks, _) = used();
     let (before, stranger) = (contents(&below), SecretKey::from_bytes([2; 32]));
+    let open = || Store::open(Arc::new(disk.clone()), &chain(), &stranger, Options::default());
     disk.fail(&[Call::Read], "identity", 0..usize::MAX);
-    let store = Store::open(Arc::new(disk.clone()), &chain(), &stranger, Options::default());
-    let store = store.unwrap();
+    assert!(matches!(open(), Err(OpenError::OtherSeal)), "the other files say whose it is");
+    disk.fail(&[Call::Read], "", 1..usize::MAX);
+    let store = open().unwrap();
     let checked = swell_store::check(&disk, &chain(), &stranger.public());
     assert!(matches!(checked, Err(OpenError::Io(_))));
     for _ in 0..2 {
@@ -377,6 +414,7 @@ fn another_keys_directory_is_left_alone_while_its_identity_is_unread() {
         store.retry();
     }
     assert!(store.health().unwrap_err().to_string().contains(&key().public().to_string()));
+    assert!(matches!(store.take_refusal(), Some(OpenError::OtherKey(_))));
     disk.sync_names().unwrap();
     assert!(contents(&below) == before);
 }
@@ -518,15 +556,71 @@ fn the_same_flip_in_every_page_does_not_make_our_directory_anothers() {
 }
 
 #[test]
-#[should_panic(expected = "the wrong key has deleted custody")]
-fn known_issue_l1_another_keys_directory_is_left_alone_with_no_identity_and_no_guard() {
-    let (below, ..) = used();
-    let before = files(&below, ".custody");
-    ["identity", "guard"].into_iter().for_each(|name| below.remove(name).unwrap());
+fn another_keys_directory_is_left_alone_whichever_files_are_lost_and_whichever_read_fails() {
     let stranger = SecretKey::from_bytes([2; 32]);
-    if let Ok(store) = Store::open(Arc::new(below.clone()), &chain(), &stranger, Options::default())
-    {
-        store.prune(1);
+    for (lost, is_deleted) in [(1, false), (1, true), (2, false), (2, true)] {
+        let (below, _, blocks, mut promises) = used();
+        for name in &["identity", "guard"][..lost] {
+            below.open(name).unwrap().write_at(0, &[0; 5 * 4096]).unwrap();
+            if is_deleted {
+                below.remove(name).unwrap();
+            }
+        }
+        let before = contents(&below);
+        for (first, count) in (0..100).flat_map(|first| [(first, 1), (first, 1 << 30)]) {
+            let _case = Case(format!("{lost} lost, and {count} failed reads from {first}"));
+            let disk = Failing::over(&below);
+            disk.fail(&[Call::Read], "", first..first + count);
+            let opened =
+                Store::open(Arc::new(disk.clone()), &chain(), &stranger, Options::default());
+            if let Ok(store) = opened {
+                store.prune(1);
+                disk.recover();
+                store.retry();
+                store.prune(1);
+                assert!(store.take_refusal().is_some());
+            }
+            disk.sync_names().unwrap();
+            assert!(contents(&below) == before, "the wrong key has changed the directory");
+        }
+        promises.signed.retain(|&slot| lost == 1 || slot == 31);
+        promises.assert_kept(&open(&below), &blocks);
     }
-    assert!(files(&below, ".custody") == before, "the wrong key has deleted custody");
+}
+
+#[test]
+fn a_directory_with_custody_has_been_used_though_its_identity_and_guard_are_gone() {
+    let (below, ..) = used();
+    ["identity", "guard"].into_iter().for_each(|name| below.remove(name).unwrap());
+    let store = open(&below);
+    assert!(store.was_used() && !signs(&store, 31, OTHER) && signs(&store, 50, OTHER));
+}
+
+#[test]
+fn an_unread_guard_is_not_forgotten_when_the_identity_is_deleted() {
+    let (_, disk, ..) = used();
+    disk.fail(&[Call::Read], "guard", 0..usize::MAX);
+    let store = open(&disk);
+    disk.recover();
+    disk.remove("identity").unwrap();
+    store.inspect();
+    signs(&store, 2, OTHER);
+    assert!(!signs(&store, 30, OTHER));
+}
+
+#[test]
+fn a_batch_that_may_be_torn_is_not_claimed_until_it_has_been_read() {
+    let (below, block) = (MemoryDisk::default(), Block::new(1, 100_000));
+    open(&below).save(&block.header, block.pieces(0..30)).unwrap();
+    let name = "000000000000.custody";
+    below.open(name).unwrap().write_at(16_384, &[0; 4096]).unwrap();
+    let disk = Failing::over(&below);
+    disk.1.lock().unwrap().bad_page = Some((name, 16_384));
+    let store = open(&disk);
+    let claimed = store.indexes(block.root());
+    assert!(store.may_have_more(block.root()));
+    disk.recover();
+    store.retry();
+    assert_eq!(store.indexes(block.root()), claimed);
+    assert!(!claimed.is_empty() && !store.may_have_more(block.root()));
 }

@@ -142,10 +142,13 @@ fn a_read_that_fails_is_an_error_until_the_chunk_has_been_saved_again() {
     assert_eq!(store.inventory()[0].chunks, originals(&block).difference(bad));
     assert!(store.chunk(block.root(), index).is_err());
     assert!(store.chunk(block.root(), index + 1).unwrap().is_some());
-    assert_eq!(store.indexes(block.root()), originals(&block));
+    // It may have been torn, or acknowledged.
+    assert_eq!(store.indexes(block.root()), originals(&block).difference(bad));
+    assert!(store.may_have_more(block.root()));
     assert_eq!((store.usage().failed_reads, store.usage().damaged_chunks), (1, 0));
 
     store.save(&block.header, block.pieces([index])).unwrap();
+    assert!(!store.may_have_more(block.root()));
     assert_eq!(block.load(&store), block.pieces(originals(&block).iter()));
 }
 

@@ -8,6 +8,7 @@ mod addresses;
 mod clients;
 pub mod inbox;
 mod items;
+mod jumps;
 mod kept;
 mod outliving;
 mod prepare;
@@ -25,6 +26,7 @@ use swell_protocol::{
     Absence, Answer, BlockId, Engine, Epoch, Event, IndexSet, Input, Output, PeerId, PublicKey,
     PublishError, Slot, Supplying, Swarm, Time,
 };
+use swell_store::OpenError;
 use tokio::sync::oneshot;
 
 use crate::clock::{Now, Timetable};
@@ -38,6 +40,7 @@ use clients::MAX_WAITING;
 pub use clients::{Clients, FETCH_LEASE, Holding};
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
+pub use jumps::Jumps;
 pub use kept::{KeptSets, Terms};
 pub use outliving::Outliving;
 pub use prepare::Preparation;
@@ -63,6 +66,7 @@ pub struct Driver {
     pub addresses: AddressBook,
     pub kept: KeptSets,
     pub outliving: Outliving,
+    pub jumps: Jumps,
     pub workers: Workers,
     pub items: Items,
     pub clients: Clients,
@@ -78,14 +82,17 @@ pub struct Driver {
     pub now: Now,
     pub next_chores: Instant,
     pub preparation: Preparation,
+    /// Why it must stop.
+    pub refusal: Option<OpenError>,
 }
 
 impl Driver {
-    /// Runs until it is told to stop, and returns once the data directory is free again.
-    pub fn run(mut self, mut inbox: Inbox) {
+    /// Runs until it is told to stop, or the data directory proves to be another's, which is an error.
+    /// It returns once that is free again.
+    pub fn run(mut self, mut inbox: Inbox) -> Result<(), OpenError> {
         let mut last_traffic = self.now.real;
         let mut log = Log::default();
-        while !inbox.is_stopping() {
+        while !inbox.is_stopping() && self.refusal.is_none() {
             log.intercept();
             let datagrams = self.datagrams();
             let more = self.turn(&mut inbox);
@@ -100,10 +107,12 @@ impl Driver {
         }
         self.transport.close_all(self.clock.now());
         let store = Arc::downgrade(self.workers.store());
+        let refusal = self.refusal.take();
         drop((inbox, self));
         while store.strong_count() > 0 {
             std::thread::sleep(STOP_POLL);
         }
+        refusal.map_or(Ok(()), Err)
     }
 
     /// Does all that can be done now, and says whether more is waiting.
@@ -143,6 +152,7 @@ impl Driver {
 
     /// Has the disk asked again for whatever it has refused.
     fn retry_reads(&mut self) {
+        self.refusal = self.refusal.take().or_else(|| self.workers.store().take_refusal());
         self.use_kept_sets(None);
         let sets = self.kept.unread_before(Slot::MAX).is_some();
         if sets || self.workers.store().has_unread() {
@@ -287,7 +297,9 @@ impl Host for Driver {
                 }
             }
             Output::Prune(before) => self.addresses.prune(before),
-            Output::Delete { before, spared } => self.workers.delete(before, spared),
+            Output::Delete { before, spared } => {
+                self.workers.delete(before, spared, self.jumps.first_kept(self.now.time))
+            }
             Output::Age(more) => self.workers.grow_older(more),
             Output::Remember(rates) => self.workers.remember(rates),
             Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
@@ -336,6 +348,7 @@ impl Driver {
             if is_new_height && self.outliving.on_height(self.now.time) {
                 self.workers.store().outlive_unread();
             }
+            self.jumps.on_step(self.now.time, self.swarm().slot(), slot);
             self.handle(Input::Slot(slot));
             self.workers.inspect();
         }
@@ -446,16 +459,28 @@ impl Driver {
     }
 
     /// A root's custody, and the latest slot for which all of that was saved. With no custody, that
-    /// is the latest slot that has the root.
-    pub fn listing(&self, root: Root) -> (Option<Slot>, IndexSet) {
+    /// is the latest slot that has the root. It is an error if more may have been acknowledged.
+    pub fn listing(&mut self, root: Root) -> Result<(Option<Slot>, IndexSet), Error> {
+        let may_have_more = self.workers.store().may_have_more(root);
+        // The protocol must know of all that has been read by then.
+        self.report_losses();
+        let (swarm, store) = (self.swarm(), self.workers.store());
         let (mut first, mut all) = (None, IndexSet::EMPTY);
-        for (slot, chunks) in self.workers.store().indexes_by_slot(root).into_iter().rev() {
-            if self.swarm().is_promised(BlockId { slot, root }) && !chunks.is_subset(&all) {
+        for (slot, chunks) in store.indexes_by_slot(root).into_iter().rev() {
+            let block = BlockId { slot, root };
+            if chunks.is_subset(&all) {
+                continue;
+            } else if swarm.is_promised(block) {
                 all.add_all(&chunks);
                 first = Some(slot);
+            } else if swarm.may_be_promised(block) {
+                return Err(Error::CatchingUp);
             }
         }
-        (first.or_else(|| self.swarm().header(root).map(|header| header.slot)), all)
+        if may_have_more && (self.kept.fault().is_some() || !swarm.is_all_custody(root, &all)) {
+            return Err(Error::Unreadable);
+        }
+        Ok((first.or_else(|| swarm.header(root).map(|header| header.slot)), all))
     }
 
     /// After a restart the slot is a guess until the chain speaks, and no block expires by a guess.

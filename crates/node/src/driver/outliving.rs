@@ -11,22 +11,27 @@ const LEAST: Duration = Duration::from_mins(20);
 
 pub struct Outliving {
     started_at: Time,
-    counted_at: Time,
+    /// How much of the time since then the heights have used up.
+    counted: Duration,
     slot_duration: Duration,
     heights_left: u64,
 }
 
 impl Outliving {
     pub fn new(now: Time, slot_duration: Duration, retained: u64) -> Self {
-        Self { started_at: now, counted_at: now, slot_duration, heights_left: 2 * retained }
+        Self { started_at: now, counted: Duration::ZERO, slot_duration, heights_left: 2 * retained }
     }
 
     /// Notes that a height has begun, and says whether all from before the start has expired.
     pub fn on_height(&mut self, now: Time) -> bool {
-        if now - self.counted_at >= self.slot_duration {
-            (self.counted_at, self.heights_left) = (now, self.heights_left.saturating_sub(1));
+        // A height that comes a little late leaves its time to the next, which may come early.
+        let passed = now - self.started_at;
+        self.counted = self.counted.max(passed.saturating_sub(2 * self.slot_duration));
+        if passed >= self.counted + self.slot_duration {
+            self.counted += self.slot_duration;
+            self.heights_left = self.heights_left.saturating_sub(1);
         }
-        self.heights_left == 0 && now - self.started_at > LEAST
+        self.heights_left == 0 && passed > LEAST
     }
 }
 
@@ -40,6 +45,14 @@ mod tests {
         let mut outliving = Outliving::new(start, slot, 1_000);
         assert!(!(0..5_000).any(|_| outliving.on_height(start + LEAST + slot)));
         let heights = (2..).find(|&nth| outliving.on_height(start + LEAST + slot * nth));
-        assert_eq!(heights, Some(2_000));
+        assert_eq!(heights, Some(1_999));
+    }
+
+    #[test]
+    fn heights_that_come_a_little_early_or_late_are_all_counted() {
+        let (start, slot) = (Time::default(), Duration::from_secs(6));
+        let mut outliving = Outliving::new(start, slot, 200);
+        let begins = |nth: u32| start + slot * nth + Duration::from_millis((nth % 2).into());
+        assert_eq!((1..).find(|&nth| outliving.on_height(begins(nth))), Some(400));
     }
 }

@@ -282,10 +282,12 @@ impl Workers {
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.grow_older(more)));
     }
 
-    pub fn delete(&mut self, before: Slot, spared: Vec<BlockId>) {
+    /// Files that have a slot from `first_kept` on stay, though their blocks are dropped.
+    pub fn delete(&mut self, before: Slot, spared: Vec<BlockId>, first_kept: Slot) {
         self.store.expire_except(before, spared.into_iter().chain(self.supplying));
         let store = self.store.clone();
-        self.dropped.custody += u64::from(!self.custody.spawn(move || store.prune_expired()));
+        let prune = move || store.prune_expired_before(first_kept);
+        self.dropped.custody += u64::from(!self.custody.spawn(prune));
     }
 }
 

@@ -368,14 +368,12 @@ pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<
     params(("root" = String, Path)),
     responses(
         (status = 200, body = Custody),
-        (status = 503, body = Problem, description = "Part of the disk is unread, and may have some"),
+        (status = 503, body = Problem, description = "The list might be short: part of the disk is unread, or the clock is in doubt"),
     )
 )]
 pub async fn custody(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Custody>> {
     let Path(root) = root?;
-    // This fails where an empty list might be wrong.
-    node.custody(root)?;
-    let (slot, chunks) = node.ask(move |driver| driver.listing(root)).await?;
+    let (slot, chunks) = node.ask(move |driver| driver.listing(root)).await??;
     Ok(Json(Custody { root, slot, chunks: chunks.iter().collect() }))
 }
 

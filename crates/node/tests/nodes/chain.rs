@@ -64,7 +64,10 @@ async fn an_expired_block_is_called_so_and_comes_back_when_a_chain_supplies_it()
     let (bytes, soon) = (block(1, 500_000), Duration::from_millis(50));
     let root = nodes[0].publish(0, bytes.clone()).await.unwrap().root();
     assert_everywhere(&nodes, root, &bytes).await;
-    advance(&nodes, 300).await;
+    // After a jump, a restart would find the block's own file again.
+    for slot in (50..=300).step_by(50) {
+        advance(&nodes, slot).await;
+    }
     eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
     advance(&nodes, 305).await;
     assert!(nodes[1].custody(root).unwrap().is_empty());
@@ -178,4 +181,20 @@ fn settings_that_cannot_work_together_are_refused() {
     assert!(matches!(by_clock, Err(StartError::RoundsByClock)));
     let brief = cluster.builder(0).retained_slots(99).start();
     assert!(matches!(brief, Err(StartError::OutOfRange { .. })));
+}
+
+#[tokio::test]
+async fn a_restart_undoes_one_slot_that_was_told_far_ahead() {
+    let cluster = Cluster::new(1);
+    let start = || cluster.builder(0).retained_slots(100).start().unwrap();
+    let (node, bytes) = (start(), block(1, 100_000));
+    let root = node.publish(0, bytes.clone()).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.advance_slot(1_000_000).await.unwrap();
+    node.supply(block(2, 1000)).await.unwrap();
+    node.shutdown().await;
+    let node = start();
+    node.advance_slot(1).await.unwrap();
+    assert!(!node.custody(root).unwrap().is_empty());
+    assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
 }

@@ -34,9 +34,24 @@ fn open(cluster: &Cluster, index: usize) -> Result<Store, OpenError> {
 
 #[tokio::test]
 async fn rot_that_a_reader_finds_is_mended_without_a_restart() {
+    mends_rot(0).await;
+}
+
+#[tokio::test]
+async fn rot_is_mended_in_a_slot_that_the_chain_has_outrun() {
+    mends_rot(1000).await;
+}
+
+async fn mends_rot(slot: u64) {
     let cluster = Cluster::new(4);
-    let nodes = cluster.start().await;
+    let mut nodes = cluster.start().await;
     let (root, owed) = spread(&nodes).await;
+    if slot > 0 {
+        // After a restart it has no copy in memory.
+        nodes[1].shutdown().await;
+        nodes[1] = cluster.builder(1).start().unwrap();
+        crate::common::advance(&nodes, slot).await;
+    }
     let segment = cluster.data_dir(1).join("000000000000.custody");
     let file = fs::OpenOptions::new().write(true).open(segment).unwrap();
     let zeros = vec![0; file.metadata().unwrap().len() as usize];

@@ -271,3 +271,25 @@ fn custody_is_listed_under_a_slot_that_all_of_it_was_saved_for() {
         }
     });
 }
+
+#[test]
+fn while_a_segment_is_unread_custody_is_listed_only_where_the_list_is_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = std::sync::Arc::new(swell_store::Directory::new(folder.path()).unwrap());
+    let (chain, key) = (swell_protocol::ChainId::named("test"), crate::common::key(0));
+    swell_store::Store::open(disk.clone(), &chain, &key, Default::default()).unwrap();
+    std::fs::create_dir(folder.path().join("000000000000.custody")).unwrap();
+    let Served { apis, nodes, runtime, .. } = &serve_with(1, |builder| builder.disk(disk.clone()));
+    let path = |root| format!("/v1/blocks/{root}/custody");
+    // A supplied block is saved without the lane, which the unread file may have.
+    let supplied = runtime.block_on(nodes[0].supply(block(1, 100_000))).unwrap();
+    assert!(apis[0].refusal("GET", &path(supplied), b"").starts_with("503"));
+    let published = runtime.block_on(async {
+        nodes[0].advance_slot(20).await.unwrap();
+        let mut events = nodes[0].events();
+        let root = nodes[0].publish(20, block(2, 100_000)).await.unwrap().root();
+        next_named(&mut events, "custody").await;
+        root
+    });
+    assert!(!apis[0].json("GET", &path(published), b"")["chunks"].as_array().unwrap().is_empty());
+}

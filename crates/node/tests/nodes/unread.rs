@@ -145,7 +145,7 @@ async fn custody_that_cannot_be_synced_at_the_start_is_served_and_not_signed_for
     let publish = async || nodes[1].publish(1, bytes.clone()).await.unwrap();
     let certificate = publish().await.dispersed(Duration::from_secs(1)).await;
     assert!(matches!(certificate, Err(Error::NotDispersed)));
-    assert!(nodes[0].custody(root).unwrap().is_empty() && fault(&nodes[0]).await.is_some());
+    assert!(nodes[0].custody(root).unwrap_err().is_transient() && fault(&nodes[0]).await.is_some());
 
     *refusal.lock().unwrap() = None;
     publish().await.dispersed(PATIENCE).await.unwrap();
@@ -300,8 +300,7 @@ async fn a_node_does_not_sign_in_the_slots_of_a_set_that_is_damaged_or_was_skipp
 }
 
 #[tokio::test]
-#[should_panic(expected = "it lists only a part")]
-async fn known_issue_w6_custody_that_is_partly_unread_is_listed_whole_or_not_at_all() {
+async fn custody_that_is_partly_unread_is_listed_whole_or_not_at_all() {
     let (cluster, chain) = (Cluster::new(2), swell_protocol::ChainId::named("test"));
     let encoded = swell_codec::encode(block(1, 200_000)).unwrap();
     let header = swell_protocol::Header::sign(&chain, &key(0), 0, encoded.commitment());
@@ -321,4 +320,16 @@ async fn known_issue_w6_custody_that_is_partly_unread_is_listed_whole_or_not_at_
     assert_eq!(count(None).await, Some(16));
     let listed = count(Some(("read", "000000000000.custody"))).await;
     assert!(listed.is_none_or(|count| count == 16), "it lists only a part: {listed:?}");
+}
+
+#[tokio::test]
+async fn a_wrong_key_stops_once_the_directory_can_be_read() {
+    let (cluster, ..) = only_holder().await;
+    let refusal = Arc::new(Mutex::new(Some(("read", ""))));
+    let directory = Directory::new(cluster.data_dir(0)).unwrap();
+    let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+    let node = cluster.builder(1).disk(disk).start().unwrap();
+    *refusal.lock().unwrap() = None;
+    tokio::time::timeout(PATIENCE, node.stopped()).await.expect("it runs on");
+    assert!(node.take_refusal().unwrap().to_string().contains(&key(0).public().to_string()));
 }

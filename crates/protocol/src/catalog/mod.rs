@@ -80,8 +80,10 @@ pub(crate) struct Record {
     pub is_stand_in: bool,
     /// Its header has taken the place of a stand-in, under which the block may have come already.
     pub was_stand_in: bool,
-    /// It is a stand-in for which the disk had no room. Its block is fetched, and is not saved.
-    pub is_passing: bool,
+    /// It is a stand-in for which the disk has no room yet. Only a follower gets its block, and does not save it.
+    pub lacks_room: bool,
+    /// It is a stand-in that this process made for a client, and so has a room of its own when it expires.
+    is_fetched: bool,
     /// It is a stand-in that took room for supplied blocks, which peers can have filled.
     is_supplied: bool,
     /// It took that room although no peer had asked for it.
@@ -133,6 +135,8 @@ pub(crate) struct Catalog {
     condemned: condemned::Condemned,
     /// The stand-ins that last only while their blocks are on loan.
     lent: BTreeSet<BlockId>,
+    /// Paces the stand-ins that lack room.
+    turns: crate::bucket::Bucket,
     /// For each root that has had its verdict under a stand-in, the latest such slot.
     judged: BTreeMap<Root, Slot>,
     blobs: blobs::Blobs,
@@ -230,6 +234,7 @@ impl Catalog {
             deleted: VecDeque::new(),
             condemned: Default::default(),
             lent: BTreeSet::new(),
+            turns: stand_ins::turns(config),
             judged: BTreeMap::new(),
             blobs: BTreeMap::new(),
             own: BTreeMap::new(),
@@ -382,7 +387,8 @@ impl Catalog {
             is_for_client: false,
             is_stand_in: false,
             was_stand_in: false,
-            is_passing: false,
+            lacks_room: false,
+            is_fetched: false,
             is_supplied: false,
             is_unasked: false,
             is_receipt_overdue: false,
@@ -396,7 +402,7 @@ impl Catalog {
         });
         record.header = header;
         record.is_scheduled = is_scheduled;
-        record.is_passing = false;
+        record.lacks_room = false;
         if std::mem::take(&mut record.is_stand_in) {
             self.stand_ins.remove(&(header.id().root, header.slot));
             (record.is_for_client, record.was_stand_in) = (false, true);

@@ -1,7 +1,7 @@
 //! When a slot's blocks expire, and when they are deleted.
 //!
 //! A slot *expires* as soon as the clock or the chain says so, and its blocks are then no longer
-//! listed or sought for custody. That is undone if the clock goes back. Deleting cannot be undone, so
+//! passed on or taken unasked. That is undone if the clock goes back. Deleting cannot be undone, so
 //! it does not rest on a guess at the time, or on anything that a peer has signed. A block that was
 //! saved has a [`Lease`], which is counted from its last save in this node's own running time. Until
 //! that is over too, the block stays, and is served by its root.
@@ -55,6 +55,31 @@ impl Readings {
         let later = self.0.iter().skip(1).map(|&(_, slot)| slot);
         Some(later.fold(first.saturating_add(unread), Slot::min))
     }
+
+    /// The slot that it is now, by the first reading and the time since.
+    fn steady(&self, now: Time, slot_duration: Duration) -> Option<Slot> {
+        let &(at, slot) = self.0.front()?;
+        Some(slot.saturating_add((now - at).div_duration_f64(slot_duration) as Slot))
+    }
+}
+
+/// The slots that a chain has told within the time that is promised, and the one before those.
+struct Recent(VecDeque<(Time, Slot)>);
+
+impl Recent {
+    /// Notes the slot, once in a [`REVIEW`] at most, and gives one that had begun `span` ago, or else
+    /// the first of this process.
+    fn take(&mut self, now: Time, slot: Slot, span: Duration) -> Slot {
+        match self.0.back_mut() {
+            Some((_, last)) if slot <= *last => *last = slot,
+            Some((at, _)) if now - *at < REVIEW => {}
+            _ => self.0.push_back((now, slot)),
+        }
+        while self.0.get(1).is_some_and(|&(at, _)| now - at >= span) {
+            self.0.pop_front();
+        }
+        self.0[0].1.min(slot)
+    }
 }
 
 /// Until when a saved block is kept, whatever its slot.
@@ -75,8 +100,10 @@ pub(crate) struct Deletion {
     pub first_kept: Slot,
     /// Before this slot, only these blocks are left on the disk. Absent if that has been put off.
     pub spared: Option<(Slot, Vec<BlockId>)>,
-    /// The first slot that a chain has outrun, and whose block is still owed.
+    /// The first slot that a chain has outrun, and whose block is still owed, here or by others.
     pub outrun: Option<Slot>,
+    /// Whether the process is too young to know that no slot from before its start is.
+    pub is_young: bool,
     pub aliases: IndexSet,
 }
 
@@ -96,6 +123,8 @@ pub(crate) struct Retention {
     span: Duration,
     /// The time that is promised, whatever the slots do.
     promised: Option<Duration>,
+    started_at: Time,
+    recent: Recent,
     slot_duration: Duration,
     /// How many heights are promised, and how many are kept.
     retained: u32,
@@ -119,6 +148,8 @@ impl Retention {
             readings: config.slots_follow_clock.then(|| Readings::new(now, slot)),
             span: least.map_or(Duration::ZERO, |it| it.max(config.slot_duration * slots)),
             promised: config.retained_for(),
+            started_at: now,
+            recent: Recent([(now, slot)].into()),
             slot_duration: config.slot_duration,
             retained: config.calendar().retained() as u32,
             kept,
@@ -156,7 +187,7 @@ impl Retention {
     pub fn on_saved(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
         self.renew(now, id, is_guessed, catalog);
         if let Some(record) = catalog.records.get_mut(&id) {
-            record.is_passing = false;
+            record.lacks_room = false;
             record.lease.iter_mut().for_each(|lease| lease.is_on_disk = true);
         }
     }
@@ -195,15 +226,35 @@ impl Retention {
     }
 
     /// Whether a client is told that a block is in custody. By a clock that is right, a block whose
-    /// slot has expired is old, even if this node was away meanwhile.
-    pub fn is_promised(&self, record: &Record, members: &Membership) -> bool {
-        record.header.slot >= members.oldest_slot()
-            || record.lease.is_some_and(|lease| lease.is_guessed || self.readings.is_none())
+    /// slot has expired is old, even if this node was away meanwhile. So it is left out, unless the clock
+    /// has leapt since, or a peer is still in a slot that retains it.
+    pub fn is_promised(
+        &self,
+        now: Time,
+        record: &Record,
+        least_of_peers: impl FnOnce() -> Option<Slot>,
+        members: &Membership,
+    ) -> bool {
+        let retains = |slot| record.header.slot >= members.calendar().oldest(slot);
+        let is_clock_in_doubt = |readings: &Readings| {
+            readings.steady(now, self.slot_duration).is_some_and(retains)
+                || least_of_peers().is_some_and(retains)
+        };
+        retains(members.slot())
+            || record.lease.is_some_and(|lease| {
+                lease.is_guessed || self.readings.as_ref().is_none_or(is_clock_in_doubt)
+            })
     }
 
     /// Has the disk note how much older its blocks are, and says whether some may be due for deletion.
     /// It waits while the disk `is_saving`, so that no block is given time from before its save.
-    pub fn tend(&mut self, cx: &mut Cx, is_saving: bool, catalog: &Catalog) -> bool {
+    pub fn tend(
+        &mut self,
+        cx: &mut Cx,
+        is_saving: bool,
+        catalog: &Catalog,
+        members: &Membership,
+    ) -> bool {
         if cx.now < self.review_at {
             return false;
         }
@@ -214,6 +265,7 @@ impl Retention {
             cx.output(Output::Age(age));
         }
         catalog.leased_before(catalog.oldest).next().is_some()
+            || (self.readings.is_none() && members.has_epoch_before(catalog.oldest))
     }
 
     /// Deletes from the catalog what has expired and has no lease left.
@@ -245,8 +297,12 @@ impl Retention {
         if is_due {
             aliases.add_all(&catalog.prune(first_kept));
         }
-        let outrun = first_spared.filter(|_| self.readings.is_none());
-        Deletion { first_kept, spared, outrun, aliases }
+        let promised = self.promised.filter(|_| self.readings.is_none());
+        let recent = promised.map(|span| *calendar.live(self.recent.take(now, slot, span)).start());
+        let outrun =
+            first_spared.filter(|_| self.readings.is_none()).into_iter().chain(recent).min();
+        let is_young = promised.is_some_and(|span| now - self.started_at < span);
+        Deletion { first_kept, spared, outrun, is_young, aliases }
     }
 }
 

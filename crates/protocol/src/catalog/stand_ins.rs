@@ -5,9 +5,12 @@
 //! anybody's word. The stand-in gives the block a place in the catalog and on disk, at this node's
 //! current slot. It is never live, and no peer is owed anything of it.
 
+use std::time::Duration;
+
 use swell_codec::{Commitment, Root};
 
 use super::{Catalog, Record};
+use crate::bucket::Bucket;
 use crate::membership::Membership;
 use crate::{BlockId, Config, Header, IndexSet, Slot, Time};
 
@@ -17,6 +20,15 @@ use crate::{BlockId, Config, Header, IndexSet, Slot, Time};
 const SUPPLIED_PER_SLOT: u64 = 4;
 /// The clients' other records keep their room, however long the retention.
 const MAX_SUPPLIED: u64 = 4096;
+/// So many small blocks that clients have fetched may be left behind with their leases running. That is
+/// a few megabytes of records, and lets a chain replay 26 blocks a second.
+const MAX_LEFT_BEHIND: usize = 16_384;
+
+/// The turns of blocks that lack room. Housekeeping hands them out, so some are saved up.
+pub(super) fn turns(config: &Config) -> Bucket {
+    let rate = SUPPLIED_PER_SLOT as f64 / config.slot_duration.as_secs_f64();
+    Bucket::new(rate, Duration::from_millis(500))
+}
 
 fn max_supplied(members: &Membership) -> u64 {
     (SUPPLIED_PER_SLOT * members.calendar().retained()).min(MAX_SUPPLIED)
@@ -72,6 +84,7 @@ impl Catalog {
         let (mut held, mut all, mut bytes) = (0, 0, 0);
         let ids = self.stand_ins.iter().map(|&(root, slot)| BlockId { slot, root });
         let records = ids.filter(|id| !self.lent.contains(id)).map(|id| &self.records[&id]);
+        let records = records.filter(|it| !it.is_fetched || it.header.slot >= self.oldest);
         for Record { header, .. } in records.filter(|record| counts(record)) {
             held += u64::from(header.slot >= self.oldest);
             all += 1;
@@ -114,18 +127,58 @@ impl Catalog {
     pub fn live_with_room(&self, root: Root, members: &Membership) -> Option<BlockId> {
         let live =
             self.with_root(root).take_while(|it| it.header.slot >= *members.live_slots().start());
-        live.filter(|it| !it.is_passing).map(|it| it.header.id()).find(|id| !self.lent.contains(id))
+        live.filter(|it| !it.lacks_room).map(|it| it.header.id()).find(|id| !self.lent.contains(id))
     }
 
     /// Adds a stand-in for a block that a client waits for. A chain that replays its history leaves
-    /// them behind faster than their leases end, so beyond some number they are not saved.
+    /// them behind faster than their leases end, so beyond some room their blocks wait for a turn.
     pub fn add_fetched(&mut self, now: Time, header: Header, members: &Membership) {
         let is_new = self.get(header.id()).is_none();
-        let leased = self.leased_before(self.oldest).map(|(id, _)| &self.records[&id]);
-        let left_behind = leased.filter(|it| it.is_stand_in && !it.is_supplied).count();
-        let is_passing = is_new && left_behind as u64 >= max_supplied(members);
+        let lacks_room = is_new && !self.has_room_for_fetched(members);
         self.add_stand_in(now, header);
-        self.records.entry(header.id()).and_modify(|record| record.is_passing |= is_passing);
+        self.records.entry(header.id()).and_modify(|record| {
+            record.is_fetched |= is_new;
+            record.lacks_room |= lacks_room;
+        });
+    }
+
+    /// Whether those that have been left behind take less of the disk than supplied blocks may.
+    fn has_room_for_fetched(&self, members: &Membership) -> bool {
+        let old = self.records.range(..super::first_in(self.oldest)).map(|(_, record)| record);
+        let old = old.filter(|it| it.lease.is_some() && it.is_stand_in && !it.is_supplied);
+        let sizes = old.map(|record| record.header.commitment.layout().block_bytes());
+        let (count, bytes) = sizes.fold((0, 0), |(count, sum), bytes| (count + 1, sum + bytes));
+        count < MAX_LEFT_BEHIND
+            && bytes < max_supplied(members).saturating_mul(self.max_block_bytes)
+    }
+
+    /// Housekeeping: gives room to the stand-ins of these roots that lack it, oldest first. With none to
+    /// spare they still get a few turns in each slot's time, since a lease ends only as the chain goes on.
+    pub fn give_turns(
+        &mut self,
+        now: Time,
+        roots: impl Iterator<Item = Root>,
+        members: &Membership,
+    ) {
+        let waiting = roots.filter_map(|root| self.waiting_for_room(root));
+        let mut waiting = Vec::from_iter(waiting.map(|it| (it.seen_at, it.header.id())));
+        waiting.sort_unstable();
+        let has_room = !waiting.is_empty() && self.has_room_for_fetched(members);
+        for (_, id) in waiting {
+            if has_room || self.turns.try_spend(now, 1) {
+                self.give_room(id);
+            }
+        }
+    }
+
+    pub fn give_room(&mut self, id: BlockId) {
+        self.records.entry(id).and_modify(|record| record.lacks_room = false);
+    }
+
+    /// The stand-in of this root whose block waits for a turn. It does not look at the root's other slots.
+    pub fn waiting_for_room(&self, root: Root) -> Option<&Record> {
+        let &(root, slot) = self.stand_ins.range((root, 0)..=(root, Slot::MAX)).next_back()?;
+        self.unexpired(BlockId { slot, root }).filter(|record| record.lacks_room)
     }
 
     /// Adds a stand-in that lasts until [`end_loans`](Self::end_loans), if there is room for its record.

@@ -340,6 +340,12 @@ impl Sync {
         self.proven_slot.is_some_and(|theirs| slot < members.calendar().oldest_for_clients(theirs))
     }
 
+    /// The earliest slot that any peer may be in by now. A liar can lower it at will.
+    pub fn least_slot(&self, now: Time, members: &Membership) -> Option<Slot> {
+        let since = |at| (now - at).div_duration_f64(members.slot_duration()) as Slot;
+        self.witnesses.words.values().map(|word| word.slot.saturating_add(since(word.at))).min()
+    }
+
     /// Takes an answer, and says whether it was asked for. A [review](Self::review) must follow.
     pub fn on_synced(
         &mut self,

@@ -108,6 +108,17 @@ fn a_failed_save_signs_nothing_and_is_retried_ever_later_until_one_succeeds() {
 }
 
 #[test]
+fn one_failed_save_that_nothing_follows_is_no_refusal() {
+    let mut disk = Disk::new();
+    for is_refusing in [false, true] {
+        disk.begin_save(set(0..32));
+        disk.end_save(Err(DiskError));
+        disk.world.wait(2 * REFUSING_AFTER);
+        assert_eq!(disk.custody.is_refusing(disk.world.cx.now), is_refusing);
+    }
+}
+
+#[test]
 fn a_dripped_block_gets_few_partial_saves_but_always_its_last() {
     let mut disk = Disk::new();
     for index in 0..MAX_PARTIAL_SAVES {

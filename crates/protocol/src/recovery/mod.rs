@@ -167,8 +167,7 @@ impl Recovery {
         let mut wanted = Vec::new();
         for (id, record) in records() {
             let since = self.requests.since(id.root);
-            let is_owed = self.gaps.contains(id) && id.slot >= env.peers.members.oldest_slot();
-            let is_wanted = since.is_some() || is_owed;
+            let is_wanted = since.is_some() || self.gaps.contains(id);
             if is_wanted
                 && !transfers.is_under_way(id, since.is_some())
                 && !taken.contains(&id.root)
@@ -225,7 +224,7 @@ impl Recovery {
         let is_due = attempts.count.checked_sub(1).is_none_or(|failures| {
             cx.now - attempts.last_at >= FIRST_RETRY * (1 << failures.min(doublings))
         });
-        goal.filter(|_| may_go && is_due)
+        goal.filter(|_| may_go && is_due && !record.lacks_room)
     }
 
     fn start(&mut self, cx: &mut Cx, id: BlockId, goal: Goal) {

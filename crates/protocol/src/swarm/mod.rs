@@ -294,12 +294,20 @@ impl Swarm {
         let cx = &mut self.cx;
         let oldest = self.peers.members.oldest_slot();
         self.catalog.expire(oldest);
-        let Deletion { first_kept, spared, outrun, mut aliases } =
+        let Deletion { first_kept, spared, outrun, is_young, mut aliases } =
             self.retention.delete(cx.now, &self.peers.members, &mut self.catalog);
-        self.peers.members.set_outrun(outrun);
-        self.peers.members.prune(first_kept);
-        cx.output(Output::Expire(self.peers.members.oldest_with_epoch()));
-        cx.output(Output::Prune(first_kept.min(self.peers.members.oldest_with_epoch())));
+        let members = &mut self.peers.members;
+        // Those who left before the start may have done so a moment ago, or a year. So they are
+        // remembered, but dealt with only while a client waits for a block that has not come.
+        members.set_outrun(if is_young { Some(0) } else { outrun });
+        members.prune(first_kept);
+        let first_held = first_kept.min(members.oldest_with_epoch());
+        let is_missed = |root| self.recovery.is_missed(cx.now, root);
+        if !(members.has_epoch_before(oldest) && self.recovery.requested().any(is_missed)) {
+            members.set_outrun(outrun);
+        }
+        cx.output(Output::Expire(members.oldest_with_epoch()));
+        cx.output(Output::Prune(first_held));
         self.transfers.prune(cx, env!(self));
         self.overlays.prune(|epoch| self.peers.members.has_epoch(epoch));
         if let Some((before, spared)) = spared {
@@ -631,8 +639,8 @@ impl Swarm {
         let now = self.cx.now;
         self.housekeeping_at = now + HOUSEKEEPING;
         self.cx.shrink();
-        if self.retention.tend(&mut self.cx, self.custody.saving().next().is_some(), &self.catalog)
-        {
+        let is_saving = self.custody.saving().next().is_some();
+        if self.retention.tend(&mut self.cx, is_saving, &self.catalog, &self.peers.members) {
             self.delete_old();
         }
         self.review_restart();
@@ -661,6 +669,7 @@ impl Swarm {
         self.custody.save_headers(&mut self.cx);
         self.holders.tend(now);
         self.grant_proposers();
+        self.catalog.give_turns(now, self.recovery.requested(), &self.peers.members);
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));
         self.route();
         self.peers.links.linked().to_vec().into_iter().for_each(|peer| self.review_grant(peer));

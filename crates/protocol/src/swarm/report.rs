@@ -1,11 +1,13 @@
 //! The questions that a driver can ask. None of them changes anything.
 
+use std::sync::Arc;
+
 use swell_codec::{Commitment, Layout, Root};
 
 use super::Swarm;
 use crate::catalog::{Catalog, Outcome, Record, Sync};
 use crate::explain::Explanation;
-use crate::{Absence, NextEpoch, Supplying};
+use crate::{Absence, Epoch, IndexSet, NextEpoch, Supplying};
 use crate::{
     AheadError, BlockId, Calendar, PeerStatus, ProposerError, PublicKey, PublishError, Slot, Status,
 };
@@ -73,7 +75,8 @@ impl Swarm {
     /// known, and the chain has certainly `reached` a slot of which the current one may be a guess.
     pub fn absence(&self, root: Root, slot: Option<Slot>, reached: Slot) -> Absence {
         let is_past_for_peers = |slot| self.sync.has_expired(slot, &self.peers.members);
-        if !self.is_caught_up() && !slot.is_some_and(is_past_for_peers) {
+        let is_held_up = self.catalog.waiting_for_room(root).is_some();
+        if is_held_up || (!self.is_caught_up() && !slot.is_some_and(is_past_for_peers)) {
             Absence::CatchingUp
         } else if self.has_expired_by(reached.min(self.slot()), root, slot) {
             Absence::Expired
@@ -145,8 +148,26 @@ impl Swarm {
 
     /// Whether what the disk holds of this block may be listed as custody.
     pub fn is_promised(&self, block: BlockId) -> bool {
-        let record = self.catalog.get(block);
-        record.is_some_and(|record| self.retention.is_promised(record, &self.peers.members))
+        let (now, members) = (self.cx.now, &self.peers.members);
+        let least = || self.sync.least_slot(now, members);
+        self.catalog
+            .get(block)
+            .is_some_and(|it| self.retention.is_promised(now, it, least, members))
+    }
+
+    /// Whether its peers may yet show that it is, by a clock that is not as far on as this node's.
+    pub fn may_be_promised(&self, block: BlockId) -> bool {
+        !self.is_caught_up() && self.catalog.unexpired(block).is_some()
+    }
+
+    /// Whether these are all the chunks of a root that this node can ever have saved: the first k, and
+    /// its lane in each epoch that it has.
+    pub fn is_all_custody(&self, root: Root, chunks: &IndexSet) -> bool {
+        let Some(layout) = self.commitment(root).map(|it| it.layout()) else { return false };
+        let members = &self.peers.members;
+        let has_lane =
+            |epoch: &Arc<Epoch>| members.duty(epoch.first_slot(), layout).is_subset(chunks);
+        IndexSet::from(0..layout.k()).is_subset(chunks) && members.epochs().iter().all(has_lane)
     }
 
     /// Whether `slot` is this node's.

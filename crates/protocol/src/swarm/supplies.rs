@@ -50,6 +50,7 @@ impl Swarm {
         if self.catalog.give_alias(header.id()).is_none() {
             return self.end_loans();
         }
+        self.catalog.give_room(header.id());
         let record = self.catalog.get(header.id()).expect("it has just been given an alias");
         // A block that has a header, or that a client waits for, is kept as if it had been fetched.
         if known.is_some() || is_requested {

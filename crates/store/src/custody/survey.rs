@@ -92,7 +92,7 @@ impl Custody {
                 *checked += batch.bytes();
                 flaws = batch.check(&*file);
             }
-            self.index().add_found(number, batch, from_end > 0 || segment.is_synced, flaws);
+            self.index().add_found(number, batch, (from_end == 0, segment.is_synced), flaws);
         }
         scanned.and(synced)
     }

@@ -73,6 +73,23 @@ async fn the_old_epochs_custody_is_found_when_only_those_who_left_have_it() {
 }
 
 #[tokio::test]
+async fn a_newcomer_to_a_fast_chain_finds_what_only_those_who_left_have() {
+    let cluster = Cluster::new(3);
+    let (old, new) = cluster.validators.split_at(2);
+    let start = |index, slot| {
+        cluster.builder_for(index, old).then(Cluster::set(3, new)).slot(slot).start().unwrap()
+    };
+    let leavers = [0, 1].map(|index| start(index, 0));
+    ready(&leavers).await;
+    let bytes = block(1, 100_000);
+    let publication = leavers[0].publish(0, bytes.clone()).await.unwrap();
+    let root = publication.root();
+    publication.dispersed(PATIENCE).await.unwrap();
+    advance(&leavers, 1000).await;
+    assert_everywhere(&[start(2, 1000)], root, &bytes).await;
+}
+
+#[tokio::test]
 async fn sets_survive_a_restart_as_far_as_the_first_damaged_one() {
     let cluster = Cluster::new(1);
     let sets = [10, 20, 30].map(|first_slot| Cluster::set(first_slot, &cluster.validators));
@@ -92,7 +109,7 @@ async fn sets_survive_a_restart_as_far_as_the_first_damaged_one() {
     let mut damaged = std::fs::read(&path).unwrap();
     damaged[40] ^= 1;
     std::fs::write(path, damaged).unwrap();
-    let node = cluster.builder(0).start().unwrap();
+    let node = cluster.builder(0).retained_slots(100).start().unwrap();
     assert_eq!(epoch_at(&node, 30).await, 10);
     for set in sets {
         node.set_validators(set).await.unwrap();

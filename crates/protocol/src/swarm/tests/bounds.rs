@@ -243,7 +243,7 @@ fn a_block_pays_little_for_receipts_that_are_asked_for_again_and_again() {
 
 #[test]
 fn a_removed_validator_loses_its_link_when_its_last_epoch_expires() {
-    let config = Config { slots_follow_clock: false, ..config(ME) };
+    let config = Config { slots_follow_clock: false, retained_slots: Some(100), ..config(ME) };
     let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
     node.add_epoch(SLOT + 1, 3, PROPOSER);
     let mut closed_at = |slot| node.during(ms(0), |node| node.handle(Input::Slot(slot))).closed();

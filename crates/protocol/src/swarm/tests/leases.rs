@@ -97,21 +97,34 @@ fn a_client_can_fetch_a_block_whose_slot_has_expired_from_a_peer_that_still_owes
 }
 
 #[test]
-fn a_chain_that_replays_its_history_is_not_held_up_by_leases_and_does_not_fill_the_disk() {
-    let mut node = start(false, Some(100), SLOT + 1000).settled();
-    let saves = |node: &mut Scripted, block: &Sample| {
-        let seen = fetch(node, block);
-        assert_eq!(pick!(seen.outputs, Output::Answer(root, _) => *root), [block.id().root]);
-        pick!(seen.outputs, Output::Save(..) => ()).len()
-    };
-    assert_eq!(saves(&mut node, &Sample::new(SLOT, 32)), 1);
-    for number in 0..5000 {
-        let (commitment, slot) = (header_by(ME, 0, number, 0).commitment, node.swarm().slot());
-        let header = Header::stand_in(&config(ME).chain, &key(ME), slot, commitment);
-        node.handle(Input::Restored { header: header.into(), chunks: set(0..1) });
+fn a_chain_that_replays_its_history_is_slowed_down_before_it_fills_the_disk_and_is_not_stopped() {
+    let largest = config(ME).max_block_bytes;
+    for (count, least_bytes, paced_ms) in
+        [(5000, 0, 0), (401, largest - 500, 250), (16_384, 0, 250)]
+    {
+        let mut node = start(false, Some(100), SLOT + 1000).settled();
+        for number in 0..count {
+            let commitment = header_by(ME, 0, least_bytes + number, 0).commitment;
+            let header = Header::stand_in(&config(ME).chain, &key(ME), SLOT + 1000, commitment);
+            node.handle(Input::Restored { header: header.into(), chunks: set(0..1) });
+        }
+        node.handle(Input::Slot(SLOT + 6000));
+        let (began_at, mut was_held_up) = (node.now, false);
+        for block in (32..44).map(|k| Sample::new(SLOT, k)) {
+            let (root, mut outputs) = (block.id().root, Vec::new());
+            for _ in 0..10 {
+                outputs.extend(fetch(&mut node, &block).outputs);
+                if node.swarm().has_verdict(root) {
+                    break;
+                }
+                was_held_up |= node.swarm().absence(root, None, 0) == crate::Absence::CatchingUp;
+            }
+            assert_eq!(pick!(outputs, Output::Answer(root, _) => *root), [root]);
+            assert_eq!(pick!(outputs, Output::Save(..) => ()).len(), 1);
+        }
+        assert_eq!(was_held_up, paced_ms > 0);
+        assert!(node.now - began_at >= ms(9 * paced_ms));
     }
-    node.handle(Input::Slot(SLOT + 6000));
-    assert_eq!(saves(&mut node, &Sample::new(SLOT, 33)), 0);
 }
 
 #[test]
@@ -290,6 +303,20 @@ fn what_peers_have_had_supplied_does_not_keep_a_clients_block_from_the_disk() {
 }
 
 #[test]
+fn what_a_replay_has_left_behind_takes_no_room_from_supplied_blocks() {
+    let mut node = start(false, Some(100), SLOT);
+    let block = |number| header_by(ME, 0, config(ME).max_block_bytes - number, 0).commitment;
+    for number in 0..1700 {
+        let (now, swarm) = (node.now, node.swarm_mut());
+        let header = Header::stand_in(&config(ME).chain, &key(ME), SLOT, block(number));
+        swarm.catalog.add_fetched(now, header, &swarm.peers.members);
+        node.handle(Input::Restored { header: header.into(), chunks: set(0..1) });
+    }
+    node.handle(Input::Slot(SLOT + 200));
+    assert!(node.swarm().stand_in(block(2000)).is_some());
+}
+
+#[test]
 fn a_block_that_is_supplied_in_a_height_that_has_stalled_has_ten_minutes_from_then() {
     let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
     receive(&mut node, &block);
@@ -339,17 +366,35 @@ fn a_fast_chain_does_not_go_through_all_its_leases_in_every_slot() {
 }
 
 #[test]
-#[should_panic(expected = "its custody is still owed")]
-fn known_issue_l8_a_node_with_no_block_of_an_outrun_epoch_still_deals_with_its_validators() {
-    let mut node = start(false, None, SLOT).settled();
-    node.add_epoch(SLOT + 1, 2, PROPOSER);
-    go_on(&mut node, 1000, 1);
-    assert!(node.swarm().peers.members.admits(PEER), "its custody is still owed");
+fn a_node_with_no_block_of_an_outrun_epoch_deals_with_its_validators_for_ten_minutes() {
+    for age_ms in [0, 700_000] {
+        let mut node = start(false, None, SLOT).settled();
+        node.run(ms(age_ms));
+        node.add_epoch(SLOT + 1, 2, PROPOSER);
+        go_on(&mut node, 1000, 1);
+        assert!(node.swarm().peers.members.admits(PEER), "its custody is still owed");
+        node.run(ms(598_000));
+        assert!(node.swarm().peers.members.admits(PEER));
+        assert!(node.watch(ms(6000)).closed().contains(&PEER));
+    }
 }
 
 #[test]
-#[should_panic(expected = "lost custody is not sought")]
-fn known_issue_l8_lost_custody_of_an_outrun_slot_is_fetched_again() {
+fn a_young_node_dials_those_who_left_before_its_start_only_for_a_block_that_does_not_come() {
+    let mut node = start(false, None, SLOT + 1000);
+    node.add_epoch(SLOT + 1, 2, PROPOSER);
+    node.connect(PROPOSER);
+    for (pause_ms, is_dialled) in [(10_000, true), (600_000, false)] {
+        node.run(ms(pause_ms));
+        assert!(!node.swarm().peers.members.admits(PEER));
+        let fetch = Input::Fetch(root(1), node.now + ms(8000));
+        let seen = node.during(ms(8000), |node| node.handle(fetch));
+        assert_eq!(seen.dials().contains(&PEER), is_dialled);
+    }
+}
+
+#[test]
+fn lost_custody_of_an_outrun_slot_is_fetched_again() {
     let is_sought = |slots| {
         let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
         receive(&mut node, &block);
@@ -374,8 +419,7 @@ fn known_issue_l8_lost_custody_of_an_outrun_slot_is_fetched_again() {
 }
 
 #[test]
-#[should_panic(expected = "it is available and not saved")]
-fn known_issue_l2_a_node_that_replays_its_history_saves_what_it_calls_available() {
+fn a_node_that_replays_its_history_saves_what_it_calls_available() {
     let (mut node, block) = (start(false, Some(100), SLOT + 1000).settled(), Sample::new(SLOT, 32));
     for number in 0..400 {
         let (commitment, slot) = (header_by(ME, 0, number, 0).commitment, node.swarm().slot());
@@ -391,8 +435,7 @@ fn known_issue_l2_a_node_that_replays_its_history_saves_what_it_calls_available(
 }
 
 #[test]
-#[should_panic(expected = "it is served and not listed")]
-fn known_issue_l11_custody_is_listed_though_the_clock_has_leapt() {
+fn custody_is_listed_though_the_clock_has_leapt() {
     let (mut node, block) = (start(true, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
     receive(&mut node, &block);
     assert!(node.swarm().is_promised(block.id()));
@@ -400,4 +443,44 @@ fn known_issue_l11_custody_is_listed_though_the_clock_has_leapt() {
     go_on(&mut node, 32, SLOT_MS);
     assert!(is_served(&mut node, &block));
     assert!(node.swarm().is_promised(block.id()), "it is served and not listed");
+}
+
+/// A node that boots with its clock 2,000 slots on from a block that it has just saved.
+fn boot_ahead(block: &Sample) -> Scripted {
+    let mut node = start(true, Some(100), SLOT + 2000);
+    node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+    node
+}
+
+#[test]
+fn after_a_boot_with_the_clock_ahead_custody_is_listed_on_one_peers_word() {
+    let block = Sample::new(SLOT, 32);
+    let mut node = boot_ahead(&block);
+    assert!(!node.swarm().is_promised(block.id()) && node.swarm().may_be_promised(block.id()));
+    node.answers_sync = false;
+    node.connect(PEER);
+    node.run(ms(1000));
+    node.say(PEER, Message::Synced { slot: SLOT, has_blocks: true });
+    assert!(node.swarm().is_promised(block.id()));
+}
+
+#[test]
+#[should_panic(expected = "it is served and not listed")]
+fn known_issue_l11_custody_is_listed_after_a_restart_though_every_clock_has_leapt() {
+    let block = Sample::new(SLOT, 32);
+    let mut node = boot_ahead(&block).settled();
+    assert!(is_served(&mut node, &block));
+    assert!(node.swarm().is_promised(block.id()), "it is served and not listed");
+}
+
+#[test]
+fn all_custody_is_the_first_k_chunks_and_the_lane() {
+    let (node, block) = (&mut Scripted::ready(16, SLOT), Sample::new(SLOT, 256));
+    node.handle(Input::Restored { header: block.header.into(), chunks: set(0..1) });
+    let (mut all, lane) =
+        (set(0..block.layout().k()), node.swarm().peers.members.duty(SLOT, block.layout()));
+    let is_all = |chunks: &crate::IndexSet| node.swarm().is_all_custody(block.id().root, chunks);
+    assert!(!is_all(&all) && !is_all(&lane));
+    all.add_all(&lane);
+    assert!(is_all(&all));
 }

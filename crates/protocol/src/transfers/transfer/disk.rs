@@ -64,9 +64,9 @@ impl Transfer {
     }
 
     pub(super) fn save(&mut self, cx: &mut Cx, env: &Env) {
-        let is_passing = env.catalog.get(self.id()).is_some_and(|record| record.is_passing);
+        let lacks_room = env.catalog.get(self.id()).is_some_and(|record| record.lacks_room);
         match &mut self.storage {
-            Some(storage) if is_passing => storage.pass(),
+            Some(storage) if lacks_room => storage.pass(),
             Some(storage) => storage.save(cx, &self.held, &env.peers.members, env.custody),
             None => {}
         }
