@@ -19,7 +19,7 @@ use crate::tunable::millis;
 use crate::{BYTES_PER_MBIT, Confidence, LinkRates};
 
 /// A link that has not been full is offered this many times what it has carried, as in slow start.
-const STARTUP_GAIN: f64 = 2.0;
+pub(super) const STARTUP_GAIN: f64 = 2.0;
 /// A train that only checks an estimate is this many times faster, which bounds what helpers pay.
 pub(super) const ROUTINE_GAIN: f64 = 1.5;
 /// A train that delivers this many times the best so far has found more room, as in BBR.

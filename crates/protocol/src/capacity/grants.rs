@@ -4,6 +4,9 @@
 //! above 1 while the queue is shorter than wanted, and below 1 while it is longer. It is boosted while
 //! some lanes are dry, which shifts the link to those that flow.
 //!
+//! A burst of loss can pass for a full link, and leave the estimate far too low. So while a block flows
+//! that would be late at that rate, the link is offered twice what it brings, unless it shows itself full.
+//!
 //! A path that delivers much less of what it is offered than the others has a bottleneck of its own.
 //! Its grant is held to what it delivered.
 //!
@@ -17,8 +20,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use swell_codec::PACKET_CHUNK_BYTES;
 
-use super::Tuning;
+use super::controller::STARTUP_GAIN;
 use super::meter::{Meter, median};
+use super::{STANDING_QUEUE, Tuning};
 use crate::signal::Demand;
 use crate::tunable::millis;
 use crate::{PeerId, Time};
@@ -42,6 +46,9 @@ const BOOST_FALL: f64 = 0.9;
 const MAX_LOAD: f64 = 1.08;
 /// A path is held to this many times what it delivered, and the limit grows by that in each period.
 const PATH_GAIN: f64 = 1.15;
+/// A path that delivers this share of what it is offered has room, so its limit doubles. One that is held
+/// at its true rate delivers less, by the gain.
+const CLEAR_PATH: f64 = 0.9;
 /// One period cuts a grant to this share at most. A full downlink can drop a path's only burst, and
 /// a path that was held to next to nothing would never carry enough to be judged again.
 const MAX_CUT: f64 = 0.5;
@@ -90,6 +97,8 @@ pub(super) struct Grants {
     queue: Duration,
     /// The downlink's rate at the last tick.
     rate: f64,
+    /// What the link may be offered whatever its estimate, from when a block would be late until none flows.
+    reach: Option<f64>,
 }
 
 impl Grants {
@@ -104,6 +113,7 @@ impl Grants {
             delays: BTreeMap::new(),
             queue: Duration::ZERO,
             rate: 0.0,
+            reach: None,
         }
     }
 
@@ -125,6 +135,20 @@ impl Grants {
 
     fn allowed_debt(&self) -> f64 {
         (self.rate * self.tuning.debt_ms / 1e3 / PACKET_CHUNK_BYTES as f64).max(FREE_PIECES)
+    }
+
+    /// What the link may be offered, however low its estimate is.
+    pub fn reach(&self) -> f64 {
+        self.reach.unwrap_or(0.0)
+    }
+
+    /// The largest live block that flows has so many bytes, or none does. The link is offered this `rate`.
+    pub fn on_block(&mut self, bytes: u64, rate: f64) {
+        if bytes == 0 {
+            self.reach = None;
+        } else if bytes as f64 > rate * self.tuning.late_block_ms / 1e3 {
+            self.reach.get_or_insert(0.0);
+        }
     }
 
     /// The delay that most paths show.
@@ -186,7 +210,9 @@ impl Grants {
                 shares.limit = least.max(PATH_GAIN * tally.rate());
                 shares.limit_until = now + PATH_MEMORY;
             } else if now < shares.limit_until {
-                shares.limit = shares.limit.max(PATH_GAIN * PATH_GAIN * tally.rate());
+                let is_clear = tally.yielded() > CLEAR_PATH;
+                let gain = if is_clear { STARTUP_GAIN } else { PATH_GAIN * PATH_GAIN };
+                shares.limit = shares.limit.max(gain * tally.rate());
             }
         }
     }
@@ -213,6 +239,10 @@ impl Grants {
         let queue = median(delays.filter(|it| is_picked(it.0)).map(|it| it.1.as_secs_f64()));
         self.queue = queue.map_or(Duration::ZERO, Duration::from_secs_f64);
 
+        if let Some(reach) = self.reach.as_mut().filter(|_| queue.is_some()) {
+            let is_full = self.queue > STANDING_QUEUE || is_dropping;
+            *reach = if is_full { 0.0 } else { STARTUP_GAIN * load * rate };
+        }
         let fill = self.queue.div_duration_f64(millis(self.tuning.down_queue_ms));
         let has_room = queue.is_some() && fill < 1.0 && !is_dropping && load < MAX_LOAD;
         let step = if has_room { BOOST_RISE } else { BOOST_FALL };

@@ -55,6 +55,9 @@ tunable! {
     down_queue_ms = 55.0;
     /// Grants add up to this many times the downlink when a block starts.
     first_level = 1.2;
+    /// A live block that would take longer than this at the downlink's estimate puts that to the test.
+    /// It is a little over what the deadline assumes of a link.
+    late_block_ms = 1700.0;
     /// A peer's useless pieces may take up the downlink for this long before they cost it its grant.
     debt_ms = 15.0;
     /// A path that delivers less than this share of what the others do has a bottleneck of its own.
@@ -306,8 +309,9 @@ impl Capacity {
     }
 
     pub fn intake(&self, now: Time, peer: PeerId) -> Intake {
-        let grant =
-            self.grants.grant(now, peer, self.down().controller.offer()) * self.ceiling.scale(now);
+        let controller = &self.down().controller;
+        let rate = controller.offer().max(self.grants.reach()).min(controller.ceiling());
+        let grant = self.grants.grant(now, peer, rate) * self.ceiling.scale(now);
         Intake { grant, own_queue: self.grants.queue() }
     }
 
@@ -507,6 +511,7 @@ impl Capacity {
         }
 
         let (offer, drops) = (self.down().controller.offer(), self.down().is_dropping);
+        self.grants.on_block(view.live_block_bytes, offer);
         self.grants.tick(now, self.received_bytes, offer, drops, |peer| view.is_contact(peer));
     }
 

@@ -99,9 +99,18 @@ impl Certifier {
     }
 
     /// Reports the certificate, if there is one.
-    pub fn report(&self, cx: &mut Cx) {
+    fn report(&self, cx: &mut Cx) {
         if let Some(certificate) = &self.certificate {
             cx.report(Event::Dispersed(certificate.clone()));
+        }
+    }
+
+    /// The block is published, perhaps again. Seeds that nobody needs would cost this node its grants,
+    /// and so delay its next block.
+    pub fn on_publish(&self, cx: &mut Cx) {
+        self.report(cx);
+        if self.has_spread {
+            cx.raise(Signal::Spread(self.header.id()));
         }
     }
 

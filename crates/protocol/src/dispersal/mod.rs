@@ -98,7 +98,7 @@ impl Dispersal {
         self.own
             .entry(header.id())
             .or_insert_with(|| Certifier::new(now, header, peers))
-            .report(cx);
+            .on_publish(cx);
         self.on_awaited(now, header.id());
     }
 

@@ -86,6 +86,8 @@ pub(super) struct Transfer {
     limit: Option<Limit>,
     draft: Option<Draft>,
     ration: Option<Ration>,
+    /// The peers that have looked for the block before its verdict. A ration then offers them their parts.
+    watchers: IndexSet,
     /// Whether a blob's proposer waits to hear that this node has it.
     owes_confirmation: bool,
     /// Whether the cache has taken its items. Only then can the proposer count on them.
@@ -243,6 +245,7 @@ impl Transfer {
             limit: None,
             draft: None,
             ration: None,
+            watchers: IndexSet::EMPTY,
             owes_confirmation: false,
             is_kept: false,
             label,

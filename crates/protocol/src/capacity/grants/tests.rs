@@ -209,10 +209,13 @@ fn only_a_path_that_fares_much_worse_than_the_others_is_held_to_what_it_delivere
 fn a_limit_grows_while_its_path_keeps_up_and_falls_only_when_it_does_not() {
     let mut link = Downlink::new();
     link.review(0.1 * RATE, 900, 0);
-    link.review(0.2 * RATE, 0, 0);
+    // A path that is held at its true rate loses what the gain adds.
+    link.review(0.2 * RATE, (1000.0 - 1000.0 / PATH_GAIN) as u32, 0);
     assert_near(link.share(PEER), PATH_GAIN * PATH_GAIN * 0.2);
     link.review(0.05 * RATE, 0, 0);
     assert_near(link.share(PEER), PATH_GAIN * PATH_GAIN * 0.2);
+    link.review(0.2 * RATE, 0, 0);
+    assert_near(link.share(PEER), STARTUP_GAIN * 0.2);
     link.review(0.05 * RATE, 900, 0);
     assert_near(link.share(PEER), PATH_GAIN * 0.05);
 }
@@ -290,4 +293,27 @@ fn a_debt_outlasts_the_link_and_fades_slowly_however_slowly_it_was_run_up() {
     assert!(part_after(&mut link, 0, 0, 0) < 0.1);
     link.pass(DEBT_HALF_LIFE, 0.0, false);
     assert_near(part_after(&mut link, 0, 0, 0), 1.0);
+}
+
+#[test]
+fn a_link_that_would_make_a_block_late_is_offered_twice_what_it_brings_unless_it_is_full() {
+    let mut link = Downlink::new();
+    let late_bytes = (RATE * Tuning::default().late_block_ms / 1e3) as u64 + 1;
+    let reach_after = |link: &mut Downlink, queue| {
+        link.step(3.0, queue);
+        link.grants.reach() / RATE
+    };
+    link.grants.on_block(late_bytes - 2, RATE);
+    assert_eq!(reach_after(&mut link, ms(0)), 0.0);
+    link.grants.on_block(late_bytes, RATE);
+    assert_near(reach_after(&mut link, ms(0)), 3.0 * STARTUP_GAIN);
+    assert_eq!(reach_after(&mut link, STANDING_QUEUE + NANO), 0.0);
+    // The time that was lost is still to be made up when the estimate has risen.
+    link.grants.on_block(late_bytes, 2.0 * RATE);
+    assert_near(reach_after(&mut link, ms(0)), 3.0 * STARTUP_GAIN);
+    link.grants.on_piece(PEER, ms(0));
+    link.pass(STEP, 3.0, true);
+    assert_eq!(link.grants.reach(), 0.0, "it drops packets");
+    link.grants.on_block(0, RATE);
+    assert_eq!(reach_after(&mut link, ms(0)), 0.0);
 }

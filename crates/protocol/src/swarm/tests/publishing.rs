@@ -26,6 +26,17 @@ fn seeds_stop_once_the_contacts_have_signed_for_the_block() {
 }
 
 #[test]
+fn a_block_that_has_spread_is_not_seeded_when_it_is_published_again() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 1024);
+    node.during(ms(100), |node| node.publish(&block));
+    node.during(ms(6000), |node| (1..4).for_each(|p| sign(node, PeerId(p), &block)));
+    node.during(ms(3000), |node| node.handle(Input::Slot(MY_SLOT + 1)));
+    let seen = node.during(ms(500), |node| node.publish(&block));
+    assert_eq!(seen.piece_bytes(), 0);
+}
+
+#[test]
 fn an_entry_that_refused_the_block_gets_seeds_again_when_it_looks_for_it() {
     let mut node = Scripted::ready(4, MY_SLOT);
     let (block, entry) = (Sample::new(MY_SLOT, 1024), PeerId(2));

@@ -44,8 +44,6 @@ pub(super) struct Ration {
     dealt: IndexSet,
     /// The pieces of parts that have gone.
     seeded: u32,
-    /// The peers that have looked for the block, and are offered their parts when this node has it.
-    watchers: IndexSet,
     /// The providers that have the block.
     holders: IndexSet,
     /// When it first held anybody back, and when the providers are next asked.
@@ -126,10 +124,12 @@ impl Transfer {
 
     /// What a peer that looks for the block is offered, unless that is all of it.
     pub(super) fn part_for(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) -> Option<IndexSet> {
+        if !self.held.has_verdict() {
+            self.watchers.insert(peer.0);
+        }
         let (ration, live) = self.ration.as_mut().zip(self.live.as_ref())?;
         ration.bind(cx);
         if !self.held.has_verdict() {
-            ration.watchers.insert(peer.0);
             return Some(IndexSet::EMPTY);
         }
         let (lanes, contacts) = (live.epoch.lanes(), env.overlays.of(&live.epoch).contacts());
@@ -158,8 +158,7 @@ impl Transfer {
 
     /// The block has come. Those who have looked for it are offered their parts.
     pub(super) fn deal_parts(&mut self, cx: &mut Cx, env: &Env) {
-        let watchers = self.ration.as_mut().map(|ration| std::mem::take(&mut ration.watchers));
-        for peer in watchers.unwrap_or_default().iter().map(PeerId) {
+        for peer in std::mem::take(&mut self.watchers).iter().map(PeerId) {
             if let Some(part) = env.peers.links.get(peer).and_then(|_| self.part_for(cx, peer, env))
             {
                 cx.send(peer, Message::Holding(self.id(), part));
