@@ -2,7 +2,17 @@
 
 **How it showed.** Two of four real validators had just fetched a supplied block. Another restarted with its disk and said that it was ready, and its publish for the next slot got `catching_up`.
 
-**The cause.** The fix for W2. A peer with a stand-in of a live slot, and no signed header for its root, does not vouch. The node then withholds the slots that it could have signed before it started.
+**The cause.** The fix for W2. A peer with a stand-in of a live slot, and no signed header for its root, did not vouch, since it might have had that header before a restart, or signed a receipt without it.
 
-**Still open.** Test: `known_issue_n_sync3_…`. Two remedies were weighed, and not tried. If a fetched stand-in did not count, a peer that had signed a receipt under one could vouch, and signing twice is worse than a lost turn.
-If the node were unready meanwhile, a chain that waits for that before it tells the next slot would never go on.
+**The fix.** Both reasons are gone. The headers that are kept aside are now on disk, in the file `aside`, which is synced before the next save. And a peer gets no receipt under a stand-in unless that block's header
+is among them. So a stand-in with none aside hides nothing, and its holder vouches as any peer does that never saw the block. It is unsure as before only if the file is lost, or is from a build that had none.
+
+**Other instances.** A peer whose custody was unread at its start answered as if it had none, and a wiped node signed again on its word. It is now unsure until it has read it. An unsure peer is asked again.
+A header whose signer was in no set that the peer knew yet was dropped, and is now kept while its stand-in is.
+
+**Tests.** In `swarm/tests/readiness.rs`, from `peers_that_have_just_fetched…` to `a_peer_signs_no_receipt…`; `storage/aside.rs`; and `a_peer_whose_custody_is_unread…` in `nodes/unread.rs`.
+
+**The cost.** One more small file, and its sync when a recent header is set aside or grows old. A header that comes after its stand-in is written within 250 ms, and a crash in that time loses it.
+
+**What was not done.** Telling the asker the roots does not help: it cannot know that its disk is not an old one. Nor is a node unready while it withholds a slot, which now takes over a third of the stake
+out of reach or with damaged disks: a chain that waits for readiness before it tells the next slot would never go on.

@@ -16,8 +16,22 @@ of its own is noted first of all, and peers keep aside the signed headers behind
 loses a turn that falls in the two slots of its start, or 3 s of shorter ones. The wire gains one optional message, which earlier releases skip.
 
 **A second reader** took out `Unsure` and the urgent check of a node's own header, and saw their tests fail. Real networks of 4 and 7 that mixed this build with the one before began, and restarted.
-A wiped node with one ignorant peer still signed slot 500 if its chain told that first. A first slot beyond the live ones is now withheld (`with_one_ignorant_peer_a_far_slot…`), which costs that turn to a new network
-that begins at such a slot with over a third away. Liars could also take turns: see [N-sync2](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md).
+Liars could also take turns, or vouch: see [N-sync2](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md). Peers' restarts and unread disks are in [N-sync3](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md).
 
-**What is left.** Without two thirds, a wiped node whose few peers know of no block at all, and whose chain tells the slots again from the first, sees just what a node of a new network sees, which must begin.
-Test: `known_issue_w2_…`.
+**A chain that seemed new.** Where no peer knew of a block, a node withheld only the slot that it started in. So with one ignorant peer it signed again the slot that it had signed early, or any that its
+chain told again from the first. That exception is gone. With a clock, the withheld slots are all that it could have signed. With told slots nothing bounds those, so it signs nothing until two thirds
+have answered, by number or by stake, or somebody knows of a block. Tests: `with_one_ignorant_peer_a_wiped_node_does_not…` and `with_a_clock_and_one_ignorant_peer…`.
+That costs a new network with over a third away one more slot if it has a clock, and its start if it has not; a chain that votes could not go on then either. Above 128 validators 16 answers still begin it,
+or one of which half cannot be dialled would never start.
+
+**What cannot be mended.** All that a node knows is its key, its disk, its clock or told slots, and its peers' answers. Take two runs of four validators, A to D.
+
+1. The network is new, and D is offline. A must sign its first slot, since 30% may be offline for good.
+2. A has signed that slot, and only D has the block. A loses its disk, D is cut off, and B and C never saw the block, have lost their disks, or lie.
+
+A has the same inputs in both, so a rule that signs in the first signs in the second. Test: `known_issue_w2_…`. The same holds with over a third away, between a chain that has come as far as the peers in reach say,
+and one that tells old slots again to a node whose peers are stale or lie. To refuse there would end all publishing after a restart for any node that reaches under two thirds, as behind NAT. A jury's sample
+must pass with two thirds and fail with one third, so it draws its line at half.
+
+Other evidence was weighed. The genesis bounds nothing that the clock does not. Stake is what is counted already. A mark of a new key or directory is in every copy made before the first start, which is
+where a lost disk's files come from, and an embedding chain makes neither. A mark of use is lost with the disk.

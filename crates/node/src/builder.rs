@@ -370,6 +370,7 @@ impl Builder {
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
             .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
         config.remembered = store.remembered();
+        config.set_aside = store.aside();
         config.has_run = store.was_used();
         config.last_signed = store.guard().last_slot();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
@@ -457,6 +458,7 @@ impl Builder {
             timetable,
             chain_slot,
             is_slot_told: false,
+            is_unread: false,
             now,
             next_chores: now.real,
             preparation,

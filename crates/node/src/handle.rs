@@ -197,7 +197,7 @@ impl Error {
     /// Whether the node was only overloaded, slow or behind, so that the same call may succeed in a moment.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Busy | Self::Unresponsive | Self::Unreadable | Self::ReadFailed(_))
-            || matches!(self, Self::CatchingUp)
+            || matches!(self, Self::CatchingUp | Self::Refused(PublishError::CatchingUp))
     }
 }
 

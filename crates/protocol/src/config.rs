@@ -46,6 +46,8 @@ pub struct Config {
     pub remembered: Option<LinkRates>,
     /// The last slot that an earlier process may have signed for, by the signing guard.
     pub last_signed: Option<Slot>,
+    /// The last [`Output::SetAside`](crate::Output::SetAside) of an earlier process, if the disk has it.
+    pub set_aside: Option<Vec<crate::Header>>,
     /// Whether an earlier process has run on this disk.
     pub has_run: bool,
     /// Seeds every random choice. Peers should not be able to guess it.
@@ -73,6 +75,7 @@ impl Config {
             max_memory_bytes: None,
             remembered: None,
             last_signed: None,
+            set_aside: None,
             has_run: false,
             seed,
             tuning: Tuning::default(),

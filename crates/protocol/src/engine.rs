@@ -156,6 +156,8 @@ pub enum Input {
     /// These chunks of a block that was [restored](Self::Restored) are in a file that could not be
     /// synced. They are served, and not signed for until they are saved or restored again.
     Unsynced(BlockId, IndexSet),
+    /// Whether the disk may have retained blocks that could not be read, and so are not yet restored.
+    Unread(bool),
     /// A block of which the disk holds something: at start-up, before any connection, or else as soon
     /// as the disk lets it be read.
     Restored {
@@ -278,6 +280,9 @@ pub enum Output {
     /// Keep these rates on disk, for the next [`Config::remembered`](crate::Config::remembered).
     /// They need no sync. It comes every few seconds at most.
     Remember(LinkRates),
+    /// Keep these headers on disk, for the next [`Config::set_aside`](crate::Config::set_aside), and sync
+    /// them before any later save. With `None`, or if that fails, the earlier ones must not come back.
+    SetAside(Option<Vec<Header>>),
     /// The verdict on a root, for whichever clients are waiting. It also comes unasked.
     Answer(Root, Answer),
     /// Something to tell the chain.

@@ -17,6 +17,7 @@
 //! missing: it shows in [`Store::health`], and [`Store::retry`] reads it again.
 
 mod ages;
+mod aside;
 mod batch;
 mod custody;
 mod disk;
@@ -204,6 +205,7 @@ pub struct Store {
     guard: Guard,
     epochs: Epochs,
     ages: Mutex<Ages>,
+    aside: aside::Aside,
     seal: Seal,
     health: Mutex<Health>,
     disk: Arc<Gate>,
@@ -247,6 +249,7 @@ impl Store {
             guard: Guard::new(seal.clone(), options.doubted_slots),
             epochs: Epochs::new(disk.clone(), seal.clone()),
             ages: Mutex::default(),
+            aside: Default::default(),
             seal,
             health: Mutex::default(),
             disk,
@@ -377,6 +380,7 @@ impl Store {
             locked(&self.health).failed_saves += 1;
             return Err(Fault::TooManyParts);
         }
+        self.sync_aside();
         let outcome =
             self.prepare_to_write().and_then(|()| Ok(self.custody.save(header, &chunks)?));
         if outcome == Err(Fault::Deleted) {
@@ -565,6 +569,22 @@ impl Store {
     /// The validator sets that the node has been given.
     pub fn epochs(&self) -> &Epochs {
         &self.epochs
+    }
+
+    /// Takes the headers of [`Output::SetAside`](swell_protocol::Output::SetAside). It never waits: they
+    /// are written by the next save, or by [`sync_aside`](Self::sync_aside).
+    pub fn set_aside(&self, headers: Option<Vec<Header>>) {
+        self.aside.set(headers);
+    }
+
+    /// Writes and syncs those headers, unless that has been done.
+    pub fn sync_aside(&self) {
+        self.aside.flush(&*self.disk, &self.seal);
+    }
+
+    /// The headers that were last [set aside](Self::set_aside), if they can be read.
+    pub fn aside(&self) -> Option<Vec<Header>> {
+        aside::Aside::read(&*self.disk, &self.seal)
     }
 
     /// Keeps the link's rates for the next process, without a sync. A failure costs only the hint.

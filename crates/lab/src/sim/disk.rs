@@ -129,6 +129,19 @@ impl Disk {
         }
     }
 
+    /// A sketch keeps none.
+    pub fn set_aside(&mut self, headers: Option<Vec<Header>>) {
+        if let Self::Real(real) = self {
+            real.store().set_aside(headers);
+            real.store().sync_aside();
+        }
+    }
+
+    pub fn aside(&self) -> Option<Vec<Header>> {
+        let Self::Real(real) = self else { return None };
+        real.store().aside()
+    }
+
     pub fn was_used(&self) -> bool {
         matches!(self, Self::Real(real) if real.store().was_used())
     }

@@ -176,6 +176,7 @@ impl Process {
                 self.use_disk(now, Duration::ZERO, Job::Prune);
             }
             Output::Age(more) => parts.disk.grow_older(more),
+            Output::SetAside(headers) => parts.disk.set_aside(headers),
             Output::Remember(rates) => parts.disk.remember(rates),
             Output::Answer(root, answer) => self.answer(now, root, answer, parts),
             Output::Event(event) => self.note(now, event, parts),

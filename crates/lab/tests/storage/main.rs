@@ -1,5 +1,6 @@
 //! The store, on disks that lose power, rot and fill up.
 
+mod aside;
 mod custody;
 mod damage;
 mod failures;

@@ -77,6 +77,8 @@ pub struct Driver {
     pub chain_slot: Slot,
     /// Whether the chain has told this process a slot.
     pub is_slot_told: bool,
+    /// The last [`Input::Unread`].
+    pub is_unread: bool,
     /// In real time.
     pub tick: Duration,
     pub now: Now,
@@ -142,11 +144,16 @@ impl Driver {
     /// Tells the protocol of the damage that any reader of the disk has come across, and of what has
     /// been read at last.
     pub fn report_losses(&mut self) {
+        // If all has been read by now, it is among what is found below.
+        let is_unread = self.workers.store().is_incomplete();
         for (block, chunks) in self.workers.store().take_lost() {
             self.handle(Input::Lost(block, chunks));
         }
         for held in self.workers.store().take_found() {
             held.into_inputs().for_each(|input| self.handle(input));
+        }
+        if std::mem::replace(&mut self.is_unread, is_unread) != is_unread {
+            self.handle(Input::Unread(is_unread));
         }
     }
 
@@ -301,6 +308,7 @@ impl Host for Driver {
                 self.workers.delete(before, spared, self.jumps.first_kept(self.now.time))
             }
             Output::Age(more) => self.workers.grow_older(more),
+            Output::SetAside(headers) => self.workers.set_aside(headers),
             Output::Remember(rates) => self.workers.remember(rates),
             Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
             Output::Event(Event::Banned(peer, offence)) => {

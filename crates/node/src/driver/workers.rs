@@ -270,6 +270,13 @@ impl Workers {
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.inspect()));
     }
 
+    /// If the queue is full, the next save writes them.
+    pub fn set_aside(&mut self, headers: Option<Vec<Header>>) {
+        self.store.set_aside(headers);
+        let store = self.store.clone();
+        self.dropped.custody += u64::from(!self.custody.spawn(move || store.sync_aside()));
+    }
+
     /// If the queue is full, the next process starts from older rates, and soon corrects them.
     pub fn remember(&mut self, rates: LinkRates) {
         let store = self.store.clone();

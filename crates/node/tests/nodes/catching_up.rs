@@ -1,9 +1,9 @@
 //! What a client is told by a node that is new, or behind.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready};
-use swell_node::{Builder, Node, Outcome, Root, Upstream};
+use swell_node::{Builder, Error, Node, Outcome, PublishError, Root, Upstream};
 
 const MOMENT: Duration = Duration::from_millis(100);
 const NOTHING: Root = Root::from_bytes([7; 32]);
@@ -66,4 +66,21 @@ async fn a_block_that_came_early_hides_no_retained_one_after_a_restart() {
     assert_eq!(told, Outcome::Missing, "slot 1 is retained in slot 100");
     let outcome = node.get(roots[0], PATIENCE).await.unwrap();
     assert_eq!(outcome, Outcome::Available(block(20, 1000)));
+}
+
+#[tokio::test]
+async fn a_publish_waits_four_seconds_for_a_node_to_catch_up_and_may_be_made_again() {
+    let cluster = Cluster::new(4);
+    let first = cluster.builder(0).start().unwrap();
+    let mut waits = Vec::new();
+    // A busy machine can make any one of them longer.
+    while waits.len() < 3 && !waits.iter().any(|&wait| wait < Duration::from_secs(6)) {
+        let began = Instant::now();
+        let refusal = first.publish(0, block(1, 1000)).await.err();
+        waits.push(began.elapsed());
+        assert!(matches!(refusal, Some(Error::Refused(PublishError::CatchingUp))), "{refusal:?}");
+    }
+    assert!((4..6).contains(&waits.iter().min().unwrap().as_secs()), "{waits:?}");
+    let _others = [1, 2].map(|index| cluster.builder(index).start().unwrap());
+    eventually(async || first.publish(0, block(2, 1000)).await.is_ok()).await;
 }

@@ -117,6 +117,24 @@ async fn custody_that_is_unread_at_the_start_is_never_missing_and_is_served_once
 }
 
 #[tokio::test]
+async fn a_peer_whose_custody_is_unread_does_not_clear_a_wiped_node_to_sign_again() {
+    let cluster = Cluster::new(2);
+    let nodes = cluster.start().await;
+    let root = nodes[1].publish(1, block(1, 1000)).await.unwrap().root();
+    eventually(async || !nodes[0].custody(root).unwrap().is_empty()).await;
+    for node in nodes {
+        node.shutdown().await;
+    }
+    std::fs::remove_dir_all(cluster.data_dir(1)).unwrap();
+    let (_holder, refusal) = start(&cluster, Some(("read", ".custody")));
+    let wiped = cluster.builder(1).start().unwrap();
+    let publish = async || wiped.publish(1, block(2, 1000)).await.expect_err("it signs again");
+    assert!(publish().await.is_transient());
+    *refusal.lock().unwrap() = None;
+    eventually(async || !publish().await.is_transient()).await;
+}
+
+#[tokio::test]
 async fn a_supplied_block_is_served_again_after_failed_reads() {
     let (cluster, bytes) = (Cluster::new(2), block(1, 200_000));
     let (holder, refusal) = start(&cluster, None);

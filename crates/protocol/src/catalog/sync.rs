@@ -5,9 +5,10 @@
 //! whether its slot is far behind its peers'. [`witnesses`] says whose word is enough for either.
 //!
 //! If too few answer, the node begins all the same, and withholds only the slots that it could have
-//! signed before it started.
+//! signed before it started. If nothing shows which those are, it withholds all.
 
 mod answers;
+mod jury;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,10 +18,11 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 
 pub(crate) use self::answers::{Answers, UNSURE};
+use self::jury::Jury;
 use self::witnesses::{Witnesses, Word, count_others};
 use super::Catalog;
 use crate::cx::Cx;
-use crate::membership::Membership;
+use crate::membership::{Membership, Turn};
 use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::wire::Message;
@@ -43,6 +45,9 @@ const ANY_ANSWERS: usize = 16;
 /// nodes start at once, and the peer that remembers may be the last. Once only a third is left it does not, or
 /// liars could draw it out.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// That last third has until this long after the first answer, and [`PATIENCE`] after the start. Both
+/// ends of a link have dialled by then, and a publish that came with the start is still waiting.
+const LAST_CALL: Duration = Duration::from_secs(2);
 /// A header that reaches anybody reaches everybody within this long.
 const HEADER_TIME: Duration = Duration::from_secs(1);
 /// So many more peers are asked at each housekeeping for no header but this node's own, or for none.
@@ -50,18 +55,18 @@ const SHORT_QUESTIONS: usize = 48;
 /// When a peer turns out to be ahead, or no longer so, this many others are asked. If all are ahead the
 /// questions soon reach everybody, and if only a third say so they die out.
 const FOLLOW_UPS: usize = 2;
-/// While most contacts are ahead, so many others are dialled at each housekeeping to hear them too. A
-/// third of 1,000 takes 11 s. Each link is kept for several round trips.
+/// So many jurors are dialled at each housekeeping. So are as many others while most contacts are
+/// ahead, and a third of 1,000 then takes 11 s. Each link is kept for several round trips.
 const DIALS: usize = 8;
 const HEARING: Duration = Duration::from_secs(1);
+/// A node whose turn is near dials so many jurors, though it may not need them all.
+const HURRIED_DIALS: usize = 32;
 
 /// The slots that this node may have signed before it started.
 #[derive(Clone, Copy)]
 struct Doubt {
     /// The slot in which it started, as far as it knows.
     slot: Slot,
-    /// Whether nothing shows that the chain had begun.
-    is_chain_new: bool,
     /// Whether `slot` is a guess that the chain has yet to put right.
     is_guess: bool,
 }
@@ -69,8 +74,7 @@ struct Doubt {
 impl Doubt {
     /// A block can be signed early: for one of the next rounds, or for the first of the next heights.
     fn covers(&self, slot: Slot, members: &Membership) -> bool {
-        let steps = if self.is_chain_new { 0 } else { members.leeway() - 1 };
-        let [round, first] = members.calendar().following(self.slot, steps);
+        let [round, first] = members.calendar().following(self.slot, members.leeway() - 1);
         slot <= round || (slot <= first && slot == members.calendar().before(slot, 0))
     }
 }
@@ -90,7 +94,7 @@ pub(crate) struct Sync {
     answered: BTreeSet<PeerId>,
     /// How many of those knew of a block.
     informed: usize,
-    answered_at: Time,
+    first_answer_at: Time,
     is_synced: bool,
     /// Whether so many have answered that one of them would know of a block that it has just published.
     has_enough_answers: bool,
@@ -104,6 +108,13 @@ pub(crate) struct Sync {
     doubt: Option<Doubt>,
     /// The first slots of the epochs that have been vouched for.
     vouched: BTreeSet<Slot>,
+    /// The juries of this node's large epochs that have not, and the secret of their lots.
+    juries: BTreeMap<Slot, Jury>,
+    secret: [u8; 32],
+    /// The peers whose links have ended with a question open.
+    unanswered: IndexSet,
+    /// Whether its disk or a peer has shown that the chain has had a block.
+    has_chain_begun: bool,
     /// A slot that an honest peer has reached.
     proven_slot: Option<Slot>,
     /// How many of the peers that are not ahead, and of those that are, are to be asked again.
@@ -121,7 +132,7 @@ impl Sync {
             unsure: BTreeSet::new(),
             answered: BTreeSet::new(),
             informed: 0,
-            answered_at: now,
+            first_answer_at: Time::NEVER,
             is_synced: false,
             has_enough_answers: false,
             asked_at: now,
@@ -131,6 +142,10 @@ impl Sync {
             settles_at: Time::NEVER,
             doubt: None,
             vouched: BTreeSet::new(),
+            juries: BTreeMap::new(),
+            secret: blake3::derive_key("swell 1 jury", &config.seed),
+            unanswered: IndexSet::EMPTY,
+            has_chain_begun: config.last_signed.is_some(),
             proven_slot: None,
             follow_ups: [0; 2],
         }
@@ -144,8 +159,13 @@ impl Sync {
             let is_known = |epoch: &Arc<Epoch>| self.witnesses.first_slot(epoch, members).is_some();
             members.epochs().iter().any(is_known) && !self.witnesses.contest(epoch, members)
         };
-        self.vouched.contains(&epoch.first_slot())
+        self.is_vouched_for(members)
             || (self.doubt.is_some() && (self.slots_follow_clock || is_backed()))
+    }
+
+    /// Whether it may sign any slot of the current epoch.
+    pub fn is_vouched_for(&self, members: &Membership) -> bool {
+        self.vouched.contains(&members.current_epoch().first_slot())
     }
 
     /// Whether it would know by now if it had signed `slot`. A slot that it `has_signed` is in no doubt.
@@ -156,8 +176,13 @@ impl Sync {
         }
         let heard = self.doubt.zip(self.witnesses.first_slot(epoch, members));
         let Some((mut doubt, theirs)) = heard else { return false };
-        // A chain that has lost its own disk tells old slots first.
+        // A chain that has lost its own disk tells old slots first, and a few peers that know of no
+        // block cannot say how far it had come. But a large one must begin though half cannot be dialled.
         if !self.slots_follow_clock {
+            let are_few = self.witnesses.is_mesh(epoch) || self.witnesses.words.len() < ANY_ANSWERS;
+            if are_few && !self.has_chain_begun {
+                return false;
+            }
             doubt.slot = doubt.slot.max(theirs);
         }
         (has_signed || !doubt.covers(slot, members)) && !self.witnesses.contest(epoch, members)
@@ -206,7 +231,7 @@ impl Sync {
         let seems_behind = 2 * contacts.iter().copied().filter(is_ahead).count() > contacts.len();
         self.witnesses.forget(cx.now, !seems_behind && !contacts.is_empty(), peers);
         self.ask_for_headers(cx, &contacts, catalog, peers);
-        let needs_proof = (seems_behind || self.is_contested(members)) && !self.is_behind(peers);
+        let needs_proof = seems_behind && !self.is_behind(peers);
         // A peer's clock may have leapt and been put right, so the proof is checked again while it stands.
         if self.slots_follow_clock && self.is_behind(peers) {
             self.follow_ups[1] = self.follow_ups[1].max(1);
@@ -214,18 +239,39 @@ impl Sync {
         self.ask_for_words(cx, &contacts, needs_proof, peers);
         if needs_proof {
             self.dial_more(cx, peers);
+        } else if !members.is_out_of_step() {
+            self.dial_jurors(cx, peers);
         }
     }
 
-    /// Whether its contacts in a large network keep it from signing, though they may all be liars.
-    fn is_contested(&self, members: &Membership) -> bool {
-        let is_contested = |epoch: &Arc<Epoch>| {
-            epoch.first_slot() >= members.current_epoch().first_slot()
-                && !self.vouched.contains(&epoch.first_slot())
-                && !self.witnesses.is_mesh(epoch)
-                && self.witnesses.contest(epoch, members)
+    /// Dials the next jurors in their order. Once all have been tried, it tries one again now and then.
+    fn dial_jurors(&self, cx: &mut Cx, peers: &Peers) {
+        let (members, now) = (&peers.members, cx.now);
+        let is_of_use = |&peer: &PeerId| {
+            let mut entries = members.epochs().iter().filter_map(|epoch| epoch.validator(peer));
+            !self.witnesses.words.get(&peer).is_some_and(|word| word.vouches(members))
+                && members.admits(peer)
+                && peers.links.may_dial(now, peer)
+                && entries.any(|validator| validator.address.is_some())
         };
-        !members.is_out_of_step() && members.epochs().iter().any(is_contested)
+        let open = Vec::from_iter(self.juries.values().flat_map(Jury::seats).filter(is_of_use));
+        let is_untried = |&peer: &PeerId| {
+            !peers.links.seems_down(peer)
+                && !self.unanswered.contains(peer.0)
+                && !self.witnesses.words.contains_key(&peer)
+        };
+        let is_near = |&epoch: &Slot| members.turn(now, epoch, |_| false) >= Turn::Near;
+        let most = if self.juries.keys().any(is_near) { HURRIED_DIALS } else { DIALS };
+        let mut due = BTreeSet::new();
+        for &peer in open.iter().filter(|&peer| is_untried(peer)) {
+            if due.len() < most {
+                due.insert(peer);
+            }
+        }
+        if due.is_empty() && !open.is_empty() {
+            due.extend(open.into_iter().choose(&mut cx.rng));
+        }
+        due.into_iter().for_each(|peer| cx.raise(Signal::Connect(peer, HEARING)));
     }
 
     fn ask_for_headers(
@@ -262,14 +308,14 @@ impl Sync {
             self.asked_at = cx.now;
             self.ask_at = cx.now + SYNC_GAP;
             let own = !self.is_synced
-                || (contacts.contains(&peer) && self.needs_own(peer, &peers.members));
+                || (contacts.contains(&peer) && self.needs_own(cx.now, peer, &peers.members));
             self.asked.insert(peer, own);
             cx.send(peer, Message::Sync { first, known: known.clone(), own });
         }
     }
 
-    /// Asks the contacts that could vouch, those whose slots may have changed as another's has, and if
-    /// it `needs_proof` of being behind, every link that has not said so.
+    /// Asks the contacts and jurors that could vouch, those whose slots may have changed as another's
+    /// has, and if it `needs_proof` of being behind, every link that has not said so.
     fn ask_for_words(
         &mut self,
         cx: &mut Cx,
@@ -285,7 +331,8 @@ impl Sync {
         };
         let unasked = |peer: &PeerId| !self.asked.contains_key(peer);
         let free = || contacts.iter().copied().filter(unasked);
-        let mut due = BTreeSet::from_iter(free().filter(|&peer| self.needs_own(peer, members)));
+        let mut due =
+            BTreeSet::from_iter(free().filter(|&peer| self.needs_own(now, peer, members)));
         due.extend(peers.links.live().filter(|it| needs_proof && unasked(it) && is_due(it, false)));
         for is_ahead in [false, true] {
             let count = self.follow_ups[usize::from(is_ahead)];
@@ -295,18 +342,27 @@ impl Sync {
             }
         }
         self.follow_ups = [0; 2];
-        for peer in due.into_iter().choose_multiple(&mut cx.rng, SHORT_QUESTIONS) {
-            let (known, own) = ((0..SPAN as u32).into(), self.needs_own(peer, members));
+        let jurors = self.juries.values().flat_map(Jury::seats).filter(|&peer| {
+            peers.links.is_live(peer) && unasked(&peer) && self.needs_own(now, peer, members)
+        });
+        let jurors = BTreeSet::from_iter(jurors.take(SHORT_QUESTIONS));
+        let others = due.difference(&jurors).copied();
+        let others = others.choose_multiple(&mut cx.rng, SHORT_QUESTIONS - jurors.len());
+        for peer in jurors.into_iter().chain(others) {
+            let (known, own) = ((0..SPAN as u32).into(), self.needs_own(now, peer, members));
             self.asked.insert(peer, own);
             cx.send(peer, Message::Sync { first: members.slot(), known, own });
         }
     }
 
     /// Whether the peer could help to vouch for an epoch that needs it.
-    fn needs_own(&self, peer: PeerId, members: &Membership) -> bool {
+    fn needs_own(&self, now: Time, peer: PeerId, members: &Membership) -> bool {
         let current = members.current_epoch().first_slot();
-        let is_open = |first: Slot| first >= current && !self.vouched.contains(&first);
-        self.witnesses.words.get(&peer).is_none_or(|word| !word.has_told_own)
+        let is_open = |first: Slot| {
+            self.juries.contains_key(&first) || (first >= current && !self.vouched.contains(&first))
+        };
+        let is_due = |it: &Word| !it.has_told_own || (it.is_unsure && now - it.at >= SYNC_GAP);
+        self.witnesses.words.get(&peer).is_none_or(is_due)
             && (members.epochs().iter())
                 .any(|epoch| is_open(epoch.first_slot()) && epoch.validator(peer).is_some())
     }
@@ -363,7 +419,7 @@ impl Sync {
             slot,
             first_slot: earlier.map_or(slot, |word| word.first_slot),
             has_told_own: own || earlier.is_some_and(|word| word.has_told_own),
-            is_unsure: self.unsure.remove(&peer) || earlier.is_some_and(|word| word.is_unsure),
+            is_unsure: self.unsure.remove(&peer) || earlier.is_some_and(|it| it.is_unsure && !own),
             is_chosen,
             differs: earlier.is_some_and(|word| word.differs),
         };
@@ -373,10 +429,10 @@ impl Sync {
         }
         let is_news = earlier.is_none() && words.len() < ANY_ANSWERS && self.informed == 0;
         if is_news && !has_heard_most {
-            self.answered_at = now;
             self.settles_at = now + PATIENCE;
         }
         words.insert(peer, word);
+        self.first_answer_at = self.first_answer_at.min(now);
         if !self.is_synced {
             self.answered.insert(peer);
         }
@@ -411,13 +467,11 @@ impl Sync {
         !was_ahead && word.is_ahead(members)
     }
 
-    /// A slot has begun. The first that a chain tells is the one in which this node really started,
-    /// unless the chain seems new and goes on from the slot that was guessed.
-    pub fn on_slot(&mut self, slot: Slot, members: &Membership) {
+    /// A slot has begun. The first that a chain tells is the one in which this node really started.
+    pub fn on_slot(&mut self, slot: Slot) {
         self.has_slot_begun = true;
         if let Some(doubt) = &mut self.doubt {
-            let goes_on = doubt.is_chain_new && slot <= *members.calendar().live(doubt.slot).end();
-            let is_guess = std::mem::take(&mut doubt.is_guess) && !goes_on;
+            let is_guess = std::mem::take(&mut doubt.is_guess);
             doubt.slot = if is_guess { slot } else { doubt.slot.min(slot) };
         }
     }
@@ -426,47 +480,62 @@ impl Sync {
     pub fn review(&mut self, now: Time, catalog: &Catalog, peers: &Peers) {
         let members = &peers.members;
         let others = count_others(members.current_epoch(), members);
-        let since = if self.informed == 0 { self.answered_at } else { self.started_at };
+        if !self.is_synced && self.witnesses.has_heard_most(members.current_epoch(), members) {
+            let last_call = (self.first_answer_at + LAST_CALL).max(self.started_at + PATIENCE);
+            self.settles_at = self.settles_at.min(last_call);
+        }
+        let until = if self.informed == 0 { self.settles_at } else { self.started_at + PATIENCE };
         // A validator of an earlier or later set may have seen a header too.
         let most = members.epochs().iter().map(|epoch| count_others(epoch, members)).max();
         self.has_enough_answers |= (self.informed >= INFORMED_ANSWERS && !self.is_synced)
             || self.witnesses.words.len() >= most.unwrap_or(0).min(ANY_ANSWERS);
         self.is_synced |= self.has_enough_answers
             || self.answered.len() >= others
-            || (now - since > PATIENCE && !self.answered.is_empty());
+            || (now > until && !self.answered.is_empty());
         if self.is_synced {
             self.answered.clear();
         }
         self.proven_slot = self.witnesses.proven_slot(members);
         if self.doubt.is_none() && now > self.settles_at {
-            self.doubt = Some(self.doubt_now(catalog, members));
+            self.doubt = Some(self.doubt_now(members));
         }
-        let is_new = self.doubt.is_some_and(|doubt| doubt.is_chain_new) && self.informed == 0;
+        self.has_chain_begun |= self.informed > 0 || catalog.iter().next().is_some();
+        let is_new = self.doubt.is_some() && !self.has_chain_begun;
         self.vouched.retain(|&first| members.has_epoch(first));
         let live = members.epoch_of(*members.live_slots().start()).map_or(0, |it| it.first_slot());
-        for epoch in members.epochs().iter().filter(|it| self.is_synced && it.first_slot() >= live)
-        {
-            if !self.vouched.contains(&epoch.first_slot())
-                && self.witnesses.vouch(epoch, is_new, members)
+        let mut juries = std::mem::take(&mut self.juries);
+        for epoch in members.epochs().iter().filter(|it| it.first_slot() >= live) {
+            let first = epoch.first_slot();
+            if self.vouched.contains(&first) {
+                continue;
+            }
+            let has_jury = !self.witnesses.is_mesh(epoch)
+                && members.me().is_some_and(|me| epoch.validator(me).is_some());
+            let draw = || has_jury.then(|| Jury::draw(&self.secret, epoch));
+            let jury = juries.remove(&first).or_else(draw);
+            let vouches = |it| self.witnesses.words.get(&it).is_some_and(|it| it.vouches(members));
+            if self.is_synced
+                && (self.witnesses.vouch(epoch, is_new, members)
+                    || jury.as_ref().is_some_and(|jury| jury.vouches(vouches)))
             {
-                self.vouched.insert(epoch.first_slot());
+                self.vouched.insert(first);
+            } else {
+                self.juries.extend(jury.map(|jury| (first, jury)));
             }
         }
     }
 
-    fn doubt_now(&self, catalog: &Catalog, members: &Membership) -> Doubt {
+    fn doubt_now(&self, members: &Membership) -> Doubt {
         let is_told = !self.slots_follow_clock;
-        let is_later = |word: &Word| is_told && word.slot > members.slot();
-        let is_chain_new = self.informed == 0
-            && catalog.iter().next().is_none()
-            && !self.witnesses.words.values().any(is_later);
         let slot = if is_told { members.slot() } else { members.slot().min(self.first_slot) };
-        Doubt { slot, is_chain_new, is_guess: is_told && !self.has_slot_begun }
+        Doubt { slot, is_guess: is_told && !self.has_slot_begun }
     }
 
     /// A question on a connection that has ended went with it.
     pub fn on_link_down(&mut self, peer: PeerId) {
-        self.asked.remove(&peer);
+        if self.asked.remove(&peer).is_some() {
+            self.unanswered.insert(peer.0);
+        }
         self.unsure.remove(&peer);
     }
 

@@ -286,6 +286,11 @@ impl Egress {
         self.overhead.cap(now, block_bytes);
     }
 
+    /// The block that is about to be published waits for peers' answers, so nothing is kept back from handshakes.
+    pub fn on_needs_links(&mut self) {
+        self.overhead.on_needs_links();
+    }
+
     /// Says whether this node may have published within a window before it started. If so, the
     /// earlier process may have spent all that the cap allows so far.
     pub fn set_may_have_published(&mut self, now: Time, may_have: bool) {

@@ -35,6 +35,8 @@ const HANDSHAKE_BYTES: f64 = 6500.0;
 struct Cap {
     rate: f64,
     until: Time,
+    /// Whether its block cannot be signed until more peers have answered.
+    needs_links: bool,
 }
 
 pub(super) struct Overhead {
@@ -103,7 +105,11 @@ impl Overhead {
         self.refill(now);
         let earlier = self.cap.as_ref().map_or(f64::INFINITY, |cap| cap.rate);
         let rate = overhead_rate(block_bytes).min(earlier);
-        self.cap = Some(Cap { rate, until: now + WINDOW });
+        self.cap = Some(Cap { rate, until: now + WINDOW, needs_links: false });
+    }
+
+    pub fn on_needs_links(&mut self) {
+        self.cap.iter_mut().for_each(|cap| cap.needs_links = true);
     }
 
     /// Puts the cap of a restart in force until the given time, or lifts it.
@@ -151,7 +157,8 @@ impl Overhead {
 
     pub fn affordable_handshakes(&self, now: Time) -> Option<usize> {
         // While a block is going out, its control comes before handshakes.
-        let reserve = if self.cap.is_some() { UNASKED_LEVEL } else { 0.0 };
+        let is_going_out = self.cap.as_ref().is_some_and(|cap| !cap.needs_links);
+        let reserve = if is_going_out { UNASKED_LEVEL } else { 0.0 };
         self.is_capped().then(|| ((self.tokens_at(now) - reserve) / HANDSHAKE_BYTES) as usize)
     }
 

@@ -75,7 +75,7 @@ impl Swarm {
         self.answers.set_aside(self.cx.now, (header, true), &self.config.chain, members);
         let own = Catalog::sign_stand_in(header.commitment, &self.config, members);
         self.catalog.add_fetched(self.cx.now, own, members);
-        self.answers.on_stand_in(own.id());
+        self.answers.save(&mut self.cx, &self.catalog, members);
         self.cx.raise(Signal::Admitted(own.id()));
         Ok(())
     }

@@ -125,6 +125,9 @@ impl Engine for Swarm {
             Input::Epoch(epoch) => self.on_epoch(epoch),
             Input::Publishing { block_bytes } => {
                 self.egress.on_publishing(now, block_bytes);
+                if !self.sync.is_vouched_for(&self.peers.members) {
+                    self.egress.on_needs_links();
+                }
                 self.overlays.on_publishing(cx, &self.peers.links);
             }
             Input::Publish(slot, block) => self.on_publish(slot, block),
@@ -173,6 +176,7 @@ impl Engine for Swarm {
                 self.wanted.on_supplied(cx, *header);
                 self.recovery.wake();
             }
+            Input::Unread(is_unread) => self.answers.on_unread(is_unread),
             Input::Lent(block) => self.on_lent(block),
             Input::Falsify { up, down } => self.peers.capacity.falsify(up, down),
             Input::Restored { header, chunks } => {
@@ -229,7 +233,7 @@ impl Swarm {
             catalog: Catalog::new(&config),
             announcements: Announcements::default(),
             sync: Sync::new(now, slot, &config),
-            answers: Answers::default(),
+            answers: Answers::new(config.set_aside.take()),
             evidence: Evidence::default(),
             agreement: Agreement::new(&config, &peers.members),
             retention: Retention::new(now, slot, &config),
@@ -285,7 +289,7 @@ impl Swarm {
         self.retention.on_slot(now, heights);
         self.delete_old();
         self.transfers.on_slot(now, env!(self));
-        self.sync.on_slot(slot, &self.peers.members);
+        self.sync.on_slot(slot);
         self.review_step();
         self.on_schedule_changed();
     }
@@ -318,7 +322,7 @@ impl Swarm {
         self.ahead.prune(self.peers.members.live_slots());
         self.forget_aliases(&aliases);
         self.egress.prune_items(oldest);
-        self.answers.prune(first_kept, &self.peers.members);
+        self.answers.prune(first_kept, &self.catalog, &self.peers.members);
         let Peers { links, members, .. } = &mut self.peers;
         for peer in links.linked().to_vec().into_iter().filter(|&peer| !members.admits(peer)) {
             debug!(?peer, "closing the link to a validator whose last epoch has expired");
@@ -475,7 +479,7 @@ impl Swarm {
             self.recovery.review_custody(&header);
             self.egress.on_header(self.cx.now, record, &self.peers.members);
             if record.is_stand_in {
-                self.answers.on_stand_in(header.id());
+                self.answers.on_restored(header.id());
             }
             self.retention.renew(self.cx.now, header.id(), false, &mut self.catalog);
             self.shut_twins(header.id().root);
@@ -658,6 +662,7 @@ impl Swarm {
         self.review_step();
         let is_chosen = |peer| self.overlays.is_chosen(peer, self.peers.members.current_epoch());
         self.sync.tend(&mut self.cx, is_chosen, &self.catalog, &self.peers);
+        self.answers.save(&mut self.cx, &self.catalog, &self.peers.members);
         self.evidence.tend(&mut self.cx, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
         self.watchers.tend(&mut self.cx, self.transfers.ids().map(|id| id.root), |root| {

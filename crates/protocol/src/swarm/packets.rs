@@ -229,7 +229,10 @@ impl Swarm {
                     || self.dispersal.has_been_asked(block);
                 if !is_free && !self.catalog.checks.may_sign(cx.now, peer) {
                     cx.count_drop(Dropped::Request);
-                } else if let Some(record) = self.catalog.get(block) {
+                } else if let Some(record) = self.catalog.get(block)
+                    // A certificate's signers must be able to remind its proposer of it.
+                    && (!record.is_stand_in || self.answers.has_aside(block))
+                {
                     self.dispersal.on_want(
                         cx,
                         peer,

@@ -2,6 +2,10 @@
 //!
 //! An answer waits in the link's queue in front of announcements, so it is short however many rounds
 //! a height has had. What it leaves out comes with later answers.
+//!
+//! A block may be here under a stand-in, because its signed header could not be judged. That header is
+//! kept *aside*, on disk too, for its signer may lose its own disk. So a stand-in with none aside hides
+//! nothing, unless the disk has lost them.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,10 +21,10 @@ use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::wire::Message;
-use crate::{BlockId, ChainId, Header, IndexSet, PeerId, PublicKey, Slot, Time};
+use crate::{BlockId, ChainId, Header, IndexSet, Output, PeerId, PublicKey, Slot, Time};
 
-/// The tag of the optional message that comes before Synced, if the answerer may have signed a receipt
-/// for one of the asker's blocks and cannot show its header.
+/// The tag of the optional message that comes before Synced, if the answerer may have seen a header of
+/// the asker's and can no longer show it.
 pub(crate) const UNSURE: u8 = 129;
 
 /// An answer has the last header of so many heights, the newest: over a retention of 100.
@@ -36,6 +40,8 @@ const MAX_ASIDE: usize = 16;
 const ASIDE_CHECKS_PER_S: f64 = 100.0;
 /// So many stand-ins are remembered that may hide a header.
 const MAX_HIDING: usize = 64;
+/// The disk takes so many headers of recent slots. If there are more, it says that it lacks some.
+const MAX_SAVED: usize = 1024;
 
 pub(crate) struct Answers {
     /// The links that have had their own headers. They cannot have forgotten those since.
@@ -43,18 +49,34 @@ pub(crate) struct Answers {
     /// Signed headers that the catalog could not judge, though it has their blocks under stand-ins.
     aside: BTreeMap<PublicKey, BTreeMap<Slot, Header>>,
     checks: Bucket,
-    /// The newest stand-ins that were fetched or found on disk, and so may hide a proposer's header.
+    /// Whether the disk lacked those of the last process.
+    has_forgotten: bool,
+    /// If so, the newest stand-ins that were found there, which may hide a proposer's header.
     hiding: BTreeSet<BlockId>,
-}
-
-impl Default for Answers {
-    fn default() -> Self {
-        let checks = Bucket::new(ASIDE_CHECKS_PER_S, Duration::from_secs(1));
-        Self { told_own: BTreeSet::new(), aside: BTreeMap::new(), checks, hiding: BTreeSet::new() }
-    }
+    /// Whether the disk may have blocks that it has not let this node read.
+    is_unread: bool,
+    /// What the disk was last given.
+    saved: Option<Vec<Header>>,
 }
 
 impl Answers {
+    /// `saved` is what the disk has of [`Output::SetAside`].
+    pub fn new(saved: Option<Vec<Header>>) -> Self {
+        let mut aside = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for &header in saved.iter().flatten() {
+            aside.entry(header.proposer).or_default().insert(header.slot, header);
+        }
+        Self {
+            told_own: BTreeSet::new(),
+            aside,
+            checks: Bucket::new(ASIDE_CHECKS_PER_S, Duration::from_secs(1)),
+            has_forgotten: saved.is_none(),
+            hiding: BTreeSet::new(),
+            is_unread: false,
+            saved,
+        }
+    }
+
     /// Keeps a header for its signer's sake, who may lose its disk. `is_first` says that it has just
     /// caused the stand-in, which happens once for a root.
     pub fn set_aside(
@@ -64,9 +86,9 @@ impl Answers {
         chain: &ChainId,
         members: &Membership,
     ) {
-        let is_validator = |key| members.epochs().iter().any(|epoch| epoch.find(key).is_some());
         let kept = self.aside.get(&header.proposer);
-        if !is_validator(&header.proposer)
+        // Its signer may be of a set that this node has yet to be given.
+        if !(is_first || is_validator(&header.proposer, members))
             || kept.is_some_and(|kept| kept.contains_key(&header.slot))
             || !(is_first || self.checks.try_spend(now, 1))
             || !header.is_signed_by(chain, &header.proposer)
@@ -80,28 +102,64 @@ impl Answers {
         }
     }
 
-    /// A stand-in has been made for a block that is being fetched, or has been found on the disk.
-    pub fn on_stand_in(&mut self, block: BlockId) {
-        self.hiding.insert(block);
+    /// Whether it could show the signed header of this block, which it has under a stand-in.
+    pub fn has_aside(&self, block: BlockId) -> bool {
+        self.aside.values().any(|kept| kept.get(&block.slot).is_some_and(|it| it.id() == block))
+    }
+
+    /// Gives the disk the headers of the slots that a witness's asker could yet sign, if those have changed.
+    pub fn save(&mut self, cx: &mut Cx, catalog: &Catalog, members: &Membership) {
+        if catalog.stand_ins.is_empty() {
+            return;
+        }
+        let first = first_in_question(members);
+        let recent = self.aside.values().flat_map(|kept| kept.range(first..).map(|(_, it)| *it));
+        let recent = Vec::from_iter(recent.take(MAX_SAVED + 1));
+        let may_lack = (self.has_forgotten && self.is_unread) || self.is_unsure(catalog, members);
+        let headers = (recent.len() <= MAX_SAVED && !may_lack).then_some(recent);
+        if headers != self.saved {
+            self.saved.clone_from(&headers);
+            cx.output(Output::SetAside(headers));
+        }
+    }
+
+    /// What has been read meanwhile may include headers that were asked for.
+    pub fn on_unread(&mut self, is_unread: bool) {
+        if std::mem::replace(&mut self.is_unread, is_unread) && !is_unread {
+            self.told_own.clear();
+        }
+    }
+
+    /// A stand-in has been found on the disk.
+    pub fn on_restored(&mut self, block: BlockId) {
+        self.hiding.extend(self.has_forgotten.then_some(block));
         if self.hiding.len() > MAX_HIDING {
             self.hiding.pop_first();
         }
     }
 
-    /// Whether a live slot has such a stand-in, and no header is kept aside for its root.
+    /// Whether a recent slot has such a stand-in, and no header is kept aside for its root.
     fn is_unsure(&self, catalog: &Catalog, members: &Membership) -> bool {
         let aside = self.aside.values().flat_map(BTreeMap::values);
         let aside = LazyCell::new(|| BTreeSet::from_iter(aside.map(|header| header.id().root)));
         let is_hidden = |id: &BlockId| {
             catalog.get(*id).is_some_and(|record| record.is_stand_in) && !aside.contains(&id.root)
         };
-        self.hiding.iter().filter(|id| id.slot >= *members.live_slots().start()).any(is_hidden)
+        self.hiding.iter().filter(|id| id.slot >= first_in_question(members)).any(is_hidden)
     }
 
-    pub fn prune(&mut self, oldest: Slot, members: &Membership) {
+    /// Whether it may have dropped a recent header of this key's, for newer ones.
+    fn has_dropped(&self, key: &PublicKey, members: &Membership) -> bool {
+        let kept = self.aside.get(key);
+        kept.is_some_and(|kept| kept.range(first_in_question(members)..).count() >= MAX_ASIDE)
+    }
+
+    pub fn prune(&mut self, oldest: Slot, catalog: &Catalog, members: &Membership) {
         self.aside.retain(|key, kept| {
-            kept.retain(|&slot, _| slot >= oldest);
-            !kept.is_empty() && members.epochs().iter().any(|epoch| epoch.find(key).is_some())
+            let is_validator = is_validator(key, members);
+            let is_of_use = |it: &Header| is_validator || catalog.has_stand_in(it.id().root);
+            kept.retain(|&slot, header| slot >= oldest && is_of_use(header));
+            !kept.is_empty()
         });
     }
 
@@ -130,9 +188,10 @@ impl Answers {
             let ahead = signed(last.saturating_add(1)..=Slot::MAX).take(MAX_OWN_AHEAD);
             let aside = self.aside.get(&key).into_iter().flat_map(BTreeMap::values).copied();
             headers.extend(ahead.chain(aside).map(by_id));
-            if self.is_unsure(catalog, members) {
-                cx.send(peer, Message::Optional(UNSURE, Bytes::new()));
-            }
+        }
+        let has_dropped = || members.key_of(peer).is_some_and(|it| self.has_dropped(&it, members));
+        if own && (self.is_unread || self.is_unsure(catalog, members) || has_dropped()) {
+            cx.send(peer, Message::Optional(UNSURE, Bytes::new()));
         }
         for batch in Vec::from_iter(headers.into_values()).chunks(Message::MAX_BATCH) {
             cx.send(peer, Message::Headers(batch.to_vec()));
@@ -145,6 +204,15 @@ impl Answers {
         assert!(self.told_own.iter().all(|&peer| peers.links.get(peer).is_some()));
         assert!(self.aside.values().all(|kept| kept.len() <= MAX_ASIDE));
     }
+}
+
+fn is_validator(key: &PublicKey, members: &Membership) -> bool {
+    members.epochs().iter().any(|epoch| epoch.find(key).is_some())
+}
+
+/// A peer takes this node's word only if it is within the leeway, and signs only within the leeway of that.
+fn first_in_question(members: &Membership) -> Slot {
+    members.calendar().before(members.slot(), 2 * members.leeway())
 }
 
 fn by_id(header: Header) -> (BlockId, Header) {

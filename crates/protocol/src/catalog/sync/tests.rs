@@ -192,7 +192,7 @@ fn an_answer_has_the_slots_that_the_peer_lacks_and_if_asked_all_that_it_signed()
     let mut world = World::new(4);
     let peer = PeerId(2);
     let answer = |world: &mut World, first, own| {
-        Answers::default().on_sync(
+        Answers::new(None).on_sync(
             &mut world.cx,
             peer,
             (first, &set(0..2), own),
@@ -270,7 +270,7 @@ fn an_answer_has_one_part_and_the_last_of_the_askers_own_headers_however_many_ar
     for slot in 8000..9000 {
         catalog.restore(START, header_by(PROPOSER, slot, 9, 0), &peers.members);
     }
-    Answers::default().on_sync(
+    Answers::new(None).on_sync(
         &mut cx,
         PROPOSER,
         (8001, &set(1..SPAN as u32), true),
@@ -326,7 +326,7 @@ fn only_heights_whose_last_named_round_has_no_header_are_asked_for() {
 /// The slots of the headers that one answer has.
 fn answered(world: &mut World, first: Slot, known: &IndexSet) -> Vec<Slot> {
     let World { cx, catalog, peers, .. } = world;
-    Answers::default().on_sync(cx, PeerId(2), (first, known, false), catalog, peers);
+    Answers::new(None).on_sync(cx, PeerId(2), (first, known, false), catalog, peers);
     let batches = pick!(world.sent(), (_, Message::Headers(batch)) => batch.clone());
     batches.concat().iter().map(|header: &Header| header.slot).collect()
 }

@@ -7,7 +7,8 @@
 //! - A *witness* is a peer that has said what this node signed, is not beyond its live slots, and goes
 //!   by its validator set. Any other may have pruned the header that matters, or refused it.
 //! - An epoch is *vouched for* once those who are not witnesses hold a third of its stake at most. The
-//!   signers of a certificate hold more, so one of them has answered. Liars cannot prevent that.
+//!   signers of a certificate hold more, so one of them has answered. Liars cannot prevent that. In a
+//!   large network a [jury](super::jury) will also do.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -17,8 +18,6 @@ use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::{Epoch, PeerId, Slot, Time};
 
-/// Where links cannot reach two thirds of the stake, so many contacts vouch in their place.
-const ENOUGH_CONTACTS: usize = 24;
 /// A peer that said it was ahead, and has gone, is believed for this long. Its clock may have leapt.
 const MEMORY: Duration = Duration::from_secs(30);
 
@@ -31,7 +30,7 @@ pub(super) struct Word {
     pub first_slot: Slot,
     /// Whether it has ever been asked for this node's own headers.
     pub has_told_own: bool,
-    /// Whether it had a recent block without its header then. It cannot vouch.
+    /// Whether it could not tell them all, when it was last asked. It cannot vouch.
     pub is_unsure: bool,
     /// Whether this node or the deal picked it, so that it did not get itself asked by dialling in.
     pub is_chosen: bool,
@@ -50,6 +49,10 @@ impl Word {
 
     fn is_witness(&self, members: &Membership) -> bool {
         self.has_told_own && !self.is_against(members)
+    }
+
+    pub fn vouches(&self, members: &Membership) -> bool {
+        self.is_witness(members) && !self.is_unsure
     }
 }
 
@@ -130,16 +133,10 @@ impl Witnesses {
     /// absentees could have signed, and two thirds by number will do too.
     pub fn vouch(&self, epoch: &Epoch, is_new: bool, members: &Membership) -> bool {
         let others = Weight::of_others(epoch, members);
-        let vouches = |word: &Word| word.is_witness(members) && !word.is_unsure;
-        let heard = self.weigh(epoch, vouches);
-        let chosen = self.weigh(epoch, |word| word.is_chosen && vouches(word));
+        let heard = self.weigh(epoch, |word| word.vouches(members));
         let are_few_left = 3 * (others.stake - heard.stake) <= epoch.total_stake()
             || (is_new && 3 * (others.count - heard.count) <= epoch.roster().validators().len());
-        others.count == 0
-            || (are_few_left && heard.count > 0)
-            || (!self.is_mesh(epoch)
-                && chosen.count >= ENOUGH_CONTACTS
-                && !self.contest(epoch, members))
+        others.count == 0 || (are_few_left && heard.count > 0)
     }
 
     /// Whether the contacts that are ahead or go by another set outweigh the witnesses and this node.

@@ -123,7 +123,9 @@ fn liars_that_are_most_of_its_contacts_hold_a_node_up_only_until_it_has_heard_ot
     other.add_epoch(MY_SLOT, 4, PROPOSER);
     let (word, mut node) = (word_of(other), dialling(validators(0..400)));
     // Half of its lane-mates are honest, so that it has no other cause to dial.
-    let (epoch, contacts) = (node.epoch.clone(), asked(&node.watch(ms(20_000))));
+    let (epoch, all) = (node.epoch.clone(), asked(&node.watch(ms(20_000))));
+    let is_chosen = |peer: &PeerId| node.swarm().overlays.is_chosen(*peer, &epoch);
+    let (contacts, jurors): (Vec<_>, Vec<_>) = all.into_iter().partition(is_chosen);
     let is_mate = |peer: &PeerId| epoch.lanes().lane_of(*peer) == epoch.lanes().lane_of(ME);
     let (mates, others): (Vec<_>, Vec<_>) = contacts.iter().copied().partition(is_mate);
     let liars = mates.into_iter().skip(1).step_by(2).chain(others.into_iter().take(100));
@@ -134,6 +136,9 @@ fn liars_that_are_most_of_its_contacts_hold_a_node_up_only_until_it_has_heard_ot
         node.say(peer, Message::Synced { slot: MY_SLOT, has_blocks: true });
     }
     assert_eq!(may_sign(&node, MY_SLOT), CATCHING_UP);
+    for peer in jurors {
+        node.say(peer, Message::Synced { slot: MY_SLOT, has_blocks: true });
+    }
     answer(&mut node, 30, |_| Some(MY_SLOT));
     assert_eq!(may_sign(&node, MY_SLOT), Ok(()));
 }
@@ -299,18 +304,10 @@ fn a_peer_that_has_restarted_with_only_a_stand_in_does_not_clear_a_node_to_sign(
     assert_eq!(turns, [CATCHING_UP, Ok(())]);
 }
 
-/// They cannot tell that block from one of the asker's, nor can the asker tell its disk from an old one.
-#[test]
-#[should_panic(expected = "it loses its turn")]
-fn known_issue_n_sync3_peers_that_have_just_fetched_a_supplied_block_cost_a_restarted_node_a_turn()
-{
-    let mut peer = Scripted::with(told(), named(4), MY_SLOT).settled();
-    let old = header(MY_SLOT - 500);
-    let supplied = Header::stand_in(&told().chain, &key(PeerId(2)), MY_SLOT, old.commitment);
-    peer.handle(Input::Fetch(old.id().root, peer.now + ms(1000)));
-    peer.say(PeerId(2), Message::Headers(vec![supplied]));
+/// The next turn of a node that has restarted, if all its peers answer as this one does.
+fn turn_among(peer: &mut Scripted) -> Result<(), PublishError> {
     let sync = Message::Sync { first: 0, known: set(0..256), own: true };
-    let said = peer.during(ms(100), |peer| peer.say(PROPOSER, sync)).messages(PROPOSER);
+    let said = peer.during(ms(2000), |peer| peer.say(PROPOSER, sync)).messages(PROPOSER);
     let is_answer = |it: &&Message| matches!(it, Message::Synced { .. } | Message::Optional(..));
 
     let mut node = started(Scripted::with(told(), named(4), MY_SLOT - 1), 1..4);
@@ -319,23 +316,123 @@ fn known_issue_n_sync3_peers_that_have_just_fetched_a_supplied_block_cost_a_rest
         said.iter().filter(is_answer).for_each(|message| node.say(peer, message.clone()));
     }
     node.run(ms(4000));
-    assert!(take_turn(&mut node, MY_SLOT + 1).is_ok(), "it loses its turn");
+    take_turn(&mut node, MY_SLOT + 1)
+}
+
+/// A peer that has fetched a block for which it was shown these headers, and the same after a restart.
+fn with_stand_in(headers: Vec<Header>) -> [Scripted; 2] {
+    let mut peer = Scripted::with(told(), named(4), MY_SLOT).settled();
+    let commitment = headers[0].commitment;
+    let seen = peer.during(ms(500), |peer| {
+        peer.handle(Input::Fetch(commitment.root(), peer.now + ms(1000)));
+        peer.say(PeerId(2), Message::Headers(headers));
+    });
+    let set_aside = pick!(seen.outputs, Output::SetAside(it) => it.clone()).pop().flatten();
+    let mut again = Scripted::with(Config { set_aside, ..told() }, named(4), MY_SLOT);
+    let stand_in = Header::stand_in(&told().chain, &key(ME), MY_SLOT, commitment);
+    again.handle(Input::Restored { header: Box::new(stand_in), chunks: set(0..32) });
+    [peer, again.settled()]
+}
+
+fn stand_in_of(peer: u32, header: Header) -> Header {
+    Header::stand_in(&told().chain, &key(PeerId(peer)), MY_SLOT, header.commitment)
 }
 
 #[test]
-fn with_one_ignorant_peer_a_far_slot_shows_that_the_chain_is_not_new() {
-    let mut node = started(Scripted::with(told(), named(4), 0), 1..2);
-    answer_with(&mut node, 5, false, |_| Some(0));
-    let turns = [500, 501].map(|slot| take_turn(&mut node, slot));
-    assert_eq!(turns, [CATCHING_UP, Ok(())]);
+fn peers_that_have_just_fetched_a_supplied_block_or_restarted_with_it_cost_a_node_no_turn() {
+    for mut peer in with_stand_in(vec![stand_in_of(2, header(MY_SLOT - 500))]) {
+        assert_eq!(turn_among(&mut peer), Ok(()));
+    }
+}
+
+#[test]
+fn a_header_that_was_set_aside_outlasts_a_restart_and_keeps_nobody_else_from_signing() {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    for headers in [vec![signed], vec![stand_in_of(2, signed), signed]] {
+        for mut peer in with_stand_in(headers) {
+            assert_eq!(reminds_of(&mut peer), [signed]);
+        }
+    }
+    for mut peer in with_stand_in(vec![header_by(PeerId(3), MY_SLOT, 9, 0)]) {
+        assert_eq!(turn_among(&mut peer), Ok(()));
+    }
+}
+
+#[test]
+fn a_peer_that_has_dropped_some_of_a_nodes_headers_does_not_clear_it_to_sign() {
+    let signed = |round| header_by(PROPOSER, MY_SLOT + round, 9, 0);
+    let again = |round| Header::sign(&told().chain, &key(PROPOSER), round, signed(0).commitment);
+    let [mut peer, _] = with_stand_in(vec![signed(0)]);
+    for round in MY_SLOT + 1..MY_SLOT + 20 {
+        peer.say(PeerId(2), Message::Headers(vec![again(round)]));
+    }
+    assert_eq!(turn_among(&mut peer), CATCHING_UP);
+}
+
+#[test]
+fn a_peer_that_cannot_read_its_disk_clears_nobody_to_sign_and_tells_what_it_finds_there_later() {
+    let (mut peer, signed) = (Scripted::with(told(), named(4), MY_SLOT).settled(), header(SLOT));
+    peer.handle(Input::Unread(true));
+    assert_eq!([(); 2].map(|()| turn_among(&mut peer)), [CATCHING_UP; 2]);
+    peer.handle(Input::Restored { header: Box::new(signed), chunks: set(0..32) });
+    peer.handle(Input::Unread(false));
+    let sync = Message::Sync { first: 0, known: set(0..256), own: true };
+    let said = peer.during(ms(2000), |peer| peer.say(PROPOSER, sync)).messages(PROPOSER);
+    assert!(said.contains(&Message::Headers(vec![signed])));
+    assert_eq!(turn_among(&mut peer), Ok(()));
+}
+
+#[test]
+fn a_peer_that_was_unsure_is_asked_again() {
+    let mut node = started(Scripted::with(told(), named(4), MY_SLOT), 1..4);
+    for peer in asked(&node.watch(ms(300))) {
+        node.say(peer, Message::Optional(crate::catalog::UNSURE, Default::default()));
+        node.say(peer, Message::Synced { slot: MY_SLOT, has_blocks: true });
+    }
+    assert_eq!(take_turn(&mut node, MY_SLOT), CATCHING_UP);
+    answer(&mut node, 2, |_| Some(MY_SLOT));
+    assert_eq!(take_turn(&mut node, MY_SLOT), Ok(()));
+}
+
+#[test]
+fn a_peer_signs_no_receipt_for_a_block_of_which_it_could_not_remind_the_proposer() {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    for (shown, receipts) in [(stand_in_of(2, signed), 0), (signed, 1)] {
+        let [_, mut peer] = with_stand_in(vec![shown]);
+        let want = Message::WantReceipts { block: signed.id(), lane: false };
+        let said = peer.during(ms(500), |peer| peer.say(PROPOSER, want)).messages(PROPOSER);
+        assert_eq!(pick!(said, Message::Receipts(..) => ()).len(), receipts);
+    }
 }
 
 /// Two of four validators are down, the third has lost its disk too or missed every block, and the
-/// chain tells its slots from the first. That is just what a new network looks like, when half of it is up.
+/// chain tells its slots from the first, or from where it was.
+#[test]
+fn with_one_ignorant_peer_a_wiped_node_does_not_take_a_told_chain_for_new() {
+    for first in [1, 500] {
+        let mut node = started(Scripted::with(told(), named(4), 0), 1..2);
+        answer_with(&mut node, 5, false, |_| Some(0));
+        assert!((first..first + 20).all(|slot| take_turn(&mut node, slot) == CATCHING_UP));
+        let mut node = started(node, 2..3);
+        answer_with(&mut node, 1, false, |_| Some(0));
+        assert_eq!(take_turn(&mut node, first + 20), Ok(()), "it is new, and three of four are up");
+    }
+}
+
+#[test]
+fn with_a_clock_and_one_ignorant_peer_it_withholds_what_it_could_have_signed_early() {
+    let mut node = started(Scripted::with(config(ME), named(4), MY_SLOT), 1..2);
+    answer_with(&mut node, 5, false, |_| Some(MY_SLOT));
+    let turns = [0, 1, 2].map(|later| take_turn(&mut node, MY_SLOT + later));
+    assert_eq!(turns, [CATCHING_UP, CATCHING_UP, Ok(())]);
+}
+
+/// The one validator that has the block is away, and the other two have lost their disks too, or lie.
+/// The node sees just what it would in a new network with one of four offline, which must begin.
 #[test]
 #[should_panic(expected = "it would sign again")]
-fn known_issue_w2_with_one_ignorant_peer_a_wiped_node_takes_the_chain_for_new() {
-    let mut node = started(Scripted::with(told(), named(4), 0), 1..2);
+fn known_issue_w2_a_wiped_node_signs_again_if_two_thirds_know_nothing_of_its_block() {
+    let mut node = started(Scripted::with(told(), named(4), 0), 1..3);
     answer_with(&mut node, 5, false, |_| Some(0));
     assert!(take_turn(&mut node, 1).is_err(), "it would sign again");
 }
@@ -467,10 +564,8 @@ fn a_node_with_most_of_an_old_sets_stake_does_not_certify_on_one_liars_word() {
     assert_eq!(pick!(seen.outputs, Output::Event(Event::Dispersed(_)) => ()), []);
 }
 
-/// The liars are a tenth. One of the contacts that have yet to answer may hold what it has signed.
 #[test]
-#[should_panic(expected = "liars alone have cleared it to sign")]
-fn known_issue_n_sync2_lying_contacts_that_answer_first_vouch_for_a_wiped_node() {
+fn lying_contacts_that_answer_first_do_not_vouch_for_a_wiped_node() {
     let mut node = dialling(validators(0..400));
     let contacts = asked(&node.watch(ms(20_000)));
     assert!(contacts.len() > 100 && may_sign(&node, MY_SLOT) == CATCHING_UP);
@@ -478,28 +573,90 @@ fn known_issue_n_sync2_lying_contacts_that_answer_first_vouch_for_a_wiped_node()
         node.say(liar, Message::Synced { slot: MY_SLOT, has_blocks: true });
     }
     node.run(ms(300));
-    assert!(may_sign(&node, MY_SLOT).is_err(), "liars alone have cleared it to sign");
+    assert_eq!(may_sign(&node, MY_SLOT), CATCHING_UP);
 }
 
-/// Seven of ten start together, and a publish waits for 8 s at most.
+/// Such a node, with its own draw of a jury.
+fn drawing(size: u32, seed: u8, config: Config) -> Scripted {
+    let mut node = Scripted::with(Config { seed: [seed; 32], ..config }, named(size), MY_SLOT);
+    node.answers_dials = true;
+    started(node, 0..0)
+}
+
 #[test]
-#[should_panic(expected = "the first publish is refused")]
-fn known_issue_n_sync2_with_three_of_ten_offline_one_slow_link_costs_the_first_publish() {
-    let may_sign_in_time = |last_link_s| {
-        let mut node = started(Scripted::new(10, MY_SLOT), 0..0);
-        node.run(ms(2000));
-        let mut node = started(node, 1..6);
-        for second in 2..8 {
-            if second == last_link_s {
-                node.connect(PeerId(6));
+fn nor_does_a_whole_third_that_has_filled_its_lane_and_alone_can_be_heard() {
+    for (seed, has_blocks) in [(1, true), (2, false)] {
+        let mut node = drawing(400, seed, config(ME));
+        let mates = node.members(node.my_lane());
+        let others = (1..400).map(PeerId).filter(|peer| !mates.contains(peer));
+        let liars = Vec::from_iter(mates.iter().copied().chain(others).take(133));
+        let slot_of = |peer| liars.contains(&PeerId(peer)).then_some(MY_SLOT);
+        answer_with(&mut node, 12, has_blocks, slot_of);
+        assert_eq!(take_turn(&mut node, MY_SLOT), CATCHING_UP);
+    }
+}
+
+#[test]
+fn a_thousand_begin_in_seconds_whether_they_are_new_or_all_restart_though_a_third_is_silent() {
+    for (seed, has_blocks) in [(1, true), (2, false)] {
+        for (seconds, silent, is_named) in [(3, 0, false), (8, 333, false), (4, 333, true)] {
+            let mut node = drawing(1000, seed, told());
+            if is_named {
+                assert_eq!(take_turn(&mut node, MY_SLOT), CATCHING_UP);
             }
-            answer_with(&mut node, 1, false, |_| Some(MY_SLOT));
-            if may_sign(&node, MY_SLOT).is_ok() {
-                return true;
-            }
+            answer_with(&mut node, seconds, has_blocks, |peer| (peer > silent).then_some(MY_SLOT));
+            assert_eq!(take_turn(&mut node, MY_SLOT), Ok(()), "{silent} are silent");
         }
-        false
+    }
+}
+
+#[test]
+fn a_large_new_network_begins_after_its_first_slots_though_no_jury_can_be_heard() {
+    let mut node = drawing(400, 1, told());
+    answer_with(&mut node, 8, false, |peer| (peer > 240).then_some(MY_SLOT));
+    let turns = [1, 2, 3].map(|later| take_turn(&mut node, MY_SLOT + later));
+    assert_eq!(turns, [CATCHING_UP, CATCHING_UP, Ok(())]);
+}
+
+/// They start together, and a publish that comes at once waits for 4 s.
+#[test]
+fn with_some_offline_the_first_publish_goes_out_once_the_last_link_that_it_needs_is_up() {
+    for (size, last) in [(4, 2), (10, 6)] {
+        for last_link_s in 1..4 {
+            let mut node = started(Scripted::new(size, MY_SLOT), 0..0);
+            node.run(ms(1000));
+            let mut node = started(node, 1..last);
+            for second in 1..4 {
+                if second == last_link_s {
+                    node.connect(PeerId(last));
+                }
+                answer_with(&mut node, 1, false, |_| Some(MY_SLOT));
+            }
+            assert_eq!(may_sign(&node, MY_SLOT), Ok(()), "{size}, {last_link_s} s");
+        }
+    }
+}
+
+#[test]
+fn the_last_third_has_its_time_to_answer_though_the_node_started_long_before() {
+    let mut node = started(Scripted::new(4, MY_SLOT), 0..0);
+    node.run(ms(10_000));
+    let mut node = started(node, 1..3);
+    answer_with(&mut node, 2, false, |_| Some(MY_SLOT));
+    assert_eq!(may_sign(&node, MY_SLOT), CATCHING_UP);
+}
+
+#[test]
+fn a_publish_that_waits_for_answers_does_not_hold_back_the_dials_that_bring_them() {
+    let dials = |is_publishing: bool| {
+        let mut node = started(Scripted::with(told(), named(10), MY_SLOT), 0..0);
+        let seen = (0..150).map(|_| {
+            if is_publishing {
+                node.handle(Input::Publishing { block_bytes: 1000 });
+            }
+            node.watch(ms(10)).dials().len()
+        });
+        seen.sum::<usize>()
     };
-    assert!(may_sign_in_time(2));
-    assert!((3..8).all(may_sign_in_time), "the first publish is refused");
+    assert!(dials(false) > 0 && dials(true) == dials(false));
 }

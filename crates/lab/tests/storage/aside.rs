@@ -1,0 +1,51 @@
+//! The headers that were set aside come back whole, or not at all.
+
+use std::sync::Arc;
+
+use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced, flip_bit};
+use swell_lab::plan::DiskFault;
+
+use crate::{Block, open};
+
+#[test]
+fn custody_that_outlasts_a_power_cut_never_has_an_older_list_of_headers() {
+    let [old, new] = [1, 2].map(|slot| Block::new(slot, 1000));
+    let mut is_whole = false;
+    for (changes, seed) in (0..30).flat_map(|changes| (0..4).map(move |seed| (changes, seed))) {
+        let medium = MemoryDisk::default();
+        let disk = FaultyDisk::new(Arc::new(medium.clone()), Unsynced::Torn(seed));
+        let store = open(&disk);
+        store.set_aside(Some(vec![old.header]));
+        store.sync_aside();
+        disk.cut_power_after(changes);
+        store.set_aside(Some(vec![old.header, new.header]));
+        is_whole = store.save(&new.header, new.pieces(0..1)).is_ok();
+        drop((store, disk));
+        let store = open(&medium);
+        if !store.inventory().is_empty() {
+            assert_eq!(store.aside(), Some(vec![old.header, new.header]), "{changes}");
+        }
+    }
+    assert!(is_whole);
+}
+
+#[test]
+fn a_list_that_is_damaged_or_could_not_be_replaced_is_none() {
+    let (medium, block) = (MemoryDisk::default(), Block::new(1, 1000));
+    let disk = FaultyDisk::new(Arc::new(medium.clone()), Unsynced::Kept);
+    let store = open(&disk);
+    let set = |headers| {
+        store.set_aside(headers);
+        store.sync_aside();
+        store.aside()
+    };
+    assert_eq!([store.aside(), set(Some(vec![])), set(None)], [None, Some(vec![]), None]);
+    assert_eq!(set(Some(vec![block.header])), Some(vec![block.header]));
+    flip_bit(&medium, "aside", 400).unwrap();
+    assert_eq!([store.aside(), set(Some(vec![]))], [None, Some(vec![])]);
+    disk.set_fault(Some(DiskFault::FailedSync));
+    assert_eq!(set(Some(vec![block.header])), None);
+    disk.set_fault(None);
+    store.save(&block.header, block.pieces(0..1)).unwrap();
+    assert_eq!(store.aside(), Some(vec![block.header]));
+}
