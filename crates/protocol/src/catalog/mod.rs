@@ -268,7 +268,8 @@ impl Catalog {
             self.checks.on_useful();
             self.own.insert(header.slot, header.id().root);
         }
-        if let Some(known) = self.get(header.id()) {
+        // One that only waits to be deleted is as stale as if it had been, so its root can have a stand-in.
+        if let Some(known) = self.unexpired(header.id()) {
             if known.header == header {
                 return Ok(known.alias);
             }

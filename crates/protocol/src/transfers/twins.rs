@@ -86,12 +86,14 @@ impl Transfers {
         piece: &Piece,
         env: &Env,
     ) -> Option<bool> {
+        // The alias may be a blob's. A record that has expired here will do: its holder may have a lease.
         let is_twin = |transfer: &&Transfer| {
             let root = transfer.id().root;
             transfer.alias() != alias
                 && transfer.asks_for(root)
                 && (env.catalog.id_of(alias))
-                    .is_some_and(|id| id.root == root && env.catalog.unexpired(id).is_some())
+                    .and_then(|id| env.catalog.get(id).filter(|_| id.root == root))
+                    .is_some_and(|record| record.alias == alias)
         };
         let twins: Vec<_> = self.memory.iter().filter(is_twin).map(Transfer::alias).collect();
         let mut is_useful = None;

@@ -505,3 +505,29 @@ fn followers_messages_have_one_bound_for_all_of_them() {
     let taken = sent - node.swarm().counters().dropped.get(Dropped::FloodMessage);
     assert!(taken < 70_000, "{taken} were taken");
 }
+
+#[test]
+fn a_record_that_has_expired_and_is_not_yet_deleted_does_not_hide_its_block_from_a_client() {
+    for is_announced_before in [false, true] {
+        let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT - 50, 32));
+        match is_announced_before {
+            true => node.announce(PROPOSER, &block),
+            false => node.say(PROPOSER, Message::Headers(vec![block.header])),
+        }
+        node.handle(Input::Slot(SLOT + 60));
+        assert!(node.swarm().catalog.get(block.id()).is_some());
+
+        node.handle(Input::Fetch(block.id().root, node.now + ms(5000)));
+        let seen = node.during(ms(100), |n| n.say(PROPOSER, Message::Headers(vec![block.header])));
+        let watched = pick!(seen.messages(PROPOSER), Message::Watch(header) => header.id());
+        let id = *watched.first().expect("it seeks the holders");
+        node.during(ms(100), |node| node.say(PROPOSER, Message::Holding(id, set(0..64))));
+        let seen = node.during(ms(10), |node| {
+            if !is_announced_before {
+                node.announce(PROPOSER, &block);
+            }
+            node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Relay);
+        });
+        assert!(seen.outputs.iter().any(|it| matches!(it, Output::Answer(..))));
+    }
+}
