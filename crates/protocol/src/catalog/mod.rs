@@ -38,7 +38,8 @@ use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::signal::{Alias, Signal};
 use crate::{
-    BlockId, ChainId, Config, Dropped, Event, Header, Incident, IndexSet, Slot, Time, Timing,
+    BlockId, ChainId, Config, Dropped, Event, Header, Incident, IndexSet, PublicKey, Slot, Time,
+    Timing,
 };
 
 /// Two roots prove equivocation. A further one is taken only if a client asks for it.
@@ -124,6 +125,8 @@ pub(crate) struct Catalog {
     roots: BTreeSet<(Root, Slot)>,
     /// Those of them that are stand-ins.
     stand_ins: BTreeSet<(Root, Slot)>,
+    /// The keys of the records again, by signer. Any peer may ask for its own.
+    signers: BTreeSet<(PublicKey, BlockId)>,
     /// Those that are for clients, and some that no longer are.
     for_clients: BTreeSet<BlockId>,
     /// The roots whose last records have gone, until the router has heard of it.
@@ -184,7 +187,21 @@ impl Catalog {
         slots: RangeInclusive<Slot>,
     ) -> impl DoubleEndedIterator<Item = &Record> {
         let last = BlockId { slot: *slots.end(), root: Root::from_bytes([u8::MAX; 32]) };
-        self.records.range(first_in(*slots.start())..=last).map(|(_, record)| record)
+        let records = self.records.range(first_in(*slots.start())..=last);
+        #[cfg(test)]
+        let records = records.inspect(|_| LOOKUPS.set(LOOKUPS.get() + 1));
+        records.map(|(_, record)| record)
+    }
+
+    /// The headers of these slots that one key has signed, expired or not.
+    fn signed_by(
+        &self,
+        key: PublicKey,
+        slots: RangeInclusive<Slot>,
+    ) -> impl DoubleEndedIterator<Item = Header> {
+        let last = BlockId { slot: *slots.end(), root: Root::from_bytes([u8::MAX; 32]) };
+        let ids = self.signers.range((key, first_in(*slots.start()))..=(key, last));
+        ids.map(|(_, id)| self.records[id].header)
     }
 
     /// The blocks that a slot's proposer has signed for it.
@@ -228,6 +245,7 @@ impl Catalog {
             records: BTreeMap::new(),
             roots: BTreeSet::new(),
             stand_ins: BTreeSet::new(),
+            signers: BTreeSet::new(),
             for_clients: BTreeSet::new(),
             departed: Vec::new(),
             ids: FxHashMap::default(),
@@ -401,6 +419,8 @@ impl Catalog {
             is_reported: false,
             timing: Timing::default(),
         });
+        self.signers.remove(&(record.header.proposer, header.id()));
+        self.signers.insert((header.proposer, header.id()));
         record.header = header;
         record.is_scheduled = is_scheduled;
         record.lacks_room = false;
@@ -542,6 +562,7 @@ impl Catalog {
         let record = self.records.remove(&id)?;
         self.roots.remove(&(id.root, id.slot));
         self.stand_ins.remove(&(id.root, id.slot));
+        self.signers.remove(&(record.header.proposer, id));
         self.for_clients.remove(&id);
         self.ids.remove(&record.alias);
         if self.judged.get(&id.root) == Some(&id.slot) {
@@ -562,6 +583,7 @@ impl Catalog {
         let aliased = self.records.values().filter(|record| record.alias != NO_ALIAS);
         assert_eq!(self.ids.len(), aliased.count() + self.blobs.len());
         assert_eq!(self.roots.len(), self.records.len());
+        assert_eq!(self.signers.len(), self.records.len());
         assert_eq!(self.stand_ins.len(), self.records.values().filter(|it| it.is_stand_in).count());
         for (id, record) in &self.records {
             assert_eq!(*id, record.header.id());

@@ -25,6 +25,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use swell_codec::Root;
 
 use self::allowance::Allowance;
 pub(crate) use self::allowance::{WINDOW, allowance_bytes};
@@ -113,6 +114,8 @@ pub(crate) struct Egress {
     accounts: FxHashMap<Alias, Account>,
     /// Who pays for each blob.
     payers: FxHashMap<Alias, Payer>,
+    /// The roots that have lately been capped, and until when.
+    shut_roots: FxHashMap<Root, Time>,
     /// One for each retained slot at most.
     items: BTreeMap<Slot, Items>,
     /// One for each link at most.
@@ -243,6 +246,7 @@ impl Egress {
             scavenger: Scavenger::new(send_rate, millis(tuning.scavenger_delay_ms)),
             accounts: FxHashMap::default(),
             payers: FxHashMap::default(),
+            shut_roots: FxHashMap::default(),
             items: BTreeMap::new(),
             credits: FxHashMap::default(),
             provoker: None,
@@ -314,10 +318,17 @@ impl Egress {
 
     /// These blocks have one root. While any of them is capped, the others send nothing: anybody can
     /// sign a root again, and would then draw its chunks beside the cap, and ahead of its seeds.
-    pub fn shut_twins(&mut self, now: Time, twins: &[Alias]) {
+    pub fn shut_twins(&mut self, now: Time, root: Root, twins: &[Alias]) {
         let ends = twins.iter().filter_map(|&twin| self.allowance(twin)).map(Allowance::ends_at);
         let Some(until) = ends.max().filter(|&until| now < until) else { return };
-        for &twin in twins {
+        self.shut_roots.retain(|_, until| now < *until);
+        self.shut_roots.insert(root, until);
+        twins.iter().for_each(|&twin| self.shut_twin(now, root, twin));
+    }
+
+    /// The same for one more block of a root, which may have thousands.
+    pub fn shut_twin(&mut self, now: Time, root: Root, twin: Alias) {
+        if let Some(&until) = self.shut_roots.get(&root).filter(|&&until| now < until) {
             let until = if self.caps(now, twin) { Time::ZERO } else { until };
             self.accounts.entry(twin).or_default().shut_until = until;
         }

@@ -482,7 +482,7 @@ impl Swarm {
                 self.answers.on_restored(header.id());
             }
             self.retention.renew(self.cx.now, header.id(), false, &mut self.catalog);
-            self.shut_twins(header.id().root);
+            self.shut_newcomer(header.id());
         }
     }
 
@@ -509,7 +509,16 @@ impl Swarm {
         if self.egress.is_capped() {
             let twins = self.catalog.with_root(root).map(|record| record.alias);
             let twins = Vec::from_iter(twins.filter(|&alias| alias != NO_ALIAS));
-            self.egress.shut_twins(self.cx.now, &twins);
+            self.egress.shut_twins(self.cx.now, root, &twins);
+        }
+    }
+
+    /// A block has a new record. Its twins need be looked at only if it has brought a cap of its own.
+    fn shut_newcomer(&mut self, id: BlockId) {
+        match self.catalog.get(id).map(|record| record.alias) {
+            None | Some(NO_ALIAS) => {}
+            Some(alias) if self.egress.caps(self.cx.now, alias) => self.shut_twins(id.root),
+            Some(alias) => self.egress.shut_twin(self.cx.now, id.root, alias),
         }
     }
 
@@ -518,7 +527,7 @@ impl Swarm {
         if self.egress.has_capped(self.cx.now, block)
             && let Some(id) = self.catalog.id_of(block)
         {
-            self.shut_twins(id.root);
+            self.egress.shut_twin(self.cx.now, id.root, block);
         }
     }
 

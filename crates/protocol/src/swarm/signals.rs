@@ -102,7 +102,7 @@ impl Swarm {
                         self.custody.replace_stand_in(cx, record.header);
                     }
                 }
-                self.shut_twins(block.root);
+                self.shut_newcomer(block);
                 self.keep_loan(block);
                 if let Some(twin) = self.transfers.unsaved_twin(block) {
                     self.on_verdict(block, &Verdict::Available(twin.clone()));

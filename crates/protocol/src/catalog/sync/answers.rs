@@ -180,10 +180,7 @@ impl Answers {
         let mut headers = lacked(cx, first, known, catalog, members);
         if let Some(key) = members.key_of(peer).filter(|_| own && self.told_own.insert(peer)) {
             let last = *members.live_slots().end();
-            let signed = |slots| {
-                let all = catalog.in_slots(slots).map(|record| record.header);
-                all.filter(move |header| header.proposer == key)
-            };
+            let signed = |slots| catalog.signed_by(key, slots);
             headers.extend(signed(0..=last).rev().take(MAX_OWN).map(by_id));
             let ahead = signed(last.saturating_add(1)..=Slot::MAX).take(MAX_OWN_AHEAD);
             let aside = self.aside.get(&key).into_iter().flat_map(BTreeMap::values).copied();

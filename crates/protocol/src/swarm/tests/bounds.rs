@@ -531,3 +531,30 @@ fn a_record_that_has_expired_and_is_not_yet_deleted_does_not_hide_its_block_from
         assert!(seen.outputs.iter().any(|it| matches!(it, Output::Answer(..))));
     }
 }
+
+#[test]
+fn neither_a_new_twin_nor_a_question_about_own_headers_goes_through_all_the_records() {
+    let mut node = with_rounds();
+    let own = Sample::new(HEIGHT + 1, 32);
+    let twin = |slot| signed(LIAR, slot, own.header.commitment);
+    for slot in HEIGHT - 9 * ROUNDS..=HEIGHT - 8 * ROUNDS {
+        node.handle(Input::Proposer(slot, key(LIAR).public()));
+    }
+    for slot in HEIGHT - 9 * ROUNDS..HEIGHT - 8 * ROUNDS {
+        node.handle(Input::Restored { header: twin(slot).into(), chunks: set(0..4) });
+    }
+    begin(&mut node, own.header.slot, ME);
+    node.publish(&own);
+    node.connect(PROPOSER);
+
+    let new = twin(HEIGHT - 8 * ROUNDS);
+    let question = Message::Sync { first: HEIGHT, known: set(0..256), own: true };
+    let looks = [(LIAR, Message::Headers(vec![new])), (PROPOSER, question)].map(|(peer, it)| {
+        let before = crate::catalog::LOOKUPS.get();
+        hear(&mut node, peer, it);
+        crate::catalog::LOOKUPS.get() - before
+    });
+    assert!(looks.iter().all(|&looks| looks < 100), "{looks:?}");
+    let alias = node.swarm().catalog.get(new.id()).unwrap().alias;
+    assert!(node.swarm().egress.shut_until(alias) > node.now, "it is shut as its twins are");
+}
