@@ -7,7 +7,7 @@
 **Fix, in part.** With those mended, 11 of the 48 seeds still failed. Of 2,076 fresh ones 3 failed: two were N-sync4, and in one a wiped node of four gave up its turn, as W2 has it do.
 The fuzzer has learnt rounds, stand-ins and larger blocks, and `scripts/power-cuts/run` cuts power under the real write path.
 
-**Still open.** The remaining seeds have not been traced. The search does not draw lone holders above 64 links, and the fuzzer still checks no progress.
+**Still open.** The remaining seeds have not been traced. The search does not draw lone holders above 64 links. The fuzzer now [checks progress](bug-N-bounds5-an-expired-record-hides-its-block.md) at the end of each run.
 
 **Test.** Two of the seeds are in `scenarios/known-issues`, as `X5-*.toml`.
 
