@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use swell_protocol::Header;
 
@@ -21,6 +22,8 @@ pub(crate) struct Aside {
     due: Mutex<Option<Option<Vec<Header>>>>,
     /// It is held across a sync, which the other must not be.
     writing: Mutex<()>,
+    /// Whether the last flush could neither write nor delete the file.
+    has_failed: AtomicBool,
 }
 
 impl Aside {
@@ -39,15 +42,22 @@ impl Aside {
         *locked(&self.due) = Some(headers);
     }
 
+    /// Whether a restart would find a list that could be neither written again nor deleted.
+    pub fn is_stale(&self, disk: &dyn Disk, seal: &Seal) -> bool {
+        self.has_failed.load(Ordering::Relaxed) && Self::read(disk, seal).is_some()
+    }
+
     /// Writes what is due. If that fails it stays due.
     pub fn flush(&self, disk: &dyn Disk, seal: &Seal) {
         let _writing = locked(&self.writing);
         let Some(headers) = locked(&self.due).take() else { return };
         if headers.as_ref().is_some_and(|headers| write(disk, seal, headers).is_ok()) {
-            return;
+            return self.has_failed.store(false, Ordering::Relaxed);
         }
         let removed = disk.remove(NAME).and_then(|()| disk.sync_names());
-        if headers.is_some() || removed.is_err_and(|it| it.kind() != io::ErrorKind::NotFound) {
+        let has_failed = removed.is_err_and(|it| it.kind() != io::ErrorKind::NotFound);
+        self.has_failed.store(has_failed, Ordering::Relaxed);
+        if headers.is_some() || has_failed {
             locked(&self.due).get_or_insert(headers);
         }
     }

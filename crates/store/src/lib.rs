@@ -380,9 +380,13 @@ impl Store {
             locked(&self.health).failed_saves += 1;
             return Err(Fault::TooManyParts);
         }
-        self.sync_aside();
-        let outcome =
-            self.prepare_to_write().and_then(|()| Ok(self.custody.save(header, &chunks)?));
+        let outcome = self.prepare_to_write().and_then(|()| {
+            self.sync_aside();
+            if self.aside.is_stale(&*self.disk, &self.seal) && header.is_stand_in(&self.owner.0) {
+                return Err(Fault::Failed("the file aside cannot be written or deleted".into()));
+            }
+            Ok(self.custody.save(header, &chunks)?)
+        });
         if outcome == Err(Fault::Deleted) {
             self.note_deletion();
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use swell_codec::Root;
 use swell_lab::disk::{self, FaultyDisk, MemoryDisk, Unsynced};
 use swell_lab::plan::DiskFault;
-use swell_protocol::{Age, IndexSet, Input, LinkRates, SecretKey, Slot};
+use swell_protocol::{Age, Header, IndexSet, Input, LinkRates, SecretKey, Slot};
 use swell_store::{Disk, File, Lock, OpenError, Options, Store};
 
 use crate::{Block, chain, files, key, open};
@@ -177,6 +177,7 @@ impl Promises {
             let slot = block.header.slot;
             self.signed.extend(signs(store, slot, block.root()).then_some(slot));
             store.guard().mend().ok();
+            store.set_aside(Some(vec![block.header]));
             for indexes in [0..5, 40..43] {
                 if store.save(&block.header, block.pieces(indexes)).is_ok() {
                     self.saved_at.insert(slot, self.seconds + 1);
@@ -214,6 +215,9 @@ impl Promises {
                 "a list is short"
             );
         }
+        let (aside, last_saved) = (store.aside(), self.saved_at.keys().next_back());
+        let is_stale = aside.is_some_and(|headers| Some(&headers[0].slot) < last_saved);
+        assert!(!is_stale, "the headers that were set aside are older than a save");
         for aged in store.ages() {
             let Input::Aged { block, age, .. } = aged else { unreachable!() };
             let most = self.saved_at.get(&block.slot).map_or(self.seconds, |at| self.seconds - at);
@@ -623,4 +627,19 @@ fn a_batch_that_may_be_torn_is_not_claimed_until_it_has_been_read() {
     store.retry();
     assert_eq!(store.indexes(block.root()), claimed);
     assert!(!claimed.is_empty() && !store.may_have_more(block.root()));
+}
+
+#[test]
+fn no_stand_in_is_saved_beside_headers_that_a_restart_would_take_for_all() {
+    let (below, disk, blocks, _) = used();
+    let (store, block) = (open(&disk), &blocks[3]);
+    let stand_in = Header::stand_in(&chain(), &key(), 50, block.header.commitment);
+    disk.fail(&[Call::Write], "aside", 0..usize::MAX);
+    store.set_aside(Some(vec![block.header]));
+    assert!(store.save(&stand_in, block.pieces(0..8)).is_err());
+    store.save(&blocks[4].header, blocks[4].pieces(0..8)).unwrap();
+    disk.recover();
+    store.save(&stand_in, block.pieces(0..8)).unwrap();
+    drop(store);
+    assert_eq!(open(&below).aside(), Some(vec![block.header]));
 }
