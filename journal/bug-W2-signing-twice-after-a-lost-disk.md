@@ -19,10 +19,10 @@ loses a turn that falls in the two slots of its start, or 3 s of shorter ones. T
 Liars could also take turns, or vouch: see [N-sync2](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md). Peers' restarts and unread disks are in [N-sync3](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md).
 
 **A chain that seemed new.** Where no peer knew of a block, a node withheld only the slot that it started in. So with one ignorant peer it signed again the slot that it had signed early, or any that its
-chain told again from the first. That exception is gone. With a clock, the withheld slots are all that it could have signed. With told slots nothing bounds those, so it signs nothing until two thirds
-have answered, by number or by stake, or somebody knows of a block. Tests: `with_one_ignorant_peer_a_wiped_node_does_not…` and `with_a_clock_and_one_ignorant_peer…`.
-That costs a new network with over a third away one more slot if it has a clock, and its start if it has not; a chain that votes could not go on then either. Above 128 validators 16 answers still begin it,
-or one of which half cannot be dialled would never start.
+chain told again from the first. That exception now needs evidence that a lost disk cannot give: `swell init` leaves `key.unused` beside each key, which the first start deletes. Without it, and with a clock, the withheld slots are all that it could have signed. With told slots nothing bounds those, so it signs nothing until two thirds
+have answered, by number or by stake, or somebody knows of a block. Tests: `with_one_ignorant_peer_a_wiped_node_does_not…`, `with_a_clock_and_one_ignorant_peer…`, and `half_of_a_new_network_begins…` in `cli/chain.rs`.
+That costs a new network with other keys, and over a third away, one more slot if it has a clock, and its start if it has not; a chain that votes could not go on then either. Above 128 validators 16 answers still begin it,
+or one of which half cannot be dialled would never start. At first there was no mark, and half of a network that was fresh from `swell init` could no longer publish.
 
 **What cannot be mended.** All that a node knows is its key, its disk, its clock or told slots, and its peers' answers. Take two runs of four validators, A to D.
 
@@ -33,5 +33,5 @@ A has the same inputs in both, so a rule that signs in the first signs in the se
 and one that tells old slots again to a node whose peers are stale or lie. To refuse there would end all publishing after a restart for any node that reaches under two thirds, as behind NAT. A jury's sample
 must pass with two thirds and fail with one third, so it draws its line at half.
 
-Other evidence was weighed. The genesis bounds nothing that the clock does not. Stake is what is counted already. A mark of a new key or directory is in every copy made before the first start, which is
-where a lost disk's files come from, and an embedding chain makes neither. A mark of use is lost with the disk.
+Other evidence was weighed. The genesis bounds nothing that the clock does not. Stake is what is counted already. The mark of a new key cannot be demanded of every new network, since a chain
+may make its own keys. Nor is it proof: a copy of the key's folder from before the first start brings it back, and the old exception with it. A mark of use is lost with the disk.

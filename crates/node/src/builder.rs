@@ -116,6 +116,7 @@ type Wrapper<E> = Box<dyn FnOnce(E) -> Box<dyn Engine> + Send>;
 #[must_use]
 pub struct Builder {
     config: Config,
+    unused_mark: Option<PathBuf>,
     first: ValidatorSet,
     later: Vec<ValidatorSet>,
     listen: SocketAddr,
@@ -147,6 +148,7 @@ impl Builder {
     ) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
+            unused_mark: None,
             config: Config::new(ChainId::named(chain), key, config::random_bytes()),
             slot: None,
             first: validators,
@@ -182,6 +184,7 @@ impl Builder {
             .slot_duration(Duration::from_millis(roster.slot_ms))
             .max_block_bytes(roster.max_block_bytes);
         builder.later = sets.collect();
+        builder.unused_mark = Some(config::unused_mark(&file.key_file));
         builder.genesis_unix_ms = roster.genesis_unix_ms;
         builder.config.rounds_per_height = roster.rounds_per_height.unwrap_or(NonZeroU64::MIN);
         builder.config.retained_slots = roster.retained_slots;
@@ -372,6 +375,7 @@ impl Builder {
         config.remembered = store.remembered();
         config.set_aside = store.aside();
         config.has_run = store.was_used();
+        config.is_key_new = self.unused_mark.is_some_and(|it| crate::files::remove(&it).is_ok());
         config.last_signed = store.guard().last_slot();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);

@@ -50,6 +50,8 @@ pub struct Config {
     pub set_aside: Option<Vec<crate::Header>>,
     /// Whether an earlier process has run on this disk.
     pub has_run: bool,
+    /// Whether the key was made for a new network, and no process has run with it anywhere.
+    pub is_key_new: bool,
     /// Seeds every random choice. Peers should not be able to guess it.
     pub seed: [u8; 32],
     /// The values that were chosen by experiment.
@@ -77,6 +79,7 @@ impl Config {
             last_signed: None,
             set_aside: None,
             has_run: false,
+            is_key_new: false,
             seed,
             tuning: Tuning::default(),
         }

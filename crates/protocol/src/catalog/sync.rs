@@ -67,6 +67,8 @@ const HURRIED_DIALS: usize = 32;
 struct Doubt {
     /// The slot in which it started, as far as it knows.
     slot: Slot,
+    /// Whether the key is new, and nothing shows that the chain had begun.
+    is_chain_new: bool,
     /// Whether `slot` is a guess that the chain has yet to put right.
     is_guess: bool,
 }
@@ -74,7 +76,8 @@ struct Doubt {
 impl Doubt {
     /// A block can be signed early: for one of the next rounds, or for the first of the next heights.
     fn covers(&self, slot: Slot, members: &Membership) -> bool {
-        let [round, first] = members.calendar().following(self.slot, members.leeway() - 1);
+        let steps = if self.is_chain_new { 0 } else { members.leeway() - 1 };
+        let [round, first] = members.calendar().following(self.slot, steps);
         slot <= round || (slot <= first && slot == members.calendar().before(slot, 0))
     }
 }
@@ -82,6 +85,7 @@ impl Doubt {
 pub(crate) struct Sync {
     started_at: Time,
     slots_follow_clock: bool,
+    is_key_new: bool,
     /// The first slot that it saw, and whether another has begun since.
     first_slot: Slot,
     has_slot_begun: bool,
@@ -126,6 +130,7 @@ impl Sync {
         Self {
             started_at: now,
             slots_follow_clock: config.slots_follow_clock,
+            is_key_new: config.is_key_new && !config.has_run,
             first_slot: slot,
             has_slot_begun: false,
             asked: BTreeMap::new(),
@@ -180,7 +185,7 @@ impl Sync {
         // block cannot say how far it had come. But a large one must begin though half cannot be dialled.
         if !self.slots_follow_clock {
             let are_few = self.witnesses.is_mesh(epoch) || self.witnesses.words.len() < ANY_ANSWERS;
-            if are_few && !self.has_chain_begun {
+            if are_few && !self.has_chain_begun && !self.is_key_new {
                 return false;
             }
             doubt.slot = doubt.slot.max(theirs);
@@ -467,11 +472,13 @@ impl Sync {
         !was_ahead && word.is_ahead(members)
     }
 
-    /// A slot has begun. The first that a chain tells is the one in which this node really started.
-    pub fn on_slot(&mut self, slot: Slot) {
+    /// A slot has begun. The first that a chain tells is the one in which this node really started,
+    /// unless the chain is new and goes on from the slot that was guessed.
+    pub fn on_slot(&mut self, slot: Slot, members: &Membership) {
         self.has_slot_begun = true;
         if let Some(doubt) = &mut self.doubt {
-            let is_guess = std::mem::take(&mut doubt.is_guess);
+            let goes_on = doubt.is_chain_new && slot <= *members.calendar().live(doubt.slot).end();
+            let is_guess = std::mem::take(&mut doubt.is_guess) && !goes_on;
             doubt.slot = if is_guess { slot } else { doubt.slot.min(slot) };
         }
     }
@@ -496,10 +503,10 @@ impl Sync {
             self.answered.clear();
         }
         self.proven_slot = self.witnesses.proven_slot(members);
+        self.has_chain_begun |= self.informed > 0 || catalog.iter().next().is_some();
         if self.doubt.is_none() && now > self.settles_at {
             self.doubt = Some(self.doubt_now(members));
         }
-        self.has_chain_begun |= self.informed > 0 || catalog.iter().next().is_some();
         let is_new = self.doubt.is_some() && !self.has_chain_begun;
         self.vouched.retain(|&first| members.has_epoch(first));
         let live = members.epoch_of(*members.live_slots().start()).map_or(0, |it| it.first_slot());
@@ -528,7 +535,8 @@ impl Sync {
     fn doubt_now(&self, members: &Membership) -> Doubt {
         let is_told = !self.slots_follow_clock;
         let slot = if is_told { members.slot() } else { members.slot().min(self.first_slot) };
-        Doubt { slot, is_guess: is_told && !self.has_slot_begun }
+        let is_chain_new = self.is_key_new && !self.has_chain_begun;
+        Doubt { slot, is_chain_new, is_guess: is_told && !self.has_slot_begun }
     }
 
     /// A question on a connection that has ended went with it.

@@ -289,7 +289,7 @@ impl Swarm {
         self.retention.on_slot(now, heights);
         self.delete_old();
         self.transfers.on_slot(now, env!(self));
-        self.sync.on_slot(slot);
+        self.sync.on_slot(slot, &self.peers.members);
         self.review_step();
         self.on_schedule_changed();
     }

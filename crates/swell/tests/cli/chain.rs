@@ -147,3 +147,17 @@ fn a_block_past_retention_is_called_expired_and_is_fetched_once_a_chain_supplies
         assert_eq!(field(&chain.call(1, "blocks", Some(&block)).unwrap(), "root"), root);
     });
 }
+
+#[test]
+fn half_of_a_new_network_begins_and_the_same_half_with_its_disks_lost_does_not_sign_again() {
+    let chain = Chain(Network::init(4, OPTIONS));
+    for answer in [Ok(()), Err("503 catching_up".to_string())] {
+        let running = chain.0.start(0..2);
+        [1, 5].into_iter().for_each(|height| chain.begin(0..2, height * ROUNDS, 0));
+        assert_eq!(chain.publish(0, 5 * ROUNDS, &random_bytes()).map(drop), answer);
+        drop(running);
+        for node in 0..2 {
+            fs::remove_dir_all(chain.0.path(format!("net/validator-{node}/data"))).unwrap();
+        }
+    }
+}

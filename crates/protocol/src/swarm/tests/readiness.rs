@@ -427,6 +427,19 @@ fn with_a_clock_and_one_ignorant_peer_it_withholds_what_it_could_have_signed_ear
     assert_eq!(turns, [CATCHING_UP, CATCHING_UP, Ok(())]);
 }
 
+#[test]
+fn with_a_key_that_has_never_run_half_of_a_new_network_begins_after_the_slot_of_its_start() {
+    for (config, has_run) in
+        [config(ME), told()].into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
+    {
+        let config = Config { is_key_new: true, has_run, ..config };
+        let mut node = started(Scripted::with(config, named(4), MY_SLOT), 1..2);
+        answer_with(&mut node, 5, false, |_| Some(MY_SLOT));
+        let turns = [0, 1].map(|later| take_turn(&mut node, MY_SLOT + later).is_ok());
+        assert_eq!(turns, [false, !has_run]);
+    }
+}
+
 /// The one validator that has the block is away, and the other two have lost their disks too, or lie.
 /// The node sees just what it would in a new network with one of four offline, which must begin.
 #[test]
