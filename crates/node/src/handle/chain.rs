@@ -69,8 +69,8 @@ impl Node {
     ///
     /// Nothing is sent unasked, and peers check it as they check any block. When this returns it is
     /// on disk, and is retained as if it had been published now. Call it on [`Event::Wanted`].
-    /// If it gives [`Error::TooManySupplied`], the block is not kept, but the peers that wanted it are
-    /// served from memory all the same. So go on supplying.
+    /// If it gives [`Error::TooManySupplied`] or [`Error::NotSaved`], the block is not kept, but the peers
+    /// that wanted it are served from memory all the same. So go on supplying.
     ///
     /// [`Event::Wanted`]: crate::Event::Wanted
     pub async fn supply(&self, block: impl Into<Bytes>) -> Result<Root, Error> {
@@ -102,7 +102,12 @@ impl Node {
         // The job itself reports the save, since its caller may have gone by then.
         let save = move |store: &Store| {
             let chunks = IndexSet::from(0..commitment.layout().k());
-            store.save(&header, ToSave::FromBlock(encoded, chunks.clone()))?;
+            if let Err(fault) =
+                store.save(&header, ToSave::FromBlock(encoded.clone(), chunks.clone()))
+            {
+                mailer.send_blocking(move |driver| driver.handle(Input::Lent(encoded)));
+                return Err(fault.into());
+            }
             mailer.send_blocking(move |driver| {
                 driver.handle(Input::Supplied(header, chunks));
                 driver.workers.supplying = None;

@@ -154,6 +154,22 @@ async fn a_supplied_block_is_served_again_after_failed_reads() {
 }
 
 #[tokio::test]
+async fn a_supplied_block_that_the_disk_refuses_still_reaches_the_peer_that_wants_it() {
+    let (cluster, bytes) = (Cluster::new(2), block(1, 200_000));
+    let root = swell_codec::encode(bytes.clone()).unwrap().commitment().root();
+    let (holder, refusal) = start(&cluster, None);
+    *refusal.lock().unwrap() = Some(("write", ".custody"));
+    let (mut events, asker) = (holder.events(), cluster.builder(1).start().unwrap());
+    let chain = async {
+        crate::common::next_named(&mut events, "wanted").await;
+        holder.supply(bytes.clone()).await
+    };
+    let (supplied, outcome) = tokio::join!(chain, asker.get(root, PATIENCE));
+    assert!(matches!(supplied, Err(Error::NotSaved(_))));
+    assert!(outcome.unwrap() == Outcome::Available(bytes));
+}
+
+#[tokio::test]
 async fn custody_that_cannot_be_synced_at_the_start_is_served_and_not_signed_for() {
     let (cluster, root, bytes) = only_holder().await;
     let (holder, refusal) = start(&cluster, Some(("sync", ".custody")));
