@@ -21,6 +21,9 @@ event now comes for 3 blocks of 3, and the victim relays 1.27 times the block.
 (`a_block_whose_own_header_never_comes…`). `available` with the stand-in's slot would have told readers a slot that is not the block's, and one with no slot would have broken those that read it.
 A Rust `match` on every kind of event needs one more arm.
 
+**A root that is published again** is fetched under its latest slot. Random runs of real nodes showed a follower, and a validator with a full disk, that heard `announced` for the earlier slot, and
+`available` only for the later. A verdict is now reported for every earlier slot in which this process has announced the root (`a_verdict_is_reported_for_each_earlier_slot…` in `follower/tests.rs`).
+
 **Not done.** Letting every fetch by name go live would have put the blocks that a lagging node fetches ahead of the ones that are really flowing.
 
 **A second reader** stopped the relaying with the proposer's real header. A peer sent it early, to a node whose client had waited over 2 s, which took the block

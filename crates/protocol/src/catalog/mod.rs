@@ -20,6 +20,7 @@ mod sync;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use swell_codec::{Root, Verdict};
@@ -142,6 +143,8 @@ pub(crate) struct Catalog {
     turns: crate::bucket::Bucket,
     /// For each root that has had its verdict under a stand-in, the latest such slot.
     judged: BTreeMap<Root, Slot>,
+    /// The blocks whose headers the chain has been told of, and not yet their verdicts.
+    unreported: BTreeSet<(Root, Slot)>,
     blobs: blobs::Blobs,
     /// What this node's key has signed, as far as is known. It includes slots that are not admitted.
     own: BTreeMap<Slot, Root>,
@@ -254,6 +257,7 @@ impl Catalog {
             lent: BTreeSet::new(),
             turns: stand_ins::turns(config),
             judged: BTreeMap::new(),
+            unreported: BTreeSet::new(),
             blobs: BTreeMap::new(),
             own: BTreeMap::new(),
             last_alias: 0,
@@ -442,6 +446,7 @@ impl Catalog {
         explain::open(cx, header.id(), Origin::Unasked, peers);
         cx.raise(Signal::Admitted(header.id()));
         if is_scheduled {
+            self.unreported.insert((header.id().root, header.slot));
             cx.report(Event::Announced(Box::new(header), header.proposer));
         }
         self.report_verdicts(cx, header.id().root, header.slot..=header.slot);
@@ -505,6 +510,11 @@ impl Catalog {
         }
         let slots = if is_for_all_slots { 0..=Slot::MAX } else { id.slot..=id.slot };
         self.report_verdicts(cx, id.root, slots);
+        // A root is fetched once, under its latest slot, so its earlier ones may get no verdict of their own.
+        let earlier = self.unreported.range((id.root, 0)..(id.root, id.slot));
+        for (root, slot) in Vec::from_iter(earlier.copied()) {
+            self.report_verdict(cx, BlockId { slot, root }, Some(outcome));
+        }
         if is_for_all_slots && self.with_root(id.root).all(|record| record.is_stand_in) {
             cx.report(Event::Verdict(id.root, outcome == Outcome::Available));
         }
@@ -518,12 +528,22 @@ impl Catalog {
             self.judged.get(&root).and_then(|&slot| self.unexpired(BlockId { slot, root }));
         let inherited =
             stand_in.and_then(|record| record.outcome).or(self.condemned.outcome_of(root));
-        for &(_, slot) in self.roots.range((root, *slots.start())..=(root, *slots.end())) {
-            let id = BlockId { slot, root };
-            let record = self.records.get_mut(&id).filter(|it| !it.is_stand_in && !it.is_reported);
-            let Some(record) = record else { continue };
-            let Some(outcome) = record.outcome.or(inherited) else { continue };
-            record.is_reported = true;
+        let blocks = self.roots.range((root, *slots.start())..=(root, *slots.end()));
+        for (root, slot) in Vec::from_iter(blocks.copied()) {
+            self.report_verdict(cx, BlockId { slot, root }, inherited);
+        }
+    }
+
+    /// Reports a block's own verdict, or else one that it has `inherited`, unless that has been done.
+    fn report_verdict(&mut self, cx: &mut Cx, id: BlockId, inherited: Option<Outcome>) {
+        let Some(record) = self.records.get_mut(&id).filter(|it| !it.is_stand_in) else { return };
+        let Some(outcome) = record.outcome.or(inherited) else { return };
+        self.unreported.remove(&(id.root, id.slot));
+        if record.outcome.is_none() {
+            // Only a block that was published here takes no time.
+            record.timing.verdict = (cx.now - record.seen_at).max(Duration::from_micros(1));
+        }
+        if !std::mem::replace(&mut record.is_reported, true) {
             cx.report(match outcome {
                 Outcome::Available => Event::Available(id, record.timing),
                 Outcome::Invalid => Event::Invalid(id),
@@ -564,6 +584,7 @@ impl Catalog {
         self.stand_ins.remove(&(id.root, id.slot));
         self.signers.remove(&(record.header.proposer, id));
         self.for_clients.remove(&id);
+        self.unreported.remove(&(id.root, id.slot));
         self.ids.remove(&record.alias);
         if self.judged.get(&id.root) == Some(&id.slot) {
             self.judged.remove(&id.root);

@@ -377,3 +377,16 @@ fn it_calls_missing_neither_a_block_that_it_holds_nor_one_under_a_stand_ins_slot
     rig.run(GIVE_UP * 2);
     assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), [lacked.id()]);
 }
+
+#[test]
+fn a_verdict_is_reported_for_each_earlier_slot_in_which_its_root_was_announced() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    let again = block.clone().signed_for(SLOT + 5);
+    rig.announce(0, ALIAS, block.header);
+    rig.handle(Input::Slot(SLOT + 5));
+    rig.announce(0, ALIAS + 1, again.header);
+    rig.give_chunks(0, &block, 0..32);
+    rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+    let heard = pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id);
+    assert_eq!(sorted(heard), [block.id(), again.id()]);
+}
