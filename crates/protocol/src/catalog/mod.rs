@@ -103,6 +103,8 @@ pub(crate) struct Record {
     pub outcome: Option<Outcome>,
     /// Whether the chain has been told its verdict.
     is_reported: bool,
+    /// Whether a follower has told its chain that it is missing.
+    is_called_missing: bool,
     pub timing: Timing,
 }
 
@@ -421,6 +423,7 @@ impl Catalog {
             seen_at: now,
             outcome: None,
             is_reported: false,
+            is_called_missing: false,
             timing: Timing::default(),
         });
         self.signers.remove(&(record.header.proposer, header.id()));
@@ -477,6 +480,12 @@ impl Catalog {
     pub fn on_receipt_overdue(&mut self, id: BlockId) -> bool {
         let record = self.records.get_mut(&id);
         record.is_some_and(|record| !std::mem::replace(&mut record.is_receipt_overdue, true))
+    }
+
+    /// Says whether that is news, of a proposer's header.
+    pub fn call_missing(&mut self, id: BlockId) -> bool {
+        let record = self.records.get_mut(&id).filter(|record| !record.is_stand_in);
+        record.is_some_and(|record| !std::mem::replace(&mut record.is_called_missing, true))
     }
 
     pub fn on_gathered(&mut self, now: Time, id: BlockId, first_chunk_at: Time) {

@@ -305,7 +305,10 @@ impl Follower {
     /// Drops what no upstream is asked for any more, unless the codec has it.
     fn forget_unasked(&mut self) {
         let is_asked = |root| self.upstreams.iter().any(|upstream| upstream.is_asked_for(root));
-        self.arrivals.retain(|arrival| arrival.is_gathered() || is_asked(arrival.id.root));
+        for arrival in self.arrivals.extract_if(.., |it| !it.is_gathered() && !is_asked(it.id.root))
+        {
+            self.swarm.on_given_up(arrival.id);
+        }
     }
 
     fn review_uplink(&mut self, now: Time) {
@@ -323,9 +326,7 @@ impl Follower {
         let is_lost = |it: &mut Arrival| !it.is_gathered() && now - it.gained_at > GIVE_UP;
         for Arrival { id, .. } in Vec::from_iter(self.arrivals.extract_if(.., is_lost)) {
             debug!(block = ?id, "a block is given up");
-            if self.swarm.may_call_missing(id) {
-                self.swarm.cx(now).report(Event::Missing(id));
-            }
+            self.swarm.on_given_up(id);
             self.end(id.root);
         }
         for arrival in self.arrivals.iter().filter(|it| now - it.gained_at > STALLED) {

@@ -390,3 +390,15 @@ fn a_verdict_is_reported_for_each_earlier_slot_in_which_its_root_was_announced()
     let heard = pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id);
     assert_eq!(sorted(heard), [block.id(), again.id()]);
 }
+
+#[test]
+fn a_block_whose_upstreams_have_gone_is_called_missing_once() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    for _ in 0..2 {
+        rig.announce(0, ALIAS, block.header);
+        rig.handle(Input::Disconnected(PeerId(0)));
+        rig.connect(0);
+    }
+    rig.run(GIVE_UP * 2);
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), [block.id()]);
+}

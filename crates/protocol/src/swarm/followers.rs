@@ -14,7 +14,7 @@ use crate::explain::{self, Origin};
 use crate::serving::Source;
 use crate::transfers::{Env, Verified};
 use crate::wire::{Message, Packet};
-use crate::{BlockId, FollowerId, Header, Input, Offence, Output, PeerId, Purpose};
+use crate::{BlockId, Event, FollowerId, Header, Input, Offence, Output, PeerId, Purpose};
 use crate::{Slot, Time, UpstreamStatus};
 
 /// A follower that connects hears of so many live blocks at most, the newest. With the shortest slots
@@ -245,11 +245,12 @@ impl Swarm {
         header.slot >= self.slot() && self.catalog.get(header.id()).is_none_or(|it| it.is_stand_in)
     }
 
-    /// Whether the chain may hear that this block is missing. An upstream's stand-in names no true slot.
-    pub(crate) fn may_call_missing(&self, id: BlockId) -> bool {
-        self.catalog.get(id).is_some_and(|record| !record.is_stand_in)
-            && !self.has_verdict(id.root)
-            && self.lacks(id.root)
+    /// A block is no longer being gathered. The chain hears once that it is missing, unless the node has
+    /// it, or its slot is only that of an upstream's stand-in.
+    pub(crate) fn on_given_up(&mut self, id: BlockId) {
+        if !self.has_verdict(id.root) && self.lacks(id.root) && self.catalog.call_missing(id) {
+            self.cx.report(Event::Missing(id));
+        }
     }
 
     /// Opens the record that tells the operator where a block's time went.
