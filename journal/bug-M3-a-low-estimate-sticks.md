@@ -17,4 +17,7 @@ On 2.2 Mbps, confirming trains took so long that `restarted-proposer-loses-an-al
 
 **Cost.** While old blocks fill an uplink, a train every 4 s, of 100 ms or on a slow link of up to 500 ms, which leeches can bring about. One may run just before the node's turn.
 
-**Weak point.** Heavy loss that lasts through two probes passes for a policer twice, and the third then waits 12 s.
+**A policer earns no longer wait.** A probe that had borne one out used to be followed by 12 s without one, and heavy loss that lasts through two probes looks the same: 14.3 MB left a 100 Mbps uplink in the next 12 s.
+That rule is deleted. After 50 to 95% loss for 0.5 to 10 s, 16 MB now leave within 7 s in each of 200 modelled runs (`an_uplink_carries_16_mb_…`). Behind a real policer, a lasting backlog costs 4 to 6% in padding.
+
+Liars could hold the estimate down too: see [N-fetch3](bug-N-fetch3-leeches-throttle-a-holder.md).

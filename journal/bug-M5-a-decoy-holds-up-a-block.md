@@ -11,7 +11,7 @@ If it is still starved, it is [asked for side by side](bug-M6-liars-take-turns-a
 
 **Cost.** Such blocks may take a quarter of the downlink from a live one.
 
-**Not deleted.** The rules below it stay, since they decide the first 3 s, and all that no client waits for.
+**Not deleted.** The rules below it stay, since they decide the first 3 s, and all that no client waits for: a fetch for custody has no backstop, so each still guards that against liars.
 
 **A second reader** had the client ask for the decoy too, as a chain does for every proposal. The decoy was then overdue first, and took the backstop's whole window for as long as it lasted:
 a block of 64 chunks did not come in 7 s on 4 Mbps (scripted). A live decoy needed about 70% of the link for that, and an old one half, or an eighth beside a live one.

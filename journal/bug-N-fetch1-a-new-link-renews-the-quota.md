@@ -2,9 +2,13 @@
 
 **How it showed.** One key asked a real holder for all of an old 2 MB block five times a second. In 15 s it is allowed 4 quotas. It had 14 if it dialled again every 1.1 s, and 8 on one link, saying Stop before each Want.
 
-**Cause.** The quota is part of the feed (`transfers/feeds.rs`), which ends with the link. It probably also ends when an idle block leaves memory; that was not traced.
+**Cause.** The quota was part of the feed, which ends with the link, and when an idle block leaves memory. It was also one count for chunks and proofs, so a key that asked for no proofs had more chunks.
 
-**Open.** The quota would have to be kept by key and root, in a bounded table that outlasts both. An honest asker that restarts would then wait up to 4 s of its 12. That was not built.
-Turns go by key and outlast links, so the leech takes no more from other askers than before.
+**Fix.** Quotas are kept by key, for chunks and proofs apart, and are put aside when their block leaves memory (`transfers/feeds/quotas.rs`).
 
-**Test.** `known_issue_n_fetch1_…`, which is expected to fail.
+**What that broke.** A holder refuses in silence, and an honest asker whose fetch had been cut short then took longer than `a_root_that_is_signed_for_a_slot_about_to_expire_…` allows.
+A starved fetch now repeats an unanswered request every 0.6 s.
+
+**Tests.** `a_key_that_dials_again_has_no_new_quota`, `a_quota_outlasts_the_blocks_stay_…` and `a_holder_that_has_dropped_a_request_…`.
+
+**Cost.** An honest asker that restarts, or loses over a fifth of what its only holder sends, waits for up to 4 s.

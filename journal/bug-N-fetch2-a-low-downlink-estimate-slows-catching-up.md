@@ -8,6 +8,9 @@
 - After the return, only what arrives raises it: to 3.9 MB/s after 1.1 s, 4.4 after 1.75 s, and 7.7 after 2.25 s. For the first 1.5 s about half of the link or more was idle.
 - About a seventh of the chunks came twice, nearly all after the first 1.4 s.
 
-**Open.** Nothing was changed. Two things are worth a try: a probe of the downlink when old blocks are wanted and its last probe ended on loss with no queue, and a faster rise while nothing queues.
+**Tried, and failed.** Overdue blocks were offered twice what the link brings at each step of the grants, with a window to match, as a late live block is. With 20 validators and a halved estimate, 12 paired seeds took 1.45 floors before and 1.46 after,
+so it was undone. In one of those runs, traced before the change, the estimate already doubled about every round trip and a half; links and holders took 0.4 s to find, and a probe ran in the midst of the fetch.
+
+**Open.** What is left to try is that the first probes should not take bursts of loss for a full link.
 
 **Test.** The scenario keeps its seed and its bound, and is marked as expected to break `Lag`. Any change to the protocol draws its run anew, so its passing alone would prove nothing.

@@ -14,17 +14,21 @@ const MIN_SHARE: f64 = 0.1;
 const FALL_S: f64 = 1.0;
 /// It grows by that factor in this long if there is no queue. That is slow, since readings lag.
 const RISE_S: f64 = 2.5;
+/// For a while after the share has been put in doubt, it grows by that factor in this long.
+const DOUBT: Duration = Duration::from_secs(3);
+const DOUBTED_RISE_S: f64 = 0.5;
 
 pub(crate) struct Ledbat {
     /// The queueing delay that is aimed at.
     target: Duration,
     share: f64,
     updated_at: Time,
+    doubted_until: Time,
 }
 
 impl Ledbat {
     pub fn new(target: Duration) -> Self {
-        Self { target, share: 1.0, updated_at: Time::ZERO }
+        Self { target, share: 1.0, updated_at: Time::ZERO, doubted_until: Time::ZERO }
     }
 
     pub fn target(&self) -> Duration {
@@ -35,6 +39,11 @@ impl Ledbat {
         self.share
     }
 
+    /// The delays that lowered the share may have been lies.
+    pub fn doubt(&mut self, now: Time) {
+        self.doubted_until = now + DOUBT;
+    }
+
     /// Takes the `delay` that the scavenger has caused. That is none if it has not been using the link.
     pub fn update(&mut self, now: Time, delay: Duration) {
         let elapsed_s = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
@@ -42,7 +51,7 @@ impl Ledbat {
         let factor = if room < 0.0 {
             1.0 / (1.0 - room * elapsed_s / FALL_S)
         } else {
-            1.0 + room * elapsed_s / RISE_S
+            1.0 + room * elapsed_s / if now < self.doubted_until { DOUBTED_RISE_S } else { RISE_S }
         };
         self.share = (self.share * factor).clamp(MIN_SHARE, 1.0);
     }

@@ -26,6 +26,8 @@ pub(crate) enum Signal {
     Keep(PeerId, Duration),
     /// Keep the link to this peer open for this long, and dial if there is none.
     Connect(PeerId, Duration),
+    /// The same for a stranger that may have a wanted root. Such dials have a room of their own.
+    Scout(PeerId, Duration),
     /// The link to this peer has ended.
     LinkDown(PeerId),
     /// A piece that was sent to this peer did not arrive.

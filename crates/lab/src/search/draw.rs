@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::parts::{SLOT_S, event, some};
-use super::{chain, followers, items, links};
+use super::{chain, followers, items, links, scarce};
 use crate::plan::{Epoch, Overrides, Plan};
 use crate::scenario::{
     Adversary, Amount, Behaviour, Block, Class, Conduct, Declared, Direction, DiskState, Effect,
@@ -40,11 +40,16 @@ const FIRST_WRONG_RATES_SEED: u64 = 6_000_000;
 /// Seeds from here on have [`followers`]. Every second one has links of every kind, and one in five
 /// has items.
 const FIRST_FOLLOWERS_SEED: u64 = 7_000_000;
+/// These seeds, instead, leave one of many validators with a block, which is then [`scarce`].
+const SCARCE_SEEDS: std::ops::Range<u64> = 8_000_000..9_000_000;
 /// How often the roles of one scenario are dealt before it does without liars.
 const DEALS: u64 = 16;
 
 /// The scenario of one seed. It is the same on every machine, until this function changes.
 pub fn scenario(seed: u64) -> Scenario {
+    if SCARCE_SEEDS.contains(&seed) {
+        return scarce::scenario(seed);
+    }
     let is_wide = (FIRST_WIDE_SEED..FIRST_REAL_LINKS_SEED).contains(&seed) || seed % 1000 >= 500;
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let mut scenario = draw(seed, is_wide, rng);

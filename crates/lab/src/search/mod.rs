@@ -11,6 +11,7 @@ mod followers;
 mod items;
 mod links;
 mod parts;
+mod scarce;
 
 use std::any::Any;
 use std::cell::Cell;
@@ -38,7 +39,8 @@ pub struct Args {
     /// The seeds to try, as FIRST..END, without END. From 1000000 on, networks are larger. From
     /// 2000000 on they are small again, and all have epochs, lagging members or odd clients. From
     /// 4000000 on, their links are of every kind instead. From 5000000 on, blocks are made of items.
-    /// From 6000000 on, rates are misjudged. From 7000000 on, there are followers
+    /// From 6000000 on, rates are misjudged. From 7000000 on, there are followers. The million
+    /// from 8000000 on have 70 to 160 validators, and a block that only one is left with
     #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
     seeds: Range<u64>,
     /// How many to run at once [default: one for each core]

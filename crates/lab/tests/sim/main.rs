@@ -16,6 +16,7 @@ mod links;
 mod planted;
 mod rates;
 mod repair;
+mod scarce;
 mod seeds;
 mod shapes;
 mod simulator;

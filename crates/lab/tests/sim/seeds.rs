@@ -114,6 +114,7 @@ fn a_dumped_seed_is_the_same_scenario() {
         .chain(5_000_000..5_000_200)
         .chain(6_000_000..6_000_100)
         .chain(7_000_000..7_000_100)
+        .chain(8_000_000..8_000_100)
     {
         let dumped = toml::to_string(&scenario(seed)).unwrap();
         assert_eq!(Scenario::parse(&dumped).unwrap(), scenario(seed), "seed {seed}");

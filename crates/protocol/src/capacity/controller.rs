@@ -203,9 +203,9 @@ impl Controller {
             State::Confirm { train } => (train, long),
             _ if claim == proven => ((ROUTINE_GAIN * self.rate).max(probe.least_train), short),
             // A fall that was not believed is real if twice the claim fills the link.
-            _ if claim < self.rate => (STARTUP_GAIN * claim, short),
+            _ if claim < self.rate => ((STARTUP_GAIN * claim).max(probe.least_train), short),
             // That overfills the link even if a third of the helpers send nothing.
-            _ => ((STARTUP_GAIN * claim.min(proven)).max(proven), short),
+            _ => ((STARTUP_GAIN * claim.min(proven)).max(proven).max(probe.least_train), short),
         })
     }
 }

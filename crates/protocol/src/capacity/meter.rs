@@ -127,11 +127,13 @@ pub(super) struct Meter {
     paths: BTreeMap<PeerId, Path>,
     /// Only packets that were sent in this span count.
     window: Range<Time>,
+    /// Only this share of the picked paths is heard at all, those that have fared best in the period.
+    pub heard_share: f64,
 }
 
 impl Meter {
     pub fn new() -> Self {
-        Self { paths: BTreeMap::new(), window: Time::ZERO..Time::NEVER }
+        Self { paths: BTreeMap::new(), window: Time::ZERO..Time::NEVER, heard_share: 1.0 }
     }
 
     /// Forgets what has been counted, and from now on counts only what is sent in `window`.
@@ -190,8 +192,13 @@ impl Meter {
         let mut reading = Reading { paths: heard.len(), ..Reading::default() };
         for (path, tally) in &mut heard {
             path.score = SCORE_KEPT * path.score + tally.yielded() - usual;
-            reading.all.add(tally.counts);
         }
+        // Scores say nothing here, since liars earn theirs among themselves.
+        let mut yields = Vec::from_iter(heard.iter().map(|(_, tally)| -tally.yielded()));
+        let last = (self.heard_share * heard.len() as f64).ceil() as usize - 1;
+        let bar = -*yields.select_nth_unstable_by(last, f64::total_cmp).1;
+        heard.retain(|(_, tally)| tally.yielded() >= bar);
+        heard.iter().for_each(|(_, tally)| reading.all.add(tally.counts));
         reading.median_rate = median(heard.iter().map(|(_, tally)| tally.link_rate()))?;
         reading.median_loss = median(heard.iter().map(|(_, tally)| tally.counts.loss()))?;
         reading.median_queue = median_queue(heard.iter().map(|(path, _)| &**path))?;
@@ -211,10 +218,15 @@ impl Meter {
 
     /// The queue that most paths have met of late, whoever is at their other end.
     pub fn recent_queue(&self, now: Time) -> Duration {
-        let samples = self.paths.values().filter_map(|path| path.last);
-        let recent = samples.filter(|last| now - last.sent_at < last.queue + MAX_GAP);
-        median(recent.map(|last| last.queue.as_secs_f64()))
+        median(self.recent(now).map(|(_, queue)| queue.as_secs_f64()))
             .map_or(Duration::ZERO, Duration::from_secs_f64)
+    }
+
+    /// The queue that each path has met of late.
+    pub fn recent(&self, now: Time) -> impl Iterator<Item = (PeerId, Duration)> {
+        let samples = self.paths.iter().filter_map(|(&peer, path)| Some((peer, path.last?)));
+        let recent = samples.filter(move |(_, last)| now - last.sent_at < last.queue + MAX_GAP);
+        recent.map(|(peer, last)| (peer, last.queue))
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {

@@ -143,6 +143,8 @@ pub(crate) struct Contact {
 pub(crate) struct View<'a> {
     /// The contacts that have a link.
     pub contacts: &'a [Contact],
+    /// How many of them may be liars at most, or zero if that is not known.
+    pub most_liars: usize,
     /// The length of the largest live block that is on the wire, or zero.
     pub live_block_bytes: u64,
     /// How long that block takes the slowest validators.
@@ -264,7 +266,7 @@ impl Capacity {
         self.up().controller.usual_loss()
     }
 
-    /// The queue in front of the uplink, by the word of whoever is being sent to. They may lie, so
+    /// The queue in front of the uplink, as far as all who are being sent to agree on it. They may lie, so
     /// only work that can wait should yield to it.
     pub fn uplink_delay(&self) -> Duration {
         self.delays[Direction::Up as usize]
@@ -493,6 +495,11 @@ impl Capacity {
         // A backlog does not wait for a turn that may never end, nor for a block that has outlasted its cap.
         let may_search = !view.is_capped && (!is_busy || view.is_seeding);
         let uplink = &mut self.gauges[Direction::Up as usize];
+        // With many away, liars can be most of those that are left, and would keep old blocks from the rest.
+        let honest = view.contacts.len().saturating_sub(view.most_liars).max(1);
+        let is_outnumbered = honest < view.most_liars && view.live_block_bytes == 0;
+        uplink.meter.heard_share =
+            if is_outnumbered { honest as f64 / view.contacts.len().max(1) as f64 } else { 1.0 };
         if may_search && view.has_backlog {
             self.prober.on_backlog(now, uplink);
         }
@@ -518,6 +525,12 @@ impl Capacity {
     /// Reads both directions of the link, unless a train has their meter.
     fn end_period(&mut self, now: Time, view: &View) {
         self.delays = self.gauges.each_ref().map(|gauge| gauge.meter.recent_queue(now));
+        // Most askers may be leeches. A real queue in front of the uplink holds up the pieces of all.
+        let Gauge { meter, carriers, .. } = &self.gauges[Direction::Up as usize];
+        for (_, queue) in meter.recent(now).filter(|(peer, _)| carriers.contains(peer.0)) {
+            let delay = &mut self.delays[Direction::Up as usize];
+            *delay = queue.min(*delay);
+        }
         for direction in [Direction::Up, Direction::Down] {
             let gauge = &mut self.gauges[direction as usize];
             let carriers = std::mem::take(&mut gauge.carriers);

@@ -42,10 +42,9 @@ const BUDGET_SHARE: f64 = 0.004;
 const ROUTINE_WAIT: Duration = Duration::from_secs(150);
 /// Liars may have moved an uplink's estimate, so its check may run this long before it can be paid for.
 const CREDIT: Duration = Duration::from_secs(60);
-/// A backlog has the uplink probed this long after its last train, which takes 4% of a fast link. Getting
-/// past a policer's burst costs more, so a probe that has borne one out is followed by a longer wait.
+/// A backlog has the uplink probed this long after its last train, which takes 4% of a fast link. A policer
+/// earns no longer wait, since heavy loss that has just ended looks the same.
 const BACKLOG_WAIT: Duration = Duration::from_secs(4);
-const POLICED_WAIT: Duration = Duration::from_secs(12);
 /// A train of which fewer packets were read says nothing. They may be control packets that a queue has bunched.
 const MIN_READ_PACKETS: f64 = 4.0;
 /// Allowed for a helper to wake up and to answer.
@@ -84,9 +83,8 @@ pub(super) struct Prober {
     /// By direction.
     schedules: [Schedule; 2],
     trial: Option<Trial>,
-    /// When a backlog may next start a probe, and the estimate before its last.
+    /// When a backlog may next start a probe.
     backlog_at: Time,
-    backlog_rate: f64,
     /// The peers that take only slow trains. There is one entry for each link at most.
     limits: FxHashMap<PeerId, f64>,
 }
@@ -111,7 +109,6 @@ impl Prober {
             schedules: [schedule; 2],
             trial: None,
             backlog_at: Time::ZERO,
-            backlog_rate: 0.0,
             limits: FxHashMap::default(),
         }
     }
@@ -146,7 +143,7 @@ impl Prober {
     pub fn on_backlog(&mut self, now: Time, uplink: &mut Gauge) {
         let schedule = &mut self.schedules[Direction::Up as usize];
         if now >= self.backlog_at && uplink.controller.begin_search() {
-            (self.backlog_at, self.backlog_rate) = (now + BACKLOG_WAIT, uplink.controller.rate());
+            self.backlog_at = now + BACKLOG_WAIT;
             schedule.is_for_backlog = true;
         }
     }
@@ -258,9 +255,7 @@ impl Prober {
         let schedule = &mut self.schedules[trial.direction as usize];
         schedule.turnout = reading.map_or(1.0, |it| it.paths as f64 / trial.helpers.len() as f64);
         if schedule.is_for_backlog {
-            let controller = &gauge.controller;
-            let is_policed = controller.is_policed() && agree(self.backlog_rate, controller.rate());
-            self.backlog_at = cx.now + if is_policed { POLICED_WAIT } else { BACKLOG_WAIT };
+            self.backlog_at = cx.now + BACKLOG_WAIT;
             return;
         }
         schedule.found = gauge.controller.rate();

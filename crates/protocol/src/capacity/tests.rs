@@ -277,8 +277,7 @@ fn a_link_behind_a_policer_is_probed_only_once() {
 
 /// Old blocks may take 0.9 of the estimate. The loss is over when the 12 s begin.
 #[test]
-#[should_panic(expected = "the estimate lets only")]
-fn known_issue_m3_an_uplink_carries_16_mb_in_12_s_after_heavy_loss() {
+fn an_uplink_carries_16_mb_in_12_s_after_heavy_loss() {
     let carried_mb = |loss| {
         let mut model = measured(Model::new(Up, 100.0, QUEUE, 0));
         model.link.loss = loss;

@@ -281,8 +281,8 @@ impl Egress {
     }
 
     /// A piece has gone at this pace.
-    pub fn on_paced(&mut self, pace: Pace) {
-        self.scavenger.on_piece(pace);
+    pub fn on_paced(&mut self, now: Time, validator: Option<PeerId>, pace: Pace) {
+        self.scavenger.on_piece(now, validator, pace);
     }
 
     /// A client has begun to publish a block of this length, so the cap is in force.

@@ -7,12 +7,14 @@
 use std::time::Duration;
 
 use super::Pace;
-use crate::Time;
 use crate::bucket::Bucket;
 use crate::ledbat::Ledbat;
+use crate::{IndexSet, PeerId, Time};
 
 /// The share is at most this, which allows for an estimate that is a little high.
 const MAX_SHARE: f64 = 0.9;
+/// Leeches can report a queue that is not there. A share below this is in doubt when a new asker comes.
+const DOUBTED_SHARE: f64 = 0.5;
 /// Traffic above the share is held against the scavenger for this long at most.
 const MAX_DEBT: Duration = Duration::from_millis(50);
 /// A train overfills the uplink on purpose. Its queue is still being reported for this long.
@@ -25,6 +27,8 @@ pub(super) struct Scavenger {
     /// The queue that there would be, if the uplink carried only the share.
     queue: Bucket,
     ledbat: Ledbat,
+    /// The peers that it has sent to since it last had its whole share, on whose word that is lower.
+    served: IndexSet,
     /// Its pieces since the last update, less the live ones.
     lead: i64,
     /// Until when a queue may be a train's.
@@ -41,6 +45,7 @@ impl Scavenger {
         Self {
             queue: Bucket::new(MAX_SHARE * uplink, Duration::ZERO),
             ledbat: Ledbat::new(target),
+            served: IndexSet::EMPTY,
             lead: 0,
             train_until: Time::ZERO,
             span: (Time::ZERO, 0),
@@ -73,7 +78,15 @@ impl Scavenger {
         self.train_until = now + TRAIN_WAKE;
     }
 
-    pub fn on_piece(&mut self, pace: Pace) {
+    pub fn on_piece(&mut self, now: Time, validator: Option<PeerId>, pace: Pace) {
+        if self.ledbat.share() == 1.0 {
+            self.served = IndexSet::EMPTY;
+        } else if pace == Pace::Scavenger
+            && validator.is_some_and(|peer| self.served.insert(peer.0))
+            && self.ledbat.share() < DOUBTED_SHARE
+        {
+            self.ledbat.doubt(now);
+        }
         self.lead += if pace == Pace::Scavenger { 1 } else { -1 };
         self.span_lead += if pace == Pace::Live { -1 } else { 1 };
     }
@@ -105,7 +118,7 @@ mod tests {
             let mut scavenger = Scavenger::new(1e6, ms(25));
             scavenger.update(START, 1e6, ms(0));
             (0..usize::from(has_train)).for_each(|_| scavenger.on_padding(START, 1000));
-            scavenger.on_piece(Pace::Scavenger);
+            scavenger.on_piece(START, None, Pace::Scavenger);
             scavenger.update(START + TRAIN_WAKE / 2, 1e6, ms(300));
             scavenger.ledbat.share()
         };

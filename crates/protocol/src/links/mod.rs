@@ -50,6 +50,8 @@ const FIRST_REDIAL: Duration = Duration::from_millis(500);
 const MAX_REDIAL: Duration = Duration::from_secs(4);
 /// The most handshakes that this node has under way: enough to reach a lane in one go.
 const MAX_DIALS: usize = 96;
+/// A search for a root may have so many more. A dial to a dead node lasts 2 s, and 200 may go each second.
+const MAX_SCOUTS: usize = 400;
 /// The work that a peer may ask for each second, in the units of [`Message::price`], and for how
 /// long it may save that up. An honest peer that catches up on 100 slots uses about half.
 const REQUESTS_PER_S: f64 = 200.0;
@@ -66,6 +68,7 @@ const MAX_ALL_QUEUED_BYTES: usize = 32 << 20;
 #[derive(Default)]
 struct Dial {
     is_under_way: bool,
+    is_scout: bool,
     failures: u32,
     retry_at: Time,
     needed_until: Time,
@@ -105,6 +108,8 @@ pub(crate) struct Links {
     requests: Requests,
     dials: FxHashMap<PeerId, Dial>,
     dials_under_way: usize,
+    /// How many of those are a search's.
+    scouts: usize,
     /// A lower limit on dials under way, while this node's upload is capped.
     dial_limit: Option<usize>,
     timers: BinaryHeap<Reverse<(Time, PeerId)>>,
@@ -169,7 +174,14 @@ impl Links {
 
     /// How many more dials could go out now.
     pub fn dial_room(&self) -> usize {
-        self.dial_limit.unwrap_or(MAX_DIALS).min(MAX_DIALS).saturating_sub(self.dials_under_way)
+        let room = MAX_DIALS - (self.dials_under_way - self.scouts);
+        self.dial_limit.map_or(room, |most| room.min(most.saturating_sub(self.dials_under_way)))
+    }
+
+    /// How many more a search could send. While the upload is capped, the overlay keeps half of the room.
+    pub fn scout_room(&self) -> usize {
+        let room = MAX_SCOUTS - self.scouts;
+        if self.dial_limit.is_some() { room.min(self.dial_room().div_ceil(2)) } else { room }
     }
 
     /// Whether it is unconnected, and a dial would go out now.
@@ -211,6 +223,13 @@ impl Links {
             self.dials_under_way += 1;
             cx.output(Output::Dial(peer));
         }
+    }
+
+    pub fn scout(&mut self, cx: &mut Cx, peer: PeerId, span: Duration) {
+        let is_scout = self.scouts < MAX_SCOUTS && self.may_dial(cx.now, peer);
+        self.connect(cx, peer, span);
+        self.dials.entry(peer).or_default().is_scout |= is_scout;
+        self.scouts += usize::from(is_scout);
     }
 
     /// Starts a session. Any earlier one must have been [ended](Self::end_session).
@@ -259,6 +278,7 @@ impl Links {
     fn end_dial(&mut self, peer: PeerId) -> &mut Dial {
         let dial = self.dials.entry(peer).or_default();
         self.dials_under_way -= usize::from(std::mem::take(&mut dial.is_under_way));
+        self.scouts -= usize::from(std::mem::take(&mut dial.is_scout));
         dial
     }
 
@@ -521,7 +541,7 @@ impl Links {
     pub fn check_invariants(&self) {
         assert_eq!(self.linked.len(), self.sessions.len());
         assert_eq!(self.dials_under_way, self.dials.values().filter(|d| d.is_under_way).count());
-        assert!(self.dials_under_way <= MAX_DIALS);
+        assert!(self.dials_under_way - self.scouts <= MAX_DIALS && self.scouts <= MAX_SCOUTS);
         let queued = self.linked.iter().map(|&peer| self.backlog_bytes(peer));
         assert_eq!(self.queued_bytes, queued.sum::<usize>());
         for peer in &self.linked {

@@ -91,6 +91,18 @@ fn dials_under_way_are_capped_and_the_upload_cap_lowers_that() {
 }
 
 #[test]
+fn a_search_has_a_room_of_its_own_for_dials_but_not_beyond_the_upload_cap() {
+    let mut world = World::new(4);
+    let links = &mut world.peers.links;
+    (1..=MAX_SCOUTS as u32).for_each(|peer| links.scout(&mut world.cx, PeerId(peer), ms(10)));
+    assert_eq!((links.scout_room(), links.dial_room()), (0, MAX_DIALS));
+    links.on_disconnected(&mut world.cx, PeerId(1));
+    assert_eq!(links.scout_room(), 1);
+    links.limit_dials(Some(3));
+    assert_eq!((links.scout_room(), links.dial_room()), (0, 0));
+}
+
+#[test]
 fn only_a_reachable_member_that_is_not_banned_can_be_dialled() {
     let mut list = validators(0..4);
     list[1].address = None;

@@ -251,7 +251,8 @@ impl Recovery {
                 coming.insert(id.root);
             }
         }
-        self.requests.look_further(cx, &coming, env);
+        let is_link_busy = transfers.is_flowing(cx.now) || env.peers.capacity.is_downlink_full();
+        self.requests.look_further(cx, &coming, is_link_busy, env);
     }
 
     fn has_failed(&self, id: BlockId) -> bool {

@@ -35,10 +35,11 @@ const NEWCOMER_FINDS: usize = 16;
 /// Once a root has been asked for this often, each pass also dials one stranger.
 const FINDS_BEFORE_DIALLING: u32 = 2;
 /// While a root is this old and few others look for it, so many passes dial them all, if that takes no
-/// more than this share of the link.
+/// more than this share of the link; or the smaller one, while a block needs the link.
 const HURRY: std::ops::Range<Duration> = Duration::from_millis(1500)..Duration::from_secs(12);
 const SWEEP_PASSES: f64 = 20.0;
-const DIALLING_SHARE: f64 = 0.1;
+const DIALLING_SHARE: f64 = 0.75;
+const BUSY_DIALLING_SHARE: f64 = 0.1;
 /// A root that most look for has one dialled this often.
 const SHARED_DIAL_GAP: Duration = Duration::from_secs(1);
 /// What a handshake and its first messages cost.
@@ -80,10 +81,12 @@ impl Request {
         chosen
     }
 
-    /// Only the contacts' word counts, and most of that is honest.
-    fn haste(&self, now: Time, contacts: &[PeerId]) -> Haste {
-        let seeking = contacts.iter().filter(|peer| self.seekers.contains(peer.0)).count();
-        if 2 * seeking > contacts.len() {
+    /// It takes most of each of these `juries` to say that others look too.
+    fn haste(&self, now: Time, juries: &[Vec<PeerId>]) -> Haste {
+        let is_seeking = |jury: &Vec<PeerId>| {
+            2 * jury.iter().filter(|peer| self.seekers.contains(peer.0)).count() > jury.len()
+        };
+        if juries.iter().all(is_seeking) {
             Haste::Shared
         } else if HURRY.contains(&(now - self.since)) {
             Haste::Hurried
@@ -164,7 +167,13 @@ impl Requests {
 
     /// Housekeeping: looks for the roots that are not `coming`. Those that some link has yet to be asked
     /// for go first, and of them the newest, so that a pile of hopeless ones does not hold them up.
-    pub fn look_further(&mut self, cx: &mut Cx, coming: &BTreeSet<Root>, env: &Env) {
+    pub fn look_further(
+        &mut self,
+        cx: &mut Cx,
+        coming: &BTreeSet<Root>,
+        is_link_busy: bool,
+        env: &Env,
+    ) {
         let (now, peers) = (cx.now, env.peers);
         if now < self.pass_at {
             return;
@@ -175,11 +184,16 @@ impl Requests {
         let has_waited = |request: &&Request| request.finds >= FINDS_BEFORE_DIALLING;
         let hurries = stuck.iter().map(|(_, request)| &**request).filter(has_waited);
         let contacts = env.overlays.of(peers.members.current_epoch()).contacts();
-        let contacts = Vec::from_iter(contacts.all_live(&peers.links));
-        let haste = hurries.map(|request| request.haste(now, &contacts)).max();
+        // Liars can be most of the contacts by seeming near, and most of a lane by their choice of keys.
+        let drawn = (0..contacts.lane_count()).flat_map(|lane| contacts.sample(now, lane));
+        let drawn = drawn.filter(|&peer| peers.links.is_live(peer));
+        let juries = [contacts.all_live(&peers.links).collect(), drawn.collect()];
+        let haste = hurries.map(|request| request.haste(now, &juries)).max();
         if haste > Some(Haste::Shared) || (haste.is_some() && now >= self.shared_dial_at) {
             self.shared_dial_at = now + SHARED_DIAL_GAP;
-            dial_strangers(cx, &mut self.dialled, haste == Some(Haste::Hurried), peers);
+            let share = if is_link_busy { BUSY_DIALLING_SHARE } else { DIALLING_SHARE };
+            let share = if haste == Some(Haste::Hurried) { share } else { 0.0 };
+            dial_strangers(cx, &mut self.dialled, share, peers);
         }
         stuck.retain(|(_, request)| now >= request.find_at);
         stuck.sort_by_key(|(_, request)| (request.is_swept, Reverse(request.since)));
@@ -218,12 +232,8 @@ impl Requests {
 }
 
 /// Dials validators of the retained epochs: at random, but those that were `dialled` longest ago first.
-fn dial_strangers(
-    cx: &mut Cx,
-    dialled: &mut BTreeMap<PeerId, Time>,
-    is_hurried: bool,
-    peers: &Peers,
-) {
+/// It dials one, or more if this `share` of the link pays for them.
+fn dial_strangers(cx: &mut Cx, dialled: &mut BTreeMap<PeerId, Time>, share: f64, peers: &Peers) {
     let now = cx.now;
     let mut strangers = IndexSet::EMPTY;
     for epoch in peers.members.epochs() {
@@ -237,13 +247,12 @@ fn dial_strangers(
     strangers.sort_by_cached_key(|peer| dialled.get(peer).copied());
     let unlinked = strangers.len() as f64;
     let link = peers.capacity.uplink().min(peers.capacity.downlink());
-    let affordable = DIALLING_SHARE * link * FIRST_FIND.as_secs_f64() / HANDSHAKE_BYTES;
-    let count = if is_hurried { (unlinked / SWEEP_PASSES).ceil().min(affordable) } else { 1.0 };
-    // The overlay keeps half of the room for dials.
-    let count = (count as usize).min(peers.links.dial_room() / 2).max(1);
+    let affordable = share * link * FIRST_FIND.as_secs_f64() / HANDSHAKE_BYTES;
+    let count = (unlinked / SWEEP_PASSES).ceil().min(affordable);
+    let count = (count as usize).min(peers.links.scout_room()).max(1);
     for peer in strangers.into_iter().take(count) {
         dialled.insert(peer, now);
-        cx.raise(Signal::Connect(peer, STRANGER_LINGER));
+        cx.raise(Signal::Scout(peer, STRANGER_LINGER));
     }
 }
 

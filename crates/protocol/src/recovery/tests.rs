@@ -280,7 +280,7 @@ fn a_node_that_has_a_header_and_no_link_dials_strangers() {
         world.wait(ms(5000));
         world.call_with_catalog(|cx, catalog, env| recovery.tend(cx, catalog, transfers, env));
     }
-    assert_eq!(pick!(world.effects().signals, Signal::Connect(peer, _) => *peer).len(), 1);
+    assert_eq!(pick!(world.effects().signals, Signal::Scout(peer, _) => *peer).len(), 1);
 }
 
 #[test]

@@ -148,7 +148,7 @@ impl Swarm {
         let next = serving.next_piece(now, egress.has_room(now, Pace::Scavenger), source);
         if let Some((id, packet @ Packet { piece: Some(piece), .. })) = &next {
             let bytes = packet.wire_bytes();
-            egress.on_paced(Pace::Scavenger);
+            egress.on_paced(now, None, Pace::Scavenger);
             self.transfers.renew_loan(now, piece.alias);
             egress.charge_piece(cx, id.connection(), piece.alias, Purpose::Follower, bytes);
         }

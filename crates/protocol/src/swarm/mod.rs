@@ -635,6 +635,11 @@ impl Swarm {
         let is_next = members.turn(now, epoch.first_slot(), is_used) == Turn::Next;
         let view = View {
             contacts: &contacts.all_live(links).map(contact).collect::<Vec<_>>(),
+            most_liars: if contacts.is_full_mesh() {
+                epoch.roster().validators().len() / 3
+            } else {
+                0
+            },
             live_block_bytes,
             live_block_ms: 1e3 * live_block_bytes as f64 / contacts.cost().pace,
             is_proposing: self.egress.is_quiet(now)
@@ -730,7 +735,7 @@ impl Swarm {
         }
         let intake = || self.peers.capacity.intake(now, peer);
         let packet = self.peers.links.carry(&self.cx, peer, piece, intake);
-        self.egress.on_paced(pace);
+        self.egress.on_paced(now, Some(peer), pace);
         if pace == Pace::Scavenger && matches!(purpose, Purpose::Repair | Purpose::Proof) {
             self.serving.on_passed();
         }

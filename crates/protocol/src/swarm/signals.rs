@@ -80,6 +80,7 @@ impl Swarm {
             Signal::Probe(peer) => self.peers.links.probe(now, peer),
             Signal::Keep(peer, span) => self.peers.links.keep(now, peer, span),
             Signal::Connect(peer, span) => self.peers.links.connect(cx, peer, span),
+            Signal::Scout(peer, span) => self.peers.links.scout(cx, peer, span),
             Signal::LinkDown(peer) => self.on_link_down(peer),
             Signal::Lost(peer, shipment) => self.transfers.on_lost(peer, shipment),
             Signal::Service(peer, service) => self.peers.scores.observe(now, peer, service),

@@ -7,6 +7,7 @@
 //! Their [`order`] is by what each has drawn.
 
 mod order;
+mod quotas;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -15,6 +16,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use swell_codec::Layout;
 
+use self::quotas::Quota;
+pub(super) use self::quotas::Quotas;
 use super::scheduler::Rank;
 use super::verified::Verified;
 use crate::links::Links;
@@ -44,9 +47,6 @@ tunable! {
 const MAX_SLEEP: Duration = Duration::from_millis(50);
 /// A feed that waits for another block looks again no sooner than this, however it is tuned.
 const MIN_SLEEP: Duration = Duration::from_millis(1);
-/// In this long a peer is sent by name what rebuilds a block, and a quarter more for losses. Only a
-/// leech wants more.
-const QUOTA_PERIOD: Duration = Duration::from_secs(4);
 
 /// A piece that is to be sent now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,9 +68,6 @@ struct Feed {
     wanted_chunks: IndexSet,
     /// Whether what it has asked for, by name or with More, waits for a ration to end.
     is_rationed: bool,
-    /// How many more pieces it may be sent by name.
-    quota: u32,
-    quota_renews_at: Time,
     /// How many pieces it has been sent in all.
     drawn: u32,
     /// How many chunks of its log it has been sent, and whether it has said More.
@@ -117,6 +114,7 @@ pub(super) struct Feeds {
     lane: Log,
     /// A stopped feed stays, so that it is not opened again.
     feeds: FxHashMap<PeerId, Feed>,
+    pub quotas: Quotas,
     /// The feeds that have asked for pieces that are not in memory.
     starved: Vec<PeerId>,
     /// The feeds that may have something to send, by rank and then by level. An entry has no feed.
@@ -146,6 +144,7 @@ impl Feeds {
             seeds: Log::default(),
             lane: Log::default(),
             feeds: FxHashMap::default(),
+            quotas: Quotas::default(),
             starved: Vec::new(),
             ready: Default::default(),
             asleep: BinaryHeap::new(),
@@ -207,8 +206,6 @@ impl Feeds {
             wanted_proofs: IndexSet::EMPTY,
             wanted_chunks: IndexSet::EMPTY,
             is_rationed: false,
-            quota: 0,
-            quota_renews_at: Time::ZERO,
             drawn: 0,
             relayed: 0,
             wants_more: false,
@@ -238,14 +235,12 @@ impl Feeds {
         proofs: &IndexSet,
         chunks: &IndexSet,
     ) -> bool {
-        let feed = self.feed(peer);
-        if now >= feed.quota_renews_at {
-            feed.quota = layout.k() + layout.k() / 4 + layout.groups();
-            feed.quota_renews_at = now + QUOTA_PERIOD;
-        }
-        if feed.quota == 0 {
+        let quota = self.quotas.renewed(now, peer, layout);
+        let left = if chunks.is_empty() { quota.proofs } else { quota.chunks };
+        if left == 0 {
             return false;
         }
+        let feed = self.feed(peer);
         feed.is_stopped = false;
         feed.wanted_proofs.add_all(proofs);
         feed.wanted_chunks.add_all(chunks);
@@ -479,7 +474,7 @@ impl Feeds {
                 return pick(id, hop, Purpose::Resend);
             }
         }
-        if let Some(id) = feed.take_wanted(held, &self.preferred) {
+        if let Some(id) = feed.take_wanted(held, &self.preferred, self.quotas.of(peer)) {
             if let PieceId::Chunk(index) = id {
                 self.sent.insert(index.into());
             }
@@ -522,18 +517,23 @@ impl Feeds {
 
 impl Feed {
     /// The next piece that was asked for and is held. Proofs go first.
-    fn take_wanted(&mut self, held: &Verified, preferred: &IndexSet) -> Option<PieceId> {
-        if self.is_rationed {
-            return None;
-        }
-        if self.quota == 0 {
+    fn take_wanted(
+        &mut self,
+        held: &Verified,
+        preferred: &IndexSet,
+        quota: Option<&mut Quota>,
+    ) -> Option<PieceId> {
+        let quota = quota.filter(|_| !self.is_rationed)?;
+        if quota.proofs == 0 {
             self.wanted_proofs = IndexSet::EMPTY;
-            self.wanted_chunks = IndexSet::EMPTY;
-            return None;
         }
-        let id = if let Some(group) = self.wanted_proofs.first_common(held.proofs()) {
+        if quota.chunks == 0 {
+            self.wanted_chunks = IndexSet::EMPTY;
+        }
+        if let Some(group) = self.wanted_proofs.first_common(held.proofs()) {
             self.wanted_proofs.remove(group);
-            PieceId::Proof(group as u16)
+            quota.proofs -= 1;
+            Some(PieceId::Proof(group as u16))
         } else {
             let any = self.wanted_chunks.first_common(held.chunks())?;
             let index = preferred
@@ -541,10 +541,9 @@ impl Feed {
                 .first_common(held.chunks())
                 .unwrap_or(any);
             self.wanted_chunks.remove(index);
-            PieceId::Chunk(index as u16)
-        };
-        self.quota -= 1;
-        Some(id)
+            quota.chunks -= 1;
+            Some(PieceId::Chunk(index as u16))
+        }
     }
 }
 

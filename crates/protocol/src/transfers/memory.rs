@@ -19,7 +19,7 @@ use tracing::debug;
 
 use self::last_copies::LastCopy;
 use super::env::Env;
-use super::feeds;
+use super::feeds::{self, Quotas};
 use super::transfer::Transfer;
 use crate::blob::Label;
 use crate::catalog::NO_ALIAS;
@@ -100,12 +100,20 @@ pub(super) struct Memory {
     tuning: feeds::Tuning,
     /// In the order of their coming.
     entries: Vec<Entry>,
+    /// The quotas of the blocks that have lately left. There is one for each block of the catalog at most.
+    quotas: FxHashMap<BlockId, Quotas>,
 }
 
 impl Memory {
     pub fn new(max_block_bytes: u64, tuning: feeds::Tuning) -> Self {
         let max_bytes = max_block_bytes.saturating_mul(BLOCKS_OF_MEMORY).max(MIN_BYTES);
-        Self { max_bytes, max_count: MAX_BLOCKS, tuning, entries: Vec::new() }
+        Self {
+            max_bytes,
+            max_count: MAX_BLOCKS,
+            tuning,
+            entries: Vec::new(),
+            quotas: FxHashMap::default(),
+        }
     }
 
     /// A ceiling below [`MIN_BYTES`] lowers the count in proportion, so that tests meet both limits.
@@ -181,7 +189,8 @@ impl Memory {
                 let position = self.least_useful(cx.now, purpose, is_near)?;
                 self.close(cx, position, env);
             }
-            let transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
+            let mut transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
+            *transfer.quotas() = self.quotas.remove(&transfer.id()).unwrap_or_default();
             self.entries.push(Entry::new(transfer));
         }
         self.by_alias_mut(alias)
@@ -259,6 +268,7 @@ impl Memory {
 
     fn close(&mut self, cx: &mut Cx, position: usize, env: &Env) {
         let mut transfer = self.entries.remove(position).transfer;
+        self.quotas.insert(transfer.id(), std::mem::take(transfer.quotas()));
         if transfer.fetcher().is_some() {
             debug!(block = ?transfer.id(), "an unfinished block leaves memory");
             cx.count_drop(Dropped::Transfer);
@@ -345,14 +355,18 @@ impl Memory {
                 transfer.stop_fetching(cx, env);
             }
         }
-        self.entries.retain(|Entry { transfer, .. }| {
+        let idle = self.entries.extract_if(.., |Entry { transfer, .. }| {
             let is_needed = transfer.is_live()
                 || transfer.fetcher().is_some()
                 || transfer.is_decoding()
                 || transfer.is_unsaved();
             let patience = if transfer.borrower().is_some() { loans::LOAN_IDLE } else { IDLE };
-            is_needed || now - transfer.used_at() <= patience
+            !is_needed && now - transfer.used_at() > patience
         });
+        for Entry { mut transfer, .. } in idle {
+            self.quotas.insert(transfer.id(), std::mem::take(transfer.quotas()));
+        }
+        self.quotas.retain(|_, quotas| quotas.is_in_force(now));
         self.shed_cache();
         self.choose_last_copies(env);
         self.seek_keepers(cx, env);

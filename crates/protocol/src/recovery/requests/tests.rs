@@ -3,9 +3,9 @@ use crate::fixture::*;
 
 /// The roots that one pass asks for, once for each peer, and how many strangers it dials.
 fn look(world: &mut World, requests: &mut Requests) -> (Vec<Root>, usize) {
-    world.call(|cx, env| requests.look_further(cx, &[root(999)].into(), env));
+    world.call(|cx, env| requests.look_further(cx, &[root(999)].into(), false, env));
     let effects = world.effects();
-    let dials = pick!(effects.signals, Signal::Connect(peer, _) => *peer);
+    let dials = pick!(effects.signals, Signal::Scout(peer, _) => *peer);
     assert!(dials.iter().all(|&peer| world.peers.links.get(peer).is_none() && peer != ME));
     (pick!(effects.sent(), (_, Message::Find(root)) => *root), dials.len())
 }
@@ -63,11 +63,11 @@ fn sweep(world: &mut World, seekers: &[PeerId], passes: usize) -> (Vec<PeerId>, 
     world.effects();
     for _ in 0..passes {
         world.wait(FIRST_FIND);
-        world.call(|cx, env| requests.look_further(cx, &BTreeSet::new(), env));
+        world.call(|cx, env| requests.look_further(cx, &BTreeSet::new(), false, env));
     }
     let effects = world.effects();
     let asked = pick!(effects.sent(), (peer, Message::Find(_)) => *peer);
-    (sorted(asked), sorted(pick!(effects.signals, Signal::Connect(peer, _) => *peer)))
+    (sorted(asked), sorted(pick!(effects.signals, Signal::Scout(peer, _) => *peer)))
 }
 
 #[test]
@@ -92,6 +92,25 @@ fn every_stranger_is_dialled_within_nine_seconds_unless_most_contacts_are_lookin
 }
 
 #[test]
+fn contacts_that_were_picked_for_being_near_cannot_call_off_the_search() {
+    let mut world = World::new(1000);
+    world.link((1..200).map(PeerId));
+    (0..8).for_each(|_| world.subscribe());
+    let (mut near, mut all) = (Vec::new(), 0);
+    world.call(|cx, env| {
+        let contacts = env.overlays.of(env.peers.members.current_epoch()).contacts();
+        let is_drawn = |peer| {
+            (0..contacts.lane_count())
+                .any(|lane| contacts.sample(cx.now, lane).any(|it| it == peer))
+        };
+        all = contacts.all_live(&env.peers.links).count();
+        near.extend(contacts.all_live(&env.peers.links).filter(|&peer| !is_drawn(peer)));
+    });
+    assert!(2 * near.len() > all, "{} of {all}", near.len());
+    assert!(sweep(&mut world, &near, 36).1.len() > 700);
+}
+
+#[test]
 fn a_pass_asks_for_a_few_roots_however_many_there_are_newest_first() {
     let mut world = World::linked(2);
     let mut requests = Requests::new();
@@ -104,14 +123,23 @@ fn a_pass_asks_for_a_few_roots_however_many_there_are_newest_first() {
 }
 
 #[test]
-#[should_panic(expected = "were not dialled")]
-fn known_issue_m2_a_slow_link_does_not_dial_a_thousand_strangers_in_time() {
+fn a_slow_link_dials_a_thousand_strangers_in_time() {
     let mut world = World::new(1000);
     world.link((1..200).map(PeerId));
     let (rate, believed) = (10.0 * crate::BYTES_PER_MBIT, world.peers.capacity.rates());
     world.peers.capacity.falsify(rate / believed.up, rate / believed.down);
     let missed = 800_usize.saturating_sub(sweep(&mut world, &[], 48).1.len());
     assert!(missed == 0, "{missed} were not dialled");
+}
+
+#[test]
+#[should_panic(expected = "strangers were dialled")]
+fn known_issue_m2_a_stranger_that_gets_the_block_late_is_not_dialled_in_time() {
+    let mut world = World::new(1000);
+    world.link((1..200).map(PeerId));
+    let early = sweep(&mut world, &[], 48).1.len();
+    let late = sweep(&mut world, &[], 96).1.len() - early;
+    assert!(late >= 800, "in the second 12 s, {late} strangers were dialled");
 }
 
 #[test]

@@ -155,6 +155,19 @@ fn old_blocks_that_wait_for_a_clear_uplink_have_its_estimate_checked() {
 }
 
 #[test]
+fn a_root_that_no_link_knows_has_strangers_dialled() {
+    let dials = |asks: bool| {
+        let mut node = Scripted::new(1000, SLOT);
+        if asks {
+            node.handle(Input::Fetch(root(1), node.now + LIMIT));
+        }
+        pick!(node.watch(ms(4000)).outputs, Output::Dial(peer) => *peer).len()
+    };
+    let (idle, searching) = (dials(false), dials(true));
+    assert!(searching > idle + 200, "{idle}, {searching}");
+}
+
+#[test]
 fn validators_that_keep_the_disk_and_the_uplink_busy_do_not_starve_a_follower() {
     let mut node = Scripted::ready(4, SLOT);
     let follower = crate::FollowerId(0).connection();
@@ -281,8 +294,7 @@ fn known_issue_m7_leeches_make_the_block_of_a_lone_holder_late() {
 }
 
 #[test]
-#[should_panic(expected = "a new link has renewed the quota")]
-fn known_issue_n_fetch1_a_key_that_dials_again_has_a_new_quota() {
+fn a_key_that_dials_again_has_no_new_quota() {
     let mut node = Scripted::ready(4, SLOT);
     let block = Sample::new(OLD_SLOT, 64);
     node.handle(Input::Restored {
@@ -311,6 +323,41 @@ fn known_issue_n_fetch1_a_key_that_dials_again_has_a_new_quota() {
     });
     assert_eq!(sent[0], 64);
     assert!(sent[1] < 64, "a new link has renewed the quota");
+}
+
+#[test]
+fn a_quota_outlasts_the_blocks_stay_in_memory_and_is_renewed_in_time() {
+    let mut node = Scripted::ready(4, SLOT);
+    let block = Sample::new(OLD_SLOT, 64);
+    node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..64) });
+    let want = Message::Want { block: block.id(), proofs: set(0..0), chunks: set(0..64) };
+    let sent = [(); 3].map(|()| {
+        node.say(HOLDER, want.clone());
+        node.run(ms(50));
+        node.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..64)))));
+        node.watch(ms(2500)).chunks(HOLDER).len()
+    });
+    assert!(sent[0] == 64 && sent[1] < 64 && sent[2] == 64, "{sent:?}");
+}
+
+#[test]
+fn a_holder_that_has_dropped_a_request_is_soon_asked_again() {
+    let mut node = Scripted::ready(4, SLOT);
+    let block = Sample::new(OLD_SLOT, 64);
+    node.handle(Input::Fetch(block.id().root, node.now + ms(20_000)));
+    node.say(HOLDER, Message::Headers(vec![block.header]));
+    let mut wants = 0;
+    for step in 0..500 {
+        node.run(STEP);
+        for message in std::mem::take(&mut node.seen).messages(HOLDER) {
+            match message {
+                Message::Watch(_) => node.say(HOLDER, Message::Holding(block.id(), set(0..64))),
+                Message::Want { .. } => wants += u32::from(step >= 200),
+                _ => {}
+            }
+        }
+    }
+    assert!(wants >= 6, "it was asked {wants} times in 6 s");
 }
 
 #[test]

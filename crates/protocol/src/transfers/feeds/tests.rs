@@ -1,4 +1,5 @@
 use super::order::FREE_PIECES;
+use super::quotas::QUOTA_PERIOD;
 use super::*;
 use crate::fixture::*;
 use crate::wire::PieceId::{Chunk, Proof};

@@ -2,7 +2,7 @@
 //!
 //! The usual way asks for each chunk once, and so waits for whoever has been asked. Liars can take turns
 //! at being waited for. Here nobody is: holders are tried side by side, ever more of them, and each is
-//! asked for as much as it has lately delivered. So a claim, a short round trip or a new link wins
+//! asked for an equal part, or as much as it has lately delivered. So a claim, a short round trip or a new link wins
 //! nothing, and a holder takes up the window only by sending. The price is some chunks that come twice.
 
 use std::collections::BTreeMap;
@@ -137,13 +137,24 @@ impl Fetcher {
         let mut trials = rescue.trials.saturating_sub(on_trial);
         let mut room = (window.bytes / layout.chunk_bytes()) as u32;
         let (deficit, duty) = (self.deficit(held), env.peers.members.duty(self.id().slot, layout));
+        // Where holders are few or far, earning the window would take many round trips.
+        let equal_part = room.min(deficit) / claims.len().max(1) as u32;
         for (peer, claim) in claims {
             let owed = self.requests.get(&peer).map_or(0, |request| request.chunks.len());
             let credit = rescue.credit(peer).min(room);
-            if room == 0 || (credit == 0 && (owed > 0 || trials == 0)) {
+            if room == 0 || (credit == 0 && trials == 0) {
                 continue;
             }
-            let batch = credit.max(MIN_BATCH).min(deficit);
+            // An honest holder drops a request in silence, when a quota is spent or a table is full.
+            if let Some(request) = self.requests.get(&peer).filter(|_| credit == 0) {
+                let tried_at = rescue.tried.entry(peer).or_default();
+                if cx.now - request.asked_at.max(*tried_at) >= CHECK {
+                    *tried_at = cx.now;
+                    cx.send(peer, held.want(self.id(), request.chunks.clone()));
+                }
+                continue;
+            }
+            let batch = credit.max(equal_part).max(MIN_BATCH).min(deficit);
             let mut chunks = IndexSet::EMPTY;
             if owed <= batch / 2 {
                 let mut offer = claim.intersection(&open);

@@ -7,7 +7,7 @@ use super::limit::PATIENCE;
 use super::{Live, State, Transfer};
 use crate::cx::Cx;
 use crate::transfers::env::Env;
-use crate::transfers::feeds::Pick;
+use crate::transfers::feeds::{Pick, Quotas};
 use crate::transfers::scheduler::{Priority, Rank};
 use crate::wire::{Hop, Message, Piece, PieceId};
 use crate::{Dropped, IndexSet, PeerId, Time};
@@ -67,6 +67,10 @@ impl Transfer {
         } else {
             cx.count_drop(Dropped::Request);
         }
+    }
+
+    pub fn quotas(&mut self) -> &mut Quotas {
+        &mut self.feeds.quotas
     }
 
     /// How many peers draw on it, if it is another's and live.
