@@ -21,6 +21,7 @@ and all 7 and all 8 with told slots, in up to 3.8 s. With all four up they took 
 
 **The cost.** A node of a large network dials some 50 validators more when it starts, and four a second for as long as it has not been vouched for. Among 1,000 with told slots (scripted, 20 seeds) it could sign after 2.5 to 2.8 s, or 3.1 to 5.8 s
 if a third were silent; with its turn near, after 2.3 s, or 2.5 to 3.6 s. With half of the stake out of reach it withholds its first slots. If two thirds have all lost their disks, the one peer that remembers has 2 s after the first of them, and no longer 3 s after the last.
+The first block of `cold-start` had a p99 of 1.75 s against 1.74 (simulated, mean of 10 seeds), and the same start of 1,000 with 0.5 MB 0.66 s against 0.64 (one seed).
 A publish is still refused if the links that it needs take over 4 s, as is promised.
 
 **What failed.** Asking for two thirds of the stake takes 667 handshakes among 1,000, and a capped proposer can afford 3 to 15 a second, so that was not built. For a while a publish waited for 8 s, which broke the promise of an answer within 4 s.
