@@ -27,6 +27,8 @@ The padded block now takes 78 MB, as its control does. The sixty keys take the n
 - Messages that come before their turn may take 64 KiB on a link, which is 21 MiB for 333. Further ones are declined and come again, and one whose turn it is always has room.
 - An optional message is copied out of its packet.
 
+With 333 keys that acknowledge nothing, a real node grew from 29 to 271 MB. It now grows to 137, and to 136 if they do acknowledge.
+
 Tests, in `links/tests.rs`: `what_waits_on_all_links_…` and `messages_that_come_before_their_turn_…`. Under such an attack, an honest link with over 96 kB waiting may be closed, and is dialled again.
 Not counted are the 512 places of a queue, and a link's record of packets in flight, which has 8,192 at most and grows only as this node sends.
 

@@ -16,7 +16,7 @@ With real nodes, an honest block now comes in 0.5 s after 54,200 such headers, a
 **Cost.** Beyond 48,000 headers without chunks, a node no longer seeks custody of the oldest rounds that were not their height's last. Beyond 65,536 names it
 fetches an unknown block of the oldest slots as one of a round that it missed. Memory for headers now grows with the number of blocks on the disk.
 
-**A second reader** ran both cases again once leases and the gate on signing had come, and the fix held: 0.5 s after 54,200 headers, and 0.1 s after 54,000 blocks. In the first, the two honest nodes
+**A second reader** ran both cases again once leases and the gate on signing had come, and the fix held: 0.5 s after 54,200 headers, and 0.1 s after 54,000 blocks. (Since [N-bounds2](bug-N-bounds2-saved-up-headers.md) liars must send them at under 1,000 a second.) In the first, the two honest nodes
 that run now need two thirds of the stake, or neither signs. What junk headers still cost is [N-bounds3](bug-N-bounds3-junk-gaps.md).
 
 **The fixes made each slot slower,** so that the reproduction with 54,000 real blocks, which took six minutes at 702784d, did not end in 20. By `perf`, half of the time went on
