@@ -161,7 +161,9 @@ impl Certifier {
         let contacts = overlays.of(epoch).contacts();
         let live: Vec<_> = contacts.all_live(&peers.links).collect();
         let signed = live.iter().filter(|peer| self.signers.contains(peer.0)).count();
-        if !self.has_spread && self.have_most_signed(&live, epoch) {
+        // A third can withhold their receipts, and would have seeds go on after the cap.
+        let is_safe = self.certificate.is_some() && self.age(cx.now) >= PATIENCE;
+        if !self.has_spread && (is_safe || self.have_most_signed(&live, epoch)) {
             self.has_spread = true;
             cx.raise(Signal::Spread(self.header.id()));
         }

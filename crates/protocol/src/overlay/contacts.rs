@@ -51,6 +51,8 @@ struct Contact {
 pub(crate) struct Contacts {
     epoch: Arc<Epoch>,
     me: Option<PeerId>,
+    /// Whether this node keeps its uplink for a block of its own, and so carries nothing of its lane.
+    pub(super) is_reserved: bool,
     cost: CostModel,
     by_lane: Vec<Vec<Contact>>,
     /// The last report of each connected member.
@@ -209,6 +211,7 @@ impl Contacts {
             flooded_lanes: vec![false; count],
             epoch,
             me: view.me,
+            is_reserved: false,
         };
         for lane in 0..count {
             let members = contacts.epoch.lanes().members(lane).iter().copied();
@@ -378,8 +381,9 @@ impl Contacts {
         self.cost = CostModel::of(self.cost.tuning, view.rates, loads);
         self.uplinks = self.lane_uplinks(links);
         let alive = lanes.filter(|&lane| self.live(lane, links).next().is_some());
-        let total: f64 = alive.map(|lane| self.uplinks[lane]).sum();
-        self.shares = self.uplinks.iter().map(|uplink| uplink / total.max(*uplink)).collect();
+        let useful: Vec<_> = (0..self.lane_count()).map(|lane| self.useful(lane, links)).collect();
+        let total: f64 = alive.map(|lane| useful[lane]).sum();
+        self.shares = useful.iter().map(|uplink| uplink / total.max(*uplink)).collect();
 
         let mut sums: BTreeMap<usize, (f64, f64)> = BTreeMap::new();
         for peer in self.all_live(links) {
@@ -390,6 +394,19 @@ impl Contacts {
             }
         }
         self.region_ms.extend(sums.into_iter().map(|(region, (sum, count))| (region, sum / count)));
+    }
+
+    /// The part of a lane's uplink that wins it a share. Where lanes are small, a few liars can claim most
+    /// of the block for theirs, and leave that to its one or two honest members. So there, what a lane has
+    /// beyond the need of the slowest receivers counts for nothing.
+    fn useful(&self, lane: usize, links: &Links) -> f64 {
+        if !self.is_full_mesh() {
+            return self.uplinks[lane];
+        }
+        let others = self.live(lane, links).filter(|&peer| self.uplink(peer) > 0.0).count();
+        let members =
+            (others + usize::from(self.my_lane() == Some(lane) && !self.is_reserved)).max(1);
+        self.uplinks[lane].min(members as f64 * self.cost.tuning.ample_uplink * self.cost.pace)
     }
 
     /// Judges whether the network is flooded. Most of our lane may be liars, so it is enough that this

@@ -49,6 +49,8 @@ tunable! {
     mate_share = 1.25;
     /// All the lane-mates that may be entries together are granted no more than this many downlinks.
     all_mates_share = 1.0;
+    /// In a small network, a lane's uplink counts for no more than this many times the pace for each member.
+    ample_uplink = 1.25, at least 0.1;
 }
 
 /// A claim of uplink counts for no more than this many times the median claim.

@@ -275,6 +275,7 @@ impl Overlay {
     }
 
     fn tend(&mut self, cx: &mut Cx, turn: Turn, takers: usize, view: &View) {
+        self.contacts.is_reserved = turn == Turn::Next;
         self.contacts.survey(cx.now, view);
         self.contacts.judge_flood(cx.now, self.subscribers.len(), takers, view);
         let mut dials = view.links.dial_room();

@@ -117,6 +117,16 @@ fn a_block_has_spread_when_over_two_thirds_of_the_contacts_have_signed_for_thems
 }
 
 #[test]
+fn a_third_that_never_sign_do_not_keep_a_certified_block_from_having_spread() {
+    for (signers, is_certified) in [(3, false), (5, true)] {
+        let mut rig = Rig::new(validators(0..9), 8);
+        assert!(!(1..=signers).any(|peer| has_spread(&rig.sign(peer))));
+        assert!(!has_spread(&rig.tend_at(PATIENCE - NANO)));
+        assert_eq!(has_spread(&rig.tend_at(PATIENCE)), is_certified);
+    }
+}
+
+#[test]
 fn overdue_receipts_are_asked_of_ever_more_collectors_and_then_of_every_link() {
     let mut rig = Rig::new(validators(0..100), 85);
     let lanes = rig.world.epoch.lanes().clone();

@@ -128,8 +128,9 @@ fn a_members_distance_is_measured_or_else_that_of_its_region() {
 
 #[test]
 fn a_lanes_share_follows_the_median_claim_of_its_members_within_bounds() {
-    let relative_share = |claims: [f64; 4]| {
+    let relative_share = |ample_uplink: f64, claims: [f64; 4]| {
         let mut rig = Rig::mesh(16);
+        rig.change(|overlay, _, _| overlay.contacts.cost.tuning.ample_uplink = ample_uplink);
         (1..16).for_each(|peer| rig.report(PeerId(peer), |_| {}));
         for (peer, claim) in rig.members.clone().into_iter().zip(claims) {
             rig.report(peer, |load| {
@@ -143,9 +144,12 @@ fn a_lanes_share_follows_the_median_claim_of_its_members_within_bounds() {
         assert_near(contacts.live_members(rig.lane), 4.0 * relative.min(1.0));
         relative
     };
-    assert_near(relative_share([0.5, 0.5, 0.5, 99.0]), 0.5);
-    assert_near(relative_share([0.0; 4]), MIN_LANE);
-    assert_near(relative_share([99.0; 4]), MAX_LANE);
+    let ample = Tuning::default().ample_uplink;
+    assert_near(relative_share(ample, [0.5, 0.5, 0.5, 99.0]), 0.5);
+    assert_near(relative_share(ample, [0.0; 4]), MIN_LANE);
+    assert_near(relative_share(99.0, [99.0; 4]), MAX_LANE);
+    // In a small network, uplink that no receiver needs wins nothing.
+    assert_near(relative_share(ample, [99.0; 4]), ample);
 }
 
 #[test]

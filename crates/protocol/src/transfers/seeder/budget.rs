@@ -173,6 +173,11 @@ impl Budget {
         self.bucket.spend(now, bytes);
     }
 
+    /// How many chunks the allowance has beyond k for each of two entries.
+    pub fn spare(&self) -> f64 {
+        self.allowance / chunk_cost(self.layout) - f64::from(self.layout.n())
+    }
+
     /// How many chunks may be at risk at one of so many `entries`, in a lane with this `share`.
     pub fn entry_limit(&self, now: Time, share: f64, entries: usize) -> f64 {
         let part = (ONE_LIAR_IN * share / entries.max(1) as f64).min(1.0);

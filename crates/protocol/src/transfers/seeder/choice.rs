@@ -1,4 +1,8 @@
 //! Choosing the lane and the entry for the next burst.
+//!
+//! Cost decides, and liars can seem cheap. Where everybody is a contact they are a third of the entries
+//! at most, so an even spread is safe whatever anybody claims. There first bursts go by lot, and an entry
+//! wins more than its even share by having its seeds confirmed, not by what it says.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -16,6 +20,8 @@ const SPARED_PACE: f64 = 0.5;
 const REPORT_TIME: Duration = Duration::from_millis(8);
 /// With so many lanes, one that liars fill can claim about half of the block, or more.
 const FEW_LANES: RangeInclusive<usize> = 2..=3;
+/// A slow proposer sends k chunks in this long.
+const SLOW_BLOCK_TIME: Duration = Duration::from_millis(1280);
 
 /// How far an entry is relied on. Among those that are ready, the best tier is used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,16 +96,18 @@ impl Seeder {
         let step = f64::from(self.burst_chunks) / tiers.len() as f64;
         let open = tiers.iter().copied().zip(0..).filter(|&((_, peer), nth)| {
             self.is_ready(now, peer, peers)
-                && (has_had_news || !self.is_mute(now, peer, peers))
+                && (has_had_news || !self.is_mute(now, peer, tiers.len(), peers))
                 && self.at_risk(now, peer, lane) + f64::from(nth) * step < limit
         });
         let open: Vec<_> = open.map(|(entry, _)| entry).collect();
         if open.is_empty() && is_pair {
             return self.either(now, &tiers, peers);
         }
+        let best = open.iter().map(|&(tier, _)| tier).min();
         let by_lot = open.iter().find(|&&(tier, peer)| {
-            self.goes_by_lot(lane, contacts)
+            self.goes_by_lot(peer, lane, contacts)
                 && tier != Tier::Poor
+                && (Some(tier) == best || !contacts.is_full_mesh())
                 && self.entries.count(peer) == 0
                 && self.is_drawn(peer, lane, contacts)
         });
@@ -121,31 +129,41 @@ impl Seeder {
         contacts: &Contacts,
         peers: &Peers,
     ) -> f64 {
-        let in_lane = self.budget.entry_limit(now, self.share(lane, contacts), fit);
         if !FEW_LANES.contains(&self.lanes.len()) || !contacts.is_full_mesh() {
-            return in_lane;
+            return self.budget.entry_limit(now, self.share(lane, contacts), fit);
         }
         let liars = (contacts.all_live(&peers.links).count() + 1) / 3;
-        in_lane.min(self.budget.entry_limit(now, 1.0, 3 * liars))
+        self.budget.entry_limit(now, 1.0, 3 * liars)
     }
 
     /// Whether an entry should have reported its first seed by now, as another has. One that lags takes
     /// seeds for a while before it refuses them all. With one lane it may be a third of the entries, and
-    /// would use up the margin that is meant for a liar.
-    fn is_mute(&self, now: Time, peer: PeerId, peers: &Peers) -> bool {
+    /// would use up the margin that is meant for a liar. If it is one of three `entries`, the other two may
+    /// need k chunks each, so it gets half of what that leaves, or what a slow proposer would give it.
+    fn is_mute(&self, now: Time, peer: PeerId, entries: usize, peers: &Peers) -> bool {
         let due = peers.links.rtt(peer).unwrap_or_default() + REPORT_TIME;
+        let is_late = || {
+            self.entries.seeds(peer).first().is_some_and(|seed| now - seed.given_at > due)
+                && self.entries.peers().any(|other| self.monitors.has_reported(other))
+        };
+        let part = (now - self.started_at).div_duration_f64(SLOW_BLOCK_TIME);
+        let paced = part * f64::from(self.layout.k()) / 3.0;
+        let is_ahead = f64::from(self.entries.count(peer)) > paced.max(self.budget.spare() / 2.0);
         self.lanes.len() == 1
             && !self.monitors.has_reported(peer)
-            && self.entries.seeds(peer).first().is_some_and(|seed| now - seed.given_at > due)
-            && self.entries.peers().any(|other| self.monitors.has_reported(other))
+            && ((self.is_block && entries == 3 && is_ahead) || is_late())
     }
 
     /// The next of only two entries. Either can keep the other's seeds from being confirmed, so waiting
     /// brings no news. The safest route is then k chunks for each, and first for the one that has done better.
+    /// The allowance may not quite do for both, so one that has never reported waits until the other has all.
     fn either(&self, now: Time, pair: &[(Tier, PeerId)], peers: &Peers) -> Option<PeerId> {
         let taken = |peer| self.entries.count(peer) + self.penalty(peer) as u32;
-        let open = pair.iter().map(|&(_, peer)| peer);
-        let open = open.filter(|&it| self.is_ready(now, it, peers) && taken(it) < self.layout.k());
+        let short = pair.iter().map(|&(_, peer)| peer).filter(|&it| taken(it) < self.layout.k());
+        let has_reported = |peer| self.monitors.has_reported(peer);
+        let is_any_heard = short.clone().any(has_reported);
+        let open =
+            short.filter(|&it| has_reported(it) == is_any_heard && self.is_ready(now, it, peers));
         open.max_by_key(|&peer| self.spread_and_overdue(peer).0)
     }
 
@@ -157,10 +175,16 @@ impl Seeder {
     }
 
     /// Whether a lane's next burst goes by lot. Those are its second, fourth and so on, since a slow
-    /// first burst would leave downlinks idle. In a small network every entry is soon tried anyway.
-    fn goes_by_lot(&self, lane: usize, contacts: &Contacts) -> bool {
+    /// first burst would leave downlinks idle. In a small network every entry's first does, unless
+    /// something is known of it already.
+    fn goes_by_lot(&self, peer: PeerId, lane: usize, contacts: &Contacts) -> bool {
+        if contacts.is_full_mesh() {
+            return self.tuning.samples > 0.0
+                && self.entries.lost(peer) == 0.0
+                && !self.earlier.knows(peer);
+        }
         let nth = self.lanes[lane].spent / self.burst_chunks;
-        nth % 2 == 1 && nth / 2 < self.tuning.samples as u32 && !contacts.is_full_mesh()
+        nth % 2 == 1 && nth / 2 < self.tuning.samples as u32
     }
 
     /// The delay that one more burst through this entry would add.
@@ -203,6 +227,25 @@ impl Seeder {
                 self.tuning.unproven_ms * (1.0 - usual.scarcity())
             }
             + self.tuning.loss_ms * self.entries.loss(peer).powi(2)
+            + if self.is_beyond_even(now, peer, lane, contacts, peers) {
+                self.tuning.uneven_ms
+            } else {
+                0.0
+            }
+    }
+
+    /// Whether an entry of a small network has more at risk than an even spread would have given it.
+    fn is_beyond_even(
+        &self,
+        now: Time,
+        peer: PeerId,
+        lane: usize,
+        contacts: &Contacts,
+        peers: &Peers,
+    ) -> bool {
+        let entries = || contacts.live(lane, &peers.links).count() as f64;
+        contacts.is_full_mesh()
+            && self.at_risk(now, peer, lane) * entries() > f64::from(self.lanes[lane].spent)
     }
 }
 

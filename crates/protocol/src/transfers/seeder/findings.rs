@@ -17,6 +17,10 @@ impl Findings {
         self.0.get(&peer).copied().unwrap_or(0.0)
     }
 
+    pub(super) fn knows(&self, peer: PeerId) -> bool {
+        self.0.contains_key(&peer)
+    }
+
     pub(super) fn is_good(&self, peer: PeerId) -> bool {
         self.0.get(&peer).is_some_and(|&overdue| overdue < 0.5)
     }

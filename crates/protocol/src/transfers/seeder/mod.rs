@@ -62,6 +62,9 @@ tunable! {
     /// This many early bursts of each lane go to members of the sample by lot, whatever they cost.
     /// Otherwise liars could be the only entries to prove themselves, and begin to withhold later.
     samples = 2.0;
+    /// In a small network, what an entry costs while it has more at risk than its even share of the lane's
+    /// seeds. It is more than claims usually save, and less than the doubt of one that has withheld.
+    uneven_ms = 400.0;
     /// An entry's *doubt* is this many times the mean time that its seeds have gone unconfirmed.
     doubt_gain = 8.0;
     /// Waits count until this long after the newest confirmed seed was given.
@@ -111,6 +114,8 @@ const RETRY: Duration = Duration::from_millis(5);
 pub(super) struct Seeder {
     tuning: Tuning,
     block: BlockId,
+    /// A blob has no allowance of its own.
+    is_block: bool,
     layout: Layout,
     epoch: Arc<Epoch>,
     started_at: Time,
@@ -169,6 +174,7 @@ impl Seeder {
         let mut seeder = Self {
             tuning,
             block: label.id(),
+            is_block: label.block().is_some(),
             layout,
             epoch: contacts.epoch().clone(),
             started_at: now,

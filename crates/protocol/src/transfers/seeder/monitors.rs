@@ -80,6 +80,12 @@ impl Monitors {
         lacking(self.holders[usize::from(index)].all, self.all)
     }
 
+    /// Whether it has spread, and no more lack it than may be liars. The proposer is one of the honest.
+    pub fn may_all_honest_hold(&self, index: u16) -> bool {
+        let holders = u32::from(self.holders[usize::from(index)].all);
+        self.has_spread(index) && holders + (self.all + 1) / 3 >= self.all
+    }
+
     /// Whether most of all the monitors hold it.
     pub fn has_spread(&self, index: u16) -> bool {
         self.lacking_overall(index) < 0.5

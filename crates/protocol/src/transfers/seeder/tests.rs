@@ -29,6 +29,11 @@ fn tuning() -> Tuning {
     Tuning { burst_copy_ms: 80.0, copy_gain: 0.0, ..Tuning::default() }
 }
 
+/// As in a large network, cost alone picks the entry.
+fn by_cost() -> Tuning {
+    Tuning { samples: 0.0, uneven_ms: 0.0, ..tuning() }
+}
+
 fn everybody() -> Vec<PeerId> {
     (1..16).map(PeerId).collect()
 }
@@ -179,7 +184,7 @@ fn unacknowledged_seeds_stop_at_the_margin_and_then_go_slowly_until_acknowledgem
 
 /// A large block, and a member of the lane that costs far less than the others.
 fn with_cheap_entry() -> (Rig, PeerId) {
-    let tuning = Tuning { concentration_ms: 0.0, loss_ms: 0.0, doubt_gain: 0.0, ..tuning() };
+    let tuning = Tuning { concentration_ms: 0.0, loss_ms: 0.0, doubt_gain: 0.0, ..by_cost() };
     let rig = Rig::with(LARGE_K, tuning, |world, members| {
         members[1..].iter().for_each(|&peer| world.measure(peer, ms(900)));
         world.measure(members[0], ms(1));
@@ -274,6 +279,7 @@ fn a_near_entry_gets_more_than_a_far_one_but_not_everything() {
     });
     rig.confirms = true;
     rig.seeder.tuning.unproven_ms = 0.0;
+    rig.seeder.tuning.samples = 0.0;
     let picks = rig.send(K);
     let counts = pick!(rig.members, peer => count(&picks, *peer));
     assert!(counts[0] > counts[1] && counts[1] > 0 && counts[3] == 0, "{counts:?}");

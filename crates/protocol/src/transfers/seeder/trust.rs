@@ -33,9 +33,12 @@ impl Seeder {
     }
 
     /// The chunks that an entry may have wasted. One that half of the monitors lack counts in full.
+    /// One that a third lack counts for nothing, or silent liars would hold every honest entry at its limit.
     pub(super) fn at_risk(&self, now: Time, peer: PeerId, lane: usize) -> f64 {
         let risk = |seed| (2.0 * self.lacking(now, seed, lane)).min(1.0);
-        let unconfirmed: f64 = self.entries.seeds(peer).iter().map(risk).sum();
+        let seeds = self.entries.seeds(peer).iter();
+        let unconfirmed: f64 =
+            seeds.filter(|seed| !self.monitors.may_all_honest_hold(seed.index)).map(risk).sum();
         self.entries.lost(peer) + self.penalty(peer) + unconfirmed
     }
 

@@ -35,7 +35,7 @@ fn next_of_lane(rig: &mut Rig, count: usize) -> Vec<Pick> {
 #[test]
 fn an_entry_whose_seeds_its_lane_lacks_is_passed_over_long_before_they_are_overdue() {
     for withholds in [false, true] {
-        let mut rig = tuned_after(tuning(), ms(150));
+        let mut rig = tuned_after(by_cost(), ms(150));
         let members = rig.members.clone();
         rig.report(&members, &members[..usize::from(withholds)]);
         assert_eq!(count(&rig.send(K / 4), members[0]) == 0, withholds);
@@ -56,6 +56,7 @@ fn an_entry_that_has_proved_itself_is_preferred_unless_uplink_is_scarce() {
             world.tend_overlays(Turn::Next);
         });
         rig.confirms = true;
+        rig.seeder.tuning.samples = 0.0;
         let picks = next_of_lane(&mut rig, K / 2);
         assert_eq!(picks.iter().all(|pick| pick.peer == picks[0].peer), !is_scarce);
     }
@@ -189,4 +190,23 @@ fn a_later_transfer_begins_with_what_an_earlier_one_has_shown() {
     let mut second = Rig::prepared(|world, members| world.measure(members[0], ms(1)));
     second.seeder.learn(&findings);
     assert_eq!(count(&second.send(K / 4), liar), 0);
+}
+
+#[test]
+fn in_a_small_network_the_nearest_entry_wins_little_more_than_an_even_share_of_unconfirmed_seeds() {
+    let tuning = Tuning { concentration_ms: 0.0, ..tuning() };
+    let rig = tuned_after(tuning, ms(0));
+    let counts = pick!(rig.members, peer => count(&rig.log, *peer));
+    let most = K / 2 / 16 + rig.seeder.burst_chunks as usize;
+    assert!(counts.iter().all(|count| (1..=most).contains(count)), "{counts:?}");
+}
+
+#[test]
+fn seeds_that_only_a_silent_third_lack_are_not_at_risk() {
+    for (reports, is_at_risk) in [(9, true), (10, false)] {
+        let mut rig = after(ms(700));
+        rig.report(&everybody()[..reports], &[]);
+        let at_risk = rig.seeder.at_risk(rig.world.now(), rig.members[0], rig.lane);
+        assert_eq!(at_risk > 0.0, is_at_risk);
+    }
 }
