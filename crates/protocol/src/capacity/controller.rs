@@ -423,9 +423,12 @@ impl Controller {
 
     /// Pieces came in that period, on too few paths for a reading. A downlink needs nobody's word for
     /// what has arrived, so two periods that brought clearly more than its estimate still count.
+    /// So do those that entries have acknowledged to a proposer in startup. Its bursts may be too few for a
+    /// reading until it is faster, and it would stay as slow as liars had talked it down to.
     pub fn on_unread_arrivals(&mut self) {
         let least = self.recent[0].min(self.recent[1]);
-        if least > self.rate {
+        let counts = self.direction == Direction::Down || matches!(self.state, State::Startup { .. });
+        if counts && least > self.rate {
             self.step(Event::Carried(AGREEMENT * least));
         }
     }

@@ -558,7 +558,7 @@ impl Capacity {
                 _ => Flow::Relayed,
             };
             gauge.end_period(now, reading, flow, !is_up || view.is_proposing);
-            if direction == Direction::Down && reading.is_none() && !carriers.is_empty() {
+            if flow == Flow::Own && reading.is_none() && !carriers.is_empty() {
                 gauge.controller.on_unread_arrivals();
             }
         }
