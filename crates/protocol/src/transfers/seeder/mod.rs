@@ -170,7 +170,14 @@ impl Seeder {
         let lanes = contacts.lane_count() as u32;
         let rounds = (tuning.scarce_rounds * contacts.cost().scarcity()).max(tuning.min_rounds);
         let each = copy_time(layout, contacts.epoch(), contacts.cost().mean_uplink);
-        let copyable = millis(tuning.burst_copy_ms).div_duration_f64(each) as u32;
+        let mut copyable = millis(tuning.burst_copy_ms).div_duration_f64(each) as u32;
+        if contacts.is_full_mesh() {
+            // Every entry gets a burst, and liars can make the usual entry seem fast. So the slowest
+            // receivers must take a burst for each in the time that monitors need to speak.
+            let entries = contacts.epoch().roster().validators().len();
+            let bytes = contacts.cost().pace * millis(tuning.monitor_ms).as_secs_f64();
+            copyable = copyable.min((bytes / (entries * layout.chunk_bytes()) as f64) as u32);
+        }
         let mut seeder = Self {
             tuning,
             block: label.id(),
