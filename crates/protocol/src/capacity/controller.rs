@@ -427,7 +427,8 @@ impl Controller {
     /// reading until it is faster, and it would stay as slow as liars had talked it down to.
     pub fn on_unread_arrivals(&mut self) {
         let least = self.recent[0].min(self.recent[1]);
-        let counts = self.direction == Direction::Down || matches!(self.state, State::Startup { .. });
+        let counts =
+            self.direction == Direction::Down || matches!(self.state, State::Startup { .. });
         if counts && least > self.rate {
             self.step(Event::Carried(AGREEMENT * least));
         }

@@ -403,7 +403,8 @@ impl Contacts {
         if !self.is_full_mesh() {
             return self.uplinks[lane];
         }
-        let others = self.live(lane, links).filter(|&peer| self.uplink(peer) > 0.0).count();
+        let carries = |&peer: &PeerId| links.answers(peer) && self.uplink(peer) > 0.0;
+        let others = self.live(lane, links).filter(carries).count();
         let members =
             (others + usize::from(self.my_lane() == Some(lane) && !self.is_reserved)).max(1);
         self.uplinks[lane].min(members as f64 * self.cost.tuning.ample_uplink * self.cost.pace)
