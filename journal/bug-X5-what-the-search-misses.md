@@ -9,6 +9,6 @@ The fuzzer has learnt rounds, stand-ins and larger blocks, and `scripts/power-cu
 
 **Still open.** The remaining seeds have not been traced. The search does not draw lone holders above 64 links. The fuzzer now [checks progress](bug-N-bounds5-an-expired-record-hides-its-block.md) at the end of each run.
 
-**Test.** Two of the seeds are in `scenarios/known-issues`, as `X5-*.toml`.
+**Test.** One of the cases is in `scenarios/known-issues`, as `X5-*.toml`.
 
 **Cost.** None.
