@@ -10,15 +10,20 @@ took 6.5 s, two entries alone 6.2 s, and an estimate that was far too high 4.2 s
 | Askers waited for as long as any seed went | They wait for 6.2 s at most |
 | A laggard took a whole margin before it refused | With one lane, an entry reports its first seed at once, and one that does not is paused |
 | Of two entries, the liar could keep the other's seeds unconfirmed, and so at a trickle | After 0.6 s each may have k chunks |
+| A fast proposer gave a laggard, in one round trip, what the other two could not spare | Of three entries, one that has not reported gets half of what the allowance has beyond twice the need, or what a slow proposer would give it |
+| One of two that had never reported could have its k chunks first | It waits until the other has them |
 | A short block risked 1.2 times its need before any news, and after losing that was silent for seconds | 1.08 times the need is kept back, acknowledgements go on freeing seeds, and a block that begins beside a losing one risks only the margin |
 
 **Tests.** `few/one-of-4-loses-on-equal-links`, `few/one-of-4-loses-beside-a-slow-entry`, `few/one-of-4-lags-and-one-replays`, `few/one-of-4-away-and-one-lying` and
-`links/high-estimate-and-two-blocks`. Each broke a promise before.
+`links/high-estimate-and-two-blocks`; for the laggard's round trip, `few/one-of-4-lags-and-one-replays-on-fast-links` and `few/one-of-4-lags-and-one-floods`. Each broke a promise before.
+On 20 fresh seeds the last two broke one in 2 and 8 runs before those two fixes, and in none after.
 
 **Cost.** On 6 paired seeds of 2 blocks the p99 moved by 0 ms in `scaled-storm` and `lost-seeds`, +6 ± 71 in `one-of-7-loses`, −28 ± 58 in `one-of-4-withholds`, and
-+8 ± 18 with 2 MB among 16 on links of 100 to 500 Mbps (simulated).
++8 ± 18 with 2 MB among 16 on links of 100 to 500 Mbps (simulated). Four honest validators on 100 Mbps, with the world's delays, wait for first reports: FOUR
 
-**What is left.** A laggard and a liar of four broke 11 of 20 seeds, and now 2. One receiver of three is honest, and the liar can say all that it says, so a proposer is safe only
-if it gives both k chunks. That is 2.18 times the block, of an allowance of 2.27, and the laggard's first round trip or a few losses can take the difference.
+**What is left.** With a laggard, one receiver of three is honest. The liar can say all that it says, since each holds only its own seeds if the liar copies none. So a proposer is safe only
+if it gives both k chunks. That is 2.18 times the block, and 2.18 / (1 − p) if a share p is lost. The allowance is 2.27 times a block of 2 MB, and 2.21 times one of 1.2 MB, which leaves room for about 4% and 1.5%.
+From 10% on no protocol with this code could keep both the cap of 2.4 and the deadline. In between, the room is what the cap reserves for overhead, and is mostly unused; lending it was not tried.
+With 5% and such a liar, 23 blocks of 40 were late, before and after: `known-issues/T1-a-laggard-a-liar-and-loss-among-four`.
 
 **What failed.** Remembering a laggard from block to block: its strike lapses in 4 s, before the next. Keeping back 1.08 times the need was not enough alone for two blocks at once: the second took 6.3 s.

@@ -1,14 +1,28 @@
 # T6: colluders pass the promised 2.8 s
 
-**How it showed.** A third that reported thin downlinks, and had talked the proposer's uplink down, made a block take 4.34 s (simulated).
+**How it showed.** A third that reported thin downlinks, and had talked the proposer's uplink down, made a block take 4.34 s among 48. Two attacks that the search had found took 3.0 and 3.5 s (all simulated).
 
-**Cause.** The least rate at which a block opened was its allowance over 6.2 s. At that rate k chunks alone take 3.0 s.
+| cause | fix |
+|---|---|
+| The least rate at which a block opened was its allowance over 6.2 s | It opens at no less than its length over 1.8 s, which is just under what the deadline assumes of a link |
+| The estimate then stayed there for 1.7 s. A reading needs six paths, and at that rate a period had five bursts | A proposer in startup also rises by what has been acknowledged in two periods, as a downlink does by what has come |
+| Liars won all of the first 0.4 s of seeds | [First bursts go by lot](bug-T8-liars-that-share-a-lane.md), among up to 128 validators |
+| Their claims doubled the mean uplink, so a burst became a whole group of 32. One for each liar was over a third of the block | There, the pace must carry a burst for every validator in 0.6 s |
 
-**Fix, in part.** A block opens at no less than its length over 1.8 s, which is just under what the deadline assumes of a link. That seed now takes 3.1 s, and stays among the known issues.
-The same floor mends `links/low-estimate-and-few-paths`, of T7: it took 2.6 s, and holds now.
+| 20 fresh seeds, the first block | over 2.8 s, before and after | mean, in s | worst |
+|---|---|---|---|
+| `found-proofless-entries` | 9, 0 | 2.78, 2.38 | 3.11, 2.73 |
+| `found-thin-entries` | 2, 0 | 2.17 after | over 4, 2.38 |
 
-**Cost.** A proposer whose link really needs over 1.8 s for its block now opens too fast, until its readings say so. The margin bounds what that loses.
+"Before" has the first fix. It also mends `links/low-estimate-and-few-paths`, of T7.
 
-**What failed.** A floor of 1.7 or 1.4 s gave that seed 2.91 and 2.73 s, but of 8 seeds 2 and 1 still missed 2.8 s, and 1.4 s is above the links that are promised the deadline.
-A third that withholds makes a proposer send 1.5 times the need, which is 2.1 s on a link that moves the block in 1.28 s, so any delay beyond 0.7 s misses.
-`found-proofless-entries` takes 2.97 s as before: telling an entry's own losses from the uplink's did not move it, and it was not traced.
+**Tests.** Those two files, and `attacks/thin-liars-talk-the-proposer-down`, each with the seed that missed. The files of `few/` that allowed 3.2 s now allow 2.8.
+
+**Cost.** A proposer whose link really needs over 1.8 s for its block opens too fast, until its readings say so. The margin bounds what that loses. [T8](bug-T8-liars-that-share-a-lane.md) has the paired seeds.
+
+**What is left.** Among nine that all have 12.5 Mbps, three that vouch for each other made 10 blocks of 60 late, the worst with 3.99 s: `known-issues/T6-three-of-nine-where-no-link-has-room`.
+In the blocks that were traced, the honest entries had their seeds in time. But five honest uplinks serve eight receivers, which takes 1.95 s if the load is even, and it is not: copies to lying lane-mates
+go before relays to honest subscribers. In the worst block a lane moved to an honest source, which then sent a hundred chunks that the last had brought since it was asked. It was held to a trickle for that debt.
+Neither is mended. No arithmetic forbids 2.8 s here.
+
+**What failed.** A floor of 1.7 or 1.4 s gave the first seed 2.91 and 2.73 s, but of 8 seeds 2 and 1 still missed, and 1.4 s is above the links that are promised the deadline.

@@ -1,28 +1,35 @@
 # T8: liars that share a lane spend the allowance
 
-**How it showed.** Among nine real validators on 25 Mbps, three claimed fast links, kept their seeds and said that they were lost. Of six blocks of 2 MB, three took 3.6, 6.2 and 7.2 s.
-The fixes of T1 to T6 did not cause it: over four simulated variants of 72 blocks each, 102 blocks took over 6 s before them, and 42 after.
+**How it showed.** Among nine real validators on 25 Mbps, three claimed fast links, kept their seeds and said that they were lost. Of six blocks of 2 MB, three took 3.6, 6.2 and 7.2 s,
+and the proposer sent 3.7 times its blocks.
 
-**Cause.** An entry could have at risk three times its even share of its *lane's* margin, which assumes that a third of each lane lies. Nine validators have two lanes. Three liars
-can be most of one, and claim a larger share for it, so together they were allowed well over the whole margin. The allowance ran out before k chunks had reached honest entries.
+| cause | fix |
+|---|---|
+| An entry could have at risk three times its even share of its *lane's* margin. Three liars can be most of one lane of two | With two or three lanes, the limit is the same for every entry: no third of all may have more than the margin |
+| An honest seed that three silent monitors of eight lacked stayed three quarters at risk for good. So honest entries reached their limits, and got a trickle | A seed that has spread, and that only as many lack as may be liars, is not at risk |
+| Two liars of four are a lane's median, and won it four fifths of the block. Its two honest members had to copy and relay all that | Among up to 128 validators, a lane's uplink counts for no more than 1.25 times the pace for each member |
+| Liars seemed cheapest, and had most of the first second's seeds while honest uplinks stood idle | There, each entry's first burst goes by lot, and one with more than its even share at risk costs 400 ms more |
+| Seeds went on until over two thirds of the contacts had signed, which a third can prevent | They also stop once the block has a certificate and is 3 s old |
 
-**Fix, in part.** With two or three lanes, no third of all the live entries may have more than the margin at risk. Simulated, on 12 seeds of 6 blocks:
+Where everybody is a contact, the liars are a third of the entries at most. So an even spread brings k chunks to honest entries for 1.5 to 1.7 times the need, whatever is claimed, and only confirmed seeds should move a proposer far from it.
 
-| the three keep their seeds, and | over 2.8 s, before and after | over 6 s, before and after |
+Simulated, with 2 MB and the world's delays, on 20 fresh seeds of 3 blocks:
+
+| a third keep their seeds, and | over 2.8 s, before and after | the worst block, in s |
 |---|---|---|
-| say that all were lost | 11, 2 | 4, 0 |
-| also report nothing that they hold | 33, 28 | 7, 1 |
-| the same, with the world's delays | 32, 33 | 3, 1 |
-| report nothing, and say that half were lost | 31, 23 | 28, 1 |
-| claim no loss, and vouch for each other, with the world's delays | 40, 27 | 34, 10 |
+| vouch for each other; nine on 25 Mbps | 9, 0 | 8.48, 1.93 |
+| report nothing | 14, 0 | 6.80, 1.81 |
+| also say that half were lost | 15, 0 | 6.80, 1.83 |
+| the same among 18 | 5, 0 | 6.70, 1.71 |
+| vouch for each other; nine on 12.5 Mbps | 53, 10 | never, 3.99 |
 
-**Test.** `few/three-of-9-lose-in-one-lane` took 6.5 s, and takes 1.7 s. In one more run of the real case, every block met 2.8 s.
+The last row is what is left of [T6](bug-T6-liars-slow-the-proposer.md).
 
-**Cost.** None was seen: among nine honest validators the median block took 0.92 s before, and 0.91 s after.
+**Tests.** `few/three-of-9-vouch-for-each-other` took 3.6 s, and takes 1.4 s; `few/three-of-9-lose-in-one-lane`. The unit tests `seeds_that_only_a_silent_third_lack_…`, `in_a_small_network_the_nearest_entry_…`,
+`a_lanes_share_follows_…` and `a_third_that_never_sign_…`.
 
-**What is left.** Three monitors of eight that stay silent or lie make a seed count as spread only once all five others hold it, so honest entries reach their limits and get a trickle. A seed that was
-taken back stops counting against its entry once another has spread it. And the proposer goes on seeding after its cap, until over two thirds of its contacts have signed, which a third can prevent.
+**Cost.** COST
 
-**What was tried.** Not counting silent monitors after 0.6 s left only 4 to 9 of 72 blocks late where the liars are silent. But it does nothing against those that report, and it gives liars more weight,
-so it was left out. Counting a seed that was taken back against its entry for good made more blocks late with the world's delays (41, from 33). The same limit with more lanes mended six liars of 18 (none of 24 blocks late, from 3), but
-as written it slowed small blocks among 16 in the unit tests.
+**What failed.** Not counting silent monitors does nothing against those that report. Counting a seed that was taken back against its entry for good made more blocks late (41 of 72, from 33).
+A hard even share over all lanes did about 0.1 s better on 12.5 Mbps, but preferred an entry that was known to withhold to an honest one with seeds on their way.
+Keeping every lane within a quarter of the median's uplink would overload one whose uplinks are truly thin, and did no better.

@@ -207,3 +207,15 @@ fn an_estimate_does_not_fall_below_what_the_link_has_just_delivered() {
     controller.on_traffic(reading(0.2 * RATE, 200.0, 0.5), AGREEMENT * 0.6 * RATE, Flow::Own);
     assert_near(controller.rate(), 0.6 * RATE);
 }
+
+#[test]
+fn with_too_few_paths_for_a_reading_only_an_uplink_in_startup_rises_by_what_is_acknowledged() {
+    for (state, rate) in [(Startup { best: 0.0 }, 1.5 * RATE), (STEADY, RATE)] {
+        let mut controller = controller(Direction::Up, state);
+        for _ in 0..2 {
+            controller.on_traffic(None, 1.5 * RATE, Flow::Own);
+            controller.on_unread_arrivals();
+        }
+        assert_near(controller.rate(), rate);
+    }
+}
