@@ -176,12 +176,12 @@ impl Seeder {
 
     /// Whether a lane's next burst goes by lot. Those are its second, fourth and so on, since a slow
     /// first burst would leave downlinks idle. In a small network every entry's first does, unless
-    /// something is known of it already.
+    /// it has lost some, or the slot's earlier transfers have shown who is good.
     fn goes_by_lot(&self, peer: PeerId, lane: usize, contacts: &Contacts) -> bool {
         if contacts.is_full_mesh() {
             return self.tuning.samples > 0.0
                 && self.entries.lost(peer) == 0.0
-                && !self.earlier.knows(peer);
+                && self.earlier.is_empty();
         }
         let nth = self.lanes[lane].spent / self.burst_chunks;
         nth % 2 == 1 && nth / 2 < self.tuning.samples as u32
@@ -235,6 +235,7 @@ impl Seeder {
     }
 
     /// Whether an entry of a small network has more at risk than an even spread would have given it.
+    /// Where earlier transfers have shown who is good, an even spread would only waste what is known.
     fn is_beyond_even(
         &self,
         now: Time,
@@ -245,6 +246,7 @@ impl Seeder {
     ) -> bool {
         let entries = || contacts.live(lane, &peers.links).count() as f64;
         contacts.is_full_mesh()
+            && self.earlier.is_empty()
             && self.at_risk(now, peer, lane) * entries() > f64::from(self.lanes[lane].spent)
     }
 }

@@ -17,8 +17,8 @@ impl Findings {
         self.0.get(&peer).copied().unwrap_or(0.0)
     }
 
-    pub(super) fn knows(&self, peer: PeerId) -> bool {
-        self.0.contains_key(&peer)
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub(super) fn is_good(&self, peer: PeerId) -> bool {

@@ -230,8 +230,10 @@ fn an_entry_that_loses_its_seeds_costs_more_and_can_waste_only_its_part_of_the_m
 
 #[test]
 fn where_lanes_are_few_or_copying_is_quick_a_group_goes_whole_to_one_entry_behind_its_proof() {
-    for tuning in
-        [Tuning { whole_groups: 4.0, ..tuning() }, Tuning { burst_copy_ms: 200.0, ..tuning() }]
+    let quick = Tuning { burst_copy_ms: 200.0, ..tuning() };
+    let is_by_group = Rig::with(LARGE_K, quick, |_, _| {}).seeder.is_by_group;
+    assert!(!is_by_group, "a group for each entry would go before monitors could speak");
+    for tuning in [Tuning { whole_groups: 4.0, ..tuning() }, Tuning { monitor_ms: 800.0, ..quick }]
     {
         let picks = Rig::with(LARGE_K, tuning, |_, _| {}).send(LARGE_K);
         for group in picks.chunks(33) {
