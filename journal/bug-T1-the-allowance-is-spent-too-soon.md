@@ -19,7 +19,7 @@ took 6.5 s, two entries alone 6.2 s, and an estimate that was far too high 4.2 s
 On 20 fresh seeds the last two broke one in 2 and 8 runs before those two fixes, and in none after.
 
 **Cost.** On 6 paired seeds of 2 blocks the p99 moved by 0 ms in `scaled-storm` and `lost-seeds`, +6 ± 71 in `one-of-7-loses`, −28 ± 58 in `one-of-4-withholds`, and
-+8 ± 18 with 2 MB among 16 on links of 100 to 500 Mbps (simulated). Four honest validators on 100 Mbps, with the world's delays, wait for first reports: FOUR
++8 ± 18 with 2 MB among 16 on links of 100 to 500 Mbps (simulated). Four honest validators on 100 Mbps, with the world's delays, wait for first reports: a block of 2 MB took 0.45 s, from 0.39.
 
 **What is left.** With a laggard, one receiver of three is honest. The liar can say all that it says, since each holds only its own seeds if the liar copies none. So a proposer is safe only
 if it gives both k chunks. That is 2.18 times the block, and 2.18 / (1 − p) if a share p is lost. The allowance is 2.27 times a block of 2 MB, and 2.21 times one of 1.2 MB, which leaves room for about 4% and 1.5%.

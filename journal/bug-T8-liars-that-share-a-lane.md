@@ -28,7 +28,7 @@ The last row is what is left of [T6](bug-T6-liars-slow-the-proposer.md).
 **Tests.** `few/three-of-9-vouch-for-each-other` took 3.6 s, and takes 1.4 s; `few/three-of-9-lose-in-one-lane`. The unit tests `seeds_that_only_a_silent_third_lack_…`, `in_a_small_network_the_nearest_entry_…`,
 `a_lanes_share_follows_…` and `a_third_that_never_sign_…`.
 
-**Cost.** COST
+**Cost.** With mixed links, the mean block moved by −12 to +18 ms among 5 to 48 honest validators (simulated, 4 to 6 paired seeds).
 
 **What failed.** Not counting silent monitors does nothing against those that report. Counting a seed that was taken back against its entry for good made more blocks late (41 of 72, from 33).
 A hard even share over all lanes did about 0.1 s better on 12.5 Mbps, but preferred an entry that was known to withhold to an honest one with seeds on their way.
