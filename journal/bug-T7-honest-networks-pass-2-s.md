@@ -18,7 +18,7 @@ unless the link has a queue or drops packets. The estimate itself still moves on
 Tests: `links/a-receiver-underrates-its-downlink`, `links/downlink-believed-at-a-fiftieth`, and two in `capacity/grants/tests.rs`.
 
 *Cost.* None was seen in `brief-storm` (+0 ± 12 ms), `scaled` with 100 validators (+1 ± 2), `few-validators`, `thin-uplinks` or `halved-link` (6 seeds each). A link that really is too slow is overfilled for a moment.
-Behind policers and short queues that are two and a half times too slow, p99 moved by +6 ± 34 ms, and 5 blocks of 80 were late against 3. KILO
+Behind policers and short queues that are two and a half times too slow, p99 moved by +6 ± 34 ms, and 5 blocks of 80 were late against 3.
 
 *What failed.* Going back to Startup when a confirming train passes mends one way into a low estimate. But behind those policers 10 blocks were then late. Raising grants for every block cost `brief-storm` 6 ± 10 ms.
 
