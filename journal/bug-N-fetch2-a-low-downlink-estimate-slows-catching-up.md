@@ -13,4 +13,4 @@ so it was undone. In one of those runs, traced before the change, the estimate a
 
 **Open.** What is left to try is that the first probes should not take bursts of loss for a full link.
 
-**Test.** The scenario keeps its seed and its bound, and is marked as expected to break `Lag`. Any change to the protocol draws its run anew, so its passing alone would prove nothing.
+**Test.** `known-issues/N-fetch2-catching-up-with-a-low-estimate` makes the estimate low on purpose, and breaks the bound on 5 of 6 seeds. `region-returns` keeps its seed and its bound, and now passes by its draw alone.

@@ -21,8 +21,10 @@ impl Peers {
         overlay::View { me, rates, links: &self.links, scores: &self.scores }
     }
 
-    /// Whether a dial to this member of `epoch` would go out now.
+    /// Whether a search's dial to this member of `epoch` would go out now.
     pub fn can_dial(&self, now: Time, epoch: &Epoch, peer: PeerId) -> bool {
-        self.for_overlay().can_dial(now, epoch, peer)
+        self.links.scout_room() > 0
+            && self.links.is_dial_due(now, peer)
+            && self.for_overlay().is_reachable(now, epoch, peer)
     }
 }

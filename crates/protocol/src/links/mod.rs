@@ -186,8 +186,12 @@ impl Links {
 
     /// Whether it is unconnected, and a dial would go out now.
     pub fn may_dial(&self, now: Time, peer: PeerId) -> bool {
-        self.dial_room() > 0
-            && !self.sessions.contains_key(&peer)
+        self.dial_room() > 0 && self.is_dial_due(now, peer)
+    }
+
+    /// The same, whatever room there is.
+    pub fn is_dial_due(&self, now: Time, peer: PeerId) -> bool {
+        !self.sessions.contains_key(&peer)
             && self.dials.get(&peer).is_none_or(|dial| !dial.is_under_way && now >= dial.retry_at)
     }
 
@@ -226,10 +230,14 @@ impl Links {
     }
 
     pub fn scout(&mut self, cx: &mut Cx, peer: PeerId, span: Duration) {
-        let is_scout = self.scouts < MAX_SCOUTS && self.may_dial(cx.now, peer);
-        self.connect(cx, peer, span);
-        self.dials.entry(peer).or_default().is_scout |= is_scout;
-        self.scouts += usize::from(is_scout);
+        self.keep(cx.now, peer, span);
+        if self.scout_room() > 0 && self.is_dial_due(cx.now, peer) {
+            let dial = self.dials.entry(peer).or_default();
+            (dial.is_under_way, dial.is_scout) = (true, true);
+            self.dials_under_way += 1;
+            self.scouts += 1;
+            cx.output(Output::Dial(peer));
+        }
     }
 
     /// Starts a session. Any earlier one must have been [ended](Self::end_session).

@@ -47,9 +47,13 @@ pub(crate) struct View<'a> {
 impl View<'_> {
     /// Whether a dial to this member of `epoch` would go out now.
     pub fn can_dial(&self, now: Time, epoch: &Epoch, peer: PeerId) -> bool {
+        self.links.may_dial(now, peer) && self.is_reachable(now, epoch, peer)
+    }
+
+    /// Whether it is another member, has an address, and is not banned.
+    pub fn is_reachable(&self, now: Time, epoch: &Epoch, peer: PeerId) -> bool {
         Some(peer) != self.me
             && epoch.validator(peer).is_some_and(|validator| validator.address.is_some())
-            && self.links.may_dial(now, peer)
             && !self.scores.is_banned(now, peer)
     }
 }

@@ -1,7 +1,8 @@
 //! Whose turn it is, among the peers that ask for old blocks.
 //!
 //! Turns go by peer, both at the disk and on the uplink. So a peer gains nothing by asking for many blocks,
-//! for single chunks or on a new link, and an asker waits for one turn of each other asker at most.
+//! for single chunks or on a new link, and an asker waits for one turn of each other asker at most,
+//! unless a crowd asks.
 
 use rustc_hash::FxHashMap;
 
@@ -19,6 +20,9 @@ pub(super) const MAX_READS: usize = 4;
 pub(super) const RUN: u32 = 12;
 /// Old blocks let so many of the scavenger's other pieces go first. Peers can ask for those without end.
 pub(super) const MAX_PASSED: u32 = 3;
+
+/// Where more askers wait than this, the contacts among them have three turns in four.
+const CROWD: usize = 32;
 
 /// When each peer last had a turn. There is one entry for each validator at most, and it outlasts the link.
 #[derive(Default)]
@@ -65,7 +69,17 @@ impl Turns {
             let transfer = &*transfer;
             transfer.ready_askers().map(|peer| (transfer.alias(), peer))
         });
-        let next = self.uplink.next(waiting.filter(|&(_, peer)| is_ready(peer)));
+        let mut waiting = Vec::from_iter(waiting.filter(|&(_, peer)| is_ready(peer)));
+        // All the liars of a large network can dial in, and only some of the honest are linked.
+        let contacts = env.overlays.of(env.peers.members.current_epoch()).contacts();
+        let is_contact = |&(_, peer): &(Alias, PeerId)| contacts.contains(peer);
+        if waiting.len() > CROWD
+            && !self.uplink.turns.is_multiple_of(4)
+            && waiting.iter().any(is_contact)
+        {
+            waiting.retain(is_contact);
+        }
+        let next = self.uplink.next(waiting.into_iter());
         self.current = next.map(|turn| (turn, RUN));
         let (alias, peer) = next?;
         memory.by_alias_mut(alias)?.put_first(peer).then_some(alias)

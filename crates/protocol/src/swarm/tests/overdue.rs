@@ -294,6 +294,21 @@ fn known_issue_m7_leeches_make_the_block_of_a_lone_holder_late() {
 }
 
 #[test]
+fn a_crowd_that_dials_in_leaves_a_holders_contacts_most_of_its_uplink() {
+    let mut node = Scripted::ready(250, SLOT);
+    let block = Sample::new(OLD_SLOT, 512);
+    let contacts = node.swarm().overlays.of(&node.epoch).contacts();
+    let (known, crowd): (Vec<_>, Vec<_>) =
+        (2..250).map(PeerId).partition(|&it| contacts.contains(it));
+    node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..512) });
+    let want = Message::Want { block: block.id(), proofs: set(0..0), chunks: set(0..512) };
+    crowd[..60].iter().chain(&known[..1]).for_each(|&peer| node.say(peer, want.clone()));
+    node.run(ms(50));
+    node.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..512)))));
+    assert_eq!(node.watch(ms(1000)).chunks(known[0]).len(), 512);
+}
+
+#[test]
 fn a_key_that_dials_again_has_no_new_quota() {
     let mut node = Scripted::ready(4, SLOT);
     let block = Sample::new(OLD_SLOT, 64);
