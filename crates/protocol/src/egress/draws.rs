@@ -1,96 +1,228 @@
 //! What peers draw of this node's own blocks, for as long as those are kept.
 //!
-//! The cap's window ends, because a proposer may be the last to hold its block. That must not let an asker
-//! draw the block without end. So a peer is refused when three things hold together: the root has had its whole
-//! allowance, that peer has been sent enough to rebuild it, and others are known to hold it.
+//! The cap's window ends, because a proposer may be the only holder that an asker reaches. The allowance
+//! does not. Once that is spent, the proposer asks its peers whom they [`Reach`], and refuses an asker to which
+//! holders with over a third of the stake are linked. One of them is honest, and serves it.
 //!
-//! A peer that has not had so much is always served. It may be honest, and reach nobody else.
-//! Where the others that are known may all be liars, its portion grows, ever more slowly, so that no block is stranded.
+//! Any other asker may be honest and have nobody else, however often it has had the block. So it is
+//! served, and no faster than keeps the promised 12 s. A follower's seat is served more slowly still.
 
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
 use rustc_hash::FxHashMap;
 use swell_codec::Root;
 
-use super::{WINDOW, allowance_bytes};
-use crate::overlay::Contacts;
-use crate::wire::Hop;
-use crate::{IndexSet, PeerId, Time};
+use crate::bucket::Bucket;
+use crate::cx::Cx;
+use crate::peers::Peers;
+use crate::wire::{Hop, Message};
+use crate::{Epoch, FollowerId, IndexSet, PeerId, Time};
+
+/// The tags of the optional messages: a proposer's question, and its answer.
+pub(crate) const WHOM: u8 = 134;
+pub(crate) const REACHED: u8 = 135;
 
 /// So many times its length rebuilds a block, with its proofs and framing, though a fifth is lost.
 const PORTION: f64 = 1.4;
 /// The shortest blocks cost more than that, since no chunk is empty and no group is without its proof.
 const LEAST_PORTION_BYTES: f64 = 64_000.0;
+/// An asker may have a portion at once, and then one in this long. That leaves it 2 s of the 12 to ask.
+const PORTION_TIME: Duration = Duration::from_secs(10);
+/// A follower is promised no deadline.
+const FOLLOWERS_PORTION_TIME: Duration = Duration::from_secs(30);
+/// The peers are asked again after this long, while the block is asked for.
+const ASK_GAP: Duration = Duration::from_secs(2);
+/// An answer counts for this long. After a pause, older ones and receipts count until new ones can have come.
+const ANSWER_LIFE: Duration = Duration::from_secs(4);
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+/// The questions each second for all roots together, and for how long that is saved up.
+const QUESTIONS: (f64, Duration) = (128.0, Duration::from_secs(2));
+/// A message has a bit for so many validators of its roster, the first.
+const MAX_NAMED: usize = 1024;
 
-#[derive(Default)]
-struct Drawn {
-    published_at: Time,
-    block_bytes: u64,
-    in_all: usize,
-    /// One for each validator at most.
-    by_peer: FxHashMap<PeerId, usize>,
-    /// The peers that have signed for it, and have kept their links since, and so their disks.
-    holders: IndexSet,
+/// Either message: the validators that ask for a root, or those to which a holder of it is linked.
+pub(crate) struct Reach {
+    pub root: Root,
+    pub peers: IndexSet,
 }
 
-#[derive(Default)]
+impl Reach {
+    pub fn message(&self, tag: u8, epoch: &Epoch) -> Message {
+        let mut bytes = self.root.as_bytes().to_vec();
+        bytes.put_u64(epoch.fingerprint());
+        let named = Vec::from_iter(named(epoch).map(|peer| self.peers.contains(peer.0)));
+        let byte = |bits: &[bool]| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit));
+        bytes.extend(named.chunks(8).map(byte));
+        Message::Optional(tag, bytes.into())
+    }
+
+    /// Gives it with its epoch, if this node has the same.
+    pub fn read<'a>(mut bytes: &[u8], peers: &'a Peers) -> Option<(Self, &'a Epoch)> {
+        let root = Root::from_bytes(bytes.split_off(..32)?.try_into().ok()?);
+        let fingerprint = bytes.try_get_u64().ok()?;
+        let epoch = peers.members.epochs().iter().find(|it| it.fingerprint() == fingerprint)?;
+        let bits = bytes.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
+        let set = named(epoch).zip(bits).filter_map(|(peer, is_set)| is_set.then_some(peer.0));
+        Some((Self { root, peers: set.collect() }, epoch))
+    }
+}
+
+fn named(epoch: &Epoch) -> impl Iterator<Item = PeerId> {
+    let validators = epoch.roster().validators().iter().take(MAX_NAMED);
+    validators.map(|it| epoch.find(&it.key).expect("it is of that roster"))
+}
+
+struct Drawn {
+    portion_bytes: f64,
+    /// What is left of the allowance.
+    left_bytes: usize,
+    /// One for each validator and each follower's seat at most.
+    by_peer: FxHashMap<PeerId, Bucket>,
+    /// The peers that have signed for it on their present links, and have not answered since.
+    signers: IndexSet,
+    /// When each link last said that it holds the block, and whom it reached.
+    answers: FxHashMap<PeerId, (Time, IndexSet)>,
+    /// Those that have asked for it since the peers were last asked, and when that was.
+    askers: IndexSet,
+    asked_at: Option<Time>,
+    old_answers_end: Time,
+}
+
+impl Drawn {
+    fn new(block_bytes: u64, left_bytes: usize) -> Self {
+        Self {
+            portion_bytes: PORTION * block_bytes as f64 + LEAST_PORTION_BYTES,
+            left_bytes,
+            by_peer: FxHashMap::default(),
+            signers: IndexSet::EMPTY,
+            answers: FxHashMap::default(),
+            askers: IndexSet::EMPTY,
+            asked_at: None,
+            old_answers_end: Time::ZERO,
+        }
+    }
+
+    /// Whether an honest holder is linked to the asker.
+    fn is_reached(&self, now: Time, asker: PeerId, peers: &Peers) -> bool {
+        let is_awaited = now < self.old_answers_end;
+        let fresh = self.answers.iter().filter(|(_, (at, reached))| {
+            (is_awaited || now - *at < ANSWER_LIFE) && reached.contains(asker.0)
+        });
+        let signers = self.signers.iter().filter(|_| is_awaited).map(PeerId);
+        are_enough(fresh.map(|(&peer, _)| peer).chain(signers), asker, peers)
+    }
+}
+
+/// Whether those of these that are live, but for the asker, must include an honest one.
+fn are_enough(holders: impl Iterator<Item = PeerId>, asker: PeerId, peers: &Peers) -> bool {
+    let epoch = peers.members.current_epoch();
+    let holders = holders.filter(|&peer| peer != asker && peers.links.is_live(peer));
+    let stake: u128 = holders.map(|peer| u128::from(epoch.stake(peer))).sum();
+    3 * stake > epoch.total_stake() && peers.members.trusts_stakes(epoch)
+}
+
 pub(crate) struct Draws {
     /// One for each root of the catalog at most.
     roots: FxHashMap<Root, Drawn>,
+    questions: Bucket,
+}
+
+impl Default for Draws {
+    fn default() -> Self {
+        Self { roots: FxHashMap::default(), questions: Bucket::new(QUESTIONS.0, QUESTIONS.1) }
+    }
 }
 
 impl Draws {
-    pub fn on_publish(&mut self, now: Time, root: Root, block_bytes: u64) {
-        self.roots.insert(root, Drawn { published_at: now, block_bytes, ..Drawn::default() });
+    pub fn on_publish(&mut self, root: Root, block_bytes: u64, allowance_bytes: usize) {
+        self.roots.insert(root, Drawn::new(block_bytes, allowance_bytes));
     }
 
+    /// If this process has not published the block, an earlier one may have spent its allowance.
+    pub(super) fn on_own_header(&mut self, root: Root, block_bytes: u64) {
+        self.roots.entry(root).or_insert_with(|| Drawn::new(block_bytes, 0));
+    }
+
+    pub fn is_own(&self, root: Root) -> bool {
+        self.roots.contains_key(&root)
+    }
+
+    /// Whether this is a root of this node's own, which has had its allowance.
+    pub fn is_spent(&self, root: Root) -> bool {
+        self.roots.get(&root).is_some_and(|drawn| drawn.left_bytes == 0)
+    }
+
+    /// A piece has gone, and the account that paid has so much `left`, if it has an allowance.
     /// Seeds do not count against their entry, which did not ask for them and may not have kept them.
-    pub fn on_piece(&mut self, root: Root, peer: PeerId, hop: Hop, bytes: usize) {
-        if let Some(drawn) = self.roots.get_mut(&root) {
-            drawn.in_all += bytes;
-            *drawn.by_peer.entry(peer).or_default() += if hop == Hop::Seed { 0 } else { bytes };
+    pub fn on_piece(
+        &mut self,
+        now: Time,
+        root: Root,
+        (peer, hop): (PeerId, Hop),
+        bytes: usize,
+        left: Option<usize>,
+    ) {
+        let Some(drawn) = self.roots.get_mut(&root) else { return };
+        drawn.left_bytes = drawn.left_bytes.saturating_sub(bytes).min(left.unwrap_or(usize::MAX));
+        if hop != Hop::Seed {
+            let time = FollowerId::of(peer).map_or(PORTION_TIME, |_| FOLLOWERS_PORTION_TIME);
+            let rate = drawn.portion_bytes / time.as_secs_f64();
+            let bucket = drawn.by_peer.entry(peer).or_insert_with(|| Bucket::new(rate, time));
+            bucket.try_spend(now, bytes);
         }
     }
 
     pub fn on_signed(&mut self, root: Root, peer: PeerId) {
-        self.roots.entry(root).and_modify(|drawn| _ = drawn.holders.insert(peer.0));
+        if let Some(drawn) = self.roots.get_mut(&root).filter(|it| !it.answers.contains_key(&peer))
+        {
+            drawn.signers.insert(peer.0);
+        }
+    }
+
+    pub fn on_reached(&mut self, now: Time, peer: PeerId, reach: Reach) {
+        if let Some(drawn) = self.roots.get_mut(&reach.root).filter(|it| it.asked_at.is_some()) {
+            drawn.signers.remove(peer.0);
+            drawn.answers.insert(peer, (now, reach.peers));
+        }
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
-        self.roots.values_mut().for_each(|drawn| _ = drawn.holders.remove(peer.0));
+        for drawn in self.roots.values_mut() {
+            drawn.signers.remove(peer.0);
+            drawn.answers.remove(&peer);
+        }
     }
 
     pub fn forget(&mut self, root: Root) {
         self.roots.remove(&root);
     }
 
-    /// Whether a peer must get this root from others.
-    pub fn refuses(&self, now: Time, root: Root, peer: PeerId, contacts: &Contacts) -> bool {
-        self.roots.get(&root).is_some_and(|drawn| {
-            let portion = PORTION * drawn.block_bytes as f64 + LEAST_PORTION_BYTES;
-            let had = drawn.by_peer.get(&peer).map_or(0.0, |&bytes| bytes as f64 / portion);
-            drawn.in_all >= allowance_bytes(drawn.block_bytes)
-                && had >= 1.0
-                && drawn.portions(now, peer, contacts).is_some_and(|most| had >= most)
-        })
+    /// Whether a peer or a follower has had all that it may for now.
+    pub fn has_had_portion(&self, now: Time, root: Root, peer: PeerId) -> bool {
+        let spent = self.roots.get(&root).filter(|drawn| drawn.left_bytes == 0);
+        spent.and_then(|drawn| drawn.by_peer.get(&peer)).is_some_and(|it| now < it.free_at())
     }
-}
 
-impl Drawn {
-    /// How many portions an asker may have, if enough others hold the block for there to be a limit.
-    ///
-    /// Holders with over a third of all stake include an honest one. A large network's proposer is not linked to
-    /// so many, and goes by half of its contacts' stake. That proves nothing, since liars may be all the contacts
-    /// that are left. So the asker then has one more portion whenever the block's age doubles.
-    fn portions(&self, now: Time, asker: PeerId, contacts: &Contacts) -> Option<f64> {
-        let stake = |peer| u128::from(contacts.epoch().stake(peer));
-        let all = || (0..contacts.lane_count()).flat_map(|lane| contacts.of_lane(lane));
-        let holders = all().filter(|&peer| peer != asker && self.holders.contains(peer.0));
-        let held: u128 = holders.map(stake).sum();
-        if 3 * held > contacts.epoch().total_stake() {
-            return Some(1.0);
+    /// A validator wants more of a root. Says whether it is refused, and asks the peers about it if that is due.
+    pub fn refuses(&mut self, cx: &mut Cx, root: Root, asker: PeerId, peers: &Peers) -> bool {
+        let now = cx.now;
+        let Some(drawn) = self.roots.get_mut(&root).filter(|it| it.left_bytes == 0) else {
+            return false;
+        };
+        drawn.askers.insert(asker.0);
+        if drawn.asked_at.is_none_or(|at| now - at >= ASK_GAP)
+            && self.questions.free_at() <= now
+            && are_enough(peers.links.live(), asker, peers)
+        {
+            if drawn.asked_at.replace(now).is_none_or(|at| now - at >= ANSWER_LIFE - ANSWER_TIME) {
+                drawn.old_answers_end = now + ANSWER_TIME;
+            }
+            let reach = Reach { root, peers: std::mem::take(&mut drawn.askers) };
+            let question = reach.message(WHOM, peers.members.current_epoch());
+            self.questions.spend(now, peers.links.live().count());
+            peers.links.live().for_each(|peer| cx.send(peer, question.clone()));
         }
-        let windows = (now - self.published_at).as_nanos() / WINDOW.as_nanos();
-        let doublings = windows.max(1).ilog2();
-        (!contacts.is_full_mesh() && 2 * held > all().map(stake).sum())
-            .then_some(f64::from(1 + doublings))
+        drawn.is_reached(now, asker, peers) || self.has_had_portion(now, root, asker)
     }
 }

@@ -30,6 +30,7 @@ use swell_codec::Root;
 use self::allowance::Allowance;
 pub(crate) use self::allowance::{WINDOW, allowance_bytes};
 use self::draws::Draws;
+pub(crate) use self::draws::{REACHED, Reach, WHOM};
 use self::items::{Items, Payer};
 use self::overhead::Overhead;
 use self::scavenger::Scavenger;
@@ -228,6 +229,11 @@ impl Egress {
         room_at.max(self.quiet_until)
     }
 
+    /// What a block has left of its allowance, if it has one.
+    pub fn left_bytes(&self, block: Alias) -> Option<usize> {
+        self.allowance(block).map(|it| it.bytes().saturating_sub(it.spent()))
+    }
+
     /// The wire bytes that have been sent for a block.
     pub fn sent_bytes(&self, block: Alias) -> u64 {
         self.accounts.get(&block).map_or(0, |account| account.sent_bytes)
@@ -338,7 +344,11 @@ impl Egress {
     /// have spent a whole one. So a recent block waits until its cap must have ended.
     pub fn on_header(&mut self, now: Time, record: &Record, members: &Membership) {
         let header = &record.header;
-        if header.proposer != members.key() || record.is_stand_in || self.is_own(record.alias) {
+        if header.proposer != members.key() || record.is_stand_in {
+            return;
+        }
+        self.draws.on_own_header(header.id().root, header.commitment.layout().block_bytes());
+        if self.is_own(record.alias) {
             return;
         }
         let is_recent = header.slot >= members.first_slot_within(WINDOW);

@@ -321,12 +321,13 @@ impl Serving {
         &mut self,
         now: Time,
         has_room: bool,
-        source: impl Fn(BlockId) -> Source<'a>,
+        source: impl Fn(FollowerId, BlockId) -> Source<'a>,
     ) -> Option<(FollowerId, Packet)> {
         let (position, piece) =
             self.seats.iter_mut().enumerate().find_map(|(position, seat)| {
                 let may_go = has_room && seat.session.link.ready_at().is_some_and(|at| at <= now);
-                let piece = may_go.then(|| seat.next_piece(|feed| source(feed.id))).flatten();
+                let id = seat.id;
+                let piece = may_go.then(|| seat.next_piece(|feed| source(id, feed.id))).flatten();
                 seat.is_starved =
                     seat.feeds.iter().all(Feed::is_done) || (may_go && piece.is_none());
                 Some((position, piece?))

@@ -178,7 +178,7 @@ fn a_follower_with_no_other_upstream_goes_first_once_for_each_new_block() {
         }
         let mut next = || {
             cx.now += ms(2000);
-            serving.next_piece(cx.now, true, |_| Source::Whole(&held)).unwrap().0
+            serving.next_piece(cx.now, true, |_, _| Source::Whole(&held)).unwrap().0
         };
         (0..256 + RUN).filter(|_| next() == SOLE).count()
     };

@@ -130,7 +130,7 @@ impl Swarm {
             egress.charge_control(cx, id.connection(), packet.wire_bytes());
             return Some((id.connection(), packet));
         }
-        let source = |id: BlockId| {
+        let source = |seat: FollowerId, id: BlockId| {
             let Some(record) = self.catalog.get(id) else { return Source::Nothing };
             // While a proposer's cap lasts, followers get only what validators have left of it.
             let is_reserved = egress.caps(now, record.alias)
@@ -140,6 +140,9 @@ impl Swarm {
             let k = record.header.commitment.layout().k();
             match self.transfers.held(id.root) {
                 _ if is_reserved || now < egress.shut_until(record.alias) => Source::Nothing,
+                _ if egress.draws.has_had_portion(now, id.root, seat.connection()) => {
+                    Source::Nothing
+                }
                 Some(held) if held.has_verdict() => Source::Whole(held),
                 _ if self.custody.held_of(id.root).len() >= k => Source::Disk,
                 held => arriving(id.root).or(held).map_or(Source::Nothing, Source::Arriving),
@@ -155,8 +158,8 @@ impl Swarm {
         if next.is_some() || serving.waits_for_disk() {
             self.wake();
         }
-        if let Some((_, Packet { piece: Some(piece), .. })) = &next {
-            self.shut_if_repeated(piece.alias);
+        if let Some((id, packet @ Packet { piece: Some(piece), .. })) = &next {
+            self.count_draw(piece.alias, (id.connection(), piece.hop), packet.wire_bytes());
         }
         next.map(|(id, packet)| (id.connection(), packet))
     }

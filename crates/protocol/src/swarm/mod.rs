@@ -35,7 +35,7 @@ use crate::scores::Scores;
 use crate::serving::Serving;
 use crate::signal::{Demand, Shipment, Signal};
 use crate::transfers::{Env, Outgoing, Priority, Transfers, Verified};
-use crate::wire::Packet;
+use crate::wire::{Hop, Packet};
 use crate::{Answer, UpstreamStatus};
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
 use crate::{Input, LinkRates, Offence, Output, PeerId, PublicKey, Purpose, Slot, Time};
@@ -394,10 +394,11 @@ impl Swarm {
         // Items that never left are either in the block or unused, and have paid for others.
         let capped_bytes = (block_bytes + unused_bytes).max(self.ahead.taken_bytes(slot));
         self.egress.open_allowance(record.alias, capped_bytes, cx.now);
-        if self.transfers.live_alias(header.id()).is_none() {
-            self.egress.draws.on_publish(cx.now, header.id().root, block_bytes);
-        }
         let items = self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
+        if self.transfers.live_alias(header.id()).is_none() {
+            let left_bytes = self.egress.left_bytes(record.alias).unwrap_or(0);
+            self.egress.draws.on_publish(header.id().root, block_bytes, left_bytes);
+        }
         self.transfers.publish(cx, record, block.clone(), env!(self));
         self.transfers.after_items(header.id(), items);
         self.dispersal.on_publish(cx, header, &self.peers);
@@ -531,10 +532,13 @@ impl Swarm {
         }
     }
 
-    /// Whether a peer has had its fill of one of this node's own blocks, which others hold.
-    fn refuses(&self, root: Root, peer: PeerId) -> bool {
-        let contacts = self.overlays.of(self.peers.members.current_epoch()).contacts();
-        self.egress.draws.refuses(self.cx.now, root, peer, contacts)
+    /// A piece has gone to a peer or a follower, and counts against its root if that is this node's own.
+    fn count_draw(&mut self, block: crate::signal::Alias, to: (PeerId, Hop), bytes: usize) {
+        if let Some(id) = self.catalog.id_of(block) {
+            let left = self.egress.left_bytes(block);
+            self.egress.draws.on_piece(self.cx.now, id.root, to, bytes, left);
+        }
+        self.shut_if_repeated(block);
     }
 
     /// The signing guard knows of a block that no disk or peer may have kept. Only later blocks show
@@ -740,13 +744,17 @@ impl Swarm {
             self.serving.on_passed();
         }
         self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
-        if let Some(id) = self.catalog.id_of(block) {
-            self.egress.draws.on_piece(id.root, peer, hop, packet.wire_bytes());
-            if purpose == Purpose::Repair && self.refuses(id.root, peer) {
+        self.count_draw(block, (peer, hop), packet.wire_bytes());
+        if let Some(id) = self.catalog.id_of(block).filter(|id| self.egress.draws.is_spent(id.root))
+        {
+            if hop == Hop::Seed && self.dispersal.is_certified(id) {
+                self.cx.raise(Signal::Spread(id));
+            } else if hop != Hop::Seed
+                && self.egress.draws.refuses(&mut self.cx, id.root, peer, &self.peers)
+            {
                 self.transfers.on_stop(peer, id);
             }
         }
-        self.shut_if_repeated(block);
         if purpose == Purpose::Seed
             && self.egress.allowed_at(block) > now
             && let Some(id) = self.catalog.id_of(block)

@@ -8,11 +8,15 @@ use super::{Swarm, TICK};
 use crate::agreement::ROSTERS;
 use crate::blob::Label;
 use crate::catalog::{Meaning, UNSURE};
+use crate::egress::{REACHED, Reach, WHOM};
 use crate::recovery::{Watchers, servable};
 use crate::signal::{Demand, Signal};
 use crate::transfers::Env;
 use crate::wire::{Message, Packet, Piece};
-use crate::{Dropped, PeerId, Purpose, capacity};
+use crate::{Dropped, IndexSet, PeerId, Purpose, capacity};
+
+/// A link that a proposer asks about is probed if it has been quiet for this long.
+const QUIET: Duration = Duration::from_secs(1);
 
 impl Swarm {
     pub(super) fn on_packet(&mut self, peer: PeerId, packet: Packet) {
@@ -103,9 +107,33 @@ impl Swarm {
         self.wake();
     }
 
+    /// A proposer asks whom this node would serve with its block. The links of those that ask it for the
+    /// block are probed, so that the next answer leaves out any that have died.
+    fn on_whom(&mut self, peer: PeerId, bytes: &[u8]) {
+        let Some((Reach { root, peers: askers }, epoch)) = Reach::read(bytes, &self.peers) else {
+            return;
+        };
+        let (now, links) = (self.cx.now, &self.peers.links);
+        // If this node has proposed that root too, the two must not refer askers to each other.
+        let source = self.transfers.source(root, &self.catalog);
+        let serves = source.filter(|_| !self.egress.draws.is_own(root)).is_some_and(|record| {
+            let held = servable(now, record, &self.transfers, &self.custody, &self.egress);
+            let held = self.transfers.rationed(record.header.id(), held, true);
+            held.len() >= record.header.commitment.layout().k()
+        });
+        let reached = links.live().filter(|&other| serves && links.answers(other));
+        let reach = Reach { root, peers: IndexSet::from_iter(reached.map(|other| other.0)) };
+        for asker in askers.intersection(&reach.peers).iter().map(PeerId) {
+            if links.get(asker).is_some_and(|link| now - link.heard_at() >= QUIET) {
+                self.cx.raise(Signal::Probe(asker));
+            }
+        }
+        self.cx.send(peer, reach.message(REACHED, epoch));
+    }
+
     pub(super) fn on_message(&mut self, peer: PeerId, message: Message) {
         if let Message::Want { block, .. } | Message::NeedProof(block, _) = message
-            && self.refuses(block.root, peer)
+            && self.egress.draws.refuses(&mut self.cx, block.root, peer, &self.peers)
         {
             return self.cx.count_drop(Dropped::Request);
         }
@@ -275,6 +303,12 @@ impl Swarm {
             Message::Follow(..) => cx.count_drop(Dropped::Request),
             Message::Optional(ROSTERS, bytes) => self.agreement.on_rosters(peer, bytes),
             Message::Optional(UNSURE, _) => self.sync.on_unsure(peer),
+            Message::Optional(WHOM, bytes) => self.on_whom(peer, &bytes),
+            Message::Optional(REACHED, bytes) => {
+                if let Some((reach, _)) = Reach::read(&bytes, peers) {
+                    self.egress.draws.on_reached(cx.now, peer, reach);
+                }
+            }
             Message::Optional(tag, _) => {
                 debug!(?peer, tag, "an unknown optional message is skipped")
             }

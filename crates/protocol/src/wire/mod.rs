@@ -216,7 +216,8 @@ pub enum Message {
     Reserve(BlockId, bool),
     /// A message that may be ignored: its tag, from 128 on, and its bytes. Tag 128 has the
     /// fingerprints of the sender's epochs. Tag 129 says that an answer to `Sync` may lack one of the
-    /// asker's own headers. The others are for later releases.
+    /// asker's own headers. With 134 a proposer asks whom the holders of its block reach, and 135
+    /// answers. The others are for later releases.
     Optional(u8, Bytes),
 }
 

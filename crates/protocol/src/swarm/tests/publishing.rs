@@ -1,6 +1,9 @@
 //! This node's own block: its seeds, and the receipts for it.
 
+use std::ops::Range;
+
 use super::scripted::*;
+use crate::egress::{REACHED, Reach, WHOM};
 use crate::fixture::*;
 use crate::wire::{Message, Packet, Stripe};
 use crate::{Dropped, Event, FollowerId, Incident, IndexSet, Input, Output, PeerId, Receipt};
@@ -178,6 +181,13 @@ fn draw(node: &mut Scripted, peer: PeerId, block: &Sample, seconds: u32) -> f64 
     pieces as f64 / f64::from(layout.k())
 }
 
+/// The same in wire bytes, as a multiple of the block.
+fn draw_bytes(node: &mut Scripted, peer: PeerId, block: &Sample, seconds: u32) -> f64 {
+    let before = node.status().blocks[0].sent_bytes;
+    draw(node, peer, block, seconds);
+    (node.status().blocks[0].sent_bytes - before) as f64 / block.layout().block_bytes() as f64
+}
+
 fn is_refused(node: &mut Scripted, peer: PeerId, block: &Sample) -> bool {
     let before = node.swarm().counters().dropped.get(Dropped::Request);
     draw(node, peer, block, 1);
@@ -199,26 +209,50 @@ fn signing_a_root_again_draws_nothing_beside_its_cap() {
     assert!(draw(&mut node, PROPOSER, &twin, 4) >= 1.0, "it is served when the cap has ended");
 }
 
+/// These peers sign for a block, and are linked to those that they have `reached`.
+fn hold(node: &mut Scripted, holders: Range<u32>, reached: Range<u32>, block: &Sample) {
+    holders.clone().for_each(|peer| sign(node, PeerId(peer), block));
+    node.holders = (holders.map(PeerId).collect(), reached.map(PeerId).collect());
+}
+
 #[test]
 fn an_asker_cannot_draw_a_block_without_end_unless_its_proposer_may_be_the_last_holder() {
     let mut node = Scripted::ready(7, MY_SLOT);
     let (block, leech) = (Sample::new(MY_SLOT, 256), PeerId(1));
     node.publish(&block);
-    (2..6).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    hold(&mut node, 2..6, 0..6, &block);
     draw(&mut node, leech, &block, 7);
-    assert!((0..6).any(|_| draw(&mut node, leech, &block, 1) == 0.0));
-    assert!(draw(&mut node, PeerId(6), &block, 2) >= 1.0, "one that has not had it is served");
+    assert_eq!(draw(&mut node, leech, &block, 6), 0.0);
+    assert!(draw(&mut node, PeerId(6), &block, 2) >= 1.0, "one that they do not reach is served");
     (2..4).for_each(|peer| node.disconnect(PeerId(peer)));
-    assert!(draw(&mut node, leech, &block, 2) >= 1.0);
+    assert!(draw(&mut node, leech, &block, 2) >= 1.0, "those that are left may both lie");
 }
 
 #[test]
-#[should_panic(expected = "times the block")]
-fn known_issue_t5_each_asker_draws_a_block_once_beyond_the_cap() {
+fn askers_that_holders_reach_draw_nothing_beyond_the_cap() {
     let mut node = Scripted::ready(7, MY_SLOT);
     let block = Sample::new(MY_SLOT, 256);
     node.publish(&block);
-    (3..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    hold(&mut node, 3..7, 0..7, &block);
+    for leech in [1, 2].repeat(6) {
+        draw(&mut node, PeerId(leech), &block, 1);
+    }
+    for pause_s in 0..8 {
+        node.run(ms(1000 * pause_s));
+        assert_eq!(draw(&mut node, PeerId(1), &block, 1), 0.0, "nor after a pause");
+    }
+    let (sent, bytes) = (node.status().blocks[0].sent_bytes, block.layout().block_bytes());
+    assert!(sent < bytes * 12 / 5 + 164_000, "{sent} bytes for {bytes}");
+}
+
+/// It cannot be told from the honest one of the next test.
+#[test]
+#[should_panic(expected = "times the block")]
+fn known_issue_t5_an_asker_that_shuns_the_holders_draws_a_block_beyond_the_cap() {
+    let mut node = Scripted::ready(7, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 256);
+    node.publish(&block);
+    hold(&mut node, 3..7, 3..7, &block);
     for leech in [1, 2].repeat(6) {
         draw(&mut node, PeerId(leech), &block, 1);
     }
@@ -227,14 +261,50 @@ fn known_issue_t5_each_asker_draws_a_block_once_beyond_the_cap() {
 }
 
 #[test]
-#[should_panic(expected = "it is refused")]
-fn known_issue_t5_a_validator_that_loses_a_block_and_reaches_only_its_proposer_is_refused() {
+fn a_validator_that_keeps_losing_a_block_and_reaches_only_its_proposer_has_it_in_time() {
     let mut node = Scripted::ready(7, MY_SLOT);
     let (block, asker) = (Sample::new(MY_SLOT, 256), PeerId(1));
     node.publish(&block);
-    (2..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    hold(&mut node, 2..7, 2..7, &block);
     draw(&mut node, asker, &block, 13);
-    assert!(!(0..12).all(|_| is_refused(&mut node, asker, &block)), "it is refused");
+    for _ in 0..4 {
+        let drawn = draw_bytes(&mut node, asker, &block, 10);
+        assert!((1.4..1.7).contains(&drawn), "{drawn} times the block");
+    }
+}
+
+#[test]
+fn an_asker_is_served_soon_after_the_holders_have_lost_it_or_no_longer_answer() {
+    let mut node = Scripted::ready(7, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 256);
+    node.publish(&block);
+    hold(&mut node, 3..7, 0..7, &block);
+    draw(&mut node, PeerId(1), &block, 10);
+    node.holders.1 = vec![PeerId(2)];
+    assert!(draw(&mut node, PeerId(1), &block, 4) >= 1.0);
+    assert!(is_refused(&mut node, PeerId(2), &block));
+    node.unreachable = node.holders.0.clone();
+    assert!(draw(&mut node, PeerId(2), &block, 6) >= 1.0);
+}
+
+#[test]
+fn a_holder_tells_a_proposer_whom_it_reaches_and_finds_out_the_dead() {
+    let (mut node, block) = (Scripted::ready(7, SLOT), Sample::new(SLOT, 32));
+    let root = block.id().root;
+    let reached = |node: &mut Scripted| {
+        let question = Reach { root, peers: set(5..6) }.message(WHOM, &node.epoch);
+        let said = node.during(ms(2000), |node| node.say(PROPOSER, question)).messages(PROPOSER);
+        let answer = pick!(said, Message::Optional(REACHED, bytes) => bytes.clone()).remove(0);
+        Reach::read(&answer, &node.swarm().peers).unwrap().0.peers
+    };
+    node.announce(PROPOSER, &block);
+    assert_eq!(reached(&mut node), IndexSet::EMPTY, "it lacks the block");
+    node.send_chunks(PROPOSER, &block, &set(0..32), crate::wire::Hop::Seed);
+    node.run(ms(8000));
+    node.disconnect(PeerId(6));
+    node.unreachable = vec![PeerId(5)];
+    assert_eq!(reached(&mut node), set(1..6));
+    assert_eq!(reached(&mut node), set(1..5));
 }
 
 /// They are all of its contacts, since nobody else is left, but have under a third of the stake.
@@ -249,8 +319,8 @@ fn signers_that_may_all_be_liars_do_not_strand_a_block_at_its_proposer() {
     node.publish(&block);
     liars().for_each(|liar| sign(&mut node, liar, &block));
     assert!(draw(&mut node, asker, &block, 10) >= 1.4);
-    assert!(is_refused(&mut node, asker, &block), "it is bounded all the same");
-    assert!(draw(&mut node, asker, &block, 20) >= 1.0);
+    let drawn = draw_bytes(&mut node, asker, &block, 10);
+    assert!((1.4..1.7).contains(&drawn), "it is bounded all the same: {drawn}");
 }
 
 #[test]
@@ -279,24 +349,26 @@ fn draw_a_repeated_root(asker: PeerId) {
 }
 
 #[test]
-#[should_panic(expected = "times the block")]
-fn known_issue_t5_a_restarted_proposer_can_be_drawn_without_end() {
+fn a_restarted_proposer_cannot_be_drawn_without_end() {
     let mut node = Scripted::ready(7, MY_SLOT);
     let block = Sample::new(MY_SLOT, 256);
     node.announce(PeerId(2), &block);
     node.send_chunks(PeerId(2), &block, &set(0..256), crate::wire::Hop::Seed);
-    (2..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    hold(&mut node, 3..7, 1..2, &block);
     let drawn = draw(&mut node, PeerId(1), &block, 10);
-    assert!(drawn < 4.0, "{drawn} times the block");
+    assert!(drawn < 0.5, "{drawn} times the block");
+    let drawn = draw_bytes(&mut node, PeerId(2), &block, 10);
+    assert!((1.4..3.2).contains(&drawn), "one that they do not reach has two portions: {drawn}");
 }
 
 #[test]
-#[should_panic(expected = "times the block")]
-fn known_issue_t5_a_follower_can_draw_a_block_without_end() {
+fn a_follower_cannot_draw_a_block_without_end() {
     let mut node = Scripted::ready(7, MY_SLOT);
     let block = Sample::new(MY_SLOT, 256);
     node.publish(&block);
     (1..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
     let drawn = draw(&mut node, FollowerId(0).connection(), &block, 14);
     assert!(drawn < 4.0, "{drawn} times the block");
+    assert!(draw(&mut node, FollowerId(0).connection(), &block, 30) >= 1.0, "it may have lost it");
+    assert!(draw(&mut node, FollowerId(1).connection(), &block, 1) >= 1.0, "nor do others wait");
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::capacity::Intake;
+use crate::egress::{REACHED, Reach, WHOM};
 use crate::fixture::*;
 use crate::links::Link;
 use crate::wire::{Hop, Load, Message, Packet, Piece, PieceId, VERSIONS};
@@ -38,6 +39,8 @@ pub struct Scripted {
     pub answers_dials: bool,
     pub answers_sync: bool,
     pub is_disk_full: bool,
+    /// The peers that hold the node's own blocks, and those that they are linked to.
+    pub holders: (Vec<PeerId>, Vec<PeerId>),
     swarm: Swarm,
     links: BTreeMap<PeerId, Link>,
     on_the_way: VecDeque<(Time, PeerId, Packet)>,
@@ -127,6 +130,7 @@ impl Scripted {
             answers_dials: false,
             answers_sync: true,
             is_disk_full: false,
+            holders: Default::default(),
             links: BTreeMap::new(),
             on_the_way: VecDeque::new(),
             uplink_free_at: START,
@@ -373,6 +377,12 @@ impl Scripted {
                     Message::Synced { slot: self.swarm().slot(), has_blocks: true }
                 }
                 Message::Subscribe { epoch, .. } => Message::Subscribed { epoch, accepted: true },
+                Message::Optional(WHOM, bytes) => {
+                    let (Reach { root, .. }, epoch) =
+                        Reach::read(&bytes, &self.swarm.peers).unwrap();
+                    let reached = self.holders.1.iter().filter(|_| self.holders.0.contains(&peer));
+                    Reach { root, peers: reached.map(|it| it.0).collect() }.message(REACHED, epoch)
+                }
                 _ => continue,
             };
             self.say(peer, answer);
