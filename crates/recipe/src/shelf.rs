@@ -160,10 +160,17 @@ impl Shelf {
         self.by_digest.shrink_to_fit(digest_hash(self.hasher, &self.items, self.first));
     }
 
-    /// A quick test of a window's hash, which is passed by every anchor and by few others.
-    pub fn filter(&self) -> impl Fn(u64) -> bool + Copy {
-        let filter = &self.filter[..];
-        move |hash| filter[word_of(hash, filter.len())] & bits_of(hash) == bits_of(hash)
+    pub fn filter(&self) -> &[u64] {
+        &self.filter
+    }
+
+    /// A filter of only those items whose places are `sought`.
+    pub fn filter_of(&self, sought: impl Fn(usize) -> bool) -> Vec<u64> {
+        let mut filter = vec![0; self.filter.len()];
+        for (_, &(_, hash)) in self.items.iter().enumerate().filter(|&(place, _)| sought(place)) {
+            filter[word_of(hash, self.filter.len())] |= bits_of(hash);
+        }
+        filter
     }
 
     /// The place of the item with this anchor, and where in it the anchor is.
@@ -179,6 +186,12 @@ fn digest_hash(
     first: Number,
 ) -> impl Fn(&Number) -> u64 {
     move |number| hasher.hash(items[number.wrapping_sub(first) as usize].0.digest())
+}
+
+/// A quick test of a window's hash, which is passed by every anchor in the filter and by few others.
+#[inline(always)]
+pub(crate) fn passes(filter: &[u64], hash: u64) -> bool {
+    filter[word_of(hash, filter.len())] & bits_of(hash) == bits_of(hash)
 }
 
 #[inline(always)]
