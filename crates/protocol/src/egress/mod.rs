@@ -127,6 +127,7 @@ pub(crate) struct Egress {
     started_at: Time,
     /// Whether this node is known to have published a block shortly before it restarted.
     has_published: bool,
+    young_until: Time,
     /// No train leaves before this time.
     quiet_until: Time,
     pub draws: Draws,
@@ -259,6 +260,7 @@ impl Egress {
             provoked: Shares::new(PROVOKED_EACH, (PROVOKED_SHARE * send_rate, CREDIT_LIFE)),
             started_at: now,
             has_published: false,
+            young_until: Time::ZERO,
             quiet_until: Time::ZERO,
             draws: Draws::default(),
         }
@@ -358,6 +360,20 @@ impl Egress {
             self.has_published = true;
             self.set_may_have_published(now, true);
         }
+    }
+
+    /// The same for one of its last blocks, whatever the clock says, less the `age` that the disk has counted.
+    pub fn on_aged(&mut self, block: Alias, age: Duration) {
+        let until = (self.started_at + WINDOW).before(age);
+        self.young_until = self.young_until.max(until);
+        if self.allowance(block).is_none_or(|allowance| allowance.ends_at() < until) {
+            self.accounts.entry(block).or_default().allowance = Some(Allowance::closed(until));
+        }
+    }
+
+    /// Whether the cap of such a block may still be in force.
+    pub fn has_young_block(&self, now: Time) -> bool {
+        now < self.young_until
     }
 
     fn is_own(&self, block: Alias) -> bool {

@@ -17,7 +17,7 @@ use crate::agreement::Agreement;
 use crate::ahead::Ahead;
 use crate::capacity::{Capacity, Contact, View};
 use crate::catalog::{
-    Announcements, Answers, Catalog, Deletion, Evidence, NO_ALIAS, Outcome, Retention, Sync,
+    Announcements, Answers, Catalog, Deletion, Evidence, NO_ALIAS, Outcome, Record, Retention, Sync,
 };
 use crate::custody::Custody;
 use crate::cx::Cx;
@@ -184,7 +184,8 @@ impl Engine for Swarm {
                 self.transfers.on_custody_gained(&mut self.cx, header.id().root, env!(self));
             }
             Input::Aged { block, age, has_other_header } => {
-                Retention::on_aged(block, age, has_other_header, &mut self.catalog)
+                Retention::on_aged(block, age, has_other_header, &mut self.catalog);
+                self.on_aged(block, age.time);
             }
         }
         self.route();
@@ -487,6 +488,19 @@ impl Swarm {
         }
     }
 
+    /// Earlier processes ran for this long after they had saved a block. Of this node's last blocks, only
+    /// that shows that their caps have ended, since its clock may be wrong, and so may its peers'.
+    fn on_aged(&mut self, id: BlockId, age: Duration) {
+        let members = &self.peers.members;
+        let is_own = |it: &&Record| it.header.proposer == members.key() && !it.is_stand_in;
+        let last = self.config.last_signed.map_or(0, |it| members.first_slot_before(it, WINDOW));
+        if let Some(record) = self.catalog.get(id).filter(is_own).filter(|_| id.slot >= last) {
+            self.egress.on_aged(record.alias, age);
+            self.review_restart();
+            self.shut_twins(id.root);
+        }
+    }
+
     fn grant_proposers(&mut self) {
         for peer in self.peers.members.near_proposers() {
             self.cx.raise(Signal::Grant(peer, Demand::Seeds));
@@ -550,10 +564,11 @@ impl Swarm {
         let (now, members, signed) = (self.cx.now, &self.peers.members, self.config.last_signed);
         let may_have = signed.is_some_and(|slot| slot >= members.first_slot_within(WINDOW))
             || self.sync.may_have_published(now, WINDOW, &self.config, &self.peers);
-        self.egress.set_may_have_published(now, may_have);
         let newest = self.catalog.iter().rfind(|record| !record.is_stand_in);
         let old = newest.map_or(0, |record| members.first_slot_before(record.header.slot, WINDOW));
         let doubts_clock = self.config.slots_follow_clock && signed >= Some(old);
+        let is_young = doubts_clock && self.egress.has_young_block(now);
+        self.egress.set_may_have_published(now, may_have || is_young);
         // A disk that was rolled back or lost has forgotten a block that no peer may have seen.
         let is_new = !self.config.has_run && newest.is_none();
         let doubts_disk = !is_new && members.could_have_published(WINDOW);
