@@ -36,6 +36,8 @@ const ASK_GAP: Duration = Duration::from_secs(2);
 /// An answer counts for this long. After a pause, older ones and receipts count until new ones can have come.
 const ANSWER_LIFE: Duration = Duration::from_secs(4);
 const ANSWER_TIME: Duration = Duration::from_secs(1);
+/// Holders that have no link to a new asker are given this long to make one, and to say so.
+const LINKING_TIME: Duration = Duration::from_secs(3);
 /// The questions each second for all roots together, and for how long that is saved up.
 const QUESTIONS: (f64, Duration) = (128.0, Duration::from_secs(2));
 /// A message has a bit for so many validators of its roster, the first.
@@ -83,6 +85,8 @@ struct Drawn {
     signers: IndexSet,
     /// When each link last said that it holds the block, and whom it reached.
     answers: FxHashMap<PeerId, (Time, IndexSet)>,
+    /// When each validator first asked for more than the allowance.
+    first_asked: FxHashMap<PeerId, Time>,
     /// Those that have asked for it since the peers were last asked, and when that was.
     askers: IndexSet,
     asked_at: Option<Time>,
@@ -97,17 +101,20 @@ impl Drawn {
             by_peer: FxHashMap::default(),
             signers: IndexSet::EMPTY,
             answers: FxHashMap::default(),
+            first_asked: FxHashMap::default(),
             askers: IndexSet::EMPTY,
             asked_at: None,
             old_answers_end: Time::ZERO,
         }
     }
 
-    /// Whether an honest holder is linked to the asker.
-    fn is_reached(&self, now: Time, asker: PeerId, peers: &Peers) -> bool {
+    /// Whether an honest holder is linked to the asker, or may be about to be.
+    fn is_reached(&mut self, now: Time, asker: PeerId, peers: &Peers) -> bool {
+        let is_new = now - *self.first_asked.entry(asker).or_insert(now) < LINKING_TIME;
         let is_awaited = now < self.old_answers_end;
         let fresh = self.answers.iter().filter(|(_, (at, reached))| {
-            (is_awaited || now - *at < ANSWER_LIFE) && reached.contains(asker.0)
+            (is_awaited || now - *at < ANSWER_LIFE)
+                && (reached.contains(asker.0) || (is_new && !reached.is_empty()))
         });
         let signers = self.signers.iter().filter(|_| is_awaited).map(PeerId);
         are_enough(fresh.map(|(&peer, _)| peer).chain(signers), asker, peers)

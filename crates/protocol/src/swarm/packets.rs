@@ -129,6 +129,14 @@ impl Swarm {
             }
         }
         self.cx.send(peer, reach.message(REACHED, epoch));
+        // An asker is alive, so a silent link to it may be to an earlier process. It is dialled afresh.
+        let proposer = source.map(|record| record.header.proposer);
+        let is_proposer = self.peers.members.key_of(peer) == proposer;
+        for asker in askers.iter().map(PeerId).filter(|_| serves && is_proposer) {
+            if self.peers.links.get(asker).is_some() && !self.peers.links.is_live(asker) {
+                self.peers.links.close(&mut self.cx, asker);
+            }
+        }
     }
 
     pub(super) fn on_message(&mut self, peer: PeerId, message: Message) {

@@ -223,7 +223,7 @@ fn an_asker_cannot_draw_a_block_without_end_unless_its_proposer_may_be_the_last_
     hold(&mut node, 2..6, 0..6, &block);
     draw(&mut node, leech, &block, 7);
     assert_eq!(draw(&mut node, leech, &block, 6), 0.0);
-    assert!(draw(&mut node, PeerId(6), &block, 2) >= 1.0, "one that they do not reach is served");
+    assert!(draw(&mut node, PeerId(6), &block, 5) >= 1.0, "one that they do not reach is served");
     (2..4).for_each(|peer| node.disconnect(PeerId(peer)));
     assert!(draw(&mut node, leech, &block, 2) >= 1.0, "those that are left may both lie");
 }
@@ -243,6 +243,18 @@ fn askers_that_holders_reach_draw_nothing_beyond_the_cap() {
     }
     let (sent, bytes) = (node.status().blocks[0].sent_bytes, block.layout().block_bytes());
     assert!(sent < bytes * 12 / 5 + 164_000, "{sent} bytes for {bytes}");
+}
+
+#[test]
+fn an_asker_draws_nothing_while_the_holders_make_their_links_to_it() {
+    let mut node = Scripted::ready(7, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 256);
+    node.publish(&block);
+    hold(&mut node, 3..7, 2..7, &block);
+    draw(&mut node, PeerId(2), &block, 10);
+    assert_eq!(draw(&mut node, PeerId(1), &block, 1), 0.0);
+    node.holders.1.push(PeerId(1));
+    assert_eq!(draw(&mut node, PeerId(1), &block, 10), 0.0);
 }
 
 /// It cannot be told from the honest one of the next test.
@@ -304,7 +316,9 @@ fn a_holder_tells_a_proposer_whom_it_reaches_and_finds_out_the_dead() {
     node.disconnect(PeerId(6));
     node.unreachable = vec![PeerId(5)];
     assert_eq!(reached(&mut node), set(1..6));
+    assert!(node.swarm().peers.links.get(PeerId(5)).is_some());
     assert_eq!(reached(&mut node), set(1..5));
+    assert!(node.swarm().peers.links.get(PeerId(5)).is_none(), "it makes way for a new link");
 }
 
 /// They are all of its contacts, since nobody else is left, but have under a third of the stake.

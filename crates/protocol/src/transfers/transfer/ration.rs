@@ -32,6 +32,8 @@ const NEEDED: f64 = 1.2;
 const LOSS_PART: u32 = 8;
 /// While anybody is refused, the providers are asked this often whether they have the block.
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// With so few lanes, one liar and one node that waits for this one are most of its providers.
+const FEW_LANES: usize = 4;
 /// A ration ends this long after it first held anybody back, so that it never costs the block.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -72,14 +74,13 @@ fn providers(overlay: &Overlay) -> impl Iterator<Item = PeerId> {
     (0..overlay.contacts().lane_count()).filter_map(|lane| overlay.provider(lane))
 }
 
-/// Those whose word shows that the block has spread. With one lane there are no providers, and they are
-/// the lane-mates.
+/// Those whose word shows that the block has spread: the providers, or with few lanes, everybody.
 fn witnesses(live: &Live, env: &Env) -> Vec<PeerId> {
     let overlay = env.overlays.of(&live.epoch);
-    if live.epoch.lanes().count() > 1 {
+    if live.epoch.lanes().count() > FEW_LANES {
         return providers(overlay).collect();
     }
-    overlay.contacts().live(0, &env.peers.links).filter(|&it| live.proposer != Some(it)).collect()
+    overlay.contacts().all_live(&env.peers.links).filter(|&it| live.proposer != Some(it)).collect()
 }
 
 impl Transfer {
@@ -205,8 +206,8 @@ impl Transfer {
         if witnesses.contains(&peer) && chunks.len() >= self.held.layout().k() {
             ration.holders.insert(peer.0);
         }
-        // Lane-mates are all the validators, so more than a third of them include an honest one.
-        let part = if live.epoch.lanes().count() > 1 { 2 } else { 3 };
+        // More than a third of all the validators include an honest one.
+        let part = if live.epoch.lanes().count() > FEW_LANES { 2 } else { 3 };
         if part * ration.holders.len() as usize > witnesses.len() {
             debug!(block = ?self.id(), "a ration ends");
             self.end_ration();
