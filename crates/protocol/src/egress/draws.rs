@@ -40,8 +40,8 @@ const ANSWER_TIME: Duration = Duration::from_secs(1);
 const LINKING_TIME: Duration = Duration::from_secs(3);
 /// The questions each second for all roots together, and for how long that is saved up.
 const QUESTIONS: (f64, Duration) = (128.0, Duration::from_secs(2));
-/// A message has a bit for so many validators of its roster, the first.
-const MAX_NAMED: usize = 1024;
+/// A message has a bit for each validator. In a larger roster, two do not share a third of it as their links.
+const MAX_NAMED: usize = 128;
 
 /// Either message: the validators that ask for a root, or those to which a holder of it is linked.
 pub(crate) struct Reach {
@@ -63,7 +63,8 @@ impl Reach {
     pub fn read<'a>(mut bytes: &[u8], peers: &'a Peers) -> Option<(Self, &'a Epoch)> {
         let root = Root::from_bytes(bytes.split_off(..32)?.try_into().ok()?);
         let fingerprint = bytes.try_get_u64().ok()?;
-        let epoch = peers.members.epochs().iter().find(|it| it.fingerprint() == fingerprint)?;
+        let epoch = peers.members.epochs().iter().find(|it| it.fingerprint() == fingerprint);
+        let epoch = epoch.filter(|it| it.roster().validators().len() <= MAX_NAMED)?;
         let bits = bytes.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
         let set = named(epoch).zip(bits).filter_map(|(peer, is_set)| is_set.then_some(peer.0));
         Some((Self { root, peers: set.collect() }, epoch))
@@ -71,7 +72,7 @@ impl Reach {
 }
 
 fn named(epoch: &Epoch) -> impl Iterator<Item = PeerId> {
-    let validators = epoch.roster().validators().iter().take(MAX_NAMED);
+    let validators = epoch.roster().validators().iter();
     validators.map(|it| epoch.find(&it.key).expect("it is of that roster"))
 }
 
@@ -126,7 +127,9 @@ fn are_enough(holders: impl Iterator<Item = PeerId>, asker: PeerId, peers: &Peer
     let epoch = peers.members.current_epoch();
     let holders = holders.filter(|&peer| peer != asker && peers.links.is_live(peer));
     let stake: u128 = holders.map(|peer| u128::from(epoch.stake(peer))).sum();
-    3 * stake > epoch.total_stake() && peers.members.trusts_stakes(epoch)
+    3 * stake > epoch.total_stake()
+        && peers.members.trusts_stakes(epoch)
+        && epoch.roster().validators().len() <= MAX_NAMED
 }
 
 pub(crate) struct Draws {

@@ -255,6 +255,7 @@ impl Message {
             // The next piece makes the receiver announce the block again.
             Self::Refuse(_) | Self::Subscribe { .. } => 4,
             Self::Find(_) | Self::Query(_) | Self::Watch(_) => 2,
+            Self::Optional(crate::egress::WHOM | crate::egress::REACHED, _) => 2,
             Self::Headers(headers) => headers.len().max(1),
             Self::Receipts(_, receipts) => receipts.len().max(1),
             _ => 1,
