@@ -1,10 +1,13 @@
 //! The proposer's cap must hold, and must go on the block. A small block's is mostly its fixed
 //! 256 kB, which anything else can use up.
 
+use swell_lab::history::Answer;
 use swell_lab::plan::{Action, DiskState, Overrides, Plan};
 use swell_lab::scenario::Scenario;
+use swell_protocol::PeerId;
+use swell_protocol::wire::Packet;
 
-use crate::harness::{add_step, plan, run};
+use crate::harness::{Meddler, add_step, plan, run, run_meddled};
 
 const SMALL_BLOCK: &str = "[blocks]\nlist = [{ slot = 0, proposer = 0, size_mb = 0.007 }]";
 
@@ -50,4 +53,36 @@ fn one_proposer_keeps_the_cap_of_each_of_many_blocks_in_a_window() {
         (0..48).map(|slot| format!("{{ slot = {slot}, proposer = 0, size_mb = 0.1 }}")).collect();
     let rest = format!("[node]\nslot_s = 0.125\n[blocks]\nlist = [{}]", blocks.join(", "));
     run(plan(48, &rest)).holds(&["P2a", "P4"]);
+}
+
+/// Loses all that passes between validator 1 and anybody but validator 0.
+struct CutsOff(usize);
+
+impl Meddler for CutsOff {
+    fn packet(&mut self, to: PeerId, packet: Packet) -> Vec<Packet> {
+        let ends = [self.0, to.index()];
+        Vec::from_iter(Some(packet).filter(|_| !ends.contains(&1) || ends.contains(&0)))
+    }
+}
+
+#[test]
+fn a_validator_that_reaches_only_the_proposer_has_the_block_after_each_loss_of_its_disk() {
+    let block = "[blocks]\nlist = [{ slot = 0, proposer = 0, size_mb = 2 }]";
+    for seed in 0..20 {
+        let mut plan = plan(7, &format!("loss = {{ rate = 0.05 }}\n{block}"));
+        plan.seed = seed;
+        // The first four come so fast that they use up all that it may draw at once.
+        for at_s in [15.0, 19.0, 23.0, 27.0, 40.0] {
+            add_step(&mut plan, at_s, 1, Action::Kill);
+            add_step(&mut plan, at_s + 0.1, 1, Action::Restart(DiskState::Emptied));
+            add_step(&mut plan, at_s + 0.4, 1, Action::Fetch { block: 0 });
+        }
+        let answers = run_meddled(plan, CutsOff).answers(1, 0);
+        let had = answers.iter().filter(|(_, answer)| matches!(answer, Answer::Available { .. }));
+        let had = Vec::from_iter(had.map(|&(at_s, _)| at_s));
+        eprintln!("HAD {had:.1?}");
+        for asked_s in [27.4, 40.4] {
+            assert!(had.iter().any(|&it| asked_s < it && it < asked_s + 12.0), "{had:?}");
+        }
+    }
 }

@@ -93,10 +93,6 @@ impl Certifier {
         self.certificate.is_none() && (self.is_possible || (self.is_owed && !self.has_spread))
     }
 
-    pub fn has_certificate(&self) -> bool {
-        self.certificate.is_some()
-    }
-
     /// Whether it is time to ask for receipts.
     pub fn is_due(&self, now: Time) -> bool {
         self.certificate.is_none() && now >= self.ask_at

@@ -69,11 +69,6 @@ impl Dispersal {
         self.own.values().any(Certifier::is_needed)
     }
 
-    /// Whether one of this node's blocks has lately got its certificate, and so has an honest holder.
-    pub fn is_certified(&self, id: BlockId) -> bool {
-        self.own.get(&id).is_some_and(Certifier::has_certificate)
-    }
-
     /// Whether a peer has lately asked for this block's receipt, so that asking again costs nothing.
     pub fn has_been_asked(&self, id: BlockId) -> bool {
         self.requests.contains_key(&id)

@@ -158,11 +158,6 @@ impl Draws {
         self.roots.contains_key(&root)
     }
 
-    /// Whether this is a root of this node's own, which has had its allowance.
-    pub fn is_spent(&self, root: Root) -> bool {
-        self.roots.get(&root).is_some_and(|drawn| drawn.left_bytes == 0)
-    }
-
     /// A piece has gone, and the account that paid has so much `left`, if it has an allowance.
     /// Seeds do not count against their entry, which did not ask for them and may not have kept them.
     pub fn on_piece(

@@ -760,15 +760,10 @@ impl Swarm {
         }
         self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
         self.count_draw(block, (peer, hop), packet.wire_bytes());
-        if let Some(id) = self.catalog.id_of(block).filter(|id| self.egress.draws.is_spent(id.root))
+        if let Some(id) = self.catalog.id_of(block).filter(|_| hop != Hop::Seed)
+            && self.egress.draws.refuses(&mut self.cx, id.root, peer, &self.peers)
         {
-            if hop == Hop::Seed && self.dispersal.is_certified(id) {
-                self.cx.raise(Signal::Spread(id));
-            } else if hop != Hop::Seed
-                && self.egress.draws.refuses(&mut self.cx, id.root, peer, &self.peers)
-            {
-                self.transfers.on_stop(peer, id);
-            }
+            self.transfers.on_stop(peer, id);
         }
         if purpose == Purpose::Seed
             && self.egress.allowed_at(block) > now

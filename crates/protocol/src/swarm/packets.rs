@@ -121,7 +121,9 @@ impl Swarm {
             let held = self.transfers.rationed(record.header.id(), held, true);
             held.len() >= record.header.commitment.layout().k()
         });
-        let reached = links.live().filter(|&other| serves && links.answers(other));
+        let reached = links
+            .live()
+            .filter(|&other| serves && links.answers(other) && links.rtt(other).is_some());
         let reach = Reach { root, peers: IndexSet::from_iter(reached.map(|other| other.0)) };
         for asker in askers.intersection(&reach.peers).iter().map(PeerId) {
             if links.get(asker).is_some_and(|link| now - link.heard_at() >= QUIET) {

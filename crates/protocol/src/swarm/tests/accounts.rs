@@ -97,3 +97,24 @@ fn a_restarted_node_stays_capped_if_its_disk_or_a_peer_shows_that_it_has_just_pu
     assert!(is_capped_after_start(restore, |_| ()));
     assert!(is_capped_after_start(|_| (), |node| node.say(PROPOSER, Message::Headers(vec![own]))));
 }
+
+#[test]
+fn only_the_age_on_its_disk_ends_the_cap_of_a_restarted_nodes_last_block() {
+    let own = header(MY_SLOT);
+    let is_capped = |age_ms, run_ms| {
+        let config = crate::Config { last_signed: Some(MY_SLOT), ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..2)), MY_SLOT + 21);
+        node.handle(Input::Restored { header: Box::new(own), chunks: set(0..64) });
+        let age = crate::Age { time: ms(age_ms), heights: 0 };
+        node.handle(Input::Aged { block: own.id(), age, has_other_header: false });
+        node.connect(PROPOSER);
+        node.run(ms(run_ms));
+        let said = node.during(ms(300), |node| node.say(PROPOSER, Message::Query(own.id())));
+        let held = pick!(said.messages(PROPOSER), Message::Holding(_, held) => held.len());
+        let is_capped = node.swarm().affordable_handshakes().is_some();
+        assert_eq!(held, [if is_capped { 0 } else { 64 }]);
+        is_capped
+    };
+    assert!(is_capped(0, 5500) && is_capped(2000, 3500));
+    assert!(!is_capped(0, 6500) && !is_capped(2000, 4500) && !is_capped(7000, 2000));
+}
