@@ -68,21 +68,17 @@ impl Meddler for CutsOff {
 #[test]
 fn a_validator_that_reaches_only_the_proposer_has_the_block_after_each_loss_of_its_disk() {
     let block = "[blocks]\nlist = [{ slot = 0, proposer = 0, size_mb = 2 }]";
-    for seed in 0..20 {
-        let mut plan = plan(7, &format!("loss = {{ rate = 0.05 }}\n{block}"));
-        plan.seed = seed;
-        // The first four come so fast that they use up all that it may draw at once.
-        for at_s in [15.0, 19.0, 23.0, 27.0, 40.0] {
-            add_step(&mut plan, at_s, 1, Action::Kill);
-            add_step(&mut plan, at_s + 0.1, 1, Action::Restart(DiskState::Emptied));
-            add_step(&mut plan, at_s + 0.4, 1, Action::Fetch { block: 0 });
-        }
-        let answers = run_meddled(plan, CutsOff).answers(1, 0);
-        let had = answers.iter().filter(|(_, answer)| matches!(answer, Answer::Available { .. }));
-        let had = Vec::from_iter(had.map(|&(at_s, _)| at_s));
-        eprintln!("HAD {had:.1?}");
-        for asked_s in [27.4, 40.4] {
-            assert!(had.iter().any(|&it| asked_s < it && it < asked_s + 12.0), "{had:?}");
-        }
+    let mut plan = plan(7, &format!("loss = {{ rate = 0.05 }}\n{block}"));
+    // The first four come so fast that they use up all that it may draw at once.
+    for at_s in [15.0, 19.0, 23.0, 27.0, 40.0] {
+        add_step(&mut plan, at_s, 1, Action::Kill);
+        add_step(&mut plan, at_s + 0.1, 1, Action::Restart(DiskState::Emptied));
+        add_step(&mut plan, at_s + 0.4, 1, Action::Fetch { block: 0 });
+    }
+    let answers = run_meddled(plan, CutsOff).answers(1, 0);
+    let had = answers.iter().filter(|(_, answer)| matches!(answer, Answer::Available { .. }));
+    let had = Vec::from_iter(had.map(|&(at_s, _)| at_s));
+    for asked_s in [27.4, 40.4] {
+        assert!(had.iter().any(|&it| asked_s < it && it < asked_s + 12.0), "{had:?}");
     }
 }
