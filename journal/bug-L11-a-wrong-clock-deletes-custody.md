@@ -20,8 +20,9 @@ retention more. That is up to twice the usual after one stop, and more at a node
 **The listing.** `/custody` left out every slot that the clock called expired, since a node that was away must not list old blocks. It now lists such a slot if the clock has leapt while the node ran,
 or if one peer's slot still retains it; a liar gains only a true list. Until the node has caught up, it gives 503. Tests: `custody_is_listed_though_the_clock_has_leapt` and `after_a_boot_with_the_clock_ahead_custody_is_listed_on_one_peers_word`.
 
-**What cannot be mended.** Take two nodes with the same disk. One was away for 2,000 slots. The other restarts at once, after every clock in the network has leapt by 2,000 slots. They read the same clock and
-hear the same from every peer, and one must not list the block while the other should. Both serve it until its lease ends (`known_issue_l11_…`). A 503 for both would follow every long absence, for a retention.
+**After a restart with every clock ahead** it still listed nothing. Take two nodes with the same disk. One was away for 2,000 slots. The other restarts at once, after every clock in the network has leapt by 2,000 slots. They read the same clock and
+hear the same from every peer, and one must not list the block while the other should. So neither 200 is right, and both now give 503 until the lease ends (`after_a_restart_with_every_clock_ahead_…`).
+The cost: after a stop, `/custody` gives 503 for each block from before it, from when its slot expires until it is deleted. That is as long as the stop was, and a retention at most. Retained blocks are not affected.
 
 **Options that were not taken.** One first slot to keep, for all blocks, would have left the store as it was. But one late block from any proposer would then keep a whole
 retention of others. A stamp in each manifest would have changed the format. Syncing `ages` would put a sync a second in front of saves, to gain only space after a power cut.

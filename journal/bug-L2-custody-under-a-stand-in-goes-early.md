@@ -9,8 +9,8 @@ counted no faster than time passes, and two at most for a jump. Time alone would
 replays them. A stand-in makes its root *expired* only once it has served a lease.
 
 At first that limited a validator that replays its chain's history: the room for its clients' blocks, 4,096 + T, came back only as leases ended. Now that room counts
-only slots that have not expired, as before. Those that are left behind have a room of 16,384 blocks, and of the bytes of min(4 T, 4,096) of the largest. When it is full, further blocks wait for one of four turns in each
-slot's time, and a get that runs out of time says `catching_up`. So a validator saves whatever it calls available.
+only slots that have not expired, as before. Those that are left behind have a room of 16,384 blocks, and of the bytes of min(4 T, 4,096) of the largest. When it is full, further blocks wait for a
+[turn](bug-N-custody2-a-long-replay-waits-too-long.md), and a get that runs out of time says `catching_up`. So a validator saves whatever it calls available.
 
 **What failed.** Delivering such blocks without saving them left a node that said *available* of what it did not hold, and it hit the last blocks of a replay, which are the ones that are still owed.
 Refusing them until there is room would stop the chain for ever, since these leases end only as heights pass. Saving all would let a fast link fill the disk.
@@ -20,7 +20,7 @@ Refusing them until there is room would stop the chain for ever, since these lea
 `a_node_that_replays_its_history_saves_what_it_calls_available`.
 
 **What it cost.** Disk: after a jump, stand-ins stay for a retention. On a chain that skips most heights, they stay until about T / 2 slots have really begun.
-Speed: by arithmetic, with the defaults a replay averages at most 27 blocks a second, and 21 MB a second and four blocks a slot beyond that. A follower promises no custody, and is not held up.
+Speed: by arithmetic, with the defaults a replay averages at most 27 blocks a second, and 21 MB a second; for its first retention, twice that. A follower promises no custody, and is not held up.
 
 **A second reader tried** to use up the room for stand-ins that a jump leaves behind. Supplied blocks counted towards it, so peers could have it filled, and a block that the node's own client
 fetched was then not saved. They no longer count, since they have a room of their own; a restarted node cannot tell them apart, and counts them until their leases end.

@@ -29,3 +29,6 @@ A Rust `match` on every kind of event needs one more arm.
 **A second reader** stopped the relaying with the proposer's real header. A peer sent it early, to a node whose client had waited over 2 s, which took the block
 to have passed and fetched it by name. Such a block now goes live if a peer that was not asked for it announces it, while its slot is current and the node
 does not lag (`a_block_is_relayed_though_a_peer_offered_it_first…`).
+
+**A third reader** found that an invalid block with only a `verdict` event was not counted in `swell_blocks_total`, and so raised no alert (`an_invalid_block_is_counted_though_it_has_no_slot`).
+It is counted again if its header comes.

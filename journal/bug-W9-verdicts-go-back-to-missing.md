@@ -20,14 +20,17 @@ called 12 blocks of 16 MB available and lost 6. It now calls 3 available, and lo
 
 **Cost.** While the disk fails or lags, up to three times the largest block more memory (96 MB by default, and one block), a search for the holders of each unsaved block, and eight requests for a receipt.
 A node whose room is full of blocks with no keeper has each new one a round trip and a peer's sync later. If no peer's disk works either, it calls no more blocks available (after 96 MB, or 128 blocks) until
-one does, or those expire. It still relays them, and `publish` still works. A chain that calls `supply` before it votes had halted by then anyway.
+one does, or those expire. It still relays them, and `publish` still works. A chain that calls `supply` before it votes had halted by then anyway. This is a known issue (`known_issue_w9_blocks_…`).
 
 **What cannot be mended.** Take a node with a full disk among healthy peers. It must call each block available within 2 s. After a retention of 16 MB blocks that is 1.6 GB which does not compress, so bounded memory
 has let some go. Now let every other node lose its disk. Nothing that the node saw beforehand told this run from one in which they do not, so one of delivery, the bound on memory and this promise must
-give way (`known_issue_w9_…`). A keeper that lies, or that answers for a block under a stand-in, where a claim has to do since a receipt names a slot, is the same case. The node gave no receipt, so no certificate counts on it.
+give way (`known_issue_w9_memory_…`). A keeper that lies, or that answers for a block under a stand-in, where a claim has to do since a receipt names a slot, is the same case. The node gave no receipt, so no certificate counts on it.
 
 **A second reader** found that such a node still said that it was ready. It is now not ready once every save has failed for over a second, until one succeeds
 (`a_node_whose_saves_keep_failing_is_not_ready…`). That stops neither relaying nor serving, but a balancer will take it out of service, and the monitoring
 check now expects that alert too.
 An available block that the disk had not taken, and that was signed again and not sent, raised `missing` for its new slot, since a fetch begins only with the disk.
 It now has its twin's verdict at once (`an_unsaved_block_that_is_signed_again…`).
+
+**A third reader** weighed keepers with over a third of the stake, so that one is honest. But delivery is promised with only k holders in reach, and the node cannot tell one honest signer from a liar.
+It also found [N-custody3](bug-N-custody3-a-jump-drops-a-block-that-waits-for-the-disk.md) and [N-custody4](bug-N-custody4-a-twin-gives-a-withheld-verdict.md).

@@ -59,7 +59,7 @@ impl Metrics {
                 }
                 "available"
             }
-            News::Invalid(_) => "invalid",
+            News::Invalid(_) | News::Verdict(_, false) => "invalid",
             News::Missing(_) => "missing",
             News::Dispersed(_) => "dispersed",
             _ => return,
@@ -229,4 +229,21 @@ fn named<const N: usize>(counts: [(&str, u64); N]) -> Counts {
 /// A struct of counts, by the names of its fields.
 fn fields(counts: impl Serialize) -> Counts {
     serde_json::to_value(counts).and_then(serde_json::from_value).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use swell_protocol::{ChainId, Config, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn an_invalid_block_is_counted_though_it_has_no_slot() {
+        let config = Config::new(ChainId::named("test"), SecretKey::from_bytes([1; 32]), [0; 32]);
+        let metrics = Metrics::new(config.calendar());
+        for is_valid in [false, true] {
+            metrics.observe(0, &News::Verdict(swell_codec::Root::from_bytes([0; 32]), is_valid));
+        }
+        assert_eq!(metrics.blocks.with_label_values(&["invalid"]).get(), 1);
+    }
 }

@@ -15,6 +15,7 @@ mod survey;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use swell_codec::Chunk;
@@ -180,9 +181,9 @@ impl Custody {
         reading
     }
 
-    pub fn prune(&self, before: Option<Slot>, first_kept: Slot) {
+    pub fn prune(&self, before: Option<Slot>, kept: &[RangeInclusive<Slot>]) {
         let mut writer = locked(&self.writer);
-        let expired = self.index().prune(before, first_kept);
+        let expired = self.index().prune(before, kept);
         for number in expired {
             writer.tail.take_if(|tail| tail.number == number);
             match self.disk.remove(&segment_name(number)) {

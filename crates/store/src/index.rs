@@ -4,7 +4,7 @@
 //! for each block, so a proposer that makes a node save often can use up only its own block's room.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use swell_codec::{Chunk, Root};
@@ -71,7 +71,8 @@ pub(crate) struct Trouble {
 #[derive(Default)]
 struct Segment {
     bytes: u64,
-    last_slot: Option<Slot>,
+    /// The first and the last slot of its batches.
+    slots: Option<(Slot, Slot)>,
     /// A sum over its batches, which tells it from what it was before its last save.
     print: u64,
     file: Option<Arc<dyn File>>,
@@ -220,7 +221,8 @@ impl Index {
         let segment =
             self.segments.get_mut(&entry.segment).expect("a batch lies in a known segment");
         segment.bytes = segment.bytes.max(entry.batch.end());
-        segment.last_slot = segment.last_slot.max(Some(block.slot));
+        let (first, last) = segment.slots.unwrap_or((block.slot, block.slot));
+        segment.slots = Some((first.min(block.slot), last.max(block.slot)));
         let root = u64::from_le_bytes(block.root.as_bytes().as_chunks().0[0]);
         segment.print = segment.print.wrapping_add(root ^ block.slot ^ entry.batch.end());
         self.roots.insert((block.root, block.slot));
@@ -337,8 +339,8 @@ impl Index {
     }
 
     /// Forgets the blocks before this slot, or else those that have expired, unless they are spared.
-    /// Gives the segments that are known to hold no other, and none from `first_kept` on.
-    pub fn prune(&mut self, before: Option<Slot>, first_kept: Slot) -> Vec<u64> {
+    /// Gives the segments that are known to hold no other, and none of the `kept` slots.
+    pub fn prune(&mut self, before: Option<Slot>, kept: &[RangeInclusive<Slot>]) -> Vec<u64> {
         let before = before.unwrap_or(self.oldest);
         let is_kept = |block: &BlockId| block.slot >= before || self.spared.contains(block);
         let first = BlockId { slot: before, root: Root::from_bytes([0; 32]) };
@@ -349,8 +351,10 @@ impl Index {
         self.lost.retain(|block, _| is_kept(block));
         let spared = self.spared.iter().flat_map(|&block| self.of_block(block));
         let needed = BTreeSet::from_iter(spared.map(|entry| entry.segment));
-        let expired =
-            self.segments.iter().filter(|(_, of)| of.last_slot < Some(before.min(first_kept)));
+        let may_go = |(first, last)| {
+            last < before && kept.iter().all(|slots| last < *slots.start() || first > *slots.end())
+        };
+        let expired = self.segments.iter().filter(|(_, of)| of.slots.is_none_or(may_go));
         let expired = expired.filter(|(number, _)| !needed.contains(number));
         let is_scanned = |number: &u64| self.troubles.get(number).is_none_or(|it| it.is_scanned);
         expired.map(|(&number, _)| number).filter(is_scanned).collect()

@@ -31,6 +31,7 @@ mod opening;
 mod rates;
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -549,19 +550,19 @@ impl Store {
     /// Drops all that is not spared of the slots before this one. It waits for a save that is under way.
     pub fn prune(&self, before: Slot) {
         if self.disk.is_open() {
-            self.custody.prune(Some(before), Slot::MAX);
+            self.custody.prune(Some(before), &[]);
         }
     }
 
     /// Drops all that has expired by the time that no save is under way.
     pub fn prune_expired(&self) {
-        self.prune_expired_before(Slot::MAX);
+        self.prune_expired_except(&[]);
     }
 
-    /// The same, but a file that has a slot from `first_kept` on stays, for a restart to find.
-    pub fn prune_expired_before(&self, first_kept: Slot) {
+    /// The same, but a file that may have one of the `kept` slots stays, for a restart to find.
+    pub fn prune_expired_except(&self, kept: &[RangeInclusive<Slot>]) {
         if self.disk.is_open() {
-            self.custody.prune(None, first_kept);
+            self.custody.prune(None, kept);
         }
     }
 

@@ -5,6 +5,7 @@
 //! and a restart in the right slot finds them again.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use swell_protocol::{Calendar, Slot, Time};
@@ -18,8 +19,8 @@ pub struct Jumps {
     calendar: Calendar,
     /// It is zero where leases keep the blocks.
     span: Duration,
-    /// When the chain jumped, and the first slot that was retained before that.
-    jumps: VecDeque<(Time, Slot)>,
+    /// When the chain jumped, and the slots that could have blocks before that.
+    jumps: VecDeque<(Time, RangeInclusive<Slot>)>,
 }
 
 impl Jumps {
@@ -28,17 +29,23 @@ impl Jumps {
     }
 
     pub fn on_step(&mut self, now: Time, from: Slot, to: Slot) {
-        let heights = self.calendar.distance(from, to.max(from));
-        let is_noted = self.jumps.back().is_some_and(|&(at, _)| now - at < self.span / WINDOW_PART);
-        if heights > self.calendar.retained() / JUMP_PART && !is_noted {
-            self.jumps.push_back((now, self.calendar.oldest(from)));
+        if self.calendar.distance(from, to.max(from)) <= self.calendar.retained() / JUMP_PART {
+            return;
+        }
+        let (first, last) = (self.calendar.oldest(from), *self.calendar.live(from).end());
+        match self.jumps.back_mut() {
+            Some((at, slots)) if now - *at < self.span / WINDOW_PART => {
+                *slots = first.min(*slots.start())..=last.max(*slots.end())
+            }
+            _ => self.jumps.push_back((now, first..=last)),
         }
     }
 
-    /// No file that has this slot, or a later one, may be deleted now.
-    pub fn first_kept(&mut self, now: Time) -> Slot {
+    /// No file that has one of these slots may be deleted now. Later ones go as usual, or one jump
+    /// would keep all that a fast chain saves after it.
+    pub fn kept(&mut self, now: Time) -> Vec<RangeInclusive<Slot>> {
         self.jumps.retain(|&(at, _)| now - at < self.span + self.span / WINDOW_PART);
-        self.jumps.front().map_or(Slot::MAX, |&(_, slot)| slot)
+        self.jumps.iter().map(|(_, slots)| slots.clone()).collect()
     }
 }
 
@@ -54,11 +61,12 @@ mod tests {
         let mut jumps = Jumps::new(config.calendar(), Duration::from_secs(600));
         let at = |seconds| Time::default() + Duration::from_secs(seconds);
         jumps.on_step(at(0), 980, 1000);
-        assert_eq!(jumps.first_kept(at(0)), Slot::MAX);
+        assert_eq!(jumps.kept(at(0)), []);
         for (seconds, from) in [(0, 1000), (70, 2000), (500, 3000)] {
             jumps.on_step(at(seconds), from, from + 1000);
         }
-        let kept = [670, 680, 1100, 1180].map(|seconds| jumps.first_kept(at(seconds)));
-        assert_eq!(kept, [896, 2896, 2896, Slot::MAX]);
+        let kept = [670, 680, 1100, 1180].map(|seconds| jumps.kept(at(seconds)));
+        let (early, late) = (896..=2002, 2896..=3002);
+        assert_eq!(kept, [vec![early, late.clone()], vec![late.clone()], vec![late], vec![]]);
     }
 }

@@ -305,7 +305,7 @@ impl Host for Driver {
             }
             Output::Prune(before) => self.addresses.prune(before),
             Output::Delete { before, spared } => {
-                self.workers.delete(before, spared, self.jumps.first_kept(self.now.time))
+                self.workers.delete(before, spared, self.jumps.kept(self.now.time))
             }
             Output::Age(more) => self.workers.grow_older(more),
             Output::SetAside(headers) => self.workers.set_aside(headers),

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::{Duration, Instant};
@@ -289,11 +290,11 @@ impl Workers {
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.grow_older(more)));
     }
 
-    /// Files that have a slot from `first_kept` on stay, though their blocks are dropped.
-    pub fn delete(&mut self, before: Slot, spared: Vec<BlockId>, first_kept: Slot) {
+    /// Files that have one of the `kept` slots stay, though their blocks are dropped.
+    pub fn delete(&mut self, before: Slot, spared: Vec<BlockId>, kept: Vec<RangeInclusive<Slot>>) {
         self.store.expire_except(before, spared.into_iter().chain(self.supplying));
         let store = self.store.clone();
-        let prune = move || store.prune_expired_before(first_kept);
+        let prune = move || store.prune_expired_except(&kept);
         self.dropped.custody += u64::from(!self.custody.spawn(prune));
     }
 }

@@ -198,3 +198,20 @@ async fn a_restart_undoes_one_slot_that_was_told_far_ahead() {
     assert!(!node.custody(root).unwrap().is_empty());
     assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
 }
+
+#[tokio::test]
+async fn a_jump_keeps_no_file_of_the_slots_that_follow_it() {
+    let cluster = Cluster::new(1);
+    let node = cluster.builder(0).retained_slots(100).start().unwrap();
+    for slot in [0, 1000] {
+        node.advance_slot(slot).await.unwrap();
+        let root = node.publish(slot, block(slot as _, 100_000)).await.unwrap().root();
+        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    }
+    for slot in (1020..=1200).step_by(20) {
+        node.advance_slot(slot).await.unwrap();
+    }
+    let has = |number: u64| cluster.data_dir(0).join(format!("{number:012}.custody")).exists();
+    eventually(async || !has(1)).await;
+    assert!(has(0));
+}

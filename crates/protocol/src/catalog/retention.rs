@@ -92,6 +92,8 @@ pub(crate) struct Lease {
     is_guessed: bool,
     /// The disk counts no faster, so the next process will keep it until then too.
     is_on_disk: bool,
+    /// It was found on the disk, so nothing but the clock says for how long the node was away since.
+    pub is_restored: bool,
 }
 
 /// What has just been deleted, and what has not.
@@ -180,7 +182,15 @@ impl Retention {
             ends_at_height: self.heights + u64::from(self.kept),
             is_guessed: is_guessed || was_guessed || record.is_stand_in,
             is_on_disk: false,
+            is_restored: record.lease.is_some_and(|lease| lease.is_restored),
         });
+    }
+
+    /// The same for a block that has been found on the disk.
+    pub fn on_restored(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
+        self.renew(now, id, is_guessed, catalog);
+        let lease = catalog.records.get_mut(&id).and_then(|record| record.lease.as_mut());
+        lease.into_iter().for_each(|lease| lease.is_restored = true);
     }
 
     /// The same after a save, from which the disk counts again as well.

@@ -24,9 +24,10 @@ const MAX_SUPPLIED: u64 = 4096;
 /// a few megabytes of records, and lets a chain replay 26 blocks a second.
 const MAX_LEFT_BEHIND: usize = 16_384;
 
-/// The turns of blocks that lack room. Housekeeping hands them out, so some are saved up.
+/// The turns of blocks that lack room, in bytes. Housekeeping hands them out, so some are saved up.
 pub(super) fn turns(config: &Config) -> Bucket {
-    let rate = SUPPLIED_PER_SLOT as f64 / config.slot_duration.as_secs_f64();
+    let bytes = SUPPLIED_PER_SLOT as f64 * config.max_block_bytes.max(1) as f64;
+    let rate = bytes / config.slot_duration.as_secs_f64();
     Bucket::new(rate, Duration::from_millis(500))
 }
 
@@ -144,16 +145,29 @@ impl Catalog {
 
     /// Whether those that have been left behind take less of the disk than supplied blocks may.
     fn has_room_for_fetched(&self, members: &Membership) -> bool {
-        let old = self.records.range(..super::first_in(self.oldest)).map(|(_, record)| record);
-        let old = old.filter(|it| it.lease.is_some() && it.is_stand_in && !it.is_supplied);
-        let sizes = old.map(|record| record.header.commitment.layout().block_bytes());
-        let (count, bytes) = sizes.fold((0, 0), |(count, sum), bytes| (count + 1, sum + bytes));
+        let (count, bytes) = self.left_behind();
         count < MAX_LEFT_BEHIND
             && bytes < max_supplied(members).saturating_mul(self.max_block_bytes)
     }
 
+    /// Their number, and their bytes.
+    fn left_behind(&self) -> (usize, u64) {
+        let old = self.records.range(..super::first_in(self.oldest)).map(|(_, record)| record);
+        let old = old.filter(|it| it.lease.is_some() && it.is_stand_in && !it.is_supplied);
+        let sizes = old.map(|record| record.header.commitment.layout().block_bytes());
+        sizes.fold((0, 0), |(count, sum), bytes| (count + 1, sum + bytes))
+    }
+
+    /// A turn costs its block's bytes, but so many at least that a retention's turns are as many as
+    /// the room takes. If leases end more slowly than that, every block counts as the largest.
+    fn least_turn_bytes(&self, members: &Membership) -> u64 {
+        let per_slot = MAX_LEFT_BEHIND as u64 / members.calendar().kept();
+        let per_slot = if self.left_behind().0 < 2 * MAX_LEFT_BEHIND { per_slot } else { 0 };
+        SUPPLIED_PER_SLOT.saturating_mul(self.max_block_bytes) / per_slot.max(SUPPLIED_PER_SLOT)
+    }
+
     /// Housekeeping: gives room to the stand-ins of these roots that lack it, oldest first. With none to
-    /// spare they still get a few turns in each slot's time, since a lease ends only as the chain goes on.
+    /// spare they still get turns, for a few of the largest in each slot's time, since a lease ends only as the chain goes on.
     pub fn give_turns(
         &mut self,
         now: Time,
@@ -163,9 +177,14 @@ impl Catalog {
         let waiting = roots.filter_map(|root| self.waiting_for_room(root));
         let mut waiting = Vec::from_iter(waiting.map(|it| (it.seen_at, it.header.id())));
         waiting.sort_unstable();
-        let has_room = !waiting.is_empty() && self.has_room_for_fetched(members);
+        if waiting.is_empty() {
+            return;
+        }
+        let (has_room, least) =
+            (self.has_room_for_fetched(members), self.least_turn_bytes(members));
         for (_, id) in waiting {
-            if has_room || self.turns.try_spend(now, 1) {
+            let bytes = self.records[&id].header.commitment.layout().block_bytes().max(least);
+            if has_room || self.turns.try_spend(now, bytes as usize) {
                 self.give_room(id);
             }
         }

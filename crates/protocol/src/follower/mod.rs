@@ -40,6 +40,8 @@ const LATE: Duration = Duration::from_secs(2);
 const GIVE_UP: Duration = Duration::from_secs(15);
 /// Old blocks are asked for until so many are under way, which leaves room for live ones.
 const MAX_OLD: usize = MAX_FEEDS / 2;
+/// So many dropped blocks wait to be given up: 15 s of the shortest slots. Then the oldest goes at once.
+const MAX_DROPPED: usize = 150;
 
 /// A block that is being gathered or rebuilt.
 struct Arrival {
@@ -67,6 +69,8 @@ pub struct Follower {
     upstreams: Vec<Upstream>,
     /// Each is asked of some upstream, or is one of at most [`MAX_FEEDS`] that wait for the codec.
     arrivals: Vec<Arrival>,
+    /// The blocks that no upstream is asked for any more, and when each is given up.
+    dropped: Vec<(BlockId, Time)>,
     uplink: Uplink,
     /// All that its own followers had been sent at the last housekeeping.
     served_bytes: u64,
@@ -164,7 +168,8 @@ impl Follower {
         let ceiling = ceiling.map(|rate| rate / upstreams.len() as f64);
         let upstreams = (0..upstreams.len() as u32).map(|at| Upstream::new(PeerId(at), ceiling));
         let (upstreams, arrivals) = (upstreams.collect(), Vec::new());
-        Self { swarm, upstreams, arrivals, uplink, served_bytes: 0, housekeeping_at: now }
+        let dropped = Vec::new();
+        Self { swarm, upstreams, arrivals, dropped, uplink, served_bytes: 0, housekeeping_at: now }
     }
 
     fn arrival(&self, root: Root) -> Option<usize> {
@@ -307,7 +312,11 @@ impl Follower {
         let is_asked = |root| self.upstreams.iter().any(|upstream| upstream.is_asked_for(root));
         for arrival in self.arrivals.extract_if(.., |it| !it.is_gathered() && !is_asked(it.id.root))
         {
-            self.swarm.on_given_up(arrival.id);
+            // Another upstream may announce it in a moment, so it is not missing yet.
+            self.dropped.push((arrival.id, arrival.gained_at + GIVE_UP));
+            if self.dropped.len() > MAX_DROPPED {
+                self.swarm.on_given_up(self.dropped.remove(0).0);
+            }
         }
     }
 
@@ -328,6 +337,10 @@ impl Follower {
             debug!(block = ?id, "a block is given up");
             self.swarm.on_given_up(id);
             self.end(id.root);
+        }
+        let has_resumed = |id: BlockId| self.arrivals.iter().any(|it| it.id.root == id.root);
+        for (id, _) in self.dropped.extract_if(.., |&mut (id, at)| now > at && !has_resumed(id)) {
+            self.swarm.on_given_up(id);
         }
         for arrival in self.arrivals.iter().filter(|it| now - it.gained_at > STALLED) {
             self.upstreams.iter_mut().for_each(|upstream| upstream.ask_for_twin(arrival.id.root));

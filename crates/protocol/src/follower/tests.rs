@@ -402,3 +402,16 @@ fn a_block_whose_upstreams_have_gone_is_called_missing_once() {
     rig.run(GIVE_UP * 2);
     assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), [block.id()]);
 }
+
+#[test]
+fn a_block_is_not_called_missing_because_one_upstream_announced_it_and_went() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    rig.announce(0, ALIAS, block.header);
+    rig.handle(Input::Disconnected(PeerId(0)));
+    rig.run(ms(300));
+    rig.announce(1, ALIAS, block.header);
+    rig.give_chunks(1, &block, 0..32);
+    rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+    rig.run(GIVE_UP * 2);
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), []);
+}

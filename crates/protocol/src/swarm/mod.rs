@@ -438,6 +438,10 @@ impl Swarm {
         for &id in &ids {
             self.catalog.keep(id);
             self.transfers.keep(self.cx.now, id);
+            // Its save may have to wait for others, and a jump of the slot must not drop it meanwhile.
+            if self.catalog.get(id).is_some_and(|it| it.lease.is_none() && !it.lacks_room) {
+                self.retention.renew(self.cx.now, id, false, &mut self.catalog);
+            }
             self.transfers.on_verdict(&mut self.cx, id, verdict, env!(self));
         }
         if !(may_wait && self.transfers.withhold(id, env!(self))) {
@@ -469,7 +473,7 @@ impl Swarm {
 
     fn on_restored(&mut self, header: Header, chunks: IndexSet) {
         if let Some(is_other) = self.catalog.get(header.id()).map(|it| it.header != header) {
-            self.retention.renew(self.cx.now, header.id(), is_other, &mut self.catalog);
+            self.retention.on_restored(self.cx.now, header.id(), is_other, &mut self.catalog);
             self.custody.restore(&header, chunks);
             self.recovery.review_custody(&header);
             if self.custody.has_first_k(header.id()) {
@@ -483,7 +487,7 @@ impl Swarm {
             if record.is_stand_in {
                 self.answers.on_restored(header.id());
             }
-            self.retention.renew(self.cx.now, header.id(), false, &mut self.catalog);
+            self.retention.on_restored(self.cx.now, header.id(), false, &mut self.catalog);
             self.shut_newcomer(header.id());
         }
     }

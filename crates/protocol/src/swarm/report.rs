@@ -155,9 +155,11 @@ impl Swarm {
             .is_some_and(|it| self.retention.is_promised(now, it, least, members))
     }
 
-    /// Whether its peers may yet show that it is, by a clock that is not as far on as this node's.
+    /// Whether it may be, though the clock calls it old. Peers may yet show an earlier slot. And after a
+    /// restart, clocks that have all leapt look just like an absence.
     pub fn may_be_promised(&self, block: BlockId) -> bool {
-        !self.is_caught_up() && self.catalog.unexpired(block).is_some()
+        let lease = self.catalog.get(block).and_then(|record| record.lease);
+        lease.is_some_and(|lease| lease.is_restored || !self.is_caught_up())
     }
 
     /// Whether these are all the chunks of a root that this node can ever have saved: the first k, and

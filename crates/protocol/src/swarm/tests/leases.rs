@@ -100,7 +100,7 @@ fn a_client_can_fetch_a_block_whose_slot_has_expired_from_a_peer_that_still_owes
 fn a_chain_that_replays_its_history_is_slowed_down_before_it_fills_the_disk_and_is_not_stopped() {
     let largest = config(ME).max_block_bytes;
     for (count, least_bytes, paced_ms) in
-        [(5000, 0, 0), (401, largest - 500, 250), (16_384, 0, 250)]
+        [(5000, 0, 0), (401, largest - 500, 250), (2 * 16_384, 0, 250)]
     {
         let mut node = start(false, Some(100), SLOT + 1000).settled();
         for number in 0..count {
@@ -465,12 +465,14 @@ fn after_a_boot_with_the_clock_ahead_custody_is_listed_on_one_peers_word() {
 }
 
 #[test]
-#[should_panic(expected = "it is served and not listed")]
-fn known_issue_l11_custody_is_listed_after_a_restart_though_every_clock_has_leapt() {
+fn after_a_restart_with_every_clock_ahead_custody_is_not_denied_while_it_is_served() {
     let block = Sample::new(SLOT, 32);
     let mut node = boot_ahead(&block).settled();
-    assert!(is_served(&mut node, &block));
-    assert!(node.swarm().is_promised(block.id()), "it is served and not listed");
+    for is_kept in [true, false] {
+        assert_eq!(is_served(&mut node, &block), is_kept);
+        assert_eq!(node.swarm().may_be_promised(block.id()), is_kept, "it is served and denied");
+        go_on(&mut node, 110, SLOT_MS);
+    }
 }
 
 #[test]
@@ -483,4 +485,65 @@ fn all_custody_is_the_first_k_chunks_and_the_lane() {
     assert!(!is_all(&all) && !is_all(&lane));
     all.add_all(&lane);
     assert!(is_all(&all));
+}
+
+#[test]
+fn an_available_block_that_waits_for_the_disk_outlasts_a_leap_a_fast_chain_and_learning_the_slot() {
+    let cases = [(true, None, SLOT), (false, None, SLOT), (false, Some(100), 0)];
+    for (slots_follow_clock, retained_slots, slot) in cases {
+        let max_block_bytes = 1 << 20;
+        let config = Config { slots_follow_clock, retained_slots, max_block_bytes, ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..4)), slot).settled();
+        node.is_disk_stalled = true;
+        let blocks = Vec::from_iter((508..512).map(|k| Sample::new(SLOT, k)));
+        blocks.iter().for_each(|block| _ = fetch(&mut node, block));
+        let (last, saving) = (&blocks[3], Vec::from_iter(node.swarm().custody.saving()));
+        assert!(node.swarm().has_verdict(last.id().root));
+        assert!(saving.iter().all(|id| id.root != last.id().root), "its save has begun");
+        node.during(ms(2000), |node| node.handle(Input::Slot(SLOT + 2000)));
+        node.is_disk_stalled = false;
+        let seen = node.during(ms(2000), |node| {
+            saving.into_iter().for_each(|id| node.handle(Input::Saved(id, Ok(()))))
+        });
+        let saved = pick!(seen.outputs, Output::Save(header, _) => header.id().root);
+        assert!(saved.contains(&last.id().root) && is_served(&mut node, last), "it was dropped");
+    }
+}
+
+/// On a chain of 6 s slots, a replay has left behind so many blocks, and a client then asks for more
+/// of that size at once. Gives how many still wait for their turns after 5 s, and after 11 s.
+fn waiting_for_turns(left_behind: u64, asked: u64, bytes: u64) -> [usize; 2] {
+    let config = Config { slots_follow_clock: false, ..config(ME) };
+    let mut node = Scripted::with(config.clone(), epoch(validators(0..4)), SLOT).settled();
+    let stand_in = |signer, number: u64| {
+        let commitment = header_by(ME, 0, bytes - number, 0).commitment;
+        Header::stand_in(&config.chain, &key(signer), SLOT, commitment)
+    };
+    for number in 0..left_behind {
+        node.handle(Input::Restored { header: stand_in(ME, number).into(), chunks: set(0..1) });
+    }
+    node.handle(Input::Slot(SLOT + 6000));
+    let headers = Vec::from_iter((0..asked).map(|number| stand_in(PEER, left_behind + number)));
+    for &header in &headers {
+        node.handle(Input::Fetch(header.id().root, node.now + ms(12_000)));
+        node.say(PEER, Message::Headers(vec![header]));
+    }
+    [5000, 6000].map(|span_ms| {
+        node.run(ms(span_ms));
+        let waits = |it: &&Header| node.swarm().catalog.waiting_for_room(it.id().root).is_some();
+        headers.iter().filter(waits).count()
+    })
+}
+
+#[test]
+fn beyond_their_room_as_many_small_blocks_as_a_client_can_ask_for_have_their_turns_within_12_s() {
+    let [early, late] = waiting_for_turns(16_384, 256, 100_000);
+    assert!(early > 64 && late == 0, "{early} wait after 5 s, and {late} after 11 s");
+}
+
+#[test]
+#[should_panic(expected = "they wait for over 12 s")]
+fn known_issue_n_custody2_beyond_their_room_many_large_blocks_have_their_turns_within_12_s() {
+    let [_, late] = waiting_for_turns(401, 16, config(ME).max_block_bytes);
+    assert!(late == 0, "they wait for over 12 s");
 }

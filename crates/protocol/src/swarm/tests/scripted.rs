@@ -41,6 +41,8 @@ pub struct Scripted {
     pub is_disk_full: bool,
     /// The peers that hold the node's own blocks, and those that they are linked to.
     pub holders: (Vec<PeerId>, Vec<PeerId>),
+    /// Saves are then left to the test.
+    pub is_disk_stalled: bool,
     swarm: Swarm,
     links: BTreeMap<PeerId, Link>,
     on_the_way: VecDeque<(Time, PeerId, Packet)>,
@@ -131,6 +133,7 @@ impl Scripted {
             answers_sync: true,
             is_disk_full: false,
             holders: Default::default(),
+            is_disk_stalled: false,
             links: BTreeMap::new(),
             on_the_way: VecDeque::new(),
             uplink_free_at: START,
@@ -354,6 +357,7 @@ impl Scripted {
             Output::Rebuild(id, commitment, pieces) => {
                 self.handle(Input::Rebuilt(id, swell_codec::rebuild(&commitment, pieces).unwrap()))
             }
+            Output::Save(..) if self.is_disk_stalled => {}
             Output::Save(header, _) if self.is_disk_full => {
                 self.handle(Input::Saved(header.id(), Err(crate::DiskError)))
             }

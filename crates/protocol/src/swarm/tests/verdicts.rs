@@ -164,3 +164,31 @@ fn an_unsaved_block_that_is_signed_again_and_not_sent_is_reported_available_and_
     assert_eq!(pick!(seen.outputs, Output::Event(Event::Missing(id)) => *id), []);
     assert!(seen.has(&again));
 }
+
+#[test]
+fn a_withheld_block_that_has_two_slots_is_not_answered_when_one_of_them_leaves_memory() {
+    for is_first_sent in [false, true] {
+        let mut node = with_full_disk();
+        (0..4).for_each(|_| _ = offer(&mut node, &[]));
+        let first = Sample::new(node.swarm().slot() + 1, 512);
+        let second = first.clone().signed_for(first.header.slot + 1);
+        node.handle(Input::Slot(second.header.slot));
+        let (sent, other) = if is_first_sent { (&first, &second) } else { (&second, &first) };
+        node.announce(PROPOSER, sent);
+        node.say(PROPOSER, Message::Announce(9, Box::new(other.header)));
+        assert!(!node.during(ms(2000), |node| seed(node, sent)).has(sent));
+        let want = Message::Want { block: other.id(), proofs: set(0..0), chunks: set(0..1) };
+        node.during(ms(4000), |node| node.say(PeerId(2), want));
+        for _ in 0..12 {
+            assert!(answer_at_once(&mut node, sent).is_none(), "it has no place and no keeper");
+            offer(&mut node, &[]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "no disk takes it, so it is not delivered")]
+fn known_issue_w9_blocks_are_delivered_though_every_disk_is_full() {
+    let mut node = with_full_disk();
+    assert!((0..12).all(|_| offer(&mut node, &[]).1), "no disk takes it, so it is not delivered");
+}

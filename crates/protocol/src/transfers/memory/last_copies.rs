@@ -69,11 +69,14 @@ impl Memory {
     /// Says whether a block's new verdict must wait. It then comes from [`release`](Self::release).
     pub fn withhold(&mut self, id: BlockId, env: &Env) -> bool {
         self.choose_last_copies(env);
-        let entry = self.entries.iter_mut().find(|entry| entry.transfer.id() == id);
-        entry.is_some_and(|entry| {
-            entry.last_copy.is_withheld = entry.is_exposed(env);
-            entry.last_copy.is_withheld
-        })
+        // Its twins have the block too, and any of them may be the last to leave memory.
+        let is_twin = |it: &Entry| it.transfer.id().root == id.root && it.transfer.is_unsaved();
+        let is_withheld = self.entries.iter().any(is_twin)
+            && self.entries.iter().all(|entry| !is_twin(entry) || entry.is_exposed(env));
+        for entry in self.entries.iter_mut().filter(|entry| is_twin(entry)) {
+            entry.last_copy.is_withheld = is_withheld;
+        }
+        is_withheld
     }
 
     pub fn is_withheld(&self, root: Root) -> bool {
@@ -94,6 +97,10 @@ impl Memory {
                 let block = entry.transfer.held().whole();
                 released.extend(block.map(|block| (entry.transfer.id(), block.clone())));
             }
+        }
+        for entry in &mut self.entries {
+            let root = entry.transfer.id().root;
+            entry.last_copy.is_withheld &= released.iter().all(|(id, _)| id.root != root);
         }
         released
     }

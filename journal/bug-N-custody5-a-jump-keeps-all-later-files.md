@@ -1,0 +1,12 @@
+# N-custody5: after a jump of the slot, no file was deleted for a retention's time
+
+**How it showed.** A node with `retained_slots = 100` was told a slot far ahead, as any node is that has been away. It then kept the files of all later slots too, for 675 s with the default `slot_ms`.
+By arithmetic, a chain that makes ten blocks a second would have had 6,750 on the disk, where 117 are promised.
+
+**Cause.** So that a restart can undo a wrong jump ([L8](bug-L8-a-fast-chain-shortens-custody.md)), every file was kept from the first slot that was retained before it, with no last.
+
+**Fix.** Only the slots that could have blocks before the jump are kept. Jumps within an eighth of the retention's time count as one, so a chain that jumps all the time still keeps all that it saves in 675 s.
+
+**Test.** `a_jump_keeps_no_file_of_the_slots_that_follow_it` in `crates/node/tests/nodes/chain.rs`.
+
+**Cost.** None.
