@@ -17,5 +17,6 @@ A header whose signer was in no set that the peer knew yet was dropped, and is n
 **What was not done.** Telling the asker the roots does not help: it cannot know that its disk is not an old one. Nor is a node unready while it withholds a slot, which now takes over a third of the stake
 out of reach or with damaged disks: a chain that waits for readiness before it tells the next slot would never go on.
 
-**A second reader** found that a stand-in was saved even if `aside` could be neither written nor deleted, so that a restart took the old list for whole. Such a save now fails, if the old list can be read
-(`no_stand_in_is_saved_beside_headers_that_a_restart_would_take_for_all`).
+**A second reader** found that a stand-in was saved even if `aside` could be neither written nor deleted, so that a restart took the old list for whole. Such a save now fails
+(`no_stand_in_is_saved_beside_headers_that_a_restart_would_take_for_all`). At first it failed only if the old list could be read. A third reader got past that with a failed read,
+and with a deletion that was not synced (`nor_if_those_headers_are_unread_…`). The cost: while the directory cannot be synced after that deletion, as with no descriptors, no stand-in is saved.

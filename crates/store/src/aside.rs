@@ -42,9 +42,10 @@ impl Aside {
         *locked(&self.due) = Some(headers);
     }
 
-    /// Whether a restart would find a list that could be neither written again nor deleted.
-    pub fn is_stale(&self, disk: &dyn Disk, seal: &Seal) -> bool {
-        self.has_failed.load(Ordering::Relaxed) && Self::read(disk, seal).is_some()
+    /// Whether a restart may find a list that could be neither written again nor deleted. No read can
+    /// rule that out: it may fail, or show what is not synced.
+    pub fn may_be_stale(&self) -> bool {
+        self.has_failed.load(Ordering::Relaxed)
     }
 
     /// Writes what is due. If that fails it stays due.
@@ -54,8 +55,11 @@ impl Aside {
         if headers.as_ref().is_some_and(|headers| write(disk, seal, headers).is_ok()) {
             return self.has_failed.store(false, Ordering::Relaxed);
         }
-        let removed = disk.remove(NAME).and_then(|()| disk.sync_names());
-        let has_failed = removed.is_err_and(|it| it.kind() != io::ErrorKind::NotFound);
+        let has_failed = match disk.remove(NAME).map_err(|error| error.kind()) {
+            // The last flush may have deleted it, with no sync.
+            Err(io::ErrorKind::NotFound) => self.may_be_stale() && disk.sync_names().is_err(),
+            removed => removed.is_err() || disk.sync_names().is_err(),
+        };
         self.has_failed.store(has_failed, Ordering::Relaxed);
         if headers.is_some() || has_failed {
             locked(&self.due).get_or_insert(headers);

@@ -383,7 +383,7 @@ impl Store {
         }
         let outcome = self.prepare_to_write().and_then(|()| {
             self.sync_aside();
-            if self.aside.is_stale(&*self.disk, &self.seal) && header.is_stand_in(&self.owner.0) {
+            if self.aside.may_be_stale() && header.is_stand_in(&self.owner.0) {
                 return Err(Fault::Failed("the file aside cannot be written or deleted".into()));
             }
             Ok(self.custody.save(header, &chunks)?)

@@ -643,3 +643,20 @@ fn no_stand_in_is_saved_beside_headers_that_a_restart_would_take_for_all() {
     drop(store);
     assert_eq!(open(&below).aside(), Some(vec![block.header]));
 }
+
+#[test]
+fn nor_if_those_headers_are_unread_or_their_deletion_is_not_synced() {
+    for (kinds, suffix) in [(ANY, "aside"), (&[Call::Sync][..], "")] {
+        let (below, disk, blocks, _) = used();
+        let (store, block) = (open(&disk), &blocks[3]);
+        let stand_in = Header::stand_in(&chain(), &key(), 50, block.header.commitment);
+        store.save(&blocks[4].header, blocks[4].pieces(0..8)).unwrap();
+        // The file's sync fails, and then the directory's.
+        disk.fail(kinds, suffix, 0..if suffix.is_empty() { 2 } else { usize::MAX });
+        store.set_aside(Some(vec![block.header]));
+        let is_saved = store.save(&stand_in, block.pieces(0..8)).is_ok();
+        drop((store, disk));
+        let is_stale = open(&below).aside().is_some_and(|headers| headers != [block.header]);
+        assert!(!(is_saved && is_stale), "{suffix}: a restart takes the old list for all");
+    }
+}

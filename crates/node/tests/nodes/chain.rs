@@ -192,6 +192,7 @@ async fn a_restart_undoes_one_slot_that_was_told_far_ahead() {
     eventually(async || !node.custody(root).unwrap().is_empty()).await;
     node.advance_slot(1_000_000).await.unwrap();
     node.supply(block(2, 1000)).await.unwrap();
+    assert!(node.custody(root).unwrap().is_empty(), "the jump has expired it");
     node.shutdown().await;
     let node = start();
     node.advance_slot(1).await.unwrap();
