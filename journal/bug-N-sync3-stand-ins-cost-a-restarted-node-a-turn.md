@@ -5,7 +5,7 @@
 **The cause.** The fix for W2. A peer with a stand-in of a live slot, and no signed header for its root, did not vouch, since it might have had that header before a restart, or signed a receipt without it.
 
 **The fix.** Both reasons are gone. The headers that are kept aside are now on disk, in the file `aside`, which is synced before the next save. And a peer gets no receipt under a stand-in unless that block's header
-is among them. So a stand-in with none aside hides nothing, and its holder vouches as any peer does that never saw the block. It is unsure as before only if the file is lost, or is from a build that had none.
+is among them (since [N-ready2](bug-N-ready2-a-signer-forgot-the-header.md), none at all). So a stand-in with none aside hides nothing, and its holder vouches as any peer does that never saw the block. It is unsure as before only if the file is lost, or is from a build that had none.
 
 **Other instances.** A peer whose custody was unread at its start answered as if it had none, and a wiped node signed again on its word. It is now unsure until it has read it. An unsure peer is asked again.
 A header whose signer was in no set that the peer knew yet was dropped, and is now kept while its stand-in is.

@@ -16,7 +16,8 @@ of its own is noted first of all, and peers keep aside the signed headers behind
 loses a turn that falls in the two slots of its start, or 3 s of shorter ones. The wire gains one optional message, which earlier releases skip.
 
 **A second reader** took out `Unsure` and the urgent check of a node's own header, and saw their tests fail. Real networks of 4 and 7 that mixed this build with the one before began, and restarted.
-Liars could also take turns, or vouch: see [N-sync2](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md). Peers' restarts and unread disks are in [N-sync3](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md).
+Liars could also take turns, or vouch: see [N-sync2](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md). Peers' restarts and unread disks are in [N-sync3](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md),
+and signers that forgot the header in [N-ready2](bug-N-ready2-a-signer-forgot-the-header.md).
 
 **A chain that seemed new.** Where no peer knew of a block, a node withheld only the slot that it started in. So with one ignorant peer it signed again the slot that it had signed early, or any that its
 chain told again from the first. That exception now needs evidence that a lost disk cannot give: `swell init` leaves `key.unused` beside each key, which the first start deletes. Without it, and with a clock, the withheld slots are all that it could have signed. With told slots nothing bounds those, so it signs nothing until two thirds
@@ -26,12 +27,17 @@ or one of which half cannot be dialled would never start. At first there was no 
 
 **What cannot be mended.** All that a node knows is its key, its disk, its clock or told slots, and its peers' answers. Take two runs of four validators, A to D.
 
-1. The network is new, and D is offline. A must sign its first slot, since 30% may be offline for good.
-2. A has signed that slot, and only D has the block. A loses its disk, D is cut off, and B and C never saw the block, have lost their disks, or lie.
+1. The network is new, its chain tells the slots, and D is offline. A must sign some slot, since 30% may be offline for good.
+2. A has signed that slot, and only D has the block. A loses its disk, its chain tells the slots again, D is cut off, and B and C never saw the block, have lost their disks, or lie.
 
 A has the same inputs in both, so a rule that signs in the first signs in the second. Test: `known_issue_w2_…`. The same holds with over a third away, between a chain that has come as far as the peers in reach say,
 and one that tells old slots again to a node whose peers are stale or lie. To refuse there would end all publishing after a restart for any node that reaches under two thirds, as behind NAT. A jury's sample
 must pass with two thirds and fail with one third, so it draws its line at half.
+
+**What failed, with a clock.** That proof does not hold for a clock, which bounds what a node can have signed: it could withhold the slots of its start whoever answers. A third reader built that for the
+cheapest case, an empty disk and a key without the mark, and a real network of one then no longer signed again. But the node loses its turn though every peer is honest and answers, and three fault tests that require
+that block broke P2a: `cold-start`, `faults/stampede` and the regression `publish-while-catching-up-3271`. To spare a chain with no blocks would save only the first, and to spare a node that all have answered would let one silent liar take its turn.
+An old disk looks like a sound one, so to cover it every restart would cost those turns. It was taken out again. Test: `known_issue_w2_with_a_clock_…`.
 
 Other evidence was weighed. The genesis bounds nothing that the clock does not. Stake is what is counted already. The mark of a new key cannot be demanded of every new network, since a chain
 may make its own keys. Nor is it proof: a copy of the key's folder from before the first start brings it back, and the old exception with it. A mark of use is lost with the disk.

@@ -127,6 +127,11 @@ impl Custody {
         stored.is_some_and(|stored| IndexSet::from(0..stored.k).is_subset(&stored.held))
     }
 
+    /// Whether a certificate may rest on this node. It must be able to show the header after a restart.
+    pub fn is_kept_whole(&self, id: BlockId) -> bool {
+        self.has_first_k(id) && !self.headers_due.contains_key(&id)
+    }
+
     /// Whether a save may start now. One that `is_partial` leaves some of this node's lane unsaved.
     pub fn may_save(&self, now: Time, id: BlockId, is_partial: bool) -> bool {
         self.has_room()
@@ -280,8 +285,10 @@ impl Custody {
         } else {
             self.headers_due.remove(&id);
         }
-        if self.has_first_k(id) {
+        if self.is_kept_whole(id) {
             cx.raise(Signal::KeptWhole(id));
+        } else if self.has_first_k(id) {
+            self.save_headers(cx);
         }
     }
 

@@ -109,6 +109,11 @@ pub(crate) struct Record {
 }
 
 impl Record {
+    /// Whether it has its proposer's header, and this one, which the disk has, is another.
+    pub fn replaces(&self, saved: &Header) -> bool {
+        self.is_scheduled && self.header != *saved
+    }
+
     /// What its transfer is opened with.
     pub fn named(&self) -> (Label, Alias) {
         (self.header.into(), self.alias)

@@ -516,9 +516,9 @@ impl Sync {
             if self.vouched.contains(&first) {
                 continue;
             }
-            let has_jury = !self.witnesses.is_mesh(epoch)
-                && members.me().is_some_and(|me| epoch.validator(me).is_some());
-            let draw = || has_jury.then(|| Jury::draw(&self.secret, epoch));
+            let has_jury =
+                |&me: &_| !self.witnesses.is_mesh(epoch) && epoch.validator(me).is_some();
+            let draw = || Some(Jury::draw(&self.secret, epoch, members.me().filter(has_jury)?));
             let jury = juries.remove(&first).or_else(draw);
             let vouches = |it| self.witnesses.words.get(&it).is_some_and(|it| it.vouches(members));
             if self.is_synced

@@ -157,7 +157,7 @@ impl Dispersal {
             answered: IndexSet::default(),
             collected: Vec::new(),
         });
-        if custody.has_first_k(id) {
+        if custody.is_kept_whole(id) {
             let signed = requests.signed.get_or_insert_with(|| own_receipt(header, config));
             cx.send(peer, signed.clone());
         } else {

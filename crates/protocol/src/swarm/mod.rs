@@ -169,7 +169,12 @@ impl Engine for Swarm {
                 let is_guessed = header.is_stand_in(&self.config.chain);
                 self.retention.on_saved(now, header.id(), is_guessed, &mut self.catalog);
                 self.custody.restore(&header, chunks);
-                if !is_guessed && self.custody.has_first_k(header.id()) {
+                if let Some(record) =
+                    self.catalog.get(header.id()).filter(|it| it.replaces(&header))
+                {
+                    self.custody.replace_stand_in(cx, record.header);
+                }
+                if !is_guessed && self.custody.is_kept_whole(header.id()) {
                     cx.raise(Signal::KeptWhole(header.id()));
                 }
                 self.transfers.on_custody_gained(cx, header.id().root, env!(self));
@@ -475,8 +480,11 @@ impl Swarm {
         if let Some(is_other) = self.catalog.get(header.id()).map(|it| it.header != header) {
             self.retention.on_restored(self.cx.now, header.id(), is_other, &mut self.catalog);
             self.custody.restore(&header, chunks);
+            if let Some(record) = self.catalog.get(header.id()).filter(|it| it.replaces(&header)) {
+                self.custody.replace_stand_in(&mut self.cx, record.header);
+            }
             self.recovery.review_custody(&header);
-            if self.custody.has_first_k(header.id()) {
+            if self.custody.is_kept_whole(header.id()) {
                 self.cx.raise(Signal::KeptWhole(header.id()));
             }
         } else if let Some(record) = self.catalog.restore(self.cx.now, header, &self.peers.members)

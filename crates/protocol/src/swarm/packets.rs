@@ -269,7 +269,7 @@ impl Swarm {
                     cx.count_drop(Dropped::Request);
                 } else if let Some(record) = self.catalog.get(block)
                     // A certificate's signers must be able to remind its proposer of it.
-                    && (!record.is_stand_in || self.answers.has_aside(block))
+                    && !record.is_stand_in
                 {
                     self.dispersal.on_want(
                         cx,

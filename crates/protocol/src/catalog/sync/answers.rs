@@ -57,6 +57,8 @@ pub(crate) struct Answers {
     is_unread: bool,
     /// What the disk was last given.
     saved: Option<Vec<Header>>,
+    /// Whether it has been given nothing yet, and may have a list that could not be read.
+    may_have_old_list: bool,
 }
 
 impl Answers {
@@ -73,6 +75,7 @@ impl Answers {
             has_forgotten: saved.is_none(),
             hiding: BTreeSet::new(),
             is_unread: false,
+            may_have_old_list: saved.is_none(),
             saved,
         }
     }
@@ -102,11 +105,6 @@ impl Answers {
         }
     }
 
-    /// Whether it could show the signed header of this block, which it has under a stand-in.
-    pub fn has_aside(&self, block: BlockId) -> bool {
-        self.aside.values().any(|kept| kept.get(&block.slot).is_some_and(|it| it.id() == block))
-    }
-
     /// Gives the disk the headers of the slots that a witness's asker could yet sign, if those have changed.
     pub fn save(&mut self, cx: &mut Cx, catalog: &Catalog, members: &Membership) {
         if catalog.stand_ins.is_empty() {
@@ -116,8 +114,10 @@ impl Answers {
         let recent = self.aside.values().flat_map(|kept| kept.range(first..).map(|(_, it)| *it));
         let recent = Vec::from_iter(recent.take(MAX_SAVED + 1));
         let may_lack = (self.has_forgotten && self.is_unread) || self.is_unsure(catalog, members);
+        let is_outdated = self.may_have_old_list && !recent.is_empty();
         let headers = (recent.len() <= MAX_SAVED && !may_lack).then_some(recent);
-        if headers != self.saved {
+        if headers != self.saved || is_outdated {
+            self.may_have_old_list = false;
             self.saved.clone_from(&headers);
             cx.output(Output::SetAside(headers));
         }

@@ -397,12 +397,65 @@ fn a_peer_that_was_unsure_is_asked_again() {
 #[test]
 fn a_peer_signs_no_receipt_for_a_block_of_which_it_could_not_remind_the_proposer() {
     let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
-    for (shown, receipts) in [(stand_in_of(2, signed), 0), (signed, 1)] {
+    // Until the proposer is named, it cannot tell a liar's header for the same bytes from the true one.
+    let liars = Header::sign(&told().chain, &key(PeerId(2)), MY_SLOT, signed.commitment);
+    for shown in [stand_in_of(2, signed), liars, signed] {
         let [_, mut peer] = with_stand_in(vec![shown]);
-        let want = Message::WantReceipts { block: signed.id(), lane: false };
-        let said = peer.during(ms(500), |peer| peer.say(PROPOSER, want)).messages(PROPOSER);
-        assert_eq!(pick!(said, Message::Receipts(..) => ()).len(), receipts);
+        assert!(!gives_receipt(&mut peer, signed));
+        peer.handle(Input::Proposer(MY_SLOT, key(PROPOSER).public()));
+        peer.say(PROPOSER, Message::Headers(vec![signed]));
+        assert!(gives_receipt(&mut peer, signed));
     }
+}
+
+fn gives_receipt(peer: &mut Scripted, header: Header) -> bool {
+    let want = Message::WantReceipts { block: header.id(), lane: false };
+    let said = peer.during(ms(1000), |peer| peer.say(PROPOSER, want)).messages(PROPOSER);
+    said.iter().any(|message| matches!(message, Message::Receipts(..)))
+}
+
+#[test]
+fn nor_until_its_disk_has_the_header_that_took_a_stand_ins_place() {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    let [_, mut peer] = with_stand_in(vec![stand_in_of(2, signed)]);
+    peer.is_disk_full = true;
+    peer.handle(Input::Proposer(MY_SLOT, key(PROPOSER).public()));
+    peer.say(PROPOSER, Message::Headers(vec![signed]));
+    assert!(!gives_receipt(&mut peer, signed));
+    peer.is_disk_full = false;
+    assert_eq!(peer.watch(ms(3000)).told(|it| matches!(it, Message::Receipts(..))), [PROPOSER]);
+}
+
+#[test]
+fn nor_if_chunks_under_a_stand_in_are_supplied_or_read_after_the_header_has_come() {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    let (header, chunks) = (Box::new(stand_in_of(0, signed)), set(0..32));
+    let supplied = Input::Supplied(header.clone(), chunks.clone());
+    for input in [supplied, Input::Restored { header, chunks }] {
+        let mut peer = Scripted::with(told(), named(4), MY_SLOT).settled();
+        peer.is_disk_full = true;
+        peer.handle(Input::Proposer(MY_SLOT, key(PROPOSER).public()));
+        peer.say(PROPOSER, Message::Headers(vec![signed]));
+        peer.handle(input);
+        assert!(!gives_receipt(&mut peer, signed));
+        peer.is_disk_full = false;
+        assert!(gives_receipt(&mut peer, signed));
+    }
+}
+
+#[test]
+fn a_list_of_headers_that_could_not_be_read_is_not_left_to_pass_for_whole() {
+    let mut peer = Scripted::with(told(), named(4), MY_SLOT).settled();
+    let old = peer.swarm().stand_in(header(MY_SLOT - 500).commitment).unwrap();
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 7);
+    let restore = Input::Restored { header: Box::new(old), chunks: set(0..32) };
+    let seen = peer.during(ms(1000), |peer| peer.handle(restore));
+    assert_eq!(pick!(seen.outputs, Output::SetAside(it) => it.clone()), []);
+    let seen = peer.during(ms(1000), |peer| {
+        peer.handle(Input::Fetch(signed.id().root, peer.now + ms(1000)));
+        peer.say(PeerId(2), Message::Headers(vec![signed]));
+    });
+    assert_eq!(pick!(seen.outputs, Output::SetAside(it) => it.clone()), [None]);
 }
 
 /// Two of four validators are down, the third has lost its disk too or missed every block, and the
@@ -672,4 +725,44 @@ fn a_publish_that_waits_for_answers_does_not_hold_back_the_dials_that_bring_them
         seen.sum::<usize>()
     };
     assert!(dials(false) > 0 && dials(true) == dials(false));
+}
+
+/// Whether a node with this much of the stake of 1,000 may sign in its first slot, if so much is silent.
+fn rich_node_signs(own_percent: u32, silent_percent: u32, seed: u8) -> bool {
+    let mut list = validators(0..1000);
+    list[0].stake *= u64::from(999 * own_percent / (100 - own_percent));
+    let silent = 999 * silent_percent / (100 - own_percent);
+    let epoch = Epoch::first(0, Roster::new(list).unwrap(), [1; 32], Arc::new(Told));
+    let mut node = Scripted::with(Config { seed: [seed; 32], ..told() }, Arc::new(epoch), MY_SLOT);
+    node.answers_dials = true;
+    let mut node = started(node, 0..0);
+    assert_eq!(take_turn(&mut node, MY_SLOT), CATCHING_UP);
+    answer(&mut node, 4, |peer| (peer > silent).then_some(MY_SLOT));
+    may_sign(&node, MY_SLOT).is_ok()
+}
+
+#[test]
+fn a_large_stake_of_its_own_costs_a_node_of_a_large_network_no_turn() {
+    for (own, silent) in [(25, 15), (45, 0), (55, 0)] {
+        assert!(
+            (0..4).all(|seed| rich_node_signs(own, silent, seed)),
+            "it has {own}%, and {silent}% are silent"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "it loses its turn")]
+fn known_issue_n_ready1_a_node_with_a_quarter_of_the_stake_loses_a_turn_to_a_silent_third() {
+    assert!(rich_node_signs(25, 33, 0), "it loses its turn");
+}
+
+/// One liar has the block, and the other two missed it. Withholding the slot would mend this, and take
+/// the turn of every node that starts just before it.
+#[test]
+#[should_panic(expected = "it would sign again")]
+fn known_issue_w2_with_a_clock_a_wiped_node_signs_again_if_nobody_tells_it_of_its_block() {
+    let mut node = started(Scripted::new(4, MY_SLOT), 1..4);
+    answer(&mut node, 1, |_| Some(MY_SLOT));
+    assert!(may_sign(&node, MY_SLOT).is_err(), "it would sign again");
 }
