@@ -10,4 +10,4 @@ A set with too many runs is written as a bitmap at once, and bitmaps are written
 
 **Tests.** `messages_have_one_bound_for_all_peers_…` in `links/tests.rs`, and `followers_messages_have_one_bound_…` in `swarm/tests/bounds.rs`.
 
-**Cost.** During such a flood an honest peer can count on 50 a second after its first 200, so it catches up more slowly. Packets with no message are not counted: like junk, they are bounded by the downlink.
+**Cost.** During such a flood an honest peer can count on 50 a second after its first 200, so it catches up more slowly. In a small network that made live blocks late, so it now has more there: see [N-bounds7](bug-N-bounds7-a-flood-holds-up-a-node-that-catches-up.md). Packets with no message are not counted: like junk, they are bounded by the downlink.

@@ -318,6 +318,17 @@ impl Membership {
         Some(peer) != self.me && self.epochs().iter().any(|epoch| epoch.validator(peer).is_some())
     }
 
+    /// How many keys are validators of an epoch that is held.
+    pub fn key_count(&self) -> usize {
+        let mut peers = IndexSet::EMPTY;
+        for epoch in self.epochs() {
+            for peer in epoch.roster().validators().iter().filter_map(|it| epoch.find(&it.key)) {
+                peers.insert(peer.0);
+            }
+        }
+        peers.len() as usize
+    }
+
     pub fn key_of(&self, peer: PeerId) -> Option<PublicKey> {
         self.epochs.iter().find_map(|epoch| Some(epoch.validator(peer)?.key))
     }

@@ -24,6 +24,12 @@ impl Shares {
         Self { each, own: FxHashMap::default(), common: Bucket::new(rate, depth) }
     }
 
+    /// Gives each peer's own part another rate.
+    pub fn set_each(&mut self, rate: f64) {
+        self.each.0 = rate;
+        self.own.values_mut().for_each(|own| own.set_rate(rate));
+    }
+
     pub fn allows(&self, now: Time, peer: PeerId) -> bool {
         self.common.free_at() <= now || self.own.get(&peer).is_none_or(|own| own.free_at() <= now)
     }

@@ -31,7 +31,7 @@ const BEHIND_AFTER: usize = 256;
 const HELPERS: usize = 3;
 
 /// A connection that has yet to finish its request is never closed sooner than this. A client
-/// writes well within that, and a full lobby can still turn over 100 times a second.
+/// writes well within that. Its time in the kernel's queue counts, or a small lobby would turn over too slowly.
 const GRACE: Duration = Duration::from_millis(10);
 
 /// The token is looked for in so much of the first request.
@@ -90,17 +90,7 @@ impl Lobby {
         capacity: usize,
         shed: ShedCounts,
     ) -> io::Result<Self> {
-        let (waiting, has_guest, is_behind, is_closed) = Default::default();
-        let shared = Arc::new(Shared {
-            listener,
-            token,
-            capacity,
-            waiting,
-            has_guest,
-            is_behind,
-            is_closed,
-            shed,
-        });
+        let shared = Arc::new(Shared::new(listener, token, capacity, shed));
         let (thread, theirs) = (std::thread::Builder::new(), shared.clone());
         Ok(Self {
             shared,
@@ -128,6 +118,11 @@ impl Drop for Lobby {
 }
 
 impl Shared {
+    fn new(listener: TcpListener, token: blake3::Hash, capacity: usize, shed: ShedCounts) -> Self {
+        let (waiting, has_guest, is_behind, is_closed) = Default::default();
+        Self { listener, token, capacity, waiting, has_guest, is_behind, is_closed, shed }
+    }
+
     fn take(&self) -> Option<TcpStream> {
         let mut waiting = locked(&self.waiting);
         if !waiting.trusted.is_empty() || self.is_behind.load(Ordering::Relaxed) {
@@ -217,7 +212,7 @@ impl Shared {
             drop(waiting);
             match self.look_at(&stream) {
                 Shown::Token => locked(&self.waiting).trusted.push_back(stream),
-                Shown::TooLittle if since.elapsed() < GRACE => {
+                Shown::TooLittle if since.elapsed() < GRACE && least_age(&stream) < GRACE => {
                     locked(&self.waiting).others.push_front((stream, since));
                     self.has_guest.notify_one();
                     return false;
@@ -250,6 +245,30 @@ impl Shared {
         }
         Shown::TooLittle
     }
+}
+
+/// How long ago a connection was made at least, if nothing has been written to it.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no crate of ours wraps this call")]
+fn least_age(stream: &TcpStream) -> Duration {
+    use std::os::fd::AsRawFd;
+
+    /// The kernel counts in ticks of up to this.
+    const TICK: Duration = Duration::from_millis(10);
+    let mut bytes = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the struct has only integers, and the kernel writes no more than its `bytes`. A failure leaves the zeros.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (socket, place) = (stream.as_raw_fd(), (&raw mut info).cast());
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut bytes);
+        info
+    };
+    Duration::from_millis(info.tcpi_last_data_sent.into()).saturating_sub(TICK)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn least_age(_: &TcpStream) -> Duration {
+    Duration::ZERO
 }
 
 #[cfg(test)]
@@ -299,6 +318,23 @@ mod tests {
         assert_eq!(request, REQUEST.as_bytes());
         drop(lobby);
         assert!(TcpStream::connect(address).is_err());
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_small_lobby_does_not_wait_for_strangers_that_have_had_their_time_in_the_kernels_queue() {
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), TOKEN).unwrap();
+        let (address, token) = (server.local_addr().unwrap(), server.token.unwrap());
+        let lobby = Shared::new(server.listener, token, 1, ShedCounts::default());
+        locked(&lobby.waiting).in_a_row = FLOOD;
+        let strangers = ["", "GET /"].repeat(5).into_iter().map(|it| connect(address, it));
+        let strangers = Vec::from_iter(strangers);
+        sleep(10 * GRACE);
+        for mut stranger in &strangers {
+            stranger.write_all(b"x").unwrap();
+            while !lobby.accept() {}
+            assert!(lobby.make_room(), "it waits again");
+        }
     }
 
     #[tokio::test]

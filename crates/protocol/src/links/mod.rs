@@ -211,6 +211,11 @@ impl Links {
         Self { slot: slot.clamp(MIN_SLOT, MAX_SLOT), ..Self::default() }
     }
 
+    /// So many keys may have a link.
+    pub fn set_keys(&mut self, keys: usize) {
+        self.requests.set_keys(keys);
+    }
+
     pub fn limit_dials(&mut self, limit: Option<usize>) {
         self.dial_limit = limit;
     }

@@ -9,9 +9,14 @@ use crate::bucket::Bucket;
 use crate::shares::Shares;
 use crate::{PeerId, Time};
 
-/// What a key may spend in a second whatever others do, and for how long it may save that up. A provider
-/// says less, even with ten blocks a second or with all the items that may go ahead.
+/// The least that a key may spend in a second whatever others do, and for how long it may save that up. A
+/// provider says less, even with ten blocks a second or with all the items that may go ahead.
 const EACH: (f64, Duration) = (50.0, Duration::from_secs(4));
+/// Fewer validators than this divide the parts of so many. One that catches up has fewer links to spread
+/// its questions over, and its live blocks wait behind those that are declined.
+const KEYS: f64 = 1000.0;
+/// More than this is of no use: it pays for what a link's limit allows, and for the answers.
+const MAX_EACH: f64 = 400.0;
 /// What all share beyond that: as much as 25 links at their limits.
 const COMMON: (f64, Duration) = (5000.0, Duration::from_secs(2));
 /// Writing an answer takes time, so each so many of its bytes cost as much as a message.
@@ -26,6 +31,11 @@ impl Default for Requests {
 }
 
 impl Requests {
+    /// So many keys may have a link.
+    pub fn set_keys(&mut self, keys: usize) {
+        self.0.set_each((EACH.0 * KEYS / keys as f64).clamp(EACH.0, MAX_EACH));
+    }
+
     /// Whether a peer may send messages of this price, given its `link`'s limit. An urgent packet with
     /// none counts only there, since it may be a seed or a probe.
     pub fn take(&mut self, now: Time, peer: PeerId, link: &mut Bucket, price: usize) -> bool {

@@ -263,6 +263,7 @@ impl Swarm {
             peers,
             config,
         };
+        swarm.peers.links.set_keys(swarm.peers.members.key_count());
         swarm.catalog.expire(swarm.peers.members.oldest_slot());
         swarm.overlays.add(&mut swarm.cx, epoch, &swarm.peers.for_overlay());
         swarm.on_schedule_changed();
@@ -352,6 +353,7 @@ impl Swarm {
         if !self.peers.members.add_epoch(&epoch) {
             return;
         }
+        self.peers.links.set_keys(self.peers.members.key_count());
         self.overlays.add(&mut self.cx, epoch.clone(), &self.peers.for_overlay());
         self.catalog.reschedule(0, &self.peers.members);
         self.transfers.prune(&mut self.cx, env!(self));

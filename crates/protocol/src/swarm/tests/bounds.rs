@@ -558,3 +558,37 @@ fn neither_a_new_twin_nor_a_question_about_own_headers_goes_through_all_the_reco
     let alias = node.swarm().catalog.get(new.id()).unwrap().alias;
     assert!(node.swarm().egress.shut_until(alias) > node.now, "it is shut as its twins are");
 }
+
+/// How many of its 150 messages a second a validator has taken in 20 s, while five liars dial again and again.
+fn taken_beside_a_flood(mut node: Scripted) -> u16 {
+    let is_taken = |swarm: &mut Swarm, now, peer, number: u16| {
+        let stamp = Some(Stamp { number, ticks: 0, urgent: false });
+        let messages = vec![(number, Message::Keep(false))];
+        let before = swarm.counters().dropped.get(Dropped::FloodMessage);
+        swarm.handle(now, Input::Packet(peer, Packet { stamp, messages, ..Packet::default() }));
+        swarm.counters().dropped.get(Dropped::FloodMessage) == before
+    };
+    node.connect(PROPOSER);
+    let mut taken = 0;
+    for _ in 0..200 {
+        node.now += ms(100);
+        let now = node.now;
+        for liar in (2..7).map(PeerId) {
+            node.connect(liar);
+            (1..=400).for_each(|number| _ = is_taken(node.swarm_mut(), now, liar, number));
+        }
+        for _ in 0..15 {
+            taken += u16::from(is_taken(node.swarm_mut(), now, PROPOSER, taken + 1));
+        }
+    }
+    taken
+}
+
+#[test]
+fn liars_take_nothing_of_a_validators_messages_in_a_small_network_and_its_part_follows_the_roster()
+{
+    assert_eq!(taken_beside_a_flood(Scripted::ready(16, SLOT)), 3000);
+    let mut grown = Scripted::ready(16, SLOT);
+    grown.add_epoch(SLOT + 1, 1000, PROPOSER);
+    assert!((1000..2000).contains(&taken_beside_a_flood(grown)));
+}
