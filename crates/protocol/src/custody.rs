@@ -78,6 +78,8 @@ pub(crate) struct Custody {
     failing_until: Time,
     /// The proposers' headers of blocks that the disk has only under stand-ins.
     headers_due: BTreeMap<BlockId, Header>,
+    /// Whether the disk may have blocks that could not be read.
+    is_unread: bool,
 }
 
 /// Questions that other parts ask.
@@ -85,6 +87,11 @@ impl Custody {
     /// The chunks that are synced to disk.
     pub fn held(&self, id: BlockId) -> &IndexSet {
         self.blocks.get(&key(id)).map_or(&NOTHING, |stored| &stored.held)
+    }
+
+    /// Whether the disk may have more than is known, so that no block can be called missing.
+    pub fn is_unread(&self) -> bool {
+        self.is_unread
     }
 
     /// Whether the disk has, has had or is being given any of a block.
@@ -197,6 +204,7 @@ impl Custody {
             failing_since: Time::ZERO,
             failing_until: Time::ZERO,
             headers_due: BTreeMap::new(),
+            is_unread: false,
         }
     }
 
@@ -210,6 +218,10 @@ impl Custody {
         stored.held.add_all(&chunks);
         stored.doubtful = stored.doubtful.difference(&chunks);
         stored.unsynced = stored.unsynced.difference(&chunks);
+    }
+
+    pub fn on_unread(&mut self, is_unread: bool) {
+        self.is_unread = is_unread;
     }
 
     pub fn on_unsynced(&mut self, id: BlockId, chunks: IndexSet) {

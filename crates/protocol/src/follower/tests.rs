@@ -404,6 +404,15 @@ fn a_block_whose_upstreams_have_gone_is_called_missing_once() {
 }
 
 #[test]
+fn it_calls_no_block_missing_while_its_disk_is_unread() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    rig.handle(Input::Unread(true));
+    rig.announce(0, ALIAS, block.header);
+    rig.run(GIVE_UP * 2);
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), []);
+}
+
+#[test]
 fn a_block_is_not_called_missing_because_one_upstream_announced_it_and_went() {
     let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
     rig.announce(0, ALIAS, block.header);

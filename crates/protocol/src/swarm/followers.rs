@@ -249,9 +249,10 @@ impl Swarm {
     }
 
     /// A block is no longer being gathered. The chain hears once that it is missing, unless the node has
-    /// it, or its slot is only that of an upstream's stand-in.
+    /// it or may have, or its slot is only that of an upstream's stand-in.
     pub(crate) fn on_given_up(&mut self, id: BlockId) {
-        if !self.has_verdict(id.root) && self.lacks(id.root) && self.catalog.call_missing(id) {
+        let is_lacked = self.lacks(id.root) && !self.custody.is_unread();
+        if !self.has_verdict(id.root) && is_lacked && self.catalog.call_missing(id) {
             self.cx.report(Event::Missing(id));
         }
     }

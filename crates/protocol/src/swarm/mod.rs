@@ -181,7 +181,10 @@ impl Engine for Swarm {
                 self.wanted.on_supplied(cx, *header);
                 self.recovery.wake();
             }
-            Input::Unread(is_unread) => self.answers.on_unread(is_unread),
+            Input::Unread(is_unread) => {
+                self.custody.on_unread(is_unread);
+                self.answers.on_unread(is_unread);
+            }
             Input::Lent(block) => self.on_lent(block),
             Input::Falsify { up, down } => self.peers.capacity.falsify(up, down),
             Input::Restored { header, chunks } => {

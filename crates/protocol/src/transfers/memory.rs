@@ -333,6 +333,7 @@ impl Memory {
                 let is_over = transfer.id().slot < first_live
                     || (is_stalled && transfer.age(now) > LIVE_GIVE_UP);
                 if (is_over || transfer.age(now) > live_for)
+                    && !env.custody.is_unread()
                     && !std::mem::replace(is_reported_missing, true)
                     && !env.catalog.is_reported(transfer.id())
                     && env.custody.held_of(transfer.id().root).len() < transfer.held().layout().k()

@@ -144,6 +144,24 @@ fn an_invalid_root_that_is_signed_again_and_not_sent_is_reported_invalid_and_nev
 }
 
 #[test]
+fn a_block_is_not_called_missing_while_the_disk_that_may_have_it_is_unread() {
+    for is_on_disk in [true, false] {
+        let (mut node, block) = (with_full_disk(), Sample::new(SLOT, 32));
+        node.handle(Input::Unread(true));
+        let seen = node.during(ms(7000), |node| node.announce(PROPOSER, &block));
+        assert_eq!(pick!(seen.outputs, Output::Event(Event::Missing(id)) => *id), []);
+        let seen = node.during(ms(1000), |node| {
+            if is_on_disk {
+                node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+            }
+            node.handle(Input::Unread(false));
+        });
+        let missing = pick!(seen.outputs, Output::Event(Event::Missing(id)) => *id);
+        assert_eq!(missing.is_empty(), is_on_disk);
+    }
+}
+
+#[test]
 fn a_node_whose_saves_keep_failing_is_not_ready_until_one_succeeds() {
     let (mut node, block) = (with_full_disk(), Sample::new(SLOT, 32));
     node.during(ms(300), |node| seed(node, &block));
