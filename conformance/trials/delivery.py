@@ -124,7 +124,8 @@ async def chaos(net, quick, contents=None):
 
 async def survivors(net, quick):
     """Takes each promise of dispersal and custody to its very edge. The suite turns the slots."""
-    await net.create(12 if quick else 24)
+    # By default a block is also kept for ten minutes, which is longer than the trial.
+    await net.create(12 if quick else 24, flags=["--retained-slots", "100"])
     roots = []
     for size in (700_000,) if quick else (8_000_000, 40_000, 2_000_000):
         slot, proposer = await net.next_slot()

@@ -39,6 +39,8 @@ async def overload(net, quick):
 
     await net.next_slot(20)
     await restart()
+    # A get that begins before the node has caught up ends in `catching_up`, overloaded or not.
+    await net.ready(victim)
     flood = [seek_absent() for _ in range(2 * SEARCHES)]
     net.note("flood", node=victim, searches=SEARCHES)
     await asyncio.sleep(2)
