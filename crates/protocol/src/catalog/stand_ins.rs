@@ -62,23 +62,29 @@ impl Catalog {
 
     /// Whether the chain may hand over one more block that a peer wants.
     pub fn has_room_for_supplied(&self, members: &Membership) -> bool {
-        self.has_fewer_stand_ins(room(members, |max| max), |_| true)
+        self.has_fewer_stand_ins(members, |max| max, |_| true)
     }
 
     /// Whether one more may be sought for a follower, who can make up roots with a hostile upstream.
     pub fn has_room_for_followers(&self, members: &Membership) -> bool {
-        self.has_fewer_stand_ins(room(members, |max| max / 2), |_| true)
+        self.has_fewer_stand_ins(members, |max| max / 2, |_| true)
     }
 
     /// Whether the chain may hand over one more that nobody has asked for. Those have as much room
     /// again. A restart forgets which they were, so the sum has a bound too.
     pub fn has_room_for_unasked(&self, members: &Membership) -> bool {
-        self.has_fewer_stand_ins(room(members, |max| max), |record| record.is_unasked)
-            && self.has_fewer_stand_ins(room(members, |max| max * 2), |_| true)
+        self.has_fewer_stand_ins(members, |max| max, |record| record.is_unasked)
+            && self.has_fewer_stand_ins(members, |max| max * 2, |_| true)
     }
 
     /// Whether the stand-ins that `count`, and are not on loan, leave some of this [`room`].
-    fn has_fewer_stand_ins(&self, [max, max_small]: [u64; 2], counts: fn(&Record) -> bool) -> bool {
+    fn has_fewer_stand_ins(
+        &self,
+        members: &Membership,
+        part: fn(u64) -> u64,
+        counts: fn(&Record) -> bool,
+    ) -> bool {
+        let [max, max_small] = room(members, part);
         if self.stand_ins.len() < max as usize {
             return true;
         }
@@ -87,11 +93,12 @@ impl Catalog {
         let records = ids.filter(|id| !self.lent.contains(id)).map(|id| &self.records[&id]);
         let records = records.filter(|it| !it.is_fetched || it.header.slot >= self.oldest);
         for Record { header, .. } in records.filter(|record| counts(record)) {
-            held += u64::from(header.slot >= self.oldest);
+            held += u64::from((self.oldest..=*members.live_slots().end()).contains(&header.slot));
             all += 1;
             bytes += header.commitment.layout().block_bytes();
         }
         // Those whose slots a jump has left behind stay for their leases, and have as much room again.
+        // They share it with those of a false future, from a clock that has been put right.
         // Small ones may be more, since a chain that runs fast leaves them behind all the time.
         let are_small = bytes < max.saturating_mul(self.max_block_bytes);
         let most = (2 * max).max(if are_small { max_small } else { 0 });

@@ -547,3 +547,26 @@ fn known_issue_n_custody2_beyond_their_room_many_large_blocks_have_their_turns_w
     let [_, late] = waiting_for_turns(401, 16, config(ME).max_block_bytes);
     assert!(late == 0, "they wait for over 12 s");
 }
+
+/// So often, the clock is far ahead while peers use up the room for supplied blocks, and is then put right.
+fn has_room_after_leaps(leaps: u64) -> bool {
+    let mut node = start(true, Some(100), SLOT);
+    for leap in 1..=leaps {
+        node.handle(Input::Slot(1_000_000 * leap));
+        use_up_the_room(&mut node);
+        node.handle(Input::Slot(SLOT));
+    }
+    go_on(&mut node, 3, 40 * SLOT_MS);
+    node.swarm().stand_in(header(SLOT).commitment).is_some()
+}
+
+#[test]
+fn blocks_that_were_supplied_while_the_clock_was_ahead_leave_room_for_others() {
+    assert!(has_room_after_leaps(1));
+}
+
+#[test]
+#[should_panic(expected = "the room never returns")]
+fn known_issue_n_custody7_the_room_for_supplied_blocks_returns_after_many_leaps() {
+    assert!(has_room_after_leaps(11), "the room never returns");
+}
