@@ -15,4 +15,4 @@ That left 13 s with the proposer, of which its restart takes 6. It had sent 4,60
 
 **Cost.** A bit for each link and lookup. Such a holder is asked for no parity.
 
-**Weak point.** Exactly k chunks that are spread over more than 64 holders, each the only one with its part, still do not fit. Lanes make 32 such parts at most.
+**Weak point.** Liars could outbid the holders of parts: see [N-fetch6](bug-N-fetch6-false-claims-fill-a-lookup.md).

@@ -14,10 +14,14 @@ and a room of its own (`a_slow_link_dials_a_thousand_…`). Among 1,000 with 30%
 
 **Liars could call the search off,** by asking for the root too, since most contacts are picked for seeming near. Most of those that the deal or a lot picked must now agree (`contacts_that_were_picked_for_being_near_…`).
 
-**Cost.** A node that alone asks for a root that nobody has dials every validator for 10.5 s, with up to three quarters of its link between blocks. A block that begins then meets the handshakes that are under way.
+**The search ended after 12 s.** Four strangers were then dialled a second, so one that got the block later was found after up to 200 s. It now goes on for as long as a client waits (`a_stranger_that_gets_the_block_late_…`).
+One key could also [keep it from beginning](bug-N-fetch5-new-links-hide-holders.md).
 
-**Open.** After those 12 s, four strangers are dialled a second, so one that gets the block later is found late (`known_issue_m2_…`). Keeping the promise at every instant means dialling the whole roster every 8 s for as long as any client asks
-for a root that does not exist: 650 kB/s among 1,000. That is far commoner than the fault, so it was not done. A block of a slot needs none of this, since its header spreads and all fetch their custody.
+**Cost.** A node that alone asks for a root that nobody has dials every validator again and again, until its client gives up: about 1 MB/s among 1,000, and at most three quarters of its link between blocks.
+A block that begins then meets the handshakes that are under way.
 
-**Limits.** A handshake is counted as 6.5 kB, so in 9 s three quarters of 10 Mbps reach 1,300 validators. Where most live validators lie, they can still pass for most of the seekers.
-All roots share 128 Finds a second, newest first.
+**Open.** A handshake is counted as 6.5 kB, so in 9 s three quarters of 10 Mbps reach 1,300 validators, and no order of dials finds one holder among more. While live blocks flow the search has a tenth, which reaches 190 in 12 s
+(`known_issue_m2_…`). The 800 strangers of 1,000 validators would take 46% of that link, and a block at the deadline's pace needs over 80%, so one of the two must be late.
+
+By reading, liars that have the block can send an eighth of it in each 0.6 s and stop short, which puts the search off until 8.4 s. Searching beside every fetch that gains would cost each long catch-up three quarters of its link.
+Where most live validators lie, they can still pass for most of the seekers. All roots share 128 Finds a second, newest first.

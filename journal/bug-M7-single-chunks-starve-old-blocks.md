@@ -16,3 +16,6 @@ The block now comes in 1.8 s on real processes.
 
 **A second reader** made a test of that, `known_issue_m7_…`: with 10 leeches among 31, an asker had 1,556 of 2,700 chunks after 12 s. It breaks a promise, and is a known issue.
 Leeches that ask just as the honest node does cannot be told from it, so no order of turns mends it.
+
+**In a crowd** of over 32 askers, the holder's contacts have three turns in four, since all the liars of a large network can dial in and only some of the honest are linked (`a_crowd_that_dials_in_…`).
+The honest contacts then pass the block on. An asker that is no contact pays for it with three quarters of its turns.

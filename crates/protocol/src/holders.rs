@@ -7,8 +7,8 @@
 //!
 //! A claim only makes this node try a peer. The fetcher says when one has proved false.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
@@ -36,6 +36,12 @@ const CUSTODY_QUESTIONS_PER_S: f64 = 100.0;
 /// The most claims that are kept in full for one block: two for each of 32 lanes. Of one that has no
 /// room, only one bit is kept: whether it has the first k chunks, as that of every whole holder does.
 const MAX_CLAIMS: usize = 64;
+/// Liars can outbid a true claim by any rule. So this many lookups of whole blocks, and as many for custody,
+/// may keep every link's claim. One makes way for another after this long.
+const MAX_ROOMY: usize = 8;
+const ROOMY_TURN: Duration = Duration::from_secs(6);
+/// New links may never stop coming. After so many waves, which can ask 150 peers or more, none is waited for.
+const MAX_FIRST_WAVES: u32 = 6;
 
 pub(crate) struct HolderLookup {
     header: Header,
@@ -47,8 +53,14 @@ pub(crate) struct HolderLookup {
     offered: IndexSet,
     /// When each peer that was asked may be asked again: never, while its answer stands.
     asked: BTreeMap<PeerId, Time>,
+    /// The wave in which each was last asked. This outlasts its link, so there is one for each validator at most.
+    turns: BTreeMap<PeerId, u32>,
     /// The peers whose claims had no room.
     unheard: IndexSet,
+    /// Whether it has room for every claim, when it may next get that, and how often it has given it up.
+    is_roomy: bool,
+    room_at: Time,
+    rooms_given_up: u32,
     /// Whether every link has been asked.
     is_exhausted: bool,
     waves: u32,
@@ -65,7 +77,11 @@ impl HolderLookup {
             first_k: (0..header.commitment.layout().k()).into(),
             offered: IndexSet::default(),
             asked: BTreeMap::new(),
+            turns: BTreeMap::new(),
             unheard: IndexSet::EMPTY,
+            is_roomy: false,
+            room_at: Time::NEVER,
+            rooms_given_up: 0,
             is_exhausted: false,
             waves: 0,
             wave_at: now,
@@ -129,12 +145,27 @@ impl HolderLookup {
             (is_rare, is_part, is_trusted, (peer == newest) == is_news, chunks.len())
         };
         let (&dropped, _) = self.claims.iter().min_by_key(worth).expect("there are claims");
+        self.drop_claim(cx.now, dropped);
+        self.count_offers();
+    }
+
+    fn drop_claim(&mut self, now: Time, dropped: PeerId) {
         if self.claims.remove(&dropped).is_some_and(|chunks| self.first_k.is_subset(&chunks)) {
             self.whole.insert(dropped.0);
         } else {
             self.unheard.insert(dropped.0);
             // It is asked ever more seldom, or a block that nobody can rebuild would never come to rest.
-            self.asked.insert(dropped, cx.now + LINGER * self.waves.max(1));
+            self.asked.insert(dropped, now + LINGER * self.waves.max(1));
+            // So, too, with its turns at having room.
+            self.room_at = self.room_at.min(now + ROOMY_TURN * self.rooms_given_up.pow(2));
+        }
+    }
+
+    fn give_up_room(&mut self, now: Time) {
+        (self.is_roomy, self.room_at) = (false, Time::NEVER);
+        self.rooms_given_up += 1;
+        for peer in Vec::from_iter(self.claims.keys().copied().skip(MAX_CLAIMS)) {
+            self.drop_claim(now, peer);
         }
         self.count_offers();
     }
@@ -148,8 +179,8 @@ impl HolderLookup {
         }
     }
 
-    /// The peers that may be asked now, best first: those that have not failed, taking the lanes in
-    /// turn. For custody, lane-mates come first, since only they keep the lane's parity.
+    /// The peers that may be asked now, best first: those that were asked longest ago, and of them those
+    /// that have not failed, taking the lanes in turn. For custody, lane-mates come first, since only they keep the lane's parity.
     fn unasked(&self, cx: &mut Cx, is_urgent: bool, peers: &Peers) -> Vec<PeerId> {
         let is_due = |peer: &PeerId| self.asked.get(peer).is_none_or(|&at| cx.now >= at);
         let mut unasked: Vec<_> = peers.links.live().filter(is_due).collect();
@@ -163,11 +194,8 @@ impl HolderLookup {
             let position = seen.entry(lane_of(peer)).or_default();
             *position += 1;
             let is_far = !is_urgent && lane_of(peer) != my_lane;
-            let was_asked = self.asked.contains_key(&peer);
-            ranked.push((
-                (was_asked, peers.scores.is_avoided(cx.now, peer), is_far, *position),
-                peer,
-            ));
+            let turn = self.turns.get(&peer);
+            ranked.push(((turn, peers.scores.is_avoided(cx.now, peer), is_far, *position), peer));
         }
         ranked.sort_by_key(|&(rank, _)| rank);
         ranked.into_iter().map(|(_, peer)| peer).collect()
@@ -177,6 +205,8 @@ impl HolderLookup {
 pub(crate) struct Holders {
     /// One for each root of the catalog at most.
     lookups: BTreeMap<Root, HolderLookup>,
+    /// Those that have room for every claim, and since when, oldest first: for custody, and for whole blocks.
+    roomy: [VecDeque<(Root, Time)>; 2],
     urgent_budget: Bucket,
     custody_budget: Bucket,
 }
@@ -186,6 +216,7 @@ impl Holders {
         let burst = Duration::from_secs(1);
         Self {
             lookups: BTreeMap::new(),
+            roomy: Default::default(),
             urgent_budget: Bucket::new(URGENT_QUESTIONS_PER_S, burst),
             custody_budget: Bucket::new(CUSTODY_QUESTIONS_PER_S, burst),
         }
@@ -198,6 +229,9 @@ impl Holders {
     /// Keeps up the lookup of a block, and widens it if it is short of holders.
     pub fn seek(&mut self, cx: &mut Cx, header: &Header, seek: Seek, peers: &Peers) {
         let now = cx.now;
+        if seek.is_short {
+            self.give_room(now, header.id().root, seek.is_urgent);
+        }
         let lookup =
             self.lookups.entry(header.id().root).or_insert_with(|| HolderLookup::new(now, header));
         lookup.ends_at = now + LINGER;
@@ -210,8 +244,8 @@ impl Holders {
         let first_wave =
             if seek.is_urgent { lanes.max(FIRST_WAVE_PEERS) } else { FIRST_WAVE_PEERS };
         let mut unasked = lookup.unasked(cx, seek.is_urgent, peers);
-        lookup.is_exhausted |=
-            lookup.waves > 0 && unasked.iter().all(|p| lookup.asked.contains_key(p));
+        lookup.is_exhausted |= lookup.waves >= MAX_FIRST_WAVES
+            || (lookup.waves > 0 && unasked.iter().all(|p| lookup.turns.contains_key(p)));
         unasked.truncate(first_wave << lookup.waves.min(2));
         budget.spend(now, unasked.len());
         // A peer that was asked as a lead has had the first wave.
@@ -220,7 +254,27 @@ impl Holders {
         lookup.wave_at = now + WAVE_GAP;
         for peer in unasked {
             lookup.asked.insert(peer, now + ASK_AGAIN * lookup.waves.div_ceil(4));
+            lookup.turns.insert(peer, lookup.waves);
             cx.send(peer, Message::Watch(Box::new(*header)));
+        }
+    }
+
+    /// Lets a lookup that has dropped claims, and is still short when all have been asked, keep every claim.
+    fn give_room(&mut self, now: Time, root: Root, is_urgent: bool) {
+        let needs_room =
+            |it: &&mut HolderLookup| it.is_exhausted && !it.is_roomy && now >= it.room_at;
+        let Some(lookup) = self.lookups.get_mut(&root).filter(needs_room) else { return };
+        let roomy = &mut self.roomy[usize::from(is_urgent)];
+        let is_full = roomy.len() >= MAX_ROOMY;
+        if is_full && now - roomy[0].1 < ROOMY_TURN {
+            return;
+        }
+        lookup.is_roomy = true;
+        lookup.recall_unheard(now);
+        roomy.push_back((root, now));
+        let oldest = roomy.pop_front_if(|_| is_full);
+        if let Some(oldest) = oldest.and_then(|(root, _)| self.lookups.get_mut(&root)) {
+            oldest.give_up_room(now);
         }
     }
 
@@ -230,6 +284,7 @@ impl Holders {
         let lookup = self.lookups.entry(root).or_insert_with(|| HolderLookup::new(cx.now, header));
         if let Entry::Vacant(unasked) = lookup.asked.entry(peer) {
             unasked.insert(cx.now + ASK_AGAIN);
+            lookup.turns.insert(peer, lookup.waves);
             cx.send(peer, Message::Watch(Box::new(*header)));
         }
     }
@@ -258,7 +313,7 @@ impl Holders {
         let is_news = !chunks.is_subset(&lookup.offered);
         lookup.offered.add_all(&chunks);
         lookup.claims.insert(peer, chunks);
-        if lookup.claims.len() > MAX_CLAIMS {
+        if lookup.claims.len() > MAX_CLAIMS && !lookup.is_roomy {
             lookup.make_room(cx, peer, is_news, peers);
         }
         is_news
@@ -287,11 +342,15 @@ impl Holders {
     /// Ends the lookups that nobody is interested in.
     pub fn tend(&mut self, now: Time) {
         self.lookups.retain(|_, lookup| now < lookup.ends_at);
+        for roomy in &mut self.roomy {
+            roomy.retain(|(root, _)| self.lookups.contains_key(root));
+        }
     }
 
     pub fn check_invariants(&self, peers: &Peers) {
+        assert!(self.lookups.values().filter(|lookup| lookup.is_roomy).count() <= 2 * MAX_ROOMY);
         for lookup in self.lookups.values() {
-            assert!(lookup.claims.len() <= MAX_CLAIMS);
+            assert!(lookup.claims.len() <= MAX_CLAIMS || lookup.is_roomy);
             assert!(lookup.asked.keys().all(|&peer| peers.links.get(peer).is_some()));
             assert!(lookup.claims().all(|(_, chunks)| chunks.is_subset(&lookup.offered)));
         }

@@ -142,6 +142,8 @@ fn when_claims_are_too_many_a_copy_is_dropped_and_a_rare_chunk_pushes_out_the_sm
     let has_claim = |peer| lookup(&world).claims().any(|(other, _)| other == PeerId(peer));
     assert_eq!([9, most + 1, most + 2].map(has_claim), [false, false, true]);
     assert_eq!(world.dropped(Dropped::Claim), 2);
+    // This is what happens while others have all the room.
+    world.holders.lookups.get_mut(&sought()).unwrap().room_at = Time::NEVER;
     let waves = lookup(&world).waves;
     assert_eq!(seek_after(&mut world, LINGER * waves - WAVE_GAP), []);
     assert_eq!(seek_after(&mut world, WAVE_GAP).len(), 2);
@@ -209,4 +211,34 @@ fn a_lookup_ends_when_nobody_has_been_interested_for_a_while() {
     assert!(world.holders.get(sought()).is_some());
     world.holders.tend(world.now() + LINGER);
     assert!(world.holders.get(sought()).is_none());
+}
+
+#[test]
+fn only_a_few_lookups_keep_every_claim_and_they_take_turns() {
+    let peers = 1..MAX_CLAIMS as u32 + 2;
+    for seek in [URGENT, CUSTODY] {
+        let mut world = World::linked(peers.end);
+        let headers = (0..=MAX_ROOMY).map(|nth| header_by(PROPOSER, SLOT, 9999, nth as u8));
+        let headers = Vec::from_iter(headers);
+        // How many claims each lookup has, after every peer has made one.
+        let claims = |world: &mut World| {
+            for header in &headers {
+                let root = header.id().root;
+                world.holders.seek(&mut world.cx, header, seek, &world.peers);
+                let lookup = world.holders.lookups.get_mut(&root).unwrap();
+                lookup.is_exhausted = true;
+                lookup.asked.extend(peers.clone().map(|peer| (PeerId(peer), Time::NEVER)));
+                for peer in peers.clone().map(PeerId) {
+                    world.holders.on_holding(&mut world.cx, peer, root, &set(1..2), &world.peers);
+                }
+            }
+            world.holders.check_invariants(&world.peers);
+            let count = |it: &Header| world.holders.lookups[&it.id().root].claims().count();
+            [&headers[0], &headers[MAX_ROOMY]].map(count)
+        };
+        assert_eq!(claims(&mut world), [MAX_CLAIMS, MAX_CLAIMS]);
+        assert_eq!(claims(&mut world), [MAX_CLAIMS + 1, MAX_CLAIMS]);
+        world.wait(ROOMY_TURN);
+        assert_eq!(claims(&mut world), [MAX_CLAIMS, MAX_CLAIMS + 1]);
+    }
 }

@@ -34,9 +34,10 @@ const FIND_PEERS: usize = 8;
 const NEWCOMER_FINDS: usize = 16;
 /// Once a root has been asked for this often, each pass also dials one stranger.
 const FINDS_BEFORE_DIALLING: u32 = 2;
-/// While a root is this old and few others look for it, so many passes dial them all, if that takes no
-/// more than this share of the link; or the smaller one, while a block needs the link.
-const HURRY: std::ops::Range<Duration> = Duration::from_millis(1500)..Duration::from_secs(12);
+/// Once a root is this old, and while few others look for it, so many passes dial them all, if that takes no
+/// more than this share of the link; or the smaller one, while a block needs the link. That goes on for as long
+/// as a client waits, since a stranger may get the block at any time.
+const HURRY_AFTER: Duration = Duration::from_millis(1500);
 const SWEEP_PASSES: f64 = 20.0;
 const DIALLING_SHARE: f64 = 0.75;
 const BUSY_DIALLING_SHARE: f64 = 0.1;
@@ -88,7 +89,7 @@ impl Request {
         };
         if juries.iter().all(is_seeking) {
             Haste::Shared
-        } else if HURRY.contains(&(now - self.since)) {
+        } else if now - self.since >= HURRY_AFTER {
             Haste::Hurried
         } else {
             Haste::Steady

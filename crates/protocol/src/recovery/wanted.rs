@@ -3,7 +3,7 @@
 //! Anybody can make up a root, and the chain looks in its store for each. So it hears of only a few
 //! in a second, and the askers take turns.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -25,6 +25,8 @@ const MAX_UNANSWERED: usize = 4096;
 pub(crate) struct Wanted {
     /// Each link's last few questions. The link that has waited longest is first.
     asked: VecDeque<(PeerId, VecDeque<Root>)>,
+    /// How many turns each link has had.
+    turns: BTreeMap<PeerId, usize>,
     reported: VecDeque<(PeerId, Root)>,
     /// A root is here once for each report, since a chain may answer each.
     unanswered: VecDeque<Root>,
@@ -53,6 +55,7 @@ impl Wanted {
             && let Some((peer, mut roots)) = self.asked.pop_front()
         {
             due.extend(roots.pop_front().map(|root| (peer, root)));
+            *self.turns.entry(peer).or_default() += 1;
             if !roots.is_empty() {
                 self.asked.push_back((peer, roots));
             }
@@ -61,6 +64,13 @@ impl Wanted {
             self.pass_at = now + PASS_GAP;
         }
         due
+    }
+
+    /// The peers whose first questions on their link still wait, and are for a root that `is_unknown`.
+    pub fn newcomers(&self, is_unknown: impl Fn(Root) -> bool) -> impl Iterator<Item = PeerId> {
+        let is_new = |peer| self.turns.get(peer).is_none_or(|&turns| turns < ROOTS_PER_PASS);
+        let waiting = self.asked.iter().filter(move |(peer, _)| is_new(peer));
+        waiting.filter(move |(_, roots)| roots.iter().any(|&it| is_unknown(it))).map(|it| it.0)
     }
 
     /// The chain has been told what this peer wants.
@@ -102,5 +112,6 @@ impl Wanted {
 
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.asked.retain(|(other, _)| *other != peer);
+        self.turns.remove(&peer);
     }
 }

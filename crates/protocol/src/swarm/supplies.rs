@@ -5,6 +5,7 @@
 //! And the blocks that the chain hands over unasked have a room that no peer can fill.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use swell_codec::{Encoded, Root, Verdict};
 
@@ -12,6 +13,9 @@ use super::Swarm;
 use crate::catalog::Catalog;
 use crate::transfers::Env;
 use crate::{BlockId, Event, FollowerId};
+
+/// The link to a peer that waits for its turn with the chain is kept for this long, in which the chain can answer.
+const ASKER_LINGER: Duration = Duration::from_secs(2);
 
 impl Swarm {
     /// Whether a peer that looks for this root gains by the chain's copy. A header says nothing of
@@ -88,6 +92,12 @@ impl Swarm {
                 self.wanted.on_reported(peer, root);
                 self.cx.report(Event::Wanted(root));
             }
+        }
+        // A stranger would hang up before its turn, and lose its place.
+        let is_unknown = |root| self.catalog.with_root(root).next().is_none();
+        for peer in self.wanted.newcomers(is_unknown).filter(|&peer| FollowerId::of(peer).is_none())
+        {
+            self.peers.links.keep(self.cx.now, peer, ASKER_LINGER);
         }
     }
 }

@@ -23,6 +23,7 @@ mod relaying;
 mod roots;
 mod rosters;
 mod scripted;
+mod seeking;
 mod stand_ins;
 mod verdicts;
 

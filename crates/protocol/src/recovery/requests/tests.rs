@@ -133,8 +133,7 @@ fn a_slow_link_dials_a_thousand_strangers_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "strangers were dialled")]
-fn known_issue_m2_a_stranger_that_gets_the_block_late_is_not_dialled_in_time() {
+fn a_stranger_that_gets_the_block_late_is_dialled_in_time() {
     let mut world = World::new(1000);
     world.link((1..200).map(PeerId));
     let early = sweep(&mut world, &[], 48).1.len();
@@ -145,4 +144,22 @@ fn known_issue_m2_a_stranger_that_gets_the_block_late_is_not_dialled_in_time() {
 #[test]
 fn once_every_link_has_been_asked_only_a_few_are_asked_at_a_time() {
     assert_eq!(sweep(&mut World::linked(30), &[], 40).0.len(), 29 + 2 * FIND_PEERS);
+}
+
+/// The roster is 800 strangers of 6.5 kB each, and live blocks leave the search a tenth of 10 Mbps.
+#[test]
+#[should_panic(expected = "were not dialled")]
+fn known_issue_m2_a_slow_link_that_blocks_keep_busy_does_not_reach_a_thousand_strangers() {
+    let mut world = World::new(1000);
+    world.link((1..200).map(PeerId));
+    let (rate, believed) = (10.0 * crate::BYTES_PER_MBIT, world.peers.capacity.rates());
+    world.peers.capacity.falsify(rate / believed.up, rate / believed.down);
+    let mut requests = Requests::new();
+    requests.add(&mut world.cx, root(0), Time::NEVER);
+    for _ in 0..48 {
+        world.wait(FIRST_FIND);
+        world.call(|cx, env| requests.look_further(cx, &BTreeSet::new(), true, env));
+    }
+    let dialled = BTreeSet::from_iter(pick!(world.effects().signals, Signal::Scout(it, _) => *it));
+    assert!(dialled.len() >= 800, "{} were not dialled", 800 - dialled.len());
 }

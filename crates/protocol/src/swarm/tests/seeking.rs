@@ -1,0 +1,180 @@
+//! Liars must not keep a node from finding a block's holders, nor a holder from hearing of it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::scripted::*;
+use crate::fixture::*;
+use crate::wire::{Hop, Message};
+use crate::{Event, IndexSet, Input, Output, PeerId};
+
+const OLD_SLOT: u64 = SLOT - 9;
+const HOLDER: PeerId = PeerId(2);
+const STEP: Duration = ms(50);
+const LIMIT: Duration = ms(12_000);
+
+/// A third of 250.
+fn liars() -> impl Iterator<Item = PeerId> + Clone {
+    (100..183).map(PeerId)
+}
+
+fn redial(node: &mut Scripted, peer: PeerId) {
+    node.disconnect(peer);
+    node.connect(peer);
+}
+
+/// Whether the block is rebuilt in time. The `holders` claim what they have, and send what is asked of them.
+/// `meddle` runs at each step, and sees what the node did in the one before.
+fn comes(
+    node: &mut Scripted,
+    block: &Sample,
+    holders: &[(PeerId, IndexSet)],
+    mut meddle: impl FnMut(&mut Scripted, &Seen),
+) -> bool {
+    let end = node.now + LIMIT;
+    while node.now < end {
+        node.run(STEP);
+        let seen = std::mem::take(&mut node.seen);
+        if seen.outputs.iter().any(|output| matches!(output, Output::Rebuild(..))) {
+            return true;
+        }
+        for (holder, held) in holders {
+            for message in seen.messages(*holder) {
+                match message {
+                    Message::Watch(_) => {
+                        node.say(*holder, Message::Holding(block.id(), held.clone()))
+                    }
+                    Message::Want { chunks, .. } => {
+                        node.announce(*holder, block);
+                        node.send_chunks(*holder, block, &chunks.intersection(held), Hop::Relay);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        meddle(node, &seen);
+    }
+    false
+}
+
+fn ask_for(node: &mut Scripted, block: &Sample) {
+    node.handle(Input::Fetch(block.id().root, node.now + 2 * LIMIT));
+    node.say(PROPOSER, Message::Headers(vec![block.header]));
+}
+
+#[test]
+fn keys_that_keep_dialling_do_not_call_off_the_search_among_strangers() {
+    for keys in [1, 83] {
+        let mut node = Scripted::new(1000, SLOT);
+        (1..20).for_each(|peer| node.connect(PeerId(peer)));
+        ask_for(&mut node, &Sample::new(OLD_SLOT, 64));
+        for liar in liars().take(keys).cycle().take(24) {
+            redial(&mut node, liar);
+            node.run(ms(250));
+        }
+        let dials = node.seen.dials().len();
+        assert!(dials > 300, "{dials} dials beside {keys} such keys");
+    }
+}
+
+#[test]
+fn keys_that_keep_dialling_do_not_put_off_a_fetch_for_custody() {
+    for keys in [1, 83] {
+        let mut node = Scripted::new(250, SLOT);
+        (1..20).for_each(|peer| node.connect(PeerId(peer)));
+        let block = Sample::new(OLD_SLOT, 512);
+        node.say(PROPOSER, Message::Headers(vec![block.header]));
+        let mut liars = liars().take(keys).cycle();
+        let mut steps = 0..;
+        // The holder has none of this node's parity, so it takes the whole block.
+        let is_in = comes(&mut node, &block, &[(HOLDER, set(0..512))], |node, _| {
+            if steps.next().unwrap() % 4 == 0 {
+                redial(node, liars.next().unwrap());
+            }
+        });
+        assert!(is_in, "beside {keys} such keys");
+    }
+}
+
+#[test]
+fn a_holder_that_was_once_late_is_asked_again_though_liars_are_always_new() {
+    let mut node = Scripted::ready(250, SLOT);
+    let block = Sample::new(OLD_SLOT, 64);
+    ask_for(&mut node, &block);
+    while !node.watch(STEP).messages(HOLDER).iter().any(|it| matches!(it, Message::Watch(_))) {}
+    node.say(HOLDER, Message::Holding(block.id(), set(0..64)));
+    while !node.watch(STEP).messages(HOLDER).contains(&Message::Stop(block.id())) {}
+    liars().for_each(|liar| redial(&mut node, liar));
+    assert!(comes(&mut node, &block, &[(HOLDER, set(0..64))], |node, seen| {
+        let asked = seen.told(|message| matches!(message, Message::Watch(_)));
+        liars().filter(|liar| asked.contains(liar)).for_each(|liar| redial(node, liar));
+    }));
+}
+
+/// Each liar claims nearly all of the block, and one chunk of parity that nobody else does.
+#[test]
+fn false_claims_that_seem_rare_do_not_keep_out_the_holders_of_parts() {
+    let mut node = Scripted::ready(250, SLOT);
+    let block = Sample::new(OLD_SLOT, 512);
+    let holders = Vec::from_iter((0..8).map(|nth| (PeerId(2 + nth), set(64 * nth..64 * nth + 64))));
+    let claim = |liar: PeerId| (1..512).chain([512 + liar.0]).collect::<IndexSet>();
+    let claims = BTreeMap::from_iter(liars().map(|liar| (liar, claim(liar))));
+    ask_for(&mut node, &block);
+    for (&liar, claim) in &claims {
+        node.say(liar, Message::Headers(vec![block.header]));
+        node.say(liar, Message::Holding(block.id(), claim.clone()));
+    }
+    assert!(comes(&mut node, &block, &holders, |node, seen| {
+        for liar in seen.told(|it| matches!(it, Message::Stop(_) | Message::Watch(_))) {
+            if let Some(claim) = claims.get(&liar) {
+                node.say(liar, Message::Holding(block.id(), claim.clone()));
+            }
+        }
+    }));
+}
+
+/// The liars claim a part of the block, so that no fetch begins, and say so again and again.
+#[test]
+fn false_claims_that_fall_short_do_not_keep_out_the_holders_of_parts() {
+    let mut node = Scripted::ready(250, SLOT);
+    let block = Sample::new(OLD_SLOT, 512);
+    let holders = Vec::from_iter((0..8).map(|nth| (PeerId(2 + nth), set(64 * nth..64 * nth + 64))));
+    ask_for(&mut node, &block);
+    liars().for_each(|liar| node.say(liar, Message::Headers(vec![block.header])));
+    assert!(comes(&mut node, &block, &holders, |node, _| {
+        for liar in liars() {
+            let claim = (0..128).chain([512 + liar.0]).collect();
+            node.say(liar, Message::Holding(block.id(), claim));
+        }
+    }));
+}
+
+#[test]
+fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
+    let mut node = Scripted::new(250, SLOT);
+    liars().for_each(|liar| node.connect(liar));
+    node.run(ms(8000));
+    for (liar, nth) in liars().zip(1..) {
+        node.say(liar, Message::Find(root(nth)));
+    }
+    let contacts = node.swarm().overlays.of(&node.epoch).contacts();
+    let is_stranger = |&peer: &PeerId| {
+        !contacts.contains(peer) && node.epoch.lanes().lane_of(peer) != Some(node.my_lane())
+    };
+    let dialled = node.seen.dials();
+    let mut others = (1..100).chain(183..250).map(PeerId).filter(is_stranger);
+    let stranger = others.find(|peer| !dialled.contains(peer)).unwrap();
+    let seen = node.during(ms(6000), |node| {
+        node.connect(stranger);
+        node.say(stranger, Message::Find(root(0)));
+        node.say(stranger, Message::Keep(false));
+    });
+    assert!(pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root).contains(&root(0)));
+    assert!(!seen.closed().contains(&stranger));
+    // It cannot keep the link by asking on.
+    let is_closed = (100..400).any(|nth| {
+        node.say(stranger, Message::Find(root(nth)));
+        node.watch(ms(100)).closed().contains(&stranger)
+    });
+    assert!(is_closed);
+}
