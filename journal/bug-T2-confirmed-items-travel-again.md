@@ -29,4 +29,7 @@ That was tried, by releasing less for each confirmed byte (12 validators, 2 MB, 
 | 0.9 | 2.2 s | 1.05 s | 1.34 s |
 | 0.5 | 2.2 s | 1.30 s | 1.44 s |
 
-None keeps the 2 s, and those that come near take four times as long for every block. A chain that cannot bear this should not call `ahead`.
+A second reader let only some caches lose their items (2 MB, 5% loss, one seed each, simulated). Among 12 and 40 validators the block took 2.3 and 2.5 s when just under half did, 2.8 and 3.2 s
+when about three quarters did, and 3.7 and 3.4 s when all but one did.
+
+Of the releases in the table, none keeps the 2 s, and those that come near take four times as long for every block. A chain that cannot bear this should not call `ahead`.

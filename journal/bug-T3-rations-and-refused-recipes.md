@@ -11,4 +11,6 @@
 **A second reader** found the first fix, which was for one lane, too narrow. With three lanes a ration needed the word of both providers, of which one could be lying or waiting for that very ration.
 Among 13, with four withholding and a quarter or half of the caches empty, 2 of 40 seeds broke the deadline, with up to 3.5 s. Now none does, though one takes 2.96 s (simulated). Test: `items/empty-caches-and-liars-in-three-lanes`.
 
+A third reader ran 5 to 64 validators, with a quarter or half of the caches empty, and with none or a third withholding: 32 cases on 12 seeds each. None broke a promise, and the worst block took 2.07 s (simulated).
+
 **Cost.** None was measured. The rightful proposer's recipe is still refused, so its block goes plainly.

@@ -19,6 +19,9 @@ A proposer that stops within 6.2 s of a block holds that block for the rest of t
 **What is assumed.** Handshakes and probes are held too, until later blocks show that the last is old. So a chain whose clocks all leap, and which goes on at once, lifts that part of the limit.
 Holding them regardless would slow the return of nearly every node of a small network.
 
+**What is left.** A proposer that has lost its disk lifts its limit on handshakes after three answers, which may be liars'. An honest answer need not have the header either, so the only sure rule is
+to limit every node that has no disk for 6 s. That would slow the start of every network whose chain tells the slots, so it was not tried. `known_issue_t4_liars_that_…` shows it.
+
 **A second reader** published one root in two of a proposer's own slots, 5 s apart. Once the first slot's window had ended, an asker drew under that slot, and the proposer sent 4.2 times the block
 in the second's 6 s (scripted). The earlier slot is now shut too, after one piece, which costs its askers the rest of that window. Test: `a_root_that_its_proposer_repeats_is_capped_under_the_earlier_slot_too`.
 With four nodes restarted 5 s before two of them proposed, with disks kept or emptied, blocks took 1.6 s as before (simulated).

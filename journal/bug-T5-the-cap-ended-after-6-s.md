@@ -12,10 +12,11 @@
 
 The key that drew 71 times the block now leaves its proposer at 2.27 after 60 s. With a key that dials only the proposer, all that it sent in 25 s was 2.35 times the block (both real).
 
-**Tests.** `the_proposer_is_asked_only_if_nobody_else_will_do`, `askers_that_holders_reach_draw_nothing_beyond_the_cap`, `a_restarted_proposer_cannot_be_drawn_without_end`, `a_follower_cannot_draw_a_block_without_end`,
+**Tests.** `the_proposer_is_asked_only_if_nobody_else_will_do`, `askers_that_holders_reach_draw_nothing_beyond_the_cap`, `a_restarted_proposer_refers_or_paces_its_askers`, `a_follower_draws_a_block_only_in_portions`,
 `a_validator_that_reaches_only_the_proposer_has_the_block_after_each_loss_of_its_disk`, and `the_allowance_never_falls_as_the_block_grows_and_has_no_extra_from_a_megabyte_on`.
 
 **Cost.** Two optional messages, which an earlier build skips; it then counts as reaching nobody. A validator that reaches only the proposer waits 3 s for its first piece beyond the allowance.
+With 4 MB on 100 Mbps and its disk emptied three times running, it had the block after 5 to 8 s, where `702784d` took 1 to 2.4. A follower's second copy took 21 s, against 0.9 (all real, and much the same among peers of `702784d`).
 A block of 1 MB has 10% less allowance. In `faults/withhold`, the worst block of a run took 1.20 s on average against 1.21 (12 seeds, simulated).
 
 **What failed.** The first fix refused for good a key that had had 1.4 times the block, while others had signed for it. That stranded an honest validator that lost its copy and reached only the proposer,
@@ -29,6 +30,8 @@ We allow 1.4 in 10, for a fifth lost and 2 s of asking. The same holds for a fol
 
 Above 128 validators every asker is treated so. The proposer is not linked to a third of the stake, and its contacts may all be liars if the honest ones have gone, so their word would strand a block.
 Asking more widely would gain nothing against a key that shuns them. `known_issue_t5_an_asker_that_shuns_…` shows it.
+
+**Unused items.** They leave before the chain decides on its block, which may then be empty. Only sending nothing ahead keeps a bound on the block alone. `known_issue_t5_items_that_…` shows it.
 
 **Small blocks.** An empty block has a cap of nothing, and its header must travel. Links, handshakes and slack take 182 kB and 3.6% of the block in a window, which leaves 2.364 B − 182 kB of 2.4 B for pieces.
 Seeds through entries of which a third lie take about 1.7 B, which fits from 0.27 MB. Among four validators a laggard and a liar can need every piece sent, 2.18 B, which fits from 1 MB. Both narrower extras were tried (simulated):

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::FRAGMENT_PART;
 use crate::cx::Cx;
 use crate::{Dropped, Time};
 
@@ -24,6 +25,8 @@ pub(super) const OVERHEAD_BURST: f64 = 44_000.0;
 const SLACK_BYTES: f64 = 8_000.0;
 /// One part in this many of the block is left unspent too, for what the transport reports late.
 const SLACK_PART: f64 = 200.0;
+/// Any time will do that ends a batch, in which the driver does not read its clock.
+const BATCH_GAP: Duration = Duration::from_millis(1);
 
 /// The overhead, in bytes a second, while a block of this length is capped. With the burst,
 /// a window's overhead comes to two thirds of [`FIXED_COSTS_BYTES`] plus 3% of the block.
@@ -44,17 +47,19 @@ pub(super) struct Allowance {
     bytes: usize,
     spent: usize,
     ends_at: Time,
+    /// When it last paid, and for how much at that instant.
+    batch: (Time, usize),
 }
 
 impl Allowance {
     /// That of a block which is published at `start`.
     pub fn new(start: Time, block_bytes: u64) -> Self {
-        Self { bytes: allowance_bytes(block_bytes), spent: 0, ends_at: start + WINDOW }
+        Self { bytes: allowance_bytes(block_bytes), ..Self::closed(start + WINDOW) }
     }
 
     /// One that has nothing, since an earlier process may have spent it all.
     pub fn closed(until: Time) -> Self {
-        Self { bytes: 0, spent: 0, ends_at: until }
+        Self { bytes: 0, spent: 0, ends_at: until, batch: (Time::ZERO, 0) }
     }
 
     /// One that never ends, and has nothing until it is [set](Self::set_bytes).
@@ -97,11 +102,24 @@ impl Allowance {
         if self.spent < self.bytes { Time::ZERO } else { self.ends_at }
     }
 
+    /// The transport says what it has added to a batch only when that has left. If the rest may be
+    /// needed for that, the batch ends, and the next waits until this time.
+    pub fn next_batch_at(&self) -> Time {
+        let (at, added) = (self.batch.0, self.batch.1 / FRAGMENT_PART);
+        let is_at_risk = added > SLACK_BYTES as usize / 2 && self.spent + added >= self.bytes;
+        if is_at_risk && self.is_published() && !self.has_ended(at) {
+            at + BATCH_GAP
+        } else {
+            Time::ZERO
+        }
+    }
+
     pub fn spend(&mut self, cx: &mut Cx, bytes: usize) {
         if !self.has_ended(cx.now) && self.spent < self.bytes && self.spent + bytes >= self.bytes {
             tracing::debug!("a block's allowance is spent");
             cx.count_drop(Dropped::OverAllowance);
         }
         self.spent += bytes;
+        self.batch = (cx.now, bytes + if self.batch.0 == cx.now { self.batch.1 } else { 0 });
     }
 }

@@ -40,8 +40,15 @@ const ANSWER_TIME: Duration = Duration::from_secs(1);
 const LINKING_TIME: Duration = Duration::from_secs(3);
 /// The questions each second for all roots together, and for how long that is saved up.
 const QUESTIONS: (f64, Duration) = (128.0, Duration::from_secs(2));
+/// While any block is capped, a question counts as so many. They then take under a third of its overhead.
+const CAPPED_COST: usize = 4;
 /// A message has a bit for each validator. In a larger roster, two do not share a third of it as their links.
 const MAX_NAMED: usize = 128;
+
+/// Whether a proposer of this epoch can find out that others reach an asker.
+pub(crate) fn can_refer(epoch: &Epoch) -> bool {
+    epoch.roster().validators().len() <= MAX_NAMED
+}
 
 /// Either message: the validators that ask for a root, or those to which a holder of it is linked.
 pub(crate) struct Reach {
@@ -64,7 +71,7 @@ impl Reach {
         let root = Root::from_bytes(bytes.split_off(..32)?.try_into().ok()?);
         let fingerprint = bytes.try_get_u64().ok()?;
         let epoch = peers.members.epochs().iter().find(|it| it.fingerprint() == fingerprint);
-        let epoch = epoch.filter(|it| it.roster().validators().len() <= MAX_NAMED)?;
+        let epoch = epoch.filter(|it| can_refer(it))?;
         let bits = bytes.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
         let set = named(epoch).zip(bits).filter_map(|(peer, is_set)| is_set.then_some(peer.0));
         Some((Self { root, peers: set.collect() }, epoch))
@@ -127,9 +134,7 @@ fn are_enough(holders: impl Iterator<Item = PeerId>, asker: PeerId, peers: &Peer
     let epoch = peers.members.current_epoch();
     let holders = holders.filter(|&peer| peer != asker && peers.links.is_live(peer));
     let stake: u128 = holders.map(|peer| u128::from(epoch.stake(peer))).sum();
-    3 * stake > epoch.total_stake()
-        && peers.members.trusts_stakes(epoch)
-        && epoch.roster().validators().len() <= MAX_NAMED
+    3 * stake > epoch.total_stake() && peers.members.trusts_stakes(epoch) && can_refer(epoch)
 }
 
 pub(crate) struct Draws {
@@ -210,7 +215,13 @@ impl Draws {
     }
 
     /// A validator wants more of a root. Says whether it is refused, and asks the peers about it if that is due.
-    pub fn refuses(&mut self, cx: &mut Cx, root: Root, asker: PeerId, peers: &Peers) -> bool {
+    pub fn refuses(
+        &mut self,
+        cx: &mut Cx,
+        (root, asker): (Root, PeerId),
+        is_capped: bool,
+        peers: &Peers,
+    ) -> bool {
         let now = cx.now;
         let Some(drawn) = self.roots.get_mut(&root).filter(|it| it.left_bytes == 0) else {
             return false;
@@ -225,7 +236,8 @@ impl Draws {
             }
             let reach = Reach { root, peers: std::mem::take(&mut drawn.askers) };
             let question = reach.message(WHOM, peers.members.current_epoch());
-            self.questions.spend(now, peers.links.live().count());
+            let cost = if is_capped { CAPPED_COST } else { 1 };
+            self.questions.spend(now, cost * peers.links.live().count());
             peers.links.live().for_each(|peer| cx.send(peer, question.clone()));
         }
         drawn.is_reached(now, asker, peers) || self.has_had_portion(now, root, asker)

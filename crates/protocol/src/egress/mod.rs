@@ -30,7 +30,7 @@ use swell_codec::Root;
 use self::allowance::Allowance;
 pub(crate) use self::allowance::{WINDOW, allowance_bytes};
 use self::draws::Draws;
-pub(crate) use self::draws::{REACHED, Reach, WHOM};
+pub(crate) use self::draws::{REACHED, Reach, WHOM, can_refer};
 use self::items::{Items, Payer};
 use self::overhead::Overhead;
 use self::scavenger::Scavenger;
@@ -168,6 +168,12 @@ impl Egress {
             Some(allowance) => allowance.allowed_at().min(self.overhead.surplus_at()),
         };
         allowed_at.max(self.shut_until(block))
+    }
+
+    /// The same, once its last batch has been accounted for.
+    pub fn open_at(&self, block: Alias) -> Time {
+        self.allowed_at(block)
+            .max(self.allowance(block).map_or(Time::ZERO, Allowance::next_batch_at))
     }
 
     /// Until when a block sends nothing, because its root is capped under another slot.

@@ -452,3 +452,26 @@ fn known_issue_t5_a_small_block_has_more_than_its_share() {
     rig.send_all(ms(6000));
     assert!(rig.total() <= 720_000, "{} is over 2.4 times the block", rig.total());
 }
+
+/// The transport says only after a batch what splitting its chunks has added.
+#[test]
+fn a_last_batch_that_is_split_for_a_narrow_path_keeps_the_cap() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(2_000_000);
+    for _ in 0..599 {
+        rig.wait(ms(10), true);
+        let handshakes = rig.egress.affordable_handshakes(rig.world.now()).unwrap();
+        rig.egress.charge_transport(&mut rig.world.cx, None, handshakes * 6500);
+        rig.be_greedy();
+    }
+    for _ in 0..10 {
+        let mut batch = 0;
+        while batch < 1000 && rig.egress.open_at(OWN) <= rig.world.now() {
+            rig.piece(OWN, PIECE_BYTES);
+            batch += 1;
+        }
+        rig.egress.charge_transport(&mut rig.world.cx, Some(PEER), batch * 90);
+        rig.wait(ms(1), true);
+    }
+    assert!((4_600_000..=4_800_000).contains(&rig.total()), "{}", rig.total());
+}

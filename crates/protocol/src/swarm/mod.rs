@@ -209,9 +209,8 @@ impl Engine for Swarm {
 
     fn deadline(&self) -> Time {
         let egress = &self.egress;
-        let piece_at = self
-            .transfers
-            .deadline(|block, pace| egress.allowed_at(block).max(egress.room_at(pace)));
+        let piece_at =
+            self.transfers.deadline(|block, pace| egress.open_at(block).max(egress.room_at(pace)));
         let timers = self.tick_at.min(self.housekeeping_at).min(self.recovery.deadline());
         let timers = timers.min(self.peers.capacity.tick_at());
         let padding_at = self.peers.capacity.padding_at().max(egress.padding_at());
@@ -387,11 +386,9 @@ impl Swarm {
             return;
         }
         let header = Header::sign(&self.config.chain, &self.config.key, slot, block.commitment());
+        let is_known = self.catalog.get(header.id()).is_some_and(|known| known.header == header);
         // The lanes have moved on, so peers that lack it will fetch it. Only receipts are still sought.
-        if !self.peers.members.is_time_for(slot)
-            && self.catalog.get(header.id()).is_some_and(|known| known.header == header)
-            && !self.lacks(header.id().root)
-        {
+        if !self.peers.members.is_time_for(slot) && is_known && !self.lacks(header.id().root) {
             return self.dispersal.on_publish(&mut self.cx, header, &self.peers);
         }
         let cx = &mut self.cx;
@@ -406,7 +403,7 @@ impl Swarm {
         let capped_bytes = (block_bytes + unused_bytes).max(self.ahead.taken_bytes(slot));
         self.egress.open_allowance(record.alias, capped_bytes, cx.now);
         let items = self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
-        if self.transfers.live_alias(header.id()).is_none() {
+        if !is_known {
             let left_bytes = self.egress.left_bytes(record.alias).unwrap_or(0);
             self.egress.draws.on_publish(header.id().root, block_bytes, left_bytes);
         }
@@ -561,6 +558,16 @@ impl Swarm {
         {
             self.egress.shut_twin(self.cx.now, id.root, block);
         }
+    }
+
+    /// Whether a validator must look elsewhere for one of this node's own blocks. Nobody needs a blob, so
+    /// none is served beyond its block's cap.
+    fn refuses(&mut self, id: BlockId, peer: PeerId) -> bool {
+        if let Some(blob) = self.catalog.blob(id) {
+            return self.egress.has_capped(self.cx.now, blob.alias);
+        }
+        let is_capped = self.egress.is_capped();
+        self.egress.draws.refuses(&mut self.cx, (id.root, peer), is_capped, &self.peers)
     }
 
     /// A piece has gone to a peer or a follower, and counts against its root if that is this node's own.
@@ -757,7 +764,7 @@ impl Swarm {
     fn next_piece(&mut self) -> Option<(PeerId, Packet)> {
         let now = self.cx.now;
         let is_open = |block, priority: Priority| {
-            self.egress.has_room(now, priority.pace()) && self.egress.allowed_at(block) <= now
+            self.egress.has_room(now, priority.pace()) && self.egress.open_at(block) <= now
         };
         let Outgoing { peer, piece, purpose, pace } =
             self.transfers.next(&mut self.cx, is_open, env!(self))?;
@@ -778,7 +785,7 @@ impl Swarm {
         self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
         self.count_draw(block, (peer, hop), packet.wire_bytes());
         if let Some(id) = self.catalog.id_of(block).filter(|_| hop != Hop::Seed)
-            && self.egress.draws.refuses(&mut self.cx, id.root, peer, &self.peers)
+            && self.refuses(id, peer)
         {
             self.transfers.on_stop(peer, id);
         }

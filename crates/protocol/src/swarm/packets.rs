@@ -124,9 +124,15 @@ impl Swarm {
         let reached = links
             .live()
             .filter(|&other| serves && links.answers(other) && links.rtt(other).is_some());
-        let reach = Reach { root, peers: IndexSet::from_iter(reached.map(|other| other.0)) };
+        let mut reach = Reach { root, peers: IndexSet::from_iter(reached.map(|other| other.0)) };
         for asker in askers.intersection(&reach.peers).iter().map(PeerId) {
-            if links.get(asker).is_some_and(|link| now - link.heard_at() >= QUIET) {
+            if links.get(asker).is_none_or(|link| now - link.heard_at() < QUIET) {
+                continue;
+            }
+            // This node's own cap has no room for probes, so it leaves out those that it is unsure of.
+            if self.egress.is_capped() {
+                reach.peers.remove(asker.0);
+            } else {
                 self.cx.raise(Signal::Probe(asker));
             }
         }
@@ -143,7 +149,7 @@ impl Swarm {
 
     pub(super) fn on_message(&mut self, peer: PeerId, message: Message) {
         if let Message::Want { block, .. } | Message::NeedProof(block, _) = message
-            && self.egress.draws.refuses(&mut self.cx, block.root, peer, &self.peers)
+            && self.refuses(block, peer)
         {
             return self.cx.count_drop(Dropped::Request);
         }

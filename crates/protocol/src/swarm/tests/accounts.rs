@@ -118,3 +118,14 @@ fn only_the_age_on_its_disk_ends_the_cap_of_a_restarted_nodes_last_block() {
     assert!(is_capped(0, 5500) && is_capped(2000, 3500));
     assert!(!is_capped(0, 6500) && !is_capped(2000, 4500) && !is_capped(7000, 2000));
 }
+
+/// The node has lost its disk just after its turn, and only a third have answered, who may all lie.
+#[test]
+#[should_panic(expected = "handshakes are not limited")]
+fn known_issue_t4_liars_that_answer_first_lift_the_limit_of_a_proposer_that_has_lost_its_disk() {
+    let mut node = Scripted::new(13, MY_SLOT);
+    assert!(node.swarm().affordable_handshakes().is_some());
+    (1..5).for_each(|liar| node.connect(PeerId(liar)));
+    node.run(ms(4000));
+    assert!(node.swarm().affordable_handshakes().is_some(), "handshakes are not limited");
+}

@@ -156,3 +156,36 @@ fn a_slot_that_a_late_epoch_gives_to_another_key_has_room_for_that_keys_blobs() 
     node.add_epoch(slot, 4, PEER);
     assert!(announce(&mut node, PEER, last + 1));
 }
+
+#[test]
+fn blobs_cannot_be_drawn_from_their_proposer_once_the_cap_has_ended() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    let (block, blob) = (Sample::new(MY_SLOT, 256), Sample::new(1, 128));
+    let items = send_ahead(&mut node, &blob);
+    let recipe = Some(Recipe { blob: Sample::new(2, 128).encoded, parity: 0 });
+    node.handle(Input::Hint { slot: MY_SLOT, root: block.id().root, recipe, unused_bytes: 0 });
+    node.during(ms(7000), |node| node.publish(&block));
+    let recipe = node.swarm().catalog.recipe_of(MY_SLOT).unwrap().clone();
+    let (proofs, chunks) = (set(0..blob.layout().groups()), set(0..blob.layout().n()));
+    for it in [&*items, &recipe] {
+        let want = Message::Want { block: it.id(), proofs: proofs.clone(), chunks: chunks.clone() };
+        for ask in [want, Message::NeedProof(it.id(), 0), Message::More(it.id())] {
+            let seen = node.during(ms(1000), |node| node.say(PEER, ask));
+            assert_eq!(pieces_of(&node, &seen, it), 0);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bytes for a block of")]
+fn known_issue_t5_items_that_the_block_does_not_use_are_sent_beyond_its_cap() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 32);
+    let seen = node.during(ms(2000), |node| {
+        send_ahead(node, &Sample::new(1, 512));
+        node.run(ms(2000));
+        node.publish(&block);
+    });
+    let (sent, bytes) = (seen.piece_bytes() as u64, block.layout().block_bytes());
+    assert!(sent < bytes * 12 / 5 + 256_000, "{sent} bytes for a block of {bytes}");
+}

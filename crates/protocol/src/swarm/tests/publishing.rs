@@ -363,7 +363,7 @@ fn draw_a_repeated_root(asker: PeerId) {
 }
 
 #[test]
-fn a_restarted_proposer_cannot_be_drawn_without_end() {
+fn a_restarted_proposer_refers_or_paces_its_askers() {
     let mut node = Scripted::ready(7, MY_SLOT);
     let block = Sample::new(MY_SLOT, 256);
     node.announce(PeerId(2), &block);
@@ -376,7 +376,7 @@ fn a_restarted_proposer_cannot_be_drawn_without_end() {
 }
 
 #[test]
-fn a_follower_cannot_draw_a_block_without_end() {
+fn a_follower_draws_a_block_only_in_portions() {
     let mut node = Scripted::ready(7, MY_SLOT);
     let block = Sample::new(MY_SLOT, 256);
     node.publish(&block);
@@ -385,4 +385,64 @@ fn a_follower_cannot_draw_a_block_without_end() {
     assert!(drawn < 4.0, "{drawn} times the block");
     assert!(draw(&mut node, FollowerId(0).connection(), &block, 30) >= 1.0, "it may have lost it");
     assert!(draw(&mut node, FollowerId(1).connection(), &block, 1) >= 1.0, "nor do others wait");
+}
+
+#[test]
+fn a_block_that_is_published_again_after_a_restart_brings_askers_no_new_allowance() {
+    let (mut node, block) = (Scripted::new(7, MY_SLOT), Sample::new(MY_SLOT, 256));
+    node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..256) });
+    let mut node = node.settled();
+    node.run(ms(7000));
+    node.publish(&block);
+    hold(&mut node, 2..7, 1..7, &block);
+    node.run(ms(1000));
+    assert_eq!(draw(&mut node, PeerId(1), &block, 3), 0.0);
+}
+
+/// What a node of a hundred sends in 4 s of a block's cap, if a peer does this ten times in each.
+fn beside_a_cap(mut node: Scripted, provoke: impl Fn(&mut Scripted)) -> Seen {
+    let block = Sample::new(MY_SLOT + 2, 32);
+    node.add_epoch(MY_SLOT + 2, 100, ME);
+    node.handle(Input::Slot(MY_SLOT + 2));
+    node.publish(&block);
+    (1..100).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    node.run(ms(1000));
+    assert!(node.swarm().affordable_handshakes().is_some());
+    node.during(ms(0), |node| {
+        for _ in 0..40 {
+            provoke(node);
+            node.run(ms(100));
+        }
+    })
+}
+
+#[test]
+fn an_asker_cannot_spend_a_capped_proposers_overhead_on_questions_to_others() {
+    let old = Vec::from_iter((1..5).map(|tag| header_by(ME, MY_SLOT, 9, tag)));
+    let mut node = Scripted::ready(100, MY_SLOT);
+    (1..100).for_each(|peer| node.connect(PeerId(peer)));
+    old.iter().for_each(|&it| node.say(PeerId(2), Message::Headers(vec![it])));
+    node.run(ms(1000));
+    let seen = beside_a_cap(node, |node| {
+        old.iter().for_each(|it| node.say(PeerId(1), Message::NeedProof(it.id(), 0)));
+    });
+    let is_question = |it: &&Message| matches!(it, Message::Optional(WHOM, _));
+    let asked = (1..100).map(|it| seen.messages(PeerId(it)).iter().filter(is_question).count());
+    let questions: usize = asked.sum();
+    assert!((1..200).contains(&questions), "{questions}");
+}
+
+#[test]
+fn a_question_cannot_spend_a_capped_proposers_overhead_on_probes() {
+    let packets = |askers: Range<u32>| {
+        let (mut node, old) = (Scripted::ready(100, SLOT), Sample::new(SLOT, 32));
+        (1..100).for_each(|peer| node.connect(PeerId(peer)));
+        node.announce(PROPOSER, &old);
+        node.send_chunks(PROPOSER, &old, &set(0..32), crate::wire::Hop::Seed);
+        node.run(ms(8000));
+        let question = Reach { root: old.id().root, peers: set(askers) }.message(WHOM, &node.epoch);
+        beside_a_cap(node, |node| node.say(PROPOSER, question.clone())).packets.len()
+    };
+    let (calm, asked) = (packets(0..0), packets(0..100));
+    assert!(asked < calm + 50, "{calm} and {asked} packets");
 }

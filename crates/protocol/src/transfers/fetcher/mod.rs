@@ -24,6 +24,7 @@ use super::env::Env;
 use super::verified::Verified;
 use crate::blob::Label;
 use crate::cx::Cx;
+use crate::egress::can_refer;
 use crate::explain::Step;
 use crate::holders::HolderLookup;
 use crate::overlay::Overlay;
@@ -42,6 +43,8 @@ const SILENCE: Duration = Duration::from_millis(500);
 const BATCH_TIME: Duration = Duration::from_secs(2);
 /// Live blocks excuse a holder for this long, which is a block's deadline. They may never pause.
 const MAX_EXCUSE: Duration = Duration::from_secs(2);
+/// Other holders of a past block have this long to link and answer, before its proposer is asked.
+const PROPOSER_WAIT: Duration = Duration::from_secs(1);
 
 /// What fetches may ask for by name. Each takes its part, and leaves the rest to the next.
 pub(super) struct Window<'a> {
@@ -84,6 +87,8 @@ pub(super) struct Fetcher {
     first_index: u32,
     /// Present while the block is overdue.
     rescue: Option<Rescue>,
+    /// When others have had their time to answer.
+    others_heard_at: Time,
 }
 
 impl Fetcher {
@@ -102,6 +107,7 @@ impl Fetcher {
             retracted: IndexSet::EMPTY,
             first_index: cx.rng.random_range(0..layout.groups() / 2) * layout.group_size(),
             rescue: None,
+            others_heard_at: cx.now + PROPOSER_WAIT,
         }
     }
 
@@ -109,7 +115,7 @@ impl Fetcher {
     pub fn live(cx: &mut Cx, label: impl Into<Label>, overlay: &Overlay, tuning: Tuning) -> Self {
         let label = label.into();
         let lanes = Some(LaneMonitor::new(cx.now, label.clone(), overlay, tuning));
-        Self { lanes, ..Self::by_name(cx, label, Goal::Block, tuning) }
+        Self { lanes, others_heard_at: cx.now, ..Self::by_name(cx, label, Goal::Block, tuning) }
     }
 
     fn id(&self) -> BlockId {
@@ -426,6 +432,13 @@ impl Fetcher {
         let peers = env.peers;
         let mut claims: Vec<_> =
             lookup.claims().filter(|&(peer, _)| peers.links.is_live(peer)).collect();
+        // Its claim may only be the first to have come, and in a large roster it cannot refer askers to others.
+        if now < self.others_heard_at
+            && self.id().slot < peers.members.slot()
+            && !can_refer(peers.members.current_epoch())
+        {
+            claims.retain(|&(peer, _)| !peer_is_proposer(peer, &self.label, env));
+        }
         claims.sort_by_cached_key(|&(peer, _)| peers.links.rtt(peer).unwrap_or(Duration::MAX));
         claims.into_iter().partition(|&(peer, _)| {
             !peers.scores.is_avoided(now, peer) && !peer_is_proposer(peer, &self.label, env)

@@ -34,7 +34,11 @@ fn seeks(effects: &Effects) -> Vec<Seek> {
 
 impl Rig {
     fn new(slot: u64, goal: Goal, claims: &[(PeerId, IndexSet)]) -> Self {
-        let mut world = World::new(16);
+        Self::among(16, slot, goal, claims)
+    }
+
+    fn among(size: u32, slot: u64, goal: Goal, claims: &[(PeerId, IndexSet)]) -> Self {
+        let mut world = World::new(size);
         world.link([PROPOSER, A, B, C]);
         let block = Sample::new(slot, K as usize);
         world.claim(&block.header, claims);
@@ -275,6 +279,16 @@ fn the_proposer_is_asked_only_if_nobody_else_will_do() {
     assert_eq!(asked(SLOT, &[PROPOSER]), [(PROPOSER, K)]);
     assert_eq!(asked(OLD, &[PROPOSER, A]), [(A, K)]);
     assert_eq!(asked(OLD, &[PROPOSER]), [(PROPOSER, K)]);
+}
+
+#[test]
+fn in_a_large_roster_others_have_time_to_answer_before_the_proposer_is_asked_for_a_past_block() {
+    let rig = |slot| Rig::among(200, slot, Goal::Block, &[(PROPOSER, set(0..2 * K))]);
+    assert_eq!(sizes(&rig(SLOT).tick()), [(PROPOSER, K)]);
+    let mut rig = rig(OLD);
+    assert_eq!(sizes(&rig.tick()), []);
+    rig.world.wait(PROPOSER_WAIT);
+    assert_eq!(sizes(&rig.tick()), [(PROPOSER, K)]);
 }
 
 #[test]
