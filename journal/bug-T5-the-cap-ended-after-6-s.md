@@ -16,7 +16,7 @@ The key that drew 71 times the block now leaves its proposer at 2.27 after 60 s.
 `a_validator_that_reaches_only_the_proposer_has_the_block_after_each_loss_of_its_disk`, and `the_allowance_never_falls_as_the_block_grows_and_has_no_extra_from_a_megabyte_on`.
 
 **Cost.** Two optional messages, which an earlier build skips; it then counts as reaching nobody. A validator that reaches only the proposer waits 3 s for its first piece beyond the allowance.
-With 4 MB on 100 Mbps and its disk emptied three times running, it had the block after 5 to 8 s, where `702784d` took 1 to 2.4. A follower's second copy took 21 s, against 0.9 (all real, and much the same among peers of `702784d`).
+With 4 MB on 100 Mbps and its disk emptied three times running, it had the block after 5 to 8 s, and after 1.3 to 2.4 from a proposer of `702784d`. A follower's second copy took 21 s, against 0.9 (all real, and much the same among peers of `702784d`).
 A block of 1 MB has 10% less allowance. In `faults/withhold`, the worst block of a run took 1.20 s on average against 1.21 (12 seeds, simulated).
 
 **What failed.** The first fix refused for good a key that had had 1.4 times the block, while others had signed for it. That stranded an honest validator that lost its copy and reached only the proposer,
