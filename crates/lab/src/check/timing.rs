@@ -172,7 +172,8 @@ fn may_be_catching_up(facts: &Facts, node: usize, from_s: f64, to_s: f64) -> boo
     let upstreams_are_troubled = || {
         let upstreams = &plan.validators[node].upstreams;
         let is_unsure = |&v: &usize| may_be_catching_up(facts, v, from_s, to_s);
-        upstreams.iter().any(is_unsure)
+        (0..facts.lives.len()).any(|v| is_troubled(&v))
+            && upstreams.iter().any(is_unsure)
             && upstreams.iter().all(|v| is_unsure(v) || !facts.honest[*v])
     };
     from_s < 0.0

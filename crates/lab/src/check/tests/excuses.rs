@@ -55,6 +55,14 @@ fn a_follower_is_excused_only_if_it_has_no_sound_upstream() {
 }
 
 #[test]
+fn an_upstream_outside_the_set_excuses_no_follower() {
+    let (mut script, follower) = (Script::calm(), NODES - 1);
+    script.run.plan.validators[follower].upstreams = vec![3];
+    script.run.plan.epochs[0].members.retain(|&member| member != 3);
+    assert!(script.refuse(30.0, follower).broken().contains(&"P2b"));
+}
+
+#[test]
 fn being_outside_the_set_excuses_a_refusal_only_at_that_time() {
     for (first_slot, broken) in [(4, &[][..]), (8, &["P2b"])] {
         let mut script = Script::calm();
