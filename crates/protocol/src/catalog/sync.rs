@@ -61,6 +61,8 @@ const DIALS: usize = 8;
 const HEARING: Duration = Duration::from_secs(1);
 /// A node whose turn is near dials so many jurors, though it may not need them all.
 const HURRIED_DIALS: usize = 32;
+/// One that has nothing to sign dials so many, or a network that starts together would double its links.
+const IDLE_DIALS: usize = 2;
 
 /// The slots that this node may have signed before it started.
 #[derive(Clone, Copy)]
@@ -249,6 +251,10 @@ impl Sync {
         }
     }
 
+    pub fn is_juror(&self, peer: PeerId) -> bool {
+        self.juries.values().flat_map(Jury::seats).any(|seat| seat == peer)
+    }
+
     /// Dials the next jurors in their order. Once all have been tried, it tries one again now and then.
     fn dial_jurors(&self, cx: &mut Cx, peers: &Peers) {
         let (members, now) = (&peers.members, cx.now);
@@ -265,8 +271,13 @@ impl Sync {
                 && !self.unanswered.contains(peer.0)
                 && !self.witnesses.words.contains_key(&peer)
         };
-        let is_near = |&epoch: &Slot| members.turn(now, epoch, |_| false) >= Turn::Near;
-        let most = if self.juries.keys().any(is_near) { HURRIED_DIALS } else { DIALS };
+        let has_had_turn =
+            || (*members.live_slots().start()..=members.slot()).any(|it| members.is_my_slot(it));
+        let most = match self.juries.keys().map(|&it| members.turn(now, it, |_| false)).max() {
+            Some(Turn::Near | Turn::Next) => HURRIED_DIALS,
+            Some(Turn::Far) if !has_had_turn() => IDLE_DIALS,
+            _ => DIALS,
+        };
         let mut due = BTreeSet::new();
         for &peer in open.iter().filter(|&peer| is_untried(peer)) {
             if due.len() < most {

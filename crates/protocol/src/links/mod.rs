@@ -86,6 +86,7 @@ struct Session {
     /// blocks which the peer may still know.
     announced: IndexSet,
     stale: IndexSet,
+    began_at: Time,
     we_keep: bool,
     they_keep: bool,
 }
@@ -256,6 +257,7 @@ impl Links {
             held_until: Time::ZERO,
             announced: IndexSet::EMPTY,
             stale: IndexSet::EMPTY,
+            began_at: now,
             we_keep: true,
             they_keep: true,
         };
@@ -293,6 +295,16 @@ impl Links {
         self.dials_under_way -= usize::from(std::mem::take(&mut dial.is_under_way));
         self.scouts -= usize::from(std::mem::take(&mut dial.is_scout));
         dial
+    }
+
+    /// A link that was made for one question has served. It goes, unless it has found a longer use.
+    pub fn release(&mut self, now: Time, peer: PeerId) {
+        let is_new = self.sessions.get(&peer).is_some_and(|it| now - it.began_at < FIRST_LINGER);
+        if let Some(dial) = self.dials.get_mut(&peer).filter(|_| is_new)
+            && dial.needed_until <= now + FIRST_LINGER
+        {
+            dial.needed_until = now;
+        }
     }
 
     pub fn on_keep(&mut self, peer: PeerId, keep: bool) {

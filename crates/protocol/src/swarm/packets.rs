@@ -165,6 +165,8 @@ impl Swarm {
                 if keep {
                     let is_active = |epoch| peers.members.is_active(epoch);
                     self.overlays.report_to(cx, peer, is_active, &peers.for_overlay());
+                } else {
+                    self.peers.links.release(cx.now, peer);
                 }
                 self.peers.links.on_keep(peer, keep)
             }
@@ -264,7 +266,11 @@ impl Swarm {
             }),
             Message::Synced { slot, has_blocks } => {
                 let from = (peer, self.overlays.is_chosen(peer, peers.members.current_epoch()));
+                let is_juror = self.sync.is_juror(peer);
                 if self.sync.on_synced(cx.now, from, (slot, has_blocks), &peers.members) {
+                    if is_juror {
+                        self.peers.links.release(cx.now, peer);
+                    }
                     self.review_step();
                 }
             }
