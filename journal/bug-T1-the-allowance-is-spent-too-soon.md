@@ -23,7 +23,7 @@ On 20 fresh seeds the last two broke one in 2 and 8 runs before those two fixes,
 
 **What is left.** With a laggard, one receiver of three is honest. The liar can say all that it says, since each holds only its own seeds if the liar copies none. So a proposer is safe only
 if it gives both k chunks. That is 2.18 times the block, and 2.18 / (1 − p) if a share p is lost. The allowance is 2.27 times a block of 2 MB, and 2.21 times one of 1.2 MB, which leaves room for about 4% and 1.5%.
-From 10% on no protocol with this code could keep both the cap of 2.4 and the deadline. In between, the room is what the cap reserves for overhead, and is mostly unused; lending it was not tried.
+From 10% on no protocol with this code could keep both the cap of 2.4 and the deadline. In between, the room is what the cap reserves for overhead. A block has what is unused of that, but only as it accrues: 4% of 2 MB in 2.8 s. Lending it sooner was not tried, since it pays for acknowledgements and receipts.
 With 5% and such a liar, 23 blocks of 40 were late, before and after: `known-issues/T1-a-laggard-a-liar-and-loss-among-four`.
 
-**What failed.** Remembering a laggard from block to block: its strike lapses in 4 s, before the next. Keeping back 1.08 times the need was not enough alone for two blocks at once: the second took 6.3 s.
+**What failed.** Sending each of the two entries its own proofs, since a traced honest one had k chunks and could not check 90 of them: 13 blocks of 40 were late, against 14. Remembering a laggard from block to block: its strike lapses in 4 s, before the next. Keeping back 1.08 times the need was not enough alone for two blocks at once: the second took 6.3 s.

@@ -4,7 +4,7 @@
 
 **Cause.** A ration ended on the word of providers, and a network of one lane has none. And a peer that had refused a recipe had no limit, so it never said More.
 
-**Fix.** With up to four lanes, a ration ends when over a third of all contacts hold the block. Refusing a recipe counts as More for its block.
+**Fix.** Among [up to 128 validators](bug-N-liars2-liars-that-turn-at-the-recipe.md), a ration ends when over a third of all contacts hold the block. Refusing a recipe counts as More for its block.
 
 **Tests.** `items/empty-cache-in-one-lane` broke 19 of 20 seeds and now none, with 0.80 s at worst. `items/refused-recipe` broke 3 of 20 and now none, with 0.24 s at worst (simulated).
 

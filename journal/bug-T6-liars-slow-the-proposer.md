@@ -16,7 +16,7 @@
 
 "Before" has the first fix. It also mends `links/low-estimate-and-few-paths`, of T7.
 
-**Tests.** Those two files, and `attacks/thin-liars-talk-the-proposer-down`, each with the seed that missed. The files of `few/` that allowed 3.2 s now allow 2.8.
+**Tests.** The first of those files, and `attacks/thin-liars-talk-the-proposer-down`, each with the seed that missed. The files of `few/` that allowed 3.2 s now allow 2.8.
 
 **Cost.** A proposer whose link really needs over 1.8 s for its block opens too fast, until its readings say so. The margin bounds what that loses. [T8](bug-T8-liars-that-share-a-lane.md) has the paired seeds.
 
@@ -24,5 +24,9 @@
 In the blocks that were traced, the honest entries had their seeds in time. But five honest uplinks serve eight receivers, which takes 1.95 s if the load is even, and it is not: copies to lying lane-mates
 go before relays to honest subscribers. In the worst block a lane moved to an honest source, which then sent a hundred chunks that the last had brought since it was asked. It was held to a trickle for that debt.
 Neither is mended. No arithmetic forbids 2.8 s here.
+
+A second reader found that `attacks/found-thin-entries` still misses on its own seed, with 2.89 to 2.96 s; six other seeds took 2.26 s at most. Its proposer has 12.5 Mbps, and has been talked down to a seventeenth of that.
+It opens at the floor, and then overshoots for 0.6 s. Liars may have the whole margin of about 800 chunks beside the 1,421 that are needed, which at 1,040 a second is 2.1 s before any delay or loss.
+Floors of 1.6 and 1.4 s gave 2.82 and 2.91 s. More doubt, higher prices for loss, unevenness or being unproven, and no lot gave 2.91 to 3.25 s. It is expected to fail again.
 
 **What failed.** A floor of 1.7 or 1.4 s gave the first seed 2.91 and 2.73 s, but of 8 seeds 2 and 1 still missed, and 1.4 s is above the links that are promised the deadline.

@@ -35,6 +35,9 @@ use crate::{BlockId, Incident, IndexSet, PeerId, Time};
 
 /// A live block has stalled if [`Tuning::stall_ms`] brings less than one part in this many of it.
 const STALL_PART: u32 = 16;
+/// With so few lanes, half of a block or all comes by a node's own, which cannot move. Only asking by name
+/// gets round a liar there, so the time of a stall counts from the last gain, and not from the last check.
+const FEW_LANES: usize = 2;
 /// The least that is asked of a holder at once. It makes the request a small part of the cost.
 const MIN_BATCH: u32 = 16;
 /// A holder is late if it sends nothing for this long plus two round trips. It may have to read its disk.
@@ -311,12 +314,18 @@ impl Fetcher {
 
     /// Whether the subscriptions have nearly stopped bringing chunks.
     fn has_stalled(&mut self, now: Time, held: &Verified) -> bool {
+        let least = held.layout().k() / STALL_PART;
+        let lanes = self.lanes.as_ref().map_or(0, |lanes| lanes.epoch().lanes().count());
+        if lanes <= FEW_LANES && held.count() - self.checked_count >= least.max(1) {
+            self.checked_count = held.count();
+            self.check_at = self.check_at.max(now + millis(self.tuning.stall_ms));
+        }
         if now < self.check_at {
             return false;
         }
         self.check_at = now + millis(self.tuning.stall_ms);
         let gained = held.count() - std::mem::replace(&mut self.checked_count, held.count());
-        gained < held.layout().k() / STALL_PART
+        gained < least
     }
 
     fn check_deadlines(&mut self, cx: &mut Cx, held: &Verified, is_yielding: bool, env: &Env) {

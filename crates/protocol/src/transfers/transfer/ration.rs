@@ -32,8 +32,6 @@ const NEEDED: f64 = 1.2;
 const LOSS_PART: u32 = 8;
 /// While anybody is refused, the providers are asked this often whether they have the block.
 const ASK_EVERY: Duration = Duration::from_millis(500);
-/// With so few lanes, one liar and one node that waits for this one are most of its providers.
-const FEW_LANES: usize = 4;
 /// A ration ends this long after it first held anybody back, so that it never costs the block.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -74,10 +72,11 @@ fn providers(overlay: &Overlay) -> impl Iterator<Item = PeerId> {
     (0..overlay.contacts().lane_count()).filter_map(|lane| overlay.provider(lane))
 }
 
-/// Those whose word shows that the block has spread: the providers, or with few lanes, everybody.
+/// Those whose word shows that the block has spread: the providers, or in a small network everybody.
+/// There the providers are so few that most may lie, or be the very nodes that wait for this one.
 fn witnesses(live: &Live, env: &Env) -> Vec<PeerId> {
     let overlay = env.overlays.of(&live.epoch);
-    if live.epoch.lanes().count() > FEW_LANES {
+    if !overlay.contacts().is_full_mesh() {
         return providers(overlay).collect();
     }
     overlay.contacts().all_live(&env.peers.links).filter(|&it| live.proposer != Some(it)).collect()
@@ -113,9 +112,18 @@ impl Transfer {
     }
 
     /// Whether most of its providers have sent it nothing, so that others may lack what it has had.
+    /// In a small network those are often liars, and any member that has sent in one's place will do.
     fn has_rare_chunks(&self, env: &Env) -> bool {
-        let providers = self.epoch().into_iter().flat_map(|it| providers(env.overlays.of(it)));
-        providers.map(|peer| if self.senders.contains(peer.0) { 1 } else { -1 }).sum::<i32>() < 0
+        let Some(overlay) = self.epoch().map(|it| env.overlays.of(it)) else { return false };
+        let (contacts, proposer) =
+            (overlay.contacts(), self.live.as_ref().and_then(|it| it.proposer));
+        let has_sent = |peer: PeerId| self.senders.contains(peer.0);
+        let has_flowed = |lane| {
+            let by_other = || contacts.of_lane(lane).any(|it| has_sent(it) && Some(it) != proposer);
+            Some(has_sent(overlay.provider(lane)?) || (contacts.is_full_mesh() && by_other()))
+        };
+        let lanes = (0..contacts.lane_count()).filter_map(has_flowed);
+        lanes.map(|has_flowed| if has_flowed { 1 } else { -1 }).sum::<i32>() < 0
     }
 
     pub(super) fn end_ration(&mut self) {
@@ -206,8 +214,9 @@ impl Transfer {
         if witnesses.contains(&peer) && chunks.len() >= self.held.layout().k() {
             ration.holders.insert(peer.0);
         }
+        let overlay = env.overlays.of(&live.epoch);
         // More than a third of all the validators include an honest one.
-        let part = if live.epoch.lanes().count() > FEW_LANES { 2 } else { 3 };
+        let part = if overlay.contacts().is_full_mesh() { 3 } else { 2 };
         if part * ration.holders.len() as usize > witnesses.len() {
             debug!(block = ?self.id(), "a ration ends");
             self.end_ration();
