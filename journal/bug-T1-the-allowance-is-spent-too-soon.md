@@ -17,6 +17,7 @@ took 6.5 s, two entries alone 6.2 s, and an estimate that was far too high 4.2 s
 **Tests.** `few/one-of-4-loses-on-equal-links`, `few/one-of-4-loses-beside-a-slow-entry`, `few/one-of-4-lags-and-one-replays`, `few/one-of-4-away-and-one-lying` and
 `links/high-estimate-and-two-blocks`; for the laggard's round trip, `few/one-of-4-lags-and-one-replays-on-fast-links` and `few/one-of-4-lags-and-one-floods`. Each broke a promise before.
 On 20 fresh seeds the last two broke one in 2 and 8 runs before those two fixes, and in none after.
+The case of the high estimate still passes 2 s on 2 fresh seeds of 20, with up to 2.43 s, which has not been traced: `known-issues/T7-a-proposers-estimate-is-thirty-times-wrong`.
 
 **Cost.** On 6 paired seeds of 2 blocks the p99 moved by 0 ms in `scaled-storm` and `lost-seeds`, +6 ± 71 in `one-of-7-loses`, −28 ± 58 in `one-of-4-withholds`, and
 +8 ± 18 with 2 MB among 16 on links of 100 to 500 Mbps (simulated). Four honest validators on 100 Mbps, with the world's delays, wait for first reports: a block of 2 MB took 0.45 s, from 0.39.
