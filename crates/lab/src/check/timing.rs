@@ -149,7 +149,7 @@ fn may_refuse(facts: &Facts, node: usize, get: &Get, due_s: f64) -> bool {
 /// Whether the harness had given a node cause to doubt its slot or its validator set in this time: it
 /// was new, cut off or out of step; or so were others, who with the liars have over a third of the
 /// stake; or it was outside the set, or that came late; or it follows only liars and nodes that had
-/// such cause. What liars say is no cause by itself.
+/// such cause. What liars say is no cause by itself, unless they are all that a follower can hear.
 fn may_be_catching_up(facts: &Facts, node: usize, from_s: f64, to_s: f64) -> bool {
     let plan = facts.plan;
     let is_troubled = |&v: &usize| !facts.lives[v].live(from_s, to_s);
@@ -176,8 +176,11 @@ fn may_be_catching_up(facts: &Facts, node: usize, from_s: f64, to_s: f64) -> boo
             && upstreams.iter().any(is_unsure)
             && upstreams.iter().all(|v| is_unsure(v) || !facts.honest[*v])
     };
+    let hears_only_liars =
+        plan.is_follower(node) && plan.validators[node].upstreams.iter().all(|&v| !facts.honest[v]);
     from_s < 0.0
         || is_troubled(&node)
+        || hears_only_liars
         || upstreams_are_troubled()
         || plan.epochs.iter().any(is_late)
         || plan.epochs.iter().any(|it| is_in_force(it) && (is_outnumbered(it) || is_outside(it)))
