@@ -110,9 +110,16 @@ impl Transfers {
         }
     }
 
+    /// A recipe is seeded until its block has spread. If it has not been enough for that, its further
+    /// seeds would only spend the allowance that the block now needs.
     pub fn on_more(&mut self, now: Time, peer: PeerId, id: BlockId, env: &Env) {
-        if let Some(transfer) = self.memory.get_mut(id) {
-            transfer.on_more(now, peer, env);
+        let Some(transfer) = self.memory.get_mut(id) else { return };
+        transfer.on_more(now, peer, env);
+        if transfer.label().block().is_some() && transfer.seeder_mut().is_some() {
+            let is_recipe = |label: &Label| label.block().is_none() && !label.is_items();
+            let recipes = self.memory.iter_mut().filter(|t| t.id().slot == id.slot);
+            let recipes = recipes.filter(|t| is_recipe(t.label()));
+            recipes.filter_map(Transfer::seeder_mut).for_each(Seeder::end_when_held);
         }
         self.finish_items_first(now);
     }

@@ -140,6 +140,7 @@ impl Seeder {
     /// seeds for a while before it refuses them all. With one lane it may be a third of the entries, and
     /// would use up the margin that is meant for a liar. If it is one of three `entries`, the other two may
     /// need k chunks each, so it gets half of what that leaves, or what a slow proposer would give it.
+    /// One that has refused an earlier transfer of the slot gets a single burst.
     fn is_mute(&self, now: Time, peer: PeerId, entries: usize, peers: &Peers) -> bool {
         let due = peers.links.rtt(peer).unwrap_or_default() + REPORT_TIME;
         let is_late = || {
@@ -149,9 +150,10 @@ impl Seeder {
         let part = (now - self.started_at).div_duration_f64(SLOW_BLOCK_TIME);
         let paced = part * f64::from(self.layout.k()) / 3.0;
         let is_ahead = f64::from(self.entries.count(peer)) > paced.max(self.budget.spare() / 2.0);
-        self.lanes.len() == 1
-            && !self.monitors.has_reported(peer)
-            && ((self.is_block && entries == 3 && is_ahead) || is_late())
+        let has_had_its_try = self.earlier.has_refused(peer) && self.entries.count(peer) > 0;
+        let is_overdue = || (self.is_block && entries == 3 && is_ahead) || is_late();
+        !self.monitors.has_reported(peer)
+            && (has_had_its_try || (self.lanes.len() == 1 && is_overdue()))
     }
 
     /// The next of only two entries. Either can keep the other's seeds from being confirmed, so waiting

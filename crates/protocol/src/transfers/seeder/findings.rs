@@ -3,26 +3,35 @@
 //! Items that go ahead meet the liars while there is time to spare. The blobs after them, the recipe
 //! and the block then begin where those left off. The monitors' word still lasts for one slot only.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{PLAIN_COST, Seeder};
 use crate::PeerId;
 
-/// The share of the seeds that were overdue, for each entry. There is one for each validator at most.
+/// Each part has one item for each validator at most.
 #[derive(Clone, Default)]
-pub(in crate::transfers) struct Findings(BTreeMap<PeerId, f64>);
+pub(in crate::transfers) struct Findings {
+    /// The share of each entry's seeds that were overdue.
+    overdue: BTreeMap<PeerId, f64>,
+    /// The entries that have refused a transfer.
+    refusers: BTreeSet<PeerId>,
+}
 
 impl Findings {
     pub(super) fn overdue(&self, peer: PeerId) -> f64 {
-        self.0.get(&peer).copied().unwrap_or(0.0)
+        self.overdue.get(&peer).copied().unwrap_or(0.0)
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.overdue.is_empty()
     }
 
     pub(super) fn is_good(&self, peer: PeerId) -> bool {
-        self.0.get(&peer).is_some_and(|&overdue| overdue < 0.5)
+        self.overdue.get(&peer).is_some_and(|&overdue| overdue < 0.5)
+    }
+
+    pub(super) fn has_refused(&self, peer: PeerId) -> bool {
+        self.refusers.contains(&peer)
     }
 
     /// Takes in all that these transfers have shown. Of the other entries, the last word stands.
@@ -30,13 +39,14 @@ impl Findings {
         let mut totals: BTreeMap<PeerId, (usize, usize)> = BTreeMap::new();
         for seeder in seeders {
             for peer in seeder.entries.peers() {
+                self.refusers.extend(seeder.entries.has_refused(peer).then_some(peer));
                 let (spread, overdue) = seeder.spread_and_overdue(peer);
                 let total = totals.entry(peer).or_default();
                 *total = (total.0 + overdue, total.1 + overdue + spread);
             }
         }
         for (peer, (overdue, all)) in totals.into_iter().filter(|(_, (_, all))| *all > 0) {
-            self.0.insert(peer, overdue as f64 / all as f64);
+            self.overdue.insert(peer, overdue as f64 / all as f64);
         }
     }
 }

@@ -140,6 +140,8 @@ pub(super) struct Seeder {
     last_seed_at: Time,
     blocked_until: Time,
     is_stopped: bool,
+    /// Whether it stops once most monitors hold k chunks.
+    is_ending: bool,
     /// Whether items have left too little of the allowance to send the block plainly.
     is_lean: bool,
 }
@@ -201,6 +203,7 @@ impl Seeder {
             last_seed_at: now,
             blocked_until: now,
             is_stopped: false,
+            is_ending: false,
             is_lean: false,
         };
         seeder.lay_out(0);
@@ -288,6 +291,11 @@ impl Seeder {
     /// The block has spread, and needs no more seeds.
     pub fn stop(&mut self) {
         self.is_stopped = true;
+    }
+
+    /// Seeds stop at the first tick at which most monitors hold k chunks.
+    pub fn end_when_held(&mut self) {
+        self.is_ending = true;
     }
 
     pub fn is_lean(&self) -> bool {
@@ -490,6 +498,7 @@ impl Seeder {
         };
         let monitors = |lane| contacts.sample(self.started_at, lane).filter(counts).count() as u32;
         self.monitors.set_counts((0..self.lanes.len()).map(monitors).collect());
+        self.is_stopped = self.is_ending && self.monitors.most_hold(self.layout.k());
         self.entries.review_losses(&env.peers.links);
         self.review_seeds(cx, contacts);
         for lane in (0..self.lanes.len()).filter(|_| self.has_work()) {

@@ -428,3 +428,31 @@ fn a_proof_goes_some_chunks_before_its_own() {
     }
     assert_eq!(lane[0], Proof(0));
 }
+
+#[test]
+fn an_entry_that_has_refused_in_this_slot_gets_one_burst_until_it_reports() {
+    let near = || Rig::with(K, by_cost(), |world, members| world.measure(members[0], ms(1)));
+    let (mut first, mut second) = (near(), near());
+    let (entry, burst) = (first.members[0], first.seeder.burst_chunks as usize);
+    assert!(count(&first.send_within(K / 2, ms(200)), entry) > burst);
+    first.seeder.on_refuse(&mut first.world.cx, entry);
+    let mut findings = Findings::default();
+    findings.update([&first.seeder].into_iter());
+    second.seeder.learn(&findings);
+    assert_eq!(count(&second.send_within(K / 2, ms(200)), entry), burst);
+    second.report(&everybody(), &[]);
+    assert!(count(&second.send_within(K / 2, ms(200)), entry) > 0);
+}
+
+#[test]
+fn a_transfer_that_is_to_end_does_so_only_when_most_monitors_hold_k_chunks() {
+    let mut rig = Rig::new();
+    rig.seeder.end_when_held();
+    for (monitors, has_work) in [(5, true), (8, false)] {
+        for &monitor in &everybody()[..monitors] {
+            rig.world.call(|_, env| rig.seeder.on_holding(monitor, &(0..K as u32).into(), env));
+        }
+        rig.tick();
+        assert_eq!(rig.seeder.has_work(), has_work);
+    }
+}
