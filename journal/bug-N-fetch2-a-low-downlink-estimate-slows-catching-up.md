@@ -11,6 +11,11 @@
 **Tried, and failed.** Overdue blocks were offered twice what the link brings at each step of the grants, with a window to match, as a late live block is. With 20 validators and a halved estimate, 12 paired seeds took 1.45 floors before and 1.46 after,
 so it was undone. In one of those runs, traced before the change, the estimate already doubled about every round trip and a half; links and holders took 0.4 s to find, and a probe ran in the midst of the fetch.
 
+Nor is it enough to ask for more. On seeds 1 to 4 of the test below, the worst node took 1.62 to 1.98 floors; with twice the window (`fetcher.window_ms=800`) 1.55 to 1.73, and with higher grants (`capacity.first_level=1.6`) 1.48 to 1.74.
+
+**The arithmetic.** The bound leaves 0.9 s beyond the floor there. From a twentieth, the estimate must double 4.3 times, and each takes about 0.3 s from Tokyo. Most of the link is idle for that 1.3 s.
+So the bound can be kept only by not being so wrong, or by flooding a link that may really be slow.
+
 **Open.** What is left to try is that the first probes should not take bursts of loss for a full link.
 
 **Test.** `known-issues/N-fetch2-catching-up-with-a-low-estimate` makes the estimate low on purpose, and breaks the bound on 5 of 6 seeds. `region-returns` keeps its seed and its bound, and now passes by its draw alone.
