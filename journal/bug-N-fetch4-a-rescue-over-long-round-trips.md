@@ -9,3 +9,6 @@
 **Test.** `scenarios/links/fetch-behind-a-long-queue.toml`.
 
 **Cost.** More chunks may come twice at the end of a starved fetch that has few holders.
+
+**Little room is left.** After a later change this draw took 12.3 s, and after further ones, not made for it, under 12 s again, as do seeds 11 to 22. The restart takes 7 s, and the fetch about four round trips of 1.2 s,
+since a window is 400 ms of the downlink whatever the round trip.
