@@ -10,3 +10,6 @@ By arithmetic, a chain that makes ten blocks a second would have had 6,750 on th
 **Test.** `a_jump_keeps_no_file_of_the_slots_that_follow_it` in `crates/node/tests/nodes/chain.rs`.
 
 **Cost.** None.
+
+**A second reader** lost custody to this fix. A node whose disk was unread at the start guesses slot 0, and finds its blocks of slot 500 later. One wrong first slot then kept only the files of slots 0 to 2, and deleted the rest for good.
+Every slot that a jump passes is now kept (`a_restart_undoes_a_wrong_first_slot_…` in `crates/node/tests/nodes/unread.rs`).

@@ -9,3 +9,5 @@
 **Test.** `a_block_is_not_called_missing_because_one_upstream_…` in `follower/tests.rs`.
 
 **Cost.** When all upstreams have gone, `missing` comes 15 s later.
+
+**A second reader** had one upstream announce one block and go, 151 times in under two seconds. That filled the list, and `missing` came at once. A block now waits in it only once (`nor_because_that_upstream_keeps_coming_and_going`).

@@ -367,6 +367,14 @@ impl Custody {
         cx.output(Output::Delete { before, spared });
     }
 
+    /// Forgets these blocks, whatever their slots, and has the disk do so too.
+    pub fn discard(&mut self, cx: &mut Cx, mut blocks: Vec<BlockId>) {
+        blocks.retain(|&id| self.blocks.discard(id));
+        if !blocks.is_empty() {
+            cx.output(Output::Discard(blocks));
+        }
+    }
+
     pub fn check_invariants(&self, is_known: impl Fn(BlockId) -> bool) {
         for (&(root, slot), stored) in self.blocks.iter() {
             assert!(

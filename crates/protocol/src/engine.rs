@@ -274,6 +274,9 @@ pub enum Output {
         /// The earlier blocks that are kept too, and are still served.
         spared: Vec<BlockId>,
     },
+    /// Stop serving these blocks, whose slots have not expired. A [`Delete`](Self::Delete) follows,
+    /// which frees their space.
+    Discard(Vec<BlockId>),
     /// The blocks that were on disk at the last of these, and have not been saved since, are older by
     /// this much. Keep their ages for [`Input::Aged`]. That needs no sync. It comes once a second at most.
     Age(Age),

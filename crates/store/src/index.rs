@@ -338,6 +338,26 @@ impl Index {
         (self.oldest, self.spared) = (before, spared);
     }
 
+    /// Forgets these blocks, so that their slots keep no segment. Those that the caller has yet to be told of stay.
+    pub fn discard(&mut self, blocks: impl Iterator<Item = BlockId>) {
+        let mut numbers = BTreeSet::new();
+        for block in blocks.filter(|block| !self.found.contains(block)) {
+            numbers.extend(self.blocks.remove(&block).iter().flatten().map(|entry| entry.segment));
+            self.roots.remove(&(block.root, block.slot));
+            self.whole.remove(&block);
+            self.lost.remove(&block);
+        }
+        let mut left = BTreeMap::new();
+        for (block, entries) in &self.blocks {
+            for entry in entries.iter().filter(|entry| numbers.contains(&entry.segment)) {
+                left.entry(entry.segment).or_insert((block.slot, block.slot)).1 = block.slot;
+            }
+        }
+        for number in numbers {
+            self.segments.entry(number).and_modify(|segment| segment.slots = left.remove(&number));
+        }
+    }
+
     /// Forgets the blocks before this slot, or else those that have expired, unless they are spared.
     /// Gives the segments that are known to hold no other, and none of the `kept` slots.
     pub fn prune(&mut self, before: Option<Slot>, kept: &[RangeInclusive<Slot>]) -> Vec<u64> {

@@ -547,6 +547,12 @@ impl Store {
         self.custody.index().expire(before, spared);
     }
 
+    /// Drops these blocks, whatever their slots. It does not touch the disk: their files go at a later
+    /// pruning, once they hold nothing else that is kept.
+    pub fn discard(&self, blocks: impl IntoIterator<Item = BlockId>) {
+        self.custody.index().discard(blocks.into_iter());
+    }
+
     /// Drops all that is not spared of the slots before this one. It waits for a save that is under way.
     pub fn prune(&self, before: Slot) {
         if self.disk.is_open() {

@@ -172,6 +172,13 @@ impl Disk {
         }
     }
 
+    pub fn discard(&mut self, blocks: Vec<BlockId>) {
+        match self {
+            Self::Real(real) => real.store().discard(blocks),
+            Self::Sketched(sketch) => sketch.discard(&blocks),
+        }
+    }
+
     pub fn prune(&mut self) {
         match self {
             Self::Real(real) => real.store().prune_expired(),

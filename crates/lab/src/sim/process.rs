@@ -175,6 +175,7 @@ impl Process {
                 parts.disk.expire(before, spared);
                 self.use_disk(now, Duration::ZERO, Job::Prune);
             }
+            Output::Discard(blocks) => parts.disk.discard(blocks),
             Output::Age(more) => parts.disk.grow_older(more),
             Output::SetAside(headers) => parts.disk.set_aside(headers),
             Output::Remember(rates) => parts.disk.remember(rates),

@@ -129,6 +129,10 @@ impl Sketch {
         }
     }
 
+    pub fn discard(&mut self, blocks: &[BlockId]) {
+        self.blocks.retain(|block, _| !blocks.contains(block));
+    }
+
     pub fn prune(&mut self) {
         self.blocks.retain(|block, _| block.slot >= self.oldest || self.spared.contains(block));
     }

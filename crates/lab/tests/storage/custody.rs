@@ -115,6 +115,25 @@ fn a_block_that_is_spared_is_served_and_keeps_only_its_own_segment() {
 }
 
 #[test]
+fn a_block_that_is_discarded_keeps_no_segment_and_takes_no_other_with_it() {
+    let disk = MemoryDisk::default();
+    let store = open(&disk);
+    let blocks = [1000, 1001, 1002].map(|slot| Block::new(slot, 3_000));
+    blocks.iter().for_each(|block| store.save(&block.header, block.pieces(0..8)).unwrap());
+    let discard = |at: usize, before| {
+        store.discard([blocks[at].header.id()]);
+        store.prune(before);
+        let served = blocks.each_ref().map(|block| store.chunk(block.root(), 0).unwrap().is_some());
+        (served, files(&disk, ".custody").len())
+    };
+    assert_eq!(discard(2, 1001), ([false, true, false], 1));
+    assert_eq!(discard(1, 0), ([false; 3], 0));
+    store.save(&blocks[2].header, blocks[2].pieces(0..8)).unwrap();
+    drop(store);
+    assert!(open(&disk).chunk(blocks[2].root(), 0).unwrap().is_some());
+}
+
+#[test]
 fn a_block_that_is_saved_again_after_its_deletion_does_not_get_its_old_age() {
     use swell_protocol::{Age, Input};
     let (disk, block) = (MemoryDisk::default(), Block::new(1, 3_000));

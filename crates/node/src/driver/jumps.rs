@@ -19,7 +19,7 @@ pub struct Jumps {
     calendar: Calendar,
     /// It is zero where leases keep the blocks.
     span: Duration,
-    /// When the chain jumped, and the slots that could have blocks before that.
+    /// When the chain jumped, and the slots that it had retained or then passed.
     jumps: VecDeque<(Time, RangeInclusive<Slot>)>,
 }
 
@@ -32,7 +32,10 @@ impl Jumps {
         if self.calendar.distance(from, to.max(from)) <= self.calendar.retained() / JUMP_PART {
             return;
         }
-        let (first, last) = (self.calendar.oldest(from), *self.calendar.live(from).end());
+        // Slots between the two may have blocks as well: `from` is a guess if the disk was unread at the start.
+        let passed = self.calendar.oldest(to).saturating_sub(1);
+        let (first, last) =
+            (self.calendar.oldest(from), passed.max(*self.calendar.live(from).end()));
         match self.jumps.back_mut() {
             Some((at, slots)) if now - *at < self.span / WINDOW_PART => {
                 *slots = first.min(*slots.start())..=last.max(*slots.end())
@@ -66,7 +69,7 @@ mod tests {
             jumps.on_step(at(seconds), from, from + 1000);
         }
         let kept = [670, 680, 1100, 1180].map(|seconds| jumps.kept(at(seconds)));
-        let (early, late) = (896..=2002, 2896..=3002);
+        let (early, late) = (896..=2895, 2896..=3895);
         assert_eq!(kept, [vec![early, late.clone()], vec![late.clone()], vec![late], vec![]]);
     }
 }

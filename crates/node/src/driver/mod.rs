@@ -307,6 +307,7 @@ impl Host for Driver {
             Output::Delete { before, spared } => {
                 self.workers.delete(before, spared, self.jumps.kept(self.now.time))
             }
+            Output::Discard(blocks) => self.workers.discard(blocks),
             Output::Age(more) => self.workers.grow_older(more),
             Output::SetAside(headers) => self.workers.set_aside(headers),
             Output::Remember(rates) => self.workers.remember(rates),

@@ -290,6 +290,10 @@ impl Workers {
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.grow_older(more)));
     }
 
+    pub fn discard(&self, blocks: Vec<BlockId>) {
+        self.store.discard(blocks.into_iter().filter(|&block| Some(block) != self.supplying));
+    }
+
     /// Files that have one of the `kept` slots stay, though their blocks are dropped.
     pub fn delete(&mut self, before: Slot, spared: Vec<BlockId>, kept: Vec<RangeInclusive<Slot>>) {
         self.store.expire_except(before, spared.into_iter().chain(self.supplying));

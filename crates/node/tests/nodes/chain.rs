@@ -216,3 +216,16 @@ async fn a_jump_keeps_no_file_of_the_slots_that_follow_it() {
     eventually(async || !has(1)).await;
     assert!(has(0));
 }
+
+#[tokio::test]
+async fn a_block_that_was_supplied_while_the_clock_was_ahead_leaves_the_disk() {
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::stretched(0.1));
+    let builder = cluster.builder(0).retained_slots(100).slot_duration(Duration::from_millis(100));
+    let builder = builder.genesis_unix_ms(swell_node::unix_ms()).clock(clock.clone());
+    clock.set_skew_ms(1_000_000_000);
+    let node = builder.start().unwrap();
+    let root = node.supply(block(1, 1000)).await.unwrap();
+    clock.set_skew_ms(0);
+    eventually(async || !cluster.data_dir(0).join("000000000000.custody").exists()).await;
+    assert!(node.custody(root).unwrap().is_empty());
+}

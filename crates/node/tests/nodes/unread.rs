@@ -367,3 +367,27 @@ async fn a_wrong_key_stops_once_the_directory_can_be_read() {
     tokio::time::timeout(PATIENCE, node.stopped()).await.expect("it runs on");
     assert!(node.take_refusal().unwrap().to_string().contains(&key(0).public().to_string()));
 }
+
+#[tokio::test]
+async fn a_restart_undoes_a_wrong_first_slot_though_the_disk_was_unread_at_the_start() {
+    let (cluster, bytes) = (Cluster::new(1), block(1, 100_000));
+    let builder = || cluster.builder(0).retained_slots(100);
+    let node = builder().slot(500).start().unwrap();
+    let root = node.publish(500, bytes.clone()).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+
+    let refusal = Arc::new(Mutex::new(Some(("read", ".custody"))));
+    let directory = Directory::new(cluster.data_dir(0)).unwrap();
+    let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+    let node = builder().disk(disk).start().unwrap();
+    *refusal.lock().unwrap() = None;
+    eventually(async || node.custody(root).is_ok_and(|chunks| !chunks.is_empty())).await;
+    node.advance_slot(1_000_000).await.unwrap();
+    node.supply(block(2, 1000)).await.unwrap();
+    node.shutdown().await;
+
+    let node = builder().slot(501).start().unwrap();
+    assert!(!node.custody(root).unwrap().is_empty(), "one wrong call has destroyed it");
+    assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
+}

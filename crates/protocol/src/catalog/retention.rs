@@ -11,6 +11,9 @@
 //! | by the clock | any | time |
 //! | told | the proposer's | time, by default. A retention that was given in slots needs no lease |
 //! | told | a stand-in, whose slot is a guess | heights, counted no faster than time passes |
+//!
+//! By the clock, a stand-in whose slot has yet to come was made while the clock was wrong, or the clock is
+//! wrong now. Either way its lease is all that is owed, so it does not wait for that slot.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -102,6 +105,8 @@ pub(crate) struct Deletion {
     pub first_kept: Slot,
     /// Before this slot, only these blocks are left on the disk. Absent if that has been put off.
     pub spared: Option<(Slot, Vec<BlockId>)>,
+    /// The stand-ins of a false future, which have gone too.
+    pub discarded: Vec<BlockId>,
     /// The first slot that a chain has outrun, and whose block is still owed, here or by others.
     pub outrun: Option<Slot>,
     /// Whether the process is too young to know that no slot from before its start is.
@@ -285,11 +290,12 @@ impl Retention {
         let is_guess = self.readings.is_none() && members.time_into_slot(now).is_none();
         let before = calendar.oldest(if is_guess { *members.live_slots().start() } else { slot });
         let is_due = now >= self.pass.next_at || before < self.pass.before;
-        let mut aliases = IndexSet::EMPTY;
+        let discarded = if is_due { self.stranded(now, members, catalog) } else { Vec::new() };
+        let mut aliases = catalog.forget(discarded.iter().copied());
         let spared = is_due.then(|| {
             let (over, spared): (Vec<_>, Vec<_>) =
                 catalog.leased_before(before).partition(|&(_, lease)| self.is_over(now, lease));
-            aliases = catalog.forget(over.into_iter().map(|(id, _)| id));
+            aliases.add_all(&catalog.forget(over.into_iter().map(|(id, _)| id)));
             let dated = |&(id, lease): &(BlockId, Lease)| (!lease.is_guessed).then_some(id.slot);
             let next_at = if spared.len() < MANY_SPARED { now } else { now + REVIEW };
             self.pass = Pass { before, first_spared: spared.iter().find_map(dated), next_at };
@@ -312,7 +318,16 @@ impl Retention {
         let outrun =
             first_spared.filter(|_| self.readings.is_none()).into_iter().chain(recent).min();
         let is_young = promised.is_some_and(|span| now - self.started_at < span);
-        Deletion { first_kept, spared, outrun, is_young, aliases }
+        Deletion { first_kept, spared, discarded, outrun, is_young, aliases }
+    }
+
+    /// The stand-ins beyond the clock's live slots that have had their time. Told slots have none, since
+    /// their chain may be replaying its way back to them.
+    fn stranded(&self, now: Time, members: &Membership, catalog: &Catalog) -> Vec<BlockId> {
+        let first = members.live_slots().end().checked_add(1).filter(|_| self.readings.is_some());
+        let ahead = first.into_iter().flat_map(|first| catalog.in_slots(first..=Slot::MAX));
+        let ends_at = |it: &Record| it.lease.map_or(it.seen_at + self.span, |lease| lease.ends_at);
+        ahead.filter(|it| it.is_stand_in && now >= ends_at(it)).map(|it| it.header.id()).collect()
     }
 }
 

@@ -47,6 +47,12 @@ impl Blocks {
         }
     }
 
+    /// Says whether the block had an entry.
+    pub fn discard(&mut self, id: BlockId) -> bool {
+        self.remove(&key(id));
+        self.by_slot.remove(&id)
+    }
+
     pub fn sum(&self, root: Root) -> Sum {
         if let Some(sum) = self.sums.borrow().get(&root) {
             return sum.clone();

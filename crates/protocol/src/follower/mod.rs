@@ -313,7 +313,9 @@ impl Follower {
         for arrival in self.arrivals.extract_if(.., |it| !it.is_gathered() && !is_asked(it.id.root))
         {
             // Another upstream may announce it in a moment, so it is not missing yet.
-            self.dropped.push((arrival.id, arrival.gained_at + GIVE_UP));
+            if self.dropped.iter().all(|&(id, _)| id != arrival.id) {
+                self.dropped.push((arrival.id, arrival.gained_at + GIVE_UP));
+            }
             if self.dropped.len() > MAX_DROPPED {
                 self.swarm.on_given_up(self.dropped.remove(0).0);
             }

@@ -424,3 +424,17 @@ fn a_block_is_not_called_missing_because_one_upstream_announced_it_and_went() {
     rig.run(GIVE_UP * 2);
     assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), []);
 }
+
+#[test]
+fn nor_because_that_upstream_keeps_coming_and_going() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    for _ in 0..=MAX_DROPPED {
+        rig.announce(0, ALIAS, block.header);
+        rig.handle(Input::Disconnected(PeerId(0)));
+        rig.connect(0);
+    }
+    rig.run(ms(300));
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), []);
+    rig.run(GIVE_UP * 2);
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), [block.id()]);
+}

@@ -307,7 +307,7 @@ impl Swarm {
         let cx = &mut self.cx;
         let oldest = self.peers.members.oldest_slot();
         self.catalog.expire(oldest);
-        let Deletion { first_kept, spared, outrun, is_young, mut aliases } =
+        let Deletion { first_kept, spared, discarded, outrun, is_young, mut aliases } =
             self.retention.delete(cx.now, &self.peers.members, &mut self.catalog);
         let members = &mut self.peers.members;
         // Those who left before the start may have done so a moment ago, or a year. So they are
@@ -323,6 +323,7 @@ impl Swarm {
         cx.output(Output::Prune(first_held));
         self.transfers.prune(cx, env!(self));
         self.overlays.prune(|epoch| self.peers.members.has_epoch(epoch));
+        self.custody.discard(cx, discarded);
         if let Some((before, spared)) = spared {
             self.custody.prune(cx, before, spared);
         }

@@ -283,10 +283,8 @@ impl Memory {
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         let members = &env.peers.members;
         self.entries.retain(|Entry { transfer, .. }| match transfer.label() {
-            Label::Block(header) => {
-                let is_leased = env.catalog.get(header.id()).is_some_and(|it| it.lease.is_some());
-                header.slot >= members.oldest_slot() || is_leased
-            }
+            Label::Block(header) => (env.catalog.get(header.id()))
+                .is_some_and(|it| header.slot >= members.oldest_slot() || it.lease.is_some()),
             Label::Blob(header) => {
                 members.still_wants(header)
                     && transfer.epoch().is_some_and(|epoch| members.has_epoch(epoch.first_slot()))

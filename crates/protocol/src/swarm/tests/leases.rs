@@ -566,7 +566,59 @@ fn blocks_that_were_supplied_while_the_clock_was_ahead_leave_room_for_others() {
 }
 
 #[test]
-#[should_panic(expected = "the room never returns")]
-fn known_issue_n_custody7_the_room_for_supplied_blocks_returns_after_many_leaps() {
+fn the_room_for_supplied_blocks_returns_after_many_leaps() {
     assert!(has_room_after_leaps(11), "the room never returns");
+}
+
+#[test]
+fn a_block_that_was_supplied_in_a_false_future_has_its_lease_and_then_goes() {
+    let (mut node, block) = (start(true, Some(100), SLOT).settled(), Sample::new(3, 32));
+    node.handle(Input::Slot(1_000_000));
+    let signed = Sample::new(1_000_000, 33);
+    node.handle(Input::Restored { header: signed.header.into(), chunks: set(0..33) });
+    supply(&mut node, &block, true);
+    node.handle(Input::Slot(SLOT));
+    go_on(&mut node, 101, SLOT_MS);
+    assert!(is_served(&mut node, &block));
+    // It is in memory when it goes.
+    node.handle(Input::Fetch(block.id().root, node.now + ms(10_000)));
+    go_on(&mut node, 4, SLOT_MS);
+    assert!(!is_served(&mut node, &block) && is_served(&mut node, &signed));
+}
+
+/// A chain that tells the slots has had so many blocks supplied in a far slot, and has begun again
+/// in an early one. It was wrong then, or it is replaying now.
+fn told_again_from_the_start(count: u64) -> (Scripted, Sample) {
+    let (mut node, block) = (start(false, Some(100), SLOT), Sample::new(3, 32));
+    let others = (1..count).map(|number| header_by(ME, 0, number, 0).commitment);
+    for commitment in others.chain([block.header.commitment]) {
+        let header = Header::stand_in(&config(ME).chain, &key(ME), 1_000_000, commitment);
+        node.handle(Input::Restored { header: header.into(), chunks: set(0..1) });
+    }
+    go_on(&mut node, 110, SLOT_MS);
+    (node, block)
+}
+
+#[test]
+fn a_block_of_a_height_that_a_replay_has_yet_to_reach_outlasts_its_lease() {
+    let (node, block) = told_again_from_the_start(1);
+    assert!(node.swarm().is_promised(BlockId { slot: 1_000_000, root: block.id().root }));
+}
+
+#[test]
+#[should_panic(expected = "the room never returns")]
+fn known_issue_n_custody7_the_room_for_supplied_blocks_returns_after_false_slots_were_told() {
+    let (node, _) = told_again_from_the_start(8192);
+    assert!(node.swarm().stand_in(header(SLOT).commitment).is_some(), "the room never returns");
+}
+
+#[test]
+fn beyond_their_room_eight_of_the_largest_blocks_have_their_turns_within_12_s() {
+    assert_eq!(waiting_for_turns(401, 8, config(ME).max_block_bytes)[1], 0);
+}
+
+#[test]
+#[should_panic(expected = "they wait for over 12 s")]
+fn known_issue_n_custody2_beyond_twice_their_room_small_blocks_have_their_turns_within_12_s() {
+    assert!(waiting_for_turns(2 * 16_384, 16, 100_000)[1] == 0, "they wait for over 12 s");
 }

@@ -286,6 +286,7 @@ impl Network {
             Output::Delete { before, spared } => {
                 self.disks[node].retain(|id, _| id.slot >= before || spared.contains(id))
             }
+            Output::Discard(blocks) => self.disks[node].retain(|id, _| !blocks.contains(id)),
             Output::Answer(root, answer) => _ = self.answers.insert((node, root), answer),
             Output::Event(Event::Banned(peer, offence)) => {
                 panic!("{peer:?} is honest: {offence:?}")
