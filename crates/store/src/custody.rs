@@ -5,6 +5,9 @@
 //! only by the process that made it, and only until its first error, so nothing acknowledged ever
 //! lies behind a torn batch or depends on a file whose sync has failed.
 //!
+//! A block that has had a stand-in may long outlast its slot. Such blocks have segments of their own,
+//! so that they keep no others on the disk.
+//!
 //! The writer's lock is held across a sync. The index's lock is never held across any I/O, so
 //! readers do not wait for the writer.
 //!
@@ -29,8 +32,9 @@ use crate::index::{Entry, Index};
 use crate::locked;
 
 /// A new segment costs a second sync, for its name. This many of every hundred retained slots share
-/// that cost, and are also about how long data can outstay its retention.
-pub const SEGMENT_SLOTS: u64 = 16;
+/// that cost, and are also about how long data can outstay its retention. The disk's bound of 17 more
+/// also has to cover the current slot, and the spare heights or the leeway.
+const SEGMENT_SLOTS: u64 = 8;
 /// A node that restores its custody writes a hundred slots at once; they should not go as one.
 const SEGMENT_BYTES: u64 = 256 << 20;
 
@@ -45,10 +49,17 @@ pub(crate) struct Custody {
 
 struct Writer {
     next_segment: u64,
-    tail: Option<Tail>,
+    /// One for ordinary blocks, and one for those that have had a stand-in.
+    tails: [Option<Tail>; 2],
 }
 
-/// The segment that is being appended to.
+impl Writer {
+    fn close(&mut self, is_gone: impl Fn(u64) -> bool) {
+        self.tails.iter_mut().for_each(|tail| drop(tail.take_if(|tail| is_gone(tail.number))));
+    }
+}
+
+/// A segment that is being appended to.
 struct Tail {
     number: u64,
     file: Arc<dyn File>,
@@ -70,7 +81,7 @@ impl Tail {
 impl Custody {
     /// It knows nothing until [`discover`](Self::discover) and [`survey`](Self::survey).
     pub fn new(disk: Arc<dyn Disk>, seal: Seal, retained_slots: u64) -> Self {
-        let writer = Mutex::new(Writer { next_segment: 0, tail: None });
+        let writer = Mutex::new(Writer { next_segment: 0, tails: [None, None] });
         let (index, survey) = Default::default();
         Self { disk, seal, retained_slots, writer, index, survey }
     }
@@ -86,14 +97,20 @@ impl Custody {
         locked(&self.index)
     }
 
-    /// Appends and syncs. After an error the next save starts a new segment.
-    pub fn save(&self, header: &Header, chunks: &ToSave) -> io::Result<()> {
+    /// Appends and syncs. After an error that segment is not written again.
+    pub fn save(&self, header: &Header, is_stand_in: bool, chunks: &ToSave) -> io::Result<()> {
         let mut writer = locked(&self.writer);
-        let mut tail = match writer.tail.take() {
+        let has_other_header =
+            self.index().of_block(header.id()).iter().any(|it| it.batch.header != *header);
+        let mut kind = usize::from(is_stand_in || has_other_header);
+        let mut tail = match writer.tails[kind].take() {
             Some(tail) if tail.has_room(header.slot, self.retained_slots) => tail,
             full => match self.start_segment(&mut writer, header.slot) {
                 Ok(tail) => tail,
-                Err(error) => full.ok_or(error)?,
+                Err(error) => {
+                    kind ^= usize::from(full.is_none());
+                    full.or_else(|| writer.tails[kind].take()).ok_or(error)?
+                }
             },
         };
         let name = segment_name(tail.number);
@@ -109,7 +126,7 @@ impl Custody {
         }
         tail.bytes = batch.end();
         index.add(tail.number, batch);
-        writer.tail = Some(tail);
+        writer.tails[kind] = Some(tail);
         Ok(())
     }
 
@@ -185,7 +202,7 @@ impl Custody {
         let mut writer = locked(&self.writer);
         let expired = self.index().prune(before, kept);
         for number in expired {
-            writer.tail.take_if(|tail| tail.number == number);
+            writer.close(|tail| tail == number);
             match self.disk.remove(&segment_name(number)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
                     tracing::warn!(number, %error, "cannot delete an old segment; check the disk");
@@ -206,7 +223,7 @@ impl Custody {
             names => names?,
         };
         let present: BTreeSet<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
-        writer.tail.take_if(|tail| !present.contains(&tail.number));
+        writer.close(|tail| !present.contains(&tail));
         writer.next_segment = writer.next_segment.max(present.last().map_or(0, |last| last + 1));
         let files = self.index().keep_segments(&present);
         drop(files);

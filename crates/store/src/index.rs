@@ -19,8 +19,8 @@ use crate::{Held, Usage};
 /// many saves, one is taken only if it is the one that makes the block whole.
 const MAX_PARTS: usize = 16;
 /// So many segments stay open, and can be read when the process has no descriptor to spare. The
-/// retained slots fill about 8, or 16 with blocks of 32 MB, and each restart adds one.
-const MAX_OPEN_SEGMENTS: usize = 32;
+/// retained slots fill about 15, stand-ins as many again, and each restart adds one or two.
+const MAX_OPEN_SEGMENTS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Index {

@@ -43,7 +43,6 @@ use swell_protocol::{
 
 use ages::Ages;
 use custody::Custody;
-pub use custody::SEGMENT_SLOTS;
 pub use disk::{Directory, Disk, File, Lock};
 pub use epochs::{Epochs, Kept};
 use frame::Seal;
@@ -383,10 +382,11 @@ impl Store {
         }
         let outcome = self.prepare_to_write().and_then(|()| {
             self.sync_aside();
-            if self.aside.may_be_stale() && header.is_stand_in(&self.owner.0) {
+            let is_stand_in = header.is_stand_in(&self.owner.0);
+            if self.aside.may_be_stale() && is_stand_in {
                 return Err(Fault::Failed("the file aside cannot be written or deleted".into()));
             }
-            Ok(self.custody.save(header, &chunks)?)
+            Ok(self.custody.save(header, is_stand_in, &chunks)?)
         });
         if outcome == Err(Fault::Deleted) {
             self.note_deletion();

@@ -6,7 +6,7 @@ use std::{io, thread};
 
 use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
 use swell_lab::plan::DiskFault;
-use swell_protocol::{ChainId, IndexSet, SecretKey};
+use swell_protocol::{ChainId, Config, Header, IndexSet, SecretKey};
 use swell_store::{Directory, Disk, Fault, File, Lock, OpenError, Options, Store};
 
 use crate::{Block, chain, files, key, open};
@@ -312,4 +312,41 @@ fn a_save_of_no_chunks_gives_a_block_another_header() {
     let held = store.inventory().remove(0);
     assert_eq!((held.header, held.chunks), (block.header, (0..9).into()));
     assert_eq!(block.load(&store), block.pieces(0..9));
+}
+
+#[test]
+fn blocks_that_outlast_their_slots_under_stand_ins_keep_no_others_on_the_disk() {
+    let disk = MemoryDisk::default();
+    let (store, mut spared) = (open(&disk), Vec::new());
+    for slot in 0..300 {
+        let (block, small) = (Block::new(slot, 50_000), Block::new(slot, 10));
+        store.save(&block.header, block.pieces(0..8)).unwrap();
+        if slot % 5 == 0 {
+            let stand_in = Header::stand_in(&chain(), &key(), slot, small.header.commitment);
+            store.save(&stand_in, small.pieces(0..1)).unwrap();
+            // The proposer's header may come later, and the block keeps its lease.
+            store.save(&small.header, small.pieces(1..2)).unwrap();
+            spared.push(small);
+        }
+    }
+    store.expire_except(1000, spared.iter().map(Block::id));
+    store.prune_expired();
+    drop(store);
+    let store = open(&disk);
+    assert_eq!(store.inventory().len(), spared.len());
+    assert!(spared.iter().all(|block| block.load(&store) == block.pieces(0..2)));
+}
+
+#[test]
+fn the_disk_holds_117_slots_at_most_with_the_spare_heights_and_blocks_that_come_early() {
+    let disk = MemoryDisk::default();
+    let (store, mut one_save) = (open(&disk), 0);
+    let config = Config { retained_slots: Some(100), ..Config::new(chain(), key(), [0; 32]) };
+    for slot in 0..300 {
+        let block = Block::new(slot + config.leeway(), 3_000);
+        store.save(&block.header, block.pieces(0..8)).unwrap();
+        one_save = if slot == 0 { store.usage().custody_bytes } else { one_save };
+        assert!(store.usage().custody_bytes <= 117 * one_save, "slot {slot}");
+        store.prune(config.calendar().oldest(slot));
+    }
 }

@@ -6,8 +6,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use swell_node::{ConfigFile, RosterFile, SOCKET_BUFFER_BYTES, Status, UdpSocket, unix_ms};
-use swell_protocol::{ChainId, RETAINED_SLOTS, Slot};
-use swell_store::{Directory, SEGMENT_SLOTS};
+use swell_protocol::{ChainId, Slot};
+use swell_store::Directory;
 
 use super::Findings;
 use crate::status::size;
@@ -113,11 +113,11 @@ pub fn check_disk(
 }
 
 /// Every block on disk, if all are of the greatest size. A node keeps the block itself and its
-/// lane's share of the parity, and proofs add 6%. Files are deleted up to 16% late.
+/// lane's share of the parity, and proofs add 6%. Files are deleted up to 17% late.
 fn custody_bytes(roster: &RosterFile) -> u64 {
     let lanes = roster.epoch_at(Slot::MAX).map_or(1, |epoch| epoch.lanes().count());
     let chunk_bytes = roster.max_block_bytes + roster.max_block_bytes / lanes as u64;
-    let slots = roster.retention() * (RETAINED_SLOTS + SEGMENT_SLOTS) / RETAINED_SLOTS + 1;
+    let slots = roster.retention() * 116 / 100 + 1;
     slots * chunk_bytes * 106 / 100
 }
 

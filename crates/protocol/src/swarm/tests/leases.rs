@@ -622,3 +622,16 @@ fn beyond_their_room_eight_of_the_largest_blocks_have_their_turns_within_12_s() 
 fn known_issue_n_custody2_beyond_twice_their_room_small_blocks_have_their_turns_within_12_s() {
     assert!(waiting_for_turns(2 * 16_384, 16, 100_000)[1] == 0, "they wait for over 12 s");
 }
+
+/// Its file goes up to 8 slots later, and the current slot has a block too.
+#[test]
+#[should_panic(expected = "the disk holds over 117 slots")]
+fn known_issue_n_audit3_with_slots_of_100_ms_a_block_outstays_a_retention_of_100() {
+    let (slot_duration, retained_slots) = (ms(100), Some(100));
+    let config = Config { slots_follow_clock: true, retained_slots, slot_duration, ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    let block = Sample::new(SLOT, 32);
+    receive(&mut node, &block);
+    go_on(&mut node, 117 - 8, 100);
+    assert!(!is_served(&mut node, &block), "the disk holds over 117 slots");
+}
