@@ -9,7 +9,7 @@ lacked the proposer's header on its disk, and would have said after a restart th
 4. `aside` could not be read at a start. The node took it for absent, and left it there without the headers that came later, so the next start took it for whole.
 
 **The fix.** A peer signs a receipt for a certificate only under the proposer's header, and only once that is synced. The exception for stand-ins is gone: a node that cannot judge a header cannot tell whose it needs.
-A list that may be unread is deleted when it goes out of date, so that the next start is unsure.
+A list that may be unread is deleted when it goes out of date, so that the next start is unsure. (Since [N-audit5](bug-N-audit5-an-unread-aside-was-never-read-again.md) it is marked instead.)
 
 **Tests.** In `swarm/tests/readiness.rs`, from `a_peer_signs_no_receipt…` to `a_list_of_headers…`. Each failed before.
 

@@ -158,6 +158,8 @@ pub enum Input {
     Unsynced(BlockId, IndexSet),
     /// Whether the disk may have retained blocks that could not be read, and so are not yet restored.
     Unread(bool),
+    /// What [`Config::set_aside`](crate::Config::set_aside) would have been, had the disk been read then.
+    Aside(Option<Vec<Header>>),
     /// A block of which the disk holds something: at start-up, before any connection, or else as soon
     /// as the disk lets it be read.
     Restored {

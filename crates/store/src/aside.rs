@@ -2,7 +2,7 @@
 //!
 //! The file is one frame, overwritten in place and synced before the next save. If it is intact it has
 //! all of them, so it is deleted if it cannot be written. Without it the node cannot tell whose blocks
-//! its stand-ins are, and says so.
+//! its stand-ins are, and says so. A file that could not be read is left as it is, and marked instead.
 
 use std::io;
 use std::sync::Mutex;
@@ -10,36 +10,78 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use swell_protocol::Header;
 
-use crate::disk::Disk;
+use crate::disk::{Disk, File};
 use crate::frame::Seal;
 use crate::locked;
 
 const NAME: &str = "aside";
+/// An empty file, which says that the other lacks some headers.
+const MARK: &str = "aside.partial";
 
 #[derive(Default)]
 pub(crate) struct Aside {
-    /// What has yet to be written.
-    due: Mutex<Option<Option<Vec<Header>>>>,
-    /// It is held across a sync, which the other must not be.
-    writing: Mutex<()>,
-    /// Whether the last flush could neither write nor delete the file.
+    state: Mutex<State>,
+    /// It is held across a sync, which the other must not be. It says whether this process made the mark.
+    writing: Mutex<bool>,
+    /// Whether the last flush could neither write, delete nor mark the file.
     has_failed: AtomicBool,
 }
 
+#[derive(Default)]
+struct State {
+    /// What has yet to be written.
+    due: Option<Option<Vec<Header>>>,
+    /// While it is there, what is due lacks the file's headers.
+    old: Option<Old>,
+}
+
+/// A file that could not be read when it was asked for.
+enum Old {
+    Unread(String),
+    Read(Option<Vec<Header>>),
+    Taken,
+}
+
 impl Aside {
-    pub fn read(disk: &dyn Disk, seal: &Seal) -> Option<Vec<Header>> {
-        let payload = seal.read(&*disk.open(NAME).ok()?, NAME, 0).ok()??;
-        let (mut rest, mut headers) = (&payload[..], Vec::new());
-        while let Some((&bytes, after)) = rest.split_first() {
-            let (header, after) = after.split_at_checked(bytes.into())?;
-            headers.push(Header::from_bytes(header).ok()?);
-            rest = after;
+    pub fn read(&self, disk: &dyn Disk, seal: &Seal) -> Option<Vec<Header>> {
+        read(disk, seal, false).unwrap_or_else(|error| {
+            locked(&self.state).old = Some(Old::Unread(format!("{NAME}: {error}")));
+            None
+        })
+    }
+
+    /// Why the file is unread, if it is.
+    pub fn trouble(&self) -> Option<String> {
+        let Some(Old::Unread(cause)) = &locked(&self.state).old else { return None };
+        Some(cause.clone())
+    }
+
+    pub fn retry(&self, disk: &dyn Disk, seal: &Seal) {
+        // A bad sector must not hold up a save, so this takes no lock across the read.
+        if self.trouble().is_some() {
+            let has_marked = *locked(&self.writing);
+            if let Ok(headers) = read(disk, seal, has_marked)
+                && has_marked == *locked(&self.writing)
+            {
+                locked(&self.state).old = Some(Old::Read(headers));
+            }
         }
+    }
+
+    /// What a retry has read, once. The next list must have those headers too.
+    pub fn take(&self) -> Option<Option<Vec<Header>>> {
+        let old = &mut locked(&self.state).old;
+        let Some(Old::Read(headers)) = old.take_if(|it| matches!(it, Old::Read(_))) else {
+            return None;
+        };
+        *old = Some(Old::Taken);
         Some(headers)
     }
 
     pub fn set(&self, headers: Option<Vec<Header>>) {
-        *locked(&self.due) = Some(headers);
+        let mut state = locked(&self.state);
+        state.old.take_if(|it| matches!(it, Old::Taken));
+        state.due = Some(headers);
     }
 
     /// Whether a restart may find a list that could be neither written again nor deleted. No read can
@@ -50,9 +92,20 @@ impl Aside {
 
     /// Writes what is due. If that fails it stays due.
     pub fn flush(&self, disk: &dyn Disk, seal: &Seal) {
-        let _writing = locked(&self.writing);
-        let Some(headers) = locked(&self.due).take() else { return };
+        let (mut has_marked, mut state) = (locked(&self.writing), locked(&self.state));
+        let (Some(headers), must_stay) = (state.due.take(), state.old.is_some()) else { return };
+        drop(state);
+        if must_stay {
+            let has_failed = mark(disk, &mut has_marked).is_err();
+            self.has_failed.store(has_failed, Ordering::Relaxed);
+            if has_failed {
+                locked(&self.state).due.get_or_insert(headers);
+            }
+            return;
+        }
         if headers.as_ref().is_some_and(|headers| write(disk, seal, headers).is_ok()) {
+            // If it stays, the next process only doubts a list that is whole.
+            disk.remove(MARK).ok();
             return self.has_failed.store(false, Ordering::Relaxed);
         }
         let has_failed = match disk.remove(NAME).map_err(|error| error.kind()) {
@@ -62,9 +115,41 @@ impl Aside {
         };
         self.has_failed.store(has_failed, Ordering::Relaxed);
         if headers.is_some() || has_failed {
-            locked(&self.due).get_or_insert(headers);
+            locked(&self.state).due.get_or_insert(headers);
         }
     }
+}
+
+fn open(disk: &dyn Disk, name: &str) -> io::Result<Option<Box<dyn File>>> {
+    match disk.open(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        file => file.map(Some),
+    }
+}
+
+/// A process that `has_marked` the file still has the headers that it lacks.
+fn read(disk: &dyn Disk, seal: &Seal, has_marked: bool) -> io::Result<Option<Vec<Header>>> {
+    if !has_marked && open(disk, MARK)?.is_some() {
+        return Ok(None);
+    }
+    let Some(file) = open(disk, NAME)? else { return Ok(None) };
+    Ok(seal.read(&*file, NAME, 0)?.and_then(|payload| parse(&payload)))
+}
+
+fn parse(mut rest: &[u8]) -> Option<Vec<Header>> {
+    let mut headers = Vec::new();
+    while let Some((&bytes, after)) = rest.split_first() {
+        let (header, after) = after.split_at_checked(bytes.into())?;
+        headers.push(Header::from_bytes(header).ok()?);
+        rest = after;
+    }
+    Some(headers)
+}
+
+fn mark(disk: &dyn Disk, has_marked: &mut bool) -> io::Result<()> {
+    *has_marked |= matches!(open(disk, MARK), Ok(None));
+    disk.create(MARK)?;
+    disk.sync_names()
 }
 
 fn write(disk: &dyn Disk, seal: &Seal, headers: &[Header]) -> io::Result<()> {

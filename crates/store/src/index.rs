@@ -16,7 +16,8 @@ use crate::disk::File;
 use crate::{Held, Usage};
 
 /// A node saves a block once, or a few times if it comes slowly or the node restarts. After this
-/// many saves, one is taken only if it is the one that makes the block whole.
+/// many saves, one is taken only if it is the one that makes the block whole, or gives it its
+/// proposer's header.
 const MAX_PARTS: usize = 16;
 /// So many segments stay open, and can be read when the process has no descriptor to spare. The
 /// retained slots fill about 15, stand-ins as many again, and each restart adds one or two.
@@ -207,7 +208,9 @@ impl Index {
         let k = header.commitment.layout().k();
         let held = union(entries.iter().map(Entry::sound));
         let makes_whole = held.len() < k && held.len() + chunks.difference(&held).len() >= k;
-        entries.len() < MAX_PARTS || makes_whole
+        let is_named = |entry: &Entry| entry.batch.chunks.is_empty();
+        let names_it = chunks.is_empty() && !entries.iter().any(is_named);
+        entries.len() < MAX_PARTS || makes_whole || names_it
     }
 
     /// Lists a batch that has been saved to a segment that has been added.

@@ -280,6 +280,7 @@ impl Store {
         self.try_opening();
         self.custody.survey();
         self.custody.reread();
+        self.aside.retry(&*self.disk, &self.seal);
         self.log_unread();
     }
 
@@ -291,7 +292,8 @@ impl Store {
 
     fn unread(&self) -> Option<Fault> {
         let unopened = locked(&self.health).unopened.clone();
-        unopened.or_else(|| self.custody.index().trouble().map(Fault::Unread))
+        let trouble = self.custody.index().trouble();
+        unopened.or_else(|| trouble.or_else(|| self.aside.trouble()).map(Fault::Unread))
     }
 
     fn log_unread(&self) {
@@ -593,9 +595,15 @@ impl Store {
         self.aside.flush(&*self.disk, &self.seal);
     }
 
-    /// The headers that were last [set aside](Self::set_aside), if they can be read.
+    /// The headers that were last [set aside](Self::set_aside), if they can be read. If the read fails,
+    /// that is a fault until a [`retry`](Self::retry) succeeds.
     pub fn aside(&self) -> Option<Vec<Header>> {
-        aside::Aside::read(&*self.disk, &self.seal)
+        self.aside.read(&*self.disk, &self.seal)
+    }
+
+    /// An [`Input::Aside`], once such a retry has succeeded. It does not touch the disk.
+    pub fn take_aside(&self) -> Option<Input> {
+        self.aside.take().map(Input::Aside)
     }
 
     /// Keeps the link's rates for the next process, without a sync. A failure costs only the hint.

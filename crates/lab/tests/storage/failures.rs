@@ -173,6 +173,7 @@ impl Promises {
 
     fn work(&mut self, store: &Store, blocks: &[Block], places: Range<usize>) {
         self.take_claims(store, blocks);
+        store.aside();
         for block in &blocks[places] {
             let slot = block.header.slot;
             self.signed.extend(signs(store, slot, block.root()).then_some(slot));
@@ -659,4 +660,28 @@ fn nor_if_those_headers_are_unread_or_their_deletion_is_not_synced() {
         let is_stale = open(&below).aside().is_some_and(|headers| headers != [block.header]);
         assert!(!(is_saved && is_stale), "{suffix}: a restart takes the old list for all");
     }
+}
+
+#[test]
+fn headers_that_are_unread_are_a_fault_and_stay_until_a_retry_has_read_them() {
+    let (below, disk, blocks, _) = used();
+    let (old, new) = (open(&below).aside().unwrap(), blocks[3].header);
+    let store = open(&disk);
+    disk.fail(&[Call::Read], "aside", 0..usize::MAX);
+    assert_eq!(store.aside(), None);
+    store.set_aside(Some(vec![new]));
+    let stand_in = Header::stand_in(&chain(), &key(), 50, new.commitment);
+    store.save(&stand_in, blocks[3].pieces(0..8)).unwrap();
+    store.retry();
+    assert!(store.health().is_err() && store.has_unread() && store.take_aside().is_none());
+    let restarted = || open(&disk::snapshot(&below).unwrap()).aside();
+    assert_eq!(restarted(), None, "a restart takes the old list for all");
+
+    disk.recover();
+    store.retry();
+    assert!(matches!(store.take_aside(), Some(Input::Aside(Some(read))) if read == old));
+    assert!(store.health().is_ok() && !store.has_unread());
+    store.set_aside(Some(vec![old[0], new]));
+    store.sync_aside();
+    assert_eq!(store.aside(), Some(vec![old[0], new]));
 }

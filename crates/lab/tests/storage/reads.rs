@@ -183,7 +183,7 @@ fn custody_goes_on_when_the_process_has_no_descriptors() {
 fn what_needs_a_descriptor_and_gets_none_says_so() {
     let disk = Watched::<MemoryDisk>::default();
     // Each life makes a segment, and these are more than are kept open.
-    let blocks: Vec<_> = (0..40).map(|slot| Block::new(slot, 3_000)).collect();
+    let blocks: Vec<_> = (0..72).map(|slot| Block::new(slot, 3_000)).collect();
     blocks.iter().for_each(|block| open(&disk).save(&block.header, whole(block)).unwrap());
     let store = open(&disk);
     disk.state().is_out_of_descriptors = true;
@@ -213,4 +213,16 @@ fn blocks_that_drip_use_up_only_their_own_room() {
     // The block may be an honest one that liars have held back.
     store.save(&first.header, whole(&first)).unwrap();
     assert_eq!(first.load(&store), first.pieces(originals(&first).iter()));
+}
+
+/// No receipt is signed until that header is on the disk.
+#[test]
+fn a_block_that_has_used_up_its_room_still_takes_its_proposers_header_once() {
+    let (store, block) = (open(&MemoryDisk::default()), Block::new(0, 500_000));
+    let (chain, key) = (crate::chain(), crate::key());
+    let stand_in = swell_protocol::Header::stand_in(&chain, &key, 0, block.header.commitment);
+    while store.save(&stand_in, block.pieces([0])).is_ok() {}
+    let name = || store.save(&block.header, block.pieces([]));
+    assert_eq!([name(), name()], [Ok(()), Err(Fault::TooManyParts)]);
+    assert_eq!(store.inventory()[0].header, block.header);
 }

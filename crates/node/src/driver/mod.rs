@@ -152,6 +152,9 @@ impl Driver {
         for held in self.workers.store().take_found() {
             held.into_inputs().for_each(|input| self.handle(input));
         }
+        if let Some(input) = self.workers.store().take_aside() {
+            self.handle(input);
+        }
         if std::mem::replace(&mut self.is_unread, is_unread) != is_unread {
             self.handle(Input::Unread(is_unread));
         }
@@ -316,6 +319,8 @@ impl Host for Driver {
                 let key = self.addresses.key_of(peer).map(|key| key.to_string());
                 tracing::warn!(key, ?offence, "a validator is banned for a time");
             }
+            // The protocol takes chunks whose read has failed for lost.
+            Output::Event(Event::Missing(block)) if self.workers.store().may_hide(block.root) => {}
             Output::Event(event) => {
                 if let Event::Announced(header, _) = &event {
                     self.expect(header);

@@ -229,3 +229,17 @@ async fn a_block_that_was_supplied_while_the_clock_was_ahead_leaves_the_disk() {
     eventually(async || !cluster.data_dir(0).join("000000000000.custody").exists()).await;
     assert!(node.custody(root).unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn peers_that_fetch_a_block_before_they_are_told_its_proposer_certify_it_afterwards() {
+    let cluster = Cluster::new(4);
+    let nodes = Vec::from_iter((0..4).map(|index| with_rounds(&cluster, index).start().unwrap()));
+    ready(&nodes).await;
+    advance(&nodes, ROUNDS).await;
+    begin(&nodes[..1], ROUNDS, 0).await;
+    let bytes = block(1, 200_000);
+    let publication = nodes[0].publish(ROUNDS, bytes.clone()).await.unwrap();
+    assert_everywhere(&nodes, publication.root(), &bytes).await;
+    begin(&nodes, ROUNDS, 0).await;
+    publication.dispersed(PATIENCE).await.unwrap();
+}

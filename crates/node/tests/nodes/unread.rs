@@ -391,3 +391,28 @@ async fn a_restart_undoes_a_wrong_first_slot_though_the_disk_was_unread_at_the_s
     assert!(!node.custody(root).unwrap().is_empty(), "one wrong call has destroyed it");
     assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
 }
+
+#[tokio::test]
+async fn headers_that_were_set_aside_and_are_unread_are_a_fault_until_they_are_read() {
+    let cluster = Cluster::new(2);
+    start(&cluster, None).0.shutdown().await;
+    std::fs::write(cluster.data_dir(0).join("aside"), [0; 4096]).unwrap();
+    let (node, refusal) = start(&cluster, Some(("read", "aside")));
+    assert!(fault(&node).await.unwrap().contains("aside"));
+    *refusal.lock().unwrap() = None;
+    eventually(async || fault(&node).await.is_none()).await;
+}
+
+/// Its manifests are read, so the node knows of no unread file.
+#[tokio::test]
+async fn no_event_calls_a_block_missing_whose_chunks_are_unread() {
+    let (cluster, root, _) = only_holder().await;
+    let (holder, _refusal) = start(&cluster, Some(("read chunks", ".custody")));
+    let mut events = holder.events();
+    holder.advance_slot(1).await.unwrap();
+    let _peer = cluster.builder(1).slot(1).start().unwrap();
+    assert!(holder.get(root, Duration::from_secs(2)).await.unwrap_err().is_transient());
+    holder.advance_slot(5).await.unwrap();
+    let missing = crate::common::next_named(&mut events, "missing");
+    assert!(tokio::time::timeout(Duration::from_secs(2), missing).await.is_err());
+}

@@ -185,6 +185,10 @@ impl Engine for Swarm {
                 self.custody.on_unread(is_unread);
                 self.answers.on_unread(is_unread);
             }
+            Input::Aside(headers) => {
+                self.answers.on_read(headers);
+                self.answers.save(cx, &self.catalog, &self.peers.members);
+            }
             Input::Lent(block) => self.on_lent(block),
             Input::Falsify { up, down } => self.peers.capacity.falsify(up, down),
             Input::Restored { header, chunks } => {

@@ -29,7 +29,7 @@ use tracing::debug;
 use self::draft::Draft;
 use self::limit::Limit;
 pub(crate) use self::limit::Tuning as LimitTuning;
-use self::ration::Ration;
+use self::ration::{Lone, Ration};
 use self::reports::Reports;
 use super::downlink::Inflow;
 use super::env::Env;
@@ -86,6 +86,8 @@ pub(super) struct Transfer {
     limit: Option<Limit>,
     draft: Option<Draft>,
     ration: Option<Ration>,
+    /// Absent once anybody but the proposer has sent a piece.
+    lone: Option<Lone>,
     /// The peers that have looked for the block before its verdict. A ration then offers them their parts.
     watchers: IndexSet,
     /// Whether a blob's proposer waits to hear that this node has it.
@@ -245,6 +247,7 @@ impl Transfer {
             limit: None,
             draft: None,
             ration: None,
+            lone: Some(Lone::default()),
             watchers: IndexSet::EMPTY,
             owes_confirmation: false,
             is_kept: false,
@@ -510,8 +513,8 @@ impl Transfer {
         env: &Env,
     ) -> Result<Checked, Offence> {
         let live = self.live.as_ref();
-        let is_seed =
-            piece.hop == Hop::Seed && live.is_some_and(|live| live.proposer == Some(peer));
+        let is_from_proposer = self.is_proposer(peer);
+        let is_seed = piece.hop == Hop::Seed && is_from_proposer;
         if self.is_serving() && !is_seed {
             self.turn_away(cx, peer);
             return Ok(Checked::Held);
@@ -537,6 +540,8 @@ impl Transfer {
         }
         if is_seed && is_my_lane {
             self.copy_to_mates(cx, piece.id, env);
+        } else if !is_from_proposer {
+            self.end_lone();
         }
         if checked == Checked::New {
             self.used_at = cx.now;
@@ -575,7 +580,9 @@ impl Transfer {
                 self.open_copy(cx, mate);
             }
         }
-        self.feeds.add_seed(id);
+        if !self.keeps_seed(id, env) {
+            self.feeds.add_seed(id);
+        }
     }
 
     pub fn on_holding(&mut self, cx: &mut Cx, peer: PeerId, chunks: &IndexSet, env: &Env) {

@@ -123,6 +123,23 @@ impl Answers {
         }
     }
 
+    /// The disk's list has been read late, and whatever the disk was given meanwhile is not on it.
+    pub fn on_read(&mut self, old: Option<Vec<Header>>) {
+        if old.is_some() {
+            self.has_forgotten = false;
+            self.hiding.clear();
+            self.told_own.clear();
+        }
+        for &header in old.iter().flatten() {
+            let kept = self.aside.entry(header.proposer).or_default();
+            kept.entry(header.slot).or_insert(header);
+            if kept.len() > MAX_ASIDE {
+                kept.pop_first();
+            }
+        }
+        self.saved = old;
+    }
+
     /// What has been read meanwhile may include headers that were asked for.
     pub fn on_unread(&mut self, is_unread: bool) {
         if std::mem::replace(&mut self.is_unread, is_unread) && !is_unread {

@@ -766,3 +766,15 @@ fn known_issue_w2_with_a_clock_a_wiped_node_signs_again_if_nobody_tells_it_of_it
     answer(&mut node, 1, |_| Some(MY_SLOT));
     assert!(may_sign(&node, MY_SLOT).is_err(), "it would sign again");
 }
+
+#[test]
+fn a_list_of_headers_that_is_read_late_ends_the_doubt_and_reminds_their_signers() {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    let mut peer = Scripted::with(told(), named(4), MY_SLOT);
+    peer.handle(Input::Restored { header: stand_in_of(0, signed).into(), chunks: set(0..32) });
+    let mut peer = peer.settled();
+    assert_eq!(turn_among(&mut peer), CATCHING_UP);
+    peer.handle(Input::Aside(Some(vec![signed])));
+    assert_eq!(reminds_of(&mut peer), [signed]);
+    assert_eq!(turn_among(&mut peer), Ok(()));
+}

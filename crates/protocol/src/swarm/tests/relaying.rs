@@ -260,3 +260,57 @@ fn chunks_that_the_disk_loses_are_saved_again_from_memory() {
     let seen = holding(&block).during(ms(500), |n| n.handle(Input::Lost(block.id(), set(3..9))));
     assert_eq!(pick!(seen.outputs, Output::Save(_, chunks) => chunks.indexes()), [set(3..9)]);
 }
+
+/// The proposer seeds a node's whole lane, after a lane-mate has perhaps sent one chunk. Gives how many
+/// blocks' worth the node passes on, before and after a provider has sent something too.
+fn copies_of_a_whole_lane(has_recipe: bool, mate_sends: bool) -> [f64; 2] {
+    let (mut node, block) = (Scripted::ready(16, SLOT), Sample::new(SLOT, 512));
+    let (lane, far) = (node.lane_chunks(node.my_lane(), &block), node.far_lane());
+    let (mut mates, provider) = (node.members(node.my_lane()), node.provider(far).unwrap());
+    mates.retain(|&mate| mate != PROPOSER && mate != ME);
+    let subscriber = node.add_subscriber();
+    let one = |chunks: &IndexSet| chunks.iter().take(1).collect();
+    let before = node.during(ms(1000), |node| {
+        node.announce(PROPOSER, &block);
+        if has_recipe {
+            let (signer, commitment) = (config(PROPOSER), Sample::new(7, 32).header.commitment);
+            let content = crate::Content::Recipe { block: block.header, parity: 20 };
+            let blob =
+                crate::BlobHeader::sign(&signer.chain, &signer.key, SLOT, commitment, content);
+            node.say(PROPOSER, Message::AnnounceBlob(999, blob.into()));
+        }
+        if mate_sends {
+            node.announce(mates[0], &block);
+            node.send_chunks(mates[0], &block, &one(&lane), Hop::Copy);
+        }
+        node.say(subscriber, Message::More(block.id()));
+        node.send_chunks(PROPOSER, &block, &lane, Hop::Seed);
+    });
+    let after = node.during(ms(1000), |node| {
+        node.announce(provider, &block);
+        node.send_chunks(provider, &block, &one(&node.lane_chunks(far, &block)), Hop::Relay);
+    });
+    for peer in [mates[1], subscriber] {
+        let mut got = before.chunks(peer);
+        got.add_all(&after.chunks(peer));
+        assert_eq!(got, lane, "in the end each has every seed");
+    }
+    [before, after].map(|seen| {
+        let takers = mates.iter().chain([&subscriber]);
+        f64::from(takers.map(|&peer| seen.chunks(peer).len()).sum::<u32>()) / 512.0
+    })
+}
+
+#[test]
+fn a_node_that_hears_only_the_proposer_leaves_room_in_the_cap_to_stand_in_for_it() {
+    let [before, after] = copies_of_a_whole_lane(true, false);
+    assert!((0.4..=0.8).contains(&before) && after > 0.0, "{before} and then {after}");
+}
+
+/// The parts that it must yet deal take 1.2 blocks of the 2.4.
+#[test]
+#[should_panic(expected = "no room is left")]
+fn known_issue_n_audit4_a_lone_entry_copies_all_if_one_peer_helps_or_there_is_no_recipe() {
+    let copies = [(true, true), (false, false)].map(|(a, b)| copies_of_a_whole_lane(a, b)[0]);
+    assert!(copies.iter().any(|&it| it <= 1.2), "no room is left: {copies:?}");
+}

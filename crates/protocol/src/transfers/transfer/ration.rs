@@ -6,6 +6,9 @@
 //! leaves once, as from a proposer. Other askers, and subscribers that say More, share a reserve. Once more contacts have
 //! taken a part than can be liars, it *stands in* for the proposer, and has a proposer's cap.
 //!
+//! Copies to lane-mates go before anybody asks. So while only the proposer has sent it anything, it is
+//! [`Lone`], rations at once, and copies no more than leaves the cap room for the parts.
+//!
 //! Only peers that this node picked get a part or are believed. Leeches can use up the reserve, but
 //! where the block has spread, that ends the ration in one round trip, and all are then served.
 
@@ -14,12 +17,12 @@ use std::time::Duration;
 
 use tracing::debug;
 
-use super::{Live, Transfer};
+use super::{Draft, Live, Transfer};
 use crate::cx::Cx;
 use crate::overlay::Overlay;
 use crate::signal::Signal;
 use crate::transfers::env::Env;
-use crate::wire::Message;
+use crate::wire::{Message, PieceId};
 use crate::{Incident, IndexSet, PeerId, Time};
 
 /// The reserve is one part in this many of k. With less, a network in which half of the caches are empty is slower.
@@ -34,6 +37,17 @@ const LOSS_PART: u32 = 8;
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A ration ends this long after it first held anybody back, so that it never costs the block.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A lone node's copies come to one part in this many of k, or to so many pieces if that is more.
+const COPIES_PART: u32 = 2;
+const MIN_COPIES: u32 = 128;
+
+/// The seeds of a node that may be the proposer's only entry.
+#[derive(Default)]
+pub(super) struct Lone {
+    copies: u32,
+    /// Those that are not copied yet: one for each chunk and proof of its lane at most.
+    kept: Vec<PieceId>,
+}
 
 #[derive(Default)]
 pub(super) struct Ration {
@@ -86,6 +100,40 @@ impl Transfer {
     /// Whether a ration is holding anybody back.
     pub fn is_rationing(&self) -> bool {
         self.ration.as_ref().is_some_and(|ration| ration.binds.is_some())
+    }
+
+    /// Counts a seed's copies, or else keeps it back. With one lane the mates have no other source.
+    pub(super) fn keeps_seed(&mut self, id: PieceId, env: &Env) -> bool {
+        let Some((lone, live)) = self.lone.as_mut().zip(self.live.as_ref()) else { return false };
+        let most = (self.held.layout().k() / COPIES_PART).max(MIN_COPIES);
+        if lone.copies < most || self.draft.is_none() || live.epoch.lanes().count() == 1 {
+            let mates =
+                env.overlays.of(&live.epoch).contacts().live(live.my_lane, &env.peers.links);
+            let mates = mates.filter(|&mate| live.proposer != Some(mate)).count();
+            lone.copies = lone.copies.saturating_add(mates as u32);
+            return false;
+        }
+        if !lone.kept.contains(&id) {
+            lone.kept.push(id);
+        }
+        // Or else its lane would go whole to each who says More, or asks by name.
+        if self.fetcher().is_some() {
+            self.begin_ration(env);
+        }
+        true
+    }
+
+    /// Others have some of the block too. Those who have been dealt parts need no copies.
+    pub(super) fn end_lone(&mut self) {
+        let Some(Lone { kept, .. }) = self.lone.take() else { return };
+        let has_draft = matches!(self.draft, Some(Draft::Needs(_) | Draft::WithDriver(_)));
+        if !kept.is_empty() && self.fetcher().is_some() && !has_draft {
+            self.end_ration();
+        }
+        if self.is_live() && self.ration.as_ref().is_none_or(|ration| ration.parts.is_empty()) {
+            let kept = kept.into_iter().filter(|&id| self.held.get(id).is_some());
+            kept.for_each(|id| self.feeds.add_seed(id));
+        }
     }
 
     /// Makes a peer wait, if it has had what the ration allows.

@@ -1,0 +1,17 @@
+# N-audit4: a node that alone had another's block passed the cap
+
+**How it showed.** In the audit, a proposer among 12 reached one node, which alone knew the items, and then died. That node sent 1.11 to 1.50 times the cap, as at 702784d.
+
+**Cause.** As the only entry it got its whole lane, and copied it to three mates before the recipe had come: 2.14 times the block. The parts then go whatever the cap.
+
+**Fix.** While only the proposer has sent it pieces of a block with a recipe, a node copies `k / 2` pieces, keeps further seeds back, and begins its ration. Any other peer's piece releases them.
+The same trial gives 0.65 to 0.93 of the cap.
+
+**Test.** `a_node_that_hears_only_the_proposer_…`.
+
+**Tried.** Bounding the copies alone changed nothing (1.04 to 1.43): the lane went to subscribers that said More instead.
+
+**Cost.** A first entry with many mates may keep some seeds until another entry's first piece has come.
+
+**What is left.** One piece from a peer ends this, and a block with no recipe has no ration at all. A node that is seeded slowly also relays more before the bound is reached, if it has many more subscribers than mates.
+Bounding every entry would mend the first two, and was not tried: honest proposers give whole lanes to their fastest entries when the others are slow or lie. Test: `known_issue_n_audit4_…`.
