@@ -4,7 +4,7 @@
 
 **Cause.** The lease of a stand-in ([L2](bug-L2-custody-under-a-stand-in-goes-early.md)) counts heights no faster than time passes, and a segment goes only when all its blocks have.
 
-**Fix.** The store appends to two segments. One takes the blocks that have, or have had, a stand-in. No lease and no format has changed.
+**Fix.** The store appends to two segments. One takes the blocks that have, or have had, a stand-in. No lease and no format has changed. The same trial now holds.
 
 **Test.** `blocks_that_outlast_their_slots_under_stand_ins_…`.
 

@@ -5,13 +5,14 @@
 **Cause.** As the only entry it got its whole lane, and copied it to three mates before the recipe had come: 2.14 times the block. The parts then go whatever the cap.
 
 **Fix.** While only the proposer has sent it pieces of a block with a recipe, a node copies `k / 2` pieces, keeps further seeds back, and begins its ration. Any other peer's piece releases them.
-The same trial gives 0.65 to 0.93 of the cap.
+In two runs of the same trial, five blocks took 0.65 to 0.93 of the cap, and one 1.04.
 
 **Test.** `a_node_that_hears_only_the_proposer_…`.
 
 **Tried.** Bounding the copies alone changed nothing (1.04 to 1.43): the lane went to subscribers that said More instead.
 
-**Cost.** A first entry with many mates may keep some seeds until another entry's first piece has come.
+**Cost.** A first entry with many mates may keep some seeds until another entry's first piece has come. In `known-64` and `ahead-and-known-64` no time changed (4 seeds each, simulated).
 
-**What is left.** One piece from a peer ends this, and a block with no recipe has no ration at all. A node that is seeded slowly also relays more before the bound is reached, if it has many more subscribers than mates.
-Bounding every entry would mend the first two, and was not tried: honest proposers give whole lanes to their fastest entries when the others are slow or lie. Test: `known_issue_n_audit4_…`.
+**What is left.** One piece from a peer ends this, and a block with no recipe has no ration at all: 1.5 to 2.2 of the cap in that trial. The block that took 1.04 had itself stayed within its allowance,
+but 430 kB of padding went at about that time, probably before the node knew that it stood in. A node that is seeded slowly also relays more before the bound is reached, if it has many more subscribers than mates.
+Bounding every entry would mend a helping peer, and was not tried: honest proposers give whole lanes to their fastest entries when the others are slow or lie. Test: `known_issue_n_audit4_…`.

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swell_node::{Error, Node, Outcome, Root, Slot};
+use swell_protocol::wire::Packet;
+use swell_protocol::{BlockId, Engine, Event, Input, Output, PeerId, Swarm, Time};
 use swell_store::{Directory, Disk, File, Lock};
 
 use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready};
@@ -403,16 +405,39 @@ async fn headers_that_were_set_aside_and_are_unread_are_a_fault_until_they_are_r
     eventually(async || fault(&node).await.is_none()).await;
 }
 
-/// Its manifests are read, so the node knows of no unread file.
+/// A protocol that gives up these blocks, the last first, when slot 10 begins.
+struct GivesUp(Swarm, Vec<BlockId>);
+
+impl Engine for GivesUp {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.0.handle(now, input);
+    }
+    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        self.0.poll_transmit(now)
+    }
+    fn poll_output(&mut self) -> Option<Output> {
+        let block = self.1.pop_if(|_| self.0.slot() == 10);
+        block.map(|block| Output::Event(Event::Missing(block))).or_else(|| self.0.poll_output())
+    }
+    fn deadline(&self) -> Time {
+        self.0.deadline()
+    }
+    fn swarm(&self) -> &Swarm {
+        &self.0
+    }
+}
+
 #[tokio::test]
 async fn no_event_calls_a_block_missing_whose_chunks_are_unread() {
     let (cluster, root, _) = only_holder().await;
-    let (holder, _refusal) = start(&cluster, Some(("read chunks", ".custody")));
+    let other = Root::from_bytes([7; 32]);
+    let blocks = [other, root].map(|root| BlockId { slot: 1, root }).into();
+    let refusal = Arc::new(Mutex::new(Some(("read chunks", ".custody"))));
+    let directory = Directory::new(cluster.data_dir(0)).unwrap();
+    let builder = cluster.builder(0).disk(Arc::new(Refusing(directory, String::new(), refusal)));
+    let holder = builder.wrap_engine(|swarm| Box::new(GivesUp(swarm, blocks))).start().unwrap();
     let mut events = holder.events();
-    holder.advance_slot(1).await.unwrap();
-    let _peer = cluster.builder(1).slot(1).start().unwrap();
-    assert!(holder.get(root, Duration::from_secs(2)).await.unwrap_err().is_transient());
-    holder.advance_slot(5).await.unwrap();
-    let missing = crate::common::next_named(&mut events, "missing");
-    assert!(tokio::time::timeout(Duration::from_secs(2), missing).await.is_err());
+    holder.advance_slot(10).await.unwrap();
+    let first = crate::common::next_named(&mut events, "missing").await;
+    assert!(matches!(first, swell_node::Event::Missing { root, .. } if root == other), "{first:?}");
 }
