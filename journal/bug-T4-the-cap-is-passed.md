@@ -20,7 +20,11 @@ A proposer that stops within 6.2 s of a block holds that block for the rest of t
 Holding them regardless would slow the return of nearly every node of a small network.
 
 **What is left.** A proposer that has lost its disk lifts its limit on handshakes after three answers, which may be liars'. An honest answer need not have the header either, so the only sure rule is
-to limit every node that has no disk for 6 s. That would slow the start of every network whose chain tells the slots, so it was not tried. `known_issue_t4_liars_that_…` shows it.
+to limit every node that has no disk for 6 s. That would slow the start of every network whose chain tells the slots, and `known_issue_t4_liars_that_…` shows what is left.
+
+**What failed.** A narrower rule was built: a node with an empty disk and no `key.unused` keeps the limit until over a third of the stake has answered, so that one answer is honest. But the limit allows about three
+handshakes a second, and signing needs two thirds. With its disk emptied 4 s before its turn, a proposer among 64 signed 4.6 s late, and one among 120 never did; without the rule both signed at once (simulated, with a clock and with told slots).
+The node cannot tell that case from the one in which it has just published, so it must either pass the cap there or lose blocks here. It was taken out.
 
 **A second reader** published one root in two of a proposer's own slots, 5 s apart. Once the first slot's window had ended, an asker drew under that slot, and the proposer sent 4.2 times the block
 in the second's 6 s (scripted). The earlier slot is now shut too, after one piece, which costs its askers the rest of that window. Test: `a_root_that_its_proposer_repeats_is_capped_under_the_earlier_slot_too`.

@@ -7,7 +7,7 @@
 - A fetch asks the proposer last for the block's whole life, and not only while its slot is live.
 - The allowance lasts as long as the root, and counts as spent after a restart. Once it is spent, the proposer asks its peers whom they would serve (Whom and Reached).
   It refuses a validator that holders with over a third of the stake reach. They have 3 s to make their links to a new asker.
-- Any other validator has 1.4 times the block in every 10 s, and a follower's seat in every 30 s.
+- Any other validator has 1.4 times the block in every 10 s, and so has a follower's seat (at first in every 30 s: see [N-trace3](bug-N-trace3-askers-were-referred-to-slow-holders.md)).
 - The extra is 256 kB for an empty block, and fades to nothing at 1 MB.
 
 The key that drew 71 times the block now leaves its proposer at 2.27 after 60 s. With a key that dials only the proposer, all that it sent in 25 s was 2.35 times the block (both real).
@@ -26,7 +26,7 @@ and gave every key the block once all the same. A receipt says who holds a block
 
 **An asker that shuns the holders.** Take an honest validator that reaches only the proposer, and loses its disk every 12 s. Promise 2 needs the proposer to send it k chunks each time, since no byte can come any other way.
 A liar can send the proposer the same packets and send the others none, so no node can tell the two apart. Any protocol that keeps promise 2 therefore lets such a key draw 1.09 times the block in every 12 s, and more under loss.
-We allow 1.4 in 10, for a fifth lost and 2 s of asking. The same holds for a follower with one upstream, but for the deadline.
+We allow 1.4 in 10, for a fifth lost and 2 s of asking. The same holds for a follower with one upstream.
 
 Above 128 validators every asker is treated so. The proposer is not linked to a third of the stake, and its contacts may all be liars if the honest ones have gone, so their word would strand a block.
 Asking more widely would gain nothing against a key that shuns them. `known_issue_t5_an_asker_that_shuns_…` shows it.

@@ -3,9 +3,10 @@
 //! The cap's window ends, because a proposer may be the only holder that an asker reaches. The allowance
 //! does not. Once that is spent, the proposer asks its peers whom they [`Reach`], and refuses an asker to which
 //! holders with over a third of the stake are linked. One of them is honest, and serves it.
+//! If that takes long, as from a slow uplink, the holder no longer says that it reaches the asker.
 //!
 //! Any other asker may be honest and have nobody else, however often it has had the block. So it is
-//! served, and no faster than keeps the promised 12 s. A follower's seat is served more slowly still.
+//! served, and no faster than keeps the promised 12 s. So is a follower's seat.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::peers::Peers;
 use crate::wire::{Hop, Message};
-use crate::{Epoch, FollowerId, IndexSet, PeerId, Time};
+use crate::{Epoch, IndexSet, PeerId, Time};
 
 /// The tags of the optional messages: a proposer's question, and its answer.
 pub(crate) const WHOM: u8 = 134;
@@ -29,8 +30,6 @@ const PORTION: f64 = 1.4;
 const LEAST_PORTION_BYTES: f64 = 64_000.0;
 /// An asker may have a portion at once, and then one in this long. That leaves it 2 s of the 12 to ask.
 const PORTION_TIME: Duration = Duration::from_secs(10);
-/// A follower is promised no deadline.
-const FOLLOWERS_PORTION_TIME: Duration = Duration::from_secs(30);
 /// The peers are asked again after this long, while the block is asked for.
 const ASK_GAP: Duration = Duration::from_secs(2);
 /// An answer counts for this long. After a pause, older ones and receipts count until new ones can have come.
@@ -38,6 +37,11 @@ const ANSWER_LIFE: Duration = Duration::from_secs(4);
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 /// Holders that have no link to a new asker are given this long to make one, and to say so.
 const LINKING_TIME: Duration = Duration::from_secs(3);
+/// A holder that an asker has been drawing on for this long is too slow for it. The proposer hears of that
+/// within [`ASK_GAP`], and then has half of the 12 s.
+const SERVING_TIME: Duration = Duration::from_secs(3);
+/// A fetch asks its holders more often than this, so after such a pause a new one begins.
+const FETCH_GAP: Duration = Duration::from_secs(4);
 /// The questions each second for all roots together, and for how long that is saved up.
 const QUESTIONS: (f64, Duration) = (128.0, Duration::from_secs(2));
 /// While any block is capped, a question counts as so many. They then take under a third of its overhead.
@@ -48,6 +52,11 @@ const MAX_NAMED: usize = 128;
 /// Whether a proposer of this epoch can find out that others reach an asker.
 pub(crate) fn can_refer(epoch: &Epoch) -> bool {
     epoch.roster().validators().len() <= MAX_NAMED
+}
+
+/// Whether a holder with this uplink, in bytes a second, can stand in for the proposer. It has half of the 12 s.
+pub(crate) fn can_serve(block_bytes: u64, uplink: f64) -> bool {
+    block_bytes as f64 <= uplink * (2 * SERVING_TIME).as_secs_f64()
 }
 
 /// Either message: the validators that ask for a root, or those to which a holder of it is linked.
@@ -141,11 +150,14 @@ pub(crate) struct Draws {
     /// One for each root of the catalog at most.
     roots: FxHashMap<Root, Drawn>,
     questions: Bucket,
+    /// When each fetch that draws on this node first and last asked it. The price of requests bounds them.
+    fetches: FxHashMap<(Root, PeerId), (Time, Time)>,
 }
 
 impl Default for Draws {
     fn default() -> Self {
-        Self { roots: FxHashMap::default(), questions: Bucket::new(QUESTIONS.0, QUESTIONS.1) }
+        let questions = Bucket::new(QUESTIONS.0, QUESTIONS.1);
+        Self { roots: FxHashMap::default(), questions, fetches: FxHashMap::default() }
     }
 }
 
@@ -176,11 +188,26 @@ impl Draws {
         let Some(drawn) = self.roots.get_mut(&root) else { return };
         drawn.left_bytes = drawn.left_bytes.saturating_sub(bytes).min(left.unwrap_or(usize::MAX));
         if hop != Hop::Seed {
-            let time = FollowerId::of(peer).map_or(PORTION_TIME, |_| FOLLOWERS_PORTION_TIME);
-            let rate = drawn.portion_bytes / time.as_secs_f64();
-            let bucket = drawn.by_peer.entry(peer).or_insert_with(|| Bucket::new(rate, time));
+            let rate = drawn.portion_bytes / PORTION_TIME.as_secs_f64();
+            let bucket =
+                drawn.by_peer.entry(peer).or_insert_with(|| Bucket::new(rate, PORTION_TIME));
             bucket.try_spend(now, bytes);
         }
+    }
+
+    /// A validator has asked this node for some of a block that it knows.
+    pub fn on_want(&mut self, now: Time, root: Root, peer: PeerId) {
+        self.fetches.entry((root, peer)).or_insert((now, now)).1 = now;
+    }
+
+    pub(super) fn forget_fetches(&mut self, now: Time) {
+        self.fetches.retain(|_, (_, last)| now - *last < FETCH_GAP);
+    }
+
+    /// Whether a validator should have had the block from this node by now, and has lately asked.
+    pub fn is_too_slow_for(&self, now: Time, root: Root, peer: PeerId) -> bool {
+        let is_long = |&(first, last)| now - first >= SERVING_TIME && now - last < FETCH_GAP;
+        self.fetches.get(&(root, peer)).is_some_and(is_long)
     }
 
     pub fn on_signed(&mut self, root: Root, peer: PeerId) {

@@ -30,7 +30,7 @@ use swell_codec::Root;
 use self::allowance::Allowance;
 pub(crate) use self::allowance::{WINDOW, allowance_bytes};
 use self::draws::Draws;
-pub(crate) use self::draws::{REACHED, Reach, WHOM, can_refer};
+pub(crate) use self::draws::{REACHED, Reach, WHOM, can_refer, can_serve};
 use self::items::{Items, Payer};
 use self::overhead::Overhead;
 use self::scavenger::Scavenger;
@@ -287,6 +287,7 @@ impl Egress {
         self.provoked.common.set_rate(PROVOKED_SHARE * send_rate);
         self.overhead.update(now, send_rate, is_block_flowing);
         self.review_items(now);
+        self.draws.forget_fetches(now);
     }
 
     /// Takes in what the uplink is believed to carry, and the queue in front of it.

@@ -8,7 +8,7 @@ use super::{Swarm, TICK};
 use crate::agreement::ROSTERS;
 use crate::blob::Label;
 use crate::catalog::{Meaning, UNSURE};
-use crate::egress::{REACHED, Reach, WHOM};
+use crate::egress::{REACHED, Reach, WHOM, can_refer, can_serve};
 use crate::recovery::{Watchers, servable};
 use crate::signal::{Demand, Signal};
 use crate::transfers::Env;
@@ -119,11 +119,14 @@ impl Swarm {
         let serves = source.filter(|_| !self.egress.draws.is_own(root)).is_some_and(|record| {
             let held = servable(now, record, &self.transfers, &self.custody, &self.egress);
             let held = self.transfers.rationed(record.header.id(), held, true);
-            held.len() >= record.header.commitment.layout().k()
+            let layout = record.header.commitment.layout();
+            held.len() >= layout.k()
+                && can_serve(layout.block_bytes(), self.peers.capacity.uplink())
         });
         let reached = links
             .live()
-            .filter(|&other| serves && links.answers(other) && links.rtt(other).is_some());
+            .filter(|&other| serves && links.answers(other) && links.rtt(other).is_some())
+            .filter(|&other| !self.egress.draws.is_too_slow_for(now, root, other));
         let mut reach = Reach { root, peers: IndexSet::from_iter(reached.map(|other| other.0)) };
         for asker in askers.intersection(&reach.peers).iter().map(PeerId) {
             if links.get(asker).is_none_or(|link| now - link.heard_at() < QUIET) {
@@ -202,6 +205,9 @@ impl Swarm {
                 source.and_then(|id| self.catalog.give_alias(id));
                 match source.and_then(|id| self.catalog.get(id)) {
                     Some(record) => {
+                        if can_refer(peers.members.current_epoch()) {
+                            self.egress.draws.on_want(cx.now, block.root, peer);
+                        }
                         self.transfers.on_want(
                             cx,
                             peer,

@@ -321,6 +321,26 @@ fn a_holder_tells_a_proposer_whom_it_reaches_and_finds_out_the_dead() {
     assert!(node.swarm().peers.links.get(PeerId(5)).is_none(), "it makes way for a new link");
 }
 
+#[test]
+fn a_holder_does_not_say_that_it_reaches_one_whom_it_has_been_serving_for_seconds() {
+    let (mut node, block) = (Scripted::ready(7, SLOT), Sample::new(SLOT, 32));
+    let reached = |node: &mut Scripted| {
+        let question = Reach { root: block.id().root, peers: set(5..6) }.message(WHOM, &node.epoch);
+        let said = node.during(ms(500), |node| node.say(PROPOSER, question)).messages(PROPOSER);
+        let answer = pick!(said, Message::Optional(REACHED, bytes) => bytes.clone()).remove(0);
+        Reach::read(&answer, &node.swarm().peers).unwrap().0.peers
+    };
+    node.announce(PROPOSER, &block);
+    node.send_chunks(PROPOSER, &block, &set(0..32), crate::wire::Hop::Seed);
+    node.run(ms(8000));
+    draw(&mut node, PeerId(6), &block, 2);
+    assert_eq!(reached(&mut node), set(1..7));
+    draw(&mut node, PeerId(6), &block, 2);
+    assert_eq!(reached(&mut node), set(1..6));
+    node.run(ms(4000));
+    assert_eq!(reached(&mut node), set(1..7), "that fetch has ended");
+}
+
 /// They are all of its contacts, since nobody else is left, but have under a third of the stake.
 #[test]
 fn signers_that_may_all_be_liars_do_not_strand_a_block_at_its_proposer() {
@@ -382,8 +402,8 @@ fn a_follower_draws_a_block_only_in_portions() {
     node.publish(&block);
     (1..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
     let drawn = draw(&mut node, FollowerId(0).connection(), &block, 14);
-    assert!(drawn < 4.0, "{drawn} times the block");
-    assert!(draw(&mut node, FollowerId(0).connection(), &block, 30) >= 1.0, "it may have lost it");
+    assert!(drawn < 4.4, "{drawn} times the block");
+    assert!(draw(&mut node, FollowerId(0).connection(), &block, 10) >= 1.0, "it may have lost it");
     assert!(draw(&mut node, FollowerId(1).connection(), &block, 1) >= 1.0, "nor do others wait");
 }
 

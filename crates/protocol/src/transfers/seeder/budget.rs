@@ -119,6 +119,11 @@ impl Budget {
         self.loss >= HEAVY_LOSS
     }
 
+    /// Whether pieces now go only as overhead is left unused.
+    pub fn is_spent(&self) -> bool {
+        self.spent >= self.allowance
+    }
+
     /// There is bad news already, so no more than the margin is risked.
     pub fn beware(&mut self) {
         self.before_news = 0.0;

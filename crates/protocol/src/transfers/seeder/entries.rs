@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::links::{Link, Links};
-use crate::{PeerId, Time};
+use crate::{IndexSet, PeerId, Time};
 
 #[derive(Default)]
 pub(super) struct Entries {
@@ -16,6 +16,8 @@ pub(super) struct Entries {
 struct Entry {
     /// The chunks that it was given, less those known to be lost on the way.
     seeds: Vec<Seed>,
+    /// Those of them that were taken back. It has them all the same.
+    taken_back: IndexSet,
     proofs: BTreeSet<u32>,
     /// How many of its chunks did not arrive.
     lost: u32,
@@ -114,6 +116,11 @@ impl Entries {
         self.seeds(peer).iter().rev().any(|seed| chunks.contains(&seed.index.into()))
     }
 
+    /// Whether a chunk that is in its lane's queue has been to this entry before.
+    pub fn has_had(&self, peer: PeerId, index: u16) -> bool {
+        self.entries.get(&peer).is_some_and(|entry| entry.taken_back.contains(index.into()))
+    }
+
     pub fn has_refused(&self, peer: PeerId) -> bool {
         self.entries.get(&peer).is_some_and(|entry| entry.has_refused)
     }
@@ -141,6 +148,7 @@ impl Entries {
             return false;
         };
         entry.lost += 1;
+        entry.taken_back.remove(index.into());
         !entry.seeds.remove(position).is_taken_back
     }
 
@@ -149,6 +157,7 @@ impl Entries {
         let entry = self.entries.entry(peer).or_default();
         entry.has_refused = true;
         entry.proofs.clear();
+        entry.taken_back = IndexSet::EMPTY;
         entry.seeds.drain(..).filter(|seed| !seed.is_taken_back).map(|seed| seed.index).collect()
     }
 
@@ -177,6 +186,7 @@ impl Entries {
         for (&peer, entry) in &mut self.entries {
             for seed in entry.seeds.iter_mut().filter(|s| !s.is_taken_back && is_overdue(s)) {
                 seed.is_taken_back = true;
+                entry.taken_back.insert(seed.index.into());
                 overdue.entry(peer).or_default().push(seed.index);
             }
         }

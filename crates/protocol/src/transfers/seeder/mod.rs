@@ -357,6 +357,15 @@ impl Seeder {
     /// The next piece of a burst.
     fn take(&mut self, now: Time, burst: &mut Burst, contacts: &Contacts, peers: &Peers) -> Pick {
         let peer = burst.entry;
+        let Self { lanes, entries, layout, .. } = self;
+        // A chunk that the entry has would count towards its k all the same, and leave it short for good.
+        let is_new = |index| !entries.has_had(peer, index);
+        // Beyond the allowance few pieces go, and one that needs its proof costs two.
+        let has_proof = |index: u16| entries.has_proof(peer, layout.group_of(index.into()));
+        let is_cheap = |id| matches!(id, PieceId::Chunk(it) if is_new(it) && has_proof(it));
+        if !(self.budget.is_spent() && lanes[burst.lane].bring_forward(is_cheap)) {
+            lanes[burst.lane].bring_forward(|id| !matches!(id, PieceId::Chunk(it) if !is_new(it)));
+        }
         let lane = &self.lanes[burst.lane];
         let purpose = if lane.lost.is_empty() { Purpose::Seed } else { Purpose::Resend };
         let mut id = *lane.lost.front().or(lane.queue.front()).expect("a burst's lane has pieces");
@@ -533,6 +542,16 @@ fn copy_time(layout: Layout, epoch: &Epoch, uplink: f64) -> Duration {
 impl Lane {
     fn is_empty(&self) -> bool {
         self.queue.is_empty() && self.lost.is_empty()
+    }
+
+    /// Makes the first piece that `suits` the next, if there is one. Those before it go to the back.
+    fn bring_forward(&mut self, suits: impl Fn(PieceId) -> bool) -> bool {
+        let first = self.lost.iter().chain(&self.queue).position(|&id| suits(id));
+        let Some(first) = first else { return false };
+        let lost = first.min(self.lost.len());
+        self.queue.rotate_left(first - lost);
+        self.queue.extend(self.lost.drain(..lost));
+        true
     }
 }
 

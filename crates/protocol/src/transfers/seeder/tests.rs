@@ -456,3 +456,16 @@ fn a_transfer_that_is_to_end_does_so_only_when_most_monitors_hold_k_chunks() {
         assert_eq!(rig.seeder.has_work(), has_work);
     }
 }
+
+#[test]
+fn a_chunk_that_was_taken_back_goes_to_an_entry_that_lacks_it() {
+    let mut rig = Rig::with(100, tuning(), |_, _| {});
+    rig.send(usize::MAX);
+    rig.world.wait(ms(3000));
+    rig.tick();
+    assert_eq!(chunks(&rig.send(40)).len(), 40);
+    for peer in everybody() {
+        let given = rig.given_to(peer);
+        assert_eq!(BTreeSet::from_iter(&given).len(), given.len(), "{peer:?} has one twice");
+    }
+}
