@@ -33,3 +33,6 @@ A second reader let only some caches lose their items (2 MB, 5% loss, one seed e
 when about three quarters did, and 3.7 and 3.4 s when all but one did.
 
 Of the releases in the table, none keeps the 2 s, and those that come near take four times as long for every block. A chain that cannot bear this should not call `ahead`.
+
+A third reader tried the other way to make room: blobs with no margin, so that more of the cap is left (`limit.margin` and `limit.per_loss` at 0). With every cache lost the block still took 7.5 s with 5% loss, and 6.4 s with none, from 7.9 and 6.6.
+With no cache lost and 5% loss it took 1.2 s. That is no proof for 5% loss. From 10% on there is one for this code, since 2 × 1.09 / 0.9 is over 2.4. Writing items to disk before they are confirmed would cover restarts, and was not tried.
