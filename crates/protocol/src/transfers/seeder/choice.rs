@@ -177,15 +177,18 @@ impl Seeder {
     }
 
     /// Whether a lane's next burst goes by lot. Those are its second, fourth and so on, since a slow
-    /// first burst would leave downlinks idle. In a small network every entry's first does, unless
-    /// it has lost some, or the slot's earlier transfers have shown who is good.
+    /// first burst would leave downlinks idle. In a small network any later one does, if it is the
+    /// entry's first. Not so if the entry keeps its uplink for a block of its own or has lost seeds, or
+    /// if the slot's earlier transfers have shown who is good.
     fn goes_by_lot(&self, peer: PeerId, lane: usize, contacts: &Contacts) -> bool {
+        let nth = self.lanes[lane].spent / self.burst_chunks;
         if contacts.is_full_mesh() {
             return self.tuning.samples > 0.0
+                && nth > 0
+                && contacts.uplink(peer) > 0.0
                 && self.entries.lost(peer) == 0.0
                 && self.earlier.is_empty();
         }
-        let nth = self.lanes[lane].spent / self.burst_chunks;
         nth % 2 == 1 && nth / 2 < self.tuning.samples as u32
     }
 
