@@ -268,7 +268,7 @@ impl World {
     /// Has the holders of a block sought, and these peers claim these chunks.
     pub fn claim(&mut self, header: &Header, claims: &[(PeerId, IndexSet)]) {
         let seek = Seek { is_urgent: true, is_short: true };
-        self.holders.seek(&mut self.cx, header, seek, &self.peers);
+        self.holders.seek(&mut self.cx, header, seek, &mut self.peers);
         for (peer, chunks) in claims {
             self.holders.on_holding(&mut self.cx, *peer, header.id().root, chunks, &self.peers);
         }

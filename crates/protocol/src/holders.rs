@@ -40,7 +40,8 @@ const MAX_CLAIMS: usize = 64;
 /// may keep every link's claim. One makes way for another after this long.
 const MAX_ROOMY: usize = 8;
 const ROOMY_TURN: Duration = Duration::from_secs(6);
-/// New links may never stop coming. After so many waves, which can ask 150 peers or more, none is waited for.
+/// New links may never stop coming, and a link may never have room. After so many tries at a wave, which can ask
+/// 150 peers or more, none is waited for.
 const MAX_FIRST_WAVES: u32 = 6;
 
 pub(crate) struct HolderLookup {
@@ -64,6 +65,8 @@ pub(crate) struct HolderLookup {
     /// Whether every link has been asked.
     is_exhausted: bool,
     waves: u32,
+    /// The waves that asked nobody, since no link had room.
+    put_off: u32,
     wave_at: Time,
     ends_at: Time,
 }
@@ -84,6 +87,7 @@ impl HolderLookup {
             rooms_given_up: 0,
             is_exhausted: false,
             waves: 0,
+            put_off: 0,
             wave_at: now,
             ends_at: now + LINGER,
         }
@@ -227,7 +231,7 @@ impl Holders {
     }
 
     /// Keeps up the lookup of a block, and widens it if it is short of holders.
-    pub fn seek(&mut self, cx: &mut Cx, header: &Header, seek: Seek, peers: &Peers) {
+    pub fn seek(&mut self, cx: &mut Cx, header: &Header, seek: Seek, peers: &mut Peers) {
         let now = cx.now;
         if seek.is_short {
             self.give_room(now, header.id().root, seek.is_urgent);
@@ -243,19 +247,21 @@ impl Holders {
         let lanes = peers.members.epoch_of(header.slot).map_or(0, |epoch| epoch.lanes().count());
         let first_wave =
             if seek.is_urgent { lanes.max(FIRST_WAVE_PEERS) } else { FIRST_WAVE_PEERS };
-        let mut unasked = lookup.unasked(cx, seek.is_urgent, peers);
-        lookup.is_exhausted |= lookup.waves >= MAX_FIRST_WAVES
+        let unasked = lookup.unasked(cx, seek.is_urgent, peers);
+        lookup.is_exhausted |= lookup.waves + lookup.put_off >= MAX_FIRST_WAVES
             || (lookup.waves > 0 && unasked.iter().all(|p| lookup.turns.contains_key(p)));
-        unasked.truncate(first_wave << lookup.waves.min(2));
-        budget.spend(now, unasked.len());
+        let ask = |&peer: &PeerId| peers.links.try_ask(cx, peer, watch(header), seek.is_urgent);
+        let most = first_wave << lookup.waves.min(2);
+        let asked = Vec::from_iter(unasked.iter().copied().filter(ask).take(most));
+        budget.spend(now, asked.len());
         // A peer that was asked as a lead has had the first wave.
-        let is_wave = !unasked.is_empty() || (lookup.waves == 0 && !lookup.asked.is_empty());
+        let is_wave = !asked.is_empty() || (lookup.waves == 0 && !lookup.asked.is_empty());
         lookup.waves += u32::from(is_wave);
+        lookup.put_off += u32::from(!is_wave && !unasked.is_empty());
         lookup.wave_at = now + WAVE_GAP;
-        for peer in unasked {
+        for peer in asked {
             lookup.asked.insert(peer, now + ASK_AGAIN * lookup.waves.div_ceil(4));
             lookup.turns.insert(peer, lookup.waves);
-            cx.send(peer, Message::Watch(Box::new(*header)));
         }
     }
 
@@ -279,13 +285,21 @@ impl Holders {
     }
 
     /// A peer has sent the header of a block that a client waits for, so it is likely to hold it.
-    pub fn on_lead(&mut self, cx: &mut Cx, peer: PeerId, root: Root, catalog: &Catalog) {
+    pub fn on_lead(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        root: Root,
+        catalog: &Catalog,
+        peers: &mut Peers,
+    ) {
         let Some(header) = catalog.with_root(root).next().map(|r| &r.header) else { return };
         let lookup = self.lookups.entry(root).or_insert_with(|| HolderLookup::new(cx.now, header));
-        if let Entry::Vacant(unasked) = lookup.asked.entry(peer) {
+        if let Entry::Vacant(unasked) = lookup.asked.entry(peer)
+            && peers.links.try_ask(cx, peer, watch(header), true)
+        {
             unasked.insert(cx.now + ASK_AGAIN);
             lookup.turns.insert(peer, lookup.waves);
-            cx.send(peer, Message::Watch(Box::new(*header)));
         }
     }
 
@@ -355,6 +369,10 @@ impl Holders {
             assert!(lookup.claims().all(|(_, chunks)| chunks.is_subset(&lookup.offered)));
         }
     }
+}
+
+fn watch(header: &Header) -> Message {
+    Message::Watch(Box::new(*header))
 }
 
 #[cfg(test)]

@@ -64,6 +64,14 @@ const MAX_BACKLOG_BYTES: usize = control::MAX_QUEUED_BYTES / 2;
 /// each has more than the longest answer to Sync.
 const MAX_ALL_QUEUED_BYTES: usize = 32 << 20;
 
+/// A search for holders has only what this node's other messages leave of three quarters of the peer's limit, and
+/// of half its burst. So the peer has room for the next of those, and for what is sent again.
+const SPARE: (f64, Duration) = (0.75 * REQUESTS_PER_S, Duration::from_secs(1));
+/// Its questions for a client may run so far ahead of that, and thus go before those for custody.
+const CLIENT_LEAD: Duration = Duration::from_millis(500);
+/// Its questions for custody, and for a client, stop while so many messages wait: this node must take the peer's.
+const SPARE_BACKLOG: [usize; 2] = [MAX_BACKLOG / 2, MAX_BACKLOG * 3 / 4];
+
 /// What is remembered of dialling a validator, whether it is connected or not.
 #[derive(Default)]
 struct Dial {
@@ -78,6 +86,9 @@ struct Dial {
 struct Session {
     link: Link,
     requests: Bucket,
+    /// What this node's messages leave of [`SPARE`], and how many questions were allowed at the latest time.
+    spare: Bucket,
+    allowed: (Time, usize),
     /// The time of its entry in the heap of timers.
     armed: Time,
     /// The upload budget holds its control packets back until then.
@@ -253,6 +264,8 @@ impl Links {
         let session = Session {
             link: Link::new(now, packet_bytes),
             requests: Bucket::new(REQUESTS_PER_S, REQUEST_BURST),
+            spare: Bucket::new(SPARE.0, SPARE.1),
+            allowed: (now, 0),
             armed: Time::NEVER,
             held_until: Time::ZERO,
             announced: IndexSet::EMPTY,
@@ -358,8 +371,19 @@ impl Links {
 impl Links {
     /// Queues a control message, if the peer is connected. A peer that takes none loses its link.
     pub fn send(&mut self, cx: &mut Cx, peer: PeerId, message: Message) {
-        // Another account may pay for this message, so the upload budget is asked again.
-        self.sessions.entry(peer).and_modify(|session| session.held_until = Time::ZERO);
+        if let Some(session) = self.sessions.get_mut(&peer) {
+            // Another account may pay for this message, so the upload budget is asked again.
+            session.held_until = Time::ZERO;
+            match message {
+                // It was paid for when it was allowed.
+                Message::Watch(_) => {}
+                Message::Find(_) | Message::Sync { .. } => {
+                    session.spare.spend(cx.now, message.price())
+                }
+                // Peers can cause these, so they run up no debt that would shut out a client's questions.
+                _ => _ = session.spare.try_spend(cx.now, message.price()),
+            }
+        }
         let alias = match message {
             Message::Announce(alias, _) | Message::AnnounceBlob(alias, _) => Some(alias.into()),
             _ => None,
@@ -378,6 +402,28 @@ impl Links {
             cx.count_drop(Dropped::ClogLink);
             self.close(cx, *most.expect("only links have queues"));
         }
+    }
+
+    /// Sends a question that can wait, if the link has room to spare, and says whether it did.
+    pub fn try_ask(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        question: Message,
+        is_urgent: bool,
+    ) -> bool {
+        let Some(session) = self.sessions.get_mut(&peer) else { return false };
+        // Those of this moment may not have reached the queue yet.
+        let allowed = if session.allowed.0 == cx.now { session.allowed.1 } else { 0 };
+        let lead = if is_urgent { CLIENT_LEAD } else { Duration::ZERO };
+        let has_room = session.spare.free_at() <= cx.now + lead
+            && session.link.backlog() + allowed < SPARE_BACKLOG[usize::from(is_urgent)];
+        if has_room {
+            session.spare.spend(cx.now, question.price());
+            session.allowed = (cx.now, allowed + 1);
+            cx.send(peer, question);
+        }
+        has_room
     }
 
     /// A peer's messages have been answered, and its queue had taken `before` bytes until then.

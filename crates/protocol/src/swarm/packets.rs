@@ -266,8 +266,10 @@ impl Swarm {
             }
             Message::Headers(headers) => self.one_by_one(peer, headers, |swarm, header| {
                 swarm.on_header(peer, header);
-                if swarm.recovery.is_requested(header.id().root) {
-                    swarm.holders.on_lead(&mut swarm.cx, peer, header.id().root, &swarm.catalog);
+                let root = header.id().root;
+                if swarm.recovery.is_requested(root) {
+                    let peers = &mut swarm.peers;
+                    swarm.holders.on_lead(&mut swarm.cx, peer, root, &swarm.catalog, peers);
                 }
             }),
             Message::Synced { slot, has_blocks } => {

@@ -119,7 +119,7 @@ impl Swarm {
             }
             Signal::Seek(block, seek) => {
                 let Some(record) = self.catalog.get(block) else { return };
-                self.holders.seek(cx, &record.header, seek, &self.peers);
+                self.holders.seek(cx, &record.header, seek, &mut self.peers);
             }
             Signal::ClaimFailed(block, peer) => self.holders.on_claim_failed(now, block.root, peer),
             Signal::Fetch(block, goal) => {

@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 
 use swell_codec::Commitment;
 
+use super::network::Network;
 use super::scripted::{ALIAS, Scripted};
 use super::*;
 use crate::{BlobHeader, Content, Roster, Told};
@@ -591,4 +592,37 @@ fn liars_take_nothing_of_a_validators_messages_in_a_small_network_and_its_part_f
     let mut grown = Scripted::ready(16, SLOT);
     grown.add_epoch(SLOT + 1, 1000, PROPOSER);
     assert!((1000..2000).contains(&taken_beside_a_flood(grown)));
+}
+
+/// Two of 61 validators are up. The first has the headers of 1,000 rounds that had no block, which the
+/// second cannot judge, and so never answers for. Their link is made anew, as by a restart.
+fn beside_unfinished_blocks(are_requested: bool) -> Network {
+    let roster = Roster::new(validators(0..61)).unwrap();
+    let mut network = Network::with(2, Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Told))));
+    network.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
+    for slot in HEIGHT - 1000..HEIGHT {
+        let header = signed(LIAR, slot, junk(slot));
+        network.handle(0, Input::Proposer(slot, key(LIAR).public()));
+        network.handle(0, Input::Restored { header: header.into(), chunks: IndexSet::EMPTY });
+        if are_requested {
+            network.handle(0, Input::Fetch(header.id().root, network.now + ms(60_000)));
+        }
+    }
+    network.run(ms(5000));
+    network.restart(1);
+    network
+}
+
+#[test]
+fn questions_about_unfinished_blocks_leave_room_on_a_link_in_both_directions() {
+    for are_requested in [false, true] {
+        let mut network = beside_unfinished_blocks(are_requested);
+        network.run(ms(15_000));
+        let dropped = |node, kind| network.swarm(node).counters().dropped.get(kind);
+        let declined = [0, 1].map(|node| dropped(node, Dropped::FloodMessage));
+        let closed = dropped(0, Dropped::ClogLink);
+        assert_eq!((declined, closed), ([0, 0], 0), "requested: {are_requested}");
+        assert!(dropped(1, Dropped::FutureHeader) > 500, "the questions go on");
+        assert!(network.swarm(1).sync.has_heard_enough(&network.swarm(1).peers.members));
+    }
 }

@@ -4,6 +4,7 @@
 //! to run for every mutant.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,8 @@ pub struct Network {
     pub events: Vec<Vec<Event>>,
     pub sent_bytes: Vec<u64>,
     pub received_bytes: Vec<u64>,
+    /// The rounds of a height, if the chain tells the slots.
+    rounds: Option<NonZeroU64>,
     swarms: Vec<Swarm>,
     answers: BTreeMap<(usize, Root), Answer>,
     /// Each connection, in both directions.
@@ -80,6 +83,7 @@ impl Network {
             events: vec![Vec::new(); size],
             sent_bytes: vec![0; size],
             received_bytes: vec![0; size],
+            rounds: None,
             swarms: (0..size).map(swarm).collect(),
             epochs: vec![epoch],
             answers: BTreeMap::new(),
@@ -154,11 +158,20 @@ impl Network {
         (0..self.swarms.len()).for_each(|node| self.handle(node, Input::Epoch(epoch.clone())));
     }
 
+    /// Starts all again in this slot, on a chain that has rounds.
+    pub fn set_rounds(&mut self, rounds: NonZeroU64, slot: Slot) {
+        (self.rounds, self.slot) = (Some(rounds), slot);
+        (0..self.swarms.len()).for_each(|node| self.restart(node));
+    }
+
     pub fn restart(&mut self, node: usize) {
         (0..self.swarms.len()).for_each(|other| self.disconnect(node, other));
         self.queue.retain(|_, (to, _)| *to != node);
-        self.swarms[node] =
-            Swarm::new(config(peer(node)), self.epochs[0].clone(), self.slot, self.now);
+        let mut config = config(peer(node));
+        if let Some(rounds) = self.rounds {
+            (config.rounds_per_height, config.slots_follow_clock) = (rounds, false);
+        }
+        self.swarms[node] = Swarm::new(config, self.epochs[0].clone(), self.slot, self.now);
         for epoch in self.epochs.clone() {
             self.handle(node, Input::Epoch(epoch));
         }
@@ -229,7 +242,7 @@ impl Network {
     }
 
     fn has_path(&self, one: usize, other: usize) -> bool {
-        self.cut_off.is_none_or(|node| node != one && node != other)
+        other < self.swarms.len() && self.cut_off.is_none_or(|node| node != one && node != other)
     }
 
     fn post(&mut self, after: Duration, node: usize, input: Input) {
