@@ -242,3 +242,13 @@ fn only_a_few_lookups_keep_every_claim_and_they_take_turns() {
         assert_eq!(claims(&mut world), [MAX_CLAIMS, MAX_CLAIMS + 1]);
     }
 }
+
+#[test]
+fn a_link_that_never_has_room_is_not_asked_and_is_not_waited_for() {
+    let mut world = World::linked(2);
+    (0..64).for_each(|_| world.peers.links.send(&mut world.cx, PeerId(1), Message::Keep(true)));
+    for _ in 0..=MAX_FIRST_WAVES {
+        assert_eq!(seek_after(&mut world, WAVE_GAP), []);
+    }
+    assert!(lookup(&world).is_exhausted());
+}

@@ -107,6 +107,12 @@ impl Control {
         }
     }
 
+    /// What these would cost. One that has had its turn is not acted on again, and costs nothing.
+    pub fn price_of(&self, messages: &[(u16, Message)]) -> usize {
+        let new = messages.iter().filter(|(number, _)| self.position(*number).is_some());
+        new.map(|(_, message)| message.price()).sum()
+    }
+
     /// Whether all these are within the window, or repeats, and those that must wait have room.
     pub fn has_room_for(&self, messages: &[(u16, Message)]) -> bool {
         if messages.is_empty() {

@@ -312,6 +312,11 @@ impl Link {
         }
     }
 
+    /// The price of those of a packet's messages that are no repeats.
+    pub fn price_of(&self, messages: &[(u16, Message)]) -> usize {
+        self.control.price_of(messages)
+    }
+
     /// Takes in a stamped packet, and returns the messages whose turn has come. `None` means that
     /// they are too early to keep; the packet is then not acknowledged, and will come again.
     pub fn receive(

@@ -489,7 +489,7 @@ impl Links {
     ) -> Option<(Sample, Vec<Message>)> {
         let session = self.sessions.get_mut(&peer)?;
         if stamp.urgent || !messages.is_empty() {
-            let price: usize = messages.iter().map(|(_, message)| message.price()).sum();
+            let price = session.link.price_of(&messages);
             // A peer that declines our messages may be waiting for us to take its own.
             let is_backed_up = !messages.is_empty()
                 && (session.link.backlog() >= MAX_BACKLOG

@@ -235,6 +235,20 @@ fn requests_beyond_a_peers_rate_are_declined_but_its_pieces_are_not() {
 }
 
 #[test]
+fn a_message_that_a_probe_repeats_is_not_paid_for_again() {
+    let mut world = one_link();
+    let sync = Message::Sync { first: 0, known: set(0..0), own: false };
+    let taken = (0..999).take_while(|&number| {
+        let stamp = Stamp { number, ticks: ticks(world.now()), urgent: true };
+        let messages = vec![(0, sync.clone())];
+        world.peers.links.on_stamped(&mut world.cx, PEER, stamp, 100, messages).is_some()
+    });
+    // Each packet still costs what a bare probe does.
+    let burst = (REQUESTS_PER_S * REQUEST_BURST.as_secs_f64()) as usize;
+    assert_eq!(taken.count(), burst - sync.price() + 2);
+}
+
+#[test]
 fn a_message_that_is_far_too_early_is_declined_and_not_acknowledged() {
     let mut world = one_link();
     assert!(!receive(&mut world, 1000, true, Some(Message::Keep(true))));
