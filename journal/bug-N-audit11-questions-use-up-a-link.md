@@ -13,7 +13,7 @@ It was not ready because 59 of 61 were down, which has nothing to do with the he
 **Fix.**
 - Each link keeps count of what this node spends there. A Watch goes only if that leaves a quarter of the peer's rate and about half of its burst, and while few messages wait. Clients' questions go before those for custody.
 - A lookup passes over a link with no room, and after six tries does not wait for it, since a liar can keep its own link so.
-- A message that has been delivered costs nothing when it comes again. Its packet costs what a probe does.
+- A message that has been delivered does not count in the link's limit when it comes again; its packet costs what a probe does. It still counts in the bound for all peers.
 
 **Other instances.** Watch for clients, and Watch to a peer that supplies a header, are under the same rule. By reading, on one link and in each second: Find takes 32 at most, Sync about 33 and its answer 90,
 a proposer's questions for receipts about 64, evidence 8, and a follower's Find 32. Each has a fixed bound, and none was changed.

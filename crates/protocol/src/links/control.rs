@@ -107,7 +107,7 @@ impl Control {
         }
     }
 
-    /// What these would cost. One that has had its turn is not acted on again, and costs nothing.
+    /// The price of those of these that have not yet had their turn.
     pub fn price_of(&self, messages: &[(u16, Message)]) -> usize {
         let new = messages.iter().filter(|(number, _)| self.position(*number).is_some());
         new.map(|(_, message)| message.price()).sum()

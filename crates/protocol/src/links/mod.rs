@@ -489,13 +489,16 @@ impl Links {
     ) -> Option<(Sample, Vec<Message>)> {
         let session = self.sessions.get_mut(&peer)?;
         if stamp.urgent || !messages.is_empty() {
-            let price = session.link.price_of(&messages);
+            let price: usize = messages.iter().map(|(_, message)| message.price()).sum();
+            let price = (price, session.link.price_of(&messages));
             // A peer that declines our messages may be waiting for us to take its own.
             let is_backed_up = !messages.is_empty()
                 && (session.link.backlog() >= MAX_BACKLOG
                     || session.link.backlog_bytes() >= MAX_BACKLOG_BYTES)
                 && session.link.unanswered_probes() == 0;
-            if is_backed_up || !self.requests.take(cx.now, peer, &mut session.requests, price) {
+            if is_backed_up
+                || !self.requests.take_with_repeats(cx.now, peer, &mut session.requests, price)
+            {
                 cx.count_drop(Dropped::FloodMessage);
                 return None;
             }

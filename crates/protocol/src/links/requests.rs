@@ -39,14 +39,20 @@ impl Requests {
     /// Whether a peer may send messages of this price, given its `link`'s limit. An urgent packet with
     /// none counts only there, since it may be a seed or a probe.
     pub fn take(&mut self, now: Time, peer: PeerId, link: &mut Bucket, price: usize) -> bool {
-        match price {
-            0 => link.try_spend(now, 1),
-            _ => {
-                link.free_at() <= now
-                    && self.0.try_spend(now, peer, price)
-                    && link.try_spend(now, price)
-            }
-        }
+        self.take_with_repeats(now, peer, link, (price, price))
+    }
+
+    /// The same, where only the `new` part of the price counts on the link. Its sender cannot budget for repeats.
+    pub fn take_with_repeats(
+        &mut self,
+        now: Time,
+        peer: PeerId,
+        link: &mut Bucket,
+        (price, new): (usize, usize),
+    ) -> bool {
+        link.free_at() <= now
+            && (price == 0 || self.0.try_spend(now, peer, price))
+            && link.try_spend(now, new.max(1))
     }
 
     pub fn on_answered(&mut self, now: Time, peer: PeerId, bytes: usize) {

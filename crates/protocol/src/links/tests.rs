@@ -235,17 +235,17 @@ fn requests_beyond_a_peers_rate_are_declined_but_its_pieces_are_not() {
 }
 
 #[test]
-fn a_message_that_a_probe_repeats_is_not_paid_for_again() {
+fn a_message_that_a_probe_repeats_does_not_count_twice_in_a_links_limit() {
     let mut world = one_link();
-    let sync = Message::Sync { first: 0, known: set(0..0), own: false };
+    let watch = Message::Watch(Box::new(header(1)));
     let taken = (0..999).take_while(|&number| {
         let stamp = Stamp { number, ticks: ticks(world.now()), urgent: true };
-        let messages = vec![(0, sync.clone())];
+        let messages = vec![(0, watch.clone())];
         world.peers.links.on_stamped(&mut world.cx, PEER, stamp, 100, messages).is_some()
     });
     // Each packet still costs what a bare probe does.
     let burst = (REQUESTS_PER_S * REQUEST_BURST.as_secs_f64()) as usize;
-    assert_eq!(taken.count(), burst - sync.price() + 2);
+    assert_eq!(taken.count(), burst - watch.price() + 2);
 }
 
 #[test]
