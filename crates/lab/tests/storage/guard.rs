@@ -104,6 +104,15 @@ fn a_lost_guard_costs_a_turn_and_then_heals() {
 }
 
 #[test]
+#[should_panic(expected = "the turn is lost")]
+fn known_issue_r8_a_lost_guard_costs_the_next_turn_however_late_that_comes() {
+    let disk = MemoryDisk::default();
+    sign(&open(&disk), 22, A).unwrap();
+    disk.remove("guard").unwrap();
+    sign(&open(&disk), 1_022, B).expect("the turn is lost");
+}
+
+#[test]
 fn a_restart_after_the_skipped_turn_does_not_cost_another() {
     let disk = MemoryDisk::default();
     sign(&open(&disk), 22, A).unwrap();

@@ -274,6 +274,17 @@ fn a_block_that_is_published_again_after_a_restart_waits_for_a_new_allowance() {
 }
 
 #[test]
+#[should_panic(expected = "nothing has left in 2 s")]
+fn known_issue_r8_a_block_that_is_published_again_after_a_crash_is_late() {
+    let mut rig = Rig::new(8, 7, 8);
+    let block = rig.block(8, 300_000);
+    rig.handle(Input::Restored { header: Box::new(block.header), chunks: Default::default() });
+    rig.handle(Input::Publish(8, block.encoded));
+    rig.run(2000);
+    assert!(!rig.delivered.is_empty(), "nothing has left in 2 s");
+}
+
+#[test]
 fn a_piece_that_is_reported_lost_after_it_has_left_memory_is_not_sent_from_there() {
     let mut rig = Rig::new(8, 0, 8);
     let block = rig.block(9, 100_000);

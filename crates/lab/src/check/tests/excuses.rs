@@ -55,6 +55,20 @@ fn a_follower_is_excused_only_if_it_has_no_sound_upstream() {
 }
 
 #[test]
+fn liars_excuse_a_follower_only_if_it_hears_nobody_else_and_only_for_catching_up() {
+    let follower = NODES - 1;
+    let cases = [(&[3][..], true, false), (&[3], false, true), (&[3, 4], true, true)];
+    for (upstreams, is_catching_up, is_broken) in cases {
+        let mut script = Script::calm();
+        let liar = r#"{ "behaviour": "withhold", "targets": null, "tactics": [] }"#;
+        script.run.plan.validators[3].adversary = serde_json::from_str(liar).unwrap();
+        script.run.plan.validators[follower].upstreams = upstreams.to_vec();
+        let broken = script.refuse_as(30.0, follower, is_catching_up).broken();
+        assert_eq!(broken.contains(&"P2b"), is_broken, "{upstreams:?}");
+    }
+}
+
+#[test]
 fn an_upstream_outside_the_set_excuses_no_follower() {
     let (mut script, follower) = (Script::calm(), NODES - 1);
     script.run.plan.validators[follower].upstreams = vec![3];

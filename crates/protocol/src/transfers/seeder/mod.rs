@@ -140,7 +140,7 @@ pub(super) struct Seeder {
     last_seed_at: Time,
     blocked_until: Time,
     is_stopped: bool,
-    /// Whether it stops once most monitors hold k chunks.
+    /// Whether it stops once its monitors have enough.
     is_ending: bool,
     /// Whether items have left too little of the allowance to send the block plainly.
     is_lean: bool,
@@ -293,7 +293,8 @@ impl Seeder {
         self.is_stopped = true;
     }
 
-    /// Seeds stop at the first tick at which most monitors hold k chunks.
+    /// Seeds stop at the first tick at which most monitors hold k chunks, and none has reported fewer.
+    /// Liars can ask for this, and can be two thirds of a majority.
     pub fn end_when_held(&mut self) {
         self.is_ending = true;
     }
@@ -507,7 +508,7 @@ impl Seeder {
         };
         let monitors = |lane| contacts.sample(self.started_at, lane).filter(counts).count() as u32;
         self.monitors.set_counts((0..self.lanes.len()).map(monitors).collect());
-        self.is_stopped = self.is_ending && self.monitors.most_hold(self.layout.k());
+        self.is_stopped = self.is_ending && self.monitors.have_enough(self.layout.k());
         self.entries.review_losses(&env.peers.links);
         self.review_seeds(cx, contacts);
         for lane in (0..self.lanes.len()).filter(|_| self.has_work()) {

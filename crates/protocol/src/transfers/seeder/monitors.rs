@@ -65,6 +65,11 @@ impl Monitors {
         2 * self.reported.values().filter(|held| held.len() >= chunks).count() as u32 > self.all
     }
 
+    /// The same, and none has reported fewer.
+    pub fn have_enough(&self, chunks: u32) -> bool {
+        self.most_hold(chunks) && self.reported.values().all(|held| held.len() >= chunks)
+    }
+
     /// Whether a monitor says that it holds any of these chunks.
     pub fn holds_any(&self, monitor: PeerId, mut chunks: Range<u32>) -> bool {
         self.reported.get(&monitor).is_some_and(|held| chunks.any(|index| held.contains(index)))

@@ -469,3 +469,17 @@ fn a_chunk_that_was_taken_back_goes_to_an_entry_that_lacks_it() {
         assert_eq!(BTreeSet::from_iter(&given).len(), given.len(), "{peer:?} has one twice");
     }
 }
+
+#[test]
+fn a_transfer_that_is_to_end_goes_on_while_a_monitor_reports_fewer_than_k_chunks() {
+    let mut rig = Rig::new();
+    rig.seeder.end_when_held();
+    for (of_the_last, has_work) in [(1, true), (K as u32, false)] {
+        for (nth, &monitor) in everybody()[..9].iter().enumerate() {
+            let held = 0..if nth < 8 { K as u32 } else { of_the_last };
+            rig.world.call(|_, env| rig.seeder.on_holding(monitor, &held.into(), env));
+        }
+        rig.tick();
+        assert_eq!(rig.seeder.has_work(), has_work);
+    }
+}
