@@ -9,6 +9,7 @@
 
 **Tests.** `a_transfer_that_is_to_end_goes_on_…`, and `scenarios/items/liars-end-the-seeds-of-a-recipe.toml`.
 
-**Cost.** A liar that reports too few chunks keeps the seeds going, as they did before N-time3. COST
+**Cost.** A liar that reports too few chunks keeps the seeds going, as they did before N-time3.
+Of 60 seeds of N-time3's own scenario, 3 now break P5c, with a block of over 6 s; with N-time3 alone 2 did, and before it 10, these three among them.
 
-**Tried.** To wait for monitors that have not reported, too. Laggards then kept the seeds going, and 3 of those 60 seeds had a block of over 6 s.
+**Tried.** To wait for monitors that have not reported, too. That gave the same results, with more code.

@@ -7,7 +7,7 @@ Shared uplinks, a proposer's slow disk and blocks over 46 MB are in [T7](bug-T7-
 
 **Bulk TCP: open.** With a greedy flow on a link of 12.5 Mbps, blocks of 2 MB take 2.4 to 2.8 s (simulated, four seeds). They need 64% of that link for their bare bytes alone, and [TCP keeps a share](sharing-with-tcp.md).
 
-**Over half behind NAT: open.** With three quarters of 32, blocks take up to 2.4 to 3.4 s (simulated, four seeds). Validators behind NAT cannot link to each other, so the rest must send them everything.
+**Over half behind NAT: open.** With three quarters of 32, the slowest pairs take 2.4 to 3.4 s (simulated, four seeds). Validators behind NAT cannot link to each other, so the rest must send them everything.
 Only [hole punching](awkward-networks.md#nat-an-entry-must-be-reachable) would lift that, and it is not built.
 
 **Tests.** `R9-beside-bulk-tcp.toml` and `R9-three-quarters-behind-nat.toml` in `scenarios/known-issues`, which are expected to fail. No fix was tried for either.
