@@ -22,6 +22,7 @@ a proposer's questions for receipts about 64, evidence 8, and a follower's Find 
 With real processes and 3,000 headers, five starts were linked within 2 s with each build. Before, three of them withheld the slot, and each declined 400 to 900 packets. Now none did either.
 
 **What is left.** A node whose first link takes about 2 s or more still withholds a slot that it is told 5 s after its start, with no headers anywhere. That is the rule against signing twice, and the guarantees now say it exactly.
+So the case as it first showed still fails at times. With 54,200 headers, a start that was linked after 3.6 s withheld the slot, and three that were linked after 1.2 s did not. All published in their next turn.
 It was also seen twice with a link after 1.2 s, where the peer had itself just started. Nothing was declined. The likely cause, not confirmed, is that peer's cap on overhead, which its questions and dials share with its answers.
 
 **Cost.** One link carries 75 questions a second at most, where it carried up to 100. So a node with one or two links looks up a long backlog more slowly. A question that finds no room waits 300 ms or more.
