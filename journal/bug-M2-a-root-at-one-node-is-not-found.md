@@ -25,3 +25,6 @@ A block that begins then meets the handshakes that are under way.
 
 By reading, liars that have the block can send an eighth of it in each 0.6 s and stop short, which puts the search off until 8.4 s. Searching beside every fetch that gains would cost each long catch-up three quarters of its link.
 Where most live validators lie, they can still pass for most of the seekers. All roots share 128 Finds a second, newest first.
+
+**A second reader** had 400 of 1,000 validators search for a root that nobody has, which is too few to call the search off. A live block of 2 MB still reached all within 1.72 s, and within 1.76 s when the searchers had 100 Mbps
+and a quarter of the network 12.5 (simulated, one seed each). A follower can start a validator's search only for a root that has a header, and for 3 s at a time.

@@ -19,3 +19,10 @@ Leeches that ask just as the honest node does cannot be told from it, so no orde
 
 **In a crowd** of over 32 askers, the holder's contacts have three turns in four, since all the liars of a large network can dial in and only some of the honest are linked (`a_crowd_that_dials_in_…`).
 The honest contacts then pass the block on. An asker that is no contact pays for it with three quarters of its turns.
+
+**Among 1,000** (`scarce/one-asker-liars-1000`, seed 101) the lone asker never links to the holder, and has all at second hand: 846 of 1,421 chunks 10.5 s after the holder's return. About 25 honest nodes ask the holder beside 333 leeches.
+In a run with the change below, it sent them 60 to 160 chunks a second, of the 1,000 that its uplink carries. Leeches had up to 600 pieces, and 2,400 to 3,500 messages went out each second, mostly `Load`, and `Holding` in answer to their requests.
+`scenarios/known-issues/M7-a-lone-asker-among-leeches.toml` has the same shape at a size that CI can afford.
+
+**Tried, and failed.** Three quarters of a turn go to whoever wants a chunk that nobody has been sent, as a leech always does. Keeping that for contacts in a crowd, and counting only their chunks as sent, changed little:
+8.3 to 8.0 s among 250, 15.7 to 15.3 s among 135, and still over 22 s on another seed. Not tried: to answer a repeated request for chunks that are not held only once.

@@ -149,6 +149,33 @@ fn false_claims_that_fall_short_do_not_keep_out_the_holders_of_parts() {
     }));
 }
 
+/// The only neighbour that gets the block has all of it after 8 s, and takes 5.3 s to send it.
+#[test]
+#[should_panic(expected = "the block is late")]
+fn known_issue_n_seek1_a_fetch_waits_until_neighbours_have_the_whole_block() {
+    let is_in_time = |gain: u32| {
+        let mut node = Scripted::ready(31, SLOT);
+        let block = Sample::new(OLD_SLOT, 640);
+        ask_for(&mut node, &block);
+        let (mut held, mut owed) = (0, IndexSet::EMPTY);
+        comes(&mut node, &block, &[], |node, seen| {
+            for message in seen.messages(HOLDER) {
+                if let Message::Want { chunks, .. } = message {
+                    node.announce(HOLDER, &block);
+                    owed.add_all(&chunks);
+                }
+            }
+            held = (held + gain).min(640);
+            node.say(HOLDER, Message::Holding(block.id(), set(0..held)));
+            let next = IndexSet::from_iter(owed.iter().take(6));
+            node.send_chunks(HOLDER, &block, &next, Hop::Relay);
+            owed = owed.difference(&next);
+        })
+    };
+    assert!(is_in_time(640));
+    assert!(is_in_time(4), "the block is late");
+}
+
 #[test]
 fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
     let mut node = Scripted::new(250, SLOT);
