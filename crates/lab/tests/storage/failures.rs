@@ -262,8 +262,16 @@ impl Drop for Case {
 
 /// Fails each call in turn, alone or with those after it, in a life that follows `earlier` blocks.
 /// Those may have left `damaged` pages, which a start or a signature mends.
-fn fail_everywhere(kinds: &'static [Call], (earlier, damaged): (usize, &[(&str, u64)])) {
-    let (blocks, pristine, mut before) = (blocks(), MemoryDisk::default(), Promises::default());
+fn fail_everywhere(kinds: &'static [Call], past: (usize, &[(&str, u64)])) {
+    fail_with(blocks(), kinds, past);
+}
+
+fn fail_with(
+    blocks: Vec<Block>,
+    kinds: &'static [Call],
+    (earlier, damaged): (usize, &[(&str, u64)]),
+) {
+    let (pristine, mut before) = (MemoryDisk::default(), Promises::default());
     if earlier > 0 {
         before.work(&open(&pristine), &blocks, 0..earlier);
     }
@@ -324,6 +332,19 @@ fn no_failed_sync_breaks_a_promise() {
 #[test]
 fn no_disk_that_stops_altogether_breaks_a_promise() {
     PASTS.into_iter().for_each(|earlier| fail_everywhere(ANY, earlier));
+}
+
+/// They have segments of their own, and either kind falls back on the other's.
+#[test]
+fn nor_does_any_failure_where_some_blocks_have_stand_ins() {
+    for kinds in [&[Call::Read], &[Call::Write], &[Call::Sync], ANY] {
+        for place in [1, 2] {
+            let mut blocks = blocks();
+            let Header { slot, commitment, .. } = blocks[place].header;
+            blocks[place].header = Header::stand_in(&chain(), &key(), slot, commitment);
+            fail_with(blocks, kinds, (1, &[]));
+        }
+    }
 }
 
 /// A disk after three blocks, in two segments.
