@@ -6,7 +6,7 @@
 
 **Fix.** The store appends to two segments. One takes the blocks that have, or have had, a stand-in. No lease and no format has changed. The same trial now holds.
 
-**Test.** `blocks_that_outlast_their_slots_under_stand_ins_…`.
+**Tests.** `blocks_that_outlast_their_slots_under_stand_ins_…`. `nor_does_any_failure_where_some_blocks_have_stand_ins` fails every call with both segments in use.
 
 **Cost.** Up to twice the files, of which 64 stay open, and not 32.
 
