@@ -15,3 +15,6 @@
 **Tests.** `items/four-of-12-turn-as-the-block-comes` and `items/twelve-of-36-turn-as-the-block-comes`.
 
 **Cost.** A ration that holds somebody back asks up to 127 validators twice a second. A lying proposer's fellows can keep a lone holder from rationing its recipe by sending it a chunk each, where they had to be its providers. The block's own ration begins as before.
+
+That cost breaks a lone holder's cap, and is listed under N-audit4. With the rule for rare chunks switched off by hand, which is the most that such fellows can achieve, a lone holder among 80 sent 4.5 MB for a block of 1 MB (simulated).
+The rule stays, since without it a block of an honest proposer takes 4.7 s again, and liars that had won the subscriptions could do the same before. The tests still pass without the wider set of witnesses, which thus has none.

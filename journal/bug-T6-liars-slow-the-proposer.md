@@ -23,10 +23,14 @@
 **What is left.** Among nine that all have 12.5 Mbps, three that vouch for each other made 10 blocks of 60 late, the worst with 3.99 s: `known-issues/T6-three-of-nine-where-no-link-has-room`.
 In the blocks that were traced, the honest entries had their seeds in time. But five honest uplinks serve eight receivers, which takes 1.95 s if the load is even, and it is not: copies to lying lane-mates
 go before relays to honest subscribers. In the worst block a lane moved to an honest source, which then sent a hundred chunks that the last had brought since it was asked. It was held to a trickle for that debt.
-Neither is mended. No arithmetic forbids 2.8 s here.
+Letting copies and relays take turns, as was tried for [N-audit9](bug-N-audit9-slow-links-starve-a-lane.md), left 3 or 4 late blocks of 90, where there are 10, but not a better worst one. No arithmetic forbids 2.8 s here.
+In a traced block the honest entries had k chunks only after about 2 s, and all three subscribers of the liars' lane had moved to one of its two honest members.
+On 20 other seeds, with 7 late blocks of 60, these did not mend it: forgiving a new source's debt (6), allowing 33 times the debt (7), asking by name from 1.7 or 2.1 s on (14 and 8),
+and copying last to lane-mates that have sent nothing (2, but up to 3.6 s, and one piece would undo it).
 
 A second reader found that `attacks/found-thin-entries` still misses on its own seed, with 2.89 to 2.96 s; six other seeds took 2.26 s at most. Its proposer has 12.5 Mbps, and has been talked down to a seventeenth of that.
 It opens at the floor, and then overshoots for 0.6 s. Liars may have the whole margin of about 800 chunks beside the 1,421 that are needed, which at 1,040 a second is 2.1 s before any delay or loss.
 Floors of 1.6 and 1.4 s gave 2.82 and 2.91 s. More doubt, higher prices for loss, unevenness or being unproven, and no lot gave 2.91 to 3.25 s. It is expected to fail again.
+That seed took 2.46 s at `702784d`, but the attack has not become worse. On the seeds 2000 to 2019, `702784d` missed 3 times, with a mean of 2.67 s and 4.57 s at worst. Now none misses, with 2.18 and 2.56 s.
 
 **What failed.** A floor of 1.7 or 1.4 s gave the first seed 2.91 and 2.73 s, but of 8 seeds 2 and 1 still missed, and 1.4 s is above the links that are promised the deadline.

@@ -22,7 +22,7 @@ use swell_codec::PACKET_CHUNK_BYTES;
 
 use super::controller::STARTUP_GAIN;
 use super::meter::{Meter, median};
-use super::{STANDING_QUEUE, Tuning};
+use super::{PERIOD, STANDING_QUEUE, Tuning};
 use crate::signal::Demand;
 use crate::tunable::millis;
 use crate::{PeerId, Time};
@@ -49,9 +49,12 @@ const PATH_GAIN: f64 = 1.15;
 /// A path that delivers this share of what it is offered has room, so its limit doubles. One that is held
 /// at its true rate delivers less, by the gain.
 const CLEAR_PATH: f64 = 0.9;
-/// One period cuts a grant to this share at most. A full downlink can drop a path's only burst, and
-/// a path that was held to next to nothing would never carry enough to be judged again.
+/// One period cuts a grant to this share at most. A full downlink can drop a path's only burst.
 const MAX_CUT: f64 = 0.5;
+/// A path that was held to much less than 16 pieces in a period would never carry enough to be judged again.
+/// With only so many contacts it may be the way of half of each block, so no limit is lower.
+const FEW_CONTACTS: usize = 10;
+const LEAST_LIMIT: f64 = (16 * PACKET_CHUNK_BYTES) as f64 / PERIOD.as_secs_f64();
 /// A path's limit is forgotten after this long without a new reason, however long a slot is.
 const PATH_MEMORY: Duration = Duration::from_secs(15);
 /// A useful piece repays so many, so a peer whose pieces are over a third useless gets into debt.
@@ -199,12 +202,13 @@ impl Grants {
     }
 
     /// Limits the paths that fared much worse in this period than `usual`, and eases the others.
-    pub fn review_paths(&mut self, now: Time, meter: &Meter) {
+    pub fn review_paths(&mut self, now: Time, meter: &Meter, contacts: usize) {
+        let floor = if contacts <= FEW_CONTACTS { LEAST_LIMIT } else { 0.0 };
         let Some(usual) = median(meter.busy_paths().map(|(_, tally)| tally.yielded())) else {
             return;
         };
         for (peer, tally) in meter.busy_paths() {
-            let least = MAX_CUT * self.grant(now, peer, self.rate);
+            let least = floor.max(MAX_CUT * self.grant(now, peer, self.rate));
             let shares = self.shares.entry(peer).or_default();
             if tally.yielded() < self.tuning.thin_path * usual {
                 shares.limit = least.max(PATH_GAIN * tally.rate());

@@ -545,7 +545,7 @@ impl Capacity {
                 gauge.restart(now);
             }
             if direction == Direction::Down && view.live_block_bytes > 0 {
-                self.grants.review_paths(now, &gauge.meter);
+                self.grants.review_paths(now, &gauge.meter, view.contacts.len());
             }
             let is_picked = |peer: PeerId| carriers.contains(peer.0) && view.is_contact(peer);
             let reading = gauge.meter.read(self.tuning.reference_share, is_picked);

@@ -23,13 +23,14 @@ struct Downlink {
     grants: Grants,
     now: Time,
     bytes: u64,
+    contacts: usize,
 }
 
 impl Downlink {
     fn new() -> Self {
         let mut grants = Grants::new(Tuning::default());
         grants.on_demand(START, SMALL, Demand::Request(SMALL_SHARE, Time::NEVER));
-        Self { grants, now: START, bytes: 123_456 }
+        Self { grants, now: START, bytes: 123_456, contacts: FEW_CONTACTS + 1 }
     }
 
     /// A downlink whose first step has met this queue.
@@ -77,7 +78,7 @@ impl Downlink {
                 Sample { bytes, arrived, lost: lost as i32, sent_at, ..Sample::default() },
             );
         }
-        self.grants.review_paths(self.now, &meter);
+        self.grants.review_paths(self.now, &meter, self.contacts);
     }
 }
 
@@ -203,6 +204,13 @@ fn only_a_path_that_fares_much_worse_than_the_others_is_held_to_what_it_delivere
         assert_near(link.share(PEER), share);
         assert_near(link.share(PeerId(2)), free);
     }
+}
+
+#[test]
+fn one_of_few_paths_is_never_held_to_less_than_it_needs_to_be_judged_again() {
+    let mut link = Downlink { contacts: FEW_CONTACTS, ..Downlink::new() };
+    (0..10).for_each(|_| link.review(0.001 * RATE, 900, 0));
+    assert_near(link.share(PEER), LEAST_LIMIT / RATE);
 }
 
 #[test]
