@@ -97,6 +97,12 @@ impl Allowance {
         self.bytes > 0 && self.ends_at != Time::NEVER
     }
 
+    /// Whether it was closed while this process ran, and has ended less than a window ago.
+    pub fn is_resumed(&self, started_at: Time, now: Time) -> bool {
+        let was_closed = self.bytes == 0 && self.ends_at > started_at;
+        was_closed && self.has_ended(now) && now - self.ends_at < WINDOW
+    }
+
     /// When a piece may next be sent: at once, or else when the cap ends.
     pub fn allowed_at(&self) -> Time {
         if self.spent < self.bytes { Time::ZERO } else { self.ends_at }

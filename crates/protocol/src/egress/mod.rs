@@ -69,6 +69,8 @@ const MAX_PROVOKED_ACK_BYTES: usize = 4 * ACK_BYTES;
 /// for each block. Beyond that, all peers together have this share of the uplink.
 const PROVOKED_EACH: (f64, Duration) = (300.0, Duration::from_secs(3));
 const PROVOKED_SHARE: f64 = 0.02;
+/// A block that a restart has held back is still leaving after a pause this long: a round trip behind a full queue.
+const RESUMED_GAP: Duration = Duration::from_secs(1);
 
 /// How hard a piece may press on the uplink.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,6 +132,8 @@ pub(crate) struct Egress {
     young_until: Time,
     /// No train leaves before this time.
     quiet_until: Time,
+    /// Until when a block that a restart has held back counts as leaving.
+    resumed_until: Time,
     pub draws: Draws,
 }
 
@@ -145,6 +149,16 @@ impl Egress {
             }
         };
         (free_at, millis(most_ms))
+    }
+
+    /// The pace of a block's pieces. One that a restart has held back does not yield as a scavenger does:
+    /// nobody else may have it, and its askers have lost half of their 12 s.
+    pub fn pace_of(&self, now: Time, block: Alias, usual: Pace) -> Pace {
+        if usual == Pace::Scavenger && self.is_resumed(now, block) { Pace::Live } else { usual }
+    }
+
+    fn is_resumed(&self, now: Time, block: Alias) -> bool {
+        self.allowance(block).is_some_and(|it| it.is_resumed(self.started_at, now))
     }
 
     /// Whether a piece may go now.
@@ -220,9 +234,9 @@ impl Egress {
         self.scavenger.has_backlog()
     }
 
-    /// Whether trains must wait, since the cap is in force or may be.
+    /// Whether trains must wait, since the cap is in force or may be, or a block that it held back is leaving.
     pub fn is_quiet(&self, now: Time) -> bool {
-        self.is_capped() || now < self.quiet_until
+        self.is_capped() || now < self.quiet_until.max(self.resumed_until)
     }
 
     /// When a packet of a train may next go. The cap has no room for any.
@@ -268,6 +282,7 @@ impl Egress {
             has_published: false,
             young_until: Time::ZERO,
             quiet_until: Time::ZERO,
+            resumed_until: Time::ZERO,
             draws: Draws::default(),
         }
     }
@@ -362,7 +377,7 @@ impl Egress {
         }
         let is_recent = header.slot >= members.first_slot_within(WINDOW);
         let until = if is_recent { self.started_at + WINDOW } else { Time::ZERO };
-        self.accounts.entry(record.alias).or_default().allowance = Some(Allowance::closed(until));
+        self.close(record.alias, until);
         if is_recent {
             self.has_published = true;
             self.set_may_have_published(now, true);
@@ -374,7 +389,15 @@ impl Egress {
         let until = (self.started_at + WINDOW).before(age);
         self.young_until = self.young_until.max(until);
         if self.allowance(block).is_none_or(|allowance| allowance.ends_at() < until) {
-            self.accounts.entry(block).or_default().allowance = Some(Allowance::closed(until));
+            self.close(block, until);
+        }
+    }
+
+    /// Its askers have a round trip to come in when it opens, before a train takes the uplink.
+    fn close(&mut self, block: Alias, until: Time) {
+        self.accounts.entry(block).or_default().allowance = Some(Allowance::closed(until));
+        if until > self.started_at {
+            self.resumed_until = self.resumed_until.max(until + RESUMED_GAP);
         }
     }
 
@@ -464,6 +487,9 @@ impl Egress {
         self.charge_block(cx, block, purpose, bytes);
         self.credits.entry(peer).or_default().fragment_bytes += bytes / FRAGMENT_PART;
         self.pay_for_header(peer, block);
+        if self.is_resumed(cx.now, block) {
+            self.resumed_until = self.resumed_until.max(cx.now + RESUMED_GAP);
+        }
     }
 
     /// This node's own block or blob pays for the next control packet to a peer, once.

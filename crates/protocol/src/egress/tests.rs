@@ -241,6 +241,31 @@ fn only_a_recent_block_of_its_last_life_makes_a_node_wait_and_no_peer_can_end_th
 }
 
 #[test]
+fn a_block_that_a_restart_held_back_has_the_live_pace_and_no_trains_beside_it_for_one_window() {
+    let pace = |rig: &Rig, block| rig.egress.pace_of(rig.world.now(), block, Pace::Scavenger);
+    let mut rig = Rig::new(FAST);
+    rig.restart(MY_SLOT, 0);
+    rig.wait(WINDOW, false);
+    rig.egress.set_may_have_published(rig.world.now(), false);
+    assert_eq!([pace(&rig, OWN), pace(&rig, OTHER)], [Pace::Live, Pace::Scavenger]);
+    assert!(rig.egress.is_quiet(rig.world.now()));
+    rig.wait(RESUMED_GAP, false);
+    assert!(!rig.egress.is_quiet(rig.world.now()), "nobody has asked");
+    rig.piece(OWN, PIECE_BYTES);
+    assert!(rig.egress.is_quiet(rig.world.now()));
+    rig.wait(WINDOW - RESUMED_GAP, false);
+    rig.piece(OWN, PIECE_BYTES);
+    assert!(pace(&rig, OWN) == Pace::Scavenger && !rig.egress.is_quiet(rig.world.now()));
+
+    let mut rig = Rig::new(FAST);
+    rig.restart(MY_SLOT - 100, 0);
+    assert!(pace(&rig, OWN) == Pace::Scavenger && !rig.egress.is_quiet(rig.world.now()));
+    rig.publish(0);
+    rig.wait(WINDOW, false);
+    assert_eq!(pace(&rig, OWN), Pace::Scavenger);
+}
+
+#[test]
 fn a_node_that_may_have_published_starts_with_no_burst_until_its_peers_clear_it() {
     let mut rig = Rig::new(FAST);
     rig.egress.set_may_have_published(START, true);

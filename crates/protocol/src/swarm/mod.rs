@@ -213,8 +213,9 @@ impl Engine for Swarm {
 
     fn deadline(&self) -> Time {
         let egress = &self.egress;
-        let piece_at =
-            self.transfers.deadline(|block, pace| egress.open_at(block).max(egress.room_at(pace)));
+        let piece_at = self.transfers.deadline(|block, pace| {
+            egress.open_at(block).max(egress.room_at(egress.pace_of(self.cx.now, block, pace)))
+        });
         let timers = self.tick_at.min(self.housekeeping_at).min(self.recovery.deadline());
         let timers = timers.min(self.peers.capacity.tick_at());
         let padding_at = self.peers.capacity.padding_at().max(egress.padding_at());
@@ -769,7 +770,8 @@ impl Swarm {
     fn next_piece(&mut self) -> Option<(PeerId, Packet)> {
         let now = self.cx.now;
         let is_open = |block, priority: Priority| {
-            self.egress.has_room(now, priority.pace()) && self.egress.open_at(block) <= now
+            let pace = self.egress.pace_of(now, block, priority.pace());
+            self.egress.has_room(now, pace) && self.egress.open_at(block) <= now
         };
         let Outgoing { peer, piece, purpose, pace } =
             self.transfers.next(&mut self.cx, is_open, env!(self))?;
