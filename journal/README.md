@@ -144,11 +144,45 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [X4: the checker blamed honest nodes, and the guard's syncs were free](bug-X4-errors-of-the-checker.md)
 - [X5: the search fails some seeds, and cannot see some bugs](bug-X5-what-the-search-misses.md)
 
+*Where the documents promised less than the brief*
+
+- [R4: a lying third takes a block past 2 s](bug-R4-a-lying-third.md)
+- [R5: a sample that is half liars](bug-R5-a-sample-of-liars.md)
+- [R6: a fetch by name takes over 2 s](bug-R6-a-fetch-by-name.md)
+- [R7: blocks that overlap](bug-R7-blocks-that-overlap.md)
+- [R8: a proposer that has just started](bug-R8-a-proposer-that-has-just-started.md)
+- [R9: bulk TCP, NAT and a starved CPU](bug-R9-tcp-nat-and-a-starved-cpu.md)
+- [R12: floods and busy uplinks](bug-R12-floods-and-busy-uplinks.md)
+
 *Found while mending those*
 
+- [N-audit0: two trials of the conformance suite were out of date](bug-N-audit0-two-conformance-trials-were-out-of-date.md)
+- [N-audit1: the event `missing` for a block that was on an unread disk](bug-N-audit1-a-missing-event-while-the-disk-is-unread.md)
+- [N-audit2: tiny supplied blocks kept whole segments](bug-N-audit2-supplied-blocks-pin-segments.md)
+- [N-audit3: the disk held more than the promised 117 slots](bug-N-audit3-the-disk-passed-117-slots.md)
+- [N-audit4: a node that alone had another's block passed the cap](bug-N-audit4-a-lone-entry-passed-the-cap.md)
+- [N-audit5: a failed read of `aside` was taken for its loss](bug-N-audit5-an-unread-aside-was-never-read-again.md)
+- [N-audit6: the event `missing` for a block whose chunks were unread](bug-N-audit6-a-missing-event-for-unread-chunks.md)
+- [N-audit7: a block that was saved in 16 parts never took its proposer's header](bug-N-audit7-no-room-for-the-proposers-header.md)
+- [N-audit9: slow links among eight starve a lane](bug-N-audit9-slow-links-starve-a-lane.md)
+- [N-audit11: questions about unfinished blocks used up a link](bug-N-audit11-questions-use-up-a-link.md)
 - [N-bounds1: every table, queue and loop that a peer can feed](bug-N-bounds1-what-a-peer-can-feed.md)
 - [N-bounds2: true headers that liars have saved up are checked all at once](bug-N-bounds2-saved-up-headers.md)
-- [N-bounds3: headers with no block behind them delay the refill of older custody](bug-N-bounds3-junk-gaps.md)
+- [N-bounds3: headers with no block behind them delayed the refill of older custody](bug-N-bounds3-junk-gaps.md)
+- [N-bounds4: cheap messages have no limit over all peers](bug-N-bounds4-cheap-messages-have-no-total.md)
+- [N-bounds5: a record that has expired, and is not yet deleted, hides its block](bug-N-bounds5-an-expired-record-hides-its-block.md)
+- [N-bounds6: two messages walk all the records](bug-N-bounds6-loops-over-all-records.md)
+- [N-bounds7: in a flood of messages, a node that catches up makes live blocks late](bug-N-bounds7-a-flood-holds-up-a-node-that-catches-up.md)
+- [N-bounds8: with few descriptors, a slow flood of half-written requests keeps the chain from connecting](bug-N-bounds8-a-small-lobby-stays-behind.md)
+- [N-cap1: four ways round the proposer's cap](bug-N-cap1-ways-round-the-cap.md)
+- [N-cap2: referrals could spend a capped proposer's overhead](bug-N-cap2-referrals-spend-the-overhead.md)
+- [N-custody1: one failed save left a node unready for 29 s](bug-N-custody1-one-failed-save-leaves-a-node-unready.md)
+- [N-custody2: beyond its room, a replay's small blocks waited as long as the largest](bug-N-custody2-a-long-replay-waits-too-long.md)
+- [N-custody3: a jump of the slot dropped an available block that waited for a slow disk](bug-N-custody3-a-jump-drops-a-block-that-waits-for-the-disk.md)
+- [N-custody4: a block with two slots was answered while its verdict was withheld](bug-N-custody4-a-twin-gives-a-withheld-verdict.md)
+- [N-custody5: after a jump of the slot, no file was deleted for a retention's time](bug-N-custody5-a-jump-keeps-all-later-files.md)
+- [N-custody6: a follower raised `missing` as soon as an upstream went](bug-N-custody6-a-follower-says-missing-at-once.md)
+- [N-custody7: blocks that were supplied in a false future kept their room](bug-N-custody7-a-false-future-keeps-the-room.md)
 - [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
 - [N-edge2: validators whose names are slow hold up every dial](bug-N-edge2-slow-names-hold-up-every-dial.md)
 - [N-edge3: headers of blobs that never come push out others' finished blobs](bug-N-edge3-empty-headers-push-out-finished-blobs.md)
@@ -158,8 +192,32 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-edge7: a slot that a late epoch gives to another key keeps the first key's blobs](bug-N-edge7-a-late-epoch-leaves-another-keys-blobs.md)
 - [N-fetch1: a new link renews an asker's quota](bug-N-fetch1-a-new-link-renews-the-quota.md)
 - [N-fetch2: a low estimate of the downlink slows catching up](bug-N-fetch2-a-low-downlink-estimate-slows-catching-up.md)
+- [N-fetch3: leeches throttle a block's last holder](bug-N-fetch3-leeches-throttle-a-holder.md)
+- [N-fetch4: a rescue crawls over long round trips](bug-N-fetch4-a-rescue-over-long-round-trips.md)
+- [N-fetch5: keys that keep dialling hide a block's holders](bug-N-fetch5-new-links-hide-holders.md)
+- [N-fetch6: 64 false claims keep out the holders of parts](bug-N-fetch6-false-claims-fill-a-lookup.md)
+- [N-fetch7: made-up roots keep a stranger's question from the chain](bug-N-fetch7-made-up-roots-hide-a-strangers.md)
+- [N-liars1: a liar that serves only some is noticed late](bug-N-liars1-a-liar-that-serves-some-is-noticed-late.md)
+- [N-liars2: liars that turn as the recipe comes](bug-N-liars2-liars-that-turn-at-the-recipe.md)
+- [N-liars3: juries double the links of a network that starts](bug-N-liars3-juries-double-the-links.md)
+- [N-lot1: the lot among entries made an honest block late](bug-N-lot1-the-lot-made-an-honest-block-late.md)
 - [N-rates1: checking a disputed rate passed the budget for padding](bug-N-rates1-a-check-passes-the-budget-for-padding.md)
+- [N-ready1: a rich node of a large network was not cleared to sign](bug-N-ready1-a-rich-node-was-not-cleared-to-sign.md)
+- [N-ready2: a certificate's signer could forget the header, and then vouch](bug-N-ready2-a-signer-forgot-the-header.md)
+- [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
+- [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
+- [N-seek1: a lone asker waits for its neighbours' custody (open)](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
+- [N-standins1: a block that was supplied while it was arriving was called missing](bug-N-standins1-a-supplied-block-is-called-missing.md)
+- [N-standins2: a follower went on asking under a slot that its upstream had dropped](bug-N-standins2-a-follower-asks-under-a-stale-slot.md)
+- [N-standins3: a node whose disk was full served no block that its chain supplied](bug-N-standins3-a-full-disk-stops-supplies.md)
 - [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)
 - [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
 - [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)
 - [N-sync4: a peer's leap of one second kept a node from signing for eleven](bug-N-sync4-a-stale-proof-of-being-behind.md)
+- [N-time1: publishing a block again delays its proposer's next](bug-N-time1-publishing-again-delays-the-next-block.md)
+- [N-time2: a ration hides a block from those who asked before it began](bug-N-time2-a-ration-hides-a-block-from-earlier-watchers.md)
+- [N-time3: laggards and a recipe spend the allowance](bug-N-time3-laggards-and-a-recipe-spend-the-allowance.md)
+- [N-trace1: a turn just after a restart waits for the absent stake (open)](bug-N-trace1-a-turn-just-after-a-restart.md)
+- [N-trace2: a proposer wasted its last seeds](bug-N-trace2-the-last-seeds-were-wasted.md)
+- [N-trace3: the fix of T5 made honest askers miss their 12 s](bug-N-trace3-askers-were-referred-to-slow-holders.md)
+- [N-trace4: the holders' queues pass for the asker's downlink (open)](bug-N-trace4-holders-queues-pass-for-the-downlink.md)

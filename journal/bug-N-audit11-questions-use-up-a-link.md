@@ -21,7 +21,7 @@ a proposer's questions for receipts about 64, evidence 8, and a follower's Find 
 **Tests.** `questions_about_unfinished_blocks_leave_room_on_a_link_in_both_directions` (523 and 3 packets were declined without the fix), `a_message_that_a_probe_repeats_…` and `a_link_that_never_has_room_…`.
 With real processes and 3,000 headers, five starts were linked within 2 s with each build. Before, three of them withheld the slot, and each declined 400 to 900 packets. Now none did either.
 
-**What is left.** A node whose first link takes about 2 s or more still withholds a slot that it is told 5 s after its start, with no headers anywhere. That is the rule against signing twice, and the guarantees now say it exactly.
+**What is left.** A node whose first link takes about 2 s or more still withholds a slot that it is told 5 s after its start, with no headers anywhere. That is the rule against signing twice, and the guarantees now say it exactly. It is among the known issues as X5's lost turn.
 So the case as it first showed still fails at times. With 54,200 headers, a start that was linked after 3.6 s withheld the slot, and three that were linked after 1.2 s did not. All published in their next turn.
 It was also seen twice with a link after 1.2 s, where the peer had itself just started. Nothing was declined. The likely cause, not confirmed, is that peer's cap on overhead, which its questions and dials share with its answers.
 

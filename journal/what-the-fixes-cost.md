@@ -1,17 +1,26 @@
 # What the fixes cost
 
-Each bug's file gives its own cost. This is their sum on live blocks: 702784d beside 6b8fcde, simulated, on 12 paired seeds of three blocks.
+Each bug's file gives its own cost. This is their sum on live blocks: 702784d beside b08c37e, simulated, on 12 paired seeds of three blocks.
+Two later fixes are left out: one for networks of up to 11 validators, and one for a proposer that has just restarted.
 
-    scripts/paired.py -n 12 -s scenarios/{scaled,scaled-storm,brief-storm,attack-third-100}.toml old=… new=…
+    scripts/paired.py old=… new=… -n 12 -s scenarios/{scaled,scaled-storm,brief-storm,attack-third-100}.toml
 
 | scenario | p99 before, ms | after | difference | worst block, before and after |
 |---|--:|--:|--:|--:|
-| `scaled` | 1,592 | 1,594 | +1 ± 2 | 1,628 and 1,614 |
-| `scaled-storm` | 1,705 | 1,709 | +4 ± 10 | 1,756 and 1,784 |
-| `brief-storm` | 1,975 | 1,973 | -1 ± 6 | 2,010 and 1,994 |
-| `attack-third-100` | 2,280 | 2,294 | +14 ± 29 | 2,532 and 2,508 |
+| `scaled` | 1,592 | 1,592 | 0 ± 2 | 1,628 and 1,622 |
+| `scaled-storm` | 1,705 | 1,705 | 0 ± 11 | 1,756 and 1,748 |
+| `brief-storm` | 1,975 | 1,973 | -2 ± 5 | 2,010 and 1,990 |
+| `attack-third-100` | 2,280 | 2,255 | -25 ± 45 | 2,532 and 2,446 |
 
-No block was lost. One block of `tidewater-storm`, with 1,000 validators, took 1.738 s in both.
+No block was lost. One block of `tidewater-storm`, with 1,000 validators, took 1.738 s before and 1.744 s after.
+
+On real processes, only the earlier fixes were measured: 702784d beside c9f435f, alternately, in three runs of five blocks each on a machine that ran nothing else.
+
+| scenario | p99 before, s | after | also |
+|---|--:|--:|---|
+| `brief-storm` | 2.003 to 2.018 | 2.005 to 2.015 | CPU for each node and block went from 167-185 ms to 183-191 |
+| `full-blocks` | 1.839 to 1.856 | 1.846 to 1.860 | the machine's cores were full |
 
 The real costs are in availability. A node that cannot be sure now says "ask again" or gives up a turn, where it used to say *missing* or sign (W2, W5, W6).
-And custody can take twice the disk for a while after a long stop (L11).
+So while over a third of the stake is away, behind NAT or on wrong clocks, a proposer that has just started can lose a turn that it used to keep. With over a third of the clocks far ahead, a node whose own is right believes them, and calls its slot expired.
+A new network with told slots and its own keys needs two thirds up to begin. Custody can take twice the disk for a while after a long stop (L11).
