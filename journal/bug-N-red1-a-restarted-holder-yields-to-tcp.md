@@ -16,7 +16,12 @@ on that uplink. The trains that had waited for the cap began at the same moment,
 
 The draws come from `batching_ms` of 8 to 10.5. The three that take over 11 s meet the node's next block.
 
-**Tests.** `scenarios/faults/a-fetch-beside-tcp-and-false-estimates.toml`, and `a_block_that_a_restart_held_back_…` in `egress/tests.rs`.
+**Tests.** `a_block_that_a_restart_held_back_…` in `egress/tests.rs`. `scenarios/faults/a-fetch-beside-tcp-and-false-estimates.toml` showed it, but another change then moved that draw, and it holds without this fix too.
+On that later code, 9 of the 20 draws broke without the fix and none with it.
+
+**The fix caused a bug,** which a second reader found. The held block kept the queue too long for anything at the scavenger's pace, so items for the node's next block never left, and that block took 2.1 s for 0.55.
+Now all that the node sends has the live pace while the held block leaves, so the order decides again. `known-issues/X5-a-restarted-only-holder-with-a-next-block` breaks P2a as well without this.
+The held block in that scenario comes after 18 s, where it came after 15 before either fix.
 
 **Tried.** The pace alone gave 9.9 s on average, and holding trains alone 12.6 s. Sending each proof just before its chunks gained 0.2 s alone, and nothing beside the fix.
 

@@ -134,6 +134,8 @@ pub(crate) struct Egress {
     quiet_until: Time,
     /// Until when a block that a restart has held back counts as leaving.
     resumed_until: Time,
+    /// The same, but only from its first piece on.
+    pressed_until: Time,
     pub draws: Draws,
 }
 
@@ -152,9 +154,11 @@ impl Egress {
     }
 
     /// The pace of a block's pieces. One that a restart has held back does not yield as a scavenger does:
-    /// nobody else may have it, and its askers have lost half of their 12 s.
+    /// nobody else may have it, and its askers have lost half of their 12 s. Nor does anything else while
+    /// it leaves, or that would never find room, whatever its place in the order.
     pub fn pace_of(&self, now: Time, block: Alias, usual: Pace) -> Pace {
-        if usual == Pace::Scavenger && self.is_resumed(now, block) { Pace::Live } else { usual }
+        let is_pressed = self.is_resumed(now, block) || now < self.pressed_until;
+        if usual == Pace::Scavenger && is_pressed { Pace::Live } else { usual }
     }
 
     fn is_resumed(&self, now: Time, block: Alias) -> bool {
@@ -283,6 +287,7 @@ impl Egress {
             young_until: Time::ZERO,
             quiet_until: Time::ZERO,
             resumed_until: Time::ZERO,
+            pressed_until: Time::ZERO,
             draws: Draws::default(),
         }
     }
@@ -488,7 +493,8 @@ impl Egress {
         self.credits.entry(peer).or_default().fragment_bytes += bytes / FRAGMENT_PART;
         self.pay_for_header(peer, block);
         if self.is_resumed(cx.now, block) {
-            self.resumed_until = self.resumed_until.max(cx.now + RESUMED_GAP);
+            self.pressed_until = cx.now + RESUMED_GAP;
+            self.resumed_until = self.resumed_until.max(self.pressed_until);
         }
     }
 

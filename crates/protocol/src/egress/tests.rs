@@ -253,7 +253,9 @@ fn a_block_that_a_restart_held_back_has_the_live_pace_and_no_trains_beside_it_fo
     assert!(!rig.egress.is_quiet(rig.world.now()), "nobody has asked");
     rig.piece(OWN, PIECE_BYTES);
     assert!(rig.egress.is_quiet(rig.world.now()));
+    assert_eq!(pace(&rig, OTHER), Pace::Live, "what goes before it would find no room");
     rig.wait(WINDOW - RESUMED_GAP, false);
+    assert_eq!(pace(&rig, OTHER), Pace::Scavenger);
     rig.piece(OWN, PIECE_BYTES);
     assert!(pace(&rig, OWN) == Pace::Scavenger && !rig.egress.is_quiet(rig.world.now()));
 
