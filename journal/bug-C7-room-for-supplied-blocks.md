@@ -18,7 +18,7 @@ On real processes the validator now gets 900 of 900.
 
 **A room of the chain's own.** Evicting supplied blocks would have broken what `supply` promises, so one key could still have the room filled in 25 s, and a chain that supplied unasked was refused
 until it returned. Such blocks now have as much room again. The node tells the two kinds apart by counting: each `wanted` makes one later supply of its root an answer, so that asking twice does not
-carry a block into the chain's room. A block that the chain has had to fetch since is its own. Tests: `no_peer_can_fill_the_room…` and the two after it. That doubles the most that supplied blocks can take of the disk.
+carry a block into the chain's room. A block that the chain has had to fetch since is its own. Tests: `no_peer_can_fill_the_room…` and the two after it. That doubles the most that supplied blocks can take of the disk, which passes the promised bound (`known_issue_c7_…`).
 
 A peer that has filled the first room, and asks for the very root that the chain is about to supply unasked, and that the node lacks, has that call taken for an answer. The calls are the same, so nothing can
 tell them apart. The block is lent, and is kept once the chain has supplied it more often than it was wanted. A share for each asker was weighed, and falls to many keys.

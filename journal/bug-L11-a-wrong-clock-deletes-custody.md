@@ -15,7 +15,7 @@ restarts often still deletes. Every way of losing that file makes blocks younger
 `ages_add_up_across_restarts_and_are_never_more_than_the_time_since_a_save`; `deleting_is_prompt_after_an_absence_a_pause_or_many_restarts`.
 
 **What it cost.** Disk: a node cannot tell an absence from a leap, so what it had before a long stop, and old custody that it fetches after one, stay for up to a
-retention more. That is up to twice the usual after one stop, and more at a node that is stopped more than it runs. One more file, of which a page is written about once a second with no sync. The format is still 3.
+retention more. That is up to twice the usual after one stop, and more at a node that is stopped more than it runs, and passes the promised bound (`known_issue_l11_…`). One more file, of which a page is written about once a second with no sync. The format is still 3.
 
 **The listing.** `/custody` left out every slot that the clock called expired, since a node that was away must not list old blocks. It now lists such a slot if the clock has leapt while the node ran,
 or if one peer's slot still retains it; a liar gains only a true list. Until the node has caught up, it gives 503. Tests: `custody_is_listed_though_the_clock_has_leapt` and `after_a_boot_with_the_clock_ahead_custody_is_listed_on_one_peers_word`.

@@ -16,6 +16,7 @@ On 2.2 Mbps, confirming trains took so long that `restarted-proposer-loses-an-al
 **Tests.** `old_blocks_that_wait_for_a_clear_uplink_…`, `an_estimate_of_the_downlink_that_is_far_too_low_…`, and `fetch-beside-tcp` and `train-of-one-packet` in `scenarios/links`.
 
 **Cost.** While old blocks fill an uplink, a train every 4 s, of 100 ms or on a slow link of up to 500 ms, which leeches can bring about. One may run just before the node's turn.
+That passes the promised 0.9% of padding, and is open: six leeches bring it to 3% (`known_issue_m3_…`).
 
 **A policer earns no longer wait.** A probe that had borne one out used to be followed by 12 s without one, and heavy loss that lasts through two probes looks the same: 14.3 MB left a 100 Mbps uplink in the next 12 s.
 That rule is deleted. After 50 to 95% loss for 0.5 to 10 s, 16 MB now leave within 7 s in each of 200 modelled runs (`an_uplink_carries_16_mb_…`). Behind a real policer, a lasting backlog costs 4 to 6% in padding.

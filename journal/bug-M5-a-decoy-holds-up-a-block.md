@@ -9,7 +9,8 @@ If it is still starved, it is [asked for side by side](bug-M6-liars-take-turns-a
 
 **Tests.** `swarm/tests/overdue.rs`.
 
-**Cost.** Such blocks may take a quarter of the downlink from a live one.
+**Cost.** Such blocks may take a quarter of the downlink from a live one. That breaks the 2 s at a node that is catching up on a link with little to spare, and is open: on three seeds of
+`known-issues/M5-live-blocks-beside-overdue-ones` the worst live block took 2.1, 2.6 and 3.2 s, and at `702784d` 1.9, 2.1 and 1.8 (simulated). No mend was tried.
 
 **Not deleted.** The rules below it stay, since they decide the first 3 s, and all that no client waits for: a fetch for custody has no backstop, so each still guards that against liars.
 

@@ -15,4 +15,5 @@ In two runs of the same trial, five blocks took 0.65 to 0.93 of the cap, and one
 
 **What is left.** One piece from a peer ends this, and a block with no recipe has no ration at all: 1.5 to 2.2 of the cap in that trial. The block that took 1.04 had itself stayed within its allowance,
 but 430 kB of padding went at about that time, probably before the node knew that it stood in. A node that is seeded slowly also relays more before the bound is reached, if it has many more subscribers than mates.
-Bounding every entry would mend a helping peer, and was not tried: honest proposers give whole lanes to their fastest entries when the others are slow or lie. Test: `known_issue_n_audit4_…`.
+Bounding every entry would mend a helping peer, and was not tried: honest proposers give whole lanes to their fastest entries when the others are slow or lie. To hold trains while a node is lone was not tried either: where all items went ahead, every node is.
+Tests: `known_issue_n_audit4_…`, one for each. In the scripted ones a holder that keeps to 0.93 of the cap takes 1.32 with five peers' trains, and 1.33 if it is seeded slowly.

@@ -12,4 +12,6 @@ Eight for whole blocks and eight for custody may do so, in turns of 6 s. A looku
 
 **Cost.** A claim to 16 MB takes under 4 kB, so all sixteen with 333 liars take 20 MB.
 
-**Weak point.** Where clients wait for over eight roots, all so attacked, each further eight wait 6 s more. That was not run.
+**Weak point.** Where clients wait for over eight roots, all so attacked, each further eight wait 6 s more. A run found a limit that needs no liars:
+all clients' lookups share 200 questions a second, so in 12 s each of 249 links can be asked about ten blocks at most. Of 12 or 24 scattered blocks, 9 or 10 came in time, and 8 to 11 beside false claims (scripted).
+That is open, and no mend was tried. Test: `known_issue_n_fetch6_…`.

@@ -17,4 +17,5 @@
 **Cost.** A ration that holds somebody back asks up to 127 validators twice a second. A lying proposer's fellows can keep a lone holder from rationing its recipe by sending it a chunk each, where they had to be its providers. The block's own ration begins as before.
 
 That cost breaks a lone holder's cap, and is listed under N-audit4. With the rule for rare chunks switched off by hand, which is the most that such fellows can achieve, a lone holder among 80 sent 4.5 MB for a block of 1 MB (simulated).
+Among 16, with a recipe half as long as its block, two fellows take it from 0.12 of the cap to 3.3 (scripted): `known_issue_n_liars2_…`.
 The rule stays, since without it a block of an honest proposer takes 4.7 s again, and liars that had won the subscriptions could do the same before. The tests still pass without the wider set of witnesses, which thus has none.

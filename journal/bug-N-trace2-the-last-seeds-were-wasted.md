@@ -1,7 +1,7 @@
 # N-trace2: a proposer wasted its last seeds
 
 **How it showed.** After a change of draws, `known-issues/X5-a-block-that-never-leaves-among-four` broke P5c too. With a liar, one honest receiver and 4.5% loss, block 3 was 16 chunks short when its allowance was spent, and
-came after 6.8 s. It was not lost. That was put down to [T1](bug-T1-the-allowance-is-spent.md), and the scenario was made to expect it. But the unused overhead, about 20 pieces a second, would have been enough.
+came after 6.8 s. It was not lost. That was put down to [T1](bug-T1-the-allowance-is-spent-too-soon.md), and the scenario was made to expect it. But the unused overhead, about 20 pieces a second, would have been enough.
 
 | cause | fix | the block then took |
 |---|---|---|

@@ -31,6 +31,8 @@ We allow 1.4 in 10, for a fifth lost and 2 s of asking. The same holds for a fol
 Above 128 validators every asker is treated so. The proposer is not linked to a third of the stake, and its contacts may all be liars if the honest ones have gone, so their word would strand a block.
 Asking more widely would gain nothing against a key that shuns them. `known_issue_t5_an_asker_that_shuns_…` shows it.
 
+**A block that has not spread** is seeded on after the 6 s, or it would be lost. Where no entry passed anything on, that took 3.6 times the block (scripted). `known_issue_t5_a_block_that_has_not_spread_…` shows it.
+
 **Unused items.** They leave before the chain decides on its block, which may then be empty. Only sending nothing ahead keeps a bound on the block alone. `known_issue_t5_items_that_…` shows it.
 
 **Small blocks.** An empty block has a cap of nothing, and its header must travel. Links, handshakes and slack take 182 kB and 3.6% of the block in a window, which leaves 2.364 B − 182 kB of 2.4 B for pieces.

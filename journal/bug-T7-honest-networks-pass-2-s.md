@@ -23,7 +23,7 @@ Behind policers and short queues that are two and a half times too slow, p99 mov
 *What failed.* Going back to Startup when a confirming train passes mends one way into a low estimate. But behind those policers 10 blocks were then late. Raising grants for every block cost `brief-storm` 6 ± 10 ms.
 
 **The fastest 30% die at the publish** took 2.3 s. A lane with one slow survivor kept a fifth of the seeds for 1.8 s, since its share came from the claims of before. Some receivers had nothing of it.
-In a small network a lane's share is now [bounded by its members that answer](bug-T8-liars-vouch-for-each-other.md). No tuning of grace, probes, contacts or monitors had helped.
+In a small network a lane's share is now [bounded by its members that answer](bug-T8-liars-that-share-a-lane.md). No tuning of grace, probes, contacts or monitors had helped.
 
 ## Open
 

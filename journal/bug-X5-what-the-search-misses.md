@@ -21,8 +21,8 @@ Later 4 of the 48 still failed, and 8 of 11,075 fresh seeds of every small kind;
 | The only holder had restarted, kept its block for 6 s, and shared its uplink with bulk TCP: 12.3 to 12.7 s | 6300737 | | [N-red1](bug-N-red1-a-restarted-holder-yields-to-tcp.md); open on an uplink that is too slow |
 | The checker blamed a follower for `catching_up`, although its only upstream was hostile and had last named an old set | | 9102884 | it now excuses a follower that has no honest upstream |
 
-**Still open.** The search does not draw lone holders above 64 links. The fuzzer now [checks progress](bug-N-bounds5-an-expired-record-hides-its-block.md) at the end of each run.
+The search now draws lone holders among 70 to 160 validators, and the fuzzer [checks progress](bug-N-bounds5-an-expired-record-hides-its-block.md) at the end of each run.
 
-**Test.** Three of the cases are in `scenarios/known-issues`, as `X5-*.toml`.
+**Test.** The open cases are in `scenarios/known-issues`, as `X5-*.toml` and `N-time3-*.toml`.
 
 **Cost.** None.

@@ -289,7 +289,7 @@ impl Builder {
         self
     }
 
-    /// Serves the followers with these keys, from what validators leave of its uplink. By default a
+    /// Serves the followers with these keys, from what live blocks leave of its uplink. By default a
     /// node serves none.
     pub fn followers(mut self, keys: impl IntoIterator<Item = PublicKey>) -> Self {
         self.following.followers.extend(keys);

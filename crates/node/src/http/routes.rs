@@ -250,7 +250,7 @@ pub async fn set_proposer(
     request_body(content = [u8], content_type = "application/octet-stream"),
     responses(
         (status = 200, body = Supplied),
-        (status = 409, body = Problem, description = "The node holds too many supplied blocks"),
+        (status = 409, body = Problem, description = "The node holds too many supplied blocks. Peers that wanted this one still get it"),
         (status = 413, body = Problem, description = "The block is too large"),
         (status = 507, body = Problem, description = "It could not be saved"),
     )
@@ -277,6 +277,7 @@ pub async fn supply(
         (status = 204),
         (status = 400, body = Problem, description = "The set is malformed, or too large"),
         (status = 409, body = Problem, description = "It does not follow the newest set, or the node holds too many"),
+        (status = 503, body = Problem, description = "An earlier set on the disk could not be read just now"),
         (status = 507, body = Problem, description = "It is in use, but could not be saved"),
     )
 )]
@@ -414,6 +415,7 @@ pub async fn chunk(State(node): State<Node>, at: InPath<(Root, u32)>) -> Reply<J
     responses(
         (status = 200, body = [u8], content_type = "application/octet-stream"),
         (status = 404, body = Problem, description = "This node has no evidence against the root"),
+        (status = 503, body = Problem, description = "The disk may have it and is unread, or the node cannot say yet"),
     )
 )]
 pub async fn evidence(

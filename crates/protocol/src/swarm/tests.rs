@@ -13,6 +13,7 @@ mod epochs;
 mod explaining;
 mod fetching;
 mod leases;
+mod lone;
 mod network;
 mod overdue;
 mod own_blobs;

@@ -635,3 +635,14 @@ fn known_issue_n_audit3_with_slots_of_100_ms_a_block_outstays_a_retention_of_100
     go_on(&mut node, 117 - 8, 100);
     assert!(!is_served(&mut node, &block), "the disk holds over 117 slots");
 }
+
+/// A stop looks like a leap of the clock, so each of its blocks stays for what is left of its lease.
+#[test]
+#[should_panic(expected = "the disk holds over 117 slots")]
+fn known_issue_l11_after_a_long_stop_the_blocks_from_before_it_stay_beside_those_that_are_owed() {
+    let (mut node, block) = (start(true, Some(100), SLOT + 1000), Sample::new(SLOT, 32));
+    node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+    let mut node = node.settled();
+    go_on(&mut node, 50, SLOT_MS);
+    assert!(!is_served(&mut node, &block), "the disk holds over 117 slots");
+}

@@ -384,3 +384,32 @@ fn more_old_decoys_than_may_step_aside_do_not_keep_a_block_for_12_s() {
         assert!(comes_after_within(ms(12_000), &decoys, &block), "{count}");
     }
 }
+
+/// Leeches keep asking for an old block, for a minute.
+#[test]
+#[should_panic(expected = "of the uplink is padding")]
+fn known_issue_m3_a_lasting_backlog_passes_the_bound_on_padding() {
+    let [idle, busy] = [0, 6].map(|leeches| {
+        let mut node = Scripted::ready(16, SLOT);
+        node.run(ms(20_000));
+        let block = Sample::new(OLD_SLOT, 4096);
+        node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..4096) });
+        let mut padding = 0;
+        for step in 0..600 {
+            for peer in (2..2 + leeches).filter(|_| step % 10 == 0) {
+                let (proofs, chunks) = (set(0..0), set(0..4096));
+                node.say(PeerId(peer), Message::Want { block: block.id(), proofs, chunks });
+            }
+            let seen = node.watch(ms(100));
+            padding += (1..16).map(|peer| seen.padding_bytes(PeerId(peer))).sum::<usize>();
+            for output in seen.outputs {
+                if let Output::Load(id, chunks) = output {
+                    node.handle(Input::Loaded(id, Ok(block.pieces(&chunks))));
+                }
+            }
+        }
+        padding as f64 / (60.0 * UPLINK_MBPS * crate::BYTES_PER_MBIT)
+    });
+    assert!(idle <= 0.009, "{idle}");
+    assert!(busy <= 0.009, "{busy} of the uplink is padding, and {idle} with no leech");
+}

@@ -466,3 +466,17 @@ fn a_question_cannot_spend_a_capped_proposers_overhead_on_probes() {
     let (calm, asked) = (packets(0..0), packets(0..100));
     assert!(asked < calm + 50, "{calm} and {asked} packets");
 }
+
+/// The entries acknowledge their seeds, and nobody reports or signs.
+#[test]
+#[should_panic(expected = "times the block in all")]
+fn known_issue_t5_a_block_that_has_not_spread_is_seeded_beyond_the_cap() {
+    let (mut node, block) = (Scripted::ready(7, MY_SLOT), Sample::new(MY_SLOT, 768));
+    node.publish(&block);
+    let [in_6_s, in_all] = [6000, 24_000].map(|span_ms| {
+        node.run(ms(span_ms));
+        node.status().blocks[0].sent_bytes as f64 / block.layout().block_bytes() as f64
+    });
+    assert!(in_6_s <= 2.4, "{in_6_s}");
+    assert!(in_all <= 2.4, "{in_all} times the block in all, and {in_6_s} in 6 s");
+}

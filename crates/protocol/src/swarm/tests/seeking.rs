@@ -205,3 +205,40 @@ fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
     });
     assert!(is_closed);
 }
+
+/// How many of so many blocks come in time, if eight links of 249 each have an eighth of every one.
+fn come_from_scattered_parts(count: u64) -> usize {
+    let mut node = Scripted::ready(250, SLOT);
+    let blocks = Vec::from_iter((0..count).map(|age| Sample::new(OLD_SLOT - age, 128)));
+    blocks.iter().for_each(|block| ask_for(&mut node, block));
+    let (end, mut come) = (node.now + LIMIT, 0);
+    while node.now < end {
+        node.run(STEP);
+        let seen = std::mem::take(&mut node.seen);
+        come += pick!(seen.outputs, Output::Rebuild(..) => ()).len();
+        for (peer, packet) in seen.packets {
+            let nth = peer.0.checked_sub(HOLDER.0).filter(|&nth| nth < 8);
+            let held = nth.map_or(IndexSet::EMPTY, |nth| set(16 * nth..16 * nth + 16));
+            for (_, message) in packet.messages {
+                match message {
+                    Message::Watch(it) => node.say(peer, Message::Holding(it.id(), held.clone())),
+                    Message::Want { block: id, chunks, .. } => {
+                        let block = blocks.iter().find(|it| it.id() == id).unwrap();
+                        node.announce(peer, block);
+                        node.send_chunks(peer, block, &chunks.intersection(&held), Hop::Relay);
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+    come
+}
+
+#[test]
+#[should_panic(expected = "blocks of 16 came in time")]
+fn known_issue_n_fetch6_many_scattered_blocks_share_too_few_questions() {
+    assert_eq!(come_from_scattered_parts(4), 4);
+    let come = come_from_scattered_parts(16);
+    assert!(come == 16, "{come} blocks of 16 came in time");
+}

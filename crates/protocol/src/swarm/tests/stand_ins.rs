@@ -432,3 +432,10 @@ fn a_block_that_reaches_the_disk_while_its_lanes_have_stalled_is_answered_and_ne
         assert!(seen.has(&block));
     }
 }
+
+#[test]
+#[should_panic(expected = "over four for each retained slot")]
+fn known_issue_c7_supplied_blocks_take_twice_their_promised_room() {
+    let mut node = with_room_filled_by_a_peer();
+    assert!(!supply(&mut node, 1000), "over four for each retained slot");
+}
