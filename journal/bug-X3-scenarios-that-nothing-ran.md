@@ -11,7 +11,7 @@
 
 **Cost.** Several minutes of 32 cores, beside the builds.
 
-**Still open.** The larger attacks and the files at the top of `scenarios/` run only by hand (`--all`). Several attacks still allow 3.0 or 3.2 s where 2.8 is promised; that is T6.
-A scenario near its bound can flip with any change to the protocol: `faults/fastest-lost` passes narrowly, and `attacks/found-thin-entries`, which passed at 702784d and missed on 8 other seeds of 50, now takes 2.84 s.
+**Still open.** The larger attacks and the files at the top of `scenarios/` run only by hand (`--all`). Two attacks still allow 3.0 s where 2.8 is promised; that is T6.
+A scenario near its bound can flip with any change to the protocol: `faults/fastest-lost` passes narrowly, and `attacks/found-thin-entries`, which passed at 702784d and missed on 8 other seeds of 50, now takes 2.9 s.
 
 **What failed.** Nothing else was tried.
