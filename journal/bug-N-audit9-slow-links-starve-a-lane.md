@@ -5,7 +5,7 @@
 | cause | fix |
 |---|---|
 | A fast proposer's bursts overflowed a slow downlink, so its path was taken for a thin one, and halved again and again. At three pieces in a period it never carried enough to be judged anew, and it stayed there for 15 s, though it had become the provider of half of each block | A node with up to ten contacts holds no path to less than 16 pieces in a period |
-| A fast proposer filled a slow entry's uplink with copies, which went before all relays. Its subscribers starved | Still open. The second fix below was tried: with two lanes, copies have the rank of relays |
+| A fast proposer filled a slow entry's uplink with copies, which went before all relays. Its subscribers starved | With two lanes, copies and relays take turns. About one subscriber waits for each copy there, so nothing is gained by their going first |
 
 | 30 seeds of 10 blocks, simulated | late | worst, in s |
 |---|--:|--:|
@@ -14,10 +14,13 @@
 | the second alone | 7 | 4.26 |
 | both | 0 | 3.42 |
 
-With both, 20 further seeds had no late block. The second is not in: it changes every draw among 8 to 11, and with it `faults/a-fetch-beside-tcp-and-false-estimates`, which is near its 12 s, has not been seen to pass.
+That table counts the blocks that took over 3.63 s. Of 600 more, 15 did at `702784d`, 9 with the first fix, and none with both.
 Among 16, where neither acts, 9 seeds had no late block. The real processes have not been run again.
 
-**Tests.** `one_of_few_paths_is_never_held_…`. `known-issues/N-audit9-slow-links-among-eight` is expected to fail, and passes with both fixes.
+**Tests.** `links/slow-links-among-eight`, `one_of_few_paths_is_never_held_…` and `with_two_lanes_copies_take_turns_…`.
+
+**What is left.** The three with faster links are owed 2.55 s when one of them proposes, by the mean uplink. Some block missed that on 41 of those 60 seeds, with up to 2.96 s. At `702784d` it was 35 seeds, and 2.97 s.
+Neither fix touches that, and it has not been traced: `known-issues/N-audit9-a-faster-receiver-among-slow-links`.
 
 **Cost.** Among up to 11 validators, a path that carries under 0.9 Mbps is offered more than that, and loses the rest.
 

@@ -10,6 +10,6 @@ keeping its uplink for its own block was given the seeds of others. That cost 22
 **Test.** That one. On 48 seeds the mean p99 is 1.828 s at `702784d`, 1.850 before this and 1.841 after, and none now breaks P2a (simulated).
 
 **Cost.** A liar that seems cheap gets a lane's first burst. The scenarios of `few/` hold. With T8's liars that say that half were lost, on 280 paired seeds, the mean p99 moved by 3 ± 18 ms,
-but one block of 840 took 3.08 s, where the worst before took 2.39 (simulated). That is too few to tell a cost from chance. The seed is kept: `known-issues/T6-three-of-nine-lose-seeds-across-the-world`.
+but one block of 840 took 3.08 s, where the worst before took 2.39 (simulated). That is too few to tell a cost from chance. The seed is kept: `attacks/three-of-nine-lose-seeds-across-the-world`. It has passed since a later change moved its draws; 700 other seeds passed before that change and after.
 
 **What failed.** Letting only every second burst go by lot, or sparing the first two, gained under 7 ms. A higher bar for an entry's uplink gained nothing more.

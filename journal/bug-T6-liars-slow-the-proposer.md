@@ -23,7 +23,7 @@
 **What is left.** Among nine that all have 12.5 Mbps, three that vouch for each other made 10 blocks of 60 late, the worst with 3.99 s: `known-issues/T6-three-of-nine-where-no-link-has-room`.
 In the blocks that were traced, the honest entries had their seeds in time. But five honest uplinks serve eight receivers, which takes 1.95 s if the load is even, and it is not: copies to lying lane-mates
 go before relays to honest subscribers. In the worst block a lane moved to an honest source, which then sent a hundred chunks that the last had brought since it was asked. It was held to a trickle for that debt.
-Letting copies and relays take turns, as was tried for [N-audit9](bug-N-audit9-slow-links-starve-a-lane.md), left 3 or 4 late blocks of 90, where there are 10, but not a better worst one. No arithmetic forbids 2.8 s here.
+Since [N-audit9](bug-N-audit9-slow-links-starve-a-lane.md), copies and relays take turns there. On 60 fresh seeds that leaves 12 late blocks of 180, where there were 20, and the worst still takes 3.3 s. No arithmetic forbids 2.8 s here.
 In a traced block the honest entries had k chunks only after about 2 s, and all three subscribers of the liars' lane had moved to one of its two honest members.
 On 20 other seeds, with 7 late blocks of 60, these did not mend it: forgiving a new source's debt (6), allowing 33 times the debt (7), asking by name from 1.7 or 2.1 s on (14 and 8),
 and copying last to lane-mates that have sent nothing (2, but up to 3.6 s, and one piece would undo it).

@@ -130,6 +130,7 @@ pub(super) struct Feeds {
     /// The chunks that a subscriber needs from this lane.
     expected: u32,
     is_live: bool,
+    copy_rank: Rank,
     /// Of the chunks that are asked for, these go first.
     preferred: IndexSet,
     /// The chunks that have been sent by name, and how many pieces an old block has been asked to send.
@@ -155,6 +156,7 @@ impl Feeds {
             relay_limit: u32::MAX,
             expected: u32::MAX,
             is_live: false,
+            copy_rank: Rank::Mate,
             preferred: IndexSet::EMPTY,
             sent: IndexSet::EMPTY,
             picks: 0,
@@ -164,6 +166,12 @@ impl Feeds {
     /// Shortens the bursts for a live block, by the [scarcity](crate::overlay::CostModel::scarcity).
     pub fn set_scarcity(&mut self, scarcity: f64) {
         self.burst = scarcity.powi(-2).min(self.tuning.max_burst) as u32;
+    }
+
+    /// Copies go first, since many subscribers wait for each. With two lanes about one does, and an entry
+    /// whose uplink is full of copies would starve its own. So there they take turns with relays.
+    pub fn set_lanes(&mut self, count: usize) {
+        self.copy_rank = if count == 2 { Rank::Subscriber } else { Rank::Mate };
     }
 
     /// The block is live, and a subscriber expects so many of its chunks from this lane.

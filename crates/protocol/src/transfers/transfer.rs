@@ -271,6 +271,7 @@ impl Transfer {
         self.relabel(label);
         self.started_at = now;
         self.feeds.set_scarcity(contacts.cost().scarcity());
+        self.feeds.set_lanes(contacts.lane_count());
         let my_lane = contacts.my_lane().expect("only a member takes part in a live block");
         self.feeds.go_live(contacts.share(my_lane) * f64::from(self.held.layout().k()));
         self.live = Some(Live {

@@ -65,7 +65,7 @@ impl Feeds {
         let paced = |log: &Log| with_losses * log.order.len() as f64;
         let hop = feed.cursor.map(|(hop, _)| hop);
         if hop == Some(Hop::Copy) && portions(paced(&self.seeds)) == 0 {
-            return (Rank::Mate, 0);
+            return (self.copy_rank, 0);
         }
         let most = if feed.takes_lane { paced(&self.lane) } else { f64::INFINITY };
         let portions = portions(most.min(portion * f64::from(self.expected)));

@@ -83,6 +83,19 @@ fn a_standing_feed_gets_each_piece_of_its_log_once_however_late_it_opens() {
 }
 
 #[test]
+fn with_two_lanes_copies_take_turns_with_relays() {
+    let mut rig = Rig::new();
+    rig.feeds.set_scarcity(1.0);
+    rig.feeds.set_lanes(2);
+    assert!(rig.feeds.open_copy(B) && rig.feeds.open_relay(A, 0));
+    rig.add_to_lane(0..2);
+    (0..2).for_each(|index| rig.feeds.add_seed(Chunk(index)));
+    assert_eq!(rig.picks(Rank::Mate), []);
+    let peers = Vec::from_iter(rig.picks(Rank::Subscriber).iter().map(|pick| pick.peer));
+    assert_eq!(peers, [B, A, B, A]);
+}
+
+#[test]
 fn feeds_take_turns_in_bursts_which_are_shorter_where_uplink_is_scarce() {
     let longest = Tuning::default().max_burst as usize;
     for (scarcity, burst) in [(0.01, longest), (0.5, longest.min(4)), (1.0, 1)] {
