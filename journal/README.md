@@ -183,6 +183,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-custody5: after a jump of the slot, no file was deleted for a retention's time](bug-N-custody5-a-jump-keeps-all-later-files.md)
 - [N-custody6: a follower raised `missing` as soon as an upstream went](bug-N-custody6-a-follower-says-missing-at-once.md)
 - [N-custody7: blocks that were supplied in a false future kept their room](bug-N-custody7-a-false-future-keeps-the-room.md)
+- [N-custody8: a deletion that waited for the disk took what a later jump had passed](bug-N-custody8-a-waiting-deletion-outruns-a-jump.md)
 - [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
 - [N-edge2: validators whose names are slow hold up every dial](bug-N-edge2-slow-names-hold-up-every-dial.md)
 - [N-edge3: headers of blobs that never come push out others' finished blobs](bug-N-edge3-empty-headers-push-out-finished-blobs.md)

@@ -18,7 +18,6 @@ mod survey;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use swell_codec::Chunk;
@@ -198,9 +197,9 @@ impl Custody {
         reading
     }
 
-    pub fn prune(&self, before: Option<Slot>, kept: &[RangeInclusive<Slot>]) {
+    pub fn prune(&self, before: Option<Slot>) {
         let mut writer = locked(&self.writer);
-        let expired = self.index().prune(before, kept);
+        let expired = self.index().prune(before);
         for number in expired {
             writer.close(|tail| tail == number);
             match self.disk.remove(&segment_name(number)) {

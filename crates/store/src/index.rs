@@ -34,6 +34,8 @@ pub(crate) struct Index {
     /// Earlier slots are not found by root, but for the spared blocks, which are not pruned either.
     oldest: Slot,
     spared: BTreeSet<BlockId>,
+    /// A segment that may have one of these slots stays, though its blocks are pruned.
+    pub kept: Vec<RangeInclusive<Slot>>,
     damaged_chunks: u64,
     failed_reads: u64,
     /// The chunks that have been found damaged, unreadable or gone, and not yet been reported.
@@ -363,8 +365,8 @@ impl Index {
 
     /// Forgets the blocks before this slot, or else those that have expired, unless they are spared.
     /// Gives the segments that are known to hold no other, and none of the `kept` slots.
-    pub fn prune(&mut self, before: Option<Slot>, kept: &[RangeInclusive<Slot>]) -> Vec<u64> {
-        let before = before.unwrap_or(self.oldest);
+    pub fn prune(&mut self, before: Option<Slot>) -> Vec<u64> {
+        let (before, kept) = (before.unwrap_or(self.oldest), &self.kept);
         let is_kept = |block: &BlockId| block.slot >= before || self.spared.contains(block);
         let first = BlockId { slot: before, root: Root::from_bytes([0; 32]) };
         for (block, _) in self.blocks.extract_if(..first, |block, _| !is_kept(block)) {

@@ -558,20 +558,21 @@ impl Store {
     /// Drops all that is not spared of the slots before this one. It waits for a save that is under way.
     pub fn prune(&self, before: Slot) {
         if self.disk.is_open() {
-            self.custody.prune(Some(before), &[]);
+            self.custody.prune(Some(before));
         }
     }
 
     /// Drops all that has expired by the time that no save is under way.
     pub fn prune_expired(&self) {
-        self.prune_expired_except(&[]);
+        if self.disk.is_open() {
+            self.custody.prune(None);
+        }
     }
 
-    /// The same, but a file that may have one of the `kept` slots stays, for a restart to find.
-    pub fn prune_expired_except(&self, kept: &[RangeInclusive<Slot>]) {
-        if self.disk.is_open() {
-            self.custody.prune(None, kept);
-        }
+    /// Until the next call, a file that may have one of these slots stays for a restart to find. Call it
+    /// before they expire, since a pruning may be waiting for a save. It does not touch the disk.
+    pub fn keep_files(&self, slots: Vec<RangeInclusive<Slot>>) {
+        self.custody.index().kept = slots;
     }
 
     /// What to ask before signing a header.

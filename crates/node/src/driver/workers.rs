@@ -296,10 +296,10 @@ impl Workers {
 
     /// Files that have one of the `kept` slots stay, though their blocks are dropped.
     pub fn delete(&mut self, before: Slot, spared: Vec<BlockId>, kept: Vec<RangeInclusive<Slot>>) {
+        self.store.keep_files(kept);
         self.store.expire_except(before, spared.into_iter().chain(self.supplying));
         let store = self.store.clone();
-        let prune = move || store.prune_expired_except(&kept);
-        self.dropped.custody += u64::from(!self.custody.spawn(prune));
+        self.dropped.custody += u64::from(!self.custody.spawn(move || store.prune_expired()));
     }
 }
 

@@ -21,6 +21,7 @@ struct Controls {
     reads_fail: AtomicBool,
     hanging_reads: AtomicUsize,
     syncs_hang: AtomicBool,
+    hanging_syncs: AtomicUsize,
     /// How many saves the protocol has asked for.
     saves: AtomicUsize,
     /// Each root that the protocol was told to fetch, and for how long.
@@ -125,7 +126,9 @@ impl File for Controlled<Box<dyn File>> {
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.1.hanging_syncs.fetch_add(1, SeqCst);
         hang_while(&self.1.syncs_hang);
+        self.1.hanging_syncs.fetch_sub(1, SeqCst);
         self.0.sync()
     }
 }
@@ -373,4 +376,33 @@ fn settings_out_of_range_are_refused() {
         let refusal = mistake(cluster.builder(0)).start().map(drop).unwrap_err().to_string();
         assert!(refusal.contains("out of range"), "{refusal}");
     }
+}
+
+#[tokio::test]
+async fn a_deletion_that_waits_for_the_disk_takes_nothing_that_a_later_jump_has_passed() {
+    let (cluster, bytes) = (Cluster::new(1), block(1, 20_000));
+    let controls = Arc::new(Controls::default());
+    let _release = Release(controls.clone());
+    let disk = Controlled(Directory::new(cluster.data_dir(0)).unwrap(), controls.clone());
+    let builder = || cluster.builder(0).retained_slots(100);
+    let node = builder().disk(Arc::new(disk)).start().unwrap();
+    let root = node.publish(0, bytes.clone()).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+
+    controls.syncs_hang.store(true, SeqCst);
+    let supplier = node.clone();
+    let supply = tokio::spawn(async move { supplier.supply(block(2, 1000)).await });
+    eventually(async || controls.hanging_syncs.load(SeqCst) > 0).await;
+    for slot in [1, 1_000_000] {
+        node.advance_slot(slot).await.unwrap();
+        node.status().await.unwrap();
+    }
+    controls.syncs_hang.store(false, SeqCst);
+    supply.await.unwrap().unwrap();
+    node.supply(block(3, 1000)).await.unwrap();
+    node.shutdown().await;
+
+    let node = builder().slot(2).start().unwrap();
+    assert!(!node.custody(root).unwrap().is_empty(), "one wrong call has destroyed it");
+    assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
 }
