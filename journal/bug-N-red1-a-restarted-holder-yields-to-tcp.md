@@ -23,6 +23,9 @@ On that later code, 9 of the 20 draws broke without the fix and none with it.
 Now all that the node sends has the live pace while the held block leaves, so the order decides again. `known-issues/X5-a-restarted-only-holder-with-a-next-block` breaks P2a as well without this.
 The held block in that scenario comes after 18 s, where it came after 15 before either fix.
 
+A third reader found that followers had been left out. Their pieces still waited for the scavenger's room, so they lost their one turn in four, and a block of 0.2 MB took 5.4 to 7.3 s on six seeds (4.1 to 8.5 at `702784d`).
+They now have the same pace, and it takes 0.6 to 3.6 s. The held block kept its 12 s on all six, though followers can again take a quarter of its uplink. Test: `followers/an-upstream-sends-a-block-that-a-restart-held-back`.
+
 **Tried.** The pace alone gave 9.9 s on average, and holding trains alone 12.6 s. Sending each proof just before its chunks gained 0.2 s alone, and nothing beside the fix.
 
 **Cost.** For 6.2 s after that wait, askers can keep the uplink as full as a live block does. Routine trains begin 1 to 7 s later after such a restart.

@@ -157,8 +157,16 @@ impl Egress {
     /// nobody else may have it, and its askers have lost half of their 12 s. Nor does anything else while
     /// it leaves, or that would never find room, whatever its place in the order.
     pub fn pace_of(&self, now: Time, block: Alias, usual: Pace) -> Pace {
-        let is_pressed = self.is_resumed(now, block) || now < self.pressed_until;
-        if usual == Pace::Scavenger && is_pressed { Pace::Live } else { usual }
+        match usual {
+            Pace::Scavenger if self.is_resumed(now, block) => Pace::Live,
+            Pace::Scavenger => self.lowest_pace(now),
+            _ => usual,
+        }
+    }
+
+    /// The pace of all else that is below a live block, and so of followers' pieces.
+    pub fn lowest_pace(&self, now: Time) -> Pace {
+        if now < self.pressed_until { Pace::Live } else { Pace::Scavenger }
     }
 
     fn is_resumed(&self, now: Time, block: Alias) -> bool {

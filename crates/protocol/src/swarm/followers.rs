@@ -148,7 +148,7 @@ impl Swarm {
                 held => arriving(id.root).or(held).map_or(Source::Nothing, Source::Arriving),
             }
         };
-        let next = serving.next_piece(now, egress.has_room(now, Pace::Scavenger), source);
+        let next = serving.next_piece(now, egress.has_room(now, egress.lowest_pace(now)), source);
         if let Some((id, packet @ Packet { piece: Some(piece), .. })) = &next {
             let bytes = packet.wire_bytes();
             egress.on_paced(now, None, Pace::Scavenger);
@@ -166,7 +166,8 @@ impl Swarm {
 
     pub(super) fn next_for_follower_at(&self) -> Time {
         let allowed_at = |id: FollowerId| self.egress.control_allowed_at(id.connection(), false);
-        self.serving.deadline(self.egress.room_at(Pace::Scavenger), allowed_at)
+        let pace = self.egress.lowest_pace(self.cx.now);
+        self.serving.deadline(self.egress.room_at(pace), allowed_at)
     }
 
     /// Starts a read for a follower, if the disk has nothing else to do or they have waited for long enough.

@@ -617,7 +617,8 @@ impl Swarm {
         self.cx.now = now;
         self.run_timers();
         let next = self.next_control().or_else(|| {
-            let is_due = self.egress.has_room(now, Pace::Scavenger) && self.serving.take_turn();
+            let has_room = self.egress.has_room(now, self.egress.lowest_pace(now));
+            let is_due = has_room && self.serving.take_turn();
             is_due.then(|| self.next_for_follower(&arriving)).flatten()
         });
         let next = next.or_else(|| self.next_piece()).or_else(|| self.next_padding());
