@@ -67,6 +67,8 @@ pub(crate) struct HolderLookup {
     waves: u32,
     /// The waves that asked nobody, since no link had room.
     put_off: u32,
+    /// Since when a wave for the whole block has found no budget, or no link with room.
+    passed_over_at: Option<Time>,
     wave_at: Time,
     ends_at: Time,
 }
@@ -88,6 +90,7 @@ impl HolderLookup {
             is_exhausted: false,
             waves: 0,
             put_off: 0,
+            passed_over_at: None,
             wave_at: now,
             ends_at: now + LINGER,
         }
@@ -116,6 +119,11 @@ impl HolderLookup {
     /// How often peers have been asked.
     pub fn waves(&self) -> u32 {
         self.waves
+    }
+
+    /// If its wave has been passed over, its place among those: the lowest goes first.
+    pub fn place_in_line(&self) -> Option<(bool, Time)> {
+        self.passed_over_at.map(|at| (self.is_exhausted, at))
     }
 
     fn forget(&mut self, peer: PeerId) {
@@ -241,7 +249,11 @@ impl Holders {
         lookup.ends_at = now + LINGER;
         let budget =
             if seek.is_urgent { &mut self.urgent_budget } else { &mut self.custody_budget };
-        if !seek.is_short || now < lookup.wave_at.max(budget.free_at()) {
+        if !seek.is_short || now < lookup.wave_at {
+            return;
+        }
+        lookup.passed_over_at = lookup.passed_over_at.or(seek.is_urgent.then_some(now));
+        if now < budget.free_at() {
             return;
         }
         let lanes = peers.members.epoch_of(header.slot).map_or(0, |epoch| epoch.lanes().count());
@@ -258,6 +270,7 @@ impl Holders {
         let is_wave = !asked.is_empty() || (lookup.waves == 0 && !lookup.asked.is_empty());
         lookup.waves += u32::from(is_wave);
         lookup.put_off += u32::from(!is_wave && !unasked.is_empty());
+        lookup.passed_over_at.take_if(|_| !asked.is_empty() || unasked.is_empty());
         lookup.wave_at = now + WAVE_GAP;
         for peer in asked {
             lookup.asked.insert(peer, now + ASK_AGAIN * lookup.waves.div_ceil(4));

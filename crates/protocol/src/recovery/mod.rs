@@ -180,6 +180,8 @@ impl Recovery {
             }
         }
         wanted.sort_by_key(|&(order, _)| order);
+        let ids = wanted.iter().map(|(_, record)| record.header.id());
+        take_turns(cx, ids.filter(|id| self.is_requested(id.root)), env);
 
         // Whether a fetch has room shows only after the one before it has asked for its chunks.
         let mut may_start = transfers.has_room_to_fetch(cx.now);
@@ -261,6 +263,15 @@ impl Recovery {
 
     pub fn check_invariants(&self) {
         self.requests.check_invariants();
+    }
+}
+
+/// Lets the lookups that were passed over ask first. In order of asking alone, the roots that nobody has would
+/// take every question, since a peer that does not answer is asked again and again.
+fn take_turns(cx: &mut Cx, requested: impl Iterator<Item = BlockId>, env: &Env) {
+    let place = |id: BlockId| Some((env.holders.get(id.root)?.place_in_line()?, id));
+    for (_, id) in BTreeSet::from_iter(requested.filter_map(place)) {
+        cx.raise(Signal::Seek(id, Seek { is_urgent: true, is_short: true }));
     }
 }
 

@@ -1,6 +1,6 @@
 //! Liars must not keep a node from finding a block's holders, nor a holder from hearing of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::scripted::*;
@@ -204,4 +204,48 @@ fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
         node.watch(ms(100)).closed().contains(&stranger)
     });
     assert!(is_closed);
+}
+
+/// How long after its request a block's only holder is asked. The client has waited for `lead` for so many roots
+/// that have a header and no block, for which a third never answer.
+fn wait_behind(size: u32, hopeless: u64, lead: Duration) -> Duration {
+    let (mut node, block) = (Scripted::ready(size, SLOT), Sample::new(OLD_SLOT, 64));
+    for nth in 0..hopeless {
+        let header = header_by(PROPOSER, SLOT - 10 - nth % 90, 100_000 + nth, 1);
+        node.handle(Input::Fetch(header.id().root, node.now + 100 * LIMIT));
+        node.say(PeerId(1 + nth as u32 % (size - 1)), Message::Headers(vec![header]));
+    }
+    let (asked_at, holder) = (node.now + lead, PeerId(size - 1));
+    let mut answered = BTreeSet::new();
+    while node.now < asked_at + 10 * LIMIT {
+        if node.now == asked_at {
+            node.handle(Input::Fetch(block.id().root, node.now + 100 * LIMIT));
+            node.say(PROPOSER, Message::Headers(vec![block.header]));
+        }
+        let seen = node.watch(STEP);
+        for peer in (1 + size / 3..size).map(PeerId) {
+            for id in pick!(seen.messages(peer), Message::Watch(header) => header.id()) {
+                if (peer, id) == (holder, block.id()) {
+                    return node.now - asked_at;
+                } else if answered.insert((peer, id)) {
+                    node.say(peer, Message::Holding(id, IndexSet::EMPTY));
+                }
+            }
+        }
+    }
+    10 * LIMIT
+}
+
+#[test]
+fn roots_that_nobody_has_do_not_take_every_question_from_a_later_one() {
+    for (size, hopeless) in [(31, 90), (100, 30)] {
+        let wait = wait_behind(size, hopeless, ms(20_000));
+        assert!(wait < LIMIT / 2, "{wait:?} among {size}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the holder is asked too late")]
+fn known_issue_n_seek2_a_root_waits_behind_many_that_have_just_been_asked_for() {
+    assert!(wait_behind(100, 150, ms(100)) < LIMIT, "the holder is asked too late");
 }
