@@ -216,6 +216,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
 - [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)
 - [N-sync4: a peer's leap of one second kept a node from signing for eleven](bug-N-sync4-a-stale-proof-of-being-behind.md)
+- [N-thin1: a thin path among few validators makes blocks late (open)](bug-N-thin1-a-thin-path-among-few.md)
 - [N-time1: publishing a block again delays its proposer's next](bug-N-time1-publishing-again-delays-the-next-block.md)
 - [N-time2: a ration hides a block from those who asked before it began](bug-N-time2-a-ration-hides-a-block-from-earlier-watchers.md)
 - [N-time3: laggards and a recipe spend the allowance](bug-N-time3-laggards-and-a-recipe-spend-the-allowance.md)

@@ -21,3 +21,6 @@ On 2.2 Mbps, confirming trains took so long that `restarted-proposer-loses-an-al
 That rule is deleted. After 50 to 95% loss for 0.5 to 10 s, 16 MB now leave within 7 s in each of 200 modelled runs (`an_uplink_carries_16_mb_…`). Behind a real policer, a lasting backlog costs 4 to 6% in padding.
 
 Liars could hold the estimate down too: see [N-fetch3](bug-N-fetch3-leeches-throttle-a-holder.md).
+
+**What is left.** A second reader drew 200 networks with one holder, whose estimates were 10 to 300 times too low or whose links had just recovered. One missed the 12 s; of the first 50, 16 did at `702784d`.
+In that one all uplinks are underrated (`known-issues/M3-every-uplink-is-underrated-a-hundredfold`). It has not been traced.

@@ -11,3 +11,5 @@
 **Test.** `a_stranger_keeps_its_link_…` in `swarm/tests/seeking.rs`.
 
 **Cost.** Such links last for 2 s beyond their turn. Behind 333 liars that turn takes 21 s; no time is promised for a block that only a chain has.
+
+**What is left.** A liar that signs the root for a slot of its own gives the node a header of it, and the link is then not kept (`known_issue_n_fetch7_…`). The node cannot tell that root from the hopeless ones above.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Hop, Message};
-use crate::{Event, IndexSet, Input, Output, PeerId};
+use crate::{Event, Header, IndexSet, Input, Output, PeerId};
 
 const OLD_SLOT: u64 = SLOT - 9;
 const HOLDER: PeerId = PeerId(2);
@@ -178,9 +178,21 @@ fn known_issue_n_seek1_a_fetch_waits_until_neighbours_have_the_whole_block() {
 
 #[test]
 fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
-    let mut node = Scripted::new(250, SLOT);
+    ask_behind_made_up_roots(None);
+}
+
+#[test]
+#[should_panic(expected = "the chain never hears of it")]
+fn known_issue_n_fetch7_a_liar_that_signs_the_root_again_ends_the_strangers_wait() {
+    ask_behind_made_up_roots(Some(header(OLD_SLOT)));
+}
+
+/// A stranger asks for a root that only the chain has. A liar may have `signed` it for a slot of its own.
+fn ask_behind_made_up_roots(signed: Option<Header>) {
+    let (mut node, wanted) = (Scripted::new(250, SLOT), signed.map_or(root(0), |it| it.id().root));
     liars().for_each(|liar| node.connect(liar));
     node.run(ms(8000));
+    signed.into_iter().for_each(|header| node.say(PeerId(100), Message::Headers(vec![header])));
     for (liar, nth) in liars().zip(1..) {
         node.say(liar, Message::Find(root(nth)));
     }
@@ -193,10 +205,11 @@ fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
     let stranger = others.find(|peer| !dialled.contains(peer)).unwrap();
     let seen = node.during(ms(6000), |node| {
         node.connect(stranger);
-        node.say(stranger, Message::Find(root(0)));
+        node.say(stranger, Message::Find(wanted));
         node.say(stranger, Message::Keep(false));
     });
-    assert!(pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root).contains(&root(0)));
+    let reported = pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root);
+    assert!(reported.contains(&wanted), "the chain never hears of it");
     assert!(!seen.closed().contains(&stranger));
     // It cannot keep the link by asking on.
     let is_closed = (100..400).any(|nth| {
