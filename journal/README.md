@@ -183,6 +183,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-custody5: after a jump of the slot, no file was deleted for a retention's time](bug-N-custody5-a-jump-keeps-all-later-files.md)
 - [N-custody6: a follower raised `missing` as soon as an upstream went](bug-N-custody6-a-follower-says-missing-at-once.md)
 - [N-custody7: blocks that were supplied in a false future kept their room](bug-N-custody7-a-false-future-keeps-the-room.md)
+- [N-custody8: a deletion that waited for the disk took what a later jump had passed](bug-N-custody8-a-waiting-deletion-outruns-a-jump.md)
 - [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
 - [N-edge2: validators whose names are slow hold up every dial](bug-N-edge2-slow-names-hold-up-every-dial.md)
 - [N-edge3: headers of blobs that never come push out others' finished blobs](bug-N-edge3-empty-headers-push-out-finished-blobs.md)
@@ -207,6 +208,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
 - [N-seek1: a lone asker waits for its neighbours' custody (open)](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
+- [N-seek2: roots that nobody has took every question](bug-N-seek2-hopeless-roots-take-every-question.md)
 - [N-standins1: a block that was supplied while it was arriving was called missing](bug-N-standins1-a-supplied-block-is-called-missing.md)
 - [N-standins2: a follower went on asking under a slot that its upstream had dropped](bug-N-standins2-a-follower-asks-under-a-stale-slot.md)
 - [N-standins3: a node whose disk was full served no block that its chain supplied](bug-N-standins3-a-full-disk-stops-supplies.md)
@@ -214,6 +216,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
 - [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)
 - [N-sync4: a peer's leap of one second kept a node from signing for eleven](bug-N-sync4-a-stale-proof-of-being-behind.md)
+- [N-thin1: a thin path among few validators makes blocks late (open)](bug-N-thin1-a-thin-path-among-few.md)
 - [N-time1: publishing a block again delays its proposer's next](bug-N-time1-publishing-again-delays-the-next-block.md)
 - [N-time2: a ration hides a block from those who asked before it began](bug-N-time2-a-ration-hides-a-block-from-earlier-watchers.md)
 - [N-time3: laggards and a recipe spend the allowance](bug-N-time3-laggards-and-a-recipe-spend-the-allowance.md)

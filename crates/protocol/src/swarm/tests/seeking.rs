@@ -1,12 +1,12 @@
 //! Liars must not keep a node from finding a block's holders, nor a holder from hearing of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Hop, Message};
-use crate::{Event, IndexSet, Input, Output, PeerId};
+use crate::{Event, Header, IndexSet, Input, Output, PeerId};
 
 const OLD_SLOT: u64 = SLOT - 9;
 const HOLDER: PeerId = PeerId(2);
@@ -178,9 +178,21 @@ fn known_issue_n_seek1_a_fetch_waits_until_neighbours_have_the_whole_block() {
 
 #[test]
 fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
-    let mut node = Scripted::new(250, SLOT);
+    ask_behind_made_up_roots(None);
+}
+
+#[test]
+#[should_panic(expected = "the chain never hears of it")]
+fn known_issue_n_fetch7_a_liar_that_signs_the_root_again_ends_the_strangers_wait() {
+    ask_behind_made_up_roots(Some(header(OLD_SLOT)));
+}
+
+/// A stranger asks for a root that only the chain has. A liar may have `signed` it for a slot of its own.
+fn ask_behind_made_up_roots(signed: Option<Header>) {
+    let (mut node, wanted) = (Scripted::new(250, SLOT), signed.map_or(root(0), |it| it.id().root));
     liars().for_each(|liar| node.connect(liar));
     node.run(ms(8000));
+    signed.into_iter().for_each(|header| node.say(PeerId(100), Message::Headers(vec![header])));
     for (liar, nth) in liars().zip(1..) {
         node.say(liar, Message::Find(root(nth)));
     }
@@ -193,10 +205,11 @@ fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
     let stranger = others.find(|peer| !dialled.contains(peer)).unwrap();
     let seen = node.during(ms(6000), |node| {
         node.connect(stranger);
-        node.say(stranger, Message::Find(root(0)));
+        node.say(stranger, Message::Find(wanted));
         node.say(stranger, Message::Keep(false));
     });
-    assert!(pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root).contains(&root(0)));
+    let reported = pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root);
+    assert!(reported.contains(&wanted), "the chain never hears of it");
     assert!(!seen.closed().contains(&stranger));
     // It cannot keep the link by asking on.
     let is_closed = (100..400).any(|nth| {
@@ -204,6 +217,50 @@ fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
         node.watch(ms(100)).closed().contains(&stranger)
     });
     assert!(is_closed);
+}
+
+/// How long after its request a block's only holder is asked. The client has waited for `lead` for so many roots
+/// that have a header and no block, for which a third never answer.
+fn wait_behind(size: u32, hopeless: u64, lead: Duration) -> Duration {
+    let (mut node, block) = (Scripted::ready(size, SLOT), Sample::new(OLD_SLOT, 64));
+    for nth in 0..hopeless {
+        let header = header_by(PROPOSER, SLOT - 10 - nth % 90, 100_000 + nth, 1);
+        node.handle(Input::Fetch(header.id().root, node.now + 100 * LIMIT));
+        node.say(PeerId(1 + nth as u32 % (size - 1)), Message::Headers(vec![header]));
+    }
+    let (asked_at, holder) = (node.now + lead, PeerId(size - 1));
+    let mut answered = BTreeSet::new();
+    while node.now < asked_at + 10 * LIMIT {
+        if node.now == asked_at {
+            node.handle(Input::Fetch(block.id().root, node.now + 100 * LIMIT));
+            node.say(PROPOSER, Message::Headers(vec![block.header]));
+        }
+        let seen = node.watch(STEP);
+        for peer in (1 + size / 3..size).map(PeerId) {
+            for id in pick!(seen.messages(peer), Message::Watch(header) => header.id()) {
+                if (peer, id) == (holder, block.id()) {
+                    return node.now - asked_at;
+                } else if answered.insert((peer, id)) {
+                    node.say(peer, Message::Holding(id, IndexSet::EMPTY));
+                }
+            }
+        }
+    }
+    10 * LIMIT
+}
+
+#[test]
+fn roots_that_nobody_has_do_not_take_every_question_from_a_later_one() {
+    for (size, hopeless) in [(31, 90), (100, 30)] {
+        let wait = wait_behind(size, hopeless, ms(20_000));
+        assert!(wait < LIMIT / 2, "{wait:?} among {size}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the holder is asked too late")]
+fn known_issue_n_seek2_a_root_waits_behind_many_that_have_just_been_asked_for() {
+    assert!(wait_behind(100, 150, ms(100)) < LIMIT, "the holder is asked too late");
 }
 
 /// How many of so many blocks come in time, if eight links of 249 each have an eighth of every one.
