@@ -17,4 +17,4 @@
 
 **Cost.** A follower can draw three times as fast beyond the cap, though it is promised no deadline; `702784d` had no bound there. A key that keeps asking the holders too is served in portions, as one that shuns them was already, and so is an honest node whose fetch takes over 3 s.
 
-**What is left** is [N-trace4](bug-N-trace4-holders-queues-pass-for-the-downlink.md).
+**What was left** is [N-trace4](bug-N-trace4-holders-queues-pass-for-the-downlink.md).

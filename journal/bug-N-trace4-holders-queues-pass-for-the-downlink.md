@@ -1,11 +1,36 @@
-# N-trace4: the holders' queues pass for the asker's downlink (open)
+# N-trace4: the holders' queues pass for the asker's downlink (the 2 s are open)
 
-**How it showed.** A validator with 200 Mbps took 28 s for 16 MB over a thin path to all but the proposer, and 34 s when the uplinks of all 14 other holders had fallen to 0.5 Mbps unknown to them (simulated).
+**How it showed.** A validator with 200 Mbps took 28 s for 16 MB over a thin path to all but the proposer, and 23 to 34 s when the uplinks of all 14 other holders had fallen to 0.5 Mbps unknown to them (simulated).
 
 **Cause.** Everybody who sends to it shows a queue, so its estimate of its downlink falls to about 5 Mbps. A fetch that fills that is not starved, and does not turn to the proposer; when it does, its window is as small.
 `702784d` had the first case too (24 s). In the second it asked the proposer from the start, and took 7 s. Since [T5](bug-T5-the-cap-ended-after-6-s.md) the proposer is asked last.
 
-**What was tried.** [N-trace3](bug-N-trace3-askers-were-referred-to-slow-holders.md) makes the proposer willing, and mends neither. Calling a fetch starved below a twentieth of the block in each check, whatever its window,
-left the second case at 21 to 35 s on three seeds, and was taken out. No change to the estimate has been tried.
+**Fix.** `transfers/fetcher/bypass.rs`. An overdue fetch that would be late asks the proposer for a short burst, outside its window and with a grant of three times the estimate. If that comes at 1.5 times the estimate,
+the proposer is drawn on as in slow start, until the others would be in time. What arrives corrects the estimate in the usual way. Only true chunks count, and no request waits for the proposer, so a liar has nothing to say.
 
-**Tests.** `known-issues/N-trace4-a-thin-path-to-all-but-the-proposer` and `known-issues/N-trace4-every-holder-but-the-proposer-slows`.
+| 16 MB, simulated | before (5 seeds) | after (20 new seeds) |
+|---|---|---|
+| A thin path of 5 Mbps | 28 s (the scenario's seed) | 7.8 to 10.4 s |
+| Holders at 0.5 Mbps, 5% loss | 23 s (the same) | 7.5 to 9.0 s |
+| with the proposer in Tokyo | 32 s to over 35 | 9.1 to 10.6 s |
+| with a downlink of 40 Mbps | 22 s to over 35 | 9.8 to 10.2 s |
+| with 15% loss | 24 s to over 35 | 8.2 to 10.4 s |
+
+**Tests.** `faults/every-holder-but-the-proposer-slows`, `known-issues/N-trace4-a-thin-path-to-all-but-the-proposer`, which no longer breaks P2c,
+and `a_late_fetch_draws_on_the_proposer_only_if_that_shows_the_estimate_to_be_too_low`.
+
+**Cost.** A node whose downlink really is too slow for 11 s draws up to a 24th of the block, and one burst, from the proposer in vain. That may be beyond the cap. It also sends every link an empty Want every 2 s meanwhile.
+The second case is still slower than the 7 s of `702784d`: the burst is asked for after 3.6 s, and the proposer leaves a new asker to the holders for 3 s more.
+
+**What failed.**
+
+| tried | result |
+|---|---|
+| [N-trace3](bug-N-trace3-askers-were-referred-to-slow-holders.md) alone, which makes the proposer willing | mends neither case |
+| Calling a fetch starved below a twentieth of the block in each check, whatever its window | 21 to 35 s on three seeds |
+| No empty Wants | Holders that had been given up on still said that they reached the asker, and the proposer refused it: up to 12.1 s |
+| Letting the usual requests go to the proposer too | Chunks came twice, and the debt cut its grant: 13.5 s from Tokyo |
+| Twice what was delivered, even on a full link | The losses used up the asker's portion: up to 13 s on 40 Mbps |
+| Timing a burst from the proposer's first chunk | That could be one of a usual request: 16 to 18 s from Tokyo, on 5 of 25 seeds |
+
+**What is left.** The live block over the thin path still misses its 2 s, since nothing is tested before it is overdue. Above 128 validators the proposer may not be linked, and is not dialled for this.

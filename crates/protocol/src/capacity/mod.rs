@@ -310,10 +310,14 @@ impl Capacity {
         (controller.offer() * gain).max(controller.rate() * MIN_GAIN).min(controller.ceiling())
     }
 
-    pub fn intake(&self, now: Time, peer: PeerId) -> Intake {
+    /// The rate of which grants are shares.
+    pub fn downlink_offer(&self) -> f64 {
         let controller = &self.down().controller;
-        let rate = controller.offer().max(self.grants.reach()).min(controller.ceiling());
-        let grant = self.grants.grant(now, peer, rate) * self.ceiling.scale(now);
+        controller.offer().max(self.grants.reach()).min(controller.ceiling())
+    }
+
+    pub fn intake(&self, now: Time, peer: PeerId) -> Intake {
+        let grant = self.grants.grant(now, peer, self.downlink_offer()) * self.ceiling.scale(now);
         Intake { grant, own_queue: self.grants.queue() }
     }
 

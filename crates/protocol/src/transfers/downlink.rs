@@ -228,7 +228,7 @@ pub(super) fn spare_share(memory: &Memory, downlink: f64) -> f64 {
 
 /// Divides the downlink among the holders that were asked by name, by how much each owes. Those of
 /// old blocks divide only the `spare` share of it, and those of overdue ones the `overdue` share at least.
-/// Members that were asked for a lane have shares of their own.
+/// Members that were asked for a lane have shares of their own, and so has a proposer in a bypass.
 fn grant_requests(cx: &mut Cx, memory: &Memory, spare: f64, overdue: f64, env: &Env) {
     let divide = |share_of: &dyn Fn(&Transfer) -> Option<f64>| {
         let mut shares: BTreeMap<PeerId, f64> = BTreeMap::new();
@@ -254,7 +254,15 @@ fn grant_requests(cx: &mut Cx, memory: &Memory, spare: f64, overdue: f64, env: &
     for (peer, share) in shares {
         cx.raise(Signal::Grant(peer, Demand::Request(share, cx.now + REQUEST_LIFE)));
     }
-    for (peer, share) in divide(&|transfer| transfer.is_overdue().then_some(overdue)) {
+    let mut shares = divide(&|transfer| transfer.is_overdue().then_some(overdue));
+    for transfer in memory.iter() {
+        if let Some((peer, chunks)) = transfer.fetcher().and_then(Fetcher::bypass_grant) {
+            let rate = chunks * transfer.held().layout().chunk_bytes() as f64;
+            let most = shares.entry(peer).or_default();
+            *most = most.max(rate / env.peers.capacity.downlink_offer());
+        }
+    }
+    for (peer, share) in shares {
         cx.raise(Signal::Grant(peer, Demand::Overdue(share, cx.now + REQUEST_LIFE)));
     }
 }

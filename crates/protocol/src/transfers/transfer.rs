@@ -391,6 +391,7 @@ impl Transfer {
                 fetcher.leave_lanes(cx);
             }
             fetcher.set_overdue(cx.now, is_overdue && !fetcher.follows_lanes(), &self.held);
+            fetcher.set_awaited(cx, is_overdue, &self.held);
         }
     }
 

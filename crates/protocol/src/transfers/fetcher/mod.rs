@@ -6,7 +6,9 @@
 //! each chunk of one holder, a short window at a time. So exactly k chunks anywhere are enough.
 //! A slow holder takes up no window, and once the window has no better use others are asked beside it.
 //! A block that is overdue and still starved has a [`rescue`], which waits for nobody.
+//! One that fills the estimate of the downlink, and would be late all the same, has a [`bypass`].
 
+mod bypass;
 mod lanes;
 mod rescue;
 
@@ -17,6 +19,7 @@ use std::time::Duration;
 use rand::Rng;
 use tracing::debug;
 
+use self::bypass::Bypass;
 use self::lanes::LaneMonitor;
 pub(crate) use self::lanes::Tuning;
 use self::rescue::Rescue;
@@ -90,6 +93,8 @@ pub(super) struct Fetcher {
     first_index: u32,
     /// Present while the block is overdue.
     rescue: Option<Rescue>,
+    /// Present while it is overdue, or would be but for its lanes.
+    bypass: Option<Bypass>,
     /// When others have had their time to answer.
     others_heard_at: Time,
 }
@@ -110,6 +115,7 @@ impl Fetcher {
             retracted: IndexSet::EMPTY,
             first_index: cx.rng.random_range(0..layout.groups() / 2) * layout.group_size(),
             rescue: None,
+            bypass: None,
             others_heard_at: cx.now + PROPOSER_WAIT,
         }
     }
@@ -140,6 +146,14 @@ impl Fetcher {
     pub fn set_overdue(&mut self, now: Time, is_overdue: bool, held: &Verified) {
         if is_overdue != self.is_overdue() {
             self.rescue = is_overdue.then(|| Rescue::new(now, held));
+        }
+    }
+
+    /// Says whether a client has waited too long, whether or not the lanes are the sources.
+    pub fn set_awaited(&mut self, cx: &mut Cx, is_awaited: bool, held: &Verified) {
+        if is_awaited != self.bypass.is_some() {
+            self.end_draw(cx);
+            self.bypass = is_awaited.then(|| Bypass::new(cx.now, held));
         }
     }
 
@@ -194,7 +208,10 @@ impl Fetcher {
 
     /// Every peer that has been told to send.
     pub fn sources(&self) -> impl Iterator<Item = PeerId> {
-        self.lanes.iter().flat_map(LaneMonitor::sources).chain(self.requests.keys().copied())
+        let lanes = self.lanes.iter().flat_map(LaneMonitor::sources);
+        lanes
+            .chain(self.requests.keys().copied())
+            .chain(self.bypass.iter().flat_map(Bypass::source))
     }
 
     /// A member has relayed a piece of its own lane.
@@ -212,6 +229,7 @@ impl Fetcher {
             request.heard_at = now;
         }
         self.rescue.iter_mut().for_each(|rescue| rescue.on_chunk(peer));
+        self.bypass.iter_mut().for_each(|bypass| bypass.on_chunk(now, peer));
     }
 
     pub fn on_holding(
@@ -270,6 +288,7 @@ impl Fetcher {
         if let Some(lanes) = &mut self.lanes {
             lanes.reset();
         }
+        self.end_draw(cx);
         for peer in std::mem::take(&mut self.requests).into_keys() {
             cx.send(peer, Message::Stop(self.id()));
         }
@@ -290,6 +309,7 @@ impl Fetcher {
         if self.follows_lanes() && self.label.block().is_some() && self.has_stalled(cx.now, held) {
             self.leave_lanes(cx);
         }
+        self.tend_bypass(cx, held, window, env);
         if let Some(lanes) = &mut self.lanes {
             return lanes.tick(cx, held, &view_for(lanes, env));
         }
@@ -481,7 +501,7 @@ impl Fetcher {
         held: &Verified,
         env: &Env,
     ) {
-        if chunks.is_empty() {
+        if chunks.is_empty() || self.is_drawn_on(peer) {
             return;
         }
         let now = cx.now;

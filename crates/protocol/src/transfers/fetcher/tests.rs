@@ -326,3 +326,47 @@ fn a_live_block_is_asked_for_by_name_only_once_its_lanes_have_stalled() {
     rig.fetcher.leave_lanes(&mut rig.world.cx);
     assert_eq!(rig.world.incidents(Incident::Repair), 1);
 }
+
+/// What the proposer sends in 12 s of an overdue fetch, on a link that is believed to carry 40 chunks a
+/// second. Another holder sends so many in a second. The proposer sends one in each `gap`, if it is asked.
+fn drawn_from_proposer(holder_rate: u32, gap: Duration) -> u32 {
+    let mut rig = Rig::from(&[A]);
+    let capacity = &mut rig.world.peers.capacity;
+    capacity.falsify(1.0, 40.0 * 1408.0 / capacity.downlink());
+    rig.fetcher.set_awaited(&mut rig.world.cx, true, &rig.held);
+    let (mut owed, mut drawn) = (IndexSet::EMPTY, 0);
+    for step in 1..=12_000 {
+        rig.world.wait(ms(1));
+        if step % (1000 / holder_rate) == 0 {
+            rig.receive(A, [K - 1 + step / (1000 / holder_rate)]);
+        }
+        if let Some(index) = owed.first_common(&owed).filter(|_| step % gap.as_millis() as u32 == 0)
+        {
+            owed.remove(index);
+            rig.receive(PROPOSER, [index]);
+            drawn += 1;
+        }
+        if rig.fetcher.deficit(&rig.held) == 0 {
+            break;
+        }
+        for (peer, message) in if step % 25 == 0 { rig.tick().sent() } else { Vec::new() } {
+            match message {
+                Message::Want { chunks, .. } if peer == PROPOSER => owed.add_all(&chunks),
+                Message::Stop(_) if peer == PROPOSER => owed = IndexSet::EMPTY,
+                _ => {}
+            }
+        }
+    }
+    drawn
+}
+
+#[test]
+fn a_late_fetch_draws_on_the_proposer_only_if_that_shows_the_estimate_to_be_too_low() {
+    assert!(drawn_from_proposer(20, ms(2)) > K / 2);
+    let drawn = drawn_from_proposer(20, ms(25));
+    assert!(
+        0 < drawn && drawn < K / 16,
+        "{drawn} chunks came no faster than the link was believed to be"
+    );
+    assert_eq!(drawn_from_proposer(100, ms(2)), 0, "the fetch is in time without it");
+}

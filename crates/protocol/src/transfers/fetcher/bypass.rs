@@ -1,0 +1,269 @@
+//! A way round the estimate of the downlink, for an overdue block that would miss its 12 s.
+//!
+//! If all who send are slow, or share a thin path, their queues pass for this node's own, and the fetch
+//! fills what it takes for its link. The proposer is the holder that it has been sparing. So that is asked
+//! for a short burst, outside the window and the estimate. If the burst comes clearly faster than the link
+//! is believed to be, the proposer is asked for more, for as long as that holds and the others are too slow.
+//!
+//! Only the arrival of new, true chunks counts, and they cannot come faster than the link. So nobody's word
+//! can start it or keep it going, and no other request waits for it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tracing::debug;
+
+use super::{Fetcher, SILENCE, Window, peer_is_proposer};
+use crate::cx::Cx;
+use crate::egress::can_refer;
+use crate::signal::Signal;
+use crate::transfers::OVERDUE;
+use crate::transfers::env::Env;
+use crate::transfers::verified::Verified;
+use crate::wire::Message;
+use crate::{Confidence, IndexSet, PeerId, Time};
+
+/// The pace of the fetch is checked this often.
+const CHECK: Duration = Duration::from_millis(600);
+/// A fetch needs a bypass if it would end after its client has waited this long, and not within 3 s.
+const LATE: Duration = Duration::from_secs(11);
+/// It needs none any more if the others would end it by then, or within a check.
+const IN_TIME: Duration = Duration::from_secs(9);
+/// A fetch that brings less than this share of the estimate is not held back by it, and has a rescue.
+const LEAST_USE: f64 = 0.25;
+/// A burst takes the link this long by its estimate, and has so many chunks at least. It is timed without its
+/// last quarter, which may be waiting to be sent again.
+const BURST_S: f64 = 0.05;
+const LEAST_BURST: u32 = 32;
+/// It is granted so many times the estimate, and must come at half of that.
+const BURST_GAIN: f64 = 3.0;
+const BAR: f64 = BURST_GAIN / 2.0;
+/// A lost proof can spoil a burst, or the proposer's cap. So more follow, until they add up to this part of the block.
+const BURSTS_PART: u32 = 24;
+/// A proposer drops requests in silence. It is asked again after this long and a round trip, and for so long.
+const ASK_GAP: Duration = Duration::from_millis(200);
+const MAX_WAIT: Duration = Duration::from_secs(6);
+/// It refuses while holders say that they reach this node, as those do that are not being asked. So every link
+/// is asked for nothing this often, which is within what a holder takes for one fetch.
+const REMINDER_GAP: Duration = Duration::from_secs(2);
+/// After a burst its grant is so many times what it has delivered in this long, as in slow start.
+const GAIN: f64 = 2.0;
+const PERIOD: Duration = Duration::from_millis(200);
+/// Once that grows by less than this, the gain only makes up for framing and a fifth lost. What a full link
+/// drops is gone from the portion that the proposer allows.
+const GROWTH: f64 = 1.2;
+const STEADY_GAIN: f64 = 1.4;
+/// No grant is more than brings the whole block in this long.
+const LEAST_BLOCK_S: f64 = 1.5;
+/// What is asked for lasts this long beyond a round trip, so that the proposer can read its disk ahead.
+const AHEAD: Duration = Duration::from_millis(400);
+
+/// What is kept of a fetch whose client has waited too long.
+pub(super) struct Bypass {
+    since: Time,
+    /// When the pace was last checked, the count of chunks then, and how many have come from a draw since.
+    checked: (Time, u32),
+    drawn: u32,
+    /// The chunks of all bursts so far.
+    risked: u32,
+    remind_at: Time,
+    draw: Option<Draw>,
+}
+
+/// A burst, and what follows it. Rates are in chunks a second.
+struct Draw {
+    proposer: PeerId,
+    /// What it must deliver, and what it is granted.
+    bar: f64,
+    grant: f64,
+    /// What it delivered when that last grew, and when that was.
+    grown: (f64, Time),
+    /// The length of the burst, until that has come.
+    burst: Option<u32>,
+    /// When its latest chunks came. They are fewer than it has.
+    arrivals: VecDeque<Time>,
+    /// Whether a live block flows, which is left half of what the proposer has delivered, and most of the estimate.
+    is_yielding: bool,
+    owed: IndexSet,
+    asked_at: Time,
+    /// When the burst's first chunk came or the period began, how many have come since, and when the last did.
+    began_at: Option<Time>,
+    count: u32,
+    heard_at: Time,
+    /// When it began, or last cleared the bar.
+    shown_at: Time,
+}
+
+impl Bypass {
+    pub fn new(now: Time, held: &Verified) -> Self {
+        Self {
+            since: now,
+            checked: (now, held.count()),
+            drawn: 0,
+            risked: 0,
+            remind_at: now,
+            draw: None,
+        }
+    }
+
+    /// The peer that is drawn on.
+    pub fn source(&self) -> Option<PeerId> {
+        self.draw.as_ref().map(|draw| draw.proposer)
+    }
+
+    pub fn on_chunk(&mut self, now: Time, peer: PeerId) {
+        let Some(draw) = self.draw.as_mut().filter(|draw| draw.proposer == peer) else { return };
+        self.drawn += 1;
+        draw.count += 1;
+        draw.heard_at = now;
+        draw.began_at.get_or_insert(now);
+        let Some(burst) = draw.burst else { return };
+        // Chunks that were asked for in the usual way may come before it, so any such run will do.
+        let run = burst - burst / 4;
+        draw.arrivals.push_back(now);
+        if draw.arrivals.len() > run as usize
+            && let Some(first) = draw.arrivals.pop_front()
+            && f64::from(run) > draw.bar * (now - first).as_secs_f64()
+        {
+            (draw.burst, draw.began_at, draw.count, draw.shown_at) = (None, Some(now), 0, now);
+        }
+    }
+}
+
+impl Draw {
+    /// Sets the grant, and says whether the proposer still shows the estimate to be wrong, or may yet.
+    fn review(&mut self, now: Time, rtt: Duration, most: f64) -> bool {
+        let Some(began_at) = self.began_at else { return now - self.shown_at < MAX_WAIT };
+        if let Some(burst) = self.burst {
+            let span = (now - began_at).saturating_sub(ASK_GAP + rtt);
+            return span.as_secs_f64() * self.bar < f64::from(burst);
+        }
+        if now - began_at >= PERIOD {
+            let rate = f64::from(std::mem::take(&mut self.count)) / (now - began_at).as_secs_f64();
+            self.began_at = Some(now);
+            if self.is_yielding {
+                self.shown_at = self.heard_at;
+            } else if rate > self.bar.min(most / GAIN) {
+                if rate > GROWTH * self.grown.0 {
+                    self.grown = (rate, now);
+                }
+                let gain = if now - self.grown.1 < PERIOD + rtt { GAIN } else { STEADY_GAIN };
+                (self.grant, self.shown_at) = ((gain * rate).min(most), now);
+            }
+        }
+        now - self.shown_at < SILENCE + 2 * rtt
+    }
+
+    fn rate(&self) -> f64 {
+        // A policer lets a burst pass, so that alone shows too little to take from a live block.
+        let spare = self.grown.0.max(self.bar / BAR / 2.0) / 2.0;
+        if self.is_yielding && self.burst.is_none() { spare } else { self.grant }
+    }
+}
+
+impl Fetcher {
+    /// The proposer and its grant in chunks a second, while it is drawn on in spite of the estimate.
+    pub fn bypass_grant(&self) -> Option<(PeerId, f64)> {
+        let draw = self.bypass.as_ref()?.draw.as_ref()?;
+        Some((draw.proposer, draw.rate()))
+    }
+
+    /// Whether only a draw asks this peer. What was asked of it twice would come twice, and cost it its grant.
+    pub(super) fn is_drawn_on(&self, peer: PeerId) -> bool {
+        let draw = self.bypass.as_ref().and_then(|bypass| bypass.draw.as_ref());
+        draw.is_some_and(|draw| draw.proposer == peer && draw.burst.is_none())
+    }
+
+    /// Ends the draw, if there is one.
+    pub(super) fn end_draw(&mut self, cx: &mut Cx) {
+        let draw = self.bypass.as_mut().and_then(|bypass| bypass.draw.take());
+        if let Some(draw) = draw.filter(|draw| self.sources().all(|it| it != draw.proposer)) {
+            cx.send(draw.proposer, Message::Stop(self.id()));
+        }
+    }
+
+    /// Begins a draw if the fetch would be late, and ends one that is of no use or no longer needed.
+    pub(super) fn tend_bypass(&mut self, cx: &mut Cx, held: &Verified, window: &Window, env: &Env) {
+        let (now, layout, peers) = (cx.now, held.layout(), env.peers);
+        let deficit = self.deficit(held);
+        let Some(bypass) = &mut self.bypass else { return };
+        let mut is_needed = true;
+        if now - bypass.checked.0 >= CHECK {
+            let (then, count) = std::mem::replace(&mut bypass.checked, (now, held.count()));
+            let gained = (held.count() - count).saturating_sub(std::mem::take(&mut bypass.drawn));
+            let rate = f64::from(gained) / (now - then).as_secs_f64();
+            let left = |end: Duration| end.saturating_sub(OVERDUE + (now - bypass.since));
+            let misses = |rate: f64, left: Duration| f64::from(deficit) > rate * left.as_secs_f64();
+            let estimate = peers.capacity.downlink() / layout.chunk_bytes() as f64;
+            is_needed = misses(rate, left(IN_TIME).max(CHECK));
+            if bypass.draw.is_none()
+                && bypass.risked <= layout.k() / BURSTS_PART
+                && misses(rate.max(LEAST_USE * estimate), left(LATE).max(OVERDUE))
+                && peers.capacity.down_confidence() != Confidence::Ceiling
+                && let Some(proposer) =
+                    peers.links.live().find(|&it| peer_is_proposer(it, &self.label, env))
+            {
+                debug!(block = ?self.label.id(), rate, estimate, "the proposer is asked for a burst");
+                let burst = LEAST_BURST.max((BURST_S * estimate) as u32);
+                bypass.risked += burst;
+                bypass.draw = Some(Draw {
+                    proposer,
+                    bar: BAR * estimate,
+                    grant: BURST_GAIN * estimate,
+                    grown: (0.0, now),
+                    burst: Some(burst),
+                    arrivals: VecDeque::new(),
+                    is_yielding: false,
+                    owed: IndexSet::EMPTY,
+                    asked_at: now,
+                    began_at: None,
+                    count: 0,
+                    heard_at: now,
+                    shown_at: now,
+                });
+            }
+        }
+        let Some(draw) = &mut bypass.draw else { return };
+        let rtt = peers.links.rtt(draw.proposer).unwrap_or_default();
+        draw.is_yielding = window.is_yielding;
+        let is_of_use = draw.review(now, rtt, f64::from(layout.k()) / LEAST_BLOCK_S);
+        if !is_needed || !is_of_use || !peers.links.is_live(draw.proposer) {
+            debug!(block = ?self.label.id(), is_needed, is_of_use, "the proposer is asked no more");
+            return self.end_draw(cx);
+        }
+        if now >= bypass.remind_at && can_refer(peers.members.current_epoch()) {
+            bypass.remind_at = now + REMINDER_GAP;
+            for peer in peers.links.live().filter(|&peer| peer != draw.proposer) {
+                cx.send(peer, held.want(self.label.id(), IndexSet::EMPTY));
+            }
+        }
+
+        if draw.burst.is_none()
+            && let Some(request) = self.requests.remove(&draw.proposer)
+        {
+            draw.owed.add_all(&request.chunks);
+        }
+        draw.owed = draw.owed.difference(held.chunks());
+        let ahead = (draw.rate() * (AHEAD + rtt).as_secs_f64()) as u32;
+        let most = draw.burst.unwrap_or(ahead).min(deficit);
+        let is_dropped = now - draw.asked_at.max(draw.heard_at) >= ASK_GAP + rtt;
+        let is_due = (is_dropped || draw.owed.len() < most - most / 4)
+            && (draw.burst.is_none() || draw.began_at.is_none());
+        if !is_due {
+            return;
+        }
+        // Every whole holder has the first k. The others take them from `first_index` up, so these go down.
+        let open = IndexSet::from(0..layout.k()).difference(held.chunks()).difference(&draw.owed);
+        let mut open = Vec::from_iter(open.iter());
+        let mut asked = IndexSet::EMPTY;
+        self.requests.values().for_each(|request| asked.add_all(&request.chunks));
+        open.sort_by_key(|&index| (!asked.contains(index), index < self.first_index));
+        let more = most.saturating_sub(draw.owed.len()) as usize;
+        let more = IndexSet::from_iter(open.into_iter().rev().take(more));
+        draw.owed.add_all(&more);
+        draw.asked_at = now;
+        let (proposer, chunks) = (draw.proposer, if is_dropped { draw.owed.clone() } else { more });
+        cx.raise(Signal::Keep(proposer, peers.links.linger()));
+        cx.send(proposer, held.want(self.id(), chunks));
+    }
+}
