@@ -352,13 +352,21 @@ impl Store {
     /// Adds to the age of all custody that was here at the last call, and has not been saved to since.
     /// It is written without a sync. A failure only has the next process keep it for longer.
     pub fn grow_older(&self, more: Age) {
-        let mut ages = locked(&self.ages);
+        self.growing_older(more)(self);
+    }
+
+    /// The same, as a job that may wait in a queue: what is saved meanwhile gets none of that time.
+    /// Only the job touches the disk. Jobs must run in order, and any may be dropped.
+    pub fn growing_older(&self, more: Age) -> impl FnOnce(&Self) + Send + use<> {
         let segments = self.custody.index().contents();
-        ages.add(more, segments);
-        if locked(&self.lock).is_some()
-            && let Err(error) = ages.write(&*self.disk, &self.seal)
-        {
-            tracing::debug!(%error, "the ages of custody were not kept");
+        move |store: &Self| {
+            let mut ages = locked(&store.ages);
+            ages.add(more, segments);
+            if locked(&store.lock).is_some()
+                && let Err(error) = ages.write(&*store.disk, &store.seal)
+            {
+                tracing::debug!(%error, "the ages of custody were not kept");
+            }
         }
     }
 

@@ -286,8 +286,8 @@ impl Workers {
 
     /// If the queue is full, the next process keeps custody for that much longer.
     pub fn grow_older(&mut self, more: Age) {
-        let store = self.store.clone();
-        self.dropped.custody += u64::from(!self.custody.spawn(move || store.grow_older(more)));
+        let (store, job) = (self.store.clone(), self.store.growing_older(more));
+        self.dropped.custody += u64::from(!self.custody.spawn(move || job(&store)));
     }
 
     pub fn discard(&self, blocks: Vec<BlockId>) {

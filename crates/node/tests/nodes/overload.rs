@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, ready};
 use bytes::Bytes;
@@ -26,6 +26,8 @@ struct Controls {
     saves: AtomicUsize,
     /// Each root that the protocol was told to fetch, and for how long.
     fetches: Mutex<Vec<(Root, Duration)>>,
+    /// For how long earlier processes are said to have kept each root.
+    ages: Mutex<Vec<(Root, Duration)>>,
 }
 
 /// Ends every hang when the test does, so that a failure is reported and does not hang too.
@@ -53,6 +55,8 @@ impl Engine for Controlled<Swarm> {
         if let Input::Fetch(root, until) = input {
             self.1.fetches.lock().unwrap().push((root, until - now));
             hang_while(&self.1.network_hangs);
+        } else if let Input::Aged { block, age, .. } = input {
+            self.1.ages.lock().unwrap().push((block.root, age.time));
         }
         self.0.handle(now, input);
     }
@@ -405,4 +409,28 @@ async fn a_deletion_that_waits_for_the_disk_takes_nothing_that_a_later_jump_has_
     let node = builder().slot(2).start().unwrap();
     assert!(!node.custody(root).unwrap().is_empty(), "one wrong call has destroyed it");
     assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
+}
+
+#[tokio::test]
+async fn the_time_that_a_supplied_block_waits_for_the_disk_is_not_taken_from_its_lease() {
+    let Holder { node, controls, _release, _cluster: cluster, .. } = holder().await;
+    controls.syncs_hang.store(true, SeqCst);
+    let supplier = node.clone();
+    let supply = tokio::spawn(async move { supplier.supply(block(2, 1000)).await });
+    eventually(async || controls.hanging_syncs.load(SeqCst) > 0).await;
+    // Its deletion waits for that save, and the notes of the time that passes wait behind it.
+    node.advance_slot(11).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    let released_at = Instant::now();
+    controls.syncs_hang.store(false, SeqCst);
+    let root = supply.await.unwrap().unwrap();
+    node.shutdown().await;
+    let kept_for = released_at.elapsed();
+
+    let for_engine = controls.clone();
+    let builder = cluster.builder(0).slot(11);
+    let node = builder.wrap_engine(|swarm| Box::new(Controlled(swarm, for_engine))).start();
+    node.unwrap().shutdown().await;
+    let (_, age) = *controls.ages.lock().unwrap().iter().find(|it| it.0 == root).unwrap();
+    assert!(age < kept_for + Duration::from_secs(1), "{age:?} old after {kept_for:?}");
 }
