@@ -70,6 +70,11 @@ impl Epochs {
         Ok(first_slots.into_iter().filter(|slot| !synced.contains(slot)).collect())
     }
 
+    /// The first slot of the last set that begins by `slot`, or else 0.
+    pub fn begun_by(&self, slot: Slot) -> io::Result<Slot> {
+        Ok(self.first_slots()?.range(..=slot).next_back().copied().unwrap_or(0))
+    }
+
     /// Syncs the set that begins at `first_slot`, and deletes those that began before `oldest`.
     pub fn keep(&self, first_slot: Slot, description: &[u8], oldest: Slot) -> io::Result<()> {
         let mut synced = locked(&self.synced);

@@ -50,6 +50,11 @@ impl Jumps {
         self.jumps.retain(|&(at, _)| now - at < self.span + self.span / WINDOW_PART);
         self.jumps.iter().map(|(_, slots)| slots.clone()).collect()
     }
+
+    /// The first of those slots.
+    pub fn first_kept(&mut self, now: Time) -> Option<Slot> {
+        self.kept(now).iter().map(|slots| *slots.start()).min()
+    }
 }
 
 #[cfg(test)]

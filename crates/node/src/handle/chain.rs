@@ -9,6 +9,7 @@ use swell_protocol::{IndexSet, Input, PublicKey, PublishError, Slot, Supplying, 
 use swell_store::Store;
 
 use super::{Error, Node, permit, run_blocking};
+use crate::driver::Driver;
 use crate::{MAX_SLOT, Turns, ValidatorSet};
 
 /// How often a supply looks whether the block's own save has ended. A sync takes about as long.
@@ -22,7 +23,10 @@ impl Node {
     pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
         let permit = permit(&self.0.jobs.saving_epoch).await;
         let (given, is_computed) = (set.first_slot, matches!(set.turns, Turns::Computed(_)));
-        let (sets, after) = self.ask(move |driver| driver.set_validators(set)).await??;
+        let give = move |driver: &mut Driver| {
+            Ok::<_, Error>((driver.set_validators(set)?, driver.jumps.first_kept(driver.now.time)))
+        };
+        let ((sets, after), passed) = self.ask(give).await??;
         if is_computed {
             return Ok(());
         }
@@ -33,8 +37,10 @@ impl Node {
             let is_needed = |slot: &Slot| (*slot > after && *slot < given) || *slot == given;
             let lacking = epochs.lacking(slots.iter().copied().filter(is_needed))?;
             let sets = sets.iter().filter(|set| lacking.contains(&set.first_slot));
+            // A restart that undoes a jump needs the sets of the slots that were passed.
+            let first_kept = passed.map_or(Ok(oldest), |slot| epochs.begun_by(slot))?.min(oldest);
             for written in sets.filter_map(|set| set.written()) {
-                epochs.keep(written.first_slot, &serde_json::to_vec(&written)?, oldest)?;
+                epochs.keep(written.first_slot, &serde_json::to_vec(&written)?, first_kept)?;
             }
             epochs.discard(|slot| slot > oldest && is_needed(&slot) && !slots.contains(&slot))
         };

@@ -110,17 +110,38 @@ async fn sets_survive_a_restart_as_far_as_the_first_damaged_one() {
     damaged[40] ^= 1;
     std::fs::write(path, damaged).unwrap();
     let node = cluster.builder(0).retained_slots(100).start().unwrap();
+    node.advance_slot(15).await.unwrap();
     assert_eq!(epoch_at(&node, 30).await, 10);
     for set in sets {
         node.set_validators(set).await.unwrap();
     }
     assert_eq!(epoch_at(&node, 30).await, 30);
 
-    // A set whose slots have all left custody goes when the next one comes.
-    node.advance_slot(125).await.unwrap();
+    // A set whose slots have all left custody goes when the next one comes. No step is a jump.
+    for slot in [50, 75, 100, 125] {
+        node.advance_slot(slot).await.unwrap();
+    }
     node.set_validators(Cluster::set(200, &cluster.validators)).await.unwrap();
     let is_kept = |slot| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
     assert_eq!([10, 20, 30, 200].map(is_kept), [false, true, true, true]);
+}
+
+#[tokio::test]
+async fn a_restart_after_a_false_jump_has_every_set_though_another_was_given_since() {
+    let cluster = Cluster::new(1);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    let start = |slot| cluster.builder(0).retained_slots(100).slot(slot).start().unwrap();
+    let node = start(140);
+    for first_slot in [10, 20, 150] {
+        node.set_validators(set(first_slot)).await.unwrap();
+    }
+    node.advance_slot(1_000_000).await.unwrap();
+    node.set_validators(set(160)).await.unwrap();
+    node.shutdown().await;
+    assert!(!cluster.data_dir(0).join("10.epoch").exists(), "it had expired before the jump");
+
+    let node = start(141);
+    assert_eq!([epoch_at(&node, 142).await, epoch_at(&node, 160).await], [20, 160]);
 }
 
 #[tokio::test]
