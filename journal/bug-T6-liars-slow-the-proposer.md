@@ -28,6 +28,10 @@ In a traced block the honest entries had k chunks only after about 2 s, and all 
 On 20 other seeds, with 7 late blocks of 60, these did not mend it: forgiving a new source's debt (6), allowing 33 times the debt (7), asking by name from 1.7 or 2.1 s on (14 and 8),
 and copying last to lane-mates that have sent nothing (2, but up to 3.6 s, and one piece would undo it).
 
+Three that subscribe to everybody and never say stop do worse, since they draw on every honest uplink. With false losses and repeated requests as well (`known-issues/T6-three-of-nine-draw-all-they-can`),
+about nine seeds in ten have a late block, and the median seed's worst takes 3.5 s. Over 6 s were 7 seeds of 240 with the turns, 4 of 240 without them, and at least 10 of 40 at `702784d`. It has not been traced.
+On 25 Mbps among 8, 9 and 11, three such attacks made 1 block of 324 late with the turns, and 3 without: `known-issues/T6-three-of-nine-subscribe-and-never-say-stop`.
+
 A second reader found that `attacks/found-thin-entries` still misses on its own seed, with 2.89 to 2.96 s; six other seeds took 2.26 s at most. Its proposer has 12.5 Mbps, and has been talked down to a seventeenth of that.
 It opens at the floor, and then overshoots for 0.6 s. Liars may have the whole margin of about 800 chunks beside the 1,421 that are needed, which at 1,040 a second is 2.1 s before any delay or loss.
 Floors of 1.6 and 1.4 s gave 2.82 and 2.91 s. More doubt, higher prices for loss, unevenness or being unproven, and no lot gave 2.91 to 3.25 s. It is expected to fail again.
