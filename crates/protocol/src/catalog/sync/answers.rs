@@ -8,6 +8,7 @@
 //! nothing, unless the disk has lost them.
 
 use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ const ASIDE_CHECKS_PER_S: f64 = 100.0;
 const MAX_HIDING: usize = 64;
 /// The disk takes so many headers of recent slots. If there are more, it says that it lacks some.
 const MAX_SAVED: usize = 1024;
+/// So many that are no longer recent stay there, the newest. The slot may have leapt in error, and a restart undoes that.
+const MAX_PASSED: usize = 64;
 
 pub(crate) struct Answers {
     /// The links that have had their own headers. They cannot have forgotten those since.
@@ -66,7 +69,11 @@ impl Answers {
     pub fn new(saved: Option<Vec<Header>>) -> Self {
         let mut aside = BTreeMap::<_, BTreeMap<_, _>>::new();
         for &header in saved.iter().flatten() {
-            aside.entry(header.proposer).or_default().insert(header.slot, header);
+            let kept = aside.entry(header.proposer).or_default();
+            kept.insert(header.slot, header);
+            if kept.len() > MAX_ASIDE {
+                kept.pop_first();
+            }
         }
         Self {
             told_own: BTreeSet::new(),
@@ -115,12 +122,23 @@ impl Answers {
         let recent = Vec::from_iter(recent.take(MAX_SAVED + 1));
         let may_lack = (self.has_forgotten && self.is_unread) || self.is_unsure(catalog, members);
         let is_outdated = self.may_have_old_list && !recent.is_empty();
-        let headers = (recent.len() <= MAX_SAVED && !may_lack).then_some(recent);
+        let is_whole = recent.len() <= MAX_SAVED && !may_lack;
+        let headers = is_whole.then(|| self.with_passed(recent, first));
         if headers != self.saved || is_outdated {
             self.may_have_old_list = false;
             self.saved.clone_from(&headers);
             cx.output(Output::SetAside(headers));
         }
+    }
+
+    /// Adds the newest that the disk has from before `first`, as far as there is room.
+    fn with_passed(&self, mut recent: Vec<Header>, first: Slot) -> Vec<Header> {
+        let mut passed = Vec::from_iter(self.saved.iter().flatten().filter(|it| it.slot < first));
+        passed.sort_by_key(|it| Reverse(it.slot));
+        let room = MAX_PASSED.min(MAX_SAVED - recent.len());
+        recent.extend(passed.into_iter().take(room));
+        recent.sort_by_key(|it| (it.proposer, it.slot));
+        recent
     }
 
     /// The disk's list has been read late, and whatever the disk was given meanwhile is not on it.

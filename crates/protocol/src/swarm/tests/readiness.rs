@@ -359,6 +359,21 @@ fn a_header_that_was_set_aside_outlasts_a_restart_and_keeps_nobody_else_from_sig
 }
 
 #[test]
+fn a_header_that_was_set_aside_outlasts_a_false_jump_and_the_restart_that_undoes_it() {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    for jump in [50, 1_000_000] {
+        let [mut peer, _] = with_stand_in(vec![signed]);
+        let seen = peer.during(ms(2000), |peer| peer.handle(Input::Slot(MY_SLOT + jump)));
+        let written = pick!(seen.outputs, Output::SetAside(it) => it.clone()).pop();
+        let set_aside = written.unwrap_or(Some(vec![signed]));
+        let mut again = Scripted::with(Config { set_aside, ..told() }, named(4), MY_SLOT);
+        let header = Box::new(stand_in_of(ME.0, signed));
+        again.handle(Input::Restored { header, chunks: set(0..32) });
+        assert_eq!(reminds_of(&mut again.settled()), [signed]);
+    }
+}
+
+#[test]
 fn a_peer_that_has_dropped_some_of_a_nodes_headers_does_not_clear_it_to_sign() {
     let signed = |round| header_by(PROPOSER, MY_SLOT + round, 9, 0);
     let again = |round| Header::sign(&told().chain, &key(PROPOSER), round, signed(0).commitment);

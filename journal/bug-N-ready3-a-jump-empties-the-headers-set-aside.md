@@ -1,0 +1,14 @@
+# N-ready3: a false jump emptied the headers that were set aside
+
+**How it showed.** It was found by reading, and then scripted. A peer had a block under a stand-in, with the proposer's header set aside. It was told a slot far ahead, and restarted in the right one.
+It then vouched for that proposer without showing it the header. A proposer that had lost its disk could have signed the slot again on its word.
+
+**Cause.** The file `aside` had only the headers of recent slots. After the jump none was recent, so an empty list was written, and the next start took it for whole.
+
+**Fix.** The newest 64 headers that are no longer recent stay in the file. So no move of the slot, told or by the clock, takes them from the disk; only later headers do.
+
+**Test.** `a_header_that_was_set_aside_outlasts_a_false_jump_…` in `swarm/tests/readiness.rs`.
+
+**Cost.** The file has up to 64 more headers, within the same 1,024. It is no longer written when a header merely grows old.
+
+**What is left.** If more than 64 were recent at the jump, or as many are set aside and grow old after it, the oldest go. Such a peer is one of those that have lost part of their disks, in [W2](bug-W2-signing-twice-after-a-lost-disk.md).
