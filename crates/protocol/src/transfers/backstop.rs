@@ -4,6 +4,9 @@
 //! protect the live block, and each could starve a wanted one for ever. None has a say here. An *overdue*
 //! block is asked for by name, at no less than a least rate, and keeps what it has gained. If it is still
 //! starved, its fetcher begins a rescue, and `recovery` looks beyond this node's links.
+//!
+//! That rate is owed over seconds, and not at every instant. Old blocks that have had it in advance *give way*
+//! to a live block that needs the link, each for a short time. So the backstop can be put off, but not vetoed.
 
 use std::time::Duration;
 
@@ -12,6 +15,7 @@ use swell_codec::Root;
 use super::Transfers;
 use super::env::Env;
 use super::fetcher::Fetcher;
+use super::scheduler::{DEADLINE, Tier};
 use super::transfer::Transfer;
 use crate::Time;
 use crate::cx::Cx;
@@ -32,8 +36,25 @@ const NO_QUEUE: Duration = Duration::from_millis(25);
 const LEAST_RATE: f64 = 64e3;
 /// So many old blocks may step aside. If all could, a backlog on a slow link would be fetched all at once.
 const MAX_ASIDE: usize = 4;
+/// A live block needs the link if its bytes take this long there. A shorter one has time to share it.
+const NEEDS_LINK_S: f64 = 0.5;
+
+/// What the old blocks that clients wait for have had beyond their least share.
+#[derive(Default)]
+pub(super) struct Advance {
+    /// For how long that stands in for the share. It is a live block's deadline at most.
+    seconds: f64,
+    counted_at: Time,
+    /// Whether they are giving way.
+    is_drawn_on: bool,
+}
 
 impl Transfer {
+    /// Whether it is overdue, and is not giving way.
+    pub(super) fn has_backstop(&self) -> bool {
+        self.fetcher().is_some_and(Fetcher::has_backstop)
+    }
+
     pub(super) fn is_overdue(&self) -> bool {
         self.fetcher().is_some_and(Fetcher::is_overdue)
     }
@@ -53,9 +74,39 @@ impl Transfers {
         }
     }
 
+    /// Has old overdue blocks give way to a live one that can still be on time, as far as they are in advance.
+    pub(super) fn give_way(
+        &mut self,
+        now: Time,
+        is_requested: impl Fn(Root) -> bool,
+        downlink: f64,
+    ) {
+        let is_needed = self.memory.iter().any(|t| {
+            let is_long = t.held().layout().block_bytes() as f64 > NEEDS_LINK_S * downlink;
+            t.tier() == Tier::Live && t.fetcher().is_some() && t.age(now) < DEADLINE && is_long
+        });
+        let mut bytes = 0;
+        for transfer in self.memory.iter_mut() {
+            let gained = transfer.take_gained_bytes();
+            if !transfer.is_live() && is_requested(transfer.id().root) {
+                bytes += gained;
+            }
+        }
+        let (advance, most) = (&mut self.advance, DEADLINE.as_secs_f64());
+        let elapsed_s = (now - std::mem::replace(&mut advance.counted_at, now)).as_secs_f64();
+        let earned_s = bytes as f64 / (LEAST_SHARE * downlink);
+        advance.seconds = (advance.seconds + earned_s - elapsed_s).clamp(0.0, most);
+        // Giving way calls off all requests, which is not worth it for a moment.
+        let least = if advance.is_drawn_on { 0.0 } else { most / 2.0 };
+        advance.is_drawn_on = is_needed && advance.seconds > least;
+        for transfer in self.memory.iter_mut() {
+            transfer.give_way(now, advance.is_drawn_on && !transfer.is_live());
+        }
+    }
+
     /// Whether one more overdue block could be fetched without slowing those under way.
     pub fn has_room_for_overdue(&self, now: Time) -> bool {
-        self.has_overdue_window && self.has_room_to_read(now)
+        self.has_overdue_window && !self.advance.is_drawn_on && self.has_room_to_read(now)
     }
 
     /// Whether this root is being fetched, is overdue, and hardly gains.
@@ -72,14 +123,15 @@ impl Transfers {
             since.is_some_and(|since| (now - since).as_secs_f64() >= TIME_LEFT_S)
         };
         let live = self.memory.iter().filter(|t| t.is_live() && t.is_overdue());
-        let old = self.memory.iter().filter(|t| !t.is_live()).filter(has_had_time);
+        let old =
+            self.memory.iter().filter(|t| !t.is_live() && t.has_backstop()).filter(has_had_time);
         live.chain(old.take(MAX_ASIDE)).map(Transfer::alias).collect()
     }
 
     /// The least rate of all overdue blocks together, where live ones leave the `spare` share of the downlink.
     pub(super) fn overdue_rate(&self, spare: f64, env: &Env) -> f64 {
         let capacity = &env.peers.capacity;
-        let overdue = self.memory.iter().filter(|transfer| transfer.is_overdue());
+        let overdue = self.memory.iter().filter(|transfer| transfer.has_backstop());
         let bytes: u64 = overdue.map(|transfer| transfer.held().layout().block_bytes()).sum();
         let is_clear = capacity.downlink_delay() < NO_QUEUE && !capacity.is_downlink_full();
         let share = LEAST_SHARE.max(if is_clear { PROBING_GAIN * spare } else { spare / 2.0 });

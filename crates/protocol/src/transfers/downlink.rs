@@ -59,6 +59,7 @@ impl Transfers {
         let is_ours = spare > 0.5 && self.is_fetching_old();
         let delay = if is_ours { env.peers.capacity.downlink_delay() } else { Duration::ZERO };
         self.ledbat.update(now, delay);
+        self.give_way(now, &is_requested, downlink);
         let overdue_rate = self.overdue_rate(spare, env);
         let spare = spare * self.ledbat.share();
         let window_s = millis(self.tuning.fetcher.window_ms).as_secs_f64();
@@ -93,7 +94,7 @@ impl Transfers {
                 }
                 _ => Some(&mut live_window),
             };
-            if transfer.is_overdue() {
+            if transfer.has_backstop() {
                 // It has its usual window or the backstop's, whichever is larger, and takes from both.
                 let mut none = Window { bytes: 0, is_yielding, may_hedge: true, slow: &slow };
                 let usual = window.unwrap_or(&mut none);
@@ -254,7 +255,7 @@ fn grant_requests(cx: &mut Cx, memory: &Memory, spare: f64, overdue: f64, env: &
     for (peer, share) in shares {
         cx.raise(Signal::Grant(peer, Demand::Request(share, cx.now + REQUEST_LIFE)));
     }
-    for (peer, share) in divide(&|transfer| transfer.is_overdue().then_some(overdue)) {
+    for (peer, share) in divide(&|transfer| transfer.has_backstop().then_some(overdue)) {
         cx.raise(Signal::Grant(peer, Demand::Overdue(share, cx.now + REQUEST_LIFE)));
     }
 }

@@ -37,6 +37,7 @@ use std::time::Duration;
 
 use swell_codec::{Encoded, Pieces, Root, Verdict};
 
+use self::backstop::Advance;
 pub(crate) use self::backstop::OVERDUE;
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::Tuning as FeedTuning;
@@ -87,6 +88,7 @@ pub(crate) struct Transfers {
     window_full_at: Time,
     /// Whether the overdue blocks left some of their least window unused.
     has_overdue_window: bool,
+    advance: Advance,
     /// Counts the ticks. Old blocks take turns by it.
     ticks: usize,
 }
@@ -245,6 +247,7 @@ impl Transfers {
             has_spare_window: true,
             window_full_at: Time::ZERO,
             has_overdue_window: true,
+            advance: Advance::default(),
             ticks: 0,
         }
     }

@@ -393,6 +393,18 @@ impl Transfer {
         }
     }
 
+    pub fn give_way(&mut self, now: Time, is_asked_to: bool) {
+        if let State::Fetching(fetcher) = &mut self.state {
+            fetcher.give_way(now, is_asked_to);
+        }
+    }
+
+    /// The bytes of the new chunks that peers have sent since the last call.
+    pub fn take_gained_bytes(&mut self) -> usize {
+        let State::Fetching(fetcher) = &mut self.state else { return 0 };
+        fetcher.take_gained() * self.held.layout().chunk_bytes()
+    }
+
     pub fn measure_inflow(&mut self, now: Time) {
         self.live.iter_mut().for_each(|live| live.inflow.measure(now, &self.held));
     }

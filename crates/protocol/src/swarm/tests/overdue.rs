@@ -274,6 +274,38 @@ fn an_old_decoy_beside_a_live_one_does_not_use_up_the_backstop() {
     }
 }
 
+/// Each live decoy is dripped for 2 s. The block takes the link of 4 Mbps 1.3 s.
+#[test]
+fn live_decoys_that_follow_each_other_do_not_keep_an_old_block_for_12_s() {
+    let lives = Vec::from_iter((1..=7).map(|nth| Sample::new(SLOT + nth, 1024)));
+    let (block, old) = (Sample::new(OLD_SLOT, 512), Sample::new(OLD_SLOT - 1, 4096));
+    for pause in [0, 10, 25, 35, 50, 100] {
+        for has_old_decoy in [false, true] {
+            let mut node = Scripted::ready(25, SLOT);
+            node.handle(Input::Falsify { up: 1.0, down: 4.0 / node.status().down_mbps });
+            if has_old_decoy {
+                node.handle(Input::Fetch(old.id().root, node.now + ms(60_000)));
+                node.say(PROPOSER, Message::Headers(vec![old.header]));
+            }
+            let (mut liar, mut steps) = (feed(PeerId(3), &old, 8), 0_u32..);
+            let is_in_time = comes_within(ms(12_000), &mut node, &block, |node, seen| {
+                liar(node, seen);
+                let step = steps.next().unwrap();
+                let (nth, step) = (step / (100 + pause), step % (100 + pause));
+                let (live, alias) = (&lives[nth as usize], ALIAS + 2 + nth as u16);
+                if step == 0 {
+                    node.handle(Input::Slot(live.header.slot));
+                    node.say(PROPOSER, Message::Announce(alias, Box::new(live.header)));
+                }
+                for index in (6 * step..6 * step + 6).filter(|_| step < 100) {
+                    drip(node, live, alias, index);
+                }
+            });
+            assert!(is_in_time, "pauses of {pause} steps, old decoy: {has_old_decoy}");
+        }
+    }
+}
+
 /// The block takes the uplink 1.3 s, as 16 MB take 100 Mbps.
 #[test]
 #[should_panic(expected = "the leeches have made the block late")]

@@ -92,6 +92,8 @@ pub(super) struct Fetcher {
     rescue: Option<Rescue>,
     /// When others have had their time to answer.
     others_heard_at: Time,
+    /// The new chunks from peers that the backstop has not yet counted.
+    gained: usize,
 }
 
 impl Fetcher {
@@ -111,6 +113,7 @@ impl Fetcher {
             first_index: cx.rng.random_range(0..layout.groups() / 2) * layout.group_size(),
             rescue: None,
             others_heard_at: cx.now + PROPOSER_WAIT,
+            gained: 0,
         }
     }
 
@@ -145,6 +148,18 @@ impl Fetcher {
 
     pub fn is_overdue(&self) -> bool {
         self.rescue.is_some()
+    }
+
+    pub fn has_backstop(&self) -> bool {
+        self.rescue.as_ref().is_some_and(|rescue| !rescue.is_giving_way())
+    }
+
+    pub fn give_way(&mut self, now: Time, is_asked_to: bool) {
+        self.rescue.iter_mut().for_each(|rescue| rescue.give_way(now, is_asked_to));
+    }
+
+    pub fn take_gained(&mut self) -> usize {
+        std::mem::take(&mut self.gained)
     }
 
     pub fn overdue_since(&self) -> Option<Time> {
@@ -211,6 +226,7 @@ impl Fetcher {
         } else if let Some(request) = self.requests.get_mut(&peer) {
             request.heard_at = now;
         }
+        self.gained += 1;
         self.rescue.iter_mut().for_each(|rescue| rescue.on_chunk(peer));
     }
 
@@ -295,7 +311,7 @@ impl Fetcher {
         }
         self.rescue.iter_mut().for_each(|rescue| rescue.review(cx.now, held, window));
         // A rescue waits for nobody, so it can leave a busy holder its time.
-        let is_rescued = self.rescue.as_ref().is_some_and(Rescue::has_begun);
+        let is_rescued = self.has_backstop() && self.rescue.as_ref().is_some_and(Rescue::has_begun);
         self.check_deadlines(cx, held, window.is_yielding || is_rescued, env);
         let lookup = env.holders.get(self.id().root);
         let is_short = match lookup {

@@ -15,6 +15,7 @@ use crate::cx::Cx;
 use crate::holders::HolderLookup;
 use crate::signal::Goal;
 use crate::transfers::env::Env;
+use crate::transfers::scheduler::DEADLINE;
 use crate::transfers::verified::Verified;
 use crate::{IndexSet, PeerId, Time};
 
@@ -26,6 +27,10 @@ const TRIALS_GAIN: usize = 4;
 /// What a holder has delivered counts for about this long, and it may owe so many times that.
 const MEMORY_S: f64 = 0.4;
 const GAIN: f64 = 2.0;
+/// Giving way puts off a fetch's checks by one live block's deadline at most, and a check begun anew. It may do
+/// that again after so many checks, which are enough to try every holder.
+const MAX_PUT_OFF: Duration = DEADLINE.saturating_add(CHECK);
+const ROUND_OF_CHECKS: u32 = 4;
 
 /// What is kept of a fetch that is overdue. Each map has one entry for each validator at most.
 pub(super) struct Rescue {
@@ -42,6 +47,10 @@ pub(super) struct Rescue {
     aged_at: Time,
     /// When each was last tried. This outlasts its link.
     tried: BTreeMap<PeerId, Time>,
+    /// Whether it is giving way to a live block, and how far that has put off this round of checks.
+    is_giving_way: bool,
+    put_off: Duration,
+    checks: u32,
 }
 
 impl Rescue {
@@ -55,6 +64,9 @@ impl Rescue {
             delivered: BTreeMap::new(),
             aged_at: now,
             tried: BTreeMap::new(),
+            is_giving_way: false,
+            put_off: Duration::ZERO,
+            checks: 0,
         }
     }
 
@@ -64,6 +76,19 @@ impl Rescue {
 
     pub fn is_starved(&self) -> bool {
         self.is_starved
+    }
+
+    pub fn is_giving_way(&self) -> bool {
+        self.is_giving_way
+    }
+
+    /// The blocks that have earned the advance may be decoys, so this one waits only so long.
+    pub fn give_way(&mut self, now: Time, is_asked_to: bool) {
+        self.is_giving_way = is_asked_to && self.put_off < MAX_PUT_OFF;
+        if self.is_giving_way {
+            self.put_off += now + CHECK - self.check_at;
+            self.check_at = now + CHECK;
+        }
     }
 
     pub fn on_chunk(&mut self, peer: PeerId) {
@@ -85,6 +110,10 @@ impl Rescue {
         self.delivered.values_mut().for_each(|chunks| *chunks *= kept);
         if now >= self.check_at {
             self.check_at = now + CHECK;
+            self.checks += 1;
+            if self.checks.is_multiple_of(ROUND_OF_CHECKS) {
+                self.put_off = Duration::ZERO;
+            }
             let layout = held.layout();
             let gained = held.count() - std::mem::replace(&mut self.checked_count, held.count());
             let room = (window.bytes / layout.chunk_bytes()) as u32;

@@ -326,3 +326,22 @@ fn a_live_block_is_asked_for_by_name_only_once_its_lanes_have_stalled() {
     rig.fetcher.leave_lanes(&mut rig.world.cx);
     assert_eq!(rig.world.incidents(Incident::Repair), 1);
 }
+
+#[test]
+fn a_fetch_that_is_asked_to_give_way_is_still_found_starved_whether_that_lasts_or_flickers() {
+    for period in [1, 2, 10, 29] {
+        let mut rig = Rig::new(OLD, Goal::Block, &[(A, set(0..K))]);
+        let began_at = rig.world.cx.now;
+        rig.fetcher.set_overdue(began_at, true, &rig.held);
+        let starved_after = (0..500).find_map(|step| {
+            rig.world.wait(ms(20));
+            let now = rig.world.cx.now;
+            rig.fetcher.give_way(now, step % period == 0);
+            let window =
+                Window { bytes: 1 << 20, is_yielding: true, may_hedge: true, slow: &rig.slow };
+            rig.fetcher.rescue.as_mut().unwrap().review(now, &rig.held, &window);
+            rig.fetcher.is_starved().then_some(now - began_at)
+        });
+        assert!((ms(2000)..ms(4000)).contains(&starved_after.unwrap()), "{period}");
+    }
+}
