@@ -14,4 +14,9 @@ Eight for whole blocks and eight for custody may do so, in turns of 6 s. A looku
 
 **Weak point.** Where clients wait for over eight roots, all so attacked, each further eight wait 6 s more. A run found a limit that needs no liars:
 all clients' lookups share 200 questions a second, so in 12 s each of 249 links can be asked about ten blocks at most. Of 12 or 24 scattered blocks, 9 or 10 came in time, and 8 to 11 beside false claims (scripted).
-That is open, and no mend was tried. Test: `known_issue_n_fetch6_…`.
+
+**More questions.** When those 200 are spent, a client's lookup that is 3 s old may ask the links that it never has from a second budget: half of the overhead's rate, so an eighth of an idle uplink.
+That is one question for each root and validator at most, so silent peers and new links cannot keep it in use. On 20 Mbps, all of 16 and of 48 blocks now come in time, and 55 of 64. Test: `many_scattered_blocks_have_enough_questions`.
+
+**What is left.** The limit now grows with the uplink, and is still open. It is lower while live blocks flow, when the second budget is 1% of the uplink, and hardly raised while the node's upload is capped; neither was measured.
+A question about many roots at once would lift it, and needs a new message. Test: `known_issue_n_fetch6_…`, with 80 blocks.

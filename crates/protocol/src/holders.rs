@@ -19,6 +19,7 @@ use crate::catalog::Catalog;
 use crate::cx::Cx;
 use crate::peers::Peers;
 use crate::signal::Seek;
+use crate::transfers::OVERDUE;
 use crate::wire::Message;
 use crate::{Dropped, Header, IndexSet, PeerId, Time};
 
@@ -30,9 +31,13 @@ const FIRST_WAVE_PEERS: usize = 8;
 const ASK_AGAIN: Duration = Duration::from_millis(1500);
 /// A lookup ends when nobody has been interested for this long, which spans a block's time.
 const LINGER: Duration = Duration::from_secs(6);
-/// The questions each second for whole blocks, and for custody. Each costs about 250 bytes.
+/// The questions each second for whole blocks, and for custody. Each costs about so many bytes.
 const URGENT_QUESTIONS_PER_S: f64 = 200.0;
 const CUSTODY_QUESTIONS_PER_S: f64 = 100.0;
+const QUESTION_BYTES: f64 = 250.0;
+/// Where those for whole blocks are too few, overdue lookups may have this share of the overhead besides, to ask
+/// the links that they never have. That is one question for each root and validator at most.
+const OVERDUE_SHARE: f64 = 0.5;
 /// The most claims that are kept in full for one block: two for each of 32 lanes. Of one that has no
 /// room, only one bit is kept: whether it has the first k chunks, as that of every whole holder does.
 const MAX_CLAIMS: usize = 64;
@@ -68,6 +73,8 @@ pub(crate) struct HolderLookup {
     /// The waves that asked nobody, since no link had room.
     put_off: u32,
     wave_at: Time,
+    /// When it may next draw on the budget of overdue lookups.
+    overdue_at: Time,
     ends_at: Time,
 }
 
@@ -89,6 +96,7 @@ impl HolderLookup {
             waves: 0,
             put_off: 0,
             wave_at: now,
+            overdue_at: now + OVERDUE,
             ends_at: now + LINGER,
         }
     }
@@ -213,6 +221,7 @@ pub(crate) struct Holders {
     roomy: [VecDeque<(Root, Time)>; 2],
     urgent_budget: Bucket,
     custody_budget: Bucket,
+    overdue_budget: Bucket,
 }
 
 impl Holders {
@@ -223,7 +232,13 @@ impl Holders {
             roomy: Default::default(),
             urgent_budget: Bucket::new(URGENT_QUESTIONS_PER_S, burst),
             custody_budget: Bucket::new(CUSTODY_QUESTIONS_PER_S, burst),
+            overdue_budget: Bucket::new(URGENT_QUESTIONS_PER_S, WAVE_GAP),
         }
+    }
+
+    /// Takes in the bytes a second that this node may now spend on all that no block pays for.
+    pub fn set_overhead(&mut self, now: Time, rate: f64) {
+        self.overdue_budget.correct_rate(now, OVERDUE_SHARE * rate / QUESTION_BYTES);
     }
 
     pub fn get(&self, root: Root) -> Option<&HolderLookup> {
@@ -239,15 +254,27 @@ impl Holders {
         let lookup =
             self.lookups.entry(header.id().root).or_insert_with(|| HolderLookup::new(now, header));
         lookup.ends_at = now + LINGER;
-        let budget =
+        let mut budget =
             if seek.is_urgent { &mut self.urgent_budget } else { &mut self.custody_budget };
-        if !seek.is_short || now < lookup.wave_at.max(budget.free_at()) {
+        if !seek.is_short || now < lookup.wave_at {
             return;
+        }
+        let is_spent = now < budget.free_at();
+        if is_spent {
+            budget = &mut self.overdue_budget;
+            if !seek.is_urgent || now < lookup.overdue_at.max(budget.free_at()) {
+                return;
+            }
+            lookup.overdue_at = now + WAVE_GAP;
+            if peers.links.live().all(|peer| lookup.turns.contains_key(&peer)) {
+                return;
+            }
         }
         let lanes = peers.members.epoch_of(header.slot).map_or(0, |epoch| epoch.lanes().count());
         let first_wave =
             if seek.is_urgent { lanes.max(FIRST_WAVE_PEERS) } else { FIRST_WAVE_PEERS };
-        let unasked = lookup.unasked(cx, seek.is_urgent, peers);
+        let mut unasked = lookup.unasked(cx, seek.is_urgent, peers);
+        unasked.retain(|peer| !is_spent || !lookup.turns.contains_key(peer));
         lookup.is_exhausted |= lookup.waves + lookup.put_off >= MAX_FIRST_WAVES
             || (lookup.waves > 0 && unasked.iter().all(|p| lookup.turns.contains_key(p)));
         let ask = |&peer: &PeerId| peers.links.try_ask(cx, peer, watch(header), seek.is_urgent);

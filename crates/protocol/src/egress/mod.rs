@@ -228,6 +228,11 @@ impl Egress {
         self.affordable_handshakes(now).map(|count| count.saturating_sub(1))
     }
 
+    /// The bytes a second that may now be spent on all that no block pays for.
+    pub fn overhead_rate(&self) -> f64 {
+        self.overhead.rate()
+    }
+
     /// Whether the proposer's cap is in force.
     pub fn is_capped(&self) -> bool {
         self.overhead.is_capped()

@@ -71,7 +71,7 @@ impl Overhead {
         }
     }
 
-    fn rate(&self) -> f64 {
+    pub fn rate(&self) -> f64 {
         let restart = self.restart_cap.map(|_| overhead_rate(0));
         let caps = [self.cap.as_ref().map(|cap| cap.rate), restart, self.items_cap];
         caps.into_iter().flatten().reduce(f64::min).unwrap_or(self.uncapped_rate)

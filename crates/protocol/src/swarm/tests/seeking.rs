@@ -236,8 +236,14 @@ fn come_from_scattered_parts(count: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "blocks of 16 came in time")]
-fn known_issue_n_fetch6_many_scattered_blocks_share_too_few_questions() {
+#[should_panic(expected = "blocks of 80 came in time")]
+fn known_issue_n_fetch6_a_slow_uplink_has_too_few_questions_for_very_many_scattered_blocks() {
+    let come = come_from_scattered_parts(80);
+    assert!(come == 80, "{come} blocks of 80 came in time");
+}
+
+#[test]
+fn many_scattered_blocks_have_enough_questions() {
     assert_eq!(come_from_scattered_parts(4), 4);
     let come = come_from_scattered_parts(16);
     assert!(come == 16, "{come} blocks of 16 came in time");
