@@ -9,8 +9,22 @@ If it is still starved, it is [asked for side by side](bug-M6-liars-take-turns-a
 
 **Tests.** `swarm/tests/overdue.rs`.
 
-**Cost.** Such blocks may take a quarter of the downlink from a live one. That breaks the 2 s at a node that is catching up on a link with little to spare, and is open: on three seeds of
-`known-issues/M5-live-blocks-beside-overdue-ones` the worst live block took 2.1, 2.6 and 3.2 s, and at `702784d` 1.9, 2.1 and 1.8 (simulated). No mend was tried.
+**Cost.** Such blocks may take a quarter of the downlink from live ones, if the pauses between those do not bring them that much.
+
+**A bug of that fix.** They took it at every instant, which broke the 2 s at a node that was catching up on a link with little to spare. Now the quarter is owed over time. Bytes that clients' old blocks bring beyond it
+are an advance of up to 2 s, and while that lasts they give way to a young live block that needs the link. A fetch that liars starve earns no advance. An old decoy can earn one for it, so each block's checks
+are put off by 2.6 s at most in every four. `faults/live-blocks-beside-overdue-ones`, simulated on seeds 101 to 120:
+
+| | Seeds that break the promise | Late pairs, of about 2,700 | Worst live block | Catching up |
+|---|---|---|---|---|
+| `702784d` | 0 | 2 | 2.02 s | 20.1 s |
+| a quarter at every instant | 19 | 64 | 3.31 s | 20.6 s |
+| now | 0 | 1 | 2.04 s | 20.7 s |
+
+Tests: that scenario, `live_decoys_that_follow_each_other_…` and `a_fetch_that_is_asked_to_give_way_…`. The cost is that a wanted block can be 2.6 s later in each 5 s, if other wanted blocks come meanwhile.
+
+Tried, and failed: to lower only the rate, even to 64 kB/s, left 10 or 11 seeds of 12 broken. The requests stayed open, and the holders' standing grants carried them.
+To let a block give way only once left 4 of 24 broken, since the blocks of a backlog come side by side and meet several live ones. So did 3 of 24 if starved blocks did not give way either: side by side, honest ones often count as starved.
 
 **Not deleted.** The rules below it stay, since they decide the first 3 s, and all that no client waits for: a fetch for custody has no backstop, so each still guards that against liars.
 
