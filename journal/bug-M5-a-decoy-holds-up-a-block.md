@@ -26,6 +26,10 @@ Tests: that scenario, `live_decoys_that_follow_each_other_…` and `a_fetch_that
 Tried, and failed: to lower only the rate, even to 64 kB/s, left 10 or 11 seeds of 12 broken. The requests stayed open, and the holders' standing grants carried them.
 To let a block give way only once left 4 of 24 broken, since the blocks of a backlog come side by side and meet several live ones. So did 3 of 24 if starved blocks did not give way either: side by side, honest ones often count as starved.
 
+**Short pauses are still open.** With slots of 3 s on those links, live blocks broke the promise on 17 seeds of 20 (121 late pairs), on 17 at `702784d` (101), and on all with a quarter at every instant (245).
+An old block of the backlog passed its deadline on 4, 3 and 3 of them. With slots of 2 s all three builds broke both promises on each of four seeds, and the worst live block took 3.6 s, against 2.8 at `702784d`:
+there is next to no pause, so the quarter is taken from live blocks. Test: `known-issues/M5-catching-up-with-short-pauses`.
+
 **Not deleted.** The rules below it stay, since they decide the first 3 s, and all that no client waits for: a fetch for custody has no backstop, so each still guards that against liars.
 
 **A second reader** had the client ask for the decoy too, as a chain does for every proposal. The decoy was then overdue first, and took the backstop's whole window for as long as it lasted:
