@@ -22,6 +22,6 @@ Each figure is one draw, and depends on the wave in which the holder is asked.
 
 **Cost.** Where questions are short, the first root that a client asked for no longer has them all.
 
-**What is left.** Each new root costs a question on every link, and nothing tells the hopeless ones from the other. So where new roots times links come to over about 2,400, a holder may not be asked within 12 s (`known_issue_n_seek2_…`).
+**What is left.** Each new root costs a question on every link, and nothing tells the hopeless ones from the other. With the second budget that N-fetch6 has since brought, 150 roots among 100 are in time. From about 250 among 100, or 90 among 250, a holder may not be asked within 12 s (`known_issue_n_seek2_…`).
 
 **Tried.** Asking first for the roots that have had the fewest waves. A root that had long been sought for custody then waited for all the others.

@@ -258,9 +258,14 @@ fn roots_that_nobody_has_do_not_take_every_question_from_a_later_one() {
 }
 
 #[test]
+fn a_root_is_sought_in_time_behind_150_that_have_just_been_asked_for() {
+    assert!(wait_behind(100, 150, ms(100)) < LIMIT);
+}
+
+#[test]
 #[should_panic(expected = "the holder is asked too late")]
 fn known_issue_n_seek2_a_root_waits_behind_many_that_have_just_been_asked_for() {
-    assert!(wait_behind(100, 150, ms(100)) < LIMIT, "the holder is asked too late");
+    assert!(wait_behind(250, 250, ms(0)) < LIMIT, "the holder is asked too late");
 }
 
 /// How many of so many blocks come in time, if eight links of 249 each have an eighth of every one.
@@ -293,8 +298,14 @@ fn come_from_scattered_parts(count: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "blocks of 16 came in time")]
-fn known_issue_n_fetch6_many_scattered_blocks_share_too_few_questions() {
+#[should_panic(expected = "blocks of 80 came in time")]
+fn known_issue_n_fetch6_a_slow_uplink_has_too_few_questions_for_very_many_scattered_blocks() {
+    let come = come_from_scattered_parts(80);
+    assert!(come == 80, "{come} blocks of 80 came in time");
+}
+
+#[test]
+fn many_scattered_blocks_have_enough_questions() {
     assert_eq!(come_from_scattered_parts(4), 4);
     let come = come_from_scattered_parts(16);
     assert!(come == 16, "{come} blocks of 16 came in time");

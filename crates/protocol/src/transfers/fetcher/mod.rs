@@ -97,6 +97,8 @@ pub(super) struct Fetcher {
     bypass: Option<Bypass>,
     /// When others have had their time to answer.
     others_heard_at: Time,
+    /// The new chunks from peers that the backstop has not yet counted.
+    gained: usize,
 }
 
 impl Fetcher {
@@ -117,6 +119,7 @@ impl Fetcher {
             rescue: None,
             bypass: None,
             others_heard_at: cx.now + PROPOSER_WAIT,
+            gained: 0,
         }
     }
 
@@ -159,6 +162,18 @@ impl Fetcher {
 
     pub fn is_overdue(&self) -> bool {
         self.rescue.is_some()
+    }
+
+    pub fn has_backstop(&self) -> bool {
+        self.rescue.as_ref().is_some_and(|rescue| !rescue.is_giving_way())
+    }
+
+    pub fn give_way(&mut self, now: Time, is_asked_to: bool) {
+        self.rescue.iter_mut().for_each(|rescue| rescue.give_way(now, is_asked_to));
+    }
+
+    pub fn take_gained(&mut self) -> usize {
+        std::mem::take(&mut self.gained)
     }
 
     pub fn overdue_since(&self) -> Option<Time> {
@@ -228,6 +243,7 @@ impl Fetcher {
         } else if let Some(request) = self.requests.get_mut(&peer) {
             request.heard_at = now;
         }
+        self.gained += 1;
         self.rescue.iter_mut().for_each(|rescue| rescue.on_chunk(peer));
         self.bypass.iter_mut().for_each(|bypass| bypass.on_chunk(now, peer));
     }
@@ -315,7 +331,7 @@ impl Fetcher {
         }
         self.rescue.iter_mut().for_each(|rescue| rescue.review(cx.now, held, window));
         // A rescue waits for nobody, so it can leave a busy holder its time.
-        let is_rescued = self.rescue.as_ref().is_some_and(Rescue::has_begun);
+        let is_rescued = self.has_backstop() && self.rescue.as_ref().is_some_and(Rescue::has_begun);
         self.check_deadlines(cx, held, window.is_yielding || is_rescued, env);
         let lookup = env.holders.get(self.id().root);
         let is_short = match lookup {
