@@ -35,10 +35,13 @@ def expired_is_true(h):
 @promise("10b", timing=True)
 def expired_is_said(h):
     """It says so if it is given the slot, even when it is far behind, or if it once had the block."""
-    had = {(e["node"], e["root"]): e["t"] for e in h.ok("get")}
+    had = {}
+    for e in h.ok("get"):
+        had.setdefault((e["node"], e["root"]), []).append(e["t"])
     for e in h.all("get"):
         node, root, told = e["node"], e["root"], e["began"] - TOLD_S
-        since = told if _slot_given(e) else min(had.get((node, root), -math.inf), told)
+        last = max((t for t in had.get((node, root), ()) if t < e["began"]), default=-math.inf)
+        since = told if _slot_given(e) else min(last, told)
         if e["status"] == 404 and (e.get("far_behind") or h.live(node, since, e["t"])):
             slot = _slot_given(e) or h.kept_for(node, root, told)
             if slot is not None and not h.retains(slot, told):
