@@ -19,7 +19,7 @@ the proposer is drawn on as in slow start, until the others would be in time. Wh
 **Tests.** `faults/every-holder-but-the-proposer-slows`, `known-issues/N-trace4-a-thin-path-to-all-but-the-proposer`, which no longer breaks P2c,
 and `a_late_fetch_draws_on_the_proposer_only_if_that_shows_the_estimate_to_be_too_low`.
 
-**Cost.** A node whose downlink really is too slow for 11 s draws up to a 24th of the block, and one burst, from the proposer in vain. That may be beyond the cap. It also sends every link an empty Want every 2 s meanwhile.
+**Cost.** A node whose downlink really is too slow for 11 s asks the proposer for up to a 24th of the block, and one burst, in vain. The proposer may send it a third of the block for that, beyond the cap: see [N-trace5](bug-N-trace5-slow-askers-pass-the-cap.md). It also sends every link an empty Want every 2 s meanwhile.
 The second case is still slower than the 7 s of `702784d`: the burst is asked for after 3.6 s, and the proposer leaves a new asker to the holders for 3 s more.
 
 **What failed.**
@@ -33,4 +33,4 @@ The second case is still slower than the 7 s of `702784d`: the burst is asked fo
 | Twice what was delivered, even on a full link | The losses used up the asker's portion: up to 13 s on 40 Mbps |
 | Timing a burst from the proposer's first chunk | That could be one of a usual request: 16 to 18 s from Tokyo, on 5 of 25 seeds |
 
-**What is left.** The live block over the thin path still misses its 2 s, since nothing is tested before it is overdue. Above 128 validators the proposer may not be linked, and is not dialled for this.
+**What is left.** The live block over the thin path still misses its 2 s, since nothing is tested before it is overdue. Above 128 validators the proposer may not be linked, and is not dialled for this: `known-issues/N-trace4-the-proposer-is-not-linked` takes 16 s.

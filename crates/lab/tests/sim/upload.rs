@@ -4,8 +4,8 @@
 use swell_lab::history::Answer;
 use swell_lab::plan::{Action, DiskState, Overrides, Plan};
 use swell_lab::scenario::Scenario;
-use swell_protocol::PeerId;
 use swell_protocol::wire::Packet;
+use swell_protocol::{PeerId, Purpose};
 
 use crate::harness::{Meddler, add_step, plan, run, run_meddled};
 
@@ -81,4 +81,28 @@ fn a_validator_that_reaches_only_the_proposer_has_the_block_after_each_loss_of_i
     for asked_s in [27.4, 40.4] {
         assert!(had.iter().any(|&it| asked_s < it && it < asked_s + 12.0), "{had:?}");
     }
+}
+
+/// Nobody lies. Each slow validator tests its downlink with bursts, most of which are lost and sent again.
+#[test]
+#[should_panic(expected = "the proposer passes its cap")]
+fn known_issue_n_trace5_slow_validators_that_test_their_downlinks_pass_the_proposers_cap() {
+    let validators = (0..60).map(|index| {
+        let down_mbps = if index < 41 { 50.0 } else { 1.6 };
+        let region = ["london", "virginia", "frankfurt"][index % 3];
+        format!("{{ up_mbps = 50, down_mbps = {down_mbps}, region = '{region}' }}")
+    });
+    let text = format!(
+        "tail_s = 24
+         validators.list = [{}]
+         network.regions = 'world'
+         blocks.list = [{{ slot = 0, proposer = 0, size_mb = 2 }}]",
+        Vec::from_iter(validators).join(", ")
+    );
+    let plan = Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap();
+    let outcome = run(plan);
+    let sent = &outcome.remains[&0].counters.sent_bytes;
+    let purposes = [Purpose::Seed, Purpose::Proof, Purpose::Repair, Purpose::Resend];
+    let times = purposes.map(|it| sent.get(it)).iter().sum::<u64>() as f64 / 2e6;
+    assert!(times <= 2.4, "the proposer passes its cap: {times:.2} times the block");
 }
