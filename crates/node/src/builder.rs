@@ -391,7 +391,8 @@ impl Builder {
         // The newest block may have come before its slot, by the leeway at most.
         // A stand-in's slot may be one that the chain was wrong about.
         let newest = held.iter().rfind(|held| !held.header.is_stand_in(&config.chain));
-        let newest = newest.map_or(0, |held| held.header.slot);
+        let last_held = newest.map(|held| held.header.slot);
+        let newest = last_held.unwrap_or(0);
         let chain_slot = given_slot.max(*calendar.live(newest).start());
         let slot = match &timetable {
             Some(timetable) => timetable.slot(),
@@ -434,7 +435,9 @@ impl Builder {
             crate::driver::Outliving::new(now.time, config.slot_duration, calendar.retained());
         let has_no_leases = timetable.is_none() && config.retained_slots.is_some();
         let slots = if has_no_leases { calendar.retained() as u32 } else { 0 };
-        let jumps = crate::driver::Jumps::new(calendar, config.slot_duration * slots);
+        let mut jumps = crate::driver::Jumps::new(calendar, config.slot_duration * slots);
+        // The slot that a start is given may be as false as one that is told later.
+        jumps.on_step(now.time, last_held.unwrap_or(slot), slot);
         let first = epochs[0].clone();
         let mut engine = if upstreams.is_empty() {
             check_place(&config, epochs);

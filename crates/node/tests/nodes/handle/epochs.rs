@@ -145,6 +145,31 @@ async fn a_restart_after_a_false_jump_has_every_set_though_another_was_given_sin
 }
 
 #[tokio::test]
+async fn a_start_in_a_false_slot_deletes_neither_custody_nor_sets() {
+    let cluster = Cluster::new(1);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    let start = |slot| cluster.builder(0).retained_slots(100).slot(slot).start().unwrap();
+    let node = start(140);
+    for first_slot in [20, 150] {
+        node.set_validators(set(first_slot)).await.unwrap();
+    }
+    ready(std::slice::from_ref(&node)).await;
+    let root = node.publish(140, block(1, 1000)).await.unwrap().root();
+    eventually(async || node.custody(root).is_ok_and(|chunks| !chunks.is_empty())).await;
+    node.advance_slot(1_000_000).await.unwrap();
+    node.shutdown().await;
+
+    let node = start(1_000_000);
+    node.advance_slot(1_000_001).await.unwrap();
+    node.set_validators(set(160)).await.unwrap();
+    node.shutdown().await;
+
+    let node = start(141);
+    assert!(!node.custody(root).unwrap().is_empty(), "one wrong start has destroyed it");
+    assert_eq!(epoch_at(&node, 142).await, 20);
+}
+
+#[tokio::test]
 async fn a_new_stake_moves_the_turns() {
     let cluster = Cluster::new(2);
     let nodes = cluster.start().await;
