@@ -43,8 +43,6 @@ const ASIDE_CHECKS_PER_S: f64 = 100.0;
 const MAX_HIDING: usize = 64;
 /// The disk takes so many headers of recent slots. If there are more, it says that it lacks some.
 const MAX_SAVED: usize = 1024;
-/// So many that are no longer recent stay there, the newest. The slot may have leapt in error, and a restart undoes that.
-const MAX_PASSED: usize = 64;
 
 pub(crate) struct Answers {
     /// The links that have had their own headers. They cannot have forgotten those since.
@@ -131,11 +129,16 @@ impl Answers {
         }
     }
 
-    /// Adds the newest that the disk has from before `first`, as far as there is room.
+    /// Adds each signer's newest that the disk has from before `first`, as far as there is room. The slot may
+    /// have leapt in error, and a restart undoes that.
     fn with_passed(&self, mut recent: Vec<Header>, first: Slot) -> Vec<Header> {
         let mut passed = Vec::from_iter(self.saved.iter().flatten().filter(|it| it.slot < first));
+        passed.sort_by_key(|it| (it.proposer, Reverse(it.slot)));
+        let by_signer = passed.chunk_by(|a, b| a.proposer == b.proposer);
+        let mut passed =
+            Vec::from_iter(by_signer.flat_map(|own| own.iter().take(MAX_ASIDE).copied()));
         passed.sort_by_key(|it| Reverse(it.slot));
-        let room = MAX_PASSED.min(MAX_SAVED - recent.len());
+        let room = MAX_SAVED - recent.len();
         recent.extend(passed.into_iter().take(room));
         recent.sort_by_key(|it| (it.proposer, it.slot));
         recent

@@ -374,6 +374,42 @@ fn a_header_that_was_set_aside_outlasts_a_false_jump_and_the_restart_that_undoes
 }
 
 #[test]
+fn headers_of_liars_push_no_other_off_the_disk_in_a_false_jump() {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    let mut peer = Scripted::with(told(), named(16), MY_SLOT).settled();
+    peer.handle(Input::Fetch(signed.id().root, peer.now + ms(1000)));
+    peer.say(PeerId(2), Message::Headers(vec![signed]));
+    for liar in (2..7).map(PeerId) {
+        for slot in MY_SLOT + 1..MY_SLOT + 16 {
+            let header = Header::sign(&told().chain, &key(liar), slot, signed.commitment);
+            peer.say(liar, Message::Headers(vec![header]));
+            peer.run(ms(100));
+        }
+    }
+    peer.handle(Input::Slot(MY_SLOT + 50));
+    peer.run(ms(100));
+    let written = pick!(peer.seen.outputs, Output::SetAside(it) => it.clone()).pop().flatten();
+    assert!(written.unwrap().contains(&signed));
+}
+
+#[test]
+#[should_panic(expected = "it vouches")]
+fn known_issue_n_ready3_a_false_jump_makes_a_peer_forget_that_it_has_lost_headers() {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    let start = |set_aside| {
+        let mut peer = Scripted::with(Config { set_aside, ..told() }, named(4), MY_SLOT);
+        let header = Box::new(stand_in_of(ME.0, signed));
+        peer.handle(Input::Restored { header, chunks: set(0..32) });
+        peer.settled()
+    };
+    let mut peer = start(None);
+    assert_eq!(turn_among(&mut peer), CATCHING_UP);
+    let seen = peer.during(ms(2000), |peer| peer.handle(Input::Slot(MY_SLOT + 50)));
+    let written = pick!(seen.outputs, Output::SetAside(it) => it.clone()).pop().flatten();
+    assert_eq!(turn_among(&mut start(written)), CATCHING_UP, "it vouches");
+}
+
+#[test]
 fn a_peer_that_has_dropped_some_of_a_nodes_headers_does_not_clear_it_to_sign() {
     let signed = |round| header_by(PROPOSER, MY_SLOT + round, 9, 0);
     let again = |round| Header::sign(&told().chain, &key(PROPOSER), round, signed(0).commitment);
