@@ -290,6 +290,8 @@ fn live_decoys_that_follow_each_other_do_not_keep_an_old_block_for_12_s() {
             let (mut liar, mut steps) = (feed(PeerId(3), &old, 8), 0_u32..);
             let is_in_time = comes_within(ms(12_000), &mut node, &block, |node, seen| {
                 liar(node, seen);
+                // The script has no link, so the estimate would rise at once, and nothing be overdue.
+                node.handle(Input::Falsify { up: 1.0, down: 4.0 / node.status().down_mbps });
                 let step = steps.next().unwrap();
                 let (nth, step) = (step / (100 + pause), step % (100 + pause));
                 let (live, alias) = (&lives[nth as usize], ALIAS + 2 + nth as u16);
@@ -304,6 +306,56 @@ fn live_decoys_that_follow_each_other_do_not_keep_an_old_block_for_12_s() {
             assert!(is_in_time, "pauses of {pause} steps, old decoy: {has_old_decoy}");
         }
     }
+}
+
+/// The same with no pauses, where seven liars also claim the block, and take new links when they are asked for it.
+#[test]
+#[should_panic(expected = "giving way has made the block late")]
+fn known_issue_m5_an_old_decoy_earns_the_time_for_which_a_block_gives_way_to_live_ones() {
+    let lives = Vec::from_iter((1..=7).map(|nth| Sample::new(SLOT + nth, 1024)));
+    let (block, old) = (Sample::new(OLD_SLOT, 512), Sample::new(OLD_SLOT - 1, 8192));
+    let mut node = Scripted::ready(25, SLOT);
+    node.handle(Input::Falsify { up: 1.0, down: 4.0 / node.status().down_mbps });
+    node.handle(Input::Fetch(old.id().root, node.now + ms(60_000)));
+    node.say(PROPOSER, Message::Headers(vec![old.header]));
+    let (mut feeder, mut steps) = (feed(PeerId(3), &old, 3), 0_u32..);
+    let mut asked = std::collections::BTreeMap::new();
+    let mut meddle = |node: &mut Scripted, seen: &Seen| {
+        feeder(node, seen);
+        node.handle(Input::Falsify { up: 1.0, down: 4.0 / node.status().down_mbps });
+        for liar in (10..17).map(PeerId) {
+            for message in seen.messages(liar) {
+                match message {
+                    Message::Watch(header) if *header == block.header => {
+                        node.say(liar, Message::Holding(block.id(), set(0..1024)))
+                    }
+                    Message::Want { .. } => _ = asked.entry(liar).or_insert(node.now),
+                    _ => {}
+                }
+            }
+            if asked.get(&liar).is_some_and(|&at| node.now - at > ms(330)) {
+                asked.remove(&liar);
+                node.disconnect(liar);
+                node.connect(liar);
+                node.say(liar, Message::Headers(vec![block.header]));
+            }
+        }
+        let step = steps.next().unwrap();
+        let (nth, step) = (step / 100, step % 100);
+        let (live, alias) = (&lives[nth as usize], ALIAS + 2 + nth as u16);
+        if step == 0 {
+            node.handle(Input::Slot(live.header.slot));
+            node.say(PROPOSER, Message::Announce(alias, Box::new(live.header)));
+        }
+        (6 * step..6 * step + 6).for_each(|index| drip(node, live, alias, index));
+    };
+    for _ in 0..20 {
+        node.run(STEP);
+        let seen = std::mem::take(&mut node.seen);
+        meddle(&mut node, &seen);
+    }
+    let is_in_time = comes_within(ms(12_000), &mut node, &block, meddle);
+    assert!(is_in_time, "giving way has made the block late");
 }
 
 /// The block takes the uplink 1.3 s, as 16 MB take 100 Mbps.
