@@ -5,10 +5,10 @@ A later start in the right slot found no custody, and went by the set of slot 0.
 
 **Cause.** Only a running process noted a [jump](bug-L8-a-fast-chain-shortens-custody.md).
 
-**Fix.** A start is a step from the slot of the newest signed block on the disk, and is a jump by the same rule.
+**Fix.** A start is a step from the slot of the newest signed block on the disk, and is a jump by the same rule. If a used disk has none, it is a step from slot 0.
 
-**Test.** `a_start_in_a_false_slot_…` in `crates/node/tests/nodes/handle/epochs.rs`.
+**Tests.** The two named `a_start_in_a_false_slot_…` in `crates/node/tests/nodes/handle/epochs.rs`.
 
 **Cost.** Such a node that was down for over a quarter of the retention keeps its expired files for a retention's time and an eighth, as one does that catches up by a jump.
 
-**What is left.** A node that has no signed block cannot tell where it was. A set that it is given in the false slot deletes the expired ones, and they must be given again.
+Once the node has saved a signed block of the new slot, a restart in that slot takes it for the true one.

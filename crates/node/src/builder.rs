@@ -374,7 +374,8 @@ impl Builder {
             .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
         config.remembered = store.remembered();
         config.set_aside = store.aside();
-        config.has_run = store.was_used();
+        let has_run = store.was_used();
+        config.has_run = has_run;
         config.is_key_new = self.unused_mark.is_some_and(|it| crate::files::remove(&it).is_ok());
         config.last_signed = store.guard().last_slot();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
@@ -391,8 +392,7 @@ impl Builder {
         // The newest block may have come before its slot, by the leeway at most.
         // A stand-in's slot may be one that the chain was wrong about.
         let newest = held.iter().rfind(|held| !held.header.is_stand_in(&config.chain));
-        let last_held = newest.map(|held| held.header.slot);
-        let newest = last_held.unwrap_or(0);
+        let newest = newest.map_or(0, |held| held.header.slot);
         let chain_slot = given_slot.max(*calendar.live(newest).start());
         let slot = match &timetable {
             Some(timetable) => timetable.slot(),
@@ -437,7 +437,7 @@ impl Builder {
         let slots = if has_no_leases { calendar.retained() as u32 } else { 0 };
         let mut jumps = crate::driver::Jumps::new(calendar, config.slot_duration * slots);
         // The slot that a start is given may be as false as one that is told later.
-        jumps.on_step(now.time, last_held.unwrap_or(slot), slot);
+        jumps.on_step(now.time, if has_run { newest } else { slot }, slot);
         let first = epochs[0].clone();
         let mut engine = if upstreams.is_empty() {
             check_place(&config, epochs);

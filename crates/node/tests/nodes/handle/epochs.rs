@@ -170,6 +170,21 @@ async fn a_start_in_a_false_slot_deletes_neither_custody_nor_sets() {
 }
 
 #[tokio::test]
+async fn a_start_in_a_false_slot_deletes_no_set_of_a_node_that_has_no_block() {
+    let cluster = Cluster::new(1);
+    for (slot, first_slots) in [(140, &[20, 150][..]), (1_000_000, &[160])] {
+        let node = cluster.builder(0).retained_slots(100).slot(slot).start().unwrap();
+        node.advance_slot(slot + 1).await.unwrap();
+        for &first_slot in first_slots {
+            node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        }
+        node.shutdown().await;
+    }
+    let node = cluster.builder(0).retained_slots(100).slot(141).start().unwrap();
+    assert_eq!(epoch_at(&node, 142).await, 20);
+}
+
+#[tokio::test]
 async fn a_new_stake_moves_the_turns() {
     let cluster = Cluster::new(2);
     let nodes = cluster.start().await;

@@ -118,7 +118,8 @@ impl Answers {
         let first = first_in_question(members);
         let recent = self.aside.values().flat_map(|kept| kept.range(first..).map(|(_, it)| *it));
         let recent = Vec::from_iter(recent.take(MAX_SAVED + 1));
-        let may_lack = (self.has_forgotten && self.is_unread) || self.is_unsure(catalog, members);
+        // A stand-in that seems old counts too, since the slot may have leapt in error.
+        let may_lack = (self.has_forgotten && self.is_unread) || self.may_hide(0, catalog);
         let is_outdated = self.may_have_old_list && !recent.is_empty();
         let is_whole = recent.len() <= MAX_SAVED && !may_lack;
         let headers = is_whole.then(|| self.with_passed(recent, first));
@@ -176,14 +177,14 @@ impl Answers {
         }
     }
 
-    /// Whether a recent slot has such a stand-in, and no header is kept aside for its root.
-    fn is_unsure(&self, catalog: &Catalog, members: &Membership) -> bool {
+    /// Whether a slot from `first` on has such a stand-in, and no header is kept aside for its root.
+    fn may_hide(&self, first: Slot, catalog: &Catalog) -> bool {
         let aside = self.aside.values().flat_map(BTreeMap::values);
         let aside = LazyCell::new(|| BTreeSet::from_iter(aside.map(|header| header.id().root)));
         let is_hidden = |id: &BlockId| {
             catalog.get(*id).is_some_and(|record| record.is_stand_in) && !aside.contains(&id.root)
         };
-        self.hiding.iter().filter(|id| id.slot >= first_in_question(members)).any(is_hidden)
+        self.hiding.iter().filter(|id| id.slot >= first).any(is_hidden)
     }
 
     /// Whether it may have dropped a recent header of this key's, for newer ones.
@@ -225,7 +226,8 @@ impl Answers {
             headers.extend(ahead.chain(aside).map(by_id));
         }
         let has_dropped = || members.key_of(peer).is_some_and(|it| self.has_dropped(&it, members));
-        if own && (self.is_unread || self.is_unsure(catalog, members) || has_dropped()) {
+        let is_unsure = || self.may_hide(first_in_question(members), catalog);
+        if own && (self.is_unread || is_unsure() || has_dropped()) {
             cx.send(peer, Message::Optional(UNSURE, Bytes::new()));
         }
         for batch in Vec::from_iter(headers.into_values()).chunks(Message::MAX_BATCH) {

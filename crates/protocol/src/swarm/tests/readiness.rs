@@ -373,6 +373,26 @@ fn a_header_that_was_set_aside_outlasts_a_false_jump_and_the_restart_that_undoes
     }
 }
 
+/// Whether a proposer's header is on the disk after a false jump, if so many liars have each signed 15 later ones.
+fn outlasts_a_jump(size: u32, liars: u32) -> bool {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    let mut peer = Scripted::with(told(), named(size), MY_SLOT).settled();
+    peer.handle(Input::Fetch(signed.id().root, peer.now + ms(1000)));
+    peer.say(PeerId(2), Message::Headers(vec![signed]));
+    for liar in (2..2 + liars).map(PeerId) {
+        for slot in MY_SLOT + 1..MY_SLOT + 16 {
+            let header = Header::sign(&told().chain, &key(liar), slot, signed.commitment);
+            peer.say(liar, Message::Headers(vec![header]));
+            peer.run(ms(100));
+        }
+    }
+    peer.handle(Input::Slot(MY_SLOT + 50));
+    peer.run(ms(100));
+    let written = pick!(peer.seen.outputs, Output::SetAside(it) => it.clone()).pop().flatten();
+    // With no list at all, the next start is unsure.
+    written.is_none_or(|it| it.contains(&signed))
+}
+
 #[test]
 fn headers_of_liars_push_no_other_off_the_disk_in_a_false_jump() {
     let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
@@ -393,8 +413,13 @@ fn headers_of_liars_push_no_other_off_the_disk_in_a_false_jump() {
 }
 
 #[test]
-#[should_panic(expected = "it vouches")]
-fn known_issue_n_ready3_a_false_jump_makes_a_peer_forget_that_it_has_lost_headers() {
+#[should_panic(expected = "the list passes for whole")]
+fn known_issue_n_ready3_a_full_list_loses_a_header_in_a_false_jump() {
+    assert!(outlasts_a_jump(250, 80), "the list passes for whole");
+}
+
+#[test]
+fn a_false_jump_does_not_make_a_peer_forget_that_it_has_lost_headers() {
     let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
     let start = |set_aside| {
         let mut peer = Scripted::with(Config { set_aside, ..told() }, named(4), MY_SLOT);
